@@ -1,5 +1,6 @@
 //! What every node knows about a database. Its tables are loaded on demand.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -97,19 +98,23 @@ impl Database {
 
     /// The shard that holds the series with this key.
     pub fn shard_of(&self, table: TableId, key: &[u8]) -> &Arc<Shard> {
-        self.shard_for(table, self.shards[0].place_by(table).place(key))
+        self.shard_at(self.order().position(table, key))
     }
 
-    /// The shard that holds a table's series at this place.
-    pub fn shard_for(&self, table: TableId, hash: u64) -> &Arc<Shard> {
-        &self.shards[self.shard_index(Position { table, hash })]
+    /// The shard that holds a position of its order.
+    pub fn shard_at(&self, position: Position) -> &Arc<Shard> {
+        &self.shards[self.shard_index(position)]
     }
 
     /// The shards that hold a table's series, in range order. Usually there is one.
     pub fn shards_of_table(&self, table: TableId) -> &[Arc<Shard>] {
-        let first = self.shard_index(Position { table, hash: 0 });
-        let last = self.shard_index(Position { table, hash: u64::MAX });
-        &self.shards[first..=last]
+        self.shards_at(table, 0..=u64::MAX)
+    }
+
+    /// The shards that hold a table's series at these places, in range order.
+    pub fn shards_at(&self, table: TableId, places: RangeInclusive<u64>) -> &[Arc<Shard>] {
+        let first = self.order().at(table, *places.start());
+        &self.shards[self.shard_index(first)..=self.shard_index(Position { hash: *places.end(), ..first })]
     }
 
     /// A table's rules, which for most tables are empty.

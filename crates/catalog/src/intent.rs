@@ -8,8 +8,8 @@ use windlass_base::{
 };
 
 use crate::{
-    ColumnSet, Deed, Handoff, NodeInfo, Part, Position, Record, RollupChange, RowFilter, Scope, Shortening,
-    Terms, Token, TokenHash,
+    ColumnSet, Deed, Group, Handoff, NodeInfo, Part, Position, Record, RollupChange, RowFilter, Scope,
+    Shortening, Terms, Token, TokenHash,
 };
 
 /// Changes that are granted together, in order, in one log entry, or refused together.
@@ -120,6 +120,14 @@ pub enum Change {
     Reshard {
         parents: Vec<(ShardId, Epoch)>,
         forgotten: Vec<ShardId>,
+        children: Vec<(Position, Incarnation)>,
+    },
+    /// The same for all of a database's shards, whose children are in the order that `groups` make. Which order their
+    /// positions name is passed over.
+    Repartition {
+        parents: Vec<(ShardId, Epoch)>,
+        forgotten: Vec<ShardId>,
+        groups: Vec<Group>,
         children: Vec<(Position, Incarnation)>,
     },
     /// Raises the committed level, if every member supports it. A hold refuses it unless

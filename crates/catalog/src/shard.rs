@@ -1,26 +1,48 @@
 //! Shards: the ranges of series that nodes own.
 
+use std::collections::BTreeSet;
+use std::fmt;
+
 use bytes::Bytes;
 use windlass_base::{DatabaseId, Epoch, Incarnation, ShardId, TableId};
 use windlass_batch::{PlaceBy, Places};
 
 use crate::records::MANIFESTED;
 use crate::wire::Wire;
-use crate::{Catalog, Change, Record, Scope, wire_struct};
+use crate::{Catalog, Change, Order, OrderId, Record, Region, Scope, wire_struct};
 
-/// A place in the order by which a database's series are divided: by table, then by series hash.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// A place in an [`Order`] of a database's series. Those of two orders cannot be compared.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Position {
+    pub order: OrderId,
+    /// The series' table, or the first of that one's group.
     pub table: TableId,
+    /// The series' [place](PlaceBy::place).
     pub hash: u64,
 }
 
 impl Position {
-    /// Before or at every series.
-    pub const MIN: Self = Self { table: TableId(0), hash: 0 };
+    pub const MIN: Self = Self::first(OrderId::HASH);
 
-    pub fn new(table: TableId, hash: u64) -> Self {
-        Self { table, hash }
+    /// Before or at every series.
+    pub const fn first(order: OrderId) -> Self {
+        Self { order, table: TableId(0), hash: 0 }
+    }
+
+    /// In [`Order::HASH`].
+    pub const fn new(table: TableId, hash: u64) -> Self {
+        Self { order: OrderId::HASH, table, hash }
+    }
+}
+
+/// Names its order only if that is not by hash, so that older records are described as they always were.
+impl fmt::Debug for Position {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut fields = f.debug_struct("Position");
+        if self.order != OrderId::HASH {
+            fields.field("order", &self.order);
+        }
+        fields.field("table", &self.table).field("hash", &self.hash).finish()
     }
 }
 
@@ -34,29 +56,54 @@ pub struct ShardRange {
 
 impl ShardRange {
     /// The range of a database's first shard.
-    pub const ALL: Self = Self { start: Position::MIN, end: None };
+    pub const ALL: Self = Self::whole(OrderId::HASH);
 
-    /// Whether the series with this hash in this table lies in the range.
-    pub fn contains(&self, table: TableId, hash: u64) -> bool {
-        let position = Position { table, hash };
-        self.start <= position && self.end.is_none_or(|end| position < end)
+    pub const fn whole(order: OrderId) -> Self {
+        Self { start: Position::first(order), end: None }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        *self == Self::whole(self.order())
+    }
+
+    pub fn order(&self) -> OrderId {
+        self.start.order
+    }
+
+    /// Whether a position of its order lies in the range.
+    #[inline]
+    pub fn holds(&self, position: Position) -> bool {
+        self.start <= position && self.end.map_or(position.order == self.order(), |end| position < end)
+    }
+
+    /// The ranges that begin at `starts`, if those rise from its own start and lie within it.
+    pub fn divide(mut self, starts: &[Position]) -> Option<Vec<Self>> {
+        let mut ranges = Vec::new();
+        for &cut in starts.strip_prefix(&[self.start])? {
+            let below;
+            (below, self) = self.split(cut)?;
+            ranges.push(below);
+        }
+        ranges.push(self);
+        Some(ranges)
     }
 
     /// The parts below `at` and from there on, unless one would be empty.
     pub fn split(&self, at: Position) -> Option<(Self, Self)> {
-        let inside = self.start < at && self.contains(at.table, at.hash);
+        let inside = self.start < at && self.holds(at);
         inside.then_some((Self { end: Some(at), ..*self }, Self { start: at, ..*self }))
     }
 
-    /// The positions that lie in both ranges, if any do.
+    /// The positions that lie in both ranges, which are of one order, if any do.
     pub fn intersect(self, other: Self) -> Option<Self> {
+        debug_assert_eq!(self.order(), other.order());
         let (start, end) = (self.start.max(other.start), self.end.into_iter().chain(other.end).min());
         end.is_none_or(|end| start < end).then_some(Self { start, end })
     }
 
     /// What is left of this range below `other`, and above it.
     pub fn without(self, other: Self) -> impl Iterator<Item = Self> {
-        let below = self.intersect(Self { start: Position::MIN, end: Some(other.start) });
+        let below = self.intersect(Self { start: Position::first(self.order()), end: Some(other.start) });
         below.into_iter().chain(other.end.and_then(|start| self.intersect(Self { start, end: None })))
     }
 
@@ -65,14 +112,14 @@ impl ShardRange {
         (self.end == Some(upper.start)).then_some(Self { end: upper.end, ..self })
     }
 
-    /// The series hashes of `table` that lie in the range, if any do.
-    pub fn hashes_of(&self, table: TableId) -> Option<std::ops::RangeInclusive<u64>> {
+    /// The places that lie in the range among the positions that name `table`, if any do.
+    pub(crate) fn run_at(&self, table: TableId) -> Option<std::ops::RangeInclusive<u64>> {
         let first = if self.start.table == table { self.start.hash } else { 0 };
         let last = match self.end {
             Some(end) if end.table == table => end.hash.checked_sub(1)?,
             _ => u64::MAX,
         };
-        self.contains(table, first).then_some(first..=last)
+        self.holds(Position { table, hash: first, ..self.start }).then_some(first..=last)
     }
 }
 
@@ -81,6 +128,7 @@ impl ShardRange {
 pub struct Shard {
     pub id: ShardId,
     pub database: DatabaseId,
+    pub order: Order,
     pub range: ShardRange,
     /// `None` from its owner's departure until it is assigned again.
     pub owner: Option<Incarnation>,
@@ -96,13 +144,26 @@ pub struct Shard {
 
 impl Shard {
     /// What orders a table's series. It never changes while the shard lasts.
-    pub fn place_by(&self, _table: TableId) -> PlaceBy {
-        PlaceBy::HASH
+    pub fn place_by(&self, table: TableId) -> PlaceBy {
+        self.order.place_by(table)
     }
 
     /// The series of a table that it holds, if any.
     pub fn places(&self, table: TableId) -> Option<Places> {
-        Some(Places::new(self.place_by(table), self.range.hashes_of(table)?))
+        self.order.places(self.range, table)
+    }
+
+    pub fn region(&self) -> Region {
+        Region::new(&self.order, self.range)
+    }
+
+    /// The ancestors of the shards that come of `parents`.
+    pub(crate) fn ancestors_of_heirs<'a>(
+        parents: impl Iterator<Item = &'a Self>,
+        forgotten: &[ShardId],
+    ) -> Vec<ShardId> {
+        let line = |it: &'a Self| it.ancestors.iter().filter(|id| !forgotten.contains(id)).chain([&it.id]);
+        BTreeSet::from_iter(parents.flat_map(line).copied()).into_iter().collect()
     }
 
     /// Whether the tenure that `owner` began at `epoch` still lasts.

@@ -302,7 +302,8 @@ impl Catalog {
         let with: Vec<_> = with.into_iter().map(Arc::new).collect();
         self.shards.extend(with.iter().map(|shard| (shard.id, shard.clone())));
         let database = self.database_mut(with[0].database)?;
-        let index = database.shard_index(with[0].range.start);
+        let is_all = old.len() == database.shards.len();
+        let index = if is_all { 0 } else { database.shard_index(with[0].range.start) };
         Arc::make_mut(&mut database.shards).splice(index..index + old.len(), with);
         Ok(())
     }

@@ -144,13 +144,17 @@ impl Stream {
 }
 
 impl ShardRange {
-    /// Whether some position lies in both ranges.
+    /// Whether some series may lie in both ranges, as it always may if they are of two orders.
     pub fn overlaps(&self, other: &Self) -> bool {
-        self.end.is_none_or(|end| other.start < end) && other.end.is_none_or(|end| self.start < end)
+        self.order() != other.order()
+            || self.end.is_none_or(|end| other.start < end) && other.end.is_none_or(|end| self.start < end)
     }
 
-    /// Whether every position of `other` lies in this range.
+    /// Whether every series of `other` surely lies in this range.
     pub fn covers(&self, other: &Self) -> bool {
+        if self.order() != other.order() {
+            return self.is_whole();
+        }
         self.start <= other.start && self.end.is_none_or(|end| other.end.is_some_and(|its| its <= end))
     }
 }
@@ -158,6 +162,9 @@ impl ShardRange {
 impl Database {
     /// The shards that overlap a range, in order.
     pub fn shards_in(&self, range: ShardRange) -> &[Arc<Shard>] {
+        if range.order() != self.order().id() {
+            return &self.shards;
+        }
         let from_first = &self.shards[self.shard_index(range.start)..];
         &from_first[..from_first.partition_point(|shard| range.end.is_none_or(|end| shard.range.start < end))]
     }
@@ -197,14 +204,15 @@ impl Catalog {
         routes[index_of(routes, shard.range.start)].1.as_ref()
     }
 
-    /// Whether all writes in a range go to `stream`.
+    /// Whether all writes in a range go to `stream`. None do once its database has another order.
     pub fn is_routed_to(&self, database: DatabaseId, range: ShardRange, stream: StreamId) -> bool {
-        self.streams.routes.get(&database).is_some_and(|routes| {
-            let mut within = routes[index_of(routes, range.start)..]
-                .iter()
-                .take_while(|(start, _)| range.end.is_none_or(|end| *start < end));
-            within.all(|(_, route)| route.as_ref().is_some_and(|route| route.stream == stream))
-        })
+        self.database(database).is_some_and(|it| it.order().id() == range.order())
+            && self.streams.routes.get(&database).is_some_and(|routes| {
+                let mut within = routes[index_of(routes, range.start)..]
+                    .iter()
+                    .take_while(|(start, _)| range.end.is_none_or(|end| *start < end));
+                within.all(|(_, route)| route.as_ref().is_some_and(|route| route.stream == stream))
+            })
     }
 
     /// Whether any shard's writes go to a stream, or may still lie in it unflushed.

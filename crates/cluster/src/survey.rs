@@ -186,7 +186,7 @@ mod tests {
 
     use super::*;
 
-    const AT: Position = Position { table: TableId(5), hash: 6 };
+    const AT: Position = Position::new(TableId(5), 6);
 
     #[test]
     fn a_report_is_pinned_and_may_grow() {

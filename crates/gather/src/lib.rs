@@ -20,12 +20,14 @@ mod handover;
 mod members;
 pub mod message;
 mod query;
+mod reach;
 mod upkeep;
 
 pub use handover::Handover;
 pub use members::NodeReply;
 pub use message::SegmentInfo;
 pub use query::{Frames, Pusher, Query, Reader};
+pub use reach::{named_values, shards_for};
 use windlass_log::LogError;
 
 /// Why a query has no answer.

@@ -164,8 +164,8 @@ impl Query {
         let keep_above = if self.0.overtaken.load(Relaxed) { Sequence(0) } else { planned_at };
         let mut catalog = self.0.catalog.clone();
         let opened = loop {
-            let shards = catalog.database(database).ok_or(Error::Dropped)?.shards_of_table(scan.table);
-            match self.open_all(&catalog, shards.to_vec(), &scan, keep_above).await? {
+            let shards = crate::shards_for(catalog.database(database).ok_or(Error::Dropped)?, &scan);
+            match self.open_all(&catalog, shards, &scan, keep_above).await? {
                 Some(opened) => break opened,
                 None => catalog = self.0.reader.log.current(),
             }
@@ -212,7 +212,7 @@ impl Query {
         if unchanged { Ok(()) } else { Err(Error::Replan) }
     }
 
-    /// `None` if one of the shards has been merged. Its heir would send again what its neighbour has sent.
+    /// `None` if one of the shards has been merged, or cut in another order. Its heir would send again what its neighbour has sent.
     async fn open_all(
         &self,
         catalog: &Arc<Catalog>,
@@ -301,9 +301,8 @@ impl Query {
                     None => break,
                 }
             }
-            let heirs = catalog.database(shard.database).ok_or(Error::Dropped)?.shards_in(shard.range);
-            let heirs: Vec<_> =
-                heirs.iter().filter(|it| it.range.hashes_of(scan.table).is_some()).cloned().collect();
+            let mut heirs = crate::shards_for(catalog.database(shard.database).ok_or(Error::Dropped)?, scan);
+            heirs.retain(|heir| heir.range.overlaps(&shard.range));
             if heirs.iter().any(|heir| !shard.range.covers(&heir.range)) {
                 return Ok(None);
             }

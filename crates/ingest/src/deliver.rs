@@ -224,10 +224,7 @@ pub(crate) fn by_shard(database: &Database, piece: Piece) -> Vec<(&Shard, Piece)
         if last.0 != Some(row.table()) {
             last = (Some(row.table()), database.shards_of_table(row.table()));
         }
-        if let [only] = last.1 { only } else { database.shard_for(row.table(), row.hash()) }.range.start
+        if let [only] = last.1 { only } else { database.shard_of(row.table(), row.key()) }.range.start
     });
-    divided
-        .into_iter()
-        .map(|(start, piece)| (&**database.shard_for(start.table, start.hash), piece))
-        .collect()
+    divided.into_iter().map(|(start, piece)| (&**database.shard_at(start), piece)).collect()
 }

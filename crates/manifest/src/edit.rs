@@ -48,13 +48,15 @@ impl Manifest {
             Edit::Flush { parts, streamed } => {
                 self.logs.clear();
                 self.streamed.clone_from(streamed);
+                let least = self.least_streamed();
+                self.ahead.retain(|it| it.1 > least);
                 self.claims_since_flush = 0;
                 self.append(parts);
             }
             Edit::Replace { inputs, anchor, outputs } => self.replace(inputs, *anchor, outputs)?,
             Edit::RollUp { inputs, rolled, parts } => {
                 let marks_of = |parts: &[Part]| -> HashMap<_, _> {
-                    parts.iter().map(|it| ((it.file(), it.visible.start), it.rolled)).collect()
+                    parts.iter().map(|it| (it.name(), it.rolled)).collect()
                 };
                 let (listed, marks) = (marks_of(&self.parts), marks_of(rolled));
                 // A repair has unlisted an input or cleared its mark, unless a put whose reply was lost has set it.
@@ -64,8 +66,7 @@ impl Manifest {
                     return Err(Outdated);
                 }
                 for part in &mut self.parts {
-                    part.rolled =
-                        marks.get(&(part.file(), part.visible.start)).copied().unwrap_or(part.rolled);
+                    part.rolled = marks.get(&part.name()).copied().unwrap_or(part.rolled);
                 }
                 self.append(parts);
             }

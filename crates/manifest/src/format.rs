@@ -1,4 +1,4 @@
-//! The three stored forms of a manifest. The level in the seal tells them apart.
+//! The four stored forms of a manifest. The level in the seal tells them apart.
 //!
 //! ```text
 //! first form    seal | shard | counter | sealed | logs | parts
@@ -12,17 +12,23 @@
 //! third form    as the second | extras
 //!   part        as in the second form | extras
 //!   extras      a list of: tag | bytes
+//!
+//! fourth form   seal | orders | as the third, after its seal | ahead
+//!   visible     a list of ranges, each of another order
 //! ```
 //!
 //! Only a manifest that lists a volume, a rollup or a mark is stored in the third form. A reader passes over an extra that it does not know.
+//! Only one that names an order other than that by hash, or has rows ahead, is stored in the fourth.
 //!
 //! All lie under one key. A node that slept through the raise of the level so loses its next compare-and-set,
 //! before it can delete anything.
 
+use std::collections::BTreeMap;
+
 use windlass_base::{ClusterId, DecodeError, Reader, Seal, SealError, ShardId, StreamPosition, Writer};
-use windlass_catalog::ShardRange;
-use windlass_catalog::records::{MANIFEST_V1, MANIFEST_V2, VOLUMES};
+use windlass_catalog::records::{KEYED_MANIFEST, MANIFEST_V1, MANIFEST_V2, VOLUMES};
 use windlass_catalog::wire::Wire;
+use windlass_catalog::{Order, OrderId, Region, ShardRange};
 use windlass_scan::TimeRange;
 use windlass_segment::{Rolled, SegmentFormat, Summary};
 
@@ -47,6 +53,7 @@ enum Form {
     First,
     Second,
     Third,
+    Fourth,
 }
 
 impl Form {
@@ -55,23 +62,88 @@ impl Form {
             Self::First => MANIFEST_V1,
             Self::Second => MANIFEST_V2,
             Self::Third => VOLUMES,
+            Self::Fourth => KEYED_MANIFEST,
         };
         Seal { magic: *b"WLMA", level: record.level(), cluster }
     }
 }
 
+/// A form, with the orders that its ranges name.
+struct Layout {
+    form: Form,
+    orders: BTreeMap<OrderId, Order>,
+}
+
+impl Layout {
+    /// The earliest, from `form` on, that can name `orders`.
+    fn new<'a>(form: Form, orders: impl Iterator<Item = &'a Order>) -> Self {
+        let orders: BTreeMap<_, _> =
+            orders.filter(|it| it.id() != OrderId::HASH).map(|it| (it.id(), it.clone())).collect();
+        Self { form: if orders.is_empty() { form } else { Form::Fourth }, orders }
+    }
+
+    fn put(&self, out: &mut Vec<u8>) {
+        if self.form == Form::Fourth {
+            out.put_list(self.orders.values(), |out, order| order.put(out));
+        }
+    }
+
+    fn take(form: Form, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let orders = if form == Form::Fourth { input.list(Order::take)? } else { Vec::new() };
+        Ok(Self::new(form, orders.iter()))
+    }
+
+    fn order_of(&self, range: ShardRange) -> Result<Order, DecodeError> {
+        let by_hash = (range.order() == OrderId::HASH).then_some(Order::HASH);
+        self.orders
+            .get(&range.order())
+            .cloned()
+            .or(by_hash)
+            .ok_or(DecodeError("a range is of an unknown order"))
+    }
+
+    fn put_region(&self, region: &Region, out: &mut Vec<u8>) {
+        let mut ranges = region.ranges().iter().map(|it| it.1);
+        match self.form {
+            Form::Fourth => out.put_list(ranges, |out, range| range.put(out)),
+            _ => ranges.next().put(out),
+        }
+    }
+
+    fn take_region(&self, input: &mut Reader<'_>) -> Result<Region, DecodeError> {
+        let ranges = match self.form {
+            Form::First => Vec::new(),
+            Form::Fourth => input.list(ShardRange::take)?,
+            _ => Vec::from_iter(input.option(ShardRange::take)?),
+        };
+        ranges.into_iter().try_fold(Region::ALL, |all, range| {
+            all.intersect(&Region::new(&self.order_of(range)?, range)).ok_or(DecodeError("a region is empty"))
+        })
+    }
+}
+
+fn orders_of(region: &Region) -> impl Iterator<Item = &Order> {
+    region.ranges().iter().map(|it| &it.0)
+}
+
 impl Manifest {
     /// In the first form unless it has a range.
     pub fn encode(&self, cluster: ClusterId) -> Vec<u8> {
-        let needed = self.parts.iter().map(Part::form).fold(Form::Second, Form::max);
-        let form = if self.range.is_some() { needed } else { Form::First };
+        let least = if self.ahead.is_empty() { Form::Second } else { Form::Fourth };
+        let needed = self.parts.iter().map(Part::form).fold(least, Form::max);
+        let regions = self.parts.iter().map(|it| &it.visible).chain(self.logs.iter().map(|it| &it.visible));
+        let orders =
+            regions.chain(self.ahead.iter().map(|it| &it.0)).flat_map(orders_of).chain([&self.order]);
+        let layout = &Layout::new(if self.range.is_some() { needed } else { Form::First }, orders);
+        let form = layout.form;
         assert!(form > Form::First || self.fits_first_form(), "a manifest would lose state when stored");
         form.seal(cluster).wrap(|out| {
+            layout.put(out);
             out.put_varint(self.shard);
             out.put_varint(self.counter);
             out.put_bool(self.sealed);
-            out.put_list(&self.logs, |out, log| log.put(form, out));
-            out.put_list(&self.parts, |out, part| part.put(form, out));
+            out.put_list(&self.logs, |out, log| log.put(layout, out));
+            out.put_list(&self.parts, |out, part| part.put(layout, out));
             if let Some(range) = self.range {
                 range.put(out);
                 self.claimed.put(out);
@@ -82,16 +154,22 @@ impl Manifest {
                     out.put_varint(position.slot);
                 });
             }
-            if form == Form::Third {
+            if form >= Form::Third {
                 out.put_count(0);
+            }
+            if form == Form::Fourth {
+                out.put_list(&self.ahead, |out, (region, place)| {
+                    layout.put_region(region, out);
+                    place.put(out);
+                });
             }
         })
     }
 
     /// Reads the object under `shard`'s key.
     pub fn decode(cluster: ClusterId, shard: ShardId, object: &[u8]) -> Result<Self, FormatError> {
-        let (level, body) = Form::Third.seal(cluster).open(object)?;
-        let form = [Form::Third, Form::Second]
+        let (level, body) = Form::Fourth.seal(cluster).open(object)?;
+        let form = [Form::Fourth, Form::Third, Form::Second]
             .into_iter()
             .find(|form| form.seal(cluster).level <= level)
             .unwrap_or(Form::First);
@@ -99,27 +177,35 @@ impl Manifest {
     }
 
     fn take(form: Form, shard: ShardId, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let layout = &Layout::take(form, input)?;
         if input.varint::<ShardId>()? != shard {
             return Err(DecodeError("a manifest is filed under another shard's key"));
         }
         let mut manifest = Self {
             counter: input.varint()?,
             sealed: input.bool()?,
-            logs: input.list(|input| Unflushed::take(form, input))?,
-            parts: input.list(|input| Part::take(form, input))?,
+            logs: input.list(|input| Unflushed::take(layout, input))?,
+            parts: input.list(|input| Part::take(layout, input))?,
             ..Self::empty(shard)
         };
         manifest.claimed = manifest.logs.last().map(|log| log.epoch);
         if form >= Form::Second {
-            manifest.range = Some(Wire::take(input)?);
+            let range = Wire::take(input)?;
+            (manifest.range, manifest.order) = (Some(range), layout.order_of(range)?);
             manifest.claimed = Wire::take(input)?;
             manifest.claims_since_flush = input.varint()?;
             manifest.streamed = input.list(|input| {
                 Ok((Wire::take(input)?, StreamPosition { stream: input.varint()?, slot: input.varint()? }))
             })?;
+            if manifest.streamed.iter().any(|it| it.0.order() != range.order()) {
+                return Err(DecodeError("a place is for a range of another order"));
+            }
         }
-        if form == Form::Third {
+        if form >= Form::Third {
             take_extras(input)?;
+        }
+        if form == Form::Fourth {
+            manifest.ahead = input.list(|input| Ok((layout.take_region(input)?, Wire::take(input)?)))?;
         }
         input.finish().map(|()| manifest)
     }
@@ -127,31 +213,31 @@ impl Manifest {
     fn fits_first_form(&self) -> bool {
         self.streamed.is_empty()
             && self.claimed == self.logs.last().map(|log| log.epoch)
-            && self.logs.iter().all(|log| log.visible == ShardRange::ALL)
+            && self.logs.iter().all(|log| log.visible.is_all())
             && self.parts.iter().all(|part| part.form() == Form::First)
     }
 }
 
 impl Unflushed {
-    fn put(&self, form: Form, out: &mut Vec<u8>) {
+    fn put(&self, layout @ &Layout { form, .. }: &Layout, out: &mut Vec<u8>) {
         out.put_varint(self.shard);
         out.put_varint(self.epoch);
         out.put_varint(self.incarnation);
         out.put_varint(self.from.0);
         out.put_option(self.until, |out, until| out.put_varint(until.0));
         if form >= Form::Second {
-            put_visible(self.visible, out);
+            layout.put_region(&self.visible, out);
         }
     }
 
-    fn take(form: Form, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+    fn take(layout: &Layout, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
         Ok(Self {
             shard: input.varint()?,
             epoch: input.varint()?,
             incarnation: input.varint()?,
             from: Slot(input.varint()?),
             until: input.option(Reader::varint)?.map(Slot),
-            visible: if form >= Form::Second { take_visible(input)? } else { ShardRange::ALL },
+            visible: layout.take_region(input)?,
         })
     }
 }
@@ -161,43 +247,47 @@ impl Part {
     /// of them fit, after an empty list for each earlier one.
     pub fn encode_all<'a>(parts: impl ExactSizeIterator<Item = &'a Self> + Clone) -> Vec<u8> {
         let form = parts.clone().map(Self::form).fold(Form::First, Form::max);
-        let mut out = vec![0; form as usize];
-        out.put_list(parts, |out, part| part.put(form, out));
+        let layout = &Layout::new(form, parts.clone().flat_map(|it| orders_of(&it.visible)));
+        let mut out = vec![0; layout.form as usize];
+        layout.put(&mut out);
+        out.put_list(parts, |out, part| part.put(layout, out));
         out
     }
 
     pub fn decode_all(bytes: &[u8]) -> Result<Vec<Self>, DecodeError> {
         let (form, mut input) = match bytes {
+            [0, 0, 0, rest @ ..] if !rest.is_empty() => (Form::Fourth, Reader::new(rest)),
             [0, 0, rest @ ..] if !rest.is_empty() => (Form::Third, Reader::new(rest)),
             [0, rest @ ..] if !rest.is_empty() => (Form::Second, Reader::new(rest)),
             _ => (Form::First, Reader::new(bytes)),
         };
-        let parts = input.list(|input| Self::take(form, input))?;
+        let layout = &Layout::take(form, &mut input)?;
+        let parts = input.list(|input| Self::take(layout, input))?;
         input.finish().map(|()| parts)
     }
 
     /// The earliest that holds all of it.
     fn form(&self) -> Form {
-        match (self.rank, self.visible, self.summary.format, self.tier) {
+        match (self.rank, self.visible.is_all(), self.summary.format, self.tier) {
             _ if self.volume.is_some() || self.summary.rollup.is_some() || self.rolled.is_some() => {
                 Form::Third
             }
-            (Rank::NONE, ShardRange::ALL, SegmentFormat::FIRST, Tier::MAIN) => Form::First,
+            (Rank::NONE, true, SegmentFormat::FIRST, Tier::MAIN) => Form::First,
             _ => Form::Second,
         }
     }
 
-    fn put(&self, form: Form, out: &mut Vec<u8>) {
+    fn put(&self, layout @ &Layout { form, .. }: &Layout, out: &mut Vec<u8>) {
         out.put_varint(self.shard);
         out.put_varint(self.epoch);
         self.summary.encode(out);
         if form >= Form::Second {
             out.put_varint(self.rank.0);
-            put_visible(self.visible, out);
+            layout.put_region(&self.visible, out);
             out.put_u8(self.summary.format.0);
             out.put_u8(self.tier.0);
         }
-        if form == Form::Third {
+        if form >= Form::Third {
             let volume = self.volume.as_ref().map(|volume| {
                 let mut body = Vec::new();
                 volume.put(&mut body);
@@ -215,13 +305,13 @@ impl Part {
         }
     }
 
-    fn take(form: Form, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+    fn take(layout @ &Layout { form, .. }: &Layout, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let mut part = Self::new(input.varint()?, input.varint()?, Rank::NONE, Summary::decode(input)?);
         if form >= Form::Second {
-            (part.rank, part.visible) = (Rank(input.varint()?), take_visible(input)?);
+            (part.rank, part.visible) = (Rank(input.varint()?), layout.take_region(input)?);
             (part.summary.format, part.tier) = (SegmentFormat(input.u8()?), Tier(input.u8()?));
         }
-        for (tag, body) in if form == Form::Third { take_extras(input)? } else { Vec::new() } {
+        for (tag, body) in if form >= Form::Third { take_extras(input)? } else { Vec::new() } {
             match tag {
                 VOLUME => part.volume = Some(Volume::take(&mut Reader::new(body))?.into()),
                 ROLLUP => part.summary.rollup = Some(Wire::decode(body)?),
@@ -243,12 +333,4 @@ impl Part {
 
 fn take_extras<'a>(input: &mut Reader<'a>) -> Result<Vec<(u64, &'a [u8])>, DecodeError> {
     input.list(|input| Ok((input.varint()?, input.bytes()?)))
-}
-
-fn put_visible(visible: ShardRange, out: &mut Vec<u8>) {
-    Some(visible).filter(|&range| range != ShardRange::ALL).put(out);
-}
-
-fn take_visible(input: &mut Reader<'_>) -> Result<ShardRange, DecodeError> {
-    Ok(input.option(ShardRange::take)?.unwrap_or(ShardRange::ALL))
 }

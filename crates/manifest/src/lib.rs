@@ -19,7 +19,7 @@ pub use lineage::Inheritance;
 pub use part::{FileId, Part, Rank, Tier};
 pub use volume::Volume;
 use windlass_base::{DatabaseId, Epoch, Incarnation, Sequence, ShardId, StreamPosition};
-use windlass_catalog::{Catalog, Progress, ShardRange};
+use windlass_catalog::{Catalog, Order, Progress, Region, Shard, ShardRange};
 
 /// One shard's contents. For any one series, parts and logs are in write order, and logs are later than parts.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,6 +32,8 @@ pub struct Manifest {
     /// The range that it speaks for. `None` in the first form, which cannot store that, nor any other range, a
     /// rank, `claims_since_flush` or `streamed`. With a range, it is stored in the second form.
     pub range: Option<ShardRange>,
+    /// That of `range` and of `streamed`.
+    pub order: Order,
     /// The epoch of the newest claim.
     pub claimed: Option<Epoch>,
     /// Several claims with no flush between them suggest that replaying the shard kills its owners.
@@ -41,6 +43,9 @@ pub struct Manifest {
     /// For each range, a place in its stream before which every row is in the parts. A range with no entry has
     /// flushed nothing from a stream.
     pub streamed: Vec<(ShardRange, StreamPosition)>,
+    /// Rows that are in the parts though `streamed` has not come so far: those of each region before its place. The shards
+    /// of an earlier order had flushed them.
+    pub ahead: Vec<(Region, StreamPosition)>,
     /// By rising rank.
     pub parts: Vec<Part>,
 }
@@ -59,7 +64,7 @@ impl Slot {
 }
 
 /// A tenure whose WAL may hold writes that are in no part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Unflushed {
     /// The shard that its batches name: an ancestor, if the tenure was inherited.
     pub shard: ShardId,
@@ -71,8 +76,8 @@ pub struct Unflushed {
     /// its tenure's end still puts batches, and those may have been sent after its successor acknowledged
     /// a write, below which a later replay would rank them.
     pub until: Option<Slot>,
-    /// Its rows count only within this range. Only a merge narrows it.
-    pub visible: ShardRange,
+    /// Its rows count only within this region. Only a merge or a new order narrows it.
+    pub visible: Region,
 }
 
 impl Manifest {
@@ -83,12 +88,28 @@ impl Manifest {
             counter: 0,
             sealed: false,
             range: None,
+            order: Order::HASH,
             claimed: None,
             claims_since_flush: 0,
             logs: Vec::new(),
             streamed: Vec::new(),
+            ahead: Vec::new(),
             parts: Vec::new(),
         }
+    }
+
+    /// Makes it speak for a shard's range.
+    pub fn set_range(&mut self, shard: &Shard) {
+        (self.range, self.order) = (Some(shard.range), shard.order.clone());
+    }
+
+    /// The place before which all its rows are in the parts.
+    fn least_streamed(&self) -> StreamPosition {
+        let cut = |left: Vec<ShardRange>, &(of, _): &(ShardRange, _)| {
+            left.iter().flat_map(|it| it.without(of)).collect()
+        };
+        let is_covered = self.streamed.iter().fold(Vec::from_iter(self.range), cut).is_empty();
+        self.streamed.iter().map(|it| it.1).min().filter(|_| is_covered).unwrap_or_default()
     }
 
     /// Whether no WAL of this epoch will ever be replayed into the shard again.
@@ -121,7 +142,7 @@ impl Manifest {
     /// The first form takes its claim from its last log, so it cannot go without one. It gets an empty log of that tenure
     /// that has an end. No owner writes that, since only a later claim ends a log, and every release replays nothing for it.
     pub fn mark_as_rebuilt(&mut self, noted: Epoch) {
-        if let Some(&last) = self.logs.last() {
+        if let Some(last) = self.logs.last().cloned() {
             self.logs.push(Unflushed { epoch: noted, until: Some(last.from), ..last });
             self.claimed = Some(noted);
         }

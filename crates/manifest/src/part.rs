@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use windlass_base::{DatabaseId, Epoch, RollupId, Sequence, ShardId};
-use windlass_catalog::{Position, ShardRange};
+use windlass_base::{DatabaseId, Epoch, RollupId, Sequence, ShardId, TableId};
+use windlass_catalog::{PlaceBy, Position, Region, ShardRange};
 use windlass_scan::TimeRange;
 use windlass_segment::{Rolled, SegmentId, Summary};
 
@@ -17,8 +17,8 @@ pub struct Part {
     pub epoch: Epoch,
     pub rank: Rank,
     pub summary: Summary,
-    /// Its rows count only within this range, and within the shard's. Only a merge narrows it.
-    pub visible: ShardRange,
+    /// Its rows count only within this region, and within the shard's range. Only a merge or a new order narrows it.
+    pub visible: Region,
     pub tier: Tier,
     /// If the segment is a volume.
     pub volume: Option<Arc<Volume>>,
@@ -63,7 +63,7 @@ impl Part {
             epoch,
             rank,
             summary,
-            visible: ShardRange::ALL,
+            visible: Region::ALL,
             tier: Tier::MAIN,
             volume: None,
             rolled: None,
@@ -80,6 +80,11 @@ impl Part {
         }
     }
 
+    /// Tells a shard's parts apart.
+    pub fn name(&self) -> (FileId, Region) {
+        (self.file(), self.visible.clone())
+    }
+
     /// The times of its rows that a rollup created by the entry `since` may lack.
     pub fn pending(&self, since: Sequence) -> TimeRange {
         Rolled::pending(self.rolled, self.summary.time, since)
@@ -90,21 +95,39 @@ impl Part {
         Rolled::of_all(parts.map(|part| (part.rolled, part.summary.time)))
     }
 
-    /// False if it certainly has no row in `range`.
-    pub fn may_reach(&self, range: ShardRange) -> bool {
-        let Some(range) = range.intersect(self.visible) else { return false };
-        let Summary { tables, hashes, .. } = &self.summary;
-        let first = range.start.table.max(*tables.start());
-        // Only the first and the last table of a range are cut, so the second stands for all later ones.
-        let candidates = [Some(first), first.0.checked_add(1).map(windlass_base::TableId)];
-        let kept = candidates.into_iter().flatten().filter(|table| tables.contains(table));
-        kept.filter_map(|table| range.hashes_of(table))
-            .any(|kept| kept.start() <= hashes.end() && hashes.start() <= kept.end())
+    /// False if it certainly has no row in `region`.
+    pub fn may_reach(&self, region: &Region) -> bool {
+        let Some(region) = region.intersect(&self.visible) else { return false };
+        let (Summary { tables, hashes, .. }, grouped) = (&self.summary, region.grouped_tables());
+        let first = region.ungrouped().map(|range| range.start.table.max(*tables.start()));
+        let others = first.into_iter().flat_map(|first| first.0..=tables.end().0).map(TableId);
+        // Of the tables in no group only a range's first and last are cut, so the second stands for all later ones.
+        let others = others.filter(|table| grouped.binary_search(table).is_err()).take(2);
+        let candidates = others.chain(grouped.iter().copied().filter(|table| tables.contains(table)));
+        let mut kept = candidates.filter_map(|table| Some(region.places(table)?.run(PlaceBy::HASH)));
+        kept.any(|kept| kept.start() <= hashes.end() && hashes.start() <= kept.end())
     }
 
-    /// An estimate of its bytes in `range`. Over ranges that cover the segment once, these add up to its size.
-    pub fn bytes_in(&self, range: ShardRange) -> u64 {
-        let Some(range) = range.intersect(self.visible) else { return 0 };
+    /// An estimate of its bytes in `region`. Over regions that cover the segment once, these add up to its size.
+    pub fn bytes_in(&self, region: &Region) -> u64 {
+        let Some(region) = region.intersect(&self.visible) else { return 0 };
+        let ungrouped = region.ungrouped();
+        let mut bytes = ungrouped.map_or(0, |range| self.bytes_by_hash(range));
+        for table in region.grouped_tables().into_iter().filter(|it| self.summary.tables.contains(it)) {
+            let whole =
+                ShardRange { start: Position::new(table, 0), end: Some(Position::new(table, u64::MAX)) };
+            let counted = ungrouped.and_then(|it| it.intersect(whole)).map_or(0, |it| self.bytes_by_hash(it));
+            let share = region.places(table).map_or(0.0, |places| {
+                places.runs().map(|(_, run)| (run.end() - run.start()) as f64 / u64::MAX as f64).product()
+            });
+            bytes = bytes
+                .saturating_sub(counted)
+                .saturating_add((self.bytes_by_hash(whole) as f64 * share) as u64);
+        }
+        bytes
+    }
+
+    fn bytes_by_hash(&self, range: ShardRange) -> u64 {
         let below_end = range.end.map_or(self.stored_bytes(), |end| self.bytes_below(end));
         below_end.saturating_sub(self.bytes_below(range.start))
     }

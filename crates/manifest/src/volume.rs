@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use windlass_base::{DecodeError, Reader, Sequence, ShardId, Writer};
-use windlass_catalog::ShardRange;
+use windlass_catalog::Region;
 use windlass_segment::SegmentFormat;
 
 use crate::Part;
@@ -63,16 +63,16 @@ impl Volume {
 }
 
 impl Part {
-    /// The parts in this volume's `listing` that may have rows in `range`, for the range in which they now count.
-    pub fn listed(&self, listing: &[u8], range: ShardRange) -> Result<Vec<Self>, DecodeError> {
+    /// The parts in this volume's `listing` that may have rows in `region`, for the region in which they now count.
+    pub fn listed(&self, listing: &[u8], region: &Region) -> Result<Vec<Self>, DecodeError> {
         let mut parts = Self::decode_all(listing)?;
         if parts.iter().any(|part| part.depth() >= self.depth()) {
             return Err(DecodeError("a volume lists one that is as deep"));
         }
         parts.retain_mut(|part| {
-            part.visible.intersect(self.visible).is_some_and(|visible| {
+            part.visible.intersect(&self.visible).is_some_and(|visible| {
                 part.visible = visible;
-                part.may_reach(range)
+                part.may_reach(region)
             })
         });
         Ok(parts)

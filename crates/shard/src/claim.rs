@@ -117,7 +117,7 @@ impl Manifests<'_> {
             for earlier in next.logs.iter_mut().filter(|earlier| earlier.until.is_none()) {
                 earlier.until = Some(wals.end(earlier.incarnation, earlier.from).await?);
             }
-            next.range = Some(shard.range);
+            next.set_range(shard);
             next.apply(&Edit::Claim { epoch: shard.epoch }).expect("a claim names no part");
             // A shard's first claim follows no owner's death.
             next.claims_since_flush -= u32::from(base.is_none());
@@ -132,7 +132,7 @@ impl Manifests<'_> {
         if shard.ancestors.is_empty() {
             return Ok(Manifest::empty(shard.id));
         }
-        let mut inheritance = Inheritance::new(shard.id, shard.range);
+        let mut inheritance = Inheritance::new(shard.id, &shard.order, shard.range);
         for (at, &ancestor) in shard.ancestors.iter().enumerate().rev() {
             if inheritance.wants(ancestor) {
                 inheritance.offer(&self.seal(ancestor, &shard.ancestors[..at], catalog).await?);

@@ -13,7 +13,7 @@ use windlass_stream::Push;
 
 use crate::layout::Slot;
 use crate::wal::format::{self, Identity, Logged};
-use windlass_catalog::ShardRange;
+use windlass_catalog::Region;
 use windlass_manifest::{Manifest, Part, Rank, Unflushed};
 
 const CLUSTER: ClusterId = ClusterId(0x0102);
@@ -73,7 +73,7 @@ fn manifest() -> Manifest {
             incarnation: Incarnation(3),
             from: Slot(300),
             until: Some(Slot(310)),
-            visible: ShardRange::ALL,
+            visible: Region::ALL,
         }],
         parts: vec![Part::new(ShardId(4), Epoch(60), Rank::NONE, summary)],
         ..Manifest::empty(ShardId(5))

@@ -137,7 +137,8 @@ impl Owner {
             let segments = tenure.segments();
             count += segments.iter().map(|segment| segment.part.segments()).sum::<u64>();
             old += segments.iter().filter(|segment| compact::is_outdated(segment)).count();
-            bytes += segments.iter().map(|segment| segment.part.bytes_in(tenure.shard.range)).sum::<u64>();
+            bytes +=
+                segments.iter().map(|segment| segment.part.bytes_in(&tenure.shard.region())).sum::<u64>();
             backlog += compact::backlog(&segments);
             damaged.extend(
                 segments

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{HashMap, HashSet, Sequence, TableId};
-use windlass_catalog::{Catalog, Position, ShardRange, expiry_step};
+use windlass_catalog::{Catalog, Region, expiry_step};
 use windlass_segment::{Engine, Keep, Plan, SegmentError, Summary};
 
 use crate::cache::StoredSegment;
@@ -22,11 +22,7 @@ use windlass_manifest::Part;
 const WASTE_SHARE: u64 = 4;
 
 /// Tells a shard's parts apart.
-type Name = (FileId, Position);
-
-fn name(part: &Part) -> Name {
-    (part.file(), part.visible.start)
-}
+type Name = (FileId, Region);
 
 /// The erasures under which each of a shard's volumes was last found to need nothing. Only a later one makes its
 /// segments worth reading again.
@@ -103,7 +99,7 @@ pub(crate) async fn reclaim(
         owner.clock.catch_up().await?;
     }
     let mut cleared = tenure.compacting.lock().await;
-    let listed: HashSet<_> = tenure.segments().iter().map(|it| name(&it.part)).collect();
+    let listed: HashSet<_> = tenure.segments().iter().map(|it| it.part.name()).collect();
     cleared.0.retain(|name, _| listed.contains(name));
     seen.retain(|name| listed.contains(name));
     let mut has_opened = false;
@@ -111,9 +107,9 @@ pub(crate) async fn reclaim(
         let segments = tenure.segments();
         let run = first_wasteful_run(owner, tenure, &segments, seen, &mut cleared).await?;
         // Otherwise a delete of one device would have the manifest list all of the history.
-        let done = segments.iter().take_while(|segment| seen.contains(&name(&segment.part))).count();
+        let done = segments.iter().take_while(|segment| seen.contains(&segment.part.name())).count();
         if has_opened && let Some(bound) = volume::bind(owner, tenure, done).await? {
-            seen.insert(name(&bound));
+            seen.insert(bound.name());
             continue;
         }
         let Some((fate, plan)) = run else { break };
@@ -121,7 +117,7 @@ pub(crate) async fn reclaim(
         let rank = compact::rank_at(&segments, plan.anchor);
         drop(segments);
         if fate == Fate::Open {
-            let parts = volume::contents(owner.cluster, &inputs[0], tenure.shard.range).await?;
+            let parts = volume::contents(owner.cluster, &inputs[0], &tenure.shard.region()).await?;
             let former = vec![Arc::downgrade(&inputs[0])];
             compact::replace(owner, tenure, &plan, inputs, parts.clone()).await;
             sweep::hand_over_scans(owner, tenure, former, &parts);
@@ -136,11 +132,11 @@ pub(crate) async fn reclaim(
                 merged => merged?,
             };
         }
-        seen.extend(outputs.iter().map(name));
+        seen.extend(outputs.iter().map(Part::name));
         compact::replace(owner, tenure, &plan, inputs, outputs).await;
     }
     let segments = tenure.segments();
-    let passed_over = segments.iter().filter(|segment| !seen.contains(&name(&segment.part)));
+    let passed_over = segments.iter().filter(|segment| !seen.contains(&segment.part.name()));
     passed_over.filter_map(|segment| segment.damage()).next().map_or(Ok(()), |damage| Err(damage.into()))
 }
 
@@ -155,12 +151,14 @@ async fn first_wasteful_run(
     let set_of = |index: usize| segments[index].part.summary.id.set;
     let mut run: Option<(Fate, Plan)> = None;
     for (index, segment) in segments.iter().enumerate() {
-        let file = name(&segment.part);
+        let file = segment.part.name();
         let mut fate = Fate::Keep;
         if !seen.contains(&file) {
             let erasures = segment.part.volume.is_some().then(|| tenure.rewriter(owner));
             fate = judge(owner, tenure, segment, cleared.0.get(&file)).await?;
-            cleared.0.extend(erasures.filter(|_| fate == Fate::Keep).map(|erasures| (file, erasures)));
+            cleared
+                .0
+                .extend(erasures.filter(|_| fate == Fate::Keep).map(|erasures| (file.clone(), erasures)));
         }
         match &mut run {
             None if fate == Fate::Keep => drop(seen.insert(file)),
@@ -197,13 +195,15 @@ async fn judge(
     let (engine, keep) = tenure.rewriter(owner);
     if segment.part.volume.is_some() {
         let doubtful = match engine.may_erase_from(&segment.for_engine(), &keep, known).await {
-            Ok(true) => volume::contents(owner.cluster, segment, ShardRange::ALL).await,
+            Ok(true) => volume::contents(owner.cluster, segment, &Region::ALL).await,
             Ok(false) => return Ok(Fate::Keep),
             Err(error) => Err(error),
         };
         return match doubtful {
             // A split has left this shard nothing of some segments, which the volume would keep from being deleted.
-            Ok(parts) if parts.is_empty() || parts.iter().any(|part| !part.may_reach(tenure.shard.range)) => {
+            Ok(parts)
+                if parts.is_empty() || parts.iter().any(|part| !part.may_reach(&tenure.shard.region())) =>
+            {
                 Ok(Fate::Open)
             }
             Ok(parts) => Box::pin(judge_listed(owner, tenure, parts, known)).await,

@@ -116,7 +116,7 @@ async fn claim(owner: Arc<Owner>, tenure: Arc<Tenure>, wals: Arc<Survey>) -> Res
         sleep(owner.env.jitter(LOOK_AGAIN)).await;
     };
     tenure.mended();
-    let earlier = stored.manifest.logs.iter().filter(|log| log.epoch != epoch).copied().collect();
+    let earlier = stored.manifest.logs.iter().filter(|log| log.epoch != epoch).cloned().collect();
     tenure.claimed(&owner, stored).await;
     Ok(Claimed { tenure, earlier })
 }

@@ -141,7 +141,7 @@ impl Tenure {
         loop {
             let mut next = stored.manifest.clone();
             // A repair may have put back a manifest of the first form.
-            next.range = Some(self.shard.range);
+            next.set_range(&self.shard);
             if next.apply(&edit).is_err() {
                 // A repair may have replaced the manifest from which the edit was planned.
                 self.contents.lock().show(owner, &self.shard, &stored.manifest);

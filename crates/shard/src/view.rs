@@ -117,7 +117,7 @@ impl View {
     /// Takes a manifest's segments, and its places as those from which to follow the stream.
     pub fn start_from(&self, owner: &Owner, manifest: &Manifest) {
         let mut contents = self.contents.lock();
-        contents.places = Places::from_manifest(self.shard.range, &manifest.streamed);
+        contents.places = Places::from_manifest(self.shard.range, manifest);
         contents.show(owner, &self.shard, manifest);
     }
 
@@ -281,10 +281,9 @@ impl Contents {
     /// Takes the manifest's list of parts. Those that stay keep their handles, whose counts tell
     /// whether a scan is still reading them.
     pub fn show(&mut self, owner: &Owner, shard: &Shard, manifest: &Manifest) {
-        let name = |part: &Part| (part.file(), part.visible.start);
         let known: windlass_base::HashMap<_, _> =
-            self.segments.iter().map(|segment| (name(&segment.part), segment)).collect();
-        let handle = |part: &Part| match known.get(&name(part)) {
+            self.segments.iter().map(|segment| (segment.part.name(), segment)).collect();
+        let handle = |part: &Part| match known.get(&part.name()) {
             Some(&segment) if segment.part == *part => segment.clone(),
             former => {
                 let new = Arc::new(StoredSegment::new(owner.cache.clone(), shard.database, part.clone()));

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use windlass_base::{ClusterId, DatabaseId};
 use windlass_blob::Bucket;
-use windlass_catalog::ShardRange;
+use windlass_catalog::Region;
 use windlass_catalog::records::SEGMENT_V2;
 use windlass_manifest::{Edit, Part, Volume};
 use windlass_scan::TimeRange;
@@ -64,14 +64,14 @@ pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result
     Ok((is_listed == Ok(true)).then_some(volume))
 }
 
-/// The parts that a volume lists and that may have rows in `range`.
+/// The parts that a volume lists and that may have rows in `region`.
 pub(crate) async fn contents(
     cluster: ClusterId,
     volume: &StoredSegment,
-    range: ShardRange,
+    region: &Region,
 ) -> Result<Vec<Part>, SegmentError> {
     let root = volume.read(std::slice::from_ref(&root_of(&volume.part))).await?;
-    decode(cluster, &volume.part, &root[0], range).inspect_err(|_| volume.suspect())
+    decode(cluster, &volume.part, &root[0], region).inspect_err(|_| volume.suspect())
 }
 
 fn root_of(volume: &Part) -> std::ops::Range<u64> {
@@ -82,9 +82,9 @@ fn decode(
     cluster: ClusterId,
     volume: &Part,
     root: &[u8],
-    range: ShardRange,
+    region: &Region,
 ) -> Result<Vec<Part>, SegmentError> {
-    Ok(volume.listed(&listing_of(root, cluster, &volume.summary)?, range)?)
+    Ok(volume.listed(&listing_of(root, cluster, &volume.summary)?, region)?)
 }
 
 /// How [`Volumes::walk`] came upon a part.
@@ -117,7 +117,7 @@ impl Volumes<'_> {
         parts.retain(|part| part.summary.time.overlaps(self.time));
         let mut read = stream::iter(parts).map(|part| self.read(part)).buffered(READS_AT_ONCE);
         while let Some((part, root)) = read.next().await.transpose()? {
-            match root.and_then(|root| decode(self.cluster, &part, &root, ShardRange::ALL).ok()) {
+            match root.and_then(|root| decode(self.cluster, &part, &root, &Region::ALL).ok()) {
                 Some(listed) => {
                     visit(part, Met::Opened);
                     Box::pin(self.walk(listed, visit)).await?;

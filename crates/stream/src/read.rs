@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use windlass_base::{Sequence, StreamId, obeys};
 use windlass_batch::Packed;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Position, ShardRange, Stream};
+use windlass_catalog::{Catalog, OrderId, Position, Region, Stream};
 
 use crate::Streams;
 use crate::link::ask;
@@ -178,7 +178,12 @@ impl Streams {
                         Some(rows) => rows,
                         None => self.get(id, offset, part).await?,
                     };
-                    let rows = if want.range.covers(&part.range) { rows } else { within(&rows, want.range) };
+                    let rows = if want.range.covers(&part.range) {
+                        rows
+                    } else {
+                        let region = node.log.current().region(want.database, want.range);
+                        within(&rows, &region.ok_or_else(|| passing("its database has another order"))?)
+                    };
                     Ok::<_, Setback>(Piece { slot: id.slot, stamp, fresh, rows })
                 });
             let gets = stream::iter(gets.collect::<Vec<_>>()).buffered(GETS_AT_ONCE);
@@ -220,8 +225,12 @@ impl Streams {
     }
 }
 
-/// The rows that lie in a range.
-pub fn within(rows: &Packed, range: ShardRange) -> Packed {
+/// The rows that lie in a region.
+pub fn within(rows: &Packed, region: &Region) -> Packed {
     let pair = |position: Position| (position.table, position.hash);
-    if range == ShardRange::ALL { rows.clone() } else { rows.within(pair(range.start), range.end.map(pair)) }
+    match region.ranges() {
+        [] => rows.clone(),
+        [(_, range)] if range.order() == OrderId::HASH => rows.within(pair(range.start), range.end.map(pair)),
+        _ => rows.of_series(|table, key| region.contains(table, key)),
+    }
 }

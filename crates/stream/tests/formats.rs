@@ -16,8 +16,7 @@ use windlass_stream::{Report, Want};
 
 const CLUSTER: ClusterId = ClusterId(7);
 const ID: SlotId = SlotId { stream: StreamId(2), generation: 3, slot: 300 };
-const RANGE: ShardRange =
-    ShardRange { start: Position::MIN, end: Some(Position { table: TableId(4), hash: 5 }) };
+const RANGE: ShardRange = ShardRange { start: Position::MIN, end: Some(Position::new(TableId(4), 5)) };
 const PART: Part = Part { database: DatabaseId(6), range: RANGE, length: 8, checksum: 9 };
 
 fn slot() -> (Head, Bytes) {

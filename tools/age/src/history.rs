@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ColumnId, ColumnKind, Env, Epoch, Sequence, TableId};
-use windlass_batch::{RowsBuilder, SeriesKey, Value, series_hash};
+use windlass_batch::{RowsBuilder, SeriesKey, Value};
 use windlass_blob::Bucket;
 use windlass_blob::s3::{S3, S3Args};
 use windlass_catalog::{PartState, Shard};
@@ -78,7 +78,7 @@ pub async fn invent(cluster: &Cluster, run: &Run, days: u32) -> Result<(String, 
                     |name: &str| schema.columns().find(|it| it.name == name).context("a column is missing");
                 let (field, sharers) =
                     (column(&table.fields[0].name)?, database.shards_of_table(schema.id).len());
-                tables.extend(shard.range.hashes_of(schema.id).is_some().then_some(Table {
+                tables.extend(shard.places(schema.id).is_some().then_some(Table {
                     id: schema.id,
                     device_tag: column("device")?.id,
                     field: (field.id, field.kind),
@@ -155,7 +155,7 @@ impl Past<'_> {
             is_oldest.then(|| RETIRED.to_owned()).into_iter().chain((0..).map(|it| format!("old{it}")));
         let mut keys = names.map(|name| SeriesKey::encode([(table.device_tag, name.as_str())]));
         let key = keys
-            .find(|key| self.shard.range.contains(table.id, series_hash(key)))
+            .find(|key| self.shard.range.holds(self.shard.order.position(table.id, key)))
             .expect("the names never end");
         let value = match table.field.1 {
             ColumnKind::Float => Value::Float(1.0),

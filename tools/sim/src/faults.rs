@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
+use windlass_base::ColumnId;
 use windlass_base::TableId;
-use windlass_catalog::{Change, Position, Shard};
+use windlass_catalog::{Change, Group, Order, OrderId, Position, Shard};
 use windlass_peer::Service;
 
 use crate::workload::tables;
@@ -79,6 +80,8 @@ pub(crate) enum Fault {
     Flush,
     Compact,
     Raise,
+    /// A database is cut in another order. Only a cluster at that level has this.
+    Repartition,
 }
 
 impl Fault {
@@ -177,7 +180,7 @@ impl Fault {
             }
             Self::Flush => drop(sim.on(node, async |session| session.shards.flush_all().await).await),
             Self::Compact => drop(sim.on(node, async |session| session.shards.compact_all().await).await),
-            Self::Evict | Self::Move | Self::Split | Self::Reshard | Self::Raise => {
+            Self::Repartition | Self::Evict | Self::Move | Self::Split | Self::Reshard | Self::Raise => {
                 self.decide(&sim, node).await
             }
         }
@@ -209,7 +212,7 @@ impl Fault {
                 home: world.chance(0.5).then(|| member.name.clone()),
             },
             Self::Split => {
-                let at = any_position(sim);
+                let at = any_position(sim, &shard.order);
                 Change::Split {
                     shard: shard.id,
                     expected,
@@ -221,12 +224,37 @@ impl Fault {
                 let all = catalog.database(shard.database)?.shards();
                 let parents = all[world.range(0..all.len())..].iter().take(world.range(1..=3));
                 let parents: Vec<_> = parents.collect();
-                let is_within = |at: &Position| parents.iter().any(|it| it.range.contains(at.table, at.hash));
-                let cuts = (0..world.pick(&[0, 0, 1, 8])).map(|_| any_position(sim)).filter(is_within);
+                let is_within = |at: &Position| parents.iter().any(|it| it.range.holds(*at));
+                let cuts =
+                    (0..world.pick(&[0, 0, 1, 8])).map(|_| any_position(sim, &shard.order)).filter(is_within);
                 let starts: BTreeSet<_> = cuts.chain([parents[0].range.start]).collect();
                 Change::Reshard {
                     parents: parents.iter().map(|it| (it.id, it.epoch)).collect(),
                     forgotten: Vec::new(),
+                    children: starts.into_iter().map(|at| (at, world.pick(&members).incarnation)).collect(),
+                }
+            }
+            Self::Repartition => {
+                // Some of these tables are of other databases, and the series of a table with the second column lack it.
+                let mut groups =
+                    ["series", "series", "none"].map(|tag| Group { tag: tag.into(), tables: Vec::new() });
+                for table in (1..12).map(TableId) {
+                    groups[world.range(0..3)].tables.push((table, ColumnId(world.pick(&[0, 0, 0, 0, 99]))));
+                }
+                let groups =
+                    groups.into_iter().take(world.pick(&[0, 1, 2, 2])).filter(|it| !it.tables.is_empty());
+                let order = Order::new(OrderId::TRIAL, groups.collect()).ok()?;
+                let cuts = (0..world.range(0..8)).map(|_| any_position(sim, &order));
+                let starts: BTreeSet<_> = cuts.chain([Position::first(order.id())]).collect();
+                Change::Repartition {
+                    parents: catalog
+                        .database(shard.database)?
+                        .shards()
+                        .iter()
+                        .map(|it| (it.id, it.epoch))
+                        .collect(),
+                    forgotten: Vec::new(),
+                    groups: order.groups().to_vec(),
                     children: starts.into_iter().map(|at| (at, world.pick(&members).incarnation)).collect(),
                 }
             }
@@ -235,8 +263,8 @@ impl Fault {
     }
 }
 
-fn any_position(sim: &Sim) -> Position {
-    Position::new(TableId(sim.world.range(1..7)), sim.world.range(0..=u64::MAX))
+fn any_position(sim: &Sim, order: &Order) -> Position {
+    order.at(TableId(sim.world.range(1..7)), sim.world.range(0..=u64::MAX))
 }
 
 /// The held put, and perhaps a sealer's request, go on long after the generation has ended.

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
 use windlass_blob::Backend;
+use windlass_catalog::records::PARTITION;
 use windlass_catalog::{Change, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
 use windlass_stream::slot::SlotId;
@@ -42,11 +43,17 @@ const NEVER_EXPIRED: i64 = START_NANOS + Duration::from_hours(3 * 365 * 24).as_n
 /// From this seed on, most runs have the costly [`Shape`]s.
 const FIRST_DENSE_SEED: u64 = 1_000_000_000;
 
+/// From this seed on, a cluster is raised to the level of partitions, and its databases keep changing their orders.
+pub const FIRST_PARTITIONED_SEED: u64 = 81_000_000_000;
+const PARTITIONED_SEEDS: std::ops::Range<u64> =
+    FIRST_PARTITIONED_SEED..FIRST_PARTITIONED_SEED + FIRST_DENSE_SEED;
+
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
     let world = &sim.world;
-    let is_dense = seed >= FIRST_DENSE_SEED;
+    let is_partitioned = PARTITIONED_SEEDS.contains(&seed);
+    let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned;
     let shape = Shape {
         is_crowded: world.chance(if is_dense { 0.5 } else { 0.12 }),
         packs: world.chance(if is_dense { 0.6 } else { 0.15 }),
@@ -58,11 +65,13 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     tracing::info!(target: "sim", "{shape:?}");
     let columns = shape.packs.then(|| Columns::start(sim.clone()));
     match seed % 8 {
+        0 | 4 if is_partitioned => repartitions(&sim, shape).await,
+        _ if is_partitioned => storm(&sim, shape, true).await,
         0 => upgrade(&sim, shape).await,
         2 if seed % 16 == 2 => erasures(&sim, shape).await,
         2 => damage(&sim, shape).await,
         4 => one_failure(&sim, shape).await,
-        _ => storm(&sim, shape).await,
+        _ => storm(&sim, shape, false).await,
     }
     let granted = OptionFuture::from(columns.map(Columns::stop)).await.unwrap_or_default();
     recover(&sim).await;
@@ -150,17 +159,19 @@ fn choose_settings(sim: &Sim) {
     *world.weather() = weather;
 }
 
-async fn storm(sim: &Sim, shape: Shape) {
+async fn storm(sim: &Sim, shape: Shape, is_partitioned: bool) {
     let world = &sim.world;
     sim.config.lock().cluster.soak = Duration::from_secs(world.pick(&[2, 3_600]));
     if world.chance(0.1) {
         sim.config.lock().shards.unflushed_bytes = 4 << 10;
     }
     let (size, is_amid_a_roll) = (world.pick(&[1, 2, 3, 3, 3, 4, 5]), world.chance(0.35));
-    shape.start(sim, size, if is_amid_a_roll { OLD_LEVEL } else { SUPPORTED_LEVEL }).await;
+    let [level, new_level] =
+        if is_partitioned { [PARTITION.level(); 2] } else { [SUPPORTED_LEVEL, NEW_LEVEL] };
+    shape.start(sim, size, if is_amid_a_roll { OLD_LEVEL } else { level }).await;
     if is_amid_a_roll {
         // Most nodes have the new binary, so that a raise may come at any time.
-        roll(sim, NEW_LEVEL, 0.8).await;
+        roll(sim, new_level, 0.8).await;
     }
 
     // No clock is set before the cluster has first recorded the time.
@@ -182,6 +193,10 @@ async fn storm(sim: &Sim, shape: Shape) {
     let chosen = |fault: &Fault| world.chance(odds(*fault));
     let mut faults: Vec<_> = Fault::ALL.into_iter().filter(chosen).collect();
     faults.push(Fault::Move);
+    if is_partitioned {
+        faults.extend(vec![Fault::Repartition; 1 + faults.len() / 2]);
+        faults.extend([Fault::Raise, Fault::Flush]);
+    }
 
     // A storm that packs is drawn out over several rounds of that.
     let slowness = if shape.packs { 3 } else { 1 };
@@ -303,12 +318,7 @@ async fn one_failure(sim: &Sim, shape: Shape) {
 async fn upgrade(sim: &Sim, shape: Shape) {
     let world = &sim.world;
     shape.start(sim, world.range(2..=5), OLD_LEVEL).await;
-    let done = Arc::new(AtomicBool::new(false));
-    let mut clients = JoinSet::new();
-    for done in [(); 3].map(|()| done.clone()) {
-        let workload = Workload { think: 200, drops: false, retention: false, strict: true, avoid: None };
-        clients.spawn(workload.client(sim.clone(), move |_| done.load(Relaxed)));
-    }
+    let (done, clients) = strict_clients(sim);
     reshape(sim, Fault::Split).await;
     if world.chance(0.5) {
         roll(sim, NEW_LEVEL, 0.7).await;
@@ -323,6 +333,30 @@ async fn upgrade(sim: &Sim, shape: Shape) {
     sleep(world.millis(0..=2_000)).await;
     done.store(true, Relaxed);
     clients.join_all().await;
+}
+
+/// Raises the level to that of partitions and changes orders, with splits and merges between, all under load.
+async fn repartitions(sim: &Sim, shape: Shape) {
+    shape.start(sim, sim.world.range(2..=5), OLD_LEVEL).await;
+    let (done, clients) = strict_clients(sim);
+    reshape(sim, Fault::Split).await;
+    roll(sim, PARTITION.level(), 1.0).await;
+    Fault::Raise.decide(sim, 0).await;
+    for how in [Fault::Repartition, Fault::Repartition, Fault::Split, Fault::Reshard].repeat(4) {
+        reshape(sim, how).await;
+    }
+    done.store(true, Relaxed);
+    clients.join_all().await;
+}
+
+/// Clients of whose requests none may fail, and what stops them.
+fn strict_clients(sim: &Sim) -> (Arc<AtomicBool>, JoinSet<()>) {
+    let (done, mut clients) = (Arc::new(AtomicBool::new(false)), JoinSet::new());
+    for done in [(); 3].map(|()| done.clone()) {
+        let workload = Workload { think: 200, drops: false, retention: false, strict: true, avoid: None };
+        clients.spawn(workload.client(sim.clone(), move |_| done.load(Relaxed)));
+    }
+    (done, clients)
 }
 
 async fn reshape(sim: &Sim, how: Fault) {

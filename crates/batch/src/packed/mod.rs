@@ -141,19 +141,38 @@ impl Packed {
     /// The rows whose tables and series hashes lie from `start` to just before `end`. Plain ones stay plain.
     #[must_use]
     pub fn within(&self, start: (TableId, u64), end: Option<(TableId, u64)>) -> Self {
-        let (mut rest, mut kept, mut plain_bytes) = (&self.bytes[..], Vec::new(), 0);
         let is_past = |series| end.is_some_and(|end| end <= series);
-        let holds =
-            |row: Row<'_>| Some((row.table(), row.hash())).is_some_and(|it| start <= it && !is_past(it));
+        let of_span = |(low, high)| match high < start || is_past(low) {
+            true => Some(false),
+            false => (start <= low && !is_past(high)).then_some(true),
+        };
+        self.sift(of_span, |row| {
+            Some((row.table(), row.hash())).is_some_and(|it| start <= it && !is_past(it))
+        })
+    }
+
+    /// The rows of the series that pass a test of their table and key.
+    #[must_use]
+    pub fn of_series(&self, holds: impl Fn(TableId, &[u8]) -> bool) -> Self {
+        self.sift(|_| None, |row| holds(row.table(), row.key()))
+    }
+
+    /// `of_span` may give the verdict on a whole frame, from its least and greatest table and series hash.
+    fn sift(
+        &self,
+        of_span: impl Fn(((TableId, u64), (TableId, u64))) -> Option<bool>,
+        holds: impl Fn(Row<'_>) -> bool + Copy,
+    ) -> Self {
+        let (mut rest, mut kept, mut plain_bytes) = (&self.bytes[..], Vec::new(), 0);
         while !rest.is_empty() {
             let before = rest;
             plain_bytes += match Item::take(&mut rest).expect(CHECKED) {
                 Item::Row(row) if !holds(row) => continue,
                 Item::Row(row) => row.size(),
-                Item::Frame(frame) => match frame.span() {
-                    (low, high) if high < start || is_past(low) => continue,
-                    (low, high) if start <= low && !is_past(high) => frame.plain_bytes,
-                    _ => {
+                Item::Frame(frame) => match of_span(frame.span()) {
+                    Some(false) => continue,
+                    Some(true) => frame.plain_bytes,
+                    None => {
                         plain_bytes += write_some(frame, holds, &mut kept);
                         continue;
                     }

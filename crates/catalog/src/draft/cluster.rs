@@ -120,10 +120,8 @@ impl Draft<'_> {
             return Err(invalid("shards whose writes take different routes cannot be merged").into());
         }
         // A child finds out which parent had which range from their manifests, and may look no further back.
-        let manifested = self.catalog.manifested();
-        if (shards.len() > 1 || !forgotten.is_empty()) && !shards.iter().all(|it| manifested.contains(it.id))
-        {
-            return Err(invalid("a shard is not yet known to have a manifest").into());
+        if shards.len() > 1 || !forgotten.is_empty() {
+            self.have_manifests(&shards)?;
         }
         children.iter().try_for_each(|&(_, owner)| self.may_own(owner))?;
         let ids = (self.catalog.next.shard.0..).map(ShardId);
@@ -139,6 +137,14 @@ impl Draft<'_> {
         };
         self.write(Scope::Database(shards[0].database), &record);
         Ok(())
+    }
+
+    pub(super) fn have_manifests(&self, shards: &[&Shard]) -> Step {
+        let manifested = self.catalog.manifested();
+        match shards.iter().all(|it| manifested.contains(it.id)) {
+            true => Ok(()),
+            false => Err(Refusal::Invalid("a shard is not yet known to have a manifest".into()).into()),
+        }
     }
 
     pub(super) fn raise(&mut self, level: Level, despite_hold: bool) -> Step {
@@ -165,7 +171,7 @@ impl Draft<'_> {
     }
 
     /// A member that has begun to drain may already have seen itself without shards, and be about to leave.
-    fn may_own(&self, owner: Incarnation) -> Step {
+    pub(super) fn may_own(&self, owner: Incarnation) -> Step {
         let (catalog, member) = (&self.catalog, self.member(owner)?);
         if catalog.is_query_node(member) {
             return Err(Refusal::Invalid(format!("'{}' is a query node", member.name)).into());
@@ -178,7 +184,7 @@ impl Draft<'_> {
 
     /// The shard, if its epoch is the expected one and from an earlier entry: two tenures that began in one
     /// entry would share an epoch.
-    fn shard_at(&self, id: ShardId, expected: Epoch) -> Step<&Shard> {
+    pub(super) fn shard_at(&self, id: ShardId, expected: Epoch) -> Step<&Shard> {
         let shard = self.catalog.shard(id);
         let unmoved = shard.filter(|shard| shard.epoch == expected && expected.0 < self.catalog.sequence.0);
         Ok(unmoved.ok_or(Refusal::Moved(id))?)

@@ -9,6 +9,7 @@ mod expiries;
 mod family;
 mod hints;
 mod lowering;
+mod partition;
 mod pins;
 mod rollups;
 mod rules;
@@ -249,6 +250,9 @@ impl<'a> Draft<'a> {
             Change::Forget { ref name } => self.forget(name),
             Change::Assign { shard, expected, owner, ref home } => self.assign(shard, expected, owner, home),
             Change::Split { shard, expected, at, owners } => self.split(shard, expected, at, owners),
+            Change::Repartition { ref parents, ref forgotten, ref groups, ref children } => {
+                self.repartition(parents, forgotten, groups, children)
+            }
             Change::Reshard { ref parents, ref forgotten, ref children } => {
                 self.reshard(parents, forgotten, children)
             }

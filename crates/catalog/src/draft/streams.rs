@@ -151,7 +151,7 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn open_stream(&mut self, writer: Incarnation) -> StreamId {
+    pub(super) fn open_stream(&mut self, writer: Incarnation) -> StreamId {
         let stream = self.catalog.streams.last.next();
         self.write(Scope::Cluster, &OpenGeneration { stream, generation: Generation::first(writer) });
         stream

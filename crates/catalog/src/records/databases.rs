@@ -7,7 +7,7 @@ use crate::creation::Births;
 use crate::database::UpperBound;
 use crate::freed::Name;
 use crate::state::NO_DATABASE;
-use crate::{Attachments, Catalog, Database, Scope, ShardRange, wire_struct};
+use crate::{Attachments, Catalog, Database, Order, Scope, ShardRange, wire_struct};
 
 /// Creates the database of its scope, as one shard.
 #[derive(Debug)]
@@ -23,7 +23,7 @@ impl Event for CreateDatabase {
         let Scope::Database(id) = scope else { return Err(WRONG_SCOPE) };
         ensure(id == catalog.next.database, "a database ID is out of turn")?;
         catalog.next.database = id.next();
-        let shard = self.shard.create(catalog, id, ShardRange::ALL, Vec::new())?;
+        let shard = self.shard.create(catalog, id, (&Order::HASH, ShardRange::ALL), Vec::new())?;
         catalog.insert_database(Database {
             id,
             name: self.name,

@@ -8,6 +8,7 @@ mod databases;
 mod fields;
 mod level;
 mod membership;
+mod partition;
 mod placement;
 mod rollups;
 mod rules;
@@ -25,6 +26,8 @@ pub use self::fields::ColumnSet;
 pub(crate) use self::fields::{DropFields, DroppedFields};
 pub(crate) use self::level::{Lower, Raise, SetHold};
 pub(crate) use self::membership::{Depart, Drain, Forget, Join};
+use self::partition::OrderState;
+pub(crate) use self::partition::Repartition;
 pub(crate) use self::placement::{Assign, Child, Reshard, Split};
 use self::rollups::RollupsState;
 pub(crate) use self::rollups::{DropRollup, PutRollup};
@@ -179,10 +182,11 @@ registry! {
     // Segments.
     78 KEYED_SEGMENT   Format                  "segments in key order" => Undo::Rewriting;
 
-    // Partitions.
-    79 PARTITION_STATE Format                  "partitions in a checkpoint" => Undo::Rewriting;
-    80 PARTITION       Format                  "partitions by a tag" => Undo::Rewriting;
-    81 KEYED_MANIFEST  Format                  "manifests of partitions" => Undo::Rewriting;
+    // Partitions. A query that names the tag is one scan, and a sender's body stays in one shard. Turn them on once a
+    // lowering can rewrite what they leave in manifests. See journal/partitions.md.
+    79 PARTITION_STATE Snapshot(OrderState)    "partitions in a checkpoint" => Undo::Rewriting;
+    80 KEYED_MANIFEST  Format                  "manifests of partitions" => Undo::Rewriting;
+    81 PARTITION       Event(Repartition)      "partitions by a tag" => Undo::Rewriting;
 
     // Homes.
     82 HOME            Format                  "a home for a partition" => Undo::Waiting;
@@ -213,6 +217,8 @@ pub const LOWERED: RecordId = RecordId(32_778);
 pub const ERASURE: RecordId = RecordId(32_779);
 /// The ID of a node's zone.
 pub const ZONE: RecordId = RecordId(32_780);
+/// The ID of an operator's choice of the tag by which a database is cut.
+pub const PARTITION_TAG: RecordId = RecordId(32_781);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -263,6 +269,12 @@ pub const NOTES: &[RecordType] = &[
         feature: "rows that a newer record erased",
     },
     RecordType { id: ZONE, name: "ZONE", class: Class::Note, feature: "a node's zone" },
+    RecordType {
+        id: PARTITION_TAG,
+        name: "PARTITION_TAG",
+        class: Class::Note,
+        feature: "the choice of a partition tag",
+    },
 ];
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

@@ -1,14 +1,50 @@
 //! Shards changing hands, dividing and merging.
 
-use windlass_base::{DatabaseId, DecodeError, Epoch, Incarnation, ShardId};
+use windlass_base::{DatabaseId, DecodeError, Epoch, Incarnation, ShardId, TableId};
 
 use super::{Effect, Event, ensure};
 use crate::state::NO_SHARD;
-use crate::{Catalog, Position, Scope, Shard, ShardRange, wire_struct};
+use crate::wire::{Reader, Wire};
+use crate::{Catalog, Order, OrderId, Position, Scope, Shard, ShardRange, wire_struct};
 
-wire_struct!(Position { table, hash });
-wire_struct!(ShardRange { start, end });
-wire_struct!(Shard { id, database, range, owner, epoch, home, ancestors });
+/// The order takes the bits above the table's, so that it costs no byte where it is by hash.
+impl<'a> Wire<'a> for Position {
+    fn put(&self, out: &mut Vec<u8>) {
+        (u64::from(self.order.0) << u32::BITS | u64::from(self.table.0), self.hash).put(out);
+    }
+
+    fn take(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let (high, hash): (u64, _) = Wire::take(reader)?;
+        Ok(Self { order: OrderId((high >> u32::BITS) as u32), table: TableId(high as u32), hash })
+    }
+}
+
+impl<'a> Wire<'a> for ShardRange {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.start, self.end).put(out);
+    }
+
+    fn take(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let (start, end): (Position, Option<Position>) = Wire::take(reader)?;
+        ensure(end.is_none_or(|end| end.order == start.order), "a range ends in another order")?;
+        Ok(Self { start, end })
+    }
+}
+
+/// Without its order, which a checkpoint keeps once for the database.
+impl<'a> Wire<'a> for Shard {
+    fn put(&self, out: &mut Vec<u8>) {
+        ((self.id, self.database), (self.range, (self.owner, self.epoch))).put(out);
+        self.home.put(out);
+        self.ancestors.put(out);
+    }
+
+    fn take(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let ((id, database), (range, (owner, epoch))) = Wire::take(reader)?;
+        let (home, ancestors) = Wire::take(reader)?;
+        Ok(Self { id, database, order: Order::HASH, range, owner, epoch, home, ancestors })
+    }
+}
 
 /// A new shard and its first owner, whose name becomes its home.
 #[derive(Debug)]
@@ -24,7 +60,7 @@ impl Child {
         self,
         catalog: &mut Catalog,
         database: DatabaseId,
-        range: ShardRange,
+        (order, range): (&Order, ShardRange),
         ancestors: Vec<ShardId>,
     ) -> Result<Shard, DecodeError> {
         let Self { id, owner } = self;
@@ -34,6 +70,7 @@ impl Child {
         Ok(Shard {
             id,
             database,
+            order: order.clone(),
             range,
             owner: Some(owner),
             epoch: Epoch(catalog.sequence.0),
@@ -81,8 +118,8 @@ impl Event for Split {
         let (below, above) =
             parent.range.split(self.at).ok_or(DecodeError("a split is outside its shard"))?;
         let ancestors = [&parent.ancestors[..], &[parent.id]].concat();
-        let low = self.low.create(catalog, parent.database, below, ancestors.clone())?;
-        let high = self.high.create(catalog, parent.database, above, ancestors)?;
+        let low = self.low.create(catalog, parent.database, (&parent.order, below), ancestors.clone())?;
+        let high = self.high.create(catalog, parent.database, (&parent.order, above), ancestors)?;
         catalog.replace_shards(&[parent.id], vec![low, high])
     }
 }
@@ -107,16 +144,7 @@ impl Reshard {
         let join = |range: ShardRange, next: &&Shard| {
             range.join(next.range).filter(|_| next.database == first.database)
         };
-        let mut rest = others.iter().try_fold(first.range, join)?;
-        let cuts = starts.strip_prefix(&[rest.start])?;
-        let mut ranges = Vec::new();
-        for &cut in cuts {
-            let (below, above) = rest.split(cut)?;
-            ranges.push(below);
-            rest = above;
-        }
-        ranges.push(rest);
-        Some(ranges)
+        others.iter().try_fold(first.range, join)?.divide(starts)
     }
 }
 
@@ -126,13 +154,11 @@ impl Event for Reshard {
         let parents: Vec<_> = parents.collect::<Result<_, _>>()?;
         let starts: Vec<_> = self.children.iter().map(|&(start, _)| start).collect();
         let ranges = Self::ranges(&parents, &starts).ok_or(DecodeError("new shards do not cover the old"))?;
-        let inherited = parents.iter().flat_map(|it| &it.ancestors).filter(|id| !self.forgotten.contains(id));
-        let mut ancestors: Vec<_> = inherited.chain(&self.parents).copied().collect();
-        ancestors.sort_unstable();
-        ancestors.dedup();
-        let database = parents[0].database;
-        let create =
-            |((_, child), range): ((_, Child), _)| child.create(catalog, database, range, ancestors.clone());
+        let ancestors = Shard::ancestors_of_heirs(parents.iter().copied(), &self.forgotten);
+        let (database, order) = (parents[0].database, parents[0].order.clone());
+        let create = |((_, child), range): ((_, Child), _)| {
+            child.create(catalog, database, (&order, range), ancestors.clone())
+        };
         let children = self.children.into_iter().zip(ranges).map(create).collect::<Result<_, _>>()?;
         catalog.replace_shards(&self.parents, children)
     }

@@ -6,8 +6,8 @@ use windlass_base::{DecodeError, Incarnation, Sequence, TableId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{
-    DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, FreedSlots, RollupsState, StreamsState,
-    UndoState, WRONG_SCOPE, ensure, write,
+    DROPPED_FIELDS, DatabaseRules, DroppedFields, Effect, Event, FreedSlots, OrderState, RollupsState,
+    StreamsState, UndoState, WRONG_SCOPE, ensure, write,
 };
 use crate::database::UpperBound;
 use crate::dropped::DroppedTables;
@@ -58,6 +58,9 @@ impl Catalog {
                 );
                 dropped.iter().for_each(|(table, it)| write(out, Scope::Table(database.id, *table), it));
             }
+        }
+        for database in self.databases().filter(|it| !it.order().groups().is_empty()) {
+            write(out, Scope::Database(database.id), &OrderState { order: database.order().clone() });
         }
         StreamsState::of(&self.streams).inspect(|streams| write(out, Scope::Cluster, streams));
         FreedSlots::of(&self.streams).for_each(|freed| write(out, Scope::Cluster, &freed));
@@ -154,7 +157,8 @@ wire_struct!(DatabaseState { name, invalidated, table_count, shards });
 impl Event for DatabaseState {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
         let Scope::Database(id) = scope else { return Err(WRONG_SCOPE) };
-        let end = self.shards.iter().try_fold(Some(Position::MIN), |start, shard| {
+        let order = self.shards.first().map(|it| it.range.order()).unwrap_or_default();
+        let end = self.shards.iter().try_fold(Some(Position::first(order)), |start, shard| {
             let range = shard.range;
             let fits = start == Some(range.start) && range.end.is_none_or(|end| range.start < end);
             (fits && shard.database == id).then_some(range.end).ok_or(DecodeError("shards do not adjoin"))

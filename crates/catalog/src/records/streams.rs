@@ -63,6 +63,8 @@ impl Event for OpenGeneration {
         )?;
         ensure(generation.first_slot >= stream.current().first_slot, "a generation ends before it begins")?;
         stream.generations.push(generation);
+        let floor = stream.floor;
+        catalog.note_awaited_end(id, generation.first_slot, floor);
         Ok(())
     }
 }

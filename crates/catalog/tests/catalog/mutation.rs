@@ -95,7 +95,8 @@ fn mutated_roots_are_refused_or_usable() {
         };
         for database in root.catalog.databases() {
             let (table, hash) = (windlass_base::TableId(rng.random_range(0..4)), rng.random());
-            assert!(database.shard_for(table, hash).range.contains(table, hash));
+            let at = database.order().at(table, hash);
+            assert!(database.shard_at(at).range.holds(at));
         }
         root.catalog.digest();
         true

@@ -148,7 +148,7 @@ fn a_departed_member_owns_nothing_and_changes_nothing() {
     let mut model = cluster();
     let verdicts = model.commit_as(Some(A), vec![Change::Evict { member: A }.into(), Change::Hold.into()]);
     assert_eq!(verdicts, [Ok(()), Err(Refusal::NotMember(A))]);
-    let shard = model.catalog.database(DB).unwrap().shard_for(TableId(1), 0);
+    let shard = model.catalog.database(DB).unwrap().shard_at(Position::new(TableId(1), 0));
     assert_eq!((shard.owner, shard.home.as_str(), model.catalog.coordinator()), (None, "a", Some(B)));
     assert!(model.commit_as(None, vec![Change::Hold.into()])[0].is_err());
 }
@@ -164,11 +164,13 @@ fn splits_cover_every_series_once_and_remember_their_ancestors() {
     let database = model.catalog.database(DB).unwrap();
     let of_table = |table| {
         let shards = database.shards_of_table(TableId(table)).iter();
-        shards.map(|shard| (shard.id.0, shard.range.hashes_of(TableId(table)).unwrap())).collect::<Vec<_>>()
+        shards
+            .map(|shard| (shard.id.0, shard.places(TableId(table)).unwrap().run(Default::default())))
+            .collect::<Vec<_>>()
     };
     assert_eq!(of_table(1), [(2, 0..=u64::MAX)]);
     assert_eq!(of_table(2), [(4, 0..=99), (5, 100..=u64::MAX)]);
-    assert_eq!(database.shards()[0].range.hashes_of(TableId(2)), None);
+    assert_eq!(database.shards()[0].places(TableId(2)), None);
     assert_eq!(model.catalog.heirs_of(ShardId(3)).map(|shard| shard.id.0).collect::<Vec<_>>(), [4, 5]);
     assert!(!model.catalog.is_shard_dropped(ShardId(1)));
     model.commit(Change::DropDatabase { database: DB }).unwrap();

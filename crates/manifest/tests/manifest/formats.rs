@@ -58,9 +58,18 @@ fn manifest() -> Manifest {
         range: Some(range),
         claimed: Some(Epoch(70)),
         claims_since_flush: 2,
-        logs: vec![Unflushed { shard, epoch, incarnation, from: Slot(30), until: Some(Slot(31)), visible }],
+        logs: vec![Unflushed {
+            shard,
+            epoch,
+            incarnation,
+            from: Slot(30),
+            until: Some(Slot(31)),
+            visible: visible.into(),
+        }],
         streamed: vec![(range, StreamPosition { stream: StreamId(9), slot: 10 })],
-        parts: vec![Part { visible, tier: Tier(1), ..part }],
+        order: Default::default(),
+        ahead: Vec::new(),
+        parts: vec![Part { visible: visible.into(), tier: Tier(1), ..part }],
     }
 }
 
@@ -138,7 +147,7 @@ fn change_each_byte(body: &[u8], level: Level) {
 fn a_rebuilt_manifest_of_the_first_form_is_no_old_copy_unless_a_later_tenure_is_noted() {
     let shard = ShardId(5);
     let replaying = |epoch, from| {
-        let (epoch, incarnation, visible) = (Epoch(epoch), Incarnation(3), ShardRange::ALL);
+        let (epoch, incarnation, visible) = (Epoch(epoch), Incarnation(3), ShardRange::ALL.into());
         let log = Unflushed { shard, epoch, incarnation, from: Slot(from), until: None, visible };
         Manifest { claimed: Some(epoch), logs: vec![log], ..Manifest::empty(shard) }
     };

@@ -34,7 +34,7 @@ fn all_series() -> impl Iterator<Item = Position> {
 }
 
 fn within(rows: &Rows, range: ShardRange) -> impl Iterator<Item = (Position, u64)> {
-    rows.iter().filter(move |(at, _)| range.contains(at.table, at.hash)).map(|(&at, &value)| (at, value))
+    rows.iter().filter(move |(at, _)| range.holds(**at)).map(|(&at, &value)| (at, value))
 }
 
 impl World {
@@ -60,7 +60,7 @@ impl World {
     }
 
     fn series(&self, index: usize) -> Vec<Position> {
-        all_series().filter(|at| self.range(index).contains(at.table, at.hash)).collect()
+        all_series().filter(|at| self.range(index).holds(*at)).collect()
     }
 
     fn claim(&mut self, index: usize) {
@@ -72,18 +72,22 @@ impl World {
     /// As an owner does that has a WAL of its own.
     fn begin_log(&mut self, index: usize) {
         let Manifest { shard, claimed, ref mut logs, .. } = self.shards[index];
-        let (incarnation, from, visible) = (Incarnation(1), Slot::FIRST, ShardRange::ALL);
+        let (incarnation, from, visible) = (Incarnation(1), Slot::FIRST, ShardRange::ALL.into());
         logs.push(Unflushed { shard, epoch: claimed.unwrap(), incarnation, from, until: None, visible });
     }
 
     fn stored(&self, parts: &[Part], range: ShardRange) -> Rows {
-        let rows = parts.iter().flat_map(|part| within(&self.files[&part.file()], part.visible));
+        let rows = parts
+            .iter()
+            .flat_map(|part| within(&self.files[&part.file()], part.visible.ungrouped().unwrap()));
         within(&rows.collect(), range).collect()
     }
 
     fn logged(&self, index: usize) -> Rows {
         let logs = self.shards[index].logs.iter();
-        let rows = logs.filter_map(|log| Some(within(self.wals.get(&(log.shard, log.epoch))?, log.visible)));
+        let rows = logs.filter_map(|log| {
+            Some(within(self.wals.get(&(log.shard, log.epoch))?, log.visible.ungrouped().unwrap()))
+        });
         within(&rows.flatten().collect(), self.range(index)).collect()
     }
 
@@ -167,8 +171,8 @@ impl World {
         }
         let children = &self.shards[index..][..starts.len()];
         for part in &parent.parts {
-            let shares = children.iter().map(|child| part.bytes_in(child.range.unwrap()));
-            assert_eq!(shares.sum::<u64>(), part.bytes_in(parent.range.unwrap()));
+            let shares = children.iter().map(|child| part.bytes_in(&child.range.unwrap().into()));
+            assert_eq!(shares.sum::<u64>(), part.bytes_in(&parent.range.unwrap().into()));
         }
     }
 
@@ -203,7 +207,7 @@ impl World {
             shown.extend(self.stored(&manifest.parts, self.range(index)));
             shown.extend(self.logged(index));
             for (range, position) in &manifest.streamed {
-                let series = all_series().filter(|at| range.contains(at.table, at.hash));
+                let series = all_series().filter(|at| range.holds(*at));
                 series.for_each(|at| assert_eq!(streamed.insert(at, position.slot), None));
             }
             assert!(manifest.parts.is_sorted_by_key(|part| part.rank));

@@ -80,7 +80,7 @@ impl Old {
             incarnation,
             from: slot,
             until: None,
-            visible: ShardRange::ALL,
+            visible: ShardRange::ALL.into(),
         };
         let manifest = Manifest { claimed: Some(epoch), logs: vec![log], ..Manifest::empty(shard.id) };
         self.bucket

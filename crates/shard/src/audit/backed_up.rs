@@ -63,8 +63,8 @@ pub(super) async fn has_deleted_rows(
     let mut points = [0; 2];
     for (points, retired) in points.iter_mut().zip([Vec::new(), retired]) {
         let (segment, visible) =
-            (Built { bytes: bytes.clone(), summary: part.summary.clone() }, part.visible);
-        let keep = Arc::new(move |table| visible.hashes_of(table).map(Into::into));
+            (Built { bytes: bytes.clone(), summary: part.summary.clone() }, part.visible.clone());
+        let keep = Arc::new(move |table| visible.places(table));
         let mut kept = erasing(census, database, retired).compact(vec![segment.into()], keep);
         while let Some(built) = kept.next().await? {
             *points += built.summary.points;

@@ -8,7 +8,9 @@ use parking_lot::Mutex;
 use windlass_base::{DatabaseId, Env, Sequence, ShardId, TableId};
 use windlass_blob::pairing::{self, PairingError};
 use windlass_blob::{Bucket, StoreError};
-use windlass_catalog::{Catalog, PartState, PastDeletes, SUPPORTED_LEVEL, Shard, TableSchema};
+use windlass_catalog::{
+    Catalog, PartState, PastDeletes, Region, SUPPORTED_LEVEL, Shard, ShardRange, TableSchema,
+};
 use windlass_log::stored::{read_entries, replay_whole};
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{Inheritance, Manifest, Part};
@@ -168,7 +170,8 @@ impl Census {
     }
 
     async fn read(&self, shard: Arc<Shard>) -> Result<Contents, Error> {
-        let (mut inheritance, mut found) = (Inheritance::new(shard.id, shard.range), Vec::new());
+        let (mut inheritance, mut found) =
+            (Inheritance::new(shard.id, &shard.order, shard.range), Vec::new());
         let bucket =
             &if self.is_for_start { self.bucket.with_patience(PATIENCE) } else { self.bucket.clone() };
         let manifests = Manifests { bucket, ..self.manifests(shard.database) };
@@ -236,7 +239,16 @@ impl Census {
     /// All that a shard may hold.
     pub fn rows_of(&self, shard: ShardId) -> Option<Rows> {
         let shard = self.catalog.shard(shard)?;
-        self.rows(shard.database, |table| shard.range.hashes_of(table).is_some(), None)
+        self.rows_in(shard.database, &shard.region())
+    }
+
+    pub fn rows_in(&self, database: DatabaseId, region: &Region) -> Option<Rows> {
+        self.rows(database, |table| region.places(table).is_some(), None)
+    }
+
+    /// The series that may lie in a range, which may be of an order that the catalog has forgotten.
+    pub fn region(&self, database: DatabaseId, range: ShardRange) -> Region {
+        self.catalog.region(database, range).unwrap_or(Region::ALL)
     }
 
     pub fn schema(&self, database: DatabaseId, table: TableId) -> Option<&TableSchema> {

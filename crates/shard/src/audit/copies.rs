@@ -140,7 +140,7 @@ impl<'a> Copies<'a> {
 
     /// What a shard, or those that it comes from, consisted of at the time of the backup.
     pub async fn contents_of(&self, census: &Census, shard: &Shard) -> Result<Option<Manifest>, Error> {
-        let mut inheritance = Inheritance::new(shard.id, shard.range);
+        let mut inheritance = Inheritance::new(shard.id, &shard.order, shard.range);
         for &id in [shard.id].iter().chain(shard.ancestors.iter().rev()) {
             let key = manifest_key(shard.database, id);
             for key in [key.clone(), format!("{OUTDATED}{key}")] {
@@ -197,7 +197,7 @@ impl<'a> Copies<'a> {
         let in_backup = Volumes { bucket: self.backup, ..census.volumes(shard.database) };
         in_backup
             .walk(copy.parts.clone(), &mut |part, _| {
-                listed.extend(part.may_reach(shard.range).then(|| part.file()))
+                listed.extend(part.may_reach(&shard.region()).then(|| part.file()))
             })
             .await?;
         for &writer in shard.ancestors.iter().chain([&shard.id]) {

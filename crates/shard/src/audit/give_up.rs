@@ -140,14 +140,13 @@ async fn salvage(
     part: &Part,
     copies: &[Bytes],
 ) -> Result<Vec<Part>, Error> {
-    let (mut outputs, mut taken, visible) = (Vec::new(), BTreeSet::new(), part.visible);
+    let (mut outputs, mut taken) = (Vec::new(), BTreeSet::new());
     for copy in copies {
         let mut tables = segments::intact_tables(census, part, copy);
         tables.retain(|&table| taken.insert(table));
         if !tables.is_empty() {
-            let keep = Arc::new(move |table| {
-                visible.hashes_of(table).map(Into::into).filter(|_| tables.contains(&table))
-            });
+            let visible = part.visible.clone();
+            let keep = Arc::new(move |table| visible.places(table).filter(|_| tables.contains(&table)));
             outputs.extend(
                 rewrite(census, database, holder, &engine(census), (part, copy.clone()), keep).await?,
             );
@@ -191,8 +190,8 @@ pub(super) async fn void_rollups(
             erasures
         };
         let (engine, visible) =
-            (engine(census).erasing(Erase { sequence, of_table: Arc::new(of_table) }), part.visible);
-        let keep = Arc::new(move |table| visible.hashes_of(table).map(Into::into));
+            (engine(census).erasing(Erase { sequence, of_table: Arc::new(of_table) }), part.visible.clone());
+        let keep = Arc::new(move |table| visible.places(table));
         let outputs = rewrite(census, shard.database, manifest, &engine, (part, object.body), keep).await?;
         replace(manifest, part, outputs);
     }

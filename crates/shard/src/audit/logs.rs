@@ -22,7 +22,7 @@ pub(super) async fn check(census: &Census, report: &mut Report) -> Result<(), Er
         manifest
             .logs
             .iter()
-            .for_each(|log| by_wal.entry(log.incarnation).or_default().push((shard.id, *log)));
+            .for_each(|log| by_wal.entry(log.incarnation).or_default().push((shard.id, log.clone())));
     }
     for (incarnation, logs) in by_wal {
         check_wal(census, incarnation, &logs, report).await?;

@@ -65,7 +65,7 @@ pub(super) async fn give_up(
     for (id, index) in later_slots(census, end).await? {
         let mut holds = Vec::new();
         for part in &index.parts {
-            add_rows(&mut holds, census.rows(part.database, |it| part.range.hashes_of(it).is_some(), None));
+            add_rows(&mut holds, census.rows_in(part.database, &census.region(part.database, part.range)));
         }
         if accept_loss {
             empty(census, id, index).await?;

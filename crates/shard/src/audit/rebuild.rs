@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use windlass_base::{Epoch, Sequence, ShardId, TableId};
 use windlass_catalog::records::MANIFEST_V2;
-use windlass_catalog::{Progress, Shard, ShardRange};
+use windlass_catalog::{Progress, Region, Shard};
 use windlass_manifest::{FileId, Manifest, Part, Rank, Unflushed};
 use windlass_segment::{SegmentFormat, Summary, inspect};
 
@@ -107,8 +107,7 @@ pub(super) async fn rebuild(
     }
     // Its stream is replayed from the floor, and a deletion that has been retired no longer covers those slots.
     let mut rules = census.catalog.database(shard.database).into_iter().flat_map(|it| it.tables_with_rules());
-    let has_erased =
-        rules.any(|(table, it)| it.invalidated > Sequence(0) && shard.range.hashes_of(table).is_some());
+    let has_erased = rules.any(|(table, it)| it.invalidated > Sequence(0) && shard.places(table).is_some());
     if route.is_some() && has_erased && !doubts.iter().any(|it| it == MAY_SHOW_DELETED) {
         doubts.push(MAY_SHOW_DELETED.into());
     }
@@ -122,7 +121,7 @@ pub(super) async fn rebuild(
     // The bucket may be one that an old release is to open again.
     let is_new = |part: &Part| part.rank > Rank::NONE || part.summary.format != SegmentFormat::FIRST;
     if census.catalog.level() >= MANIFEST_V2.level() || manifest.parts.iter().any(is_new) {
-        manifest.range = Some(shard.range);
+        manifest.set_range(shard);
     }
     Ok(Rebuilt { manifest, doubts, fetches, overtaken })
 }
@@ -167,7 +166,7 @@ fn put_in_order(
     doubts: &mut Vec<String>,
 ) -> Vec<Part> {
     let place = |part: &Part| known.iter().position(|it| it.file() == part.file());
-    parts.retain(|(part, _)| part.may_reach(shard.range));
+    parts.retain(|(part, _)| part.may_reach(&shard.region()));
     let mut written = BTreeMap::new();
     parts.iter().for_each(|(part, at)| _ = written.entry(part.summary.id.set).or_insert(*at));
     let mut parts: Vec<_> = parts.into_iter().map(|(part, _)| part).collect();
@@ -266,7 +265,7 @@ async fn contents(
             && volume.writers().any(|writer| writer == part.shard)
     });
     let parts = put_in_order(census, shard, parts, &[], &mut doubts);
-    Ok((parts.into_iter().map(|part| Part { visible: volume.visible, ..part }).collect(), doubts))
+    Ok((parts.into_iter().map(|part| Part { visible: volume.visible.clone(), ..part }).collect(), doubts))
 }
 
 pub(super) fn may_share_rows(a: &Summary, b: &Summary) -> bool {
@@ -314,7 +313,7 @@ pub(super) async fn find_logs(census: &Census, lineage: &[ShardId]) -> Result<Ve
             &object.body,
         );
         for entry in index.iter().flatten().filter(|entry| lineage.contains(&entry.shard)) {
-            let (shard, epoch, visible) = (entry.shard, entry.epoch, ShardRange::ALL);
+            let (shard, epoch, visible) = (entry.shard, entry.epoch, Region::ALL);
             logs.entry((epoch, shard)).or_insert(Unflushed {
                 shard,
                 epoch,

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use windlass_base::{DatabaseId, Sequence, ShardId, TableId};
 use windlass_blob::{Bucket, Version};
-use windlass_catalog::{Shard, ShardRange, TableSchema};
+use windlass_catalog::{Region, Shard, TableSchema};
 use windlass_manifest::{Manifest, Part, Rank};
 use windlass_segment::{RangeReader, Recovered, Rival, Segment, SegmentError, Summary, Surroundings};
 
@@ -106,11 +106,11 @@ impl<'a> Search<'a> {
             all.summary.time = all.summary.time.union(summary.time);
         }
         (all.summary.id.set, all.summary.hashes, all.visible) =
-            (self.census.env.random(), 0..=u64::MAX, ShardRange::ALL);
+            (self.census.env.random(), 0..=u64::MAX, Region::ALL);
         all.rank = manifest.parts.iter().map(|it| it.rank).fold(all.rank, Ord::max);
         let backed_up = self.copies.parts_of(self.census, shard).await?;
         let (around, _) = self.surroundings(&all, (&manifest.parts, &[]), &backed_up, &unflushed).await?;
-        let outputs = self.sift(manifest, &all, shard.range, around).await?;
+        let outputs = self.sift(manifest, &all, shard, around).await?;
         manifest.parts.extend(outputs);
         Ok(())
     }
@@ -125,7 +125,7 @@ impl<'a> Search<'a> {
         let unflushed = self.unflushed(shard).await?;
         let mut done = Vec::new();
         // After a merge of shards, a segment may be listed once for each of several ranges.
-        let is_due = |it: &Part, done: &[ShardRange]| it.file() == lost.file() && !done.contains(&it.visible);
+        let is_due = |it: &Part, done: &[Region]| it.file() == lost.file() && !done.contains(&it.visible);
         while let Some((_, manifest)) = self.read(holder).await?
             && let Some(at) = manifest.parts.iter().position(|it| is_due(it, &done))
         {
@@ -136,9 +136,9 @@ impl<'a> Search<'a> {
             if unreadable.is_some() && self.aside.is_some() {
                 return Ok(unreadable);
             }
-            let outputs = self.sift(&manifest, &after[0], shard.range, around).await?;
+            let outputs = self.sift(&manifest, &after[0], shard, around).await?;
             if outputs.is_empty() || self.list(&manifest, &after[0], outputs).await? {
-                done.push(after[0].visible);
+                done.push(after[0].visible.clone());
             }
         }
         Ok(None)
@@ -200,17 +200,17 @@ impl<'a> Search<'a> {
     /// The best copy of a part, with only its intact tables visible, and whether those are all.
     async fn open(&self, part: &Part) -> Result<(Option<Segment>, bool), Error> {
         let buckets = [&self.census.bucket, self.copies.bucket()];
-        let (key, visible, mut best) = (part.file().key(self.database), part.visible, None);
-        let segment = |bucket: &Bucket, tables: Option<BTreeSet<TableId>>| Segment {
-            summary: part.summary.clone(),
-            reader: Arc::new(Stored { bucket: bucket.clone(), key: key.clone() }),
-            visible: Some(Arc::new(move |table| {
-                visible
-                    .hashes_of(table)
-                    .map(Into::into)
-                    .filter(|_| tables.as_ref().is_none_or(|it| it.contains(&table)))
-            })),
-            rolled: None,
+        let (key, mut best) = (part.file().key(self.database), None);
+        let segment = |bucket: &Bucket, tables: Option<BTreeSet<TableId>>| {
+            let visible = part.visible.clone();
+            Segment {
+                summary: part.summary.clone(),
+                reader: Arc::new(Stored { bucket: bucket.clone(), key: key.clone() }),
+                visible: Some(Arc::new(move |table| {
+                    visible.places(table).filter(|_| tables.as_ref().is_none_or(|it| it.contains(&table)))
+                })),
+                rolled: None,
+            }
         };
         if part.volume.is_some() {
             return Ok((None, false));
@@ -242,20 +242,20 @@ impl<'a> Search<'a> {
         &mut self,
         manifest: &Manifest,
         lost: &Part,
-        range: ShardRange,
+        shard: &Shard,
         around: Surroundings,
     ) -> Result<Vec<Part>, Error> {
         let (census, database) = (self.census, self.database);
-        let Some(range) = range.intersect(lost.visible).filter(|_| !around.backed_up.is_empty()) else {
+        let Some(region) = shard.region().intersect(&lost.visible).filter(|_| !around.backed_up.is_empty())
+        else {
             return Ok(Vec::new());
         };
         let Summary { tables, hashes, time, .. } = lost.summary.clone();
         let (catalog, spared) = (census.catalog.clone(), self.spared.clone());
         let keep = move |table| {
             let is_lost = tables.contains(&table) && !spared.contains(&table);
-            let kept =
-                range.hashes_of(table).filter(|_| is_lost && catalog.may_hold_table(database, table))?;
-            windlass_batch::Places::from(kept).and(&hashes.clone().into())
+            let kept = region.places(table).filter(|_| is_lost && catalog.may_hold_table(database, table))?;
+            kept.and(&hashes.clone().into())
         };
         let oldest = Summary { stamp: Sequence(0), ..lost.summary.clone() };
         let engine = erasing(census, database, retired(census, database, &oldest).await?);

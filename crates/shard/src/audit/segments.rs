@@ -25,7 +25,7 @@ async fn needed(census: &Census) -> Result<BTreeMap<DatabaseId, BTreeMap<String,
             .volumes(shard.database)
             .walk(manifest.parts.clone(), &mut |part, met| parts.push((part, met)))
             .await?;
-        let parts = parts.into_iter().filter(|(part, _)| part.may_reach(shard.range));
+        let parts = parts.into_iter().filter(|(part, _)| part.may_reach(&shard.region()));
         let keyed = parts.map(|(part, met)| (part.file().key(shard.database), (part, met)));
         by_database.entry(shard.database).or_default().extend(keyed);
     }

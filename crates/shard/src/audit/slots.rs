@@ -99,9 +99,12 @@ pub(super) async fn salvage(
     };
     let (mut parts, mut rows) = (Vec::new(), Vec::new());
     let mut lose = |shard: &Shard, range: ShardRange| {
-        if let Some(range) = range.intersect(shard.range).filter(|_| needs(census, shard, id.stream, id.slot))
+        if let Some(region) = census
+            .region(shard.database, range)
+            .intersect(&shard.region())
+            .filter(|_| needs(census, shard, id.stream, id.slot))
         {
-            add_rows(&mut lost, census.rows(shard.database, |table| range.hashes_of(table).is_some(), None));
+            add_rows(&mut lost, census.rows_in(shard.database, &region));
         }
     };
     for (part, place) in index.iter().flat_map(SlotIndex::places) {
@@ -127,7 +130,7 @@ pub(super) async fn salvage(
 /// Whether a shard's rows in a slot would be in no segment.
 fn needs(census: &Census, shard: &Shard, stream: StreamId, slot: u64) -> bool {
     let own = census.sound().find(|(of, manifest)| of.id == shard.id && manifest.shard == shard.id);
-    let flushed = own.map(|(_, manifest)| Places::from_manifest(shard.range, &manifest.streamed).least());
+    let flushed = own.map(|(_, manifest)| Places::from_manifest(shard.range, manifest).least());
     census.catalog.route(shard).is_some_and(|route| route.uses(stream))
         && flushed <= Some(StreamPosition { stream, slot })
 }

@@ -10,7 +10,7 @@ use tokio::sync::OnceCell;
 use windlass_base::{Sequence, ShardId, StreamPosition};
 use windlass_batch::Packed;
 use windlass_blob::Bucket;
-use windlass_catalog::Shard;
+use windlass_catalog::{Region, Shard};
 use windlass_log::LogError;
 use windlass_manifest::{Manifest, Slot, Unflushed};
 use windlass_segment::{Memtable, Segment, WriteOrder};
@@ -62,7 +62,7 @@ pub(super) async fn of(census: &Census, copies: &Copies<'_>, shard: &Shard) -> R
     }
     let mut gaps = Vec::new();
     match slots.get_or_try_init(|| settled(census, copies.bucket())).await? {
-        Some(slots) => replay.slots(slots, &Places::from_manifest(shard.range, &manifest.streamed)).await?,
+        Some(slots) => replay.slots(slots, &Places::from_manifest(shard.range, &manifest)).await?,
         None => gaps.push(NO_CATALOG.into()),
     }
     if let Some(first) = replay.damaged.first() {
@@ -104,7 +104,7 @@ struct Replay<'a> {
 impl Replay<'_> {
     /// By the rule of [`crate::wal::replay`], but past any damage.
     async fn wal(&mut self, log: &Unflushed) -> Result<(), Error> {
-        let Some(range) = log.visible.intersect(self.shard.range) else { return Ok(()) };
+        let Some(region) = log.visible.intersect(&self.shard.region()) else { return Ok(()) };
         let (cluster, incarnation) = (self.census.catalog.cluster(), log.incarnation);
         let listed = self.copies.bucket().list(&wal_directory(incarnation), None).await?;
         let slots =
@@ -123,7 +123,7 @@ impl Replay<'_> {
             let (own, mut is_whole) = (Vec::from_iter(own), index.is_ok());
             for entries in own.chunk_by(|a, b| a.stamp == b.stamp).collect::<Vec<_>>() {
                 let intact = entries.iter().filter_map(|entry| entry.rows(&copy).ok());
-                let rows = Vec::from_iter(intact.map(|rows| within(&(&rows).into(), range)));
+                let rows = Vec::from_iter(intact.map(|rows| within(&(&rows).into(), &region)));
                 is_whole &= rows.len() == entries.len();
                 self.add(entries[0].stamp, rows).await;
             }
@@ -145,7 +145,10 @@ impl Replay<'_> {
                 let unflushed = places.applied().iter().filter(|it| it.1 <= position(id));
                 for &(range, _) in unflushed.filter(|it| it.0.overlaps(&part.range)) {
                     match part.rows_in(&copy, place.clone()) {
-                        Ok(intact) => rows.push(within(&intact, range)),
+                        Ok(intact) => rows.push(within(
+                            &places.unflushed(position(id), &intact),
+                            &Region::new(&self.shard.order, range),
+                        )),
                         Err(_) => is_whole = false,
                     }
                 }

@@ -22,7 +22,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 use windlass_base::metrics::Counter;
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Env, Hasher};
 use windlass_blob::Bucket;
-use windlass_catalog::ShardRange;
+use windlass_catalog::Region;
 use windlass_segment::{Keep, RangeReader, Segment, SegmentError, Summary};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
@@ -187,9 +187,8 @@ impl StoredSegment {
     }
 
     pub fn for_engine(self: &Arc<Self>) -> Segment {
-        let range = Some(self.part.visible).filter(|&range| range != ShardRange::ALL);
-        let visible =
-            range.map(|range| Arc::new(move |table| range.hashes_of(table).map(Into::into)) as Keep);
+        let region = Some(self.part.visible.clone()).filter(|region| !region.is_all());
+        let visible = region.map(|region| Arc::new(move |table| region.places(table)) as Keep);
         Segment {
             summary: self.part.summary.clone(),
             reader: self.clone(),
@@ -273,8 +272,7 @@ impl RangeReader for StoredSegment {
         listing: &[u8],
         wanted: &dyn Fn(&Summary) -> bool,
     ) -> Result<Vec<Segment>, DecodeError> {
-        let parts =
-            self.part.listed(listing, ShardRange::ALL)?.into_iter().filter(|part| wanted(&part.summary));
+        let parts = self.part.listed(listing, &Region::ALL)?.into_iter().filter(|part| wanted(&part.summary));
         let within = self.within.as_ref().unwrap_or(&self);
         let listed = |part| Self {
             within: Some(within.clone()),

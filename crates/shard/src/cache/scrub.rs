@@ -42,7 +42,7 @@ impl StoredSegment {
         }
         // What a lost volume lists is found by a repair.
         if self.part.volume.is_some()
-            && let Ok(parts) = volume::contents(self.cache.cluster, self, tenure.shard.range).await
+            && let Ok(parts) = volume::contents(self.cache.cluster, self, &tenure.shard.region()).await
         {
             for part in parts {
                 Box::pin(Self::new(self.cache.clone(), self.database, part).scrub(owner, tenure)).await?;

@@ -50,7 +50,7 @@ fn load(tenure: &Tenure, sampled_above: f64) -> ShardLoad {
         && tenure.damage().is_none()
         && segments.iter().all(|segment| segment.damage().is_none());
     let inherits_from = is_sound.then(|| tenure.inherits_from()).flatten();
-    let stored_bytes = segments.iter().map(|segment| segment.part.bytes_in(tenure.shard.range)).sum();
+    let stored_bytes = segments.iter().map(|segment| segment.part.bytes_in(&tenure.shard.region())).sum();
     let contents = tenure.contents.lock();
     let points_per_second = contents.meter.points_per_second(now);
     ShardLoad {

@@ -26,6 +26,8 @@ const BUSY_BYTES: usize = 1 << 20;
 /// The share of the memory for unflushed rows that is kept for fetches on which a query waits.
 const KEPT_FOR_QUERIES: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// Between looks at a stream whose writer is about to end its generation. Each reply brings news of the catalog.
+const END_PAUSE: Duration = Duration::from_millis(3);
 /// Streamed rows rank above those of an earlier owner's WAL, and among themselves by the order in which they are applied.
 pub(super) const STREAMED: WriteOrder = WriteOrder { epoch: Epoch(1 << 62), slot: 0, position: 0 };
 
@@ -139,6 +141,9 @@ pub(crate) async fn catch_up_from(
         if has_rows && !has_memory(owner, Goal::Query) {
             continue;
         }
+        if !has_rows && owner.log.current().route(&view.shard).is_some_and(|it| it.awaits_end_of(stream.id)) {
+            sleep(owner.env.jitter(END_PAUSE)).await;
+        }
         mark = mark.or(is_last.then_some(StreamPosition { stream: stream.id, slot: fetched.settled }));
         for (want, run) in wants.iter().zip(fetched.runs) {
             match run {
@@ -210,7 +215,11 @@ async fn apply(owner: &Owner, view: &View, stream: StreamId, want: &Want, run: R
     poison::screen(owner, view, stream, &run.pieces).await;
     let (is_current, mut bytes, mut turn_ends) = (view.fetching.is_current.load(SeqCst), 0, BYTES_PER_TURN);
     let advance = |contents: &mut Contents, pieces: &[Piece], to| {
-        for Piece { stamp, fresh, rows, .. } in pieces.iter().filter(|piece| !piece.rows.is_empty()) {
+        for Piece { slot, stamp, fresh, rows } in pieces {
+            let rows = &contents.places.unflushed(StreamPosition { stream, slot: *slot }, rows);
+            if rows.is_empty() {
+                continue;
+            }
             (owner.config.on_apply)(rows.as_bytes().len());
             view.add(owner, contents, STREAMED, *stamp, rows, is_current || *fresh);
         }

@@ -1,7 +1,11 @@
 //! How far a shard has come in its streams. This does no I/O.
 
-use windlass_base::{StreamId, StreamPosition};
-use windlass_catalog::{Catalog, Route, ShardRange};
+use std::borrow::Cow;
+
+use windlass_base::{StreamId, StreamPosition, obeys};
+use windlass_batch::Packed;
+use windlass_catalog::{Catalog, Region, Route, ShardRange};
+use windlass_manifest::Manifest;
 
 /// For each part of a shard's range, the place before which all its rows have been applied. There is one part,
 /// except after a merge until both halves have caught up.
@@ -10,11 +14,13 @@ pub(crate) struct Places {
     applied: Vec<(ShardRange, StreamPosition)>,
     /// Every row before this is in a segment that the manifest lists.
     flushed: StreamPosition,
+    /// As [`Manifest::ahead`].
+    ahead: Vec<(Region, StreamPosition)>,
 }
 
 impl Places {
     /// Starts from what a manifest says. A range that it leaves out has flushed nothing.
-    pub fn from_manifest(range: ShardRange, streamed: &[(ShardRange, StreamPosition)]) -> Self {
+    pub fn from_manifest(range: ShardRange, Manifest { streamed, ahead, .. }: &Manifest) -> Self {
         let mut listed: Vec<_> =
             streamed.iter().filter_map(|(it, at)| Some((it.intersect(range)?, *at))).collect();
         listed.sort_by_key(|(range, _)| range.start);
@@ -27,7 +33,16 @@ impl Places {
             next = range.end;
         }
         applied.extend(gap(next, range.end).map(|gap| (gap, StreamPosition::default())));
-        Self { flushed: least(&applied), applied }
+        Self { flushed: least(&applied), applied, ahead: ahead.clone() }
+    }
+
+    /// The rows of the slot `at`, without those that the shards of an earlier order had flushed.
+    pub fn unflushed<'a>(&self, at: StreamPosition, rows: &'a Packed) -> Cow<'a, Packed> {
+        let flushed = || self.ahead.iter().filter(|it| at < it.1).map(|it| &it.0);
+        match flushed().next().filter(|_| obeys("A new order passes over what the old had flushed")) {
+            None => Cow::Borrowed(rows),
+            Some(_) => Cow::Owned(rows.of_series(|table, key| !flushed().any(|it| it.contains(table, key)))),
+        }
     }
 
     pub fn applied(&self) -> &[(ShardRange, StreamPosition)] {

@@ -61,7 +61,7 @@ impl Fetches {
 
 impl Heir {
     pub fn new(tenure: Arc<Tenure>, earlier: &[Unflushed]) -> Self {
-        Self { tenure, left: earlier.iter().copied().collect(), is_kept: false, damage: None }
+        Self { tenure, left: earlier.iter().cloned().collect(), is_kept: false, damage: None }
     }
 
     /// The log to read next.
@@ -79,7 +79,7 @@ impl Heir {
 
     /// Applies all its batches of one object, or none.
     fn apply(&mut self, owner: &Owner, slot: Slot, index: &[Entry], object: &Bytes) {
-        let log = self.left[0];
+        let log = self.left[0].clone();
         let own = index.iter().filter(|entry| (entry.shard, entry.epoch) == (log.shard, log.epoch));
         let batches = own.map(|entry| entry.rows(object).map(|rows| (entry.stamp, rows)));
         let batches: Vec<_> = match batches.collect() {
@@ -90,7 +90,7 @@ impl Heir {
         };
         for (stamp, rows) in batches {
             owner.metrics.replayed_bytes.inc_by(rows.as_bytes().len() as u64);
-            self.tenure.replay(stamp, &windlass_stream::within(&(&rows).into(), log.visible));
+            self.tenure.replay(stamp, &windlass_stream::within(&(&rows).into(), &log.visible));
             self.is_kept = true;
         }
         self.left[0].from = slot.next();
@@ -217,7 +217,7 @@ impl Replay<'_> {
         let largest = going.map(|heir| (heir.tenure.replayed_bytes(), heir)).max_by_key(|&(bytes, _)| bytes);
         if let Some((_, heir)) = largest.filter(|&(bytes, _)| bytes >= MIN_SPILL_BYTES) {
             // If it is fenced, its tenure has ended and it wants no more.
-            let _ = flush::replayed(self.owner, &heir.tenure, heir.left.iter().copied().collect()).await;
+            let _ = flush::replayed(self.owner, &heir.tenure, heir.left.iter().cloned().collect()).await;
         }
         self.owner.relieve_memory();
     }

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, Level, SeededHost, TableId, Task};
 use windlass_batch::{BatchId, Cause, Rows, RowsBuilder, SeriesKey, Value, Verdict};
 use windlass_blob::{Backend, Bucket, MemoryBackend};
-use windlass_catalog::{Catalog, Change, Position, SUPPORTED_LEVEL, Shard, ShardRange};
+use windlass_catalog::{Catalog, Change, Position, SUPPORTED_LEVEL, Shard};
 use windlass_gather::{Error, Frames, Query, Reader};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{MemoryHub, Network, Service};
@@ -46,6 +46,7 @@ pub struct Site {
     pub store: Arc<MemoryBackend>,
     store_clock: Arc<SeededHost>,
     hub: MemoryHub,
+    level: Level,
 }
 
 pub struct Node {
@@ -81,7 +82,13 @@ impl Site {
     pub fn new() -> Self {
         windlass_base::rules::allow_removal();
         let (env, hub, store_clock) = (Env::seeded(1), MemoryHub::default(), Arc::new(SeededHost::new(0)));
-        Self { env, store: Arc::new(MemoryBackend::new(Env::new(store_clock.clone()))), store_clock, hub }
+        Self {
+            env,
+            store: Arc::new(MemoryBackend::new(Env::new(store_clock.clone()))),
+            store_clock,
+            hub,
+            level: SUPPORTED_LEVEL,
+        }
     }
 
     /// A member that has nothing but a log.
@@ -101,15 +108,15 @@ impl Node {
         env: &Env,
         store: &Arc<MemoryBackend>,
         hub: &MemoryHub,
-        config: &Config,
+        (config, level): (&Config, Level),
         name: &str,
     ) -> Self {
         let (env, link, network) = (env.child(), Arc::new(Link::new(store.clone())), hub.network(name));
         let bucket = Bucket::new(&env, link.clone());
-        let log = join(&env, bucket.clone(), network.clone(), SUPPORTED_LEVEL, name).await;
-        if log.current().level() < SUPPORTED_LEVEL {
+        let log = join(&env, bucket.clone(), network.clone(), level, name).await;
+        if log.current().level() < level {
             let member = log.current().member_named("old").unwrap().incarnation;
-            let raise = Change::Raise { level: SUPPORTED_LEVEL, despite_hold: true };
+            let raise = Change::Raise { level, despite_hold: true };
             log.commit(vec![Change::Evict { member }, raise]).await.unwrap();
         }
         let reader = Reader::new(&env, network.clone(), log.clone());
@@ -136,24 +143,42 @@ impl Cluster {
         Self::on(Site::new(), config).await
     }
 
+    pub async fn at(level: Level, config: Config) -> Self {
+        Self::on(Site { level, ..Site::new() }, config).await
+    }
+
     pub async fn streamed(config: Config) -> Self {
         Self::with_config(config).await
     }
 
-    pub async fn on(Site { env, store, store_clock, hub }: Site, config: Config) -> Self {
-        let client = Node::start(&env, &store, &hub, &config, "client").await;
+    pub async fn on(Site { env, store, store_clock, hub, level }: Site, config: Config) -> Self {
+        let client = Node::start(&env, &store, &hub, (&config, level), "client").await;
         Self { env, config, store, store_clock, hub, client, next_batch: AtomicU64::new(1) }
     }
 
     pub async fn node(&self, name: &str) -> Node {
-        Node::start(&self.env, &self.store, &self.hub, &self.config, name).await
+        Node::start(
+            &self.env,
+            &self.store,
+            &self.hub,
+            (&self.config, self.client.log.current().level()),
+            name,
+        )
+        .await
     }
 
     /// A node whose wall clock is wrong by this many nanoseconds from its start.
     pub async fn node_with_clock_error(&self, name: &str, nanos: i64) -> Node {
         let host = SeededHost::new(self.env.random());
         host.set_clock_error(self.env.wall_nanos() - windlass_base::Host::wall_nanos(&host) + nanos);
-        Node::start(&Env::new(Arc::new(host)), &self.store, &self.hub, &self.config, name).await
+        Node::start(
+            &Env::new(Arc::new(host)),
+            &self.store,
+            &self.hub,
+            (&self.config, self.client.log.current().level()),
+            name,
+        )
+        .await
     }
 
     pub async fn commit(&self, change: Change) {
@@ -235,8 +260,7 @@ impl Cluster {
 
     /// A batch of those points that belong to `shard`.
     pub fn batch(&self, table: Table, shard: &Arc<Shard>, points: &[Point]) -> Batch {
-        let (id, rows) =
-            (BatchId(self.next_batch.fetch_add(1, Relaxed)), rows_within(table, shard.range, points));
+        let (id, rows) = (BatchId(self.next_batch.fetch_add(1, Relaxed)), rows_within(table, shard, points));
         Batch { id, rows, shard: shard.clone(), catalog: self.client.log.current() }
     }
 
@@ -311,11 +335,11 @@ pub async fn add_table(log: &Log, database: &str, name: &str) -> Table {
     Table { database, id: log.table(database, name).await.unwrap().unwrap().id }
 }
 
-pub fn rows_within(table: Table, range: ShardRange, points: &[Point]) -> Rows {
+pub fn rows_within(table: Table, shard: &Shard, points: &[Point]) -> Rows {
     let mut rows = RowsBuilder::default();
     for &(device, time, reading) in points {
         let key = SeriesKey::encode([(DEVICE, device.to_string().as_str())]);
-        if range.contains(table.id, windlass_batch::series_hash(&key)) {
+        if shard.range.holds(shard.order.position(table.id, &key)) {
             rows.push(table.id, &key, time, [(READING, Value::Integer(reading))]);
         }
     }

@@ -11,6 +11,7 @@ mod fencing;
 mod harness;
 mod merges;
 mod old_wals;
+mod partitions;
 mod past;
 mod queries;
 mod rollups;

@@ -56,7 +56,7 @@ impl Past {
     async fn claim(&mut self, shard: &Shard) {
         let (manifest, _) =
             self.shards.entry(shard.id).or_insert_with(|| (Manifest::empty(shard.id), Memtable::default()));
-        let (incarnation, from, visible) = (self.log.incarnation(), self.next_slot, ShardRange::ALL);
+        let (incarnation, from, visible) = (self.log.incarnation(), self.next_slot, ShardRange::ALL.into());
         manifest.logs.push(Unflushed {
             shard: shard.id,
             epoch: shard.epoch,
@@ -87,7 +87,7 @@ impl Past {
         let mut batches = Vec::new();
         for &(table, points) in writes {
             for shard in catalog.database(table.database).unwrap().shards() {
-                let (stamp, rows) = (catalog.sequence(), rows_within(table, shard.range, points));
+                let (stamp, rows) = (catalog.sequence(), rows_within(table, shard, points));
                 if !rows.is_empty() {
                     let order = WriteOrder { epoch: shard.epoch, slot: slot.0, position: 0 };
                     self.shards[&shard.id].1.append(order, stamp, &rows);
@@ -138,7 +138,7 @@ impl Past {
         self.shards.get_mut(&parent.id).unwrap().0.sealed = true;
         self.store_manifest(&parent).await;
         for half in [0, 1].map(|index| self.shard(table, index)) {
-            let mut inheritance = Inheritance::new(half.id, half.range);
+            let mut inheritance = Inheritance::new(half.id, &half.order, half.range);
             inheritance.offer(&self.shards[&parent.id].0);
             let mut manifest = inheritance.finish().unwrap();
             manifest.logs.iter_mut().for_each(|log| log.until = Some(self.next_slot));

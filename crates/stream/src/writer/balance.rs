@@ -48,9 +48,12 @@ impl Writer {
     async fn retire_when_due(&self) {
         let mut catalogs = self.node.log.subscribe_topology();
         let unsuited = async { drop(catalogs.wait_for(|catalog| self.should_leave(catalog)).await) };
+        let mut routes = self.node.log.subscribe_topology();
+        let awaited = async { drop(routes.wait_for(|catalog| catalog.is_end_awaited(self.stream.id)).await) };
         let retirement = tokio::select! {
             biased;
             () = unsuited => Retirement { leaves: true, handoffs: Vec::new() },
+            () = awaited => Retirement { leaves: false, handoffs: Vec::new() },
             handoffs = self.watch_load() => Retirement { leaves: false, handoffs },
         };
         self.close_intake(Some(retirement));

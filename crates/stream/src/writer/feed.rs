@@ -139,6 +139,9 @@ impl Writer {
     }
 
     async fn answer(&self, wants: &[Want], sequence: Sequence, way: Way) -> Option<Bytes> {
+        if wants.iter().any(|want| self.node.log.current().region(want.database, want.range).is_none()) {
+            self.node.log.catch_up(sequence).await.ok()?;
+        }
         let holes = match wants.iter().any(|want| want.from < self.generation.first_slot) {
             true => self.inherited().await?,
             false => Default::default(),
@@ -169,12 +172,14 @@ impl Writer {
         sequence: Sequence,
         way: Way,
     ) -> Bytes {
+        let catalog = self.node.log.current();
         let mut room = Room { bytes: REPLY_BYTES, parts: REPLY_PARTS };
         let (settled, mut found) = {
             let mut feed = self.feed.lock();
             let settled = *self.settled.borrow();
             let find = |want: &Want| {
-                if want.from < feed.floor {
+                // For a range of another order, the asker or this node has yet to hear of the change.
+                if want.from < feed.floor || catalog.region(want.database, want.range).is_none() {
                     return Err(Answer::Trimmed);
                 }
                 if let Some(slot) = hole(want) {
@@ -191,7 +196,8 @@ impl Writer {
                 // Each child of a split gets only its own share of what was sent to the parent.
                 if let Some(bytes) = bytes.as_mut().filter(|_| !want.range.covers(&found.part.range)) {
                     let rows = Packed::reopen(bytes.clone()).expect("they were checked on their way in");
-                    *bytes = within(&rows, want.range).as_bytes().clone();
+                    let region = catalog.region(want.database, want.range).expect("it was looked up above");
+                    *bytes = within(&rows, &region).as_bytes().clone();
                 }
                 payload += OFFER_BYTES + bytes.as_ref().map_or(0, Bytes::len);
             }
