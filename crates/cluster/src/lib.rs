@@ -18,6 +18,7 @@ mod probe;
 mod stand_in;
 mod steward;
 mod survey;
+mod tags;
 mod undo;
 mod upgrade;
 mod watched;

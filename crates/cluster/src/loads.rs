@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 
 use windlass_base::{Epoch, HashMap, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Member, Shard};
-use windlass_shard::Samples;
+use windlass_shard::{POINTS_PER_SCAN, Profile, Samples};
 
 /// What an idle shard weighs, in points a second, so that quiet shards are spread by their number.
 const IDLE_WEIGHT: u64 = 250;
-/// A small scan takes its owner about as long as applying and flushing this many points.
-const POINTS_PER_SCAN: u64 = 1_000;
+/// This many series, or stored bytes, weigh as much as a point a second, so that large shards are spread however quiet they are.
+const SERIES_PER_POINT: u64 = 20;
+const BYTES_PER_POINT: u64 = 160 << 10;
 /// A new owner's report of a lower load is believed only after this many rounds, since many senders write only every
 /// ten seconds.
 pub(crate) const SETTLING_ROUNDS: u32 = 2;
@@ -42,6 +43,8 @@ pub(crate) struct Load {
     pub samples: Samples,
     /// The ancestors whose objects it still needs. `None` unless it is serving and lacks no object.
     pub inherits_from: Option<Vec<ShardId>>,
+    /// Only at the level of partitions.
+    pub profile: Option<Profile>,
 }
 
 #[derive(Default)]
@@ -62,7 +65,19 @@ struct Known {
 }
 
 impl Load {
-    fn work(&self) -> u64 {
+    pub fn series(&self) -> u64 {
+        self.profile.as_ref().map_or(0, |it| it.series)
+    }
+
+    fn weight(&self) -> u64 {
+        let bulk = self
+            .profile
+            .as_ref()
+            .map(|it| it.series / SERIES_PER_POINT + self.stored_bytes / BYTES_PER_POINT);
+        self.work().saturating_add(bulk.unwrap_or(0))
+    }
+
+    pub fn work(&self) -> u64 {
         self.points_per_second.saturating_add(self.scans_per_second.saturating_mul(POINTS_PER_SCAN))
     }
 }
@@ -73,7 +88,7 @@ impl Loads {
     }
 
     pub fn weight(&self, shard: &Shard) -> u64 {
-        IDLE_WEIGHT + self.of(shard).map_or(0, Load::work)
+        IDLE_WEIGHT + self.of(shard).map_or(0, Load::weight)
     }
 
     /// The most work that it has had lately, once it has been watched for long enough.
@@ -83,7 +98,11 @@ impl Loads {
     }
 
     pub fn total_points_per_second(&self) -> u64 {
-        self.shards.values().map(|known| known.load.points_per_second).sum()
+        self.total(|load| load.points_per_second)
+    }
+
+    pub fn total(&self, of: impl Fn(&Load) -> u64) -> u64 {
+        self.shards.values().map(|known| of(&known.load)).sum()
     }
 
     /// How much a member should carry, beside one that is not pressed.
@@ -103,6 +122,10 @@ impl Loads {
                     .or_insert_with(|| Known { epoch: heir.epoch, ..Known::default() });
                 known.load.points_per_second += load.points_per_second / heirs.len() as u64;
                 known.load.scans_per_second += load.scans_per_second / heirs.len() as u64;
+                if let Some(profile) = &load.profile {
+                    known.load.stored_bytes += load.stored_bytes / heirs.len() as u64;
+                    known.load.profile.get_or_insert_default().series += profile.series / heirs.len() as u64;
+                }
             }
         }
     }

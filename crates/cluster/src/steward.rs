@@ -3,6 +3,8 @@
 //! The role needs no election, since it follows from the catalog. Two nodes that both believe they hold it
 //! do no harm: every move names the epoch it replaces, and the log refuses the second.
 
+mod partitions;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -58,6 +60,7 @@ impl Steward {
                 self.poll(),
                 self.rescue(),
                 self.evacuate(),
+                self.choose_orders(),
                 self.tidy(succeeds_another, &surges),
                 raise_after_soak(&self.log, self.node.config.soak)
             );
@@ -261,7 +264,9 @@ impl Steward {
         for change in changes {
             let taken = match change {
                 Change::Assign { shard, .. } | Change::Split { shard, .. } => vec![*shard],
-                Change::Reshard { parents, .. } => parents.iter().map(|parent| parent.0).collect(),
+                Change::Reshard { parents, .. } | Change::Repartition { parents, .. } => {
+                    parents.iter().map(|parent| parent.0).collect()
+                }
                 _ => Vec::new(),
             };
             for shard in taken.into_iter().filter_map(|id| catalog.shard(id)) {

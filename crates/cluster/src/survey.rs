@@ -7,9 +7,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{DecodeError, Env, Incarnation, Reader, ShardId, Writer};
+use windlass_base::{DecodeError, Env, Incarnation, Reader, ShardId, TableId, Writer};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Member, Position};
+use windlass_catalog::{Member, OrderId, Position};
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
 use windlass_shard::{Samples, ShardLoad, Shards};
@@ -82,6 +82,7 @@ impl Answerer {
                 stored_bytes: it.stored_bytes,
                 samples: it.samples,
                 inherits_from: it.inherits_from,
+                profile: it.profile,
             };
             (it.shard, load)
         };
@@ -140,12 +141,17 @@ async fn call(network: &dyn Network, member: &Member, request: Vec<u8>, patience
 }
 
 fn put_position(out: &mut Vec<u8>, at: Position) {
-    out.put_varint(at.table);
+    out.put_varint(u64::from(at.order.0) << u32::BITS | u64::from(at.table.0));
     out.put_u64(at.hash);
 }
 
 fn take_position(reader: &mut Reader<'_>) -> Result<Position, DecodeError> {
-    Ok(Position::new(reader.varint()?, reader.u64()?))
+    let high: u64 = reader.varint()?;
+    Ok(Position {
+        order: OrderId((high >> u32::BITS) as u32),
+        table: TableId(high as u32),
+        hash: reader.u64()?,
+    })
 }
 
 fn encode_report(report: &Report) -> Vec<u8> {
@@ -157,6 +163,9 @@ fn encode_report(report: &Report) -> Vec<u8> {
         }
         part.put_list(load.samples.positions().iter().copied(), put_position);
         load.inherits_from.put(&mut part);
+        if load.profile.is_some() {
+            load.profile.put(&mut part);
+        }
         out.put_bytes(&part);
     });
     out
@@ -174,6 +183,7 @@ fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
             stored_bytes: part.varint()?,
             samples: Samples::new(part.list(take_position)?),
             inherits_from: Wire::take(part)?,
+            profile: Wire::take(part).unwrap_or_default(),
         };
         Ok((shard, load))
     })?;
@@ -182,8 +192,6 @@ fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
 
 #[cfg(test)]
 mod tests {
-    use windlass_base::TableId;
-
     use super::*;
 
     const AT: Position = Position::new(TableId(5), 6);
@@ -196,6 +204,7 @@ mod tests {
             stored_bytes: 9,
             samples: Samples::new(vec![AT]),
             inherits_from: Some(vec![ShardId(2)]),
+            profile: None,
         };
         let report = Report { pressure: Some(99), shards: vec![(ShardId(3), load)] };
         let mut bytes = encode_report(&report);

@@ -4,9 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_base::Env;
+use windlass_base::{Env, TableId};
 use windlass_batch::Row;
-use windlass_catalog::Position;
+use windlass_catalog::{Order, OrderId, PlaceBy, Position};
+
+use crate::traffic::Sampler;
 
 /// A rate forgets a burst in about this long. Agents send every 10 s, which must look steady.
 const RATE_MEMORY: Duration = Duration::from_secs(20);
@@ -30,6 +32,8 @@ const MIN_SAMPLES: usize = 8;
 const PAUSE: Duration = Duration::from_secs(2);
 /// A cut falls between two tables if that moves it by no more than this share of a piece.
 const SLACK: f64 = 0.3;
+/// The same between two values of a tag, so only a value that is more than a piece is ever cut.
+const VALUE_SLACK: f64 = 0.5;
 
 pub(crate) struct Meter {
     points: Rate,
@@ -45,6 +49,8 @@ pub(crate) struct Meter {
     pub flooded: Option<Instant>,
     samples: VecDeque<Position>,
     bytes_to_sample: usize,
+    /// Only at the level of partitions.
+    pub sampler: Option<Sampler>,
 }
 
 /// A moving average of events a second.
@@ -90,15 +96,19 @@ impl Meter {
             flooded: None,
             samples: VecDeque::new(),
             bytes_to_sample: 0,
+            sampler: None,
         }
     }
 
     /// Perhaps samples a row. Returns its points, for [`Self::count`].
     #[inline]
-    pub fn see(&mut self, env: &Env, row: Row<'_>) -> usize {
+    pub fn see(&mut self, env: &Env, order: &Order, row: Row<'_>) -> usize {
+        if let Some(sampler) = self.sampler.as_mut().filter(|it| it.is_waiting()) {
+            sampler.see_next(env, row.table(), row.key());
+        }
         match self.bytes_to_sample.checked_sub(row.size()) {
             Some(left) => self.bytes_to_sample = left,
-            None => self.sample(env, Position::new(row.table(), row.hash())),
+            None => self.sample(env, order, row.table(), row.key()),
         }
         row.points()
     }
@@ -137,13 +147,14 @@ impl Meter {
         self.scans.add(now, 1);
     }
 
-    fn sample(&mut self, env: &Env, position: Position) {
+    fn sample(&mut self, env: &Env, order: &Order, table: TableId, key: &[u8]) {
         // A fixed stride would keep hitting the same devices of a batch that repeats.
         self.bytes_to_sample = (env.random() % (2 * SAMPLE_STRIDE)) as usize;
         if self.samples.len() == MAX_SAMPLES {
             self.samples.pop_front();
         }
-        self.samples.push_back(position);
+        self.samples.push_back(order.position(table, key));
+        self.sampler.iter_mut().for_each(|it| it.offer_row(env, table, key));
         self.sampled[SURGE_TICKS] += 1;
     }
 
@@ -191,11 +202,18 @@ impl Samples {
         for piece in 1..pieces {
             let (ideal, sample) = (piece as f64 / pieces as f64, samples[samples.len() * piece / pieces]);
             let miss = |cut: &(Position, f64)| (cut.1 - ideal).abs();
-            // Queries on a table that is not cut go to one owner.
-            let boundaries =
-                [sample.table, sample.table.next()].map(|table| with_share(Position::new(table, 0)));
-            let boundary = boundaries.into_iter().min_by(|a, b| miss(a).total_cmp(&miss(b)));
-            let cut = boundary.filter(|it| miss(it) <= SLACK / pieces as f64).unwrap_or(with_share(sample));
+            let nearest = |boundaries: [Position; 2], slack: f64| {
+                let boundary =
+                    boundaries.map(with_share).into_iter().min_by(|a, b| miss(a).total_cmp(&miss(b)));
+                boundary.filter(|it| miss(it) <= slack / pieces as f64)
+            };
+            // Queries on a table or a value that is not cut go to one owner.
+            let tables =
+                [sample.table, sample.table.next()].map(|table| Position { table, hash: 0, ..sample });
+            let [first, last] = [0, u64::MAX].map(|hash| PlaceBy::place_within(sample.hash, hash));
+            let values = [first, last.saturating_add(1)].map(|hash| Position { hash, ..sample });
+            let between_values = || nearest(values, VALUE_SLACK).filter(|_| sample.order != OrderId::HASH);
+            let cut = nearest(tables, SLACK).or_else(between_values).unwrap_or(with_share(sample));
             if cut.1 > cuts.last().map_or(0.0, |last| last.1) {
                 cuts.push(cut);
             }
@@ -206,8 +224,6 @@ impl Samples {
 
 #[cfg(test)]
 mod tests {
-    use windlass_base::TableId;
-
     use super::*;
 
     fn cuts_of(samples: impl Iterator<Item = (u32, u64)>, pieces: usize) -> Vec<(u32, u64)> {
@@ -222,6 +238,17 @@ mod tests {
         assert_eq!(cuts_of((0..100).map(|n| (1 + n as u32 / 90, n)), 2), [(1, 50)]);
         assert_eq!(cuts_of((0..100).map(|n| (1 + n as u32 / 72, n)), 4), [(1, 25), (1, 50), (2, 0)]);
         assert_eq!(cuts_of((0..100).map(|_| (1, 7)), 4), []);
+    }
+
+    #[test]
+    fn only_a_value_that_is_more_than_a_piece_is_cut() {
+        let cuts_within = |hot: u64| {
+            let hash = |n: u64| (n.saturating_sub(hot) / 9 + 1) << 32 | (n + 1);
+            let samples = (0..200).map(|n| Position { order: OrderId(1), table: TableId(1), hash: hash(n) });
+            Vec::from_iter(Samples::new(samples.collect()).cuts(4).iter().map(|cut| cut.0.hash as u32 > 0))
+        };
+        assert_eq!(cuts_within(0), [false; 3]);
+        assert_eq!(cuts_within(120), [true, true, false]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,6 +1,7 @@
 //! The handle that the rest of a node holds.
 
 mod load;
+pub(crate) mod profile;
 
 use std::cmp::Reverse;
 use std::sync::Arc;

@@ -206,7 +206,7 @@ impl View {
         let live = contents.live.get_or_insert_with(|| self.new_buffer());
         let mut points = 0;
         live.append(&self.memory, order, stamp, rows, |row| {
-            points += if new { contents.meter.see(&owner.env, row) } else { 0 }
+            points += if new { contents.meter.see(&owner.env, &self.shard.order, row) } else { 0 }
         });
         if new {
             contents.meter.count(Instant::now(), points);

@@ -4,7 +4,9 @@ use tokio::time::Instant;
 use windlass_base::{Epoch, ShardId};
 
 use super::Shards;
+use super::profile::Profile;
 use crate::meter::Samples;
+use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::view::Phase;
 
@@ -22,6 +24,8 @@ pub struct ShardLoad {
     pub samples: Samples,
     /// The ancestors whose objects it still needs, or has yet to delete. `None` unless it is serving and lacks no object.
     pub inherits_from: Option<Vec<ShardId>>,
+    /// Only at the level of partitions.
+    pub profile: Option<Profile>,
 }
 
 impl Shards {
@@ -31,7 +35,7 @@ impl Shards {
 
     /// With samples only for the shards that take more points a second than this.
     pub fn loads_sampled_above(&self, floor: f64) -> Vec<ShardLoad> {
-        self.tenures().iter().map(|tenure| load(tenure, floor)).collect()
+        self.tenures().iter().map(|tenure| load(&self.0, tenure, floor)).collect()
     }
 
     /// Waits until a shard's points a second leap to over `floor`.
@@ -44,13 +48,14 @@ impl Shards {
     }
 }
 
-fn load(tenure: &Tenure, sampled_above: f64) -> ShardLoad {
+fn load(owner: &Owner, tenure: &Tenure, sampled_above: f64) -> ShardLoad {
     let (now, segments) = (Instant::now(), tenure.segments());
     let is_sound = tenure.phase() == Phase::Serving
         && tenure.damage().is_none()
         && segments.iter().all(|segment| segment.damage().is_none());
     let inherits_from = is_sound.then(|| tenure.inherits_from()).flatten();
     let stored_bytes = segments.iter().map(|segment| segment.part.bytes_in(&tenure.shard.region())).sum();
+    let profile = Profile::of(owner, tenure, stored_bytes, sampled_above);
     let contents = tenure.contents.lock();
     let points_per_second = contents.meter.points_per_second(now);
     ShardLoad {
@@ -66,5 +71,6 @@ fn load(tenure: &Tenure, sampled_above: f64) -> ShardLoad {
             Samples::default()
         },
         inherits_from,
+        profile,
     }
 }
