@@ -7,6 +7,8 @@
  * Scenes:  TAKEOVER  the shard gets a second owner    TRIM   slots are deleted; another database writes
  *          DELETE    rows are deleted, then retired   RAISE  the old node is evicted, and the level rises
  *          FREE      with TRIM: a stuck shard holds the floor, and slots above it are freed
+ *          FOLLOW    the second node follows the shard, and never owns it
+ *          STEADY    no generation is sealed
  *          RIVALS    two nodes end a generation at once
  *          DRAIN     a writer ends its own            LOW_WATER  a writer forgets the IDs that a receiver is done with
  * NO_... takes one rule out. SHOW_... demands that a state is never reached, to prove that it is.
@@ -64,6 +66,8 @@ bit has_sealed[2];
 byte applied[2] = NONE, reported; /* The owners. */
 short rows[2];
 bit unflushed[2];
+byte basis_freed[GENERATIONS]; /* The catalog that the follower had before it read the manifest. */
+bit basis_retired;
 byte mark = NONE; /* The query that is running. */
 
 byte sent_after_delete, sent_after_eviction, purged; /* Only the checks read these. */
@@ -274,6 +278,11 @@ inline drain(g) {
 }
 
 #define HERE applied[o]
+#ifdef FOLLOW
+#define FOLLOWS (o == 1)
+#else
+#define FOLLOWS false
+#endif
 #ifdef NO_APPLY_ONLY_SETTLED
 #define IS_VALID(p) (GEN(p) < open -> SLOT(p) < end[GEN(p)] : HAS(present, p))
 #else
@@ -285,8 +294,15 @@ inline drain(g) {
 #define MAY_PASS(p) ((p) < floor)
 #elif defined(NO_TENURE_WITH_FREED)
 #define MAY_PASS(p) ((p) < floor && epoch == o || HAS(freed, p))
+#elif defined(NO_MANIFEST_AFTER_TRIM)
+#define MAY_PASS(p) ((p) < floor || HAS(freed, p))
 #else
-#define MAY_PASS(p) (((p) < floor || HAS(freed, p)) && epoch == o)
+#define MAY_PASS(p) (FOLLOWS -> HAS(basis_freed, p) : ((p) < floor || HAS(freed, p)) && epoch == o)
+#endif
+#ifdef NO_MANIFEST_AFTER_RETIREMENT
+#define MAY_ANSWER true
+#else
+#define MAY_ANSWER (!FOLLOWS || basis_retired == retired)
 #endif
 #ifdef NO_CATCH_UP
 #define CAUGHT_UP(p) true
@@ -303,6 +319,11 @@ inline drain(g) {
 #else
 #define MAY_REPORT !unflushed[o]
 #endif
+#ifdef NO_PROGRESS_ONLY_BY_OWNERS
+#define COUNTS true
+#else
+#define COUNTS !FOLLOWS
+#endif
 #ifdef NO_MARK
 #define HAS_REACHED_MARK true
 #else
@@ -317,7 +338,7 @@ inline drain(g) {
 /* An owner reports the position below which it has nothing unflushed. The floor may follow at any later time. */
 inline report(o) {
 #ifdef TRIM
-    if :: HERE > reported && MAY_REPORT -> reported = HERE :: else fi
+    if :: HERE > reported && COUNTS && MAY_REPORT -> reported = HERE :: else fi
 #else
     skip
 #endif
@@ -329,11 +350,19 @@ inline owner(o) {
         HERE == NONE && o <= epoch && o >= claim ->
         printf("owner %d claims the manifest\n", o);
         claim = o; HERE = watermark; rows[o] = segments }
+#ifdef FOLLOW
+    :: d_step { /* At any time. An older catalog would only allow it less. */
+        FOLLOWS ->
+        printf("the follower reads the manifest\n");
+        basis_retired = retired;
+        do :: i < GENERATIONS -> basis_freed[i] = freed[i]; i++ :: else -> break od;
+        i = 0; HERE = (watermark < floor -> floor : watermark); rows[o] = segments }
+#endif
     :: d_step { /* From the store, or from the writer's memory. */
         HERE != NONE && IS_VALID(HERE) && CAUGHT_UP(HERE) && (HAS(present, HERE) || SLOT(HERE) < settled[GEN(HERE)]) ->
         printf("owner %d applies slot %d.%d\n", o, GEN(HERE), SLOT(HERE));
         DEMAND(!(o == 0 && HAS(new_format, HERE)), unreadable_record);
-        if :: row[HERE] -> rows[o] = rows[o] << 3 | row[HERE]; unflushed[o] = 1 :: else fi;
+        if :: row[HERE] -> rows[o] = rows[o] << 3 | row[HERE]; unflushed[o] = !FOLLOWS :: else fi;
         HERE++; report(o) }
     :: d_step {
         HERE != NONE && IS_VALID(HERE) && !HAS(present, HERE) && MAY_PASS(HERE) ->
@@ -343,7 +372,7 @@ inline owner(o) {
         printf("owner %d leaves generation %d\n", o, GEN(HERE)); HERE = AT(GEN(HERE) + 1, 0); report(o) }
 #if defined(TAKEOVER) || defined(TRIM) || defined(DELETE) || defined(RAISE)
     :: d_step {
-        unflushed[o] && MAY_FLUSH ->
+        unflushed[o] && !FOLLOWS && MAY_FLUSH ->
         printf("owner %d flushes\n", o); segments = rows[o]; watermark = HERE; unflushed[o] = 0; report(o) }
 #endif
 #ifdef DELETE
@@ -354,15 +383,15 @@ inline owner(o) {
         do :: rest -> purged = purged | BIT(REQUEST(rest)); rest = rest >> 3 :: else -> break od;
         skip }
 #endif
-    :: d_step { /* Any follower may answer, even one that has lost the shard. */
-        mark != NONE && HERE != NONE && HAS_REACHED_MARK ->
+    :: d_step { /* Any of them may answer, even one that has lost the shard. */
+        mark != NONE && HERE != NONE && HAS_REACHED_MARK && MAY_ANSWER ->
         printf("owner %d answers %o\n", o, rows[o]);
         rest = rows[o];
         do
         :: rest ->
             DEMAND(!(sent_after_eviction & BIT(REQUEST(rest)) && ON_OLD_NODE(REQUEST(rest))), evicted_node_wrote);
             DEMAND(rest & 4 || !(sent_after_delete & BIT(REQUEST(rest))), later_write_deleted);
-            DEMAND(rest & 4 || !retired || purged & BIT(REQUEST(rest)), deleted_row_returned);
+            DEMAND(rest & 4 || !retired || purged & BIT(REQUEST(rest)) && (!FOLLOWS || basis_retired), deleted_row_returned);
             rest = rest >> 3
         :: else -> break
         od;
@@ -414,7 +443,10 @@ active proctype cluster() {
 #if GENERATIONS > 2
     :: generation(2)
 #endif
-    :: closer(0) :: owner(0) :: owner(1)
+    :: owner(0) :: owner(1)
+#ifndef STEADY
+    :: closer(0)
+#endif
 #ifdef RIVALS
     :: closer(1)
 #endif
