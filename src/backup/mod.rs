@@ -3,6 +3,7 @@
 mod family;
 mod lines;
 mod one_database;
+mod pin;
 mod sandbox;
 
 use std::path::{Path, PathBuf};
@@ -26,6 +27,7 @@ use crate::verify::backup::BackupBackend;
 const CONTENTS: Contents = Contents {
     cluster_after: |last, bucket| Box::pin(cluster_after(last, bucket)),
     stands_alone,
+    pin: |bucket| Box::pin(pin::take(bucket)),
     is_segment: audit::is_segment,
     fault_in: audit::fault_in,
     needs: |backup| Box::pin(needs(backup)),
@@ -112,6 +114,7 @@ const STANDING_ALONE: &[RecordId] = {
         HOLD,
         ROLL,
         BASELINE,
+        PIN,
     ]
 };
 

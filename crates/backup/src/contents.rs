@@ -17,6 +17,7 @@ use crate::take::{CATALOG_LOG, Run};
 use crate::{Backup, OBJECTS, read_copy};
 
 type Later<T> = LocalBoxFuture<'static, Result<T>>;
+type Pinned = Option<Box<dyn crate::Pin>>;
 /// A cluster, and the latest run of any node that it expects back. `None` if there is none, or nothing tells.
 type LastRun = Option<(ClusterId, Incarnation)>;
 
@@ -31,6 +32,8 @@ pub struct Contents {
     pub cluster_after: fn(Option<Backup>, Bucket) -> Later<ClusterId>,
     /// Whether an entry of the catalog's log is as true of the manifests and the WAL from before it as of later ones.
     pub stands_alone: fn(Bytes) -> bool,
+    /// Pins a bucket, unless its level is too low.
+    pub pin: fn(Bucket) -> Later<Pinned>,
     pub is_segment: fn(&str) -> bool,
     /// What an object's own checksums say against it.
     pub fault_in: fn(ClusterId, &str, &Bytes) -> Option<String>,
@@ -61,7 +64,7 @@ pub(crate) struct Candidate {
     pub has_members: bool,
 }
 
-fn is_manifest(key: &str) -> bool {
+pub(crate) fn is_manifest(key: &str) -> bool {
     key.ends_with("/manifest")
 }
 

@@ -13,6 +13,7 @@ mod contents;
 mod fetch;
 mod index;
 mod look;
+mod pinned;
 mod place;
 mod rest;
 mod restore;
@@ -33,6 +34,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::contents::{Contents, Needs};
 use self::index::{Entry, Index};
+pub use self::pinned::{Pin, Renewal};
 use self::place::Files;
 pub use self::place::Place;
 pub use self::restore::restore;

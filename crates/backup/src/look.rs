@@ -23,7 +23,7 @@ use crate::index::Index;
 use crate::source::{Listing, Source};
 use crate::take::{CATALOG_LOG, Run};
 
-const SHARDS: &str = "shard/";
+pub(crate) const SHARDS: &str = "shard/";
 pub(crate) const WAL: &str = "wal/";
 const STREAMS: &str = "wal/s";
 
@@ -45,7 +45,7 @@ fn replace(listing: &mut Listing, folder: &str, newer: &Listing) {
 }
 
 /// Of the key of an entry.
-fn number_of(key: &str) -> Option<u64> {
+pub(crate) fn number_of(key: &str) -> Option<u64> {
     key.strip_prefix(CATALOG_LOG)?.parse().ok()
 }
 
@@ -61,7 +61,7 @@ async fn list_each(source: &Source, folders: &BTreeSet<String>) -> Result<Listin
 
 /// A listing may pass a WAL object just before it lands, and then show a later one that counts on it. A second
 /// listing fills such holes.
-async fn list_wal(source: &Source) -> Result<Listing> {
+pub(crate) async fn list_wal(source: &Source) -> Result<Listing> {
     let mut wal = source.list(WAL).await?;
     let ends: BTreeMap<String, String> = wal.keys().map(|key| (directory(key).into(), key.clone())).collect();
     let is_hole = |key: &String| ends.get(directory(key)).is_some_and(|end| key < end);
@@ -103,7 +103,7 @@ impl Run {
 
     /// Brings the catalog in `state` to a form that is copied, and that gained only entries from one listing to the next.
     /// In one listing alone, the root may name a pack that came too late, or a key be freed whose pack did.
-    async fn catch_catalog(&mut self, source: &Source, state: &mut Listing) -> Result<bool> {
+    pub(crate) async fn catch_catalog(&mut self, source: &Source, state: &mut Listing) -> Result<bool> {
         let (first, second) = (source.list(CATALOG).await?, source.list(CATALOG).await?);
         let has_only_grown = first.iter().all(|(key, listed)| second.get(key) == Some(listed))
             && second.keys().all(|key| first.contains_key(key) || key.starts_with(CATALOG_LOG));

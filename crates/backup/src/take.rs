@@ -24,8 +24,8 @@ use crate::{
 };
 
 /// A bucket with no snapshots is looked at this many times, this far apart.
-const MAX_ROUNDS: usize = 300;
-const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
+pub(crate) const MAX_ROUNDS: usize = 300;
+pub(crate) const BETWEEN_ROUNDS: Duration = Duration::from_millis(200);
 
 pub(crate) const CATALOG_LOG: &str = "catalog/log/";
 const FIRST_ENTRY: &str = "catalog/log/00000000000000000001";
@@ -180,7 +180,7 @@ impl Run {
 
     /// Copies until one whole state of the bucket is held, and returns its index.
     pub(crate) async fn catch_up(&mut self, source: &Source) -> Result<Index> {
-        for _ in 0..MAX_ROUNDS {
+        for round in 0..MAX_ROUNDS {
             let listing = source.list("").await?;
             let has_log = |key: &String| key.starts_with(CATALOG_LOG);
             ensure!(
@@ -192,6 +192,12 @@ impl Run {
                 return index.context("the store's snapshot changed while it was read");
             }
             if let Some(index) = self.look(source, listing).await? {
+                return Ok(index);
+            }
+            // Only now, so that the backup of a cluster that rests writes nothing to it.
+            if round == 0
+                && let Some(index) = self.copy_under_a_pin(source).await?
+            {
                 return Ok(index);
             }
             tokio::time::sleep(BETWEEN_ROUNDS).await;

@@ -7,6 +7,7 @@
 mod close;
 mod emptied;
 mod retire;
+mod unpin;
 mod vouch;
 
 use std::sync::Arc;
@@ -40,6 +41,7 @@ pub fn start(env: &Env, bucket: Bucket, reader: Reader, clock: Arc<Clock>, flush
     let chores = Arc::new(Chores { env: env.clone(), bucket, log, reader, clock, interval: flush_interval });
     env.spawn(retire::run(chores.clone()));
     env.spawn(vouch::run(chores.clone()));
+    env.spawn(unpin::run(chores.clone()));
     env.spawn(async move { chores.patrol().await });
 }
 
@@ -57,7 +59,7 @@ impl Chores {
             let catalog = self.log.current();
             let topology = catalog.topology_sequence();
             let rested = clean.is_some_and(|(as_of, at)| as_of == topology && at.elapsed() < PATROL_EVERY);
-            if catalog.coordinator() != Some(self.log.incarnation()) || rested {
+            if catalog.coordinator() != Some(self.log.incarnation()) || rested || catalog.is_being_copied() {
                 continue;
             }
             let pass = async {

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use windlass_base::{ClusterId, Env, Seal};
 use windlass_blob::Bucket;
+use windlass_catalog::Catalog;
 use windlass_log::stored::is_sealed;
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{FileId, Manifest};
@@ -63,6 +64,13 @@ pub async fn needs(env: &Env, bucket: &Bucket) -> Result<Needs, Unfinished> {
         needs.faults.insert(finding.damage.key.clone(), finding.to_string());
     }
     Ok(needs)
+}
+
+/// Whether a key is of a slot or a seal of a generation whose end `catalog` has.
+pub fn is_of_ended_generation(catalog: &Catalog, key: &str) -> bool {
+    SlotId::parse(key).is_some_and(|slot| {
+        catalog.stream(slot.stream).is_some_and(|it| slot.generation < it.current().number)
+    })
 }
 
 /// What an object's own checksums say against it. The packs of a checkpoint have theirs in its root, and so pass.

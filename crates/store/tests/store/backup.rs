@@ -17,6 +17,7 @@ use crate::{check_samples, put_samples};
 
 /// Of a bucket with no segment store.
 const CONTENTS: Contents = Contents {
+    pin: |_| Box::pin(async { Ok(None) }),
     cluster_after: |last, bucket| Box::pin(cluster_after(last, bucket)),
     stands_alone: |entry| entry == "a column",
     is_segment: |_| false,
