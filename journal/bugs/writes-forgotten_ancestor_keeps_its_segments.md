@@ -16,7 +16,7 @@ which ancestors' folders are empty already. That alone did not pass either. Trac
 
 **Cost.** One more listing of each ancestor's folder that has segments, at each takeover. Ancestors are forgotten a split or merge later than before.
 
-**Not mended.** Segments that earlier releases left in this way stay until their database is dropped. The other three seeds left one segment of a flush that a crash cut short, in a shard that had
+**Not mended.** Segments that earlier releases left in this way needed [a fix of their own](erasing-forgotten_shard_keeps_deleted_rows.md). The other three seeds left one segment of a flush that a crash cut short, in a shard that had
 never flushed. That goes at the shard's next takeover, as designed.
 
 **Test.** `an_ancestor_is_not_forgotten_before_its_segments_are_deleted` in `tools/sim/tests/sim/moves.rs`, which never ended before the fix. There is no script on real processes.

@@ -255,6 +255,38 @@ def second_run(db: str, lines: list[str]) -> None:
         kill_and_pack(cluster, before=before, joined=joined)
 
 
+def split_and_merged(is_restarted: bool) -> None:
+    """A row was deleted after a split, and the shards merged. The restart comes before the parent's segment with that row is deleted."""
+    flags = ("--grace", "0s", "--flush-interval", "1h", "--split-above", "1000", "--balance-interval", "1s")
+    with up("--nodes", "2", "--store-nodes", "1", "--", *flags, binary=binary("0.6.0")) as cluster:
+        node, secret, rows = cluster.nodes[0], "name-of-a-patient", 0
+
+        def shards() -> int:
+            return len(backup.ask(cluster, "ward", "SELECT * FROM system.shards") or [])
+
+        save(cluster, node, "ward", f'bed,id=a patient="{secret}" 1')
+        flush(cluster)
+        while shards() < 2:
+            save(cluster, node, "ward", "\n".join(f"bed,id=d{n % 100} v=1 {n // 100}" for n in range(rows, rows + 2000)))
+            rows += 2000
+            time.sleep(0.1)
+        # So that every child has something to merge the parent's segments with.
+        save(cluster, node, "ward", "\n".join(f"bed,id=d{n} v=2 0" for n in range(100)))
+        need(call(cluster, node, "POST", "/api/v3/delete", {"db": "ward", "table": "bed", "tags": {"id": "a"}})[0] == 200, "the delete")
+        for each in cluster.nodes:
+            need(call(cluster, each, "POST", "/api/node/compact")[0] < 300, "a compaction")
+        if is_restarted:
+            backup.stop(cluster)
+            for each in cluster.nodes:
+                each.start()
+            wait_for("the nodes", lambda: all(each.ready() for each in cluster.nodes))
+        else:
+            wait_for("the deletion", lambda: len(main_bucket(cluster).keys("shard/1/1/")) == 1, 120)
+        wait_for("the merge", lambda: shards() == 1, 120)
+        time.sleep(3)
+        kill_and_pack(cluster, secret=secret, rows=rows)
+
+
 def empty_store() -> None:
     os.environ["WINDLASS_BINARY"] = str(binary("0.3.0"))
     with rig_of("store").store("---") as processes:
@@ -273,6 +305,8 @@ RECIPES = {
     "0.3.0-tenants": tenants,
     "0.3.0-backed-up": backed_up,
     "0.3.0-empty-store": empty_store,
+    "0.6.0-merged": partial(split_and_merged, False),
+    "0.6.0-restarted-and-merged": partial(split_and_merged, True),
     "32-long-log": long_log,
     "32-flushed": flushed,
     "32-unflushed": unflushed,

@@ -1,5 +1,6 @@
 //! Retries, and the settling of conditional puts.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -235,6 +236,30 @@ impl Bucket {
             next = page.next;
             if next.is_none() {
                 return Ok(listed);
+            }
+        }
+    }
+
+    /// As [`Self::list`], without the keys in the `spared` directories, of which none may lie in another. Each of those
+    /// costs a request at most, however much it holds.
+    pub async fn list_outside(
+        &self,
+        directory: &str,
+        spared: &BTreeSet<String>,
+    ) -> Result<Vec<Listed>, StoreError> {
+        let spared_for = |it: &Listed| {
+            spared.range::<String, _>(..=&it.key).next_back().filter(|spared| it.key.starts_with(*spared))
+        };
+        let (mut listed, mut after, mut next) = (Vec::new(), None, None);
+        loop {
+            let page = self.list_page(directory, after.as_deref(), next.as_deref()).await?;
+            let beyond = |last| Some(format!("{}~", spared_for(last)?)).filter(|beyond| *beyond > last.key);
+            let beyond = page.listed.last().and_then(beyond);
+            listed.extend(page.listed.into_iter().filter(|it| spared_for(it).is_none()));
+            match (page.next, beyond) {
+                (None, _) => return Ok(listed),
+                (page, None) => next = page,
+                (_, beyond) => (after, next) = (beyond, None),
             }
         }
     }

@@ -153,3 +153,54 @@ async fn a_throttled_folder_holds_up_neither_another_nor_its_own_reads() {
     };
     assert_eq!(tokio::join!(throttled, others).1, Duration::ZERO);
 }
+
+/// Lists two keys at a time, and counts its pages.
+struct Paged(MemoryBackend, Mutex<usize>);
+
+#[async_trait]
+impl Backend for Paged {
+    async fn get(&self, key: &str, range: Option<Range<u64>>) -> Result<Object, BackendError> {
+        self.0.get(key, range).await
+    }
+
+    async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {
+        self.0.put(key, body, condition).await
+    }
+
+    async fn delete(&self, key: &str) -> Result<(), BackendError> {
+        self.0.delete(key).await
+    }
+
+    async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError> {
+        self.0.list(directory, after).await
+    }
+
+    async fn list_page(
+        &self,
+        directory: &str,
+        after: Option<&str>,
+        page: Option<&str>,
+    ) -> Result<Page, BackendError> {
+        *self.1.lock() += 1;
+        let mut listed = self.list(directory, page.or(after)).await?;
+        let next = (listed.len() > 2).then(|| listed[1].key.clone());
+        listed.truncate(2);
+        Ok(Page { listed, next })
+    }
+}
+
+#[tokio::test]
+async fn a_listing_jumps_over_the_directories_that_it_spares() {
+    let env = Env::seeded(1);
+    let store = Arc::new(Paged(MemoryBackend::new(env.clone()), Mutex::new(0)));
+    let bucket = Bucket::new(&env, store.clone());
+    let wanted = ["s/1/a", "s/1/b", "s/1/c", "s/20/a", "s/4/a"];
+    let spared = ["s/2/", "s/3/"].map(String::from);
+    let many = spared.iter().flat_map(|directory| (0..50).map(move |n| format!("{directory}{n}")));
+    for key in many.chain(wanted.map(String::from)).chain(["s/3/~a", "s/3/~b"].map(String::from)) {
+        bucket.put(&key, Bytes::new()).await.unwrap();
+    }
+    let listed = bucket.list_outside("s/", &spared.into()).await.unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.key)), wanted);
+    assert_eq!(*store.1.lock(), 5);
+}

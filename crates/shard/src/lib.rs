@@ -27,6 +27,7 @@ mod erase;
 mod error;
 mod files;
 mod flush;
+mod forgotten;
 #[cfg(test)]
 mod format_tests;
 mod layout;

@@ -10,7 +10,7 @@
 //! A manifest lists all that its volumes do.
 //!
 //! A deletion that is missed costs only space, and the next takeover's sweep makes up for it. That looks only in the
-//! folders of the shard and its ancestors, so none is forgotten while it is [`Unswept`].
+//! folders of the shard and its ancestors, so none is forgotten while it is [`Unswept`]. [`crate::forgotten`] has the other folders.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
@@ -95,7 +95,7 @@ pub(crate) async fn after_compaction(
 }
 
 /// Waits for the scans that other tenures have under way, or are about to begin on what they have pinned.
-async fn outlast_unknown_scans(owner: &Owner, database: DatabaseId) {
+pub(crate) async fn outlast_unknown_scans(owner: &Owner, database: DatabaseId) {
     let begun_by = wait_for_pins(owner, Duration::ZERO).await;
     owner.reader.outlast_scans(database, begun_by).await;
 }

@@ -168,6 +168,7 @@ fn serve(owner: &Arc<Owner>, Recovered { tenure, replay_size }: Recovered) {
     tenure.env.spawn(compact::renew(owner.clone(), tenure.clone()));
     tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(crate::rollup::run(owner.clone(), tenure.clone()));
+    tenure.env.spawn(crate::forgotten::run(owner.clone(), tenure.shard.clone()));
     if has_flushed || replay_size != ReplaySize::Nothing || !tenure.segments().is_empty() {
         tenure.env.spawn(sweep::after_takeover(owner.clone(), tenure.clone()));
         tenure.env.spawn(warm::inherited(owner.clone(), tenure.clone()));

@@ -6,7 +6,7 @@
 
 pub mod pairing;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -138,9 +138,17 @@ impl<'a> Segments<'a> {
     /// What both tiers have in a directory, in key order.
     pub async fn list(self, directory: &str) -> Result<Vec<Listed>, StoreError> {
         let near = self.main.list(directory, None).await?;
-        let Some(far) = self.ask(|store| store.list(directory, None)).await? else { return Ok(near) };
-        let by_key: BTreeMap<_, _> = far.into_iter().chain(near).map(|it| (it.key.clone(), it)).collect();
-        Ok(by_key.into_values().collect())
+        Ok(united(near, self.ask(|store| store.list(directory, None)).await?))
+    }
+
+    /// The same for [`Bucket::list_outside`].
+    pub async fn list_outside(
+        self,
+        directory: &str,
+        spared: &BTreeSet<String>,
+    ) -> Result<Vec<Listed>, StoreError> {
+        let near = self.main.list_outside(directory, spared).await?;
+        Ok(united(near, self.ask(|store| store.list_outside(directory, spared)).await?))
     }
 
     /// Puts a segment where it belongs, in place of any other copy.
@@ -213,4 +221,10 @@ impl<'a> Segments<'a> {
     pub fn store(self) -> Option<&'a Bucket> {
         self.store.filter(|_| self.standing() >= Standing::Offered).map(|store| &store.bucket)
     }
+}
+
+fn united(near: Vec<Listed>, far: Option<Vec<Listed>>) -> Vec<Listed> {
+    let Some(far) = far else { return near };
+    let by_key: BTreeMap<_, _> = far.into_iter().chain(near).map(|it| (it.key.clone(), it)).collect();
+    by_key.into_values().collect()
 }

@@ -1,9 +1,11 @@
 //! Splitting shards many ways, and merging them.
 
-use windlass_base::{ColumnId, Env};
-use windlass_catalog::{Change, RowFilter};
+use windlass_base::{ColumnId, Env, ShardId};
+use windlass_blob::Bucket;
+use windlass_catalog::{Change, Position, RowFilter};
+use windlass_shard::manifest_key;
 
-use crate::harness::{Cluster, fleet, pass, points, scan, settle};
+use crate::harness::{Cluster, Node, Table, fleet, pass, points, scan, settle};
 
 #[tokio::test(start_paused = true)]
 async fn a_merge_shows_nothing_that_one_parent_had_overwritten_or_deleted() {
@@ -82,4 +84,64 @@ async fn a_merged_shard_that_was_never_claimed_can_be_split_again() {
     pass(60).await;
     cluster.reshard(table, &[&a, &a]).await;
     assert_eq!(cluster.read(table).await, fleet(1, 1));
+}
+
+/// A database of two shards on `node`, and their parent, whose one segment both list.
+async fn split_after_a_flush(cluster: &Cluster, node: &Node) -> (Table, ShardId) {
+    let table = cluster.table("db", node).await;
+    cluster.write(table, &fleet(1, 1)).await;
+    node.shards.flush_all().await;
+    let parent = cluster.shard(table).id;
+    cluster.reshard(table, &[node, node]).await;
+    pass(3).await;
+    (table, parent)
+}
+
+/// Makes two new shards without asking what their parents have yet to delete, as releases before 0.7.0 did.
+async fn forget(cluster: &Cluster, table: Table, ancestor: ShardId, owner: &Node) {
+    let parents = cluster.shards(table).iter().map(|shard| (shard.id, shard.epoch)).collect();
+    let children = vec![(Position::MIN, owner.id()), (Position::new(table.id, 1 << 62), owner.id())];
+    cluster.commit(Change::Reshard { parents, forgotten: vec![ancestor], children }).await;
+    pass(3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_segments_of_a_forgotten_shard_go_once_every_manifest_shows_that_they_may() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let (table, ancestor) = split_after_a_flush(&cluster, &a).await;
+    let left = cluster.segment_keys().await.remove(0);
+    cluster.write(table, &fleet(1, 2)).await;
+    a.shards.compact_all().await.unwrap();
+    cluster.kill(&a).await;
+    cluster.assign_all(&b).await;
+    forget(&cluster, table, ancestor, &b).await;
+
+    let bucket = Bucket::new(&cluster.env, cluster.store.clone());
+    let key = manifest_key(table.database, cluster.shards(table)[1].id);
+    let manifest = bucket.get(&key).await.unwrap().unwrap().body;
+    bucket.delete(&key).await.unwrap();
+    pass(300).await;
+    assert!(cluster.segment_keys().await.contains(&left));
+
+    bucket.put(&key, manifest).await.unwrap();
+    pass(300).await;
+    assert!(!cluster.segment_keys().await.contains(&left));
+    assert_eq!(cluster.read(table).await, fleet(1, 2));
+
+    // As by an owner that wakes from a long pause.
+    bucket.put(&left, "late".into()).await.unwrap();
+    pass(4000).await;
+    assert!(!cluster.segment_keys().await.contains(&left));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listed_segment_stays_even_if_its_shard_was_forgotten() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let (table, ancestor) = split_after_a_flush(&cluster, &a).await;
+    let listed = cluster.segment_keys().await;
+    forget(&cluster, table, ancestor, &a).await;
+    pass(300).await;
+    assert_eq!((cluster.segment_keys().await, cluster.read(table).await), (listed, fleet(1, 1)));
 }

@@ -1,0 +1,81 @@
+//! Deleting the segments of *forgotten* shards: those that no living shard has among its ancestors.
+//!
+//! [`crate::sweep`] never looks in their folders. Releases before 0.7.0 forgot a shard before its folder was empty, and
+//! an owner that was paused may put a segment there at any later time.
+//!
+//! Nothing needs such a segment:
+//!
+//! - **A manifest** lists only what its own shard has written, or what a manifest that it started from has listed. So once
+//!   no living shard's manifest names a shard that is not living, itself or for a volume, no later one can.
+//! - **A repair or a backup** needs only the folders of living shards and their ancestors, and a shard that has left
+//!   those never returns to them.
+//! - **A scan** that began before is waited for, as for any segment of another tenure.
+//!
+//! The catalog is read after the listing, so it knows every shard that had written by then.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use windlass_base::{DatabaseId, ShardId};
+use windlass_catalog::{Catalog, Position, Shard};
+
+use crate::layout::{FileId, database_directory, shard_directory};
+use crate::owner::Owner;
+use crate::{Error, sweep};
+
+const LOOK_EVERY: Duration = Duration::from_secs(3600);
+
+/// The owner of a database's first shard looks after the whole database, if that was ever split.
+pub(crate) async fn run(owner: Arc<Owner>, shard: Arc<Shard>) {
+    if shard.range.start != Position::MIN || shard.ancestors.is_empty() {
+        return;
+    }
+    loop {
+        sleep(owner.config.flush_interval).await;
+        match find(&owner, shard.database).await {
+            Ok(Some(garbage)) if garbage.is_empty() => sleep(LOOK_EVERY).await,
+            Ok(Some(garbage)) => {
+                sweep::outlast_unknown_scans(&owner, shard.database).await;
+                sweep::delete_segments(&owner, shard.database, garbage.into_iter()).await;
+            }
+            // Damage is its own shard's to report.
+            Ok(None) | Err(Error::Damage(_)) => {}
+            Err(error) => tracing::warn!(%error, "cannot look for the segments of former shards yet"),
+        }
+    }
+}
+
+/// `None` while a shard has no manifest to tell by.
+async fn find(owner: &Owner, database: DatabaseId) -> Result<Option<Vec<FileId>>, Error> {
+    // Their folders hold all of the history.
+    let spared = lineage(&owner.log.current(), database);
+    let spared = spared.into_iter().map(|shard| shard_directory(database, shard)).collect();
+    let listed = owner.bucket.segments().list_outside(&database_directory(database), &spared).await?;
+    let mut files: Vec<_> = listed.iter().filter_map(|listed| FileId::parse(&listed.key)).collect();
+    if files.is_empty() {
+        return Ok(Some(files));
+    }
+    let catalog = owner.log.fresh().await?;
+    let mut needed = lineage(&catalog, database);
+    // A later ID than any that the catalog has for this database would mean that the log has lost its end.
+    let newest = needed.last().copied();
+    for shard in shards(&catalog, database) {
+        let Some(stored) = owner.manifests(database).read_newest(shard.id, &catalog).await? else {
+            return Ok(None);
+        };
+        needed.extend(stored.manifest.inherits_from());
+    }
+    files.retain(|file| Some(file.shard) < newest && !needed.contains(&file.shard));
+    Ok(Some(files))
+}
+
+fn shards(catalog: &Catalog, database: DatabaseId) -> &[Arc<Shard>] {
+    catalog.database(database).map_or(&[], |database| database.shards())
+}
+
+/// The living shards and their ancestors.
+fn lineage(catalog: &Catalog, database: DatabaseId) -> BTreeSet<ShardId> {
+    shards(catalog, database).iter().flat_map(|it| it.ancestors.iter().copied().chain([it.id])).collect()
+}
