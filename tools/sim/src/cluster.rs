@@ -218,8 +218,10 @@ impl Sim {
         let mut freed = self.world.store.freed.subscribe();
         loop {
             freed.changed().await.expect("the world holds the sender");
-            for id in self.ready_nodes() {
-                let Some(session) = self.instance(id).node.session() else { continue };
+            // Ready or not: one that was paused amid a request to the store counts as blind.
+            let instances = self.instances.lock().clone();
+            for (id, instance) in instances.iter().filter(|(_, it)| !it.process.is_dead()) {
+                let Some(session) = instance.node.session() else { continue };
                 let next = session.log.current().sequence().next();
                 if session.log.halt().is_none() && freed.borrow().contains(&next) {
                     self.world
