@@ -69,6 +69,12 @@ groups:
         annotations:
           summary: An upgrade was never finished; see `windlass upgrade status`
 
+      - alert: WindlassReleaseDoubted
+        expr: max(windlass_release_doubted) == 1
+        for: 1m
+        annotations:
+          summary: The newest release looks bad; see `windlass upgrade status`
+
   - name: windlass-store
     rules:
       - alert: WindlassStoreProcessDown

@@ -170,9 +170,13 @@ impl Client {
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
-        let http = if has_tls(&self.url) { &self.secure } else { &self.plain };
-        let request = http.request(method, format!("{}{path}", self.url));
+        let request = self.without_token(method, path);
         if self.may_tell(&self.url) { request.bearer_auth(&self.token) } else { request }
+    }
+
+    pub fn without_token(&self, method: Method, path: &str) -> RequestBuilder {
+        let http = if has_tls(&self.url) { &self.secure } else { &self.plain };
+        http.request(method, format!("{}{path}", self.url))
     }
 
     /// Sends a request. A refusal becomes an error with the node's own reason.

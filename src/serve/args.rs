@@ -19,6 +19,10 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_NAME")]
     pub name: Option<String>,
 
+    /// The zone or rack that this node is in, for `upgrade roll --by-zone`
+    #[arg(long, env = "WINDLASS_ZONE", value_parser = windlass_store::parse_zone)]
+    pub zone: Option<String>,
+
     /// A folder for the disk cache. Nothing is lost with it [default: cache in memory only]
     #[arg(long, env = "WINDLASS_DIR")]
     pub dir: Option<PathBuf>,

@@ -30,6 +30,10 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_STORES as i64))]
     store_nodes: Option<u16>,
 
+    /// Deal the nodes and the store processes to this many zones in turn: a, b, c and so on
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=26))]
+    zones: Option<u8>,
+
     /// Where the data, the logs and cluster.json are kept
     #[arg(long, env = "WINDLASS_CLUSTER_DIR", default_value = DEFAULT_DIR)]
     dir: PathBuf,
@@ -96,6 +100,7 @@ pub async fn run(args: Args) -> Result<()> {
         dir: dir.clone(),
         port: args.port,
         nodes: args.nodes,
+        zones: args.zones,
         storage: args.storage(earlier.as_ref())?,
         serve_flags: args.serve_flags.clone(),
         serve_variables: [args.segment_store.variables(), vec![("WINDLASS_MIGRATE".into(), "true".into())]]

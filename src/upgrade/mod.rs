@@ -12,11 +12,13 @@ mod observer;
 pub mod older_nodes;
 mod overwrites;
 mod questions;
+mod remote_stores;
 mod restart;
 mod roll;
+mod store_roll;
 pub mod watch;
 
-use std::fmt::Write;
+use std::fmt::{Display, Write};
 
 use anyhow::{Result, ensure};
 use reqwest::Method;
@@ -118,15 +120,18 @@ async fn named_hold(client: Client, method: Method, parameters: &[(&str, &str)])
 }
 
 fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
+    let row = |name: &str, version: &str, level: &dyn Display, state: &str, zone: Option<&str>| {
+        [name, version, &level.to_string(), state, zone.unwrap_or("")].map(String::from)
+    };
     let members = view.nodes.iter().map(|node| {
         let role = if view.coordinator.as_ref() == Some(&node.name) { " (coordinator)" } else { "" };
-        [node.name.clone(), node.version.clone(), node.level.to_string(), format!("{}{role}", node.state)]
+        row(&node.name, &node.version, &node.level, &format!("{}{role}", node.state), node.zone.as_deref())
     });
-    let absent = view
-        .absent
-        .iter()
-        .map(|node| [node.name.clone(), node.version.clone(), node.level.to_string(), node.state.clone()]);
-    let rows: Vec<_> = [["NODE", "VERSION", "LEVEL", "STATE"].map(String::from)]
+    let absent =
+        view.absent.iter().map(|it| row(&it.name, &it.version, &it.level, &it.state, it.zone.as_deref()));
+    let has_zones =
+        view.nodes.iter().any(|it| it.zone.is_some()) || view.absent.iter().any(|it| it.zone.is_some());
+    let rows: Vec<_> = [row("NODE", "VERSION", &"LEVEL", "STATE", has_zones.then_some("ZONE"))]
         .into_iter()
         .chain(members)
         .chain(absent)

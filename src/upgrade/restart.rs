@@ -62,10 +62,6 @@ pub async fn shell(command: &str, name: &str, url: Option<&str>, patience: Durat
 }
 
 impl Restarter {
-    pub fn can_undo(&self) -> bool {
-        !matches!(self, Self::Commands { undo: None, .. })
-    }
-
     /// What goes on beside the roll's steps. It ends if the cluster is stopped.
     pub fn upkeep(&self, patience: Patience) -> impl Future<Output = ()> + use<> {
         let local = if let Self::Local(local) = self { Some(local.clone()) } else { None };

@@ -1,14 +1,16 @@
-//! The judgement of a roll, for upgrades that something else carries out, such as Kubernetes.
+//! The cluster's own judgement of a release, whoever restarts the nodes and whether or not they still watch.
 //!
-//! While any member supports more than is committed, the first of the newest ones measures the cluster as
-//! `upgrade roll` would. It restarts nothing. It only keeps the level from rising, so that a rollback stays possible.
+//! While releases differ or the level could rise, two nodes measure the cluster as `upgrade roll` would. They restart
+//! nothing. They only say what they find, and keep the level from rising, so that a rollback stays possible.
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use windlass_catalog::{Catalog, Change, Hold};
 use windlass_node::{Node, Session};
-use windlass_roll::{Baseline, Fault, Figures, Finding, KeptBaseline, Latencies, Roll, Strikes, judge};
+use windlass_roll::{
+    Baseline, Fault, Figures, Finding, KeptBaseline, Latencies, Roll, Strikes, Trial, judge, release,
+};
 use windlass_server::api::NodeView;
 
 use super::access::Access;
@@ -24,9 +26,10 @@ const WINDOWS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(10)]
 pub async fn run(node: Node, access: Access) {
     loop {
         sleep(LOOK_EVERY).await;
-        let Some(session) = node.session().filter(|session| is_judge(session)) else { continue };
+        let Some(session) = node.session() else { continue };
+        let Some(seat) = seat_of(&session) else { continue };
         match async { Fleet::open(access.client()?).await }.await {
-            Ok(fleet) => watch(&session, fleet).await,
+            Ok(fleet) => watch(&session, fleet, seat).await,
             Err(error) => {
                 tracing::warn!(%error, "cannot judge the new release: this node does not reach its own URL");
                 sleep(RETRY_AFTER).await;
@@ -35,25 +38,55 @@ pub async fn run(node: Node, access: Access) {
     }
 }
 
-fn is_judge(session: &Session) -> bool {
-    let catalog = session.log.current();
-    // Of equals, `max_by_key` takes the last, which here is the first to have joined.
-    let first = catalog.members().rev().max_by_key(|member| member.level);
-    first.is_some_and(|it| it.incarnation == session.incarnation && it.level > catalog.level())
-        && catalog.hold_named(Hold::ROLL).is_none()
+#[derive(PartialEq)]
+struct Seat {
+    /// The release on trial.
+    version: String,
+    level: u16,
+    /// A witness runs an earlier one, since the new one may be too sick to judge itself. It begins holds and ends none.
+    is_witness: bool,
+    /// The judging begins anew when a roll does or passes.
+    is_in_roll: bool,
 }
 
-async fn watch(session: &Session, mut fleet: Fleet) {
+fn seat_of(session: &Session) -> Option<Seat> {
     let catalog = session.log.current();
-    let Some(level) = catalog.member(session.incarnation).map(|me| me.level.0) else { return };
-    let is_new = |node: &NodeView| node.level >= level;
+    let (running, all) = (Trial::of_members(&catalog), Trial::of(&catalog));
+    let is_witness = all.earlier.first().is_some_and(|it| it.incarnation == session.incarnation);
+    let judge = running.newest.first().filter(|it| {
+        let is_open =
+            running.is_mixed() || it.level > catalog.level() || catalog.hold_named(Hold::FIGURES).is_some();
+        it.incarnation == session.incarnation && is_open
+    });
+    let tried = judge.or(all.newest.first().filter(|_| is_witness))?;
+    Some(Seat {
+        version: tried.version.clone(),
+        level: tried.level.0,
+        is_witness: judge.is_none(),
+        is_in_roll: catalog.hold_named(Hold::ROLL).is_some(),
+    })
+}
+
+async fn watch(session: &Session, mut fleet: Fleet, seat: Seat) {
+    let catalog = session.log.current();
+    let is_new = |node: &NodeView| release(&node.version, node.level) >= release(&seat.version, seat.level);
     let mut observer = Observer::new((session.soak / 8).clamp(WINDOWS[0], WINDOWS[1])).forgetful();
     let mut before =
-        baseline_of_roll(&catalog).or_else(|| kept_baseline(&catalog, level)).unwrap_or_default();
+        baseline_of_roll(&catalog, &seat.version).or_else(|| kept_baseline(&catalog)).unwrap_or_default();
     let (mut strikes, mut doubted_at) = (Strikes::default(), Instant::now());
-    while is_judge(session) {
+    let is_seated = || seat_of(session).as_ref() == Some(&seat);
+    while is_seated() {
+        if seat.is_witness && !Trial::of_members(&session.log.current()).is_mixed() {
+            // What has counted against a node is kept while it is evicted.
+            sleep(LOOK_EVERY).await;
+            _ = fleet.look().await;
+            continue;
+        }
         observer.prepare(&fleet.client, &names(&fleet.view, is_new), &mut before).await;
         let mut window = observer.watch(&mut fleet, is_new).await;
+        if !is_seated() {
+            break;
+        }
         // Restarts cannot be told from those of the upgrade, and each begins the soak anew in any case.
         window.crashed.clear();
         window.evicted.clear();
@@ -69,7 +102,9 @@ async fn watch(session: &Session, mut fleet: Fleet) {
             before.measure(&window, &on_trial);
         }
         let catalog = session.log.current();
-        keep_baseline(session, &catalog, &before).await;
+        if !seat.is_witness {
+            keep_baseline(session, &catalog, &before).await;
+        }
         if catalog.hold_named(Hold::FIGURES).is_some() {
             // A release may slow its own pings. They can spare it a hold, but not end one.
             let tried = window.nodes.iter_mut().filter(|(name, _)| on_trial.contains(name));
@@ -87,7 +122,10 @@ async fn watch(session: &Session, mut fleet: Fleet) {
                     Hold::new(name, "", evidence, chrono::Utc::now().timestamp()).put()
                 })
             }
-            None if doubted_at.elapsed() >= session.soak && strikes.clean_windows() > 0 => {
+            None if !seat.is_witness
+                && doubted_at.elapsed() >= session.soak
+                && strikes.clean_windows() > 0 =>
+            {
                 catalog.hold_named(Hold::FIGURES).map(|_| Hold::end(Hold::FIGURES))
             }
             None => None,
@@ -101,9 +139,9 @@ async fn watch(session: &Session, mut fleet: Fleet) {
 }
 
 /// What a roll to this release measured before it began.
-fn baseline_of_roll(catalog: &Catalog) -> Option<Baseline> {
+fn baseline_of_roll(catalog: &Catalog, version: &str) -> Option<Baseline> {
     let roll = catalog.roll().and_then(|json| serde_json::from_slice::<Roll>(json).ok());
-    roll.filter(|roll| roll.to == env!("CARGO_PKG_VERSION")).map(|roll| roll.before).filter(is_measured)
+    roll.filter(|roll| roll.to == version).map(|roll| roll.before).filter(is_measured)
 }
 
 fn is_measured(before: &Baseline) -> bool {
@@ -123,10 +161,10 @@ async fn keep_baseline(session: &Session, catalog: &Catalog, before: &Baseline) 
 }
 
 /// What an earlier judge measured. It may be of an upgrade that was rolled back long ago, so it yields to a new
-/// measurement if a node below `level` is left and no hold rests on it.
-fn kept_baseline(catalog: &Catalog, level: u16) -> Option<Baseline> {
+/// measurement if a node of an earlier release is left and no hold rests on it.
+fn kept_baseline(catalog: &Catalog) -> Option<Baseline> {
     let kept: KeptBaseline = serde_json::from_slice(catalog.baseline()?).ok()?;
-    let can_measure = catalog.members().any(|member| member.level.0 < level);
+    let can_measure = Trial::of_members(catalog).is_mixed();
     let is_needed = !can_measure || catalog.hold_named(Hold::FIGURES).is_some();
     (is_needed && kept.level == catalog.level().0).then_some(kept.before)
 }

@@ -15,7 +15,7 @@ use axum::response::{IntoResponse, Response};
 use reqwest::{Method, StatusCode};
 use serde_json::Value;
 use tokio::time::{sleep, timeout};
-use windlass_harness::Role;
+use windlass_harness::{Options, Role};
 
 use crate::support::{BINARY, Fixture, Ran, send};
 
@@ -211,6 +211,8 @@ async fn obey(cluster: &Fixture, arguments: &[&str]) -> (Ran, Vec<String>) {
             };
             obeyed.push(order.to_owned());
             let (name, node) = order.split_once(' ').unwrap();
+            let node =
+                &cluster.processes().into_iter().find(|it| it.name == node || it.url == node).unwrap().name;
             cluster.edit(node, |node| node.set_binary(&release(cluster, name))).unwrap();
             if cluster.is_running(node) {
                 cluster.drain(node).await.unwrap();
@@ -256,6 +258,89 @@ async fn a_roll_starts_what_is_down_stops_at_a_failed_command_and_resumes_where_
     cluster.drain("node3").await.unwrap();
     send(cluster.request(0, Method::POST, "/api/upgrade/forget?name=node2")).await.expect(409);
     assert!(!cluster.typed("upgrade forget node3").await.ok().contains("node3"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fleet_is_rolled_from_a_chosen_canary_zone_by_zone_past_a_dead_machine() {
+    let cluster = Fixture::start(5, &["--grace", "0s"]).await;
+    let roll = ["upgrade", "roll", "--no-judge", "--resume", "--exec", "echo sound $NODE_NAME >> orders"];
+    let roll =
+        async |flags: &str| obey(&cluster, &Vec::from_iter(roll.into_iter().chain(flags.split(' ')))).await;
+    assert!(roll("--by-zone").await.0.failed().contains("not started with --zone: node1"));
+    for (node, zone) in cluster.names(Role::Node).iter().zip(["a", "b"].iter().cycle()) {
+        cluster.edit(node, |node| node.set_flag("--zone", zone)).unwrap();
+        cluster.restart(node).await.unwrap();
+    }
+    cluster.drain("node3").await.unwrap();
+    let seen = view(&cluster).await;
+    assert_eq!([&seen["nodes"][1]["zone"], &seen["absent"][0]["zone"]], ["b", "a"]);
+    for (flags, cause) in [
+        ("--canary node9", "no node named"),
+        ("--canary node3", "is down"),
+        ("--canary node4", "--skip-down"),
+    ] {
+        assert!(roll(flags).await.0.failed().contains(cause));
+    }
+    assert_eq!(view(&cluster).await["upgrade"]["roll"], Value::Null);
+
+    for (stage, node) in [("canary", "sound node4"), ("zone", "sound node2")] {
+        let (ran, orders) = roll(&format!("--skip-down --by-zone --canary node4 --stop-after {stage}")).await;
+        assert!(ran.ok().contains("stopped as asked") && orders == [node], "{orders:?}");
+    }
+    let status = cluster.typed("upgrade status").await.ok();
+    assert!(status.contains("where it was told to") && !status.contains("No upgrade"), "{status}");
+    assert!(cluster.get(0, "/metrics").await.text.contains("windlass_roll{phase=\"stopped\"} 1"));
+    let (ran, mut orders) = roll("--skip-down --by-zone").await;
+    orders.sort();
+    assert!(ran.ok().contains("start them: node3") && orders == ["sound node1", "sound node5"], "{orders:?}");
+    assert!(cluster.typed("upgrade status").await.ok().contains("what was down: node3"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_same_command_rolls_the_store() {
+    let options =
+        Options { nodes: 1, store_nodes: 3, serve_flags: vec!["--grace=0s".into()], ..Options::new(BINARY) };
+    let cluster = Fixture::on(None, options).await;
+    cluster.write(0, "plant", "t v=1").await.expect(204);
+    let stores =
+        Vec::from_iter(cluster.processes().into_iter().filter(|it| it.role == Role::Store).map(|it| it.url));
+    let order = "echo sound $NODE_URL >> orders";
+    let roll = async |stores: &[String], command| {
+        let nodes = ["upgrade", "roll", "--no-judge", "--resume", "--exec", order];
+        obey(&cluster, &[&nodes[..], &["--store", &stores.join(","), "--store-exec", command]].concat()).await
+    };
+    let (ran, orders) = roll(&stores[1..], order).await;
+    assert!(ran.failed().contains("each process once") && orders.is_empty());
+    assert!(roll(&cluster.urls(), order).await.0.failed().contains("is not `windlass store`"));
+    // A command that fails is no fault of the release.
+    let (ran, orders) = roll(&stores, "false").await;
+    assert!(ran.failed().contains("run it again with --resume") && orders.len() == 1);
+
+    let (ran, orders) = roll(&stores, order).await;
+    ran.ok();
+    assert_eq!(orders, Vec::from_iter(stores.iter().map(|url| format!("sound {url}"))));
+    assert_eq!(cluster.count(0, "plant", "t").await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_canary_of_the_next_level_is_judged_after_its_roll_has_ended() {
+    let Ok(next) = std::env::var("WINDLASS_NEXT_BINARY") else {
+        return assert!(std::env::var_os("WINDLASS_NO_SKIPS").is_none(), "WINDLASS_NEXT_BINARY is not set");
+    };
+    let cluster = behind_proxies(Fixture::start(2, &["--grace", "0s", "--soak", "16s"]).await).await;
+    let binary = release_of(&next, &cluster, "failing");
+    let roll = format!("{ROLL} --binary {}", binary.display());
+    cluster.typed(&format!("{roll} --no-judge --canary node2 --stop-after canary")).await.ok();
+    let doubted = async {
+        while !cluster.get(0, "/metrics").await.text.contains("windlass_release_doubted 1") {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(PATIENCE, doubted).await.unwrap();
+    let status = cluster.typed("upgrade status").await.ok();
+    assert!(status.contains("is on trial at node2") && status.contains("failed, where"), "{status}");
+    assert!(cluster.typed(&format!("{roll} --resume")).await.failed().contains("the cluster found fault"));
+    assert_eq!(running(&cluster, &binary), 1);
 }
 
 #[tokio::test]

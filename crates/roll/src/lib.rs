@@ -12,10 +12,14 @@ mod figures;
 mod judge;
 mod state;
 mod step;
+mod trial;
+mod turns;
 mod version;
 
 pub use figures::{Baseline, Figures, KeptBaseline, Latencies, Question, Tally, Window};
 pub use judge::{Fault, Finding, Strikes, judge};
 pub use state::{Phase, Roll};
-pub use step::{Action, Node, Observation, Outcome, Plan, goes_back, step};
-pub use version::{keeps_bindings_to_itself, knows_bases, level_of};
+pub use step::{Action, Node, Observation, Outcome, Plan, Stage, goes_back, step};
+pub use trial::{Trial, release};
+pub use turns::due;
+pub use version::{keeps_bindings_to_itself, knows_bases, level_of, numbers, store_level_of};

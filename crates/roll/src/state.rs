@@ -24,6 +24,18 @@ pub enum Phase {
     Unknown,
 }
 
+impl Phase {
+    /// Each with its name in metrics.
+    pub const NAMED: [(Self, &str); 6] = [
+        (Self::Rolling, "rolling"),
+        (Self::RollingBack, "rolling_back"),
+        (Self::Passed, "passed"),
+        (Self::Rejected, "rejected"),
+        (Self::TurnedBack, "turned_back"),
+        (Self::Stopped, "stopped"),
+    ];
+}
+
 /// Stored as JSON, and read by other releases: each field has a default, and no name is used again.
 /// Release 0.5.0 clears the unnamed hold if it finds `took_hold`, so that is never written.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,6 +63,12 @@ pub struct Roll {
     pub unproven: usize,
     /// Nodes that crashed before their turn.
     pub bystanders: Vec<String>,
+    /// Those on trial that were down before their turn.
+    pub were_down: Vec<String>,
+    /// Nodes that were down at its end, and so were left as they were.
+    pub passed_over: Vec<String>,
+    /// Whether its command has ended because it was told to go no further.
+    pub is_waiting: bool,
     pub before: Baseline,
     /// Why the verdict is bad.
     pub evidence: Vec<String>,
@@ -103,7 +121,11 @@ impl Roll {
         match self.phase {
             Phase::Rolling => format!("A roll to {release} is under way: {progress}."),
             Phase::RollingBack => format!("A roll back to {release} has begun: {progress}."),
-            Phase::Passed => format!("The last roll, to {release}, passed."),
+            Phase::Passed if self.passed_over.is_empty() => format!("The last roll, to {release}, passed."),
+            Phase::Passed => format!(
+                "The last roll, to {release}, passed. It left out what was down: {}.",
+                some_of(&self.passed_over)
+            ),
             Phase::Rejected => {
                 format!(
                     "The last roll rejected {release}, and had yet to turn back {}.",
@@ -112,8 +134,9 @@ impl Roll {
             }
             Phase::TurnedBack => format!("The last roll rejected {release}, and turned it back."),
             Phase::Stopped => format!(
-                "A roll to {release} has stopped: {progress}. `windlass upgrade roll --resume` carries it on, and \
-                 `windlass upgrade resume roll` abandons it."
+                "A roll to {release} has stopped{}: {progress}. `windlass upgrade roll --resume` carries it on, and \
+                 `windlass upgrade resume roll` abandons it.",
+                if self.is_waiting { " where it was told to" } else { "" }
             ),
             Phase::Unknown => "A later release has begun a roll.".into(),
         }

@@ -1,6 +1,7 @@
 //! What a roll does next.
 
 use crate::judge::some_of;
+use crate::turns::{due, zone_in_hand};
 use crate::version::numbers;
 use crate::{Figures, Phase, Roll, Strikes, Window, judge};
 
@@ -23,24 +24,33 @@ pub struct Plan {
     pub pause: u32,
     pub judges: bool,
     pub can_undo: bool,
+    /// The node that goes first.
+    pub canary: Option<String>,
+    /// Each zone is finished before the next is begun.
+    pub by_zone: bool,
+    /// Nodes that are down stay as they are.
+    pub skips_down: bool,
+    pub stop_after: Option<Stage>,
+}
+
+/// A part of a roll, after which it can wait for the operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Canary,
+    Zone,
 }
 
 #[derive(Clone, Debug, Default)]
 pub struct Node {
     pub name: String,
     pub version: String,
+    /// Empty if it has named none.
+    pub zone: String,
     pub is_member: bool,
     /// Whether it coordinates or writes a stream. Such a node goes last, so that its role moves once.
     pub leads: bool,
     /// Whether it needs no restart, unless it is down.
     pub is_done: bool,
-}
-
-impl Node {
-    /// Nodes restart in this order. The newest go late, since they may be the only ones that can store the roll.
-    pub fn turn(&self) -> impl Ord + use<> {
-        (self.is_member, numbers(&self.version), self.leads)
-    }
 }
 
 /// The cluster as it is now, and what came of the last action.
@@ -158,6 +168,7 @@ fn judges(roll: &Roll, plan: &Plan) -> bool {
 
 /// Notes where a new roll starts from, and brings one that had stopped into line with what the nodes now run.
 fn begin(roll: &mut Roll, nodes: &[Node]) {
+    roll.is_waiting = false;
     if roll.from.is_empty() {
         let due = nodes.iter().filter(|node| !node.is_done).map(|node| &node.version);
         roll.from = due.max_by_key(|it| (**it != roll.to, numbers(it))).cloned().unwrap_or_default();
@@ -194,7 +205,8 @@ fn adopt(roll: &mut Roll, nodes: &[Node]) {
 
 /// What is down is started first, and alone. One node is always left running, if the cluster has several.
 fn turn_back(roll: &Roll, plan: &Plan, nodes: &[Node]) -> Action {
-    let (up, down): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.is_member);
+    let (up, mut down): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.is_member);
+    down.retain(|node| !plan.skips_down || roll.on_trial.contains(&node.name));
     let forgotten = roll.on_trial.iter().filter(|name| nodes.iter().all(|node| node.name != **name));
     let is_left = |name: &&String| !roll.stuck.contains(name);
     let mut names: Vec<_> =
@@ -247,9 +259,7 @@ fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Actio
         // An earlier command was cut short, and nobody knows how far it got with these.
         return Action::Restart(roll.restarting.clone());
     }
-    let mut due: Vec<_> = nodes.iter().filter(|node| !node.is_member || !node.is_done).collect();
-    due.retain(|node| !roll.on_trial.contains(&node.name));
-    due.sort_by_key(|node| node.turn());
+    let due = due(roll, plan, nodes);
     roll.unproven = roll.unproven.min(roll.on_trial.len());
     if roll.unproven > 0 && !checked {
         let needed = match roll.on_trial.len() {
@@ -265,24 +275,41 @@ fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Actio
         };
     }
     roll.unproven = 0;
+    roll.is_waiting = match plan.stop_after {
+        Some(Stage::Canary) => {
+            !roll.on_trial.is_empty() && due.iter().all(|node| plan.canary.as_ref() != Some(&node.name))
+        }
+        Some(Stage::Zone) => {
+            let zones = zone_in_hand(roll, nodes).zip(due.first().filter(|next| next.is_member));
+            checked && zones.is_some_and(|(zone, next)| next.zone != zone)
+        }
+        None => false,
+    };
+    if roll.is_waiting {
+        return Action::End;
+    }
     let Some(first) = due.first() else { return Action::Finish };
     if judges(roll, plan) && roll.latest.is_none() {
         return Action::Watch;
     }
     let under_a_tenth = nodes.len().saturating_sub(1) / 10;
     let width = match roll.on_trial.len() {
+        _ if plan.canary.as_ref() == Some(&first.name) || plan.stop_after == Some(Stage::Canary) => 1,
         _ if !judges(roll, plan) => usize::MAX,
         0 => 1,
         tried if tried < under_a_tenth => under_a_tenth - tried,
         _ => usize::MAX,
     };
     // Nothing that runs is stopped while another node is down.
-    let alike = due.iter().take_while(|node| node.is_member == first.is_member);
+    let alike = due
+        .iter()
+        .take_while(|node| node.is_member == first.is_member && (!plan.by_zone || node.zone == first.zone));
     roll.restarting =
         alike.take(width.min(widest(plan, nodes.len()))).map(|node| node.name.clone()).collect();
     let figures = roll.restarting.iter().filter_map(|name| roll.latest.as_ref()?.nodes.get(name));
     roll.before.own.add(&Figures::sum(figures));
     roll.on_trial.extend(roll.restarting.iter().cloned());
+    roll.were_down.extend(roll.restarting.iter().filter(|_| !first.is_member).cloned());
     (roll.unproven, roll.watched, roll.strikes) = (roll.restarting.len(), 0, Strikes::default());
     Action::Restart(roll.restarting.clone())
 }

@@ -1,12 +1,24 @@
 //! The order of releases.
 
-/// Each release up to this one, with the highest feature level that it supports.
-const LEVELS: [(&str, u16); 7] =
-    [("0.1.0", 22), ("0.2.0", 31), ("0.3.0", 32), ("0.4.0", 55), ("0.5.0", 67), ("0.6.0", 67), ("0.7.0", 67)];
+/// Each release up to this one, with the highest feature level and store level that it supports.
+const LEVELS: [(&str, u16, u16); 7] = [
+    ("0.1.0", 22, 1),
+    ("0.2.0", 31, 1),
+    ("0.3.0", 32, 1),
+    ("0.4.0", 55, 2),
+    ("0.5.0", 67, 2),
+    ("0.6.0", 67, 2),
+    ("0.7.0", 67, 3),
+];
 
 /// The feature level of a release, unless it is later than this one.
 pub fn level_of(version: &str) -> Option<u16> {
-    LEVELS.iter().find(|(release, _)| *release == version).map(|&(_, level)| level)
+    LEVELS.iter().find(|it| it.0 == version).map(|it| it.1)
+}
+
+/// Its store level.
+pub fn store_level_of(version: &str) -> Option<u16> {
+    LEVELS.iter().find(|it| it.0 == version).map(|it| it.2)
 }
 
 /// Whether this release can run a cluster whose level has been lowered.
@@ -14,7 +26,8 @@ pub fn knows_bases(version: &str) -> bool {
     numbers(version) >= numbers("0.7.0")
 }
 
-pub(crate) fn numbers(version: &str) -> Vec<u64> {
+/// Versions are ordered by these.
+pub fn numbers(version: &str) -> Vec<u64> {
     version.split(['.', '-']).map_while(|it| it.parse().ok()).collect()
 }
 

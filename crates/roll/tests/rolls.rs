@@ -1,10 +1,19 @@
 //! Whole rolls of imagined fleets.
 
 use windlass_roll::{
-    Action, Figures, KeptBaseline, Node, Observation, Outcome, Phase, Plan, Roll, Window, step,
+    Action, Figures, KeptBaseline, Node, Observation, Outcome, Phase, Plan, Roll, Stage, Window, step,
 };
 
-const JUDGED: Plan = Plan { batch: None, pause: 0, judges: true, can_undo: true };
+const JUDGED: Plan = Plan {
+    batch: None,
+    pause: 0,
+    judges: true,
+    can_undo: true,
+    canary: None,
+    by_zone: false,
+    skips_down: false,
+    stop_after: None,
+};
 
 /// One node's window: how long its requests take, how many in a hundred fail, and its cores.
 #[derive(Clone, Copy)]
@@ -24,17 +33,30 @@ fn figures(Health(seconds, failed, cores): Health) -> Figures {
 
 /// Returns the roll and its actions. `watch` is given the window's number and the nodes on trial, and edits a sound window.
 fn run(fleet: usize, plan: &Plan, watch: impl Fn(usize, &[String], &mut Window)) -> (Roll, Vec<Action>) {
-    let node = |n| Node {
+    carry_on(Roll::default(), &nodes(fleet), plan, watch)
+}
+
+fn nodes(fleet: usize) -> Vec<Node> {
+    let node = |n: usize| Node {
         name: format!("n{n}"),
         version: "1.0.0".into(),
+        zone: ["a", "b", "c"][n % 3].into(),
         is_member: true,
         leads: n == 0,
         is_done: false,
     };
-    let nodes: Vec<_> = (0..fleet).map(node).collect();
-    let (mut roll, mut outcome, mut actions) = (Roll::default(), Outcome::None, Vec::new());
+    (0..fleet).map(node).collect()
+}
+
+fn carry_on(
+    mut roll: Roll,
+    nodes: &[Node],
+    plan: &Plan,
+    watch: impl Fn(usize, &[String], &mut Window),
+) -> (Roll, Vec<Action>) {
+    let (mut outcome, mut actions) = (Outcome::None, Vec::new());
     loop {
-        let action = step(&mut roll, plan, Observation { nodes: nodes.clone(), outcome });
+        let action = step(&mut roll, plan, Observation { nodes: nodes.into(), outcome });
         outcome = match &action {
             Action::Watch => {
                 let nodes = nodes.iter().map(|node| (node.name.clone(), figures(SOUND))).collect();
@@ -149,6 +171,7 @@ fn what_is_down_starts_first_and_an_earlier_release_is_not_judged() {
 /// Nodes `n0`, `n1` and so on, in a roll that was asked for version 2. One whose version is empty is down.
 fn fleet(versions: &[&str]) -> Vec<Node> {
     let node = |(n, version): (usize, &&str)| Node {
+        zone: String::new(),
         name: format!("n{n}"),
         version: version.to_string(),
         is_member: !version.is_empty(),
@@ -236,4 +259,67 @@ fn the_stored_form_is_pinned_and_may_grow() {
     assert!(!serde_json::to_string(&earlier).unwrap().contains("took_hold"));
     let later: Roll = serde_json::from_str(r#"{"phase":"pondering","more":1}"#).unwrap();
     assert!(later.phase == Phase::Unknown && later.holds_level());
+}
+
+/// The zone of each step's nodes, with a space between steps.
+fn zones(actions: &[Action]) -> String {
+    let zone = |name: &String| ["a", "b", "c"][name[1..].parse::<usize>().unwrap() % 3];
+    let step = |it: &Action| {
+        if let Action::Restart(names) = it { Some(String::from_iter(names.iter().map(zone))) } else { None }
+    };
+    Vec::from_iter(actions.iter().filter_map(step)).join(" ")
+}
+
+fn stored(roll: &Roll) -> Roll {
+    serde_json::from_str(&serde_json::to_string(roll).unwrap()).unwrap()
+}
+
+#[test]
+fn zones_go_one_by_one_from_the_canarys() {
+    let plan = Plan { by_zone: true, canary: Some("n8".into()), ..JUDGED };
+    let (roll, actions) = run(18, &plan, |_, _, _| ());
+    assert_eq!((roll.phase, &*roll.on_trial[0]), (Phase::Passed, "n8"));
+    assert_eq!(zones(&actions), "c ccc cc bbb bbb aaa aaa");
+    assert_eq!(
+        zones(&run(9, &Plan { batch: Some(8), judges: false, ..plan }, |_, _, _| ()).1),
+        "c cc bbb aaa"
+    );
+}
+
+#[test]
+fn a_roll_waits_after_the_canary_and_after_each_zone() {
+    let (mut roll, mut told) = (Roll::default(), Vec::new());
+    for stage in [Stage::Canary, Stage::Canary, Stage::Zone, Stage::Zone, Stage::Zone] {
+        let plan = Plan { by_zone: true, stop_after: Some(stage), ..JUDGED };
+        let actions;
+        (roll, actions) = carry_on(stored(&roll), &nodes(6), &plan, |_, _, _| ());
+        told.push(zones(&actions));
+        assert_eq!((roll.is_waiting, roll.holds_level()), (told.len() < 5, told.len() < 5));
+    }
+    assert_eq!(told, ["b", "", "b", "c c", "a a"]);
+}
+
+#[test]
+fn a_node_that_is_started_out_of_turn_does_not_change_the_zone() {
+    let (mut nodes, plan) = (nodes(9), Plan { by_zone: true, ..JUDGED });
+    let first = carry_on(
+        Roll::default(),
+        &nodes,
+        &Plan { stop_after: Some(Stage::Canary), ..plan.clone() },
+        |_, _, _| (),
+    );
+    nodes[5].is_member = false;
+    let rest = carry_on(stored(&first.0), &nodes, &plan, |_, _, _| ());
+    assert_eq!([zones(&first.1), zones(&rest.1)], ["b", "c b b c c a a a"]);
+}
+
+#[test]
+fn what_is_down_is_left_out_of_a_roll_and_of_its_turning_back() {
+    let (mut nodes, plan) = (nodes(6), Plan { skips_down: true, ..JUDGED });
+    nodes[3].is_member = false;
+    let (roll, _) = carry_on(Roll::default(), &nodes, &plan, |_, _, _| ());
+    assert_eq!((roll.phase, roll.on_trial.join(" ")), (Phase::Passed, "n1 n2 n4 n5 n0".into()));
+    let (roll, actions) = carry_on(Roll::default(), &nodes, &plan, |_, tried, it| it.crashed = tried.into());
+    assert_eq!((roll.phase, actions.last()), (Phase::TurnedBack, Some(&Action::Undo(vec!["n1".into()]))));
+    assert!(!actions.contains(&Action::Undo(vec!["n3".into()])));
 }

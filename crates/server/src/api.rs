@@ -42,6 +42,7 @@ pub struct NodeView {
     pub url: String,
     pub version: String,
     pub level: u16,
+    pub zone: Option<String>,
     /// `active` or `draining`.
     pub state: String,
     /// Higher for each later join of any node.
@@ -56,6 +57,7 @@ pub struct AbsentView {
     pub name: String,
     pub version: String,
     pub level: u16,
+    pub zone: Option<String>,
     /// `left` or `evicted`.
     pub state: String,
 }

@@ -83,7 +83,8 @@ pub struct Args {
 }
 
 /// An empty one, as from a label that is not set, is the same as none.
-fn parse_zone(text: &str) -> Result<String, String> {
+/// Reads `--zone`.
+pub fn parse_zone(text: &str) -> Result<String, String> {
     let is_plain = text.len() <= 63 && text.bytes().all(|it| it.is_ascii_graphic());
     is_plain
         .then(|| text.to_owned())

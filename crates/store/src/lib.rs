@@ -37,7 +37,7 @@ mod staged;
 mod state;
 mod tls;
 
-pub use args::{Args, Latency};
+pub use args::{Args, Latency, parse_zone};
 
 /// The highest store level that this binary supports. It governs the store's files and the messages
 /// between its processes, and has nothing to do with the database's level.

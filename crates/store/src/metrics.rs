@@ -6,7 +6,7 @@ use std::time::Duration;
 use http::{Method, StatusCode};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
@@ -14,6 +14,8 @@ use crate::group::Group;
 use crate::router::Router;
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(Metrics::default);
+
+static RUN: LazyLock<u32> = LazyLock::new(rand::random);
 
 type RequestLabels = [(&'static str, &'static str); 2];
 
@@ -66,6 +68,10 @@ impl Metrics {
     pub fn render(&self, router: &Router) -> String {
         let mut registry = Registry::with_prefix("windlass_store");
         registry.register("request_seconds", "Time to answer an S3 request", self.requests.0.clone());
+        let build = Family::<_, Gauge>::default();
+        build.get_or_create(&[("version", env!("CARGO_PKG_VERSION"))]).set(1);
+        registry.register("build_info", "The release that runs here", build);
+        registry.register("run", "A number that each start of the process draws anew", ConstGauge::new(*RUN));
         if self.certificate_expiry.get() != 0 {
             let help = "When the certificate expires, in seconds since 1970";
             registry.register("tls_certificate_expiry_seconds", help, self.certificate_expiry.clone());

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, bail};
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -12,6 +12,7 @@ use windlass_local::{Process, Role, http_client};
 
 use super::Local;
 use crate::upgrade::restart::{POLL, Patience, Release};
+use crate::upgrade::store_roll::{StoreProcess, roll_stores};
 
 /// How often the store is asked whether a process that is not ready has been retired.
 const RETIREMENT_POLL: Duration = Duration::from_secs(1);
@@ -32,10 +33,10 @@ impl Store {
     }
 }
 
-struct StoreRoll<'a> {
+struct Rolled<'a> {
     local: &'a Local,
     patience: Patience,
-    stores: Vec<&'a Store>,
+    store: &'a Store,
 }
 
 /// A store process may have much to catch up on.
@@ -50,10 +51,11 @@ impl Local {
         let serving = self.serving_stores().await;
         let stores =
             self.stores.iter().filter(|store| serving.iter().any(|it| it.name == store.process.name));
-        let roll = StoreRoll { local: self, patience: for_stores(patience), stores: stores.collect() };
+        let stores =
+            Vec::from_iter(stores.map(|store| Rolled { local: self, patience: for_stores(patience), store }));
         let fault = tokio::select! {
-            fault = roll.run() => fault?,
-            trouble = roll.trouble() => bail!("{trouble}"),
+            fault = roll_stores(&stores) => fault?,
+            trouble = trouble(&stores) => bail!("{trouble}"),
         };
         if fault.is_none() {
             self.binaries.lock().set_on_trial(|_| true, false)?;
@@ -122,68 +124,38 @@ impl Local {
     }
 }
 
-impl StoreRoll<'_> {
-    async fn run(&self) -> Result<Option<String>> {
-        for (index, store) in self.stores.iter().enumerate() {
-            let (tried, untried) = (&self.stores[..index], &self.stores[index + 1..]);
-            self.until_ready(untried).await?;
-            let trial = async {
-                self.until_ready(tried).await?;
-                self.restart(store, Release::New).await?;
-                self.until_ready(tried).await?;
-                self.stores
-                    .iter()
-                    .find_map(|it| it.crash.get())
-                    .map_or(Ok(()), |crash| Err(anyhow!("{crash}")))
-            };
-            if let Err(fault) = trial.await {
-                let undone =
-                    self.turn_back().await.err().map(|it| format!("\nbut turning back failed: {it:#}"));
-                return Ok(Some(format!("{fault:#}{}", undone.unwrap_or_default())));
-            }
+async fn trouble(stores: &[Rolled<'_>]) -> String {
+    loop {
+        if let Some(trouble) = stores.iter().find_map(|it| it.store.trouble.lock().clone()) {
+            return trouble;
         }
-        Ok(None)
+        sleep(POLL).await;
+    }
+}
+
+impl StoreProcess for Rolled<'_> {
+    async fn until_ready(&self) -> Result<()> {
+        let (client, process) = (http_client(), &self.store.process);
+        self.local.unless_retired(process, process.wait_ready(&client, self.patience.whole, || false)).await
     }
 
-    async fn turn_back(&self) -> Result<()> {
-        for store in self.stores.iter().rev() {
-            if *store.is_on_trial.lock().await {
-                self.until_ready(self.stores.iter().filter(|it| it.process.name != store.process.name))
-                    .await?;
-                self.restart(store, Release::Earlier).await?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Stopping a store process while another is behind would stop the store.
-    async fn until_ready<'s>(&self, stores: impl IntoIterator<Item = &'s &'s Store>) -> Result<()> {
-        let client = http_client();
-        for Store { process, .. } in stores {
-            self.local
-                .unless_retired(process, process.wait_ready(&client, self.patience.whole, || false))
-                .await?;
-        }
-        Ok(())
-    }
-
-    async fn trouble(&self) -> String {
-        loop {
-            if let Some(trouble) = self.stores.iter().find_map(|it| it.trouble.lock().clone()) {
-                return trouble;
-            }
-            sleep(POLL).await;
-        }
-    }
-
-    async fn restart(&self, store: &Store, release: Release) -> Result<()> {
-        if self.local.is_retired(&store.process).await {
+    async fn restart(&self, release: Release) -> Result<()> {
+        let Self { local, patience, store } = *self;
+        if local.is_retired(&store.process).await {
             return Ok(());
         }
         let (mut is_on_trial, began) = (store.is_on_trial.lock().await, Instant::now());
         *is_on_trial = release == Release::New;
-        self.local.restart(&store.process.name, release, self.patience).await?;
+        local.restart(&store.process.name, release, patience).await?;
         println!("{}: ready again after {:.1?}", store.process.name, began.elapsed());
         Ok(())
+    }
+
+    async fn is_on_trial(&self) -> bool {
+        *self.store.is_on_trial.lock().await
+    }
+
+    async fn crash(&self) -> Option<String> {
+        self.store.crash.get().cloned()
     }
 }

@@ -46,6 +46,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
         url: member.url.clone(),
         version: member.version.clone(),
         level: member.level.0,
+        zone: catalog.zone_of(&member.name).map(String::from),
         state: member.state.as_str().into(),
         incarnation: member.incarnation.0,
         shards: catalog.shards_of(member.incarnation).count(),
@@ -60,6 +61,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
             name: node.name.clone(),
             version: node.version.clone(),
             level: node.level.0,
+            zone: catalog.zone_of(&node.name).map(String::from),
             state: state.into(),
         })
     });

@@ -7,7 +7,7 @@ use serde_json::Value;
 use windlass_catalog::{Catalog, Change, Hold, MAX_HOLDS, MAX_NAME_BYTES};
 use windlass_door::{Caller, commit, commit_unsigned, timestamp};
 use windlass_node::Session;
-use windlass_roll::{Phase, Roll};
+use windlass_roll::{Phase, Roll, numbers};
 
 use super::input::{Document, Parameters};
 use super::{Shared, cluster};
@@ -125,7 +125,9 @@ pub(super) async fn save_roll(
     }
     let is_news = stored.as_ref().is_none_or(|it| (it.phase, &it.driver) != (roll.phase, &roll.driver));
     let mut newer = catalog.members().filter(|member| member.level > catalog.level());
-    let is_replaced = !roll.holds_level() && newer.all(|member| roll.restarting.contains(&member.name));
+    let is_replaced = !roll.holds_level()
+        && numbers(&roll.to) <= numbers(&roll.from)
+        && newer.all(|member| roll.restarting.contains(&member.name));
     if is_replaced || (is_news && roll.phase == Phase::Passed && roll.was_compared) {
         // The release that the nodes judged is leaving its last nodes, or has now been judged in full.
         let judged =

@@ -65,6 +65,7 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
     if let Some(session) = server.door.node.session() {
         let catalog = session.log.current();
         let own = catalog.member(session.incarnation);
+        super::upgrade::publish_metrics(metrics, &session, &catalog);
         set("members", "Nodes in the cluster", catalog.members().len());
         set(
             "absent_nodes",

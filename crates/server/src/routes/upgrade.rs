@@ -5,13 +5,16 @@ use std::time::Duration;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::Uri;
+use prometheus_client::metrics::family::Family;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use windlass_base::Level;
-use windlass_catalog::{Catalog, Change, Hold, SUPPORTED_LEVEL, records};
+use windlass_base::metrics::{Gauge, Metrics};
+use windlass_catalog::{Catalog, Change, Hold, RosterEntry, SUPPORTED_LEVEL, records};
 use windlass_cluster::{Outlook, UpgradeStatus};
 use windlass_door::{commit, patiently, timestamp};
 use windlass_node::Session;
+use windlass_roll::{Phase, Trial};
 
 use super::configure::find_table;
 use super::input::parameters;
@@ -139,8 +142,12 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
     let mut blockers: Vec<_> = blockers.into_iter().map(|blocker| blocker.name).collect();
     blockers.sort();
     let rises_at = if let Outlook::RisesAt(time) = outlook { Some(timestamp(time)) } else { None };
+    let trial = describe_trial(catalog);
     const FINALIZE: &str = "`windlass upgrade finalize` raises it now.";
     let (outlook, summary) = match outlook {
+        Outlook::Current if trial.is_some() || catalog.hold_named(Hold::ROLL).is_some() => {
+            ("current", "No node supports more than the committed level.".into())
+        }
         Outlook::Current => {
             ("current", "No upgrade is in progress: every node is at the committed level.".into())
         }
@@ -174,12 +181,47 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
         supported_level: supported.0,
         newest_level: newest.0,
         outlook: outlook.into(),
-        summary,
+        summary: trial.iter().fold(summary, |outlook, trial| format!("{trial} {outlook}")),
         rises_at,
         blockers,
         unlocks: records::unlocked_between(committed, newest).map(|record| record.feature.into()).collect(),
         holds: holds::describe_holds(catalog),
         roll: holds::describe_roll(session, catalog),
+    }
+}
+
+fn describe_trial(catalog: &Catalog) -> Option<String> {
+    let trial = Some(Trial::of(catalog)).filter(Trial::is_mixed)?;
+    let names = |nodes: &[&RosterEntry]| some_of(&Vec::from_iter(nodes.iter().map(|node| node.name.clone())));
+    let finding = match (trial.doubt(), trial.crashed()) {
+        (Some(hold), _) => format!("the cluster has found fault with it: see the hold `{}`", hold.name),
+        (None, crashed) if !crashed.is_empty() => format!("{} went down on it", names(&crashed)),
+        (None, _) => "the cluster has found no fault with it so far".into(),
+    };
+    Some(format!(
+        "Release {} is on trial at {}, and {finding}.",
+        trial.newest[0].version,
+        names(&trial.newest)
+    ))
+}
+
+pub(super) fn publish_metrics(metrics: &Metrics, session: &Session, catalog: &Catalog) {
+    let set = |name, help, value: usize| metrics.gauge(name, help).set(value as i64);
+    let (trial, roll) = (Trial::of(catalog), holds::describe_roll(session, catalog));
+    let on_trial = if trial.is_mixed() { trial.newest.len() } else { 0 };
+    set("nodes_on_trial", "Nodes of the newest release, while others run an earlier one", on_trial);
+    let is_doubted = trial.doubt().is_some() || trial.is_mixed() && !trial.crashed().is_empty();
+    set("release_doubted", "Whether the cluster has found fault with the newest release", is_doubted.into());
+    set(
+        "roll_restarted_nodes",
+        "Nodes that the latest roll has restarted",
+        roll.as_ref().map_or(0, |it| it.restarted),
+    );
+    let phases = metrics.metric("roll", "1 for the phase of the latest roll", Family::<_, Gauge>::default);
+    for (phase, name) in Phase::NAMED {
+        phases
+            .get_or_create(&[("phase", name)])
+            .set(roll.as_ref().is_some_and(|it| it.phase == phase).into());
     }
 }
 

@@ -1,22 +1,25 @@
 //! `windlass upgrade roll`: carries out what [`windlass_roll::step`] decides, and keeps its state in the catalog.
 
-use std::num::NonZeroUsize;
-use std::path::PathBuf;
+mod args;
+mod obstacles;
+
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use windlass_roll::{Action, Node, Observation, Outcome, Phase, Plan, Roll, goes_back, judge, step};
+use windlass_roll::{Action, Node, Observation, Outcome, Phase, Roll, due, goes_back, judge, step};
 
+pub use self::args::Args;
+use self::obstacles::{check_order, check_soak};
 use super::fleet::Fleet;
 use super::ledger::Ledger;
 use super::levels::check_release;
 use super::local::Local;
 use super::observer::Observer;
+use super::remote_stores::RemoteStores;
 use super::restart::{POLL, Patience, Release, Restart, Restarter, shell};
 use crate::client::{Client, Connection};
-use crate::up::DEFAULT_DIR;
 
 const PATIENCE: Patience = Patience { whole: Duration::from_secs(300), start: Duration::from_secs(40) };
 /// A step may wait for the other nodes, for its command and for its own nodes before the roll is saved again.
@@ -24,62 +27,12 @@ const WAITS_IN_A_STEP: u32 = 3;
 const SLACK_MINUTES: i64 = 3;
 const SHORTEST_WINDOW: Duration = Duration::from_millis(500);
 
-#[derive(clap::Args)]
-pub struct Args {
-    /// A shell command that restarts one node into the new release. It is given $NODE_NAME, $NODE_HOST and $NODE_URL.
-    /// Without it, the cluster that `up` runs in --dir is restarted, its store included
-    #[arg(long, value_name = "COMMAND", conflicts_with_all = ["binary", "dir"])]
-    exec: Option<String>,
-
-    /// The same for the earlier release. After a bad verdict it is run for each node that was restarted
-    #[arg(long, value_name = "COMMAND", requires = "exec")]
-    undo_exec: Option<String>,
-
-    /// A shell command that is run for each restarted node before the next step. If it fails, the verdict is bad
-    #[arg(long, value_name = "COMMAND")]
-    check: Option<String>,
-
-    /// The folder of a cluster started with `up`
-    #[arg(long, default_value = DEFAULT_DIR)]
-    dir: PathBuf,
-
-    /// The binary that such a cluster is to run [default: each process's present path]
-    #[arg(long)]
-    binary: Option<PathBuf>,
-
-    /// Pass over nodes that run this version, and stop if a restarted one runs another
-    #[arg(long, value_name = "VERSION")]
-    to: Option<String>,
-
-    /// The most nodes that restart at once [default: a sixth of them]
-    #[arg(long, value_name = "N")]
-    batch: Option<NonZeroUsize>,
-
-    /// The least time for which each step is watched before the next
-    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
-    pause: Duration,
-
-    /// The time over which figures are compared. Three bad windows make a verdict
-    #[arg(long, default_value = "4s", value_parser = humantime::parse_duration)]
-    window: Duration,
-
-    /// Compare nothing: only a node that does not come back, or --check, makes a bad verdict
-    #[arg(long)]
-    no_judge: bool,
-
-    /// How long a node may take to come back [default: 5m, of which 40s once it has stopped and its command has ended]
-    #[arg(long, value_parser = humantime::parse_duration)]
-    timeout: Option<Duration>,
-
-    /// Carry on a roll that stopped, or its turning back. A MARK passes over the nodes that have joined since it was printed
-    #[arg(long, value_name = "MARK")]
-    resume: Option<Option<u64>>,
-}
-
 struct Driver<'a> {
     args: &'a Args,
     patience: Patience,
     restarter: Restarter,
+    /// The store processes that --store-exec restarts.
+    stores: Option<RemoteStores>,
     fleet: Fleet,
     observer: Observer,
     roll: Roll,
@@ -128,12 +81,21 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
         size == 1 || args.batch.is_none_or(|batch| batch.get() < size),
         "--batch must leave a node running"
     );
+    let stores = args.store_exec.clone().map(|exec| RemoteStores {
+        client: fleet.client.clone(),
+        urls: args.store_urls.clone(),
+        exec,
+        undo: args.store_undo_exec.clone(),
+        wanted: args.to.clone(),
+        patience: patience.whole,
+    });
     let observer = Observer::new(args.window);
     let (roll, cut_short, was_judged, obstacle) = Default::default();
     let mut driver = Driver {
         args: &args,
         patience,
         restarter,
+        stores,
         fleet,
         observer,
         roll,
@@ -189,12 +151,18 @@ impl Driver<'_> {
         // Whatever has become of a rejected binary, it must not keep the roll from turning back.
         if !(resumes && unfinished.phase == Phase::Rejected) {
             check_release(&self.fleet.view, self.wanted.as_deref())?;
+            if let Some(stores) = &self.stores {
+                stores.check().await?;
+            }
             if let Restarter::Local(local) = &self.restarter {
                 let installed = local.prepare(&self.fleet.view).await?;
                 self.wanted = self.wanted.take().or(installed);
             }
         }
         if resumes {
+            if unfinished.phase == Phase::Rolling && !goes_back(&unfinished) && !args.no_judge {
+                check_soak(&self.fleet.view)?;
+            }
             println!("carrying on. {}", unfinished.summary());
             self.cut_short.clone_from(&unfinished.restarting);
             self.roll = unfinished;
@@ -204,12 +172,16 @@ impl Driver<'_> {
         if let Some(wanted) = self.wanted.as_ref().filter(|_| self.roll.phase != Phase::Rejected) {
             self.roll.to.clone_from(wanted);
         }
+        let (plan, nodes) = (args.plan(), self.nodes());
+        if self.roll.phase != Phase::Rejected {
+            check_order(&self.roll.on_trial, &plan, &nodes)?;
+        }
         self.roll.was_compared &= !args.no_judge;
         let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
         self.roll.driver = format!("{} {:08x}", host.trim(), rand::random::<u32>());
         if !args.no_judge {
-            let canary = self.nodes().into_iter().filter(|it| !it.is_done).min_by_key(Node::turn);
-            let first: Vec<_> = self.roll.on_trial.iter().cloned().chain(canary.map(|it| it.name)).collect();
+            let canary = due(&self.roll, &plan, &nodes).first().map(|it| it.name.clone());
+            let first: Vec<_> = self.roll.on_trial.iter().cloned().chain(canary).collect();
             self.observer.prepare(&self.fleet.client, &first, &mut self.roll.before).await;
             if self.roll.before.questions.is_empty() {
                 println!("no rows were found to ask about, so answers cannot be compared");
@@ -223,6 +195,7 @@ impl Driver<'_> {
         let members = view.nodes.iter().map(|node| Node {
             name: node.name.clone(),
             version: node.version.clone(),
+            zone: node.zone.clone().unwrap_or_default(),
             is_member: true,
             leads: view.coordinator.as_ref() == Some(&node.name) || view.writers.contains(&node.name),
             is_done: self.args.to.as_ref() == Some(&node.version)
@@ -231,21 +204,21 @@ impl Driver<'_> {
         let absent = view.absent.iter().map(|it| Node {
             name: it.name.clone(),
             version: it.version.clone(),
+            zone: it.zone.clone().unwrap_or_default(),
             ..Node::default()
         });
         members.chain(absent).collect()
     }
 
     async fn drive(&mut self) -> Result<()> {
-        let plan = Plan {
-            batch: self.args.batch.map(NonZeroUsize::get),
-            pause: self.args.pause.div_duration_f64(self.args.window).ceil() as u32,
-            judges: !self.args.no_judge,
-            can_undo: self.restarter.can_undo(),
-        };
+        let plan = self.args.plan();
         let mut outcome = Outcome::None;
         loop {
             let (was, nodes) = (self.roll.phase, self.nodes());
+            if matches!(outcome, Outcome::Postponed | Outcome::Watched(_)) {
+                let restarted = self.roll.on_trial.iter().filter(|name| !self.roll.restarting.contains(name));
+                check_order(&Vec::from_iter(restarted.cloned()), &plan, &nodes)?;
+            }
             let action = step(&mut self.roll, &plan, Observation { nodes, outcome });
             match self.roll.phase {
                 phase if phase == was => {}
@@ -364,7 +337,7 @@ impl Driver<'_> {
                 }
                 (Restart::Untouched(why), _) => {
                     format!(
-                        "{name} is down, and if it is retired run `windlass upgrade forget {name}`: {why}"
+                        "{name} is down. --skip-down leaves it out, and if it is retired run `windlass upgrade forget {name}`: {why}"
                     )
                 }
             };
@@ -378,23 +351,40 @@ impl Driver<'_> {
 
     /// Waits until every other member is ready. Returns false if a node has gone down, which changes what comes next.
     async fn others_are_ready(&mut self, restarting: &[String]) -> Result<bool> {
-        let deadline = Instant::now() + self.patience.whole;
+        let began = Instant::now();
         loop {
             let looked = self.fleet.look().await;
-            if self.fleet.view.absent.iter().any(|node| !restarting.contains(&node.name)) {
+            let is_news = |name: &String| match restarting.contains(name) {
+                true => self.args.skip_down && !self.cut_short.contains(name),
+                false => !self.passes_over(name),
+            };
+            if self.fleet.view.absent.iter().any(|node| is_news(&node.name)) {
                 return Ok(false);
             }
-            let unready =
-                self.fleet.unready().await.into_iter().find(|node| !restarting.contains(&node.name));
-            match (looked, unready) {
+            let (own, others): (Vec<_>, Vec<_>) =
+                self.fleet.unready().await.into_iter().partition(|node| restarting.contains(&node.name));
+            // A machine that has just died is still a member, and its failed restart would count against the release.
+            let may_be_dead = self.args.skip_down
+                && began.elapsed() < self.patience.start
+                && join_all(own.iter().map(|node| self.fleet.start_of(node)))
+                    .await
+                    .iter()
+                    .any(Result::is_err);
+            match (looked, others.first()) {
+                (Ok(()), None) if may_be_dead => sleep(POLL).await,
                 (Ok(()), None) => return Ok(true),
-                _ if Instant::now() < deadline => sleep(POLL).await,
+                _ if began.elapsed() < self.patience.whole => sleep(POLL).await,
                 (Err(error), _) => return Err(error),
                 (_, Some(node)) => {
                     bail!("{} was not ready at {} within {:?}", node.name, node.url, self.patience.whole)
                 }
             }
         }
+    }
+
+    /// Whether a node that is down is left as it is.
+    fn passes_over(&self, name: &String) -> bool {
+        self.args.skip_down && !self.roll.on_trial.contains(name)
     }
 
     async fn check(&self, names: &[String]) -> Vec<String> {
@@ -415,13 +405,19 @@ impl Driver<'_> {
         {
             bail!("{} runs version {}, not {wanted}", node.name, node.version);
         }
-        let lost: Vec<_> =
-            self.fleet.view.absent.iter().map(|node| format!("{} has gone down", node.name)).collect();
-        let faults = match &self.restarter {
-            Restarter::Local(local) if lost.is_empty() => {
-                Vec::from_iter(local.restart_stores(self.patience).await?)
-            }
-            _ => lost,
+        let (passed_over, lost): (Vec<_>, Vec<_>) = self
+            .fleet
+            .view
+            .absent
+            .iter()
+            .map(|node| node.name.clone())
+            .partition(|name| self.passes_over(name));
+        self.roll.passed_over = passed_over;
+        let faults = match (&self.restarter, &self.stores) {
+            _ if !lost.is_empty() => lost.iter().map(|name| format!("{name} has gone down")).collect(),
+            (Restarter::Local(local), _) => Vec::from_iter(local.restart_stores(self.patience).await?),
+            (_, Some(stores)) => Vec::from_iter(stores.restart().await?),
+            (_, None) => Vec::new(),
         };
         // Every node has run the earlier release, so this is no reason to put them on the newer one again.
         ensure!(faults.is_empty() || self.roll.phase != Phase::RollingBack, "{}", faults.join("; "));
@@ -505,6 +501,15 @@ impl Driver<'_> {
         };
         match self.roll.phase {
             Phase::Passed => {}
+            _ if self.roll.is_waiting => {
+                println!(
+                    "stopped as asked, with {} of {} nodes restarted. The cluster goes on judging them, and `windlass \
+                     upgrade status` shows what it finds. --resume carries on. {held}",
+                    self.roll.restarted(),
+                    self.roll.fleet
+                );
+                return Ok(());
+            }
             Phase::TurnedBack => {
                 let which = if goes_back(&self.roll) { "newer" } else { "earlier" };
                 bail!("{}\nEvery node runs the {which} release again. {held}", self.rejection())
@@ -524,6 +529,12 @@ impl Driver<'_> {
         self.fleet.look().await?;
         if self.was_judged && self.observer.is_outpaced() {
             println!("the rows that were asked about change too fast, so the roll cannot compare answers");
+        }
+        if !self.roll.passed_over.is_empty() {
+            let names = self.roll.passed_over.join(", ");
+            println!(
+                "these are down and were left out, so install the release before you start them: {names}"
+            );
         }
         let passed = if self.was_judged { "the release passed; " } else { "" };
         let level = match self.fleet.view.held || !self.fleet.view.upgrade.holds.is_empty() {
