@@ -66,7 +66,7 @@ pub enum AssetType {
 /// Which rows an asset table has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AssetRows {
-    /// The entry that last changed them, or created the table.
+    /// The entry that last changed them or the turn, or created the table.
     pub version: Sequence,
     /// The list of its pages. `None` if it is empty.
     pub index: Option<AssetFile>,

@@ -43,6 +43,7 @@ fn status(error: Error) -> Status {
         Error::Denied(_) => Status::permission_denied(message),
         Error::DatabaseNotFound(_) => Status::not_found(message),
         Error::Unavailable(_) => Status::unavailable(message),
+        Error::Unknown(_) => Status::deadline_exceeded(message),
         Error::Internal(_) => Status::internal(message),
     }
 }

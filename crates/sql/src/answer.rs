@@ -41,6 +41,16 @@ pub enum Begun {
     Encoded(Bytes),
 }
 
+impl Begun {
+    /// For a query whose caller named no format.
+    pub(crate) fn into_rows(self) -> Answer {
+        match self {
+            Self::Rows(answer) => answer,
+            Self::Encoded(_) => unreachable!("no format was named"),
+        }
+    }
+}
+
 /// An encoded result.
 pub enum Body {
     Whole(Bytes),

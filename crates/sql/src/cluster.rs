@@ -1,11 +1,14 @@
 //! The real cluster as a [`Source`].
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use windlass_base::DatabaseId;
+use parking_lot::Mutex;
+use windlass_base::{DatabaseId, TableId};
+use windlass_blob::Bucket;
 use windlass_catalog::{Catalog, TableSchema};
 use windlass_gather::{NodeReply, Query, Reader};
 use windlass_quota::{outside, stream_outside};
@@ -17,12 +20,14 @@ use crate::{Attempt, Begun, Error, Frames, Result, SegmentInfo, Source, View};
 struct ClusterView {
     query: Query,
     database: DatabaseId,
+    /// The tables of other databases that have been looked up. No two tables of a cluster share an ID.
+    elsewhere: Mutex<BTreeMap<TableId, DatabaseId>>,
 }
 
 fn view(query: Query, database: &str) -> Result<Box<dyn View>> {
     let found = query.catalog().database_meant(database).map(|database| database.id);
     let database = found.ok_or_else(|| Error::DatabaseNotFound(database.into()))?;
-    Ok(Box::new(ClusterView { query, database }))
+    Ok(Box::new(ClusterView { query, database, elsewhere: Mutex::default() }))
 }
 
 #[async_trait]
@@ -43,12 +48,26 @@ impl View for ClusterView {
     }
 
     async fn table_names(&self) -> Result<Vec<Arc<str>>> {
-        let tables = outside(self.query.tables(self.database)).await?;
+        self.table_names_in(self.database).await
+    }
+
+    async fn table_names_in(&self, database: DatabaseId) -> Result<Vec<Arc<str>>> {
+        let tables = outside(self.query.tables(database)).await?;
         Ok(tables.iter().map(|(name, _)| name.clone()).collect())
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<TableSchema>>> {
         Ok(outside(self.query.table(self.database, name)).await?)
+    }
+
+    async fn table_in(&self, database: DatabaseId, name: &str) -> Result<Option<Arc<TableSchema>>> {
+        let table = outside(self.query.table(database, name)).await?;
+        self.elsewhere.lock().extend(table.iter().map(|table| (table.id, database)));
+        Ok(table)
+    }
+
+    fn bucket(&self) -> Option<Bucket> {
+        Some(self.query.reader().log().bucket().clone())
     }
 
     /// By the directory, so that listing a database's tables loads few of their schemas.
@@ -64,7 +83,8 @@ impl View for ClusterView {
     }
 
     async fn scan(&self, scan: &Scan) -> Result<Option<Frames>> {
-        match outside(self.query.scan(self.database, scan.clone())).await {
+        let database = self.elsewhere.lock().get(&scan.table).copied().unwrap_or(self.database);
+        match outside(self.query.scan(database, scan.clone())).await {
             Err(windlass_gather::Error::Replan) => Ok(None),
             frames => Ok(Some(stream_outside(frames?).err_into().boxed())),
         }

@@ -26,12 +26,14 @@ use crate::session::{Admitted, Session};
 use crate::tenants::Account;
 use crate::{
     Answer, Begun, Body, Error, Format, Job, Limits, Origin, Params, Result, Route, Source, Tenants, View,
-    general,
+    count_schema, general, is_change,
 };
 
 /// A query up to this long, with its parameters, and this deep is parsed on the caller's thread, which has little time or stack.
 const INLINE_SQL_BYTES: usize = 16 << 10;
 const INLINE_DEPTH: usize = 200;
+/// The rows of tables without time are cached, up to the memory of all queries over this.
+const ASSET_CACHE_SHARE: usize = 2;
 
 /// A query and what it runs against.
 #[derive(Debug, Clone, Default)]
@@ -80,6 +82,7 @@ pub(crate) struct Shared {
     pub limits: Limits,
     pub tenants: Tenants,
     pub bindings: Bindings,
+    pub asset_pages: windlass_assets::Cache,
 }
 
 impl Engine {
@@ -98,6 +101,7 @@ impl Engine {
             limits,
             tenants: Tenants::new(limits.memory_bytes),
             bindings: Bindings::default(),
+            asset_pages: windlass_assets::Cache::new(limits.memory_bytes / ASSET_CACHE_SHARE),
         };
         Self { shared: Arc::new(shared), route: Route::Best, is_counted: true }
     }
@@ -132,10 +136,7 @@ impl Engine {
 
     /// Starts a query. It sees every write that was acknowledged, on any node, before this call.
     pub async fn query(&self, source: &dyn Source, request: Request) -> Result<Answer> {
-        match self.begin(source, request, None).await? {
-            Begun::Rows(answer) => Ok(answer),
-            Begun::Encoded(_) => unreachable!("no format was named"),
-        }
+        Ok(self.begin(source, request, None).await?.into_rows())
     }
 
     /// [`Self::query`] and then [`Answer::encode`], which for a small result costs less.
@@ -202,6 +203,9 @@ impl Engine {
                 let mut tokens = Tokens::new(sql, Some(params).filter(|given| !given.is_empty()))?;
                 let parameters = std::mem::take(&mut tokens.placeholders);
                 let planned = async {
+                    if is_change(sql) {
+                        return tokens.change().map(|_| count_schema());
+                    }
                     let parsed = Parsed::new(tokens.parse(&session.engine.state)?)?;
                     Query { parsed, session: session.clone() }.schema().await
                 };
@@ -228,7 +232,7 @@ impl Engine {
     fn admit(&self, source: &dyn Source, request: Request, format: Option<Format>) -> Result<Arc<Admitted>> {
         let tenant = source.tenant(&request.database);
         let admitted = self.enter(source.origin(), tenant.as_deref(), request, Vec::new(), format)?;
-        // SQL reads no other, and so it is listed there even while it waits for its turn.
+        // So it is listed there even while it waits for its turn.
         tenant.inspect(|database| admitted.opens(database, &self.shared.tenants));
         Ok(admitted)
     }
@@ -248,19 +252,7 @@ impl Engine {
     }
 
     fn session(&self, admitted: &Arc<Admitted>, view: Box<dyn View>) -> Arc<Session> {
-        if let Some(database) = view.catalog().database_meant(&admitted.request.database) {
-            admitted.opens(database, &self.shared.tenants);
-        }
-        Arc::new(Session {
-            engine: self.shared.clone(),
-            route: self.route,
-            admitted: admitted.clone(),
-            view,
-            runtime: Default::default(),
-            was_overtaken: false.into(),
-            met_new_tag: false.into(),
-            must_spill: false.into(),
-        })
+        Arc::new(Session::new(&self.shared, self.route, admitted, view))
     }
 }
 

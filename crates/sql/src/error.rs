@@ -4,7 +4,7 @@ use arrow::error::ArrowError;
 use datafusion::error::DataFusionError;
 use windlass_quota::Exceeded;
 
-/// A failed query. No variant leaves anything behind: queries only read.
+/// A failed statement.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// Change the query: it is malformed, names something unknown, or needs more than a limit allows.
@@ -22,6 +22,9 @@ pub enum Error {
     /// Send the same query again shortly, to this node or another.
     #[error("{0}")]
     Unavailable(String),
+    /// Look before sending it again: a statement that changes something may have taken effect, or may yet.
+    #[error("{0}")]
+    Unknown(String),
     /// Report a bug.
     #[error("internal error: {0}")]
     Internal(String),
@@ -41,6 +44,7 @@ impl Error {
             Self::DatabaseNotFound(_) => 404,
             Self::Internal(_) => 500,
             Self::Unavailable(_) => 503,
+            Self::Unknown(_) => 504,
         }
     }
 }

@@ -15,6 +15,7 @@ use windlass_base::{DatabaseId, Env};
 use windlass_catalog::{Catalog, Database};
 use windlass_quota::{Quota, call_outside};
 
+use crate::home::databases_mentioned;
 use crate::tenants::{Account, Tenant, Tenants};
 use crate::{Error, Limits, Origin, Request, Result};
 
@@ -94,6 +95,8 @@ impl Entry {
             (viewer.may_read(catalog), |it: &Origin| it.token.as_ref().map(|token| token.hash));
         hash(&self.origin) == hash(viewer)
             || self.databases().iter().all(|database| may_read(database))
+                && databases_mentioned(&self.request.sql)
+                    .all(|it| catalog.database_meant(&it).is_none() || may_read(&it))
                 && self.named.iter().all(|(name, policy)| may_read(&catalog.resolve(name, policy.as_deref())))
     }
 

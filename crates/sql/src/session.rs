@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use datafusion::execution::runtime_env::RuntimeEnv;
+use windlass_assets::Shelf;
 use windlass_base::ColumnKind;
 use windlass_catalog::TableSchema;
 use windlass_scan::{Column, Formula, Predicate, Scan, Test};
@@ -40,6 +41,8 @@ pub(crate) struct Session {
     pub engine: Arc<Shared>,
     pub route: Route,
     pub view: Box<dyn View>,
+    /// Whether its sender may read the request's own database. Only a statement that changes something gets here without.
+    pub may_read_own: bool,
     pub runtime: OnceLock<Arc<RuntimeEnv>>,
     /// Whether a scan has found its table changed.
     pub was_overtaken: AtomicBool,
@@ -50,6 +53,29 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    pub fn new(engine: &Arc<Shared>, route: Route, admitted: &Arc<Admitted>, view: Box<dyn View>) -> Self {
+        if let Some(database) = view.catalog().database_meant(&admitted.request.database) {
+            admitted.opens(database, &engine.tenants);
+        }
+        Self {
+            engine: engine.clone(),
+            route,
+            admitted: admitted.clone(),
+            view,
+            may_read_own: true,
+            runtime: Default::default(),
+            was_overtaken: false.into(),
+            met_new_tag: false.into(),
+            must_spill: false.into(),
+        }
+    }
+
+    /// The way to the rows of tables without time.
+    pub fn shelf(&self) -> Result<Shelf> {
+        let bucket = self.view.bucket().ok_or_else(|| Error::Internal("this view has no bucket".into()))?;
+        Ok(Shelf::new(bucket, self.view.catalog().cluster(), self.engine.asset_pages.clone()))
+    }
+
     /// Scans a table when it is too late to plan again. Only the drop of the table, or of a field that the scan reads,
     /// stops it: columns go by their IDs, and series that have a new tag are left out.
     pub async fn scan_alike(&self, planned: &TableSchema, scan: &Scan) -> Result<Frames> {
@@ -58,7 +84,7 @@ impl Session {
             let frames = self.view.scan(&scan).await?;
             // Another scan may have been the one to be told.
             if self.was_overtaken.fetch_or(frames.is_none(), Relaxed) || frames.is_none() {
-                let current = self.view.table(&planned.name).await?;
+                let current = self.view.table_in(planned.database, &planned.name).await?;
                 let current = current.filter(|it| it.id == planned.id && !reads_dropped(&scan, planned, it));
                 let absent = without_new_tags(planned, &*current.ok_or_else(unsettled)?);
                 if scan.filters.len() != own_filters + absent.len() {

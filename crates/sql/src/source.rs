@@ -7,13 +7,15 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
+use windlass_base::DatabaseId;
+use windlass_blob::Bucket;
 use windlass_catalog::records::{PEER_V2, PEER_V3};
 use windlass_catalog::{Catalog, Database, TableSchema, Token};
 use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
 use windlass_scan::{Frame, Scan};
 
-use crate::{Begun, Result};
+use crate::{Begun, Error, Result};
 
 /// Starts a query. By the time it returns, it has asked the view for all that its answer depends on.
 pub type Attempt<'a> = dyn Fn(Box<dyn View>) -> BoxFuture<'a, Result<Begun>> + Sync + 'a;
@@ -42,6 +44,10 @@ impl Origin {
                 token.as_ref().is_some_and(|it| catalog.is_granted(database, |name| it.may_read(name)))
             }
         }
+    }
+
+    pub(crate) fn may_not_read(&self, database: &str) -> Error {
+        Error::Denied(format!("the token {} may not read the database {database}", self.token_name()))
     }
 
     pub(crate) fn token_name(&self) -> &str {
@@ -77,7 +83,7 @@ pub trait Source: Send + Sync {
     }
 }
 
-/// One query's view of one database.
+/// One query's view of one database, and of the others that it names.
 #[async_trait]
 pub trait View: Send + Sync {
     fn catalog(&self) -> Arc<Catalog>;
@@ -96,6 +102,20 @@ pub trait View: Send + Sync {
 
     /// A table's schema, which stays the same until a scan gives `None`.
     async fn table(&self, name: &str) -> Result<Option<Arc<TableSchema>>>;
+
+    /// [`Self::table_names`] and [`Self::table`] for any database of the catalog. The caller has checked the grant.
+    async fn table_names_in(&self, _database: DatabaseId) -> Result<Vec<Arc<str>>> {
+        self.table_names().await
+    }
+
+    async fn table_in(&self, _database: DatabaseId, name: &str) -> Result<Option<Arc<TableSchema>>> {
+        self.table(name).await
+    }
+
+    /// Where the rows of tables without time are.
+    fn bucket(&self) -> Option<Bucket> {
+        None
+    }
 
     /// Whether rows or fields may ever have been erased from a table, other than by age.
     async fn was_edited(&self, name: &str) -> Result<bool> {

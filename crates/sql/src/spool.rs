@@ -7,6 +7,7 @@ use std::sync::Arc;
 use datafusion::common::DataFusionError;
 use datafusion::execution::DiskManager;
 
+use crate::engine::Shared;
 use crate::general::ScratchFile;
 use crate::{Job, Result};
 
@@ -26,13 +27,16 @@ enum Piece {
 
 impl Job {
     pub fn spool(&self) -> Spool {
-        let disk =
-            self.engine.spills.lock().runtime(self.engine.limits.query_memory_bytes).disk_manager.clone();
-        Spool { disk, file: None, pieces: VecDeque::new() }
+        Spool::new(&self.engine)
     }
 }
 
 impl Spool {
+    pub(crate) fn new(engine: &Shared) -> Self {
+        let disk = engine.spills.lock().runtime(engine.limits.query_memory_bytes).disk_manager.clone();
+        Self { disk, file: None, pieces: VecDeque::new() }
+    }
+
     pub fn push(&mut self, piece: Vec<u8>) -> Result<()> {
         if self.pieces.is_empty() || !self.disk.tmp_files_enabled() {
             self.pieces.push_back(Piece::Held(piece));

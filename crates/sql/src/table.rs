@@ -14,9 +14,16 @@ pub(crate) const TIME_TYPE: DataType = DataType::Timestamp(TimeUnit::Nanosecond,
 /// The catalog and schema that hold a database's tables. Grafana's editor asks for this schema by name.
 pub const CATALOG: &str = "public";
 pub const SCHEMA: &str = "iox";
+/// PostgreSQL's name for that schema.
+pub(crate) const PUBLIC: &str = "public";
+
+/// Whether a schema is that of a database's own tables and views.
+pub fn is_plain_schema(name: &str) -> bool {
+    [SCHEMA, PUBLIC].contains(&name)
+}
 
 /// Tags are plain strings, not dictionaries, because that is all that some clients can read.
-pub(crate) fn data_type(kind: ColumnKind) -> DataType {
+pub fn data_type(kind: ColumnKind) -> DataType {
     match kind {
         ColumnKind::Tag | ColumnKind::String => DataType::Utf8,
         ColumnKind::Float => DataType::Float64,

@@ -44,8 +44,9 @@ impl Draft<'_> {
             (AssetChange::SetRows { expected, index }, Some(rows)) if *expected == rows.version => {
                 vec![(Slot::ROWS, with_index(*index))]
             }
+            // With a new version, so that the statements which are already under way cannot use the turn up.
             (&AssetChange::SetTurn { expected, turn }, Some(rows)) if expected == rows.turn => {
-                vec![(Slot::ROWS, Some(AssetRows { turn, ..rows }.encode()))]
+                vec![(Slot::ROWS, Some(AssetRows { version, turn, ..rows }.encode()))]
             }
             _ => return Err(Refusal::changed_meanwhile().into()),
         };

@@ -127,7 +127,7 @@ fn the_changes_and_the_settings_keep_their_bytes() {
     let settings = model.catalog.database(FARM).unwrap().attachments.iter();
     let stored: [&[u8]; 3] = [
         b"dt\x09\x01\x02id\x01\0\x01\x01\0",
-        b"rt\x06\x01\x04\x07\x01\x06\x02\0",
+        b"rt\x07\x01\x04\x07\x01\x06\x02\0",
         b"dv\x05\x01\x01a\x08SELECT 1",
     ];
     assert_eq!(Vec::from_iter(settings.map(|it| [&it.key[..], &it.body].concat())), stored);

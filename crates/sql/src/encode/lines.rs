@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use arrow::array::{Array, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, TimestampNanosecondType};
+use arrow::datatypes::{DataType, Fields, TimestampNanosecondType};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use windlass_base::{ColumnKind, HashSet};
 use windlass_line::spell::{self, Unspellable};
@@ -14,7 +14,7 @@ use crate::{Answer, Error, Result};
 /// A column of this name gives each row's table, as in the results of InfluxQL.
 const MEASUREMENT: &str = "iox::measurement";
 
-pub(crate) struct Lines {
+pub struct Lines {
     /// The one table that the query read, or else the column that names each row's.
     table: std::result::Result<String, usize>,
     time: usize,
@@ -30,8 +30,16 @@ impl From<Unspellable> for Error {
 }
 
 impl Lines {
+    /// For rows of `table`, with times and tags at these positions. The other columns are fields.
+    pub fn of_table(table: &str, columns: &Fields, time: usize, tags: Vec<usize>) -> Result<Self> {
+        let fields = columns.iter().enumerate().filter(|(index, _)| *index != time && !tags.contains(index));
+        let fields =
+            fields.map(|(index, column)| Ok((index, field_start(column.name())?))).collect::<Result<_>>()?;
+        Ok(Self { table: Ok(table.into()), time, tags, fields })
+    }
+
     /// A column is a tag if it has the name of one. The others are fields.
-    pub fn new(answer: &Answer) -> Result<Self> {
+    pub(crate) fn new(answer: &Answer) -> Result<Self> {
         let columns = answer.schema.fields();
         let find = |name, fits: fn(&DataType) -> bool| {
             columns.find(name).filter(|(_, it)| fits(it.data_type())).map(|(index, _)| index)
@@ -68,9 +76,7 @@ impl Lines {
             } else if answer.kind_of(column) == Some(ColumnKind::Tag) {
                 tags.push(index);
             } else {
-                let mut name = Vec::new();
-                spell::name(column.name(), &mut name)?;
-                fields.push((index, [&name[..], b"="].concat()));
+                fields.push((index, field_start(name)?));
             }
         }
         if fields.is_empty() {
@@ -116,6 +122,13 @@ impl Lines {
         }
         Ok(())
     }
+}
+
+fn field_start(name: &str) -> Result<Vec<u8>> {
+    let mut start = Vec::new();
+    spell::name(name, &mut start)?;
+    start.push(b'=');
+    Ok(start)
 }
 
 fn append(kind: &DataType, text: &str, out: &mut Vec<u8>) -> Result<()> {

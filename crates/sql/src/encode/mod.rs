@@ -22,7 +22,7 @@ use parquet::file::properties::WriterProperties;
 use windlass_base::{HashMap, HashSet};
 
 use self::csv::Csv;
-use self::lines::Lines;
+pub use self::lines::Lines;
 use self::text::Table;
 pub(crate) use self::time::Clock;
 use crate::{Answer, Error, Result};

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::{Column, Result, ScalarValue, plan_err};
+use datafusion::common::{Column, Result, ScalarValue, TableReference, plan_err};
 use datafusion::functions::core::expr_fn::get_field;
 use datafusion::functions_aggregate::expr_fn::max;
 use datafusion::functions_nested::expr_fn::make_array;
@@ -22,7 +22,12 @@ const VALUE: &str = "value";
 const TEXT: &str = "text";
 
 /// A row for each series, with the table's own columns. Or else one for each field of each.
-pub(super) fn of(source: Source, survey: &Survey, by_field: bool) -> Result<Arc<dyn TableSource>> {
+pub(super) fn of(
+    name: TableReference,
+    source: Source,
+    survey: &Survey,
+    by_field: bool,
+) -> Result<Arc<dyn TableSource>> {
     let table = source.table.clone();
     let is_by_field = by_field && table.column(FIELD).is_none();
     let is_wanted = |name: &str| is_by_field || survey.uses_every_column || survey.words.contains(name);
@@ -34,11 +39,8 @@ pub(super) fn of(source: Source, survey: &Survey, by_field: bool) -> Result<Arc<
     fields.retain(|(name, _)| is_wanted(name));
     crate::guard::check_width(tags.len() + fields.len())?;
 
-    let rows = LogicalPlanBuilder::scan(
-        &*table.name,
-        Arc::new(Source { schema: full_schema(&table), ..source }),
-        None,
-    )?;
+    let rows =
+        LogicalPlanBuilder::scan(name, Arc::new(Source { schema: full_schema(&table), ..source }), None)?;
     let (last, point) = (Selector::Last.function(), |index: usize| format!("__latest_{index}"));
     let points = (0..)
         .zip(&fields)
@@ -73,7 +75,7 @@ pub(super) fn of(source: Source, survey: &Survey, by_field: bool) -> Result<Arc<
 }
 
 /// The planner puts it in the place of its scan.
-struct Query(LogicalPlan);
+pub(super) struct Query(pub LogicalPlan);
 
 impl TableSource for Query {
     fn schema(&self) -> SchemaRef {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use datafusion::common::utils::datafusion_strsim::levenshtein;
-use datafusion::common::{DataFusionError, SchemaError};
+use datafusion::common::{DataFusionError, SchemaError, TableReference};
 use windlass_catalog::TableSchema;
 
 use crate::Error;
+use crate::home::Home;
 use crate::parse::Survey;
 use crate::session::Session;
+use crate::table::PUBLIC;
 
 /// How many characters a suggestion may differ by.
 const MAX_TYPOS: usize = 2;
@@ -17,6 +19,7 @@ pub(super) async fn explain(
     error: DataFusionError,
     survey: &Survey,
     tables: &[Arc<TableSchema>],
+    home: &Home,
     session: &Session,
 ) -> Error {
     // DataFusion's own message lists every column it was shown, which is either thousands or only some.
@@ -31,10 +34,28 @@ pub(super) async fn explain(
         ));
     }
     let error = Error::from(error);
-    let is_missing = |name: &&String| error.to_string().ends_with(&format!("table '{name}' not found"));
-    let Some(missing) = survey.tables.iter().find(is_missing) else { return error };
-    let known = session.view.table_names().await.unwrap_or_default();
-    Error::Invalid(format!("table '{missing}' not found{}", hint(missing, known.iter().map(|name| &**name))))
+    let is_missing = |name: &&TableReference| {
+        error.to_string() == format!("Error during planning: table '{name}' not found")
+    };
+    match survey.names.iter().find(is_missing) {
+        Some(TableReference::Bare { table: missing }) => {
+            let mut known = home.table_names(session).await.unwrap_or_default();
+            if let Some(database) = home.database().filter(|_| home.check_readable(session).is_ok()) {
+                known.extend(database.view_names().map(Arc::from));
+                known.extend(database.asset_tables().map(|table| table.name.into()));
+            }
+            Error::Invalid(format!(
+                "table '{missing}' not found{}",
+                hint(missing, known.iter().map(|name| &**name))
+            ))
+        }
+        Some(name @ TableReference::Partial { schema, table }) if Home::named(session, schema).is_ok() => {
+            Error::Invalid(format!(
+                "table '{name}' not found; for that database's, write {schema}.{PUBLIC}.{table}"
+            ))
+        }
+        _ => error,
+    }
 }
 
 fn hint<'a>(missing: &str, known: impl Iterator<Item = &'a str>) -> String {

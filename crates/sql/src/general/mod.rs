@@ -13,6 +13,7 @@ mod parts;
 mod physical;
 mod plain;
 mod ragged;
+mod resolve;
 mod room;
 mod runs;
 mod scans;
@@ -33,20 +34,21 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::Statement;
-use futures::future::try_join_all;
 pub(crate) use names::Names;
 pub(crate) use physical::Physical;
 pub(crate) use plain::Plain;
 pub(crate) use scans::{lower, names_field};
 pub(crate) use spill::{ScratchFile, Spills};
-use windlass_catalog::Rollup;
+use windlass_catalog::StoredView;
 
+use self::resolve::{Resolver, Rollups};
 use crate::functions::{self, Buckets};
+use crate::home::Home;
 use crate::parse::{Misread, Parsed, read_only, read_otherwise};
 use crate::push::Constants;
 use crate::session::Session;
-use crate::table::{CATALOG, SCHEMA, full_schema, named_schema};
-use crate::{Error, Result, Route, check_exact, courses, gapfill, guard, mend, rollup_of};
+use crate::table::{CATALOG, SCHEMA};
+use crate::{Error, Result, Route, check_exact, courses, gapfill, guard, mend};
 
 /// The functions, rules and settings that all queries share.
 pub(crate) fn shared_state() -> SessionState {
@@ -85,65 +87,31 @@ pub(crate) fn shared_state() -> SessionState {
 
 /// Loads the tables that `statement` names, and plans it.
 pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<LogicalPlan> {
-    let Parsed { statement, survey } = parsed;
-    let tables = try_join_all(survey.tables.iter().map(|name| session.view.table(name))).await?;
-    let tables: Vec<_> = tables.into_iter().flatten().collect();
-    let (mut names, constants) = (Names::new(session), session.admitted.constants);
-    let push_down = session.route != Route::Unassisted;
-    let (catalog, mut rollups) = (session.view.catalog(), Vec::new());
-    let mut by_field = Vec::new();
-    for table in &tables {
-        let schema = if survey.uses_every_column || !push_down {
-            full_schema(table)
-        } else {
-            named_schema(table, survey)
-        };
-        guard::check_width(schema.fields().len())?;
-        let source = |rollup: Option<_>| scans::Source {
-            table: table.clone(),
-            schema: schema.clone(),
-            constants,
-            push_down: push_down || rollup.is_some(),
-            formulas: session.view.has_formulas().then(Default::default),
-            has_courses: session.view.has_courses(),
-            rollup,
-        };
-        names.tables.insert((SCHEMA.into(), table.name.to_string()), Arc::new(source(None)));
-        if survey.latest.contains(&*table.name) {
-            names.latest.insert(table.name.to_string(), current::of(source(None), survey, false)?);
-            by_field.extend(survey.words.contains(current::FIELD).then(|| source(None)));
-        }
-        for name in survey.schemas.iter().filter(|name| *name.1 == *table.name) {
-            if let Some(rollup) = rollup_of(&catalog, &name.0, table)? {
-                names.tables.insert(name.clone(), Arc::new(source(Some(rollup.id))));
-                rollups.push(rollup);
-            }
-        }
-    }
-    guard::claim_for_planning(statement)?;
-    let complete = |plan| complete(plan, session, &rollups);
-    let mut first = first_plan(statement, &names);
-    // `latest` has a row for each field only in a query that makes no sense otherwise.
-    if first.is_err() && !by_field.is_empty() {
-        for source in by_field {
-            names.latest.insert(source.table.name.to_string(), current::of(source, survey, true)?);
-        }
-        first = first_plan(statement, &names);
-    }
-    let planned = match first {
-        Ok(plan) => complete(plan),
-        Err(error) => Err(hints::explain(error, survey, &tables, session).await),
-    };
-    match planned {
+    let (mut resolver, home) = (Resolver::new(session), Home::own(session));
+    let mut resolved = resolver.resolve(parsed, &home).await?;
+    let complete = |plan| complete(plan, session, &resolver.rollups);
+    match resolved.plan(parsed, &home, session).await.and_then(complete) {
         Err(refusal @ Error::Invalid(_)) => {
-            read_otherwise(statement, |statement| complete(first_plan(statement, &names)?))?.ok_or(refusal)
+            let plan = |statement: &Statement| complete(first_plan(statement, &resolved.names)?);
+            read_otherwise(&parsed.statement, plan)?.ok_or(refusal)
         }
         planned => planned,
     }
 }
 
-/// Checks, mends and optimises what the SQL planner has made.
-fn complete(plan: LogicalPlan, session: &Arc<Session>, rollups: &[Arc<Rollup>]) -> Result<LogicalPlan> {
+/// Plans a view as far as the types of its columns. The rest can depend on the query around it, such as on its time range.
+pub(crate) async fn plan_view(
+    home: &Home,
+    name: &str,
+    view: &StoredView,
+    session: &Arc<Session>,
+) -> Result<LogicalPlan> {
+    let (plan, _) = Resolver::new(session).view(home, name, view).await?;
+    analyse(plan, session)
+}
+
+/// Checks what the SQL planner has made, and settles its types.
+fn analyse(plan: LogicalPlan, session: &Session) -> Result<LogicalPlan> {
     let constants = session.admitted.constants;
     // `SELECT … INTO` parses as a query.
     let queries_only =
@@ -154,14 +122,20 @@ fn complete(plan: LogicalPlan, session: &Arc<Session>, rollups: &[Arc<Rollup>]) 
 
     guard::claim_for_optimising(&plan)?;
     let plan = gapfill::gather(orders::drop_unseen_sorts(tolerance::apply(plan, constants)?)?)?;
-    let plan = ragged::fit(mend::analyse(plan, &session.engine.state, constants)?, rollups, constants)?;
+    Ok(mend::analyse(plan, &session.engine.state, constants)?)
+}
+
+/// Analyses, mends and optimises what the SQL planner has made.
+fn complete(plan: LogicalPlan, session: &Arc<Session>, rollups: &Rollups) -> Result<LogicalPlan> {
+    let constants = session.admitted.constants;
+    let plan = ragged::fit(analyse(plan, session)?, rollups, constants)?;
     let plan = mend::regroup(gapfill::rewrite(plan, constants)?)?;
     let plan = courses::rewrite(plan, constants, !rollups.is_empty())?;
     let plan = optimize::optimize(plan, &session.engine.state, constants.now)?;
     let plan = scans::rewrite(plan, session.must_spill.load(Relaxed))?;
     for fetch in if rollups.is_empty() { Vec::new() } else { scans::of_rollups(&plan) } {
-        let mut read = rollups.iter().filter(|rollup| Some(rollup.id) == fetch.scan.rollup);
-        read.try_for_each(|rollup| check_exact(&fetch.scan, rollup, constants.now))?;
+        let read = fetch.scan.rollup.and_then(|id| rollups.get(&(fetch.table.database, id)));
+        read.map_or(Ok(()), |rollup| check_exact(&fetch.scan, rollup, constants.now))?;
     }
     let memory = session.engine.limits.query_memory_bytes;
     let overflow =

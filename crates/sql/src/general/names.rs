@@ -17,15 +17,13 @@ use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, Ta
 use crate::parse::LATEST;
 use crate::push::Constants;
 use crate::session::Session;
-use crate::system;
-use crate::table::{CATALOG, SCHEMA};
 
 pub(crate) struct Names<'a> {
     session: &'a Arc<Session>,
     state: &'a SessionState,
     pub now: i64,
-    /// By schema, which may be a rollup, and name.
-    pub(super) tables: BTreeMap<(String, String), Arc<dyn TableSource>>,
+    /// By their names as the query has them.
+    pub(super) tables: BTreeMap<TableReference, crate::Result<Arc<dyn TableSource>>>,
     /// What `latest` gives, by table.
     pub(super) latest: BTreeMap<String, Arc<dyn TableSource>>,
 }
@@ -48,12 +46,11 @@ impl<'a> Names<'a> {
 
 impl ContextProvider for Names<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
-        let found = match name.schema().unwrap_or(SCHEMA) {
-            _ if name.catalog().is_some_and(|catalog| catalog != CATALOG) => None,
-            schema => (self.tables.get(&(schema.into(), name.table().into())).cloned())
-                .or_else(|| system::table(schema, name.table(), self.session).map(provider_as_source)),
-        };
-        found.ok_or_else(|| plan_datafusion_err!("table '{name}' not found"))
+        Ok(self
+            .tables
+            .get(&name)
+            .cloned()
+            .ok_or_else(|| plan_datafusion_err!("table '{name}' not found"))??)
     }
 
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {

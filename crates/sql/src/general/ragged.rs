@@ -6,8 +6,8 @@ use arrow::datatypes::DataType;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
-use windlass_catalog::Rollup;
 
+use super::resolve::Rollups;
 use super::scans::Source;
 use crate::chartable;
 use crate::courses::with_range;
@@ -16,7 +16,7 @@ use crate::mend::unaliased;
 use crate::push::Constants;
 
 /// Changes only the aggregates whose rows are those of the result. Anything computed from several would be wrong.
-pub(super) fn fit(plan: LogicalPlan, rollups: &[Arc<Rollup>], constants: Constants) -> Result<LogicalPlan> {
+pub(super) fn fit(plan: LogicalPlan, rollups: &Rollups, constants: Constants) -> Result<LogicalPlan> {
     let visit = |node| {
         Ok(match node {
             LogicalPlan::Projection(_)
@@ -36,7 +36,7 @@ pub(super) fn fit(plan: LogicalPlan, rollups: &[Arc<Rollup>], constants: Constan
     Ok(plan.transform_down(visit)?.data)
 }
 
-fn fitted(by: &Aggregate, rollups: &[Arc<Rollup>], constants: Constants) -> Option<LogicalPlan> {
+fn fitted(by: &Aggregate, rollups: &Rollups, constants: Constants) -> Option<LogicalPlan> {
     let mut rows = &*by.input;
     while let LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) = rows {
         rows = rows.inputs()[0];
@@ -44,7 +44,7 @@ fn fitted(by: &Aggregate, rollups: &[Arc<Rollup>], constants: Constants) -> Opti
     let LogicalPlan::TableScan(scan) = rows else { return None };
     let source: &dyn std::any::Any = &*scan.source;
     let source: &Source = source.downcast_ref()?;
-    let rollup = rollups.iter().find(|rollup| Some(rollup.id) == source.rollup)?;
+    let rollup = rollups.get(&(source.table.database, source.rollup?))?;
     let call = by.group_expr.iter().find_map(|key| match unaliased(key) {
         Expr::ScalarFunction(call) if call.name().starts_with("date_bin") => Some(call),
         _ => None,

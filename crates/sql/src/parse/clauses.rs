@@ -9,7 +9,8 @@ use datafusion::sql::sqlparser::ast::{
 use super::last_part;
 use crate::{Error, Result};
 
-fn refuse_any<const N: usize>(clauses: [(bool, &str); N]) -> Result<()> {
+/// Refuses, by its name, the first of the clauses that is there.
+pub fn refuse_any<const N: usize>(clauses: [(bool, &str); N]) -> Result<()> {
     let found = clauses.into_iter().find(|(is_there, _)| *is_there);
     found.map_or(Ok(()), |(_, clause)| Err(Error::Invalid(format!("{clause} is not supported"))))
 }

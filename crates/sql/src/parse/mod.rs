@@ -1,6 +1,7 @@
 //! From text to a syntax tree that is safe to plan: of bounded size and depth, read-only, and with its
 //! parameters filled in.
 
+mod changes;
 mod clauses;
 mod names;
 mod options;
@@ -18,6 +19,8 @@ mod tolerance;
 
 use std::sync::Arc;
 
+pub use changes::is_change;
+pub use clauses::refuse_any;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::Statement;
 use datafusion::sql::sqlparser::dialect::GenericDialect;
@@ -25,8 +28,10 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 pub(crate) use names::own_exprs;
 pub(crate) use readings::read_otherwise;
+pub(crate) use rewrite::rewrite;
 pub(crate) use scopes::{Misread, NAMED};
-pub(crate) use survey::{LATEST, Survey, fold_case, last_part};
+pub use survey::fold_case;
+pub(crate) use survey::{LATEST, Survey, last_part};
 pub(crate) use tolerance::TOLERANCE;
 
 use crate::guard::claim;
@@ -104,21 +109,27 @@ impl<'p> Tokens<'p> {
     /// Parses the one statement that the tokens must hold, into the form that the planner is to see.
     pub fn parse(self, functions: &SessionState) -> Result<Statement> {
         let mut statement = self.statement()?;
-        rewrite::rewrite(&mut statement, functions)?;
+        rewrite(&mut statement, functions)?;
         Ok(statement)
     }
 
-    fn statement(mut self) -> Result<Statement> {
+    fn statement(self) -> Result<Statement> {
+        let params = self.params;
+        let mut statement = self.any_statement()?;
+        match only_reads(&statement) {
+            true => parameters::fill(&mut statement, params).map(|()| statement),
+            false => show::as_query(&statement).unwrap_or_else(|| Err(read_only())),
+        }
+    }
+
+    fn any_statement(mut self) -> Result<Statement> {
         parameters::fill_tokens(&mut self.tokens, self.params)?;
         position::as_calls(&mut self.tokens)?;
         tolerance::into_conditions(&mut self.tokens)?;
         let parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING);
         let mut statements = parser.with_tokens_with_locations(self.tokens).parse_statements()?;
         match (statements.pop(), statements.is_empty()) {
-            (Some(mut statement), true) if only_reads(&statement) => {
-                parameters::fill(&mut statement, self.params).map(|()| statement)
-            }
-            (Some(other), true) => show::as_query(&other).unwrap_or_else(|| Err(read_only())),
+            (Some(statement), true) => Ok(statement),
             (Some(_), false) => Err(Error::Invalid("send one SQL statement at a time".into())),
             (None, _) => Err(Error::Invalid("the query is empty".into())),
         }
@@ -158,7 +169,11 @@ fn only_reads(statement: &Statement) -> bool {
 }
 
 pub(crate) fn read_only() -> Error {
-    Error::Invalid("SQL only reads: the statements are SELECT, EXPLAIN, SHOW TABLES and SHOW COLUMNS".into())
+    Error::Invalid(
+        "a query only reads, with SELECT, EXPLAIN, SHOW TABLES or SHOW COLUMNS. The other statements are CREATE, DROP, \
+         INSERT, UPDATE, DELETE and TRUNCATE, which a GET does not run"
+            .into(),
+    )
 }
 
 impl From<ParserError> for Error {

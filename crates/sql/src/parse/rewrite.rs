@@ -32,7 +32,7 @@ const SHORT_ROW: usize = 4;
 /// The planner names a call by an alias after its arguments and their own names, which doubles at each level.
 const MAX_NESTED_ALIASES: usize = 4;
 
-pub(super) fn rewrite(statement: &mut Statement, functions: &SessionState) -> Result<()> {
+pub(crate) fn rewrite(statement: &mut Statement, functions: &SessionState) -> Result<()> {
     statement
         .visit(&mut Rewriter { functions, copies: Copies(0), aliases: 0, outer_rows: 0, named: 0 })
         .break_value()
@@ -107,6 +107,12 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
         self.outer_rows += usize::from(matches!(table, TableFactor::Derived { lateral: true, .. }));
+        // Beside a bare name that ends alike, the planner would take the columns of either for those of the first.
+        if let TableFactor::Table { name, alias: alias @ None, args: None, .. } = table
+            && name.0.len() == 3
+        {
+            *alias = last_part(name).map(|name| names::alias(name, Vec::new()));
+        }
         flow(clauses::of_table(table))
     }
 

@@ -1,9 +1,10 @@
 //! `SHOW TABLES`, `SHOW COLUMNS` and `DESCRIBE`, as queries on `information_schema`.
 
 use datafusion::sql::sqlparser::ast::{ObjectName, ShowStatementIn, ShowStatementOptions, Statement};
+use windlass_catalog::AUTOGEN;
 
 use super::{Tokens, fold_case};
-use crate::table::SCHEMA;
+use crate::table::{CATALOG, PUBLIC, SCHEMA};
 use crate::{Error, Param, Params, Result};
 
 const TABLES: &str =
@@ -46,9 +47,17 @@ fn columns(name: &ObjectName) -> Result<Statement> {
     let params =
         Params::from_iter([("schema", Param::Text(schema.into())), ("table", Param::Text(table.clone()))]);
     let name: Vec<_> = parts.iter().map(|part| format!("\"{}\"", part.replace('"', "\"\""))).collect();
+    let database = match &parts[..] {
+        // By its plain name that database's `information_schema` would be the request's own.
+        [database, schema, _] if database == CATALOG && schema == PUBLIC => {
+            format!("\"{CATALOG}/{AUTOGEN}\"")
+        }
+        [_, _, _] => name[0].clone(),
+        _ => CATALOG.into(),
+    };
     let sql = format!(
         "WITH \"(described)\" AS (SELECT 1 FROM {}) \
-         SELECT column_name, data_type, column_kind, unit, description FROM information_schema.columns \
+         SELECT column_name, data_type, column_kind, unit, description FROM {database}.information_schema.columns \
          WHERE table_schema = $schema AND table_name = $table",
         name.join(".")
     );

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
+use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, JoinConstraint, JoinOperator, ObjectName,
     Query, Select, SelectItem, Statement, TableFactor, Visit, Visitor,
@@ -19,11 +20,9 @@ pub(crate) const LATEST: &str = "latest";
 
 #[derive(Debug, Default)]
 pub(crate) struct Survey {
-    /// The last part of each name in a `FROM`. Some may be `WITH` queries or system tables.
-    pub tables: BTreeSet<String>,
-    /// The last two parts of those names that have them.
-    pub schemas: BTreeSet<(String, String)>,
-    /// Those of them that are given to [`LATEST`].
+    /// Each name in a `FROM`. Some may be `WITH` queries or functions.
+    pub names: BTreeSet<TableReference>,
+    /// The texts that are given to [`LATEST`].
     pub latest: BTreeSet<String>,
     /// Every identifier, as the planner will read it.
     pub words: BTreeSet<String>,
@@ -32,14 +31,16 @@ pub(crate) struct Survey {
     /// The references within each `WITH` query. Each is planned again wherever it is used, so a chain of them
     /// can double the plan at every link.
     weights: BTreeMap<String, usize>,
-    references: usize,
+    pub references: usize,
+    /// The tables that stand, with their database, before the name of a column.
+    qualifiers: BTreeSet<String>,
     /// For each query being visited, the `WITH` name that it defines and the references before it.
     open: Vec<(Option<String>, usize)>,
     definitions: Vec<(usize, String)>,
 }
 
 /// An identifier as the planner reads it: lower case unless quoted.
-pub(crate) fn fold_case(ident: &Ident) -> String {
+pub fn fold_case(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
@@ -50,13 +51,29 @@ pub(crate) fn last_part(name: &ObjectName) -> Option<String> {
 
 impl Survey {
     pub fn of(statement: &Statement) -> Result<Self> {
-        let mut survey = Self::default();
+        Self::weighed(statement, BTreeMap::new())
+    }
+
+    /// `weights` says how many references some names stand for, as views do.
+    pub fn weighed(statement: &Statement, weights: BTreeMap<String, usize>) -> Result<Self> {
+        let mut survey = Self { weights, ..Self::default() };
         match statement.visit(&mut survey) {
-            ControlFlow::Continue(()) => Ok(survey),
+            ControlFlow::Continue(()) => survey.check_qualifiers().map(|()| survey),
             ControlFlow::Break(()) => {
                 Err(Error::Invalid(format!("the query refers to tables more than {MAX_REFERENCES} times")))
             }
         }
+    }
+
+    /// The planner would go by the table's name alone, and could take the column from its namesake.
+    fn check_qualifiers(&self) -> Result<()> {
+        let is_shared =
+            |table: &&String| self.names.iter().filter(|name| name.table() == **table).count() > 1;
+        self.qualifiers.iter().find(is_shared).map_or(Ok(()), |table| {
+            Err(Error::Invalid(format!(
+                "the query has two tables called '{table}': name their columns by aliases"
+            )))
+        })
     }
 
     fn refer(&mut self, times: usize) -> ControlFlow<()> {
@@ -74,14 +91,17 @@ impl Visitor for Survey {
     }
 
     fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<()> {
-        if let [.., schema, table] = &name.0[..] {
-            self.schemas.extend(schema.as_ident().map(fold_case).zip(table.as_ident().map(fold_case)));
-        }
+        let parts: Vec<_> = name.0.iter().filter_map(|part| part.as_ident()).map(fold_case).collect();
+        self.names.extend(match &parts[..] {
+            [table] => Some(TableReference::bare(&**table)),
+            [schema, table] => Some(TableReference::partial(&**schema, &**table)),
+            [database, schema, table] => Some(TableReference::full(&**database, &**schema, &**table)),
+            _ => None,
+        });
         let Some(name) = last_part(name) else {
             return ControlFlow::Continue(());
         };
         let weight = self.weights.get(&name).copied().unwrap_or(1);
-        self.tables.insert(name);
         self.refer(weight)
     }
 
@@ -122,7 +142,6 @@ impl Visitor for Survey {
             && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(name)))] = &call.args[..]
         {
             self.latest.extend(name.value.clone().into_string());
-            self.tables.extend(name.value.clone().into_string());
         }
         self.uses_every_column |= match table {
             TableFactor::Table { alias, .. } => alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()),
@@ -137,6 +156,11 @@ impl Visitor for Survey {
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+        if let Expr::CompoundIdentifier(parts) = expr
+            && let [_, _, table, _, ..] = &parts[..]
+        {
+            self.qualifiers.insert(fold_case(table));
+        }
         if let Expr::Function(call) = expr
             && let FunctionArguments::List(list) = &call.args
         {

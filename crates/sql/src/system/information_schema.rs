@@ -13,13 +13,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::ColumnKind;
 use windlass_catalog::{Note, TableSchema};
 
-use super::{Asked, Definition, Row, Rows, all_at_once, definitions};
+use super::{Asked, Definition, Row, Rows, all_at_once, defined, definitions};
 use crate::Result;
 use crate::session::Session;
 use crate::table::{CATALOG, SCHEMA, TIME, TIME_TYPE, all_columns, data_type};
 
-const INFORMATION_SCHEMA: &str = "information_schema";
-const BASE_TABLE: &str = "BASE TABLE";
+pub(super) const INFORMATION_SCHEMA: &str = "information_schema";
+pub(super) const BASE_TABLE: &str = "BASE TABLE";
+pub(super) const VIEW: &str = "VIEW";
 /// A row takes about a kilobyte until it is in a batch.
 const ROWS_AT_ONCE: usize = 8192;
 /// How many tables' schemas are being loaded at once.
@@ -72,7 +73,7 @@ pub(super) static TABLES: [Definition; 3] = [
 
 fn tables(session: Arc<Session>, asked: &Asked) -> Rows {
     let built_in =
-        definitions().map(|table| table_row([table.schema, table.name, "VIEW"], None, None)).collect();
+        definitions().map(|table| table_row([table.schema, table.name, VIEW], None, None)).collect();
     let stored = if asked.columns.iter().any(|column| ["description", "retention_seconds"].contains(column)) {
         let catalog = session.view.catalog();
         for_each_table(session, asked, move |table| {
@@ -84,13 +85,18 @@ fn tables(session: Arc<Session>, asked: &Asked) -> Rows {
         })
     } else {
         let row = |name: Arc<str>| table_row([SCHEMA, &name, BASE_TABLE], None, None);
-        let names = stream::once(async move { session.view.table_names().await });
+        let home = asked.home.clone();
+        let names = stream::once(async move { home.table_names(&session).await });
         names.map_ok(move |names| in_lots(names.into_iter().map(row))).try_flatten().boxed()
     };
-    stored.chain(stream::iter([Ok(built_in)])).boxed()
+    stored.chain(defined::tables(asked)).chain(stream::iter([Ok(built_in)])).boxed()
 }
 
-fn table_row([schema, name, kind]: [&str; 3], description: Option<&str>, retention: Option<Duration>) -> Row {
+pub(super) fn table_row(
+    [schema, name, kind]: [&str; 3],
+    description: Option<&str>,
+    retention: Option<Duration>,
+) -> Row {
     let retention = retention.map(|kept| kept.as_secs()).into();
     vec![CATALOG.into(), schema.into(), name.into(), kind.into(), description.into(), retention]
 }
@@ -98,10 +104,11 @@ fn table_row([schema, name, kind]: [&str; 3], description: Option<&str>, retenti
 fn columns(session: Arc<Session>, asked: &Asked) -> Rows {
     let built_in = definitions().flat_map(|table| {
         table.columns.iter().enumerate().map(|(index, (name, data_type))| {
-            column_row([table.schema, table.name, name, &data_type.to_string()], index, [None; 3])
+            column_row([table.schema, table.name, name, &data_type.to_string()], index, false, [None; 3])
         })
     });
-    for_each_table(session, asked, stored_columns).chain(stream::iter([Ok(built_in.collect())])).boxed()
+    let stored = for_each_table(session.clone(), asked, stored_columns);
+    stored.chain(defined::columns(session, asked)).chain(stream::iter([Ok(built_in.collect())])).boxed()
 }
 
 fn for_each_table(
@@ -109,12 +116,12 @@ fn for_each_table(
     asked: &Asked,
     rows: impl Fn(Arc<TableSchema>) -> Rows + Send + 'static,
 ) -> Rows {
-    let filters = asked.filters.clone();
+    let (filters, home) = (asked.filters.clone(), asked.home.clone());
     let tables = async move {
-        let names = allowed(session.view.table_names().await?, &filters, &session)?;
+        let names = allowed(home.table_names(&session).await?, &filters, &session)?;
         let load = move |name: Arc<str>| {
-            let session = session.clone();
-            async move { session.view.table(&name).await }
+            let (session, home) = (session.clone(), home.clone());
+            async move { home.table(&session, &name).await }
         };
         Result::<_>::Ok(stream::iter(names).map(load).buffered(LOADS_AT_ONCE))
     };
@@ -126,7 +133,11 @@ fn for_each_table(
 }
 
 /// The names that pass those of `filters` that look at nothing but `table_name`.
-fn allowed(mut names: Vec<Arc<str>>, filters: &[Expr], session: &Session) -> Result<Vec<Arc<str>>> {
+pub(super) fn allowed(
+    mut names: Vec<Arc<str>>,
+    filters: &[Expr],
+    session: &Session,
+) -> Result<Vec<Arc<str>>> {
     for filter in
         filters.iter().filter(|filter| filter.column_refs().iter().all(|column| column.name == "table_name"))
     {
@@ -168,6 +179,7 @@ fn stored_columns(table: Arc<TableSchema>) -> Rows {
         column_row(
             [SCHEMA, &table.name, column.map_or(TIME, |column| column.name), &type_name],
             index,
+            column.is_none(),
             [Some(kind), note(Note::Unit), note(Note::Description)],
         )
     }))
@@ -178,9 +190,14 @@ fn in_lots(rows: impl Iterator<Item = Row> + Send + 'static) -> Rows {
     stream::iter(rows).chunks(ROWS_AT_ONCE).map(Ok).boxed()
 }
 
-fn column_row([schema, table, name, data_type]: [&str; 4], index: usize, extras: [Option<&str>; 3]) -> Row {
+pub(super) fn column_row(
+    [schema, table, name, data_type]: [&str; 4],
+    index: usize,
+    is_required: bool,
+    extras: [Option<&str>; 3],
+) -> Row {
     let [kind, unit, description] = extras.map(ScalarValue::from);
-    let nullable = if extras[0] == Some("time") { "NO" } else { "YES" };
+    let nullable = if is_required { "NO" } else { "YES" };
     let place = [CATALOG, schema, table, name].map(ScalarValue::from);
     place
         .into_iter()

@@ -1,6 +1,7 @@
 //! Tables that describe the database and the cluster. Their rows are made only when a query reads them.
 
 mod cluster;
+mod defined;
 mod information_schema;
 
 use std::fmt;
@@ -16,9 +17,10 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::Result;
+use crate::home::Home;
 use crate::operator::Operator;
 use crate::session::Session;
+use crate::{Error, Result};
 
 type Row = Vec<ScalarValue>;
 /// Rows, a group at a time.
@@ -33,6 +35,8 @@ struct Definition {
 
 /// What a query wants of a table, by which work can be saved.
 struct Asked {
+    /// The database that it is to describe.
+    home: Home,
     /// Other columns may be left NULL.
     columns: Vec<&'static str>,
     /// Rows that fail these may be left out.
@@ -40,7 +44,7 @@ struct Asked {
 }
 
 fn definitions() -> impl Iterator<Item = &'static Definition> {
-    information_schema::TABLES.iter().chain(&cluster::TABLES)
+    information_schema::TABLES.iter().chain(&defined::TABLES).chain(&cluster::TABLES)
 }
 
 pub(crate) fn schemas() -> impl Iterator<Item = &'static str> {
@@ -51,13 +55,26 @@ fn all_at_once(rows: impl Future<Output = Result<Vec<Row>>> + Send + 'static) ->
     stream::once(rows).boxed()
 }
 
-pub(crate) fn table(schema: &str, name: &str, session: &Arc<Session>) -> Option<Arc<dyn TableProvider>> {
-    let definition = definitions().find(|table| (table.schema, table.name) == (schema, name))?;
-    Some(Arc::new(SystemTable { definition, session: session.clone() }))
+pub(crate) fn table(
+    schema: &str,
+    name: &str,
+    home: &Home,
+    session: &Arc<Session>,
+) -> Result<Option<Arc<dyn TableProvider>>> {
+    let Some(definition) = definitions().find(|table| (table.schema, table.name) == (schema, name)) else {
+        return Ok(None);
+    };
+    if !home.is_own() && schema != information_schema::INFORMATION_SCHEMA {
+        return Err(Error::Invalid(format!(
+            "{schema}.{name} can be read only for the request's own database"
+        )));
+    }
+    Ok(Some(Arc::new(SystemTable { definition, home: home.clone(), session: session.clone() })))
 }
 
 struct SystemTable {
     definition: &'static Definition,
+    home: Home,
     session: Arc<Session>,
 }
 
@@ -100,7 +117,7 @@ impl TableProvider for SystemTable {
             projection.map_or_else(|| (0..self.definition.columns.len()).collect(), <[usize]>::to_vec);
         let schema = Arc::new(self.schema().project(&columns)?);
         let names = columns.iter().map(|&column| self.definition.columns[column].0);
-        let asked = Asked { columns: names.collect(), filters: filters.to_vec() };
+        let asked = Asked { home: self.home.clone(), columns: names.collect(), filters: filters.to_vec() };
         let (rows, session) = (self.definition.rows, self.session.clone());
         Ok(Operator::plan(
             "SystemTable",

@@ -1,0 +1,241 @@
+//! Finding what the names of a statement mean: measurements, rollups, asset tables and views, of any database.
+//!
+//! A view is planned by itself, in its own database, and its plan stands for its name. So nothing in the statement around it
+//! can change what its names mean. Every database on the way is checked against the reader's grants.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use datafusion::common::{DataFusionError, TableReference};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use windlass_base::{DatabaseId, HashSet, RollupId};
+use windlass_catalog::{Rollup, StoredView, TableSchema};
+
+use super::current::{self, Query};
+use super::{Names, first_plan, hints, scans};
+use crate::assets::AssetSource;
+use crate::home::Home;
+use crate::parse::{Parsed, Survey, Tokens};
+use crate::session::Session;
+use crate::table::{PUBLIC, full_schema, is_plain_schema, named_schema};
+use crate::{Error, Result, Route, guard, rollup_of, system};
+
+/// How deep views may nest, and how many one statement may reach.
+const MAX_VIEW_DEPTH: usize = 16;
+const MAX_VIEWS: usize = 256;
+
+pub(super) type Rollups = BTreeMap<(DatabaseId, RollupId), Arc<Rollup>>;
+
+/// The planning of one statement, with all its views.
+pub(crate) struct Resolver<'a> {
+    session: &'a Arc<Session>,
+    pub(super) rollups: Rollups,
+    /// The views that are being planned, the innermost last.
+    within: Vec<TableReference>,
+    views: usize,
+}
+
+/// All that the planner needs for the text of a statement or of one view.
+pub(super) struct Resolved<'a> {
+    pub names: Names<'a>,
+    tables: Vec<Arc<TableSchema>>,
+    /// What `latest` is given, if it may be meant to have a row for each field.
+    by_field: Vec<(String, TableReference, scans::Source)>,
+    /// How many tables it refers to, counting those in its views.
+    references: usize,
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(session: &'a Arc<Session>) -> Self {
+        Self { session, rollups: Rollups::new(), within: Vec::new(), views: 0 }
+    }
+
+    pub(super) async fn resolve(&mut self, parsed: &Parsed, home: &Home) -> Result<Resolved<'a>> {
+        let (session, survey) = (self.session, &parsed.survey);
+        let mut wanted: Vec<_> = survey.names.iter().map(|name| (name.clone(), None)).collect();
+        for text in &survey.latest {
+            let name = match text.split_once(&format!(".{PUBLIC}.")) {
+                Some((database, table)) if home.table(session, text).await?.is_none() => {
+                    TableReference::full(database, PUBLIC, table)
+                }
+                _ => TableReference::bare(text.as_str()),
+            };
+            wanted.push((name, Some(text)));
+        }
+        let homes: Vec<_> =
+            wanted.iter().map(|(name, _)| home.of_name(session, name)).collect::<Result<_>>()?;
+        let loads = wanted.iter().zip(&homes).map(|((name, _), home)| home.table(session, name.table()));
+        let tables = try_join_all(loads.collect::<Vec<_>>()).await?;
+
+        let (mut names, mut by_field, mut weights) = (Names::new(session), Vec::new(), BTreeMap::new());
+        for (((name, given_to_latest), home), table) in wanted.into_iter().zip(homes).zip(&tables) {
+            if let Some(text) = given_to_latest {
+                home.check_readable(session)?;
+                let Some(table) = table else { continue };
+                let (source, name) =
+                    (|| self.measurement(table, survey, None), home.full_name(PUBLIC, &table.name));
+                names.latest.insert(text.clone(), current::of(name.clone(), source()?, survey, false)?);
+                if survey.words.contains(current::FIELD) {
+                    by_field.push((text.clone(), name, source()?));
+                }
+                continue;
+            }
+            let weight = weights.entry(name.table().to_owned()).or_insert(1);
+            // A failure counts only once the planner asks, since the name may be that of a `WITH` query.
+            let found = self.source(&name, &home, table.as_ref(), survey, weight).await;
+            names.tables.extend(found.transpose().map(|found| (name, found)));
+        }
+        let references = match weights.values().any(|&weight| weight > 1) {
+            true => Survey::weighed(&parsed.statement, weights)?.references,
+            false => survey.references,
+        };
+        Ok(Resolved { names, tables: tables.into_iter().flatten().collect(), by_field, references })
+    }
+
+    /// For a view, it raises `weight` to the number of its references.
+    async fn source(
+        &mut self,
+        name: &TableReference,
+        home: &Home,
+        table: Option<&Arc<TableSchema>>,
+        survey: &Survey,
+        weight: &mut usize,
+    ) -> Result<Option<Arc<dyn TableSource>>> {
+        let (session, schema) = (self.session, name.schema().unwrap_or(PUBLIC));
+        home.check_readable(session)?;
+        let rollup =
+            name.schema().zip(table).map(|(schema, table)| rollup_of(&session.view.catalog(), schema, table));
+        let source: Arc<dyn TableSource> = match (table, rollup.transpose()?.flatten()) {
+            (Some(table), Some(rollup)) => {
+                self.rollups.insert((table.database, rollup.id), rollup.clone());
+                Arc::new(self.measurement(table, survey, Some(rollup.id))?)
+            }
+            _ if !is_plain_schema(schema) => match system::table(schema, name.table(), home, session)? {
+                Some(table) => provider_as_source(table),
+                None => return Ok(None),
+            },
+            _ if let Some((_, view)) = home.database().and_then(|it| it.view(name.table())) => {
+                let (plan, references) = self.view(home, name.table(), &view).await?;
+                *weight = references.max(*weight);
+                Arc::new(Query(plan))
+            }
+            _ if let Some(table) = home.database().and_then(|it| it.asset_table(name.table())) => {
+                provider_as_source(Arc::new(AssetSource::new(table, session.shelf()?)))
+            }
+            (Some(table), _) => Arc::new(self.measurement(table, survey, None)?),
+            (None, _) => return Ok(None),
+        };
+        if home.is_own() || name.catalog().is_some_and(|catalog| catalog != crate::CATALOG) {
+            return Ok(Some(source));
+        }
+        // The optimiser takes two scans of one name for the same rows, whichever databases they are of.
+        let scan = LogicalPlanBuilder::scan(home.full_name(schema, name.table()), source, None)?;
+        Ok(Some(Arc::new(Query(scan.build()?))))
+    }
+
+    fn measurement(
+        &self,
+        table: &Arc<TableSchema>,
+        survey: &Survey,
+        rollup: Option<RollupId>,
+    ) -> Result<scans::Source> {
+        let (session, push_down) = (self.session, self.session.route != Route::Unassisted);
+        let schema = if survey.uses_every_column || !push_down {
+            full_schema(table)
+        } else {
+            named_schema(table, survey)
+        };
+        guard::check_width(schema.fields().len())?;
+        Ok(scans::Source {
+            table: table.clone(),
+            schema,
+            constants: session.admitted.constants,
+            push_down: push_down || rollup.is_some(),
+            formulas: session.view.has_formulas().then(Default::default),
+            has_courses: session.view.has_courses(),
+            rollup,
+        })
+    }
+
+    /// The plan of a view of `home`, and how many tables it refers to.
+    pub fn view<'s>(
+        &'s mut self,
+        home: &'s Home,
+        name: &'s str,
+        view: &'s StoredView,
+    ) -> BoxFuture<'s, Result<(LogicalPlan, usize)>> {
+        let planning = async move {
+            let full_name = home.full_name(PUBLIC, name);
+            self.views += 1;
+            if self.within.contains(&full_name) {
+                return Err(Error::Invalid(format!("the view '{name}' refers to itself")));
+            } else if self.within.len() >= MAX_VIEW_DEPTH || self.views > MAX_VIEWS {
+                return Err(Error::Invalid(format!(
+                    "a query may reach {MAX_VIEWS} views, nested at most {MAX_VIEW_DEPTH} deep"
+                )));
+            }
+            self.within.push(full_name);
+            let planned = self.plan_view(home, view).await;
+            self.within.pop();
+            planned.map_err(|error| match error {
+                Error::Invalid(_) | Error::DatabaseNotFound(_) => {
+                    Error::Invalid(format!("in the view '{name}': {error}"))
+                }
+                other => other,
+            })
+        };
+        planning.boxed()
+    }
+
+    async fn plan_view(&mut self, home: &Home, view: &StoredView) -> Result<(LogicalPlan, usize)> {
+        guard::check()?;
+        let parsed = Parsed::new(Tokens::new(&view.query, None)?.parse(&self.session.engine.state)?)?;
+        let mut resolved = self.resolve(&parsed, home).await?;
+        let plan = resolved.plan(&parsed, home, self.session).await?;
+        Ok((with_names(plan, &view.columns)?, resolved.references))
+    }
+}
+
+impl Resolved<'_> {
+    /// What the SQL planner makes of the text.
+    pub async fn plan(&mut self, parsed: &Parsed, home: &Home, session: &Session) -> Result<LogicalPlan> {
+        let Parsed { statement, survey } = parsed;
+        guard::claim_for_planning(statement)?;
+        let mut plan: Result<_, DataFusionError> = first_plan(statement, &self.names);
+        // `latest` has a row for each field only in a query that makes no sense otherwise.
+        if plan.is_err() && !self.by_field.is_empty() {
+            for (text, name, source) in self.by_field.drain(..) {
+                self.names.latest.insert(text, current::of(name, source, survey, true)?);
+            }
+            plan = first_plan(statement, &self.names);
+        }
+        match plan {
+            Ok(plan) => Ok(plan),
+            Err(error) => Err(hints::explain(error, survey, &self.tables, home, session).await),
+        }
+    }
+}
+
+/// Gives a view's first columns these names. It must then have no name twice.
+fn with_names(mut plan: LogicalPlan, names: &[String]) -> Result<LogicalPlan> {
+    let width = plan.schema().fields().len();
+    if names.len() > width {
+        return Err(Error::Invalid(format!("it names {} columns, and its query has {width}", names.len())));
+    } else if !names.is_empty() {
+        let rename = |(at, column)| {
+            names.get(at).into_iter().fold(Expr::Column(column), |it, name: &String| it.alias(name))
+        };
+        let columns = plan.schema().columns().into_iter().enumerate().map(rename);
+        plan = LogicalPlanBuilder::new(plan).project(columns)?.build()?;
+    }
+    let mut seen = HashSet::default();
+    match plan.schema().fields().iter().find(|field| !seen.insert(field.name().clone())) {
+        Some(field) => {
+            Err(Error::Invalid(format!("it has two columns called '{}': rename or omit one", field.name())))
+        }
+        None => Ok(plan),
+    }
+}

@@ -1,0 +1,98 @@
+//! What a statement that changes something needs of the engine. The engine itself changes nothing.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::sql::sqlparser::ast::{self, Statement};
+use windlass_assets::Shelf;
+use windlass_catalog::{Database, StoredView};
+use windlass_quota::Pool;
+
+use crate::answer::Batches;
+use crate::home::Home;
+use crate::parse::{Parsed, Tokens, rewrite};
+use crate::route::Query;
+use crate::session::Session;
+use crate::{Answer, Job, Request, Result, Route, Spool, View, general};
+
+/// Room to encode one row in any format.
+const SETTLED_BYTES: usize = 64 << 20;
+
+/// One attempt at such a statement, which reads all that it does through one view. Clones share it.
+///
+/// Syntax trees can be deep, so they are made and dropped only within [`Job::run`].
+#[derive(Clone)]
+pub struct Pass(Arc<Session>);
+
+/// Of the one row that answers such a statement, which says how many rows it affected.
+pub fn count_schema() -> SchemaRef {
+    Arc::new(Schema::new(vec![Field::new("count", DataType::Int64, true)]))
+}
+
+impl Job {
+    /// An answer that no limit can take back, since its statement has taken effect.
+    pub fn settled(self, schema: SchemaRef, batches: Batches) -> Answer {
+        let memory = Pool::new(SETTLED_BYTES).quota(SETTLED_BYTES);
+        Answer { schema, batches, memory, tables: Vec::new(), env: self.engine.env.clone() }
+    }
+
+    /// The sender need not have a grant to read the view's database, unless the statement does read it.
+    pub fn pass(&self, view: Box<dyn View>) -> Pass {
+        let may_read_own = self.admitted.origin.may_read(&view.catalog())(&self.admitted.request.database);
+        Pass(Arc::new(Session {
+            may_read_own,
+            ..Session::new(&self.engine, Route::Best, &self.admitted, view)
+        }))
+    }
+}
+
+impl Pass {
+    pub fn request(&self) -> &Request {
+        &self.0.admitted.request
+    }
+
+    pub fn view(&self) -> &dyn View {
+        &*self.0.view
+    }
+
+    pub fn shelf(&self) -> Result<Shelf> {
+        self.0.shelf()
+    }
+
+    pub fn spool(&self) -> Spool {
+        Spool::new(&self.0.engine)
+    }
+
+    /// The most that the statement may hold.
+    pub fn query_memory_bytes(&self) -> usize {
+        self.0.engine.limits.query_memory_bytes
+    }
+
+    pub fn check_read(&self, database: &Database) -> Result<()> {
+        Home::named(&self.0, &database.name).map(drop)
+    }
+
+    /// The request's statement, with its parameters filled in.
+    pub fn statement(&self) -> Result<Statement> {
+        Tokens::new(&self.request().sql, Some(&self.request().params))?.change()
+    }
+
+    /// The text of the query in the request's `CREATE VIEW`.
+    pub fn query_of_view(&self) -> Result<&str> {
+        Tokens::new(&self.request().sql, None)?.query_of_view(&self.request().sql)
+    }
+
+    /// Checks that the sender could read `view` if it had this name.
+    pub async fn check_view(&self, database: &Database, name: &str, view: &StoredView) -> Result<()> {
+        general::plan_view(&Home::named(&self.0, &database.name)?, name, view, &self.0).await.map(drop)
+    }
+
+    /// Runs a query that is made of parts of [`Self::statement`].
+    pub async fn query(&self, query: Box<ast::Query>) -> Result<Answer> {
+        let mut statement = Statement::Query(query);
+        rewrite(&mut statement, &self.0.engine.state)?;
+        Ok(Box::pin(Query { parsed: Parsed::new(statement)?, session: self.0.clone() }.run())
+            .await?
+            .into_rows())
+    }
+}

@@ -1,0 +1,133 @@
+//! `INSERT`, and all of it that is about tables without time.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, StringArray};
+use datafusion::sql::sqlparser::ast::{
+    self, ConflictTarget, Expr, Insert, OnConflictAction, OnInsert, Query, SetExpr, SqliteOnConflict,
+    TableObject, UnaryOperator, Value,
+};
+use windlass_assets::{OnConflict, Operation};
+use windlass_catalog::AssetTable;
+use windlass_sql::{Result, fold_case, refuse_any};
+
+use crate::edit::{assigned, check_width, keeping_digits, positions};
+use crate::target::{Holder, column_name};
+use crate::{Context, Step, invalid};
+
+pub(crate) const COMMAND: &str = "INSERT";
+
+impl Context {
+    pub(crate) async fn insert(&self, insert: Insert) -> Step {
+        #[rustfmt::skip]
+        let Insert {
+            insert_token: _, optimizer_hints: _, or, ignore, into: _, table, table_alias: _, columns, overwrite,
+            source, assignments: _, partitioned, after_columns, has_table_keyword: _, on, returning, output,
+            replace_into, priority: _, insert_alias: _, settings, format_clause, multi_table_insert_type,
+            multi_table_into_clauses: _, multi_table_when_clauses: _, multi_table_else_clause: _,
+        } = insert;
+        refuse_any([
+            (returning.is_some() || output.is_some(), "RETURNING"),
+            (ignore || overwrite || replace_into, "IGNORE or OVERWRITE (use ON CONFLICT)"),
+            (partitioned.is_some() || !after_columns.is_empty(), "PARTITION"),
+            (settings.is_some() || format_clause.is_some(), "SETTINGS or FORMAT"),
+        ])?;
+        let (TableObject::TableName(name), Some(mut query), None) = (table, source, multi_table_insert_type)
+        else {
+            return invalid("INSERT takes the name of one table, and VALUES or a query");
+        };
+        let names: Vec<_> = columns.iter().map(column_name).collect::<Result<_>>()?;
+        let target = self.written(&name).await?;
+        if let None | Some(Holder::Measurement(_)) = target.holder {
+            return match or.is_some() || on.is_some() {
+                true => Err(target.unfit_for("INSERT … ON CONFLICT").into()),
+                false => self.insert_series(target, names, query).await,
+            };
+        }
+        let table = target.assets_for(COMMAND)?;
+        let all = || Vec::from_iter(0..table.schema.columns.len());
+        let given = if names.is_empty() { all() } else { positions(&table, &names)? };
+        let on_conflict = match (or, on) {
+            (None, None) => OnConflict::Refuse,
+            (Some(SqliteOnConflict::Ignore), None) => OnConflict::Skip,
+            (Some(SqliteOnConflict::Replace), None) => OnConflict::Set(all()),
+            (None, Some(OnInsert::OnConflict(clause))) => on_conflict(&table, clause)?,
+            _ => return invalid("say what becomes of a key that is taken with ON CONFLICT"),
+        };
+        let mut editor = self.editor(&table, Operation::Insert(on_conflict)).await?;
+        if let Some(columns) = as_texts(&query, given.len()) {
+            editor.push(&given, &columns).await?;
+        } else {
+            if let SetExpr::Values(values) = &mut *query.body {
+                for row in &mut values.rows {
+                    check_width(row.content.len(), given.len())?;
+                    let cells = std::mem::take(&mut row.content).into_iter().zip(&given);
+                    row.content =
+                        cells.map(|(cell, &at)| keeping_digits(cell, &table.schema.columns[at])).collect();
+                }
+            }
+            self.feed(&mut editor, query, &given).await?;
+        }
+        editor.finish(COMMAND, target).await
+    }
+}
+
+fn on_conflict(table: &AssetTable, clause: ast::OnConflict) -> Result<OnConflict> {
+    let is_of_key = match clause.conflict_target {
+        None => true,
+        Some(ConflictTarget::OnConstraint(_)) => false,
+        Some(ConflictTarget::Columns(names)) => {
+            let named = positions(table, &Vec::from_iter(names.iter().map(fold_case)))?;
+            named.len() == table.schema.key.len() && named.iter().all(|&at| table.schema.is_in_key(at))
+        }
+    };
+    let update = match clause.action {
+        _ if !is_of_key => return invalid("ON CONFLICT can name only the columns of the primary key"),
+        OnConflictAction::DoNothing => return Ok(OnConflict::Skip),
+        OnConflictAction::DoUpdate(update) => update,
+    };
+    let (set, values) = assigned(table, update.assignments)?;
+    let is_as_given = |(&at, value): (&usize, &Expr)| matches!(value, Expr::CompoundIdentifier(parts) if parts.iter().map(fold_case).eq(["excluded", &table.schema.columns[at].name]));
+    refuse_any([
+        (update.selection.is_some(), "WHERE after DO UPDATE"),
+        (
+            !set.iter().zip(&values).all(is_as_given),
+            "DO UPDATE with anything but SET column = excluded.column",
+        ),
+    ])?;
+    Ok(OnConflict::Set(set))
+}
+
+/// The columns of a `VALUES` of nothing but literals. Each is then read as its column's type, with no plan.
+fn as_texts(query: &Query, width: usize) -> Option<Vec<ArrayRef>> {
+    #[rustfmt::skip]
+    let Query {
+        with: None, body, order_by: None, limit_clause: None, fetch: None, locks: _, for_clause: None, settings: None,
+        format_clause: None, pipe_operators,
+    } = query else { return None };
+    let SetExpr::Values(values) = &**body else { return None };
+    let column = |at: usize| {
+        let texts: Option<StringArray> = values.rows.iter().map(|row| text_of(&row.content[at])).collect();
+        Some(Arc::new(texts?) as ArrayRef)
+    };
+    let fits = pipe_operators.is_empty() && values.rows.iter().all(|row| row.content.len() == width);
+    fits.then(|| (0..width).map(column).collect())?
+}
+
+fn text_of(literal: &Expr) -> Option<Option<Cow<'_, str>>> {
+    match literal {
+        Expr::Value(value) => match &value.value {
+            Value::Null => Some(None),
+            Value::Boolean(flag) => Some(Some(flag.to_string().into())),
+            // No integer is read from text with an exponent.
+            Value::Number(digits, _) if digits.contains(['e', 'E']) => None,
+            Value::Number(text, _) | Value::SingleQuotedString(text) => Some(Some(text.into())),
+            _ => None,
+        },
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(&**expr, Expr::Value(it) if matches!(it.value, Value::Number(..))) => {
+            Some(Some(format!("-{}", text_of(expr)??).into()))
+        }
+        _ => None,
+    }
+}

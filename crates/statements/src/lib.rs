@@ -1,0 +1,219 @@
+//! The SQL statements that change something: views, tables without time, and `INSERT` into a measurement.
+//!
+//! Each runs in two steps. It is *prepared* like a query, from one view of the cluster and within a query's limits, and
+//! whatever can be wrong with it shows there, where it has changed nothing. Then its [`Effect`] is committed to the catalog
+//! together with its deed, on the condition that what it changes is still as it saw. If not, it begins again.
+
+mod cast;
+mod define;
+mod edit;
+mod insert;
+mod load;
+mod series;
+mod target;
+mod turns;
+
+use std::sync::Arc;
+
+use arrow::array::{Int64Array, RecordBatch};
+use async_trait::async_trait;
+use bytes::Bytes;
+pub use cast::to_column;
+use datafusion::sql::sqlparser::ast::Statement;
+pub use define::type_name;
+use futures::{FutureExt, StreamExt, stream};
+use tokio::time::Instant;
+use windlass_base::Env;
+use windlass_catalog::{Catalog, Change, Database, Deed};
+use windlass_sql::{Answer, Engine, Error, Job, Pass, Request, Result, Source, View, count_schema};
+
+use crate::series::Points;
+use crate::target::Target;
+use crate::turns::{Contender, Queues};
+
+/// One caller's way to the cluster.
+#[async_trait]
+pub trait Host: Source {
+    /// As [`Source::open`], once earlier orders have their outcomes. A grant to write will do too.
+    async fn begin(&self, database: &str) -> Result<Box<dyn View>>;
+
+    fn check_write(&self, catalog: &Catalog, database: &str) -> Result<()>;
+
+    /// Gives false if the changes were refused because something that they name has changed or gone.
+    async fn commit(&self, changes: Vec<Change>) -> Result<bool>;
+
+    /// The time by which rows expire.
+    async fn present_time(&self) -> Result<i64>;
+
+    /// Saves lines in this very database. Gives how many were refused, if any, and why the first was.
+    async fn write(&self, database: &Database, lines: Bytes) -> Result<Option<(u64, String)>>;
+}
+
+/// Runs statements. A node needs one.
+pub struct Statements {
+    engine: Engine,
+    queues: Arc<Queues>,
+}
+
+/// A statement that has taken effect.
+pub struct Done {
+    /// As PostgreSQL names it, such as `INSERT` or `DROP VIEW`.
+    pub command: &'static str,
+    pub rows: u64,
+    job: Job,
+}
+
+/// What one attempt at a statement works with.
+struct Context {
+    env: Env,
+    host: Arc<dyn Host>,
+    pass: Pass,
+    contender: Arc<Contender>,
+}
+
+/// What a prepared statement has left to do.
+struct Effect {
+    command: &'static str,
+    target: Target,
+    rows: u64,
+    changes: Vec<Change>,
+    /// To be written once those are made.
+    points: Option<Points>,
+}
+
+/// Why an attempt has no [`Effect`].
+enum Stop {
+    Failed(Error),
+    /// It has waited for another statement, and so must look again.
+    Waited,
+    /// It will look again once it has asked for a turn with this change.
+    Asks(Box<Change>),
+}
+
+type Step<T = Effect> = Result<T, Stop>;
+
+impl<E: Into<Error>> From<E> for Stop {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+impl Stop {
+    /// The engine must see a failure, in order to tell if a limit caused it.
+    fn failure_first(step: Step) -> Result<Step> {
+        if let Err(Self::Failed(error)) = step { Err(error) } else { Ok(step) }
+    }
+}
+
+fn invalid<T, E: From<Error>>(why: impl Into<String>) -> Result<T, E> {
+    Err(Error::Invalid(why.into()).into())
+}
+
+impl Statements {
+    pub fn new(engine: Engine) -> Self {
+        Self { engine, queues: Arc::default() }
+    }
+
+    /// Runs a statement for which [`windlass_sql::is_change`] holds.
+    pub async fn execute(&self, host: Arc<dyn Host>, request: Request) -> Result<Done> {
+        self.run(host, request, None).await
+    }
+
+    /// Adds rows to a table without time, or sets the given columns of those that have their keys. Each line of `rows` is a
+    /// JSON array: first of the columns' names, and then of each row's values.
+    pub async fn load(
+        &self,
+        host: Arc<dyn Host>,
+        database: String,
+        table: String,
+        rows: Bytes,
+    ) -> Result<Done> {
+        let request = Request { database, sql: format!("(a load of {table})"), ..Request::default() };
+        self.run(host, request, Some((table, rows))).await
+    }
+
+    async fn run(
+        &self,
+        host: Arc<dyn Host>,
+        request: Request,
+        load: Option<(String, Bytes)>,
+    ) -> Result<Done> {
+        let (env, database) = (self.engine.env(), request.database.clone());
+        let job = self.engine.job(&*host, request, Vec::new())?;
+        let contender = Arc::new(Contender::new(self.queues.clone()));
+        loop {
+            let (pass, began) = (job.pass(host.begin(&database).await?), Instant::now());
+            let context =
+                Context { env: env.clone(), host: host.clone(), pass, contender: contender.clone() };
+            let effect = match job.run(context.prepare(load.clone()).map(Stop::failure_first)).await? {
+                Ok(effect) => effect,
+                Err(Stop::Asks(turn)) => {
+                    // Whatever becomes of the turn, the statement has not taken effect.
+                    host.commit(vec![*turn]).await.map_err(|error| match error {
+                        Error::Unknown(_) => Error::Unavailable("the catalog is not answering".into()),
+                        other => other,
+                    })?;
+                    continue;
+                }
+                Err(_) => continue,
+            };
+            let deed = Change::Record(effect.deed(env, &*host));
+            let Effect { command, target, rows, mut changes, points } = effect;
+            if !changes.is_empty() || points.is_some() {
+                changes.push(deed);
+                if !host.commit(changes).await? {
+                    contender.lost_after(began.elapsed()).await;
+                    continue;
+                }
+            }
+            if let Some(points) = points {
+                points.write(env, &*host, &target.database).await?;
+            }
+            return Ok(Done { command, rows, job });
+        }
+    }
+}
+
+impl Context {
+    async fn prepare(self, load: Option<(String, Bytes)>) -> Step {
+        match load {
+            Some((table, rows)) => self.load(table, &rows).await,
+            None => match self.pass.statement()? {
+                Statement::CreateView(view) => self.create_view(view).await,
+                Statement::CreateTable(table) => self.create_table(table).await,
+                drop @ Statement::Drop { .. } => self.drop(drop).await,
+                Statement::Insert(insert) => self.insert(insert).await,
+                Statement::Update(update) => self.update(update).await,
+                Statement::Delete(delete) => self.delete(delete).await,
+                Statement::Truncate(truncate) => self.truncate(truncate).await,
+                _ => invalid(define::ONLY_TABLES_AND_VIEWS),
+            },
+        }
+    }
+}
+
+impl Effect {
+    /// It has none of the statement's text, since the log keeps deeds for good.
+    fn deed(&self, env: &Env, host: &dyn Host) -> Deed {
+        let origin = host.origin();
+        Deed {
+            nonce: env.random(),
+            time: env.wall_nanos(),
+            token: origin.token.map(|token| token.name.clone()).unwrap_or_default(),
+            address: origin.address.map(|address| address.to_string()).unwrap_or_default(),
+            action: self.command.to_lowercase(),
+            database: self.target.database.name.to_string(),
+            table: self.target.name.clone(),
+            detail: if self.rows > 0 { format!("{} rows", self.rows) } else { String::new() },
+        }
+    }
+}
+
+impl Done {
+    /// One row, with the count.
+    pub fn into_answer(self) -> Answer {
+        let count = Arc::new(Int64Array::from(vec![self.rows as i64]));
+        let row = RecordBatch::try_new(count_schema(), vec![count]).map_err(Error::from);
+        self.job.settled(count_schema(), stream::iter([row]).boxed())
+    }
+}
