@@ -9,7 +9,10 @@ use crate::support::{Fixture, send};
 async fn farms() -> Fixture {
     let cluster = Fixture::start(2, &["--grace", "0s"]).await;
     for (database, kw) in [("north", 1), ("south", 10), ("public", 100)] {
-        cluster.write(0, database, format!("t,id=a kw={kw}i 1\nt,id={database} kw={}i 2", 2 * kw)).await.expect(204);
+        cluster
+            .write(0, database, format!("t,id=a kw={kw}i 1\nt,id={database} kw={}i 2", 2 * kw))
+            .await
+            .expect(204);
     }
     cluster
 }
@@ -31,14 +34,24 @@ async fn namesakes_in_other_databases_are_told_apart() {
         ("SELECT (SELECT max(kw) FROM south.public.t) - (SELECT max(kw) FROM t) AS v", 18),
         ("SELECT sum(kw) AS v FROM (SELECT kw FROM t UNION ALL SELECT kw FROM south.public.t)", 33),
         ("SELECT sum(kw) AS v FROM t WHERE id IN (SELECT id FROM south.public.t)", 1),
-        ("SELECT sum(kw) AS v FROM south.public.t s WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.id = s.id)", 20),
-        ("SELECT (SELECT sum(kw) FROM latest('south.public.t')) - (SELECT sum(kw) FROM latest('t')) AS v", 27),
+        (
+            "SELECT sum(kw) AS v FROM south.public.t s WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.id = s.id)",
+            20,
+        ),
+        (
+            "SELECT (SELECT sum(kw) FROM latest('south.public.t')) - (SELECT sum(kw) FROM latest('t')) AS v",
+            27,
+        ),
     ] {
         assert_eq!(cluster.sql(1, "north", sql).await.expect(200).json(), json!([{"v": value}]), "{sql}");
     }
     for (sql, status, advice) in [
         ("SELECT t.kw FROM t, south.public.t", 400, ""),
-        ("SELECT 1 FROM south.public.t WHERE EXISTS (SELECT 1 FROM t WHERE id = south.public.t.id)", 400, "aliases"),
+        (
+            "SELECT 1 FROM south.public.t WHERE EXISTS (SELECT 1 FROM t WHERE id = south.public.t.id)",
+            400,
+            "aliases",
+        ),
         ("SELECT * FROM south.t", 400, "write south.public.t"),
         ("SELECT count(*) FROM ten.t", 400, "not found"),
         ("SELECT * FROM south.system.shards", 400, "own database"),
@@ -49,7 +62,8 @@ async fn namesakes_in_other_databases_are_told_apart() {
     }
     for database in ["south", "public"] {
         cluster.write(0, database, format!("t,id=a in_{database}=1 3")).await.expect(204);
-        let columns = cluster.sql(1, "north", &format!("DESCRIBE {database}.public.t")).await.expect(200).text;
+        let columns =
+            cluster.sql(1, "north", &format!("DESCRIBE {database}.public.t")).await.expect(200).text;
         assert!(columns.contains(&format!("in_{database}")), "{columns}");
     }
 }
@@ -57,7 +71,8 @@ async fn namesakes_in_other_databases_are_told_apart() {
 #[tokio::test]
 async fn each_database_needs_a_grant_for_as_long_as_it_is_read() {
     let cluster = farms().await;
-    let token = async |flags: &str| cluster.typed(&format!("token create {flags}")).await.ok().trim().to_owned();
+    let token =
+        async |flags: &str| cluster.typed(&format!("token create {flags}")).await.ok().trim().to_owned();
     let (one, both) = (token("one --read north --write south").await, token("both --read north,south").await);
     let ask = |token: &str, sql: &str| {
         let request = cluster.anonymous(1, Method::POST, "/api/v3/query_sql").bearer_auth(token);
@@ -78,9 +93,11 @@ async fn each_database_needs_a_grant_for_as_long_as_it_is_read() {
     }
     assert!(!ask(&one, "SELECT * FROM south.t").await.expect(400).text.contains("database"));
 
-    let endless = "SELECT count(*) FROM south.public.t, generate_series(1, 1000000000000) WHERE value % 7 = kw";
+    let endless =
+        "SELECT count(*) FROM south.public.t, generate_series(1, 1000000000000) WHERE value % 7 = kw";
     let running = tokio::spawn(ask(&both, endless));
-    let is_listed = async |token| ask(token, "SELECT * FROM system.queries").await.expect(200).text.contains("value %");
+    let is_listed =
+        async |token| ask(token, "SELECT * FROM system.queries").await.expect(200).text.contains("value %");
     while !is_listed(&both).await {
         assert!(!running.is_finished());
     }

@@ -2,6 +2,8 @@
 //!
 //! With `WINDLASS_MINIO` set to a MinIO binary, the clusters keep their data there.
 
+mod across;
+mod assets;
 mod backups;
 mod benchmarks;
 mod buckets;

@@ -55,12 +55,13 @@ impl From<windlass_sql::Error> for Error {
     }
 }
 
-/// For refusals of access, and failures to decide on it.
 impl From<Error> for windlass_sql::Error {
     fn from(error: Error) -> Self {
         match error.status {
             StatusCode::UNAUTHORIZED => Self::Unauthenticated(error.message),
             StatusCode::FORBIDDEN => Self::Denied(error.message),
+            StatusCode::BAD_REQUEST => Self::Invalid(error.message),
+            StatusCode::GATEWAY_TIMEOUT => Self::Unknown(error.message),
             _ => Self::Unavailable(error.message),
         }
     }

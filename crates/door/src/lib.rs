@@ -5,6 +5,7 @@
 //! | make room for a connection | [`slots::Slots`] |
 //! | learn who is asking | [`Door::identify`] |
 //! | query | [`Reading::respond`], or the [`Engine`] with a [`Reading`] as its source |
+//! | change something with SQL | [`Reading::execute`] |
 //! | write | [`Door::write`] |
 //! | change the catalog | [`commit`], within [`on_behalf_of`] |
 //!
@@ -21,6 +22,7 @@ mod reading;
 mod referral;
 mod revocation;
 pub mod slots;
+mod statements;
 mod times;
 mod tokens;
 mod traffic;
@@ -36,6 +38,7 @@ use windlass_log::LogError;
 use windlass_node::{Node, Session};
 use windlass_peer::Network;
 use windlass_sql::Engine;
+use windlass_statements::Statements;
 
 pub use crate::access::{Caller, Confirm, Rights, mint, token_time};
 use crate::admission::Admission;
@@ -68,6 +71,7 @@ pub struct Door {
     pub env: Env,
     pub node: Node,
     pub engine: Engine,
+    pub statements: Statements,
     pub bodies: body::Limits,
     pub slots: Slots,
     pub traffic: Traffic,
@@ -92,6 +96,7 @@ impl Door {
         let door = Arc::new(Self {
             env: env.clone(),
             node,
+            statements: Statements::new(engine.clone()),
             engine,
             bodies: body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) },
             slots: Slots::new(request_memory_bytes / 2),

@@ -9,6 +9,7 @@
 //!
 //! This crate does not check tokens: it is mounted behind the HTTP server's check.
 
+mod changes;
 mod grafana;
 mod labels;
 mod metadata;
@@ -21,6 +22,7 @@ mod ticket;
 use std::sync::Arc;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
+pub use changes::Changes;
 pub use older::OlderNodes;
 pub use service::Flight;
 use tonic::Status;
@@ -30,9 +32,10 @@ use windlass_sql::{Engine, Error, Source};
 pub fn service(
     engine: Engine,
     source: Arc<dyn Source>,
+    changes: Option<Changes>,
     older: Option<Arc<dyn OlderNodes>>,
 ) -> FlightServiceServer<Flight> {
-    FlightServiceServer::new(Flight { engine, source, older })
+    FlightServiceServer::new(Flight { engine, source, changes, older })
 }
 
 fn status(error: Error) -> Status {

@@ -7,7 +7,7 @@ use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{Command, CommandGetSqlInfo, CommandGetTables, SqlInfo, SqlSupportedTransaction};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
-use windlass_sql::{CATALOG, Error, Param, Params, Request, SCHEMA};
+use windlass_sql::{CATALOG, Error, Param, Params, Request, SCHEMA, View};
 
 use crate::service::Flight;
 use crate::status;
@@ -40,6 +40,19 @@ impl Flight {
         }
     }
 
+    /// It is empty for a view that this caller could not query.
+    async fn schema_of(&self, view: &dyn View, database: &str, name: &str) -> Result<SchemaRef, Error> {
+        if let Some(table) = view.table(name).await? {
+            return Ok(windlass_sql::full_schema(&table));
+        }
+        let sql = format!("SELECT * FROM \"{}\"", name.replace('"', "\"\""));
+        let request = Request { database: database.into(), sql, params: Params::default() };
+        match self.engine.describe(&*self.source, request).await.and_then(|it| it.schema) {
+            Err(Error::Invalid(_) | Error::Denied(_)) => Ok(Schema::empty().into()),
+            schema => schema,
+        }
+    }
+
     async fn tables(&self, command: CommandGetTables, database: String) -> Result<RecordBatch, Status> {
         let pattern = command.table_name_filter_pattern.as_deref().unwrap_or("%");
         let params =
@@ -55,9 +68,10 @@ impl Flight {
         let view = self.source.open(&database).await.map_err(status)?;
         let mut builder = command.into_builder();
         for name in names.column(0).as_string::<i32>().iter().flatten() {
-            let table = if builder.include_schema() { view.table(name).await.map_err(status)? } else { None };
-            let schema =
-                table.map_or_else(|| Schema::empty().into(), |table| windlass_sql::full_schema(&table));
+            let schema = match builder.include_schema() {
+                true => self.schema_of(&*view, &database, name).await.map_err(status)?,
+                false => Schema::empty().into(),
+            };
             memory.run(|| builder.append(CATALOG, SCHEMA, name, TABLE, &schema)).map_err(exceeded)??;
         }
         Ok(memory.run(|| builder.build()).map_err(exceeded)??)

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tonic::metadata::MetadataMap;
 use tonic::{Status, Streaming};
+use windlass_sql::is_change;
 
 use crate::parameters::params;
 use crate::service::{Flight, command};
@@ -25,7 +26,11 @@ impl Flight {
     ) -> Result<ActionCreatePreparedStatementResult, Status> {
         let mut handle = QueryTicket::new(sql.clone());
         let request = QueryTicket::new(sql).into_request(headers)?;
-        let description = self.engine.describe(&*self.source, request).await.map_err(status)?;
+        let mut description = self.engine.describe(&*self.source, request).await.map_err(status)?;
+        // JDBC knows an update by its having no columns.
+        if is_change(&handle.sql_query) {
+            description.schema = Ok(Schema::empty().into());
+        }
         if !description.parameters.is_empty() {
             let env = self.engine.env();
             handle.statement = Some(format!("{:016x}{:016x}", env.random(), env.random()));
@@ -58,7 +63,7 @@ impl Flight {
         Ok(bound.map_or(handle, Bytes::from))
     }
 
-    /// Answers a `DoPut` of a prepared statement's parameters.
+    /// Answers a `DoPut` of a prepared statement's parameters, or of an update.
     pub(crate) async fn bind(
         &self,
         mut messages: Streaming<FlightData>,
@@ -67,10 +72,15 @@ impl Flight {
         let first = messages.try_next().await?.ok_or_else(|| malformed("an empty DoPut"))?;
         let descriptor =
             first.flight_descriptor.as_ref().ok_or_else(|| malformed("a DoPut without a descriptor"))?;
-        let Command::CommandPreparedStatementQuery(statement) = command(&descriptor.cmd)? else {
-            return Err(Status::unimplemented("Flight only reads: write line protocol over HTTP"));
+        let (handle, is_update) = match command(&descriptor.cmd)? {
+            Command::CommandPreparedStatementQuery(it) => (it.prepared_statement_handle, false),
+            Command::CommandPreparedStatementUpdate(it) => (it.prepared_statement_handle, true),
+            Command::CommandStatementUpdate(it) => {
+                return self.update(QueryTicket::new(it.query).into_request(headers)?).await;
+            }
+            other => return Err(Status::unimplemented(format!("{} is not supported", other.type_url()))),
         };
-        let mut ticket = QueryTicket::decode(&statement.prepared_statement_handle)?;
+        let mut ticket = QueryTicket::decode(&handle)?;
         let messages = stream::iter([Ok(first)])
             .chain(messages)
             .try_filter(|data| std::future::ready(!data.data_header.is_empty()));
@@ -86,12 +96,15 @@ impl Flight {
                 _ => return Err(Status::invalid_argument("bind one row of parameters at a time")),
             }
         }
+        if is_update {
+            return self.update(ticket.into_request(headers)?).await;
+        }
         let (unbound, bound) = (ticket.statement.take(), ticket.encode());
         if let Some(id) = unbound {
             // A client that takes the new handle needs no catalog for it.
             let view = self.source.open(&database(headers).unwrap_or_default()).await;
             self.engine.keep_binding(id, bound.clone(), view.ok().map(|it| it.catalog()).as_deref());
-            self.clear_older_nodes(statement.prepared_statement_handle, headers).await;
+            self.clear_older_nodes(handle, headers).await;
         }
         let result = DoPutPreparedStatementResult { prepared_statement_handle: Some(bound.into()) };
         Ok(PutResult { app_metadata: result.encode_to_vec().into() })

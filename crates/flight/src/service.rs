@@ -25,7 +25,7 @@ use windlass_sql::{Engine, Source, in_pieces};
 use crate::labels::labelled;
 use crate::prepared::schema_bytes;
 use crate::ticket::QueryTicket;
-use crate::{OlderNodes, grafana, malformed, metadata, status};
+use crate::{Changes, OlderNodes, grafana, malformed, metadata, status};
 
 const PREPARE: &str = "CreatePreparedStatement";
 pub(crate) const CLOSE: &str = "ClosePreparedStatement";
@@ -39,6 +39,7 @@ type Many<T> = BoxStream<'static, Result<T, Status>>;
 pub struct Flight {
     pub(crate) engine: Engine,
     pub(crate) source: Arc<dyn Source>,
+    pub(crate) changes: Option<Changes>,
     pub(crate) older: Option<Arc<dyn OlderNodes>>,
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 use windlass_influxql::InfluxQl;
-use windlass_sql::{Answer, ParamType, Params, Request};
+use windlass_sql::{Answer, ParamType, Params, Request, is_change};
 
 use crate::{Flight, malformed, status};
 
@@ -49,6 +49,9 @@ impl QueryTicket {
     pub async fn run(self, flight: &Flight, headers: &MetadataMap) -> Result<Answer, Status> {
         let Flight { engine, source, .. } = flight;
         let answer = match self.query_type.as_deref().unwrap_or("sql") {
+            "sql" if is_change(&self.sql_query) => {
+                Ok(flight.execute(self.into_request(headers)?).await?.into_answer())
+            }
             "sql" => engine.query(&**source, self.into_request(headers)?).await,
             "influxql" => {
                 let database = self.database.map_or_else(|| database(headers), Ok)?;

@@ -39,10 +39,9 @@ impl Job {
     /// The sender need not have a grant to read the view's database, unless the statement does read it.
     pub fn pass(&self, view: Box<dyn View>) -> Pass {
         let may_read_own = self.admitted.origin.may_read(&view.catalog())(&self.admitted.request.database);
-        Pass(Arc::new(Session {
-            may_read_own,
-            ..Session::new(&self.engine, Route::Best, &self.admitted, view)
-        }))
+        // The direct route takes that grant as checked.
+        let route = if may_read_own { Route::Best } else { Route::General };
+        Pass(Arc::new(Session { may_read_own, ..Session::new(&self.engine, route, &self.admitted, view) }))
     }
 }
 

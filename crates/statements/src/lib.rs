@@ -49,7 +49,8 @@ pub trait Host: Source {
     async fn write(&self, database: &Database, lines: Bytes) -> Result<Option<(u64, String)>>;
 }
 
-/// Runs statements. A node needs one.
+/// Runs statements. A node needs one; it is cheap to clone.
+#[derive(Clone)]
 pub struct Statements {
     engine: Engine,
     queues: Arc<Queues>,

@@ -146,9 +146,20 @@ impl Door {
 impl Reading {
     /// Saves lines that a query of this caller has made, with their times in nanoseconds.
     pub async fn write_lines(&self, target: Target<'_>, lines: Bytes) -> Result<Option<Refused>> {
+        self.write_lines_while(&|_| true, target, lines).await
+    }
+
+    /// The same, if each catalog by which the database's name is resolved `holds`.
+    pub(crate) async fn write_lines_while(
+        &self,
+        holds: &(dyn Fn(&Catalog) -> bool + Sync),
+        target: Target<'_>,
+        lines: Bytes,
+    ) -> Result<Option<Refused>> {
         let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
         let (session, leave) = (self.door.session().await?, WritePermit::new(&self.caller));
-        let permit = &leave.in_session(&session).await?;
+        let is_granted = leave.in_session(&session).await?;
+        let permit = &|catalog: &Catalog, database: &str| is_granted(catalog, database) && holds(catalog);
         let written = session.receiver.write_after(Duration::ZERO, target, permit, lines, options).await;
         if leave.was_refused() {
             self.caller.confirm(&session, &session.log.current())?.check_write(target.name())?;

@@ -30,9 +30,12 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
         Err(refusal) => return Status::unauthenticated(refusal.message).into_http(),
     };
     let is_query = head.uri.path().ends_with("/DoGet");
+    let reading =
+        Arc::new(Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() });
     let service = windlass_flight::service(
         server.door.engine.clone(),
-        Arc::new(Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() }),
+        reading.clone(),
+        Some(windlass_flight::Changes { statements: server.door.statements.clone(), host: reading }),
         Some(server.older_nodes.clone()),
     );
     let Ok(response) =
@@ -44,6 +47,7 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
             Some(Code::PermissionDenied) => StatusCode::FORBIDDEN,
             Some(Code::NotFound) => StatusCode::NOT_FOUND,
             Some(Code::Unavailable) => StatusCode::SERVICE_UNAVAILABLE,
+            Some(Code::DeadlineExceeded) => StatusCode::GATEWAY_TIMEOUT,
             Some(Code::Internal) => StatusCode::INTERNAL_SERVER_ERROR,
             Some(_) => StatusCode::BAD_REQUEST,
         };

@@ -1,5 +1,6 @@
 //! Which path does what.
 
+mod assets;
 mod cluster;
 mod configure;
 mod console;
@@ -47,6 +48,7 @@ fn router(server: Arc<Server>) -> Router {
     let for_any_token = configure::listings()
         .route("/api/v3/query_influxql", get(query::influxql).post(query::influxql))
         .route("/query", get(legacy::query).post(legacy::query))
+        .route("/api/v3/rows", get(assets::columns).post(assets::load))
         .route("/api/console/query", post(console::query))
         .route("/api/traffic", get(observe::traffic))
         .route("/api/cluster", get(cluster::view))

@@ -11,12 +11,12 @@ use futures::TryStreamExt;
 use serde::Deserialize;
 use windlass_door::{Confirm, Kind, Reading};
 use windlass_influxql::InfluxQl;
-use windlass_sql::{Format, Params};
+use windlass_sql::{Format, Params, is_change};
 
 use super::input::{Document, parameters};
 use crate::Server;
 use crate::auth::identify;
-use crate::error::ApiResult;
+use crate::error::{ApiError, ApiResult};
 
 pub(super) const PATH: &str = "/api/v3/query_sql";
 
@@ -63,16 +63,25 @@ async fn identify_and_answer(server: Arc<Server>, request: Request, language: La
 
 async fn answer(server: &Arc<Server>, reading: &Reading, request: Request, language: Language) -> ApiResult {
     let accepted = accepted_format(request.headers());
-    let query: Query = match *request.method() {
-        Method::POST => Document::from_request(request, server).await?.0,
-        _ => parameters(request.uri())?,
+    let is_post = request.method() == Method::POST;
+    let query: Query = match is_post {
+        true => Document::from_request(request, server).await?.0,
+        false => parameters(request.uri())?,
     };
     let format_name = query.format.as_deref().unwrap_or(accepted);
     let format: Format = format_name.parse()?;
     let body = match language {
         Language::Sql => {
             let request = windlass_sql::Request { database: query.db, sql: query.q, params: query.params };
-            reading.respond(request, format_name).await?
+            match is_post && is_change(&request.sql) {
+                true if format == Format::LineProtocol => {
+                    return Err(ApiError::invalid(
+                        "the format lp cannot hold the count that this statement gives",
+                    ));
+                }
+                true => Box::pin(reading.execute(request).await?.into_answer().encode(format)).await?,
+                false => reading.respond(request, format_name).await?,
+            }
         }
         Language::InfluxQl => {
             let influxql = InfluxQl { engine: server.door.engine.clone(), source: Arc::new(reading.clone()) };

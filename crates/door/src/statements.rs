@@ -1,0 +1,62 @@
+//! What one caller may change with SQL.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use windlass_catalog::{Catalog, Change, Database};
+use windlass_ingest::Target;
+use windlass_sql::{Request, Result, Source, View};
+use windlass_statements::{Done, Host};
+
+use crate::{Error, Reading, StatusCode, commit_unsigned, in_time, on_behalf_of, patiently};
+
+impl Reading {
+    /// Runs a statement for which [`windlass_sql::is_change`] holds.
+    pub async fn execute(&self, request: Request) -> Result<Done> {
+        Box::pin(self.door.statements.execute(Arc::new(self.clone()), request)).await
+    }
+}
+
+#[async_trait]
+impl Host for Reading {
+    async fn begin(&self, database: &str) -> Result<Box<dyn View>> {
+        let session = self.door.session().await?;
+        let mut view = Source::open(&session.reader, database).await;
+        if session.log.current().announcements().next().is_some() {
+            patiently(session.log.after_orders()).await?;
+            view = Source::open(&session.reader, database).await;
+        }
+        let catalog = view.as_ref().map_or_else(|_| session.log.current(), |view| view.catalog());
+        let rights = self.caller.confirm(&session, &catalog)?;
+        rights.check_read(database).or_else(|_| rights.check_write(database))?;
+        view
+    }
+
+    fn check_write(&self, catalog: &Catalog, database: &str) -> Result<()> {
+        Ok(self.caller.rights(catalog)?.check_write(database)?)
+    }
+
+    async fn commit(&self, changes: Vec<Change>) -> Result<bool> {
+        let session = self.door.session().await?;
+        match on_behalf_of(&self.door, &self.caller, self.address, commit_unsigned(&session, changes)).await {
+            Ok(_) => Ok(true),
+            Err(Error { status: StatusCode::CONFLICT | StatusCode::NOT_FOUND, .. }) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    async fn present_time(&self) -> Result<i64> {
+        let session = self.door.session().await?;
+        let present = async { session.shards.present_time().await.map_err(Error::unavailable) };
+        Ok(in_time(Duration::ZERO, present).await?)
+    }
+
+    async fn write(&self, database: &Database, lines: Bytes) -> Result<Option<(u64, String)>> {
+        let is_same =
+            |catalog: &Catalog| catalog.database_named(&database.name).is_some_and(|it| it.id == database.id);
+        let refused = self.write_lines_while(&is_same, Target::Database(&database.name), lines).await?;
+        Ok(refused.map(|refused| (refused.count as u64, refused.lines[0].reason.clone())))
+    }
+}
