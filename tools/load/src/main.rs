@@ -10,6 +10,7 @@ use windlass_harness::Cluster;
 use windlass_load::client::Nodes;
 use windlass_load::local::{ClusterArgs, raise_file_limit, start_confined};
 use windlass_load::mix::{MixArgs, Report, Run};
+use windlass_load::peers::shapes::{self, ShapeArgs};
 use windlass_load::peers::{self, PeerArgs};
 use windlass_load::scenario::{self, Plan};
 use windlass_load::stress::{self, StressArgs};
@@ -68,6 +69,13 @@ enum Command {
         #[command(flatten)]
         cluster: ClusterArgs,
     },
+    /// Measure ingest at saturation for narrow, wide and other shapes of line
+    Shapes {
+        #[command(flatten)]
+        shapes: ShapeArgs,
+        #[command(flatten)]
+        cluster: ClusterArgs,
+    },
 }
 
 #[derive(clap::Args)]
@@ -103,6 +111,10 @@ async fn main() -> Result<ExitCode> {
             };
             save(&cli.json, &figures)?;
             return Ok(if figures.passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        }
+        Command::Shapes { shapes, cluster } => {
+            save(&cli.json, &shapes::run(&cluster, &shapes).await?)?;
+            None
         }
         Command::Peers { peers, cluster } => {
             save(&cli.json, &peers::run(&cluster, &peers).await?)?;

@@ -14,6 +14,7 @@ mod fleet;
 mod lines;
 mod peer;
 mod random;
+pub mod shapes;
 pub mod utility;
 mod values;
 

@@ -1,6 +1,7 @@
 //! The workload on which other databases were measured, run on each of several databases in turn.
 
 mod queries;
+pub mod shapes;
 mod target;
 
 use std::collections::BTreeMap;
@@ -172,15 +173,22 @@ async fn saturate(
         let mut lines = Vec::with_capacity(size + size / 16);
         points += data.write_next(&mut batch, &mut lines);
         size = lines.len();
-        let (body, _turn, start) = (Body::plain(lines), turns.acquire().await?, Instant::now());
-        while let Err(failure) =
-            target.nodes.write(target.nodes.pick(), &target.database, &body, WRITE_TIMEOUT).await
-        {
-            anyhow::ensure!(!failure.is_final() && start.elapsed() < WRITE_TIMEOUT, failure);
-            sleep(RETRY_PAUSE).await;
-        }
+        let _turn = turns.acquire().await?;
+        insist(&target, &Body::plain(lines)).await?;
     }
     Ok(points)
+}
+
+/// Sends a body until it is saved.
+async fn insist(target: &Target, body: &Body) -> Result<()> {
+    let start = Instant::now();
+    while let Err(failure) =
+        target.nodes.write(target.nodes.pick(), &target.database, body, WRITE_TIMEOUT).await
+    {
+        anyhow::ensure!(!failure.is_final() && start.elapsed() < WRITE_TIMEOUT, failure);
+        sleep(RETRY_PAUSE).await;
+    }
+    Ok(())
 }
 
 async fn lone_writer(target: &Target, origin: i64) -> Result<Latency> {
