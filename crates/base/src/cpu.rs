@@ -1,5 +1,7 @@
 //! Getting more out of the processor than a portable build assumes.
 
+pub mod short;
+
 /// Runs a loop over `items` items, compiled for wider vectors if that helps. The result is the same.
 ///
 /// A portable x86-64 build cannot even compare two vectors of 64-bit integers.
@@ -49,6 +51,12 @@ pub fn prefetch_value<T>(value: &T) {
 #[inline(always)]
 pub fn prefetch(bytes: &[u8], offset: usize) {
     prefetch_address(bytes.as_ptr().wrapping_add(offset));
+}
+
+/// The same for the start of an item of any slice.
+#[inline(always)]
+pub fn prefetch_item<T>(items: &[T], index: usize) {
+    prefetch_address(items.as_ptr().wrapping_add(index).cast());
 }
 
 #[inline(always)]

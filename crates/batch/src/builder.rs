@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use windlass_base::cpu::short;
 use windlass_base::{ColumnId, TableId};
 
 use crate::row::HEADER_BYTES;
@@ -14,6 +15,11 @@ const MAX_GAP: usize = 4;
 /// Columns below this are placed by their IDs. Those above go in a list, so that the cost of a
 /// line follows its own fields even in a table of a million columns.
 const NEAR_COLUMNS: usize = 512;
+/// A line that has most of the columns before them has those below this placed too.
+const MAX_NEAR_COLUMNS: usize = 4096;
+
+/// So many cells are cleared without a call.
+const FEW_COLUMNS: usize = 16;
 
 type CellBytes = [u8; 4];
 const ABSENT: CellBytes = [0; 4];
@@ -22,7 +28,7 @@ const ABSENT: CellBytes = [0; 4];
 #[derive(Debug)]
 pub struct Fields {
     /// By column ID. All absent outside `low..high`.
-    near: [CellBytes; NEAR_COLUMNS],
+    near: Vec<CellBytes>,
     low: usize,
     high: usize,
     /// In order of column ID.
@@ -34,7 +40,7 @@ pub struct Fields {
 impl Default for Fields {
     fn default() -> Self {
         Self {
-            near: [ABSENT; NEAR_COLUMNS],
+            near: vec![ABSENT; NEAR_COLUMNS],
             low: usize::MAX,
             high: 0,
             far: Vec::new(),
@@ -58,7 +64,8 @@ impl Fields {
 
     #[inline(always)]
     pub fn near(&mut self) -> NearFields<'_> {
-        NearFields { low: self.low, high: self.high, present: self.present, fields: self }
+        let Self { near, low, high, present, .. } = self;
+        NearFields { near, low: *low, high: *high, present: *present, counts: [low, high, present] }
     }
 
     /// The number of fields set.
@@ -75,8 +82,12 @@ impl Fields {
         self.present == 0
     }
 
+    #[inline]
     pub fn clear(&mut self) {
-        self.near[self.low.min(self.high)..self.high].fill(ABSENT);
+        match self.near.first_chunk_mut::<FEW_COLUMNS>() {
+            Some(few) if self.high <= FEW_COLUMNS => *few = [ABSENT; FEW_COLUMNS],
+            _ => self.near[self.low.min(self.high)..self.high].fill(ABSENT),
+        }
         self.far.clear();
         self.tail.clear();
         (self.low, self.high, self.present) = (usize::MAX, 0, 0);
@@ -84,6 +95,11 @@ impl Fields {
 
     #[inline(never)]
     fn set_far(&mut self, index: usize, cell: CellBytes) -> bool {
+        if self.far.is_empty() && index < MAX_NEAR_COLUMNS.min(2 * self.present) {
+            self.near.resize((2 * index).min(MAX_NEAR_COLUMNS), ABSENT);
+            (self.near[index], self.high) = (cell, index + 1);
+            return true;
+        }
         let place = match self.far.last() {
             Some(last) if last.0 >= index => self.far.binary_search_by_key(&index, |far| far.0).err(),
             _ => Some(self.far.len()),
@@ -113,7 +129,7 @@ impl Fields {
     fn write(&self, out: &mut Vec<u8>) -> usize {
         let mut run_count = 0;
         for run in self.near_runs().chain(self.far_runs().map(|(run, _)| run)) {
-            out.extend_from_slice(&(run.start as u64 | (run.len() as u64) << 32).to_le_bytes());
+            out.extend_from_slice(&run_bytes(run));
             run_count += 1;
         }
         for run in self.near_runs() {
@@ -132,7 +148,9 @@ impl Fields {
 
 /// Sets many fields that need no more than their cells. It makes no call, and keeps its counts in registers.
 pub struct NearFields<'a> {
-    fields: &'a mut Fields,
+    near: &'a mut [CellBytes],
+    /// Where the next three go in the end.
+    counts: [&'a mut usize; 3],
     low: usize,
     high: usize,
     present: usize,
@@ -143,7 +161,7 @@ impl NearFields<'_> {
     #[inline(always)]
     pub fn try_set(&mut self, column: ColumnId, cell: Cell) -> bool {
         let index = column.0 as usize;
-        let Some(place) = self.fields.near.get_mut(index).filter(|place| **place == ABSENT) else {
+        let Some(place) = self.near.get_mut(index).filter(|place| **place == ABSENT) else {
             return false;
         };
         *place = cell.0.to_le_bytes();
@@ -156,8 +174,14 @@ impl NearFields<'_> {
 impl Drop for NearFields<'_> {
     #[inline(always)]
     fn drop(&mut self) {
-        (self.fields.low, self.fields.high, self.fields.present) = (self.low, self.high, self.present);
+        let [low, high, present] = &mut self.counts;
+        (**low, **high, **present) = (self.low, self.high, self.present);
     }
+}
+
+#[inline(always)]
+fn run_bytes(columns: Range<usize>) -> [u8; 8] {
+    (columns.start as u64 | (columns.len() as u64) << 32).to_le_bytes()
 }
 
 #[inline(always)]
@@ -199,7 +223,19 @@ impl RowsBuilder {
     }
 
     /// Appends a row. `key` is a series key of at most [`crate::MAX_KEY_BYTES`].
+    #[inline]
     pub fn push_fields(&mut self, table: TableId, key: &[u8], time: i64, fields: &Fields) {
+        match fields.near.get(fields.low..fields.high) {
+            Some(cells) if fields.far.is_empty() && cells.len() <= fields.present * MAX_GAP => {
+                let runs = &[run_bytes(fields.low..fields.high)];
+                self.push_row(Row { table, time, key, runs, cells, tail: &fields.tail });
+            }
+            _ => self.push_scattered(table, key, time, fields),
+        }
+    }
+
+    #[inline(never)]
+    fn push_scattered(&mut self, table: TableId, key: &[u8], time: i64, fields: &Fields) {
         let start = self.bytes.len();
         self.bytes.extend_from_slice(&[0; HEADER_BYTES]);
         self.bytes.extend_from_slice(key);
@@ -211,12 +247,17 @@ impl RowsBuilder {
     }
 
     /// Copies a finished row.
+    #[inline(always)]
     pub fn push_row(&mut self, row: Row<'_>) {
-        self.bytes.extend_from_slice(&header(row.size(), row.table, row.time, row.key.len(), row.runs.len()));
-        for part in [row.key, row.run_bytes(), row.cell_bytes(), row.tail] {
-            self.bytes.extend_from_slice(part);
-        }
+        let header = header(row.size(), row.table, row.time, row.key.len(), row.runs.len());
+        short::append(&mut self.bytes, [&header, row.key, row.run_bytes(), row.cell_bytes(), row.tail]);
         self.count += 1;
+    }
+
+    /// Removes the rows, and keeps the memory.
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.count = 0;
     }
 
     /// The rows so far.

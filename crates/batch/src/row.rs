@@ -1,6 +1,7 @@
 //! Reading rows in place.
 
 use bytes::Bytes;
+use windlass_base::cpu::short;
 use windlass_base::{ColumnId, DecodeError, TableId};
 
 use crate::{Cell, SeriesKey, Value, series_hash};
@@ -59,19 +60,37 @@ impl Rows {
         Self { bytes: self.bytes.split_to(end), count }
     }
 
+    /// Deals the rows out, in their order. `parts` has the number of each row's part, and `sizes` the bytes of each part.
+    pub fn deal(&self, parts: &[u32], sizes: impl Iterator<Item = usize>) -> Vec<Self> {
+        let (mut dealt, mut rest) =
+            (Vec::from_iter(sizes.map(|size| (Vec::with_capacity(size), 0))), &self.bytes[..]);
+        for &part in parts {
+            let size = u32::from_le_bytes(*rest.first_chunk().expect("each number has its row"));
+            let (bytes, count) = &mut dealt[part as usize];
+            short::append(bytes, [rest.split_off(..size as usize).expect("a row is whole")]);
+            *count += 1;
+        }
+        dealt.into_iter().map(|(bytes, count)| Self { bytes: bytes.into(), count }).collect()
+    }
+
     /// Each row with its position in [`Rows::as_bytes`], for [`Row::at`].
     pub fn with_offsets(&self) -> impl Iterator<Item = (usize, Row<'_>)> {
         walk(&self.bytes, self.count)
     }
 }
 
+#[inline]
 pub(crate) fn walk(bytes: &[u8], count: usize) -> impl Iterator<Item = (usize, Row<'_>)> {
     let mut rest = bytes;
-    (0..count).map(move |_| {
-        let (offset, row);
-        (offset, (row, rest)) = (bytes.len() - rest.len(), Row::split(rest).expect("it has that many rows"));
-        (offset, row)
-    })
+    (0..count).map(
+        #[inline(always)]
+        move |_| {
+            let (offset, row);
+            (offset, (row, rest)) =
+                (bytes.len() - rest.len(), Row::split(rest).expect("it has that many rows"));
+            (offset, row)
+        },
+    )
 }
 
 /// The points of one line: fields of one series at one time.

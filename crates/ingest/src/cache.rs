@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{Equivalent, OptionsBuilder, Weighter};
 use smallvec::SmallVec;
+use windlass_base::cpu::short;
 use windlass_base::{ColumnId, DatabaseId, HashMap, Hasher, Sequence};
 use windlass_catalog::{Catalog, Database, TableSchema};
 use windlass_line::{Layout, Layouts, Twins};
@@ -20,6 +21,8 @@ use windlass_line::{Layout, Layouts, Twins};
 /// Fixed, so that what is evicted does not depend on the machine. Few, because a layout must fit in one.
 const LOCK_SHARDS: usize = 4;
 const TYPICAL_LAYOUT_BYTES: usize = 2 << 10;
+/// A request keeps this many tables at hand, and then starts again.
+const MAX_TABLES_MET: usize = 1024;
 const ENTRY_OVERHEAD_BYTES: usize = 200;
 /// A table with more columns is wide. A layout of this many is copied in some 10 µs.
 pub(crate) const WIDE: ColumnId = ColumnId(4096);
@@ -131,23 +134,47 @@ impl LayoutCache {
 pub(crate) struct Cached<'a> {
     cache: &'a LayoutCache,
     scope: Option<Scope<'a>>,
-    /// Lines of one table tend to come together.
-    last: Option<Entry>,
-    last_name: Name,
+    /// The tables that its lines have named, in order. The shared cache takes a lock, and other cores write to its counts.
+    met: SmallVec<[(Name, Entry); 1]>,
+    /// Positions in `met`. The first is left out, so that a request of one table allocates nothing.
+    by_name: HashMap<Name, usize>,
+    last: usize,
 }
 
 impl<'a> Cached<'a> {
     pub fn new(cache: &'a LayoutCache, scope: Option<Scope<'a>>) -> Self {
-        Self { cache, scope, last: None, last_name: Name::new() }
+        let by_name = HashMap::with_hasher(Hasher::with_seed(cache.seed));
+        Self { cache, scope, met: SmallVec::new(), by_name, last: 0 }
+    }
+
+    #[inline(never)]
+    fn find(&mut self, table: &[u8]) -> Option<usize> {
+        if let Some(&position) = self.by_name.get(table) {
+            return Some(position);
+        }
+        let entry = self.cache.get(self.scope?, table)?;
+        if self.met.len() == MAX_TABLES_MET {
+            self.met.clear();
+            self.by_name.clear();
+        }
+        if !self.met.is_empty() {
+            self.by_name.insert(table.into(), self.met.len());
+        }
+        self.met.push((table.into(), entry));
+        Some(self.met.len() - 1)
     }
 }
 
 impl Layouts for Cached<'_> {
+    /// Lines of one table tend to come together, and tables to return in the same order.
+    #[inline(always)]
     fn get(&mut self, table: &[u8]) -> Option<&Layout> {
-        if self.last.is_none() || *self.last_name != *table {
-            (self.last, self.last_name) = (self.cache.get(self.scope?, table), table.into());
+        let is_at =
+            |position| self.met.get(position).is_some_and(|it: &(Name, _)| short::equal(&it.0, table));
+        if !is_at(self.last) {
+            self.last = if is_at(self.last + 1) { self.last + 1 } else { self.find(table)? };
         }
-        self.last.as_ref().map(|entry| &entry.layout)
+        Some(&self.met[self.last].1.layout)
     }
 }
 

@@ -88,12 +88,15 @@ impl<'a, L> Unexpired<'a, L> {
 }
 
 impl<L: Layouts> Layouts for Unexpired<'_, L> {
+    #[inline(always)]
     fn get(&mut self, table: &[u8]) -> Option<&Layout> {
         self.layouts.get(table)
     }
 
+    #[inline(always)]
     fn keeps(&self, table: TableId, time: i64) -> bool {
-        self.exceeded(Some(table), time).is_none() && !self.is_closed(Some(table), time)
+        self.database.is_none()
+            || self.exceeded(Some(table), time).is_none() && !self.is_closed(Some(table), time)
     }
 }
 

@@ -1,8 +1,8 @@
 //! Rows that remember which lines they came from, so that only the unsaved ones are ever resolved again.
 
-use std::collections::BTreeMap;
+use std::mem::take;
 
-use windlass_batch::{Row, Rows, RowsBuilder};
+use windlass_batch::{Row, Rows};
 
 /// Some of a request's rows, in the order of their lines.
 pub(crate) struct Piece {
@@ -19,22 +19,26 @@ impl Piece {
 
     /// Divides the rows by a key, keeping their order. If all have the same, nothing is copied.
     pub fn divide<K: Ord + Copy>(self, mut key: impl FnMut(Row<'_>) -> K) -> Vec<(K, Self)> {
-        let keys: Vec<_> = self.rows.iter().map(&mut key).collect();
-        if let Some(&first) = keys.first().filter(|&first| keys.iter().all(|key| key == first)) {
-            return vec![(first, self)];
-        }
-        let mut sizes = BTreeMap::<K, usize>::new();
-        self.rows.iter().zip(&keys).for_each(|(row, &key)| *sizes.entry(key).or_default() += row.size());
-        let mut parts: BTreeMap<_, _> = sizes
-            .into_iter()
-            .map(|(key, bytes)| (key, (RowsBuilder::with_capacity(bytes), Vec::new())))
-            .collect();
-        for ((row, key), place) in self.rows.iter().zip(keys).zip(self.places) {
-            let (rows, places) = parts.get_mut(&key).expect("it was measured");
-            rows.push_row(row);
+        // The keys in order, each with the number of its part; and each part's bytes and places.
+        let (mut keys, mut parts) = (Vec::<(K, u32)>::new(), Vec::<(usize, Vec<u32>)>::new());
+        let mut numbers = Vec::with_capacity(self.rows.len());
+        for (row, &place) in self.rows.iter().zip(&self.places) {
+            let key = key(row);
+            let at = keys.partition_point(|known| known.0 < key);
+            if keys.get(at).is_none_or(|known| known.0 != key) {
+                keys.insert(at, (key, parts.len() as u32));
+                parts.push(Default::default());
+            }
+            let (bytes, places) = &mut parts[keys[at].1 as usize];
+            *bytes += row.size();
             places.push(place);
+            numbers.push(keys[at].1);
         }
-        let part = |(key, (rows, places)): (K, (RowsBuilder, _))| (key, Self { rows: rows.finish(), places });
-        parts.into_iter().map(part).collect()
+        if let [(only, _)] = keys[..] {
+            return vec![(only, self)];
+        }
+        let mut rows = self.rows.deal(&numbers, parts.iter().map(|part| part.0));
+        let mut take = |part: usize| Self { rows: take(&mut rows[part]), places: take(&mut parts[part].1) };
+        keys.into_iter().map(|(key, part)| (key, take(part as usize))).collect()
     }
 }

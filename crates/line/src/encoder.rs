@@ -6,7 +6,8 @@ use windlass_batch::{Fields, RowsBuilder, SeriesKey};
 use crate::line::field_value;
 use crate::short::{self, Key, Next, Place};
 use crate::text::{Token, byte, ends_value, skip_spaces};
-use crate::window::{self, Baseline};
+use crate::time::LastEnding;
+use crate::window::{self, Baseline, Vectors};
 use crate::{Clock, Layout, MAX_LINE_BYTES, MAX_LINE_COLUMNS, MAX_TAG_BYTES, TAG_OVERHEAD_BYTES};
 
 /// How many wrong guesses of one line correct the layout. A client that shuffles its fields has no
@@ -33,6 +34,7 @@ pub struct Encoder {
     key: Key,
     text: Vec<u8>,
     spelling: Vec<u8>,
+    ending: LastEnding,
     points: u64,
 }
 
@@ -50,13 +52,33 @@ impl Encoder {
         layouts: &mut impl Layouts,
         out: &mut RowsBuilder,
     ) -> Option<usize> {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(wide) = window::Avx2::detect() {
+            return wide.run(
+                #[inline(always)]
+                || self.encode_by(wide, body, start, clock, layouts, out),
+            );
+        }
+        self.encode_by(Baseline, body, start, clock, layouts, out)
+    }
+
+    #[inline(always)]
+    fn encode_by(
+        &mut self,
+        vectors: impl Vectors,
+        body: &[u8],
+        start: usize,
+        clock: Clock,
+        layouts: &mut impl Layouts,
+        out: &mut RowsBuilder,
+    ) -> Option<usize> {
         let (table, at) = Token::Table.read(body, start, &mut self.text).ok()?;
         let layout = layouts.get(table)?;
         let columns = &*layout.columns;
         let mut place = Place { layout: columns, slot: columns.slot(0), at, lessons: LESSONS_PER_LINE };
-        self.tags(&mut place, body)?;
-        self.fields(&mut place, body)?;
-        let (time, end) = clock.finish_line(body, place.at).ok()?;
+        self.tags(vectors, &mut place, body)?;
+        self.fields(vectors, &mut place, body)?;
+        let (time, end) = self.ending.finish_line(vectors, clock, body, place.at)?;
         if end - start > MAX_LINE_BYTES || self.key.tags + self.fields.len() > MAX_LINE_COLUMNS {
             return None;
         }
@@ -76,11 +98,11 @@ impl Encoder {
 
     /// Builds the series key, and moves on to where the fields start.
     #[inline(always)]
-    fn tags(&mut self, place: &mut Place<'_>, body: &[u8]) -> Option<()> {
+    fn tags(&mut self, vectors: impl Vectors, place: &mut Place<'_>, body: &[u8]) -> Option<()> {
         let key = &mut self.key;
         (key.length, key.tags, key.value_bytes, key.is_sorted) = (0, 0, 0, true);
         loop {
-            short::tags(place, body, &mut self.key);
+            short::tags(vectors, place, body, &mut self.key);
             if self.key.value_bytes + self.key.tags * TAG_OVERHEAD_BYTES > MAX_TAG_BYTES {
                 return None;
             }
@@ -120,12 +142,12 @@ impl Encoder {
 
     /// Fills `self.fields`, and moves past the last value.
     #[inline(always)]
-    fn fields(&mut self, place: &mut Place<'_>, body: &[u8]) -> Option<()> {
+    fn fields(&mut self, vectors: impl Vectors, place: &mut Place<'_>, body: &[u8]) -> Option<()> {
         self.fields.clear();
         // Cutting the body bounds the row. A line that reaches the cut is too long anyway.
         let body = &body[..body.len().min(place.at + MAX_LINE_BYTES)];
         loop {
-            match short::fields(place, body, &mut self.fields) {
+            match short::fields(vectors, place, body, &mut self.fields) {
                 Next::End => return Some(()),
                 Next::Name => self.column(place, body)?,
                 Next::Value => {}

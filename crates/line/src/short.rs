@@ -8,7 +8,7 @@ use windlass_batch::{Cell, Fields};
 
 use crate::layout::{Columns, Slot};
 use crate::number::{self, SHORT_BYTES, Short};
-use crate::window::{self, Baseline, Vectors, WINDOW, Window};
+use crate::window::{Vectors, WINDOW, Window};
 
 /// How far a line has been read.
 pub(crate) struct Place<'a> {
@@ -43,32 +43,7 @@ pub(crate) struct Key {
 
 /// Reads tags from a comma on, and stops at a comma or after the last.
 #[inline(always)]
-pub(crate) fn tags(place: &mut Place<'_>, body: &[u8], key: &mut Key) {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(wide) = window::Avx2::detect() {
-        return wide.run(
-            #[inline(always)]
-            || tags_by(wide, place, body, key),
-        );
-    }
-    tags_by(Baseline, place, body, key);
-}
-
-/// Reads fields from a name on.
-#[inline(always)]
-pub(crate) fn fields(place: &mut Place<'_>, body: &[u8], fields: &mut Fields) -> Next {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(wide) = window::Avx2::detect() {
-        return wide.run(
-            #[inline(always)]
-            || fields_by(wide, place, body, fields),
-        );
-    }
-    fields_by(Baseline, place, body, fields)
-}
-
-#[inline(always)]
-fn tags_by(vectors: impl Vectors, place: &mut Place<'_>, body: &[u8], key: &mut Key) {
+pub(crate) fn tags(vectors: impl Vectors, place: &mut Place<'_>, body: &[u8], key: &mut Key) {
     let Place { layout, mut slot, mut at, mut lessons } = *place;
     let (mut length, mut count) = (key.length, 0);
     while let Some([b',', text @ ..]) = body.get(at..).and_then(<[u8]>::first_chunk::<{ 1 + 2 * WINDOW }>)
@@ -91,8 +66,9 @@ fn tags_by(vectors: impl Vectors, place: &mut Place<'_>, body: &[u8], key: &mut 
     *place = Place { layout, slot, at, lessons };
 }
 
+/// Reads fields from a name on.
 #[inline(always)]
-fn fields_by(vectors: impl Vectors, place: &mut Place<'_>, body: &[u8], fields: &mut Fields) -> Next {
+pub(crate) fn fields(vectors: impl Vectors, place: &mut Place<'_>, body: &[u8], fields: &mut Fields) -> Next {
     let Place { layout, mut slot, mut at, mut lessons } = *place;
     let mut cells = fields.near();
     let next = loop {

@@ -1,6 +1,7 @@
 //! Timestamps and the end of a line.
 
 use crate::text::{byte, skip_spaces};
+use crate::window::{self, Vectors, Window};
 use crate::{SyntaxError, number};
 
 /// The unit of a request's timestamps.
@@ -77,6 +78,39 @@ impl Clock {
         let end = line_break(body, skip_spaces(body, after)).ok_or(SyntaxError::BadTimestamp)?;
         let time = timestamp.and_then(|timestamp| timestamp.checked_mul(self.precision.unit(timestamp)));
         Ok((time.ok_or(SyntaxError::TimestampOutOfRange)?, end))
+    }
+}
+
+/// The end of the last line that had a timestamp. A sender mostly gives many lines the same.
+#[derive(Debug, Default)]
+pub(crate) struct LastEnding {
+    text: Window,
+    /// Its length up to and with the newline, the precision that it was read in, and its time.
+    meaning: Option<(usize, Precision, i64)>,
+}
+
+impl LastEnding {
+    /// As [`Clock::finish_line`].
+    #[inline(always)]
+    pub fn finish_line(
+        &mut self,
+        vectors: impl Vectors,
+        clock: Clock,
+        body: &[u8],
+        at: usize,
+    ) -> Option<(i64, usize)> {
+        let Some(text) = window::at(body, at) else { return clock.finish_line(body, at).ok() };
+        if let Some((length, precision, time)) = self.meaning
+            && vectors.equal(text, &self.text).trailing_ones() as usize >= length
+            && precision == clock.precision
+        {
+            return Some((time, at + length));
+        }
+        let (time, end) = clock.finish_line(body, at).ok()?;
+        if text[1].is_ascii_digit() && text[0] == b' ' && text.get(end - at - 1) == Some(&b'\n') {
+            *self = Self { text: *text, meaning: Some((end - at, clock.precision, time)) };
+        }
+        Some((time, end))
     }
 }
 
