@@ -209,23 +209,17 @@ impl Cell {
         })
     }
 
-    /// Whether all cells are absent or need no tail. They come in fours, so the loop has no remainder.
-    #[inline(always)]
-    pub(crate) fn all_short(quads: &[[u8; 16]]) -> bool {
-        let is_bad =
-            |cell: u32| (cell & TYPE_MASK & !3 == TAIL_FLOAT) | (cell & TYPE_MASK == ABSENT) & (cell != 0);
-        let word = |quad: &[u8; 16], lane: usize| u32::from_le_bytes(quad.as_chunks().0[lane]);
-        let add =
-            |bad: [u32; 4], quad| std::array::from_fn(|lane| bad[lane] | u32::from(is_bad(word(quad, lane))));
-        quads.iter().fold([0; 4], add) == [0; 4]
-    }
-
     /// Whether all `cells` are absent or decode. One pass without branches settles every type but
     /// strings, so that checking a batch costs the owner a fraction of a nanosecond a point.
     #[inline(always)]
     pub(crate) fn all_valid(cells: &[[u8; 4]], tail: &[u8]) -> bool {
         let cells = cells.iter().copied().map(Self::from_bytes);
         let kind = |cell: Self| cell.0 & TYPE_MASK;
+        let is_short =
+            |cell: Self| (kind(cell) & !3 != TAIL_FLOAT) & ((kind(cell) != ABSENT) | cell.is_absent());
+        if tail.is_empty() {
+            return cells.fold(true, |all, cell| all & is_short(cell));
+        }
         let tail_length = tail.len().min(u32::MAX as usize) as u32;
         let (mut bad, mut strings) = (false, false);
         for cell in cells.clone() {

@@ -40,7 +40,7 @@ mod verdict;
 pub use builder::{Fields, NearFields, RowsBuilder};
 pub use cell::{Cell, MAX_SCALE, Value};
 pub use key::{MAX_KEY_BYTES, SeriesKey, series_hash};
-pub use packed::{Cursor, Packed};
+pub use packed::{Cursor, Form, Packed};
 pub use place::{PlaceBy, Places};
 pub use row::{Row, Rows, Run, run_columns};
 pub use verdict::{BatchId, Cause, Verdict};

@@ -21,9 +21,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Reader, SEAL_HEADER_BYTES, Seal};
 use windlass_base::{Level, SealError, Sequence, StreamId, Writer};
-use windlass_batch::Packed;
+use windlass_batch::{Form, Packed};
 use windlass_blob::{Bucket, StoreError};
-use windlass_catalog::records::{SLOT_V2, STREAM_V1};
+use windlass_catalog::records::{NUMBERED_ROWS, SLOT_V2, STREAM_V1};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{ShardRange, Stream, wire_struct};
 
@@ -210,21 +210,26 @@ impl Head {
         self.earlier.put(&mut head);
         self.own.put(&mut head);
         self.trail.iter().for_each(|trail| trail.put(&mut head));
-        let form = if self.trail.is_some() { SLOT_V2 } else { STREAM_V1 };
+        let rows = Vec::from_iter(rows);
+        let form = match self.trail {
+            Some(_) if rows.iter().any(|rows| Form::Numbered.is_in(rows)) => NUMBERED_ROWS,
+            Some(_) => SLOT_V2,
+            None => STREAM_V1,
+        };
         let mut object = header(b"WLSL", form.level(), cluster).wrap(|out| {
             out.put_u32(head.len() as u32);
             out.put_raw(&head);
         });
         self.own.rows_at = object.len() as u32;
         object.reserve_exact(self.own.parts.iter().map(|part| part.length as usize).sum());
-        rows.for_each(|rows| object.put_raw(rows));
+        rows.into_iter().for_each(|rows| object.put_raw(rows));
         object.into()
     }
 
     pub fn decode(cluster: ClusterId, id: SlotId, start: &[u8]) -> Result<Self, Damage> {
         let length = head_length(start)?;
         let (level, body) =
-            header(b"WLSL", SLOT_V2.level(), cluster).open(Reader::new(start).raw(length)?)?;
+            header(b"WLSL", NUMBERED_ROWS.level(), cluster).open(Reader::new(start).raw(length)?)?;
         let mut input = Reader::new(&body[size_of::<u32>()..]);
         let (((stream, generation), salvaged), (earlier, own)) = Wire::take(&mut input)?;
         let trail = (level > STREAM_V1.level()).then(|| Trail::take(&mut input)).transpose()?;

@@ -1,12 +1,13 @@
 //! Rows as they travel from a receiver, through a stream, to their owner.
 //!
 //! On that path every byte is copied about a dozen times, so a batch is packed once into frames. Its rows are
-//! sorted by series, each key is spelt with a dictionary of the frame's tags, and each row is its difference from
+//! grouped by series, each key is spelt with a dictionary of the frame's tags, and each row is its difference from
 //! the one before. Frames and plain rows may follow one another, since a slot joins the batches of many receivers.
+//! No frame refers to anything outside itself.
 //!
 //! ```text
 //! frame   head | rows | 16 zeros
-//! head    1 u32 | length of the rest u32 | CRC-32 of all that follows u32 | size in plain form u32 | span
+//! head    form u32 | length of the rest u32 | CRC-32 of all that follows u32 | size in plain form u32 | span
 //! span    the lowest and the highest series, each as the top half of its hash u32 | table u32
 //! row     flags u8 | table | key | runs | time | cells | tail, of which the flags say what is there
 //! key     for each tag: its number in the dictionary, from 2; or 1 and the tag, which gets the next | 0
@@ -16,23 +17,37 @@
 //! tail    length | words
 //! ```
 //!
+//! In the second [`Form`], a row has no cells of its own, a key may be a [patch], and the span has whole tables. The
+//! checksum has its lowest bit turned.
+//!
+//! ```text
+//! frame   head | length of the rows u32 | whole cells u32 | steps u32 | rows | words | words | 16 zeros
+//! ```
+//!
 //! A plain row starts with its length, which is at least 20. So the lower numbers are free for forms of frame.
-//! Numbers with no stated width are varints. `journal/packed-rows.md` has the measurements.
+//! Numbers with no stated width are varints. `journal/packed-rows.md` and `journal/series-numbers.md` have the measurements.
 
+mod columns;
 mod dictionary;
 mod frame;
+mod number;
+mod patch;
 mod read;
 mod words;
 mod write;
+
+use std::borrow::Cow;
 
 use bytes::Bytes;
 use windlass_base::cpu::{prefetch, vectorised};
 use windlass_base::{DecodeError, TableId};
 
-use self::frame::{FORM, Frame, Place};
+pub use self::frame::Form;
+use self::frame::{Frame, Place};
+use self::number::write_numbered;
 pub use self::read::Cursor;
 use self::write::FrameWriter;
-use crate::{Row, Rows};
+use crate::{Row, Rows, RowsBuilder};
 
 const CHECKED: &str = "packed rows have been checked";
 const CUT_SHORT: DecodeError = DecodeError("a row is cut short");
@@ -51,6 +66,9 @@ const TIME: u8 = 1 << 3;
 /// The cells are not steps from those of the row before.
 const WHOLE: u8 = 1 << 4;
 const TAIL: u8 = 1 << 5;
+/// The key is a patch of the one before.
+const PATCH: u8 = 1 << 6;
+const SAME_PLACE: u8 = 1 << 7;
 
 const END_OF_KEY: u8 = 0;
 const NEW_TAG: u8 = 1;
@@ -58,57 +76,89 @@ const NEW_TAG: u8 = 1;
 /// Frames and plain rows, known to be well formed.
 ///
 /// Of the rows of one series, the later wins. Those of different series are in no order.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, Eq)]
 pub struct Packed {
     bytes: Bytes,
     /// Of the same rows in plain form.
     plain_bytes: usize,
+    /// Of every row, or none: packing and checking come by them cheaply.
+    fingerprints: Vec<u64>,
+}
+
+impl PartialEq for Packed {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
 }
 
 /// Leaves the rows plain, which every release can read.
 impl From<&Rows> for Packed {
     fn from(rows: &Rows) -> Self {
-        Self { bytes: rows.as_bytes().clone(), plain_bytes: rows.as_bytes().len() }
+        Self { bytes: rows.as_bytes().clone(), plain_bytes: rows.as_bytes().len(), fingerprints: Vec::new() }
     }
 }
 
 impl Packed {
-    /// Frames, if they are smaller.
+    /// Frames of the form that every level reads, if they are smaller.
     pub fn new(rows: &Rows) -> Self {
+        Self::in_form(Form::Sorted, rows)
+    }
+
+    /// Frames, if they are smaller.
+    pub fn in_form(form: Form, rows: &Rows) -> Self {
         if rows.len() < MIN_ROWS {
             return rows.into();
         }
         let plain_bytes = rows.as_bytes().len();
-        let mut frames = FrameWriter::new(Vec::with_capacity(plain_bytes / 2), rows.len());
-        vectorised(
-            plain_bytes,
-            #[inline(always)]
-            || write_sorted(rows, &mut frames),
-        );
-        let bytes = frames.finish();
-        if bytes.len() < plain_bytes { Self { bytes: bytes.into(), plain_bytes } } else { rows.into() }
+        let (bytes, fingerprints) = write(form, rows, Vec::with_capacity(plain_bytes / 2));
+        if bytes.len() < plain_bytes {
+            Self { bytes: bytes.into(), plain_bytes, fingerprints }
+        } else {
+            rows.into()
+        }
     }
 
     /// Checks `bytes` completely, without copying them.
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
-        Self::open(bytes, read::check)
+        Self::open(bytes, true)
     }
 
     /// For bytes that [`Self::decode`] has accepted elsewhere. Of a frame, only the checksum is tested.
     pub fn reopen(bytes: Bytes) -> Result<Self, DecodeError> {
-        Self::open(bytes, |_| Ok(()))
+        Self::open(bytes, false)
     }
 
-    fn open(bytes: Bytes, check: fn(Frame<'_>) -> Result<(), DecodeError>) -> Result<Self, DecodeError> {
-        let (mut rest, mut plain_bytes) = (&bytes[..], 0);
+    fn open(bytes: Bytes, check: bool) -> Result<Self, DecodeError> {
+        let (mut rest, mut plain_bytes, mut fingerprints) = (&bytes[..], 0, Vec::new());
         while !rest.is_empty() {
             plain_bytes += match Item::take(&mut rest)? {
-                Item::Row(row) => row.validate().map(|()| row.size())?,
-                Item::Frame(frame) if frame.is_intact() => check(frame).map(|()| frame.plain_bytes)?,
-                Item::Frame(_) => return Err(DecodeError("the checksum of a frame of rows does not match")),
+                Item::Row(row) => {
+                    fingerprints.extend(check.then(|| fingerprint(row.table, row.hash(), row.time)));
+                    row.validate().map(|()| row.size())?
+                }
+                Item::Frame(frame) if !frame.is_intact() => {
+                    return Err(DecodeError("the checksum of a frame of rows does not match"));
+                }
+                Item::Frame(frame) if check => {
+                    read::check(frame, &mut fingerprints).map(|()| frame.plain_bytes)?
+                }
+                Item::Frame(frame) => frame.plain_bytes,
             };
         }
-        Ok(Self { bytes, plain_bytes })
+        Ok(Self { bytes, plain_bytes, fingerprints })
+    }
+
+    /// A hash of each row's table, series and time, in no order. It is the same in every form, and is never stored or sent.
+    pub fn fingerprints(&self) -> Cow<'_, [u64]> {
+        if !self.fingerprints.is_empty() {
+            return Cow::Borrowed(&self.fingerprints);
+        }
+        let mut all = Vec::new();
+        self.any(|row| {
+            all.push(fingerprint(row.table, row.hash(), row.time));
+            false
+        });
+        all.into()
     }
 
     pub fn as_bytes(&self) -> &Bytes {
@@ -180,7 +230,7 @@ impl Packed {
             };
             kept.extend_from_slice(&before[..before.len() - rest.len()]);
         }
-        Self { bytes: kept.into(), plain_bytes }
+        Self { bytes: kept.into(), plain_bytes, fingerprints: Vec::new() }
     }
 }
 
@@ -192,8 +242,8 @@ enum Item<'a> {
 impl<'a> Item<'a> {
     #[inline(always)]
     fn take(bytes: &mut &'a [u8]) -> Result<Self, DecodeError> {
-        if bytes.first_chunk() == Some(&FORM) {
-            let frame = Frame::first_of(bytes)?;
+        if let Some(form) = Form::of(bytes) {
+            let frame = Frame::first_of(form, bytes)?;
             *bytes = &bytes[frame.bytes.len()..];
             return Ok(Self::Frame(frame));
         }
@@ -203,14 +253,40 @@ impl<'a> Item<'a> {
     }
 }
 
+#[inline(always)]
+fn fingerprint(table: TableId, hash: u64, time: i64) -> u64 {
+    const SCATTER: [u64; 2] = [0x9e37_79b9_7f4a_7c15, 0xbf58_476d_1ce4_e5b9];
+    let product = u128::from(time as u64 ^ hash) * u128::from(SCATTER[1]);
+    (product as u64 ^ (product >> 64) as u64).wrapping_add(hash ^ u64::from(table.0).wrapping_mul(SCATTER[0]))
+}
+
+/// Appends frames to `out`. Also returns the rows' fingerprints.
+fn write(form: Form, rows: &Rows, out: Vec<u8>) -> (Vec<u8>, Vec<u64>) {
+    vectorised(
+        rows.as_bytes().len(),
+        #[inline(always)]
+        || {
+            let mut frames = FrameWriter::new(form, out, rows.len());
+            let fingerprints = match form {
+                Form::Sorted => write_sorted(rows, &mut frames),
+                Form::Numbered => write_numbered(rows, &mut frames),
+            };
+            (frames.finish(), fingerprints)
+        },
+    )
+}
+
 /// The rows of a series keep their order. Those of two that share a place may alternate, which only costs bytes.
 #[inline(always)]
-fn write_sorted(rows: &Rows, frames: &mut FrameWriter) {
+fn write_sorted(rows: &Rows, frames: &mut FrameWriter) -> Vec<u64> {
     const PREFETCH_ROWS: usize = 8;
     let bytes = &rows.as_bytes()[..];
-    let mut order = Vec::with_capacity(rows.len());
-    order
-        .extend(rows.with_offsets().map(|(offset, row)| u128::from(Place::of(row).0) << 64 | offset as u128));
+    let (mut order, mut fingerprints) = (Vec::with_capacity(rows.len()), Vec::with_capacity(rows.len()));
+    for (offset, row) in rows.with_offsets() {
+        let hash = row.hash();
+        order.push(u128::from(Place::new(row.table, hash).0) << 64 | offset as u128);
+        fingerprints.push(fingerprint(row.table, hash, row.time));
+    }
     order.sort_unstable();
     let mut last = None::<Row<'_>>;
     for (index, &entry) in order.iter().enumerate() {
@@ -222,27 +298,22 @@ fn write_sorted(rows: &Rows, frames: &mut FrameWriter) {
         frames.push(row, (!goes_on).then_some(place));
         last = Some(row);
     }
+    fingerprints
 }
 
 /// Appends the series of a frame that `holds` picks, and returns their size in plain form.
 fn write_some(frame: Frame<'_>, holds: impl Fn(Row<'_>) -> bool, out: &mut Vec<u8>) -> usize {
-    let (mut cursor, mut is_kept, mut plain_bytes) = (Cursor::new(frame.bytes), false, 0);
-    let mut frames = FrameWriter::new(std::mem::take(out), frame.bytes.len() / crate::row::HEADER_BYTES);
-    vectorised(
-        frame.plain_bytes,
-        #[inline(always)]
-        || {
-            while let Some((row, is_first)) = cursor.next_row() {
-                is_kept = if is_first { holds(row) } else { is_kept };
-                if is_kept {
-                    plain_bytes += row.size();
-                    frames.push(row, is_first.then(|| Place::of(row)));
-                }
-            }
-        },
-    );
-    *out = frames.finish();
-    plain_bytes
+    let (mut cursor, mut is_kept) = (Cursor::new(frame.bytes), false);
+    let mut kept = RowsBuilder::with_capacity(frame.plain_bytes.min(4 * FRAME_BYTES));
+    while let Some((row, is_first)) = cursor.next_row() {
+        is_kept = if is_first { holds(row) } else { is_kept };
+        if is_kept {
+            kept.push_row(row);
+        }
+    }
+    let kept = kept.finish();
+    (*out, _) = write(frame.form, &kept, std::mem::take(out));
+    kept.as_bytes().len()
 }
 
 /// Foresees the time of the next row, alike for the writer of a frame and its readers.

@@ -5,16 +5,35 @@ use std::ops::Range;
 use windlass_base::cpu::vectorised;
 use windlass_base::{ColumnId, DecodeError, Reader, TableId};
 
-use super::frame::Frame;
+use super::columns::ColumnReader;
+use super::frame::{Form, Frame};
+use super::patch::Patches;
 use super::words::{self, CellSteps, Coding, QUAD_BYTES, Quad, TailSteps, WholeCells};
-use super::{CHECKED, CUT_SHORT, END_OF_KEY, Item, KEY, NEW_TAG, RUNS, TABLE, TAIL, TIME, Times, WHOLE};
+use super::{
+    CHECKED, CUT_SHORT, END_OF_KEY, Item, KEY, NEW_TAG, PATCH, RUNS, SAME_PLACE, TABLE, TAIL, TIME, Times,
+    WHOLE, fingerprint,
+};
 use crate::key::take_tag;
-use crate::row::HEADER_BYTES;
 use crate::{Cell, MAX_KEY_BYTES, Row};
 
 const BAD_KEY: DecodeError = DecodeError("a series key is not canonical");
 /// A tag this short is copied without a call.
 const SHORT_TAG_BYTES: usize = 32;
+
+static VALID_FLAGS: [bool; 256] = {
+    const fn implies(flags: u8, flag: u8, other: u8) -> bool {
+        flags & flag == 0 || flags & other != 0
+    }
+    let (mut valid, mut index) = ([false; 256], 0);
+    while index < valid.len() {
+        let flags = index as u8;
+        valid[index] = implies(flags, TABLE | PATCH, KEY)
+            && implies(flags, RUNS, WHOLE)
+            && implies(flags, SAME_PLACE, PATCH);
+        index += 1;
+    }
+    valid
+};
 
 /// Gives the rows of a [`Packed`](super::Packed) in turn. Each lasts until the next is asked for.
 pub struct Cursor<'a> {
@@ -28,6 +47,11 @@ pub struct Cursor<'a> {
 struct State<'a> {
     whole: &'a [u8],
     rest: &'a [u8],
+    /// How much of it follows the last row.
+    after_rows: usize,
+    /// In a frame of the second form.
+    columns: Option<ColumnReader>,
+    patches: Patches,
     /// The dictionary: each tag's column, and its place in `whole`.
     tags: Vec<(ColumnId, Range<u32>)>,
     table: TableId,
@@ -36,31 +60,29 @@ struct State<'a> {
     key_bytes: usize,
     runs: Vec<[u8; 8]>,
     times: Times,
+    /// Those of the row, or in the second form of the whole frame.
     cells: Vec<Quad>,
+    first_cell: usize,
     cell_count: usize,
     tail: Vec<Quad>,
     tail_bytes: usize,
 }
 
-pub(super) fn check(frame: Frame<'_>) -> Result<(), DecodeError> {
-    let (mut state, mut size) = (State::default(), 0);
-    state.begin(frame)?;
+/// Also appends each row's fingerprint.
+pub(super) fn check(frame: Frame<'_>, fingerprints: &mut Vec<u64>) -> Result<(), DecodeError> {
     vectorised(
         frame.plain_bytes,
         #[inline(always)]
         || {
+            let (mut state, mut size, mut hash) = (State::default(), 0, 0);
+            state.begin(frame)?;
             while state.has_rows() {
-                state.advance::<false>()?;
-                let (cells, tail) = (&state.cells, &state.tail.as_flattened()[..state.tail_bytes]);
-                let is_valid = match tail {
-                    [] => Cell::all_short(cells),
-                    _ => Cell::all_valid(cells.as_flattened().as_chunks().0, tail),
-                };
-                if !is_valid {
+                let (is_first, row) = (state.advance::<true>()?, state.row());
+                if !Cell::all_valid(row.cells, row.tail) {
                     return Err(DecodeError("a cell holds no value"));
                 }
-                size +=
-                    HEADER_BYTES + state.key_bytes + state.runs.len() * 8 + state.cell_count * 4 + tail.len();
+                (size, hash) = (size + row.size(), if is_first { row.hash() } else { hash });
+                fingerprints.push(fingerprint(row.table, hash, row.time));
             }
             (size == frame.plain_bytes)
                 .then_some(())
@@ -86,56 +108,77 @@ impl<'a> Cursor<'a> {
                 Item::Frame(frame) => self.frame.begin(frame).expect(CHECKED),
             }
         }
-        let is_first = self.frame.advance::<true>().expect(CHECKED);
-        let State { table, key, key_bytes, runs, times, cells, cell_count, tail, tail_bytes, .. } =
-            &self.frame;
-        let (cells, tail) =
-            (&cells.as_flattened().as_chunks().0[..*cell_count], &tail.as_flattened()[..*tail_bytes]);
-        Some((Row { table: *table, time: times.last, key: &key[..*key_bytes], runs, cells, tail }, is_first))
+        let is_first = self.frame.advance::<false>().expect(CHECKED);
+        Some((self.frame.row(), is_first))
     }
 }
 
 impl<'a> State<'a> {
     #[inline(never)]
     fn begin(&mut self, frame: Frame<'a>) -> Result<(), DecodeError> {
-        let rows = frame.rows();
+        let mut input = Reader::new(frame.rows());
+        (self.columns, self.after_rows) = match frame.form {
+            Form::Sorted => {
+                self.cells.clear();
+                (None, QUAD_BYTES)
+            }
+            Form::Numbered => ColumnReader::open(&mut input, &mut self.cells).map(|it| (Some(it.0), it.1))?,
+        };
+        let rows = input.rest();
         (self.whole, self.rest, self.table, self.times) = (rows, rows, TableId(0), Times::default());
         self.tags.clear();
-        self.tags.reserve(rows.len() / 16);
+        self.tags.reserve(rows.len().saturating_sub(self.after_rows) / 16);
         self.runs.clear();
-        self.cells.clear();
         self.tail.clear();
-        self.cell_count = 0;
+        (self.patches, self.key_bytes, self.first_cell, self.cell_count) = Default::default();
         let is_whole = self.has_rows() && rows[0] & KEY != 0 && rows.ends_with(&[0; QUAD_BYTES]);
         if is_whole { Ok(()) } else { Err(DecodeError("a frame has no first series, or no end")) }
     }
 
     #[inline(always)]
     fn has_rows(&self) -> bool {
-        self.rest.len() > QUAD_BYTES
+        self.rest.len() > self.after_rows
     }
 
-    /// Reads a row, and returns whether it has a key. Without `SPELL` the key is only checked and measured.
     #[inline(always)]
-    fn advance<const SPELL: bool>(&mut self) -> Result<bool, DecodeError> {
+    fn row(&self) -> Row<'_> {
+        Row {
+            table: self.table,
+            time: self.times.last,
+            key: &self.key[..self.key_bytes],
+            runs: &self.runs,
+            cells: &self.cells.as_flattened().as_chunks().0[self.first_cell..][..self.cell_count],
+            tail: &self.tail.as_flattened()[..self.tail_bytes],
+        }
+    }
+
+    /// Reads a row, and returns whether it has a key. Without `CHECK` that is taken to be canonical.
+    #[inline(always)]
+    fn advance<const CHECK: bool>(&mut self) -> Result<bool, DecodeError> {
         let mut input = Reader::new(self.rest);
         let flags = input.u8()?;
         let has = |flag: u8| flags & flag != 0;
-        if flags >= TAIL << 1 || has(TABLE) & !has(KEY) || has(RUNS) & !has(WHOLE) {
+        if !VALID_FLAGS[usize::from(flags)] || has(PATCH) && self.columns.is_none() {
             return Err(DecodeError("a packed row has unknown flags"));
         }
         if has(TABLE) {
             self.table = TableId(input.varint()?);
         }
-        if has(KEY) {
-            self.read_key::<SPELL>(&mut input)?;
+        if has(PATCH) {
+            self.patches.apply(flags, &mut input, &mut self.key, self.key_bytes)?;
+        } else if has(KEY) {
+            self.patches = Patches::default();
+            self.read_key::<CHECK>(&mut input)?;
         }
         if has(RUNS) {
             input = self.read_runs(input)?;
         }
         let error = if has(TIME) { input.signed()? } else { 0 };
         self.times.note(self.times.expected(has(KEY)).wrapping_add(error), has(KEY));
-        if has(WHOLE) {
+        if let Some(columns) = &mut self.columns {
+            let before = (!has(WHOLE)).then_some(self.first_cell);
+            self.first_cell = columns.take(&mut self.cells, self.cell_count, before)?;
+        } else if has(WHOLE) {
             unpack::<WholeCells>(&mut input, &mut self.cells)?;
         } else {
             unpack::<CellSteps>(&mut input, &mut self.cells)?;
@@ -151,25 +194,24 @@ impl<'a> State<'a> {
     }
 
     #[inline(always)]
-    fn read_key<const SPELL: bool>(&mut self, input: &mut Reader<'a>) -> Result<(), DecodeError> {
+    fn read_key<const CHECK: bool>(&mut self, input: &mut Reader<'a>) -> Result<(), DecodeError> {
         let (mut size, mut previous) = (0, None);
         loop {
             let (column, place) = match short_varint(input)? {
                 code if code == END_OF_KEY.into() => break,
-                code if code == NEW_TAG.into() => self.read_tag(input, !SPELL)?,
+                code if code == NEW_TAG.into() => self.read_tag(input, CHECK)?,
                 code => self.tags.get(code - usize::from(NEW_TAG) - 1).ok_or(BAD_KEY)?.clone(),
             };
             let (start, length) = (place.start as usize, place.len());
-            if SPELL {
-                if self.key.len() < size + length + SHORT_TAG_BYTES {
-                    self.key.resize(2 * (size + length + SHORT_TAG_BYTES), 0);
-                }
-                match self.whole[start..].first_chunk::<SHORT_TAG_BYTES>() {
-                    Some(tag) if length <= tag.len() => self.key[size..][..tag.len()].copy_from_slice(tag),
-                    _ => self.key[size..][..length].copy_from_slice(&self.whole[start..][..length]),
-                }
-            } else if previous.replace(column) >= Some(column) || size + length > MAX_KEY_BYTES {
+            if CHECK && (previous.replace(column) >= Some(column) || size + length > MAX_KEY_BYTES) {
                 return Err(BAD_KEY);
+            }
+            if self.key.len() < size + length + SHORT_TAG_BYTES {
+                self.key.resize(2 * (size + length + SHORT_TAG_BYTES), 0);
+            }
+            match self.whole[start..].first_chunk::<SHORT_TAG_BYTES>() {
+                Some(tag) if length <= tag.len() => self.key[size..][..tag.len()].copy_from_slice(tag),
+                _ => self.key[size..][..length].copy_from_slice(&self.whole[start..][..length]),
             }
             size += length;
         }
@@ -207,7 +249,10 @@ impl<'a> State<'a> {
             self.runs.push((u64::from(first) | u64::from(count) << 32).to_le_bytes());
         }
         self.cell_count = cells;
-        make_room(&mut self.cells, cells * 4, &input).map(|()| input)
+        if self.columns.is_none() {
+            make_room(&mut self.cells, cells * 4, &input)?;
+        }
+        Ok(input)
     }
 }
 

@@ -22,6 +22,8 @@ pub(super) trait Coding {
 
 /// A cell of the same type as the one before takes only the change in its payload.
 pub(super) enum CellSteps {}
+/// The same, of words that are differences already.
+pub(super) enum TakenSteps {}
 pub(super) enum WholeCells {}
 pub(super) enum TailSteps {}
 
@@ -30,6 +32,12 @@ const STEP_TABLES: &Tables = &Tables::new([0, 1, 2, 4]);
 impl Coding for CellSteps {
     const IS_STEP: bool = true;
     const LOW_BITS: i32 = crate::cell::TYPE_BITS as i32;
+    const TABLES: &'static Tables = STEP_TABLES;
+}
+
+impl Coding for TakenSteps {
+    const IS_STEP: bool = false;
+    const LOW_BITS: i32 = CellSteps::LOW_BITS;
     const TABLES: &'static Tables = STEP_TABLES;
 }
 

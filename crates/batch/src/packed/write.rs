@@ -2,8 +2,10 @@
 
 use windlass_base::{TableId, Writer};
 
+use super::columns::{ColumnWriter, SIZES_BYTES, step_bytes};
 use super::dictionary::Dictionary;
-use super::frame::{Frame, HEAD_BYTES, Place};
+use super::frame::{Form, Frame, HEAD_BYTES, Place};
+use super::patch::Patches;
 use super::words::{self, CellSteps, Coding, QUAD_BYTES, Quad, TailSteps, WholeCells};
 use super::{END_OF_KEY, FRAME_BYTES, KEY, NEW_TAG, RUNS, TABLE, TAIL, TIME, Times, WHOLE};
 use crate::key::take_tag;
@@ -12,7 +14,12 @@ use crate::{Row, run_columns};
 /// Once the steps from one series to the next have been too large, they are not tried for this many series.
 const UNTRIED_SERIES: u8 = 15;
 
+/// A frame of the second form ends with the row that takes it past this size in plain form. Its cells are unpacked
+/// all at once, and should stay in the processor's cache.
+const NUMBERED_FRAME_BYTES: usize = 256 << 10;
+
 pub(super) struct FrameWriter {
+    form: Form,
     out: Vec<u8>,
     /// Of the open frame. The size is 0 if there is none.
     start: usize,
@@ -29,12 +36,16 @@ pub(super) struct FrameWriter {
     new: Vec<Quad>,
     packed: Vec<u8>,
     untried: u8,
+    /// Of the second form.
+    patches: Patches,
+    columns: ColumnWriter,
 }
 
 impl FrameWriter {
     /// Appends about so many rows to `out`.
-    pub fn new(out: Vec<u8>, rows: usize) -> Self {
+    pub fn new(form: Form, out: Vec<u8>, rows: usize) -> Self {
         Self {
+            form,
             out,
             start: 0,
             plain_bytes: 0,
@@ -48,6 +59,8 @@ impl FrameWriter {
             new: Vec::new(),
             packed: Vec::new(),
             untried: 0,
+            patches: Patches::default(),
+            columns: ColumnWriter::default(),
         }
     }
 
@@ -59,24 +72,74 @@ impl FrameWriter {
     /// A row comes with its place, unless it has the series of the one before. Places do not fall.
     #[inline(always)]
     pub fn push(&mut self, row: Row<'_>, place: Option<Place>) {
-        let is_first = place.is_some();
         if let Some(place) = place {
             if !(1..FRAME_BYTES).contains(&self.plain_bytes) {
-                self.begin_frame(place);
+                self.begin_frame([place; 2]);
             }
             self.span[1] = place;
         }
-        let (start, mut flags) = (self.out.len(), 0);
-        self.out.push(0);
-        self.plain_bytes += row.size();
-        if row.table() != self.table {
-            (self.table, flags) = (row.table(), flags | TABLE);
-            self.out.put_varint(row.table().0);
-        }
-        if is_first {
+        let (start, mut flags) = self.begin_row(row);
+        if place.is_some() {
             flags |= KEY;
             self.put_key(row.key());
         }
+        flags |= self.put_runs_and_time(row, place.is_some());
+        flags |= self.put_cells(row.cell_bytes(), flags);
+        self.end_row(row, start, flags);
+    }
+
+    /// Adds a row to a frame of the second form. `before` was added last, and has the same series unless this `is_first`.
+    #[inline(always)]
+    pub fn push_numbered(&mut self, row: Row<'_>, mut before: Option<Row<'_>>, mut is_first: bool) {
+        let [low, high] = Place::all_of(row.table());
+        if !(1..NUMBERED_FRAME_BYTES).contains(&self.plain_bytes) {
+            self.begin_frame([low, high]);
+            self.out.put_raw(&[0; SIZES_BYTES]);
+            (before, is_first) = (None, true);
+        }
+        let (start, mut flags) = self.begin_row(row);
+        if flags & TABLE != 0 {
+            self.span = [self.span[0].min(low), self.span[1].max(high)];
+        }
+        if is_first {
+            flags |= KEY;
+            match self.patches.put(before.map_or(&[], |before| before.key), row.key, &mut self.out) {
+                Some(patched) => flags |= patched,
+                None => {
+                    self.patches = Patches::default();
+                    self.put_key(row.key);
+                }
+            }
+        }
+        flags |= self.put_runs_and_time(row, is_first);
+        let old = before.map_or(&[][..], |before| before.cells);
+        if self.may_step(flags) && (!is_first || self.steps_pay(step_bytes(old, row.cells), row.cell_bytes()))
+        {
+            self.columns.put_steps(old, row.cells);
+        } else {
+            flags |= WHOLE;
+            self.columns.put_whole(row.cells);
+        }
+        self.end_row(row, start, flags);
+    }
+
+    /// Writes the table. Returns where the flags go, and those so far.
+    #[inline(always)]
+    fn begin_row(&mut self, row: Row<'_>) -> (usize, u8) {
+        let start = self.out.len();
+        self.out.push(0);
+        self.plain_bytes += row.size();
+        if row.table() == self.table {
+            return (start, 0);
+        }
+        self.table = row.table();
+        self.out.put_varint(row.table().0);
+        (start, TABLE)
+    }
+
+    #[inline(always)]
+    fn put_runs_and_time(&mut self, row: Row<'_>, is_first: bool) -> u8 {
+        let mut flags = 0;
         if !row.run_bytes().as_chunks::<8>().0.iter().eq(self.runs.as_chunks::<8>().0) {
             flags |= RUNS | WHOLE;
             self.put_runs(row.run_bytes());
@@ -87,7 +150,11 @@ impl FrameWriter {
             flags |= TIME;
             self.out.put_signed(error);
         }
-        flags |= self.put_cells(row.cell_bytes(), flags);
+        flags
+    }
+
+    #[inline(always)]
+    fn end_row(&mut self, row: Row<'_>, start: usize, mut flags: u8) {
         if !row.tail().is_empty() {
             flags |= TAIL;
             self.put_tail(row.tail());
@@ -101,10 +168,10 @@ impl FrameWriter {
     }
 
     #[inline(never)]
-    fn begin_frame(&mut self, place: Place) {
+    fn begin_frame(&mut self, span: [Place; 2]) {
         self.end_frame();
         (self.start, self.span, self.table, self.times) =
-            (self.out.len(), [place; 2], TableId(0), Times::default());
+            (self.out.len(), span, TableId(0), Times::default());
         self.out.put_raw(&[0; HEAD_BYTES]);
         self.dictionary.begin_frame();
         self.runs.clear();
@@ -114,8 +181,16 @@ impl FrameWriter {
 
     fn end_frame(&mut self) {
         if self.plain_bytes > 0 {
+            if self.form == Form::Numbered {
+                self.columns.finish(&mut self.out, self.start + HEAD_BYTES);
+            }
             self.out.put_raw(&[0; QUAD_BYTES]);
-            Frame::close(&mut self.out[self.start..], std::mem::take(&mut self.plain_bytes), self.span);
+            Frame::close(
+                self.form,
+                &mut self.out[self.start..],
+                std::mem::take(&mut self.plain_bytes),
+                self.span,
+            );
         }
     }
 
@@ -150,20 +225,31 @@ impl FrameWriter {
     fn put_cells(&mut self, cells: &[u8], flags: u8) -> u8 {
         words::load(&mut self.new, cells);
         std::mem::swap(&mut self.new, &mut self.cells);
-        // Another series of the same columns may have values that are alike, such as percentages.
-        let is_untried = flags & KEY != 0 && self.untried > 0;
-        self.untried -= u8::from(is_untried);
-        if flags & WHOLE == 0 && !is_untried {
+        if self.may_step(flags) {
             let size = pack::<CellSteps>(&self.new, &self.cells, &mut self.packed);
-            if flags & KEY == 0 || size <= cells.len() * 5 / 8 {
+            if flags & KEY == 0 || self.steps_pay(size, cells) {
                 self.out.put_raw(&self.packed[..size]);
                 return 0;
             }
-            self.untried = UNTRIED_SERIES;
         }
         let size = pack::<WholeCells>(&self.cells, &self.cells, &mut self.packed);
         self.out.put_raw(&self.packed[..size]);
         WHOLE
+    }
+
+    /// Another series of the same columns may have values that are alike, such as percentages.
+    #[inline(always)]
+    fn may_step(&mut self, flags: u8) -> bool {
+        let is_untried = flags & KEY != 0 && self.untried > 0;
+        self.untried -= u8::from(is_untried);
+        flags & WHOLE == 0 && !is_untried
+    }
+
+    /// Whether steps of this size from another series are better than the whole cells.
+    #[inline(always)]
+    fn steps_pay(&mut self, size: usize, cells: &[u8]) -> bool {
+        self.untried = if size <= cells.len() * 5 / 8 { 0 } else { UNTRIED_SERIES };
+        self.untried == 0
     }
 
     #[inline(always)]

@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use windlass_base::{ColumnId, TableId};
-use windlass_batch::{Packed, Row, Rows, RowsBuilder, SeriesKey, Value, series_hash};
+use windlass_batch::{Form, Packed, Row, Rows, RowsBuilder, SeriesKey, Value, series_hash};
 
 use crate::random_value;
 
 /// The plain bytes of each series' rows, in their order.
 type BySeries = BTreeMap<(TableId, Vec<u8>), Vec<u8>>;
+
+const FORMS: [Form; 2] = [Form::Sorted, Form::Numbered];
 
 fn add(series: &mut BySeries, row: Row<'_>) {
     let mut one = RowsBuilder::default();
@@ -30,14 +32,28 @@ fn unpacked(packed: &Packed) -> BySeries {
     series
 }
 
+fn fingerprints(packed: &Packed) -> Vec<u64> {
+    let mut all = packed.fingerprints().into_owned();
+    all.sort_unstable();
+    all
+}
+
 /// Few series and shapes, so that rows have much in common, but not all.
 fn random_rows(rng: &mut SmallRng) -> Rows {
     let mut builder = RowsBuilder::default();
     let (tags, values) = ([0, 1, 3, 200][rng.random_range(0..4)], [1, 3, 500][rng.random_range(0..3)]);
+    // Such keys differ in a few bytes: of one value or of two, in ASCII or not.
+    let are_alike = rng.random_bool(0.5);
     let keys: Vec<_> = (0..rng.random_range(1..30))
         .map(|_| {
-            let value =
-                |_| "é".repeat(rng.random_range(0..values) % 21) + &rng.random_range(0..values).to_string();
+            let value = |_| match (are_alike, rng.random_range(0..12)) {
+                (false, _) => {
+                    "é".repeat(rng.random_range(0..values) % 21) + &rng.random_range(0..values).to_string()
+                }
+                (true, 0) => "unit-00000é".into(),
+                (true, 1) => "knit-0000000".into(),
+                (true, _) => format!("unit-{:07}", rng.random_range(0..values)),
+            };
             let values: Vec<_> = (0..tags).map(value).collect();
             SeriesKey::encode(values.iter().zip(100..).map(|(value, column)| (ColumnId(column), &**value)))
         })
@@ -79,7 +95,16 @@ fn frames_and_plain_rows_in_a_row_keep_each_series_whole_and_in_order() {
         let (mut bytes, mut expected) = (Vec::new(), BySeries::new());
         for _ in 0..rng.random_range(1..4) {
             let rows = random_rows(&mut rng);
-            let packed = if rng.random_bool(0.7) { Packed::new(&rows) } else { Packed::from(&rows) };
+            let packed = if rng.random_bool(0.7) {
+                Packed::in_form(FORMS[rng.random_range(0..2)], &rows)
+            } else {
+                Packed::from(&rows)
+            };
+            for same in [Packed::decode, Packed::reopen].map(|open| open(packed.as_bytes().clone()).unwrap())
+            {
+                assert_eq!(fingerprints(&same), fingerprints(&packed));
+            }
+            assert_eq!(fingerprints(&packed), fingerprints(&Packed::from(&rows)));
             assert!(packed.as_bytes().len() <= rows.as_bytes().len());
             bytes.extend(packed.as_bytes());
             rows.iter().for_each(|row| add(&mut expected, row));
@@ -123,6 +148,49 @@ fn rows_of_many_tags_take_a_sixth_of_the_space() {
 }
 
 #[test]
+fn meters_that_are_listed_in_order_take_two_bytes_a_key_and_have_their_own_fingerprints() {
+    let (mut builder, mut expected) = (RowsBuilder::default(), BySeries::new());
+    // The last meter's rows fill several frames.
+    for (meter, time) in (0..20_000).map(|meter| (meter, 0)).chain((1..20_000).map(|time| (19_999, time))) {
+        let key = SeriesKey::encode([(ColumnId(0), &*format!("m{:07}", meter / 2)), (ColumnId(1), "north")]);
+        builder.push(TableId(meter % 2), &key, time, [(ColumnId(2), Value::Integer(time))]);
+    }
+    builder.iter().for_each(|row| add(&mut expected, row));
+    let packed =
+        Packed::decode(Packed::in_form(Form::Numbered, &builder.finish()).as_bytes().clone()).unwrap();
+    // A new table takes a byte, a step another, and each cell two bits.
+    assert!(packed.as_bytes().len() < 20_000 * 6, "{}", packed.as_bytes().len());
+    assert!(unpacked(&packed) == expected);
+    assert!(fingerprints(&packed).is_sorted_by(|a, b| a < b));
+    expected.retain(|(table, _), _| *table == TableId(0));
+    assert!(unpacked(&packed.within((TableId(0), 0), Some((TableId(1), 0)))) == expected);
+}
+
+#[test]
+fn a_frame_of_the_second_form_is_frozen() {
+    let mut builder = RowsBuilder::default();
+    for (host, time, level) in [
+        ("host-08", 10, 5),
+        ("host-09", 10, 7),
+        ("host-08", 20, 4),
+        ("host-10", 10, -90_000),
+        ("host-21", 10, 1),
+        ("h", 10, 2),
+    ] {
+        let key = SeriesKey::encode([(ColumnId(0), host), (ColumnId(1), "x")]);
+        let decimal = Value::Decimal { mantissa: level, scale: 1 };
+        builder.push(TableId(6), &key, time, [(ColumnId(2), decimal), (ColumnId(3), Value::String("on"))]);
+    }
+    let pinned = "\
+        0200000066000000d5142fc93e0100000000000006000000ffffffff0600000037000000020000000a000000\
+        3f06010007686f73742d3038010101780001020214060904dedc281406006140390600613931300600e13231060021010001680300\
+        060005b2000e0011330101062dbf020022bf02000200000000000000000000000000000000";
+    let packed = Packed::in_form(Form::Numbered, &builder.finish());
+    assert_eq!(hex::encode(packed.as_bytes()), pinned);
+    assert_eq!(Packed::decode(hex::decode(pinned).unwrap().into()), Ok(packed));
+}
+
+#[test]
 fn a_frame_is_frozen() {
     let mut builder = RowsBuilder::default();
     for (host, time, level, state) in
@@ -144,16 +212,16 @@ fn a_frame_is_frozen() {
 #[test]
 fn a_damaged_frame_is_refused_or_gives_rows_that_are_well_formed() {
     let mut rng = SmallRng::seed_from_u64(4);
-    for _ in 0..200 {
-        let intact = Packed::new(&random_rows(&mut rng)).as_bytes().clone();
+    for form in FORMS.repeat(200) {
+        let intact = Packed::in_form(form, &random_rows(&mut rng)).as_bytes().clone();
         for _ in 0..100.min(intact.len()) {
             let mut bytes = intact.to_vec();
             for _ in 0..rng.random_range(1..3) {
                 bytes[rng.random_range(0..intact.len())] = rng.random::<u8>() >> rng.random_range(0..8);
             }
-            if intact.starts_with(&[1, 0, 0, 0]) {
+            if intact.starts_with(&[form as u8, 0, 0, 0]) {
                 assert_eq!(Packed::reopen(bytes.clone().into()).is_ok(), bytes == intact);
-                let checksum = crc32fast::hash(&bytes[12..]);
+                let checksum = crc32fast::hash(&bytes[12..]) ^ (form as u32 - 1);
                 bytes[8..12].copy_from_slice(&checksum.to_le_bytes());
             }
             for rows in Packed::decode(bytes.into()).iter().flat_map(|packed| unpacked(packed).into_values())

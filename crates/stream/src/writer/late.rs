@@ -13,12 +13,11 @@
 //! which contests every batch that names an earlier slot.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::hash::BuildHasher;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::sync::watch;
-use windlass_base::{HashMap, HashSet, Hasher, TableId, obeys};
+use windlass_base::{HashMap, HashSet, TableId, obeys};
 use windlass_batch::{Cause, Packed, Row, SeriesKey};
 use windlass_catalog::{Catalog, RowDelete, ShardRange};
 
@@ -72,12 +71,7 @@ impl Fence {
 /// One for each row, of its table, series and time.
 pub(super) fn fingerprints(parts: &[(ShardRange, Packed)]) -> Vec<u64> {
     let mut points = Vec::new();
-    for (_, rows) in parts {
-        let mut cursor = rows.cursor();
-        while let Some((row, _)) = cursor.next_row() {
-            points.push(Hasher::default().hash_one((row.table(), row.key(), row.time())));
-        }
-    }
+    parts.iter().for_each(|(_, rows)| points.extend_from_slice(&rows.fingerprints()));
     points
 }
 
