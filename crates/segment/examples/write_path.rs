@@ -10,7 +10,7 @@ use std::sync::Arc;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
 use windlass_base::{ClusterId, ColumnId, Env, HashMap, Sequence, TableId};
-use windlass_batch::{Packed, Rows, RowsBuilder};
+use windlass_batch::{Form, Packed, Places, Rows, RowsBuilder};
 use windlass_line::{Clock, Encoder, Layout, Layouts, Line, Precision};
 use windlass_load::data::shapes::{LineShape, Load, Tally};
 use windlass_segment::{Engine, Memtable, SegmentFormat, WriteOrder};
@@ -97,18 +97,14 @@ async fn main() {
     println!("{:10} ns a line: {STAGES:?} and all; bytes a line", "");
     for (shape, lines) in SHAPES {
         if names.is_empty() || names.iter().any(|it| it.eq_ignore_ascii_case(&format!("{shape:?}"))) {
-            measure(shape, lines, flags.is_empty()).await;
+            measure(shape, lines, if flags.is_empty() { Form::Numbered } else { Form::Sorted }).await;
         }
     }
 }
 
-async fn measure(shape: LineShape, lines: u64, is_numbered: bool) {
+async fn measure(shape: LineShape, lines: u64, form: Form) {
     let (load, mut tables, mut request) = (Load::new(shape, 7, 1_790_000_000), Tables::default(), 0);
     let engine = Engine::new(Env::system(), ClusterId(7), 1 << 30).writing(SegmentFormat::SECOND);
-    let pack = |rows: &Rows| {
-        _ = is_numbered;
-        Packed::new(rows)
-    };
     let (mut best, mut bytes) = ([f64::MAX; STAGES.len()], BTreeMap::<_, usize>::new());
     for _ in 0..MEMTABLES {
         let (memtable, mut tally, mut times) = (Memtable::default(), Tally::default(), [0.0; STAGES.len()]);
@@ -121,19 +117,8 @@ async fn measure(shape: LineShape, lines: u64, is_numbered: bool) {
                 bodies.push(body);
             }
             let rows = timed(&mut times[0], &bodies, |body| tables.parse(body));
-            let packed = timed(&mut times[1], &rows, pack);
-            timed(&mut times[2], &packed, |it| {
-                let p = Packed::decode(it.as_bytes().clone()).unwrap();
-                let mut v = Vec::new();
-                p.any(|row| {
-                    v.push(std::hash::BuildHasher::hash_one(
-                        &windlass_base::Hasher::default(),
-                        (row.table(), row.key(), row.time()),
-                    ));
-                    false
-                });
-                v
-            });
+            let packed = timed(&mut times[1], &rows, |rows| Packed::in_form(form, rows));
+            timed(&mut times[2], &packed, |it| Packed::decode(it.as_bytes().clone()).unwrap());
             timed(&mut times[3], &packed, |it| {
                 let fetched = Packed::reopen(it.as_bytes().clone()).unwrap();
                 memtable.append_packed(WriteOrder::default(), Sequence(1), &fetched, |_| {});
@@ -142,7 +127,7 @@ async fn measure(shape: LineShape, lines: u64, is_numbered: bool) {
         }
         *bytes.entry("memtable").or_default() += memtable.bytes();
         let start = cpu_nanoseconds();
-        let mut flush = engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(0..=u64::MAX)));
+        let mut flush = engine.flush(vec![memtable.snapshot()], Arc::new(|_| Some(Places::ALL)));
         while let Some(built) = flush.next().await {
             *bytes.entry("segment").or_default() += built.summary.bytes as usize;
         }

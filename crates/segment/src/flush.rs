@@ -1,7 +1,5 @@
 //! Turning memtables into a set of segments.
 
-use std::sync::Arc;
-
 use windlass_base::{ClusterId, Env, Sequence, TableId};
 use windlass_scan::TimeRange;
 
@@ -31,7 +29,7 @@ struct State {
     /// Those not yet begun, the last first. `None` until the first step.
     tables: Option<Vec<TableId>>,
     /// What is left of the table being written, the last first, each with the position of its memtable.
-    series: Vec<(Arc<Series>, usize)>,
+    series: Vec<(Series, usize)>,
     pieces: Vec<Piece<usize>>,
     rewriter: Rewriter,
     id: SegmentId,
@@ -104,13 +102,12 @@ impl State {
             let Some(places) = (self.keep)(table) else { continue };
             self.rewriter.erasures = Erasures::of(self.erase.as_ref(), table, TimeRange::ALL, self.stamps.0);
             for (position, memtable) in self.memtables.iter().enumerate() {
-                let all = memtable.series(table, &Probes::default()).into_iter();
-                self.series.extend(
-                    all.filter(|it| places.contains_hashed(&it.key, it.hash)).map(|it| (it, position)),
-                );
+                let is_kept = |it: &Series| places.contains_hashed(it.key(), it.hash());
+                let kept = memtable.series(table, &Probes::default(), is_kept);
+                self.series.extend(kept.into_iter().map(|it| (it, position)));
             }
             if self.memtables.len() > 1 {
-                self.series.sort_by(|a, b| a.0.key.cmp(&b.0.key));
+                self.series.sort_by(|a, b| a.0.key().cmp(b.0.key()));
             }
             self.series.reverse();
         }
@@ -119,10 +116,14 @@ impl State {
 
     fn write_series(&mut self) {
         let Self { memtables, series, pieces, rewriter, .. } = self;
-        let Series { table, key, .. } = &*series[series.len() - 1].0;
+        let (last, _) = &series[series.len() - 1];
+        let (table, key) = (last.table(), last.key());
         let (rest, same) =
-            series.split_at(series.iter().rposition(|it| it.0.key != *key).map_or(0, |at| at + 1));
-        rest.last().inspect(|next| next.0.prefetch());
+            series.split_at(series.iter().rposition(|it| it.0.key() != key).map_or(0, |at| at + 1));
+        let ahead = |steps| rest.iter().nth_back(steps).map(|it| &it.0);
+        ahead(5).inspect(|series| series.prefetch_head());
+        ahead(2).inspect(|series| series.prefetch_start());
+        ahead(0).inspect(|series| series.prefetch());
         let mut blocks: Vec<_> =
             same.iter().rev().flat_map(|(series, memtable)| memtables[*memtable].blocks(series)).collect();
         BlockView::sort(&mut blocks);
@@ -136,7 +137,7 @@ impl State {
             });
         }
         pieces.sort_unstable_by_key(|piece| piece.time.min);
-        rewriter.rewrite((*table, key), pieces, |place| blocks[place]).expect("blocks need no parsing");
+        rewriter.rewrite((table, key), pieces, |place| blocks[place]).expect("blocks need no parsing");
         series.truncate(rest.len());
     }
 }

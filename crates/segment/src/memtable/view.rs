@@ -2,62 +2,104 @@
 
 use std::ops::Range;
 
-use windlass_base::{ColumnId, DecodeError};
+use windlass_base::{ColumnId, ColumnKind, DecodeError, Epoch};
 use windlass_scan::TimeRange;
 
 use super::Snapshot;
 use super::block::Block;
+use super::plain::Plain;
 use crate::Erasures;
 use crate::cells::Cells;
 use crate::erase::Holes;
 use crate::format::TEXT_BYTES_PER_ROW;
 use crate::rewrite::{Columns, Placer};
 
+/// The two forms that a memtable keeps rows in.
+#[derive(Clone, Copy)]
+pub(super) enum Body<'a> {
+    Stepped(&'a Block),
+    Plain(Plain<'a>, Epoch),
+}
+
 /// At least one row, with strictly rising times. It is to a memtable what a chunk is to a segment.
 #[derive(Clone, Copy)]
 pub struct BlockView<'a> {
     snapshot: &'a Snapshot,
-    block: &'a Block,
+    body: Body<'a>,
     pub rows: usize,
     pub time: TimeRange,
 }
 
 impl<'a> BlockView<'a> {
     #[inline]
-    pub(super) fn new(snapshot: &'a Snapshot, block: &'a Block) -> Option<Self> {
-        let rows = block.rows_within(snapshot.batches);
-        (rows > 0).then(|| Self { snapshot, block, rows, time: block.time_of(rows) })
+    pub(super) fn new(snapshot: &'a Snapshot, body: Body<'a>) -> Option<Self> {
+        let (rows, time) = match body {
+            Body::Stepped(block) => {
+                let rows = block.rows_within(snapshot.batches);
+                (rows, (rows > 0).then(|| block.time_of(rows))?)
+            }
+            Body::Plain(plain, _) => {
+                let rows = plain.rows_within(snapshot.batches);
+                (rows, TimeRange { max: plain.time_at(rows.checked_sub(1)?), min: plain.time_at(0) })
+            }
+        };
+        Some(Self { snapshot, body, rows, time })
     }
 
     /// Puts in write order the blocks of one series, which are listed memtable by memtable.
     #[inline]
     pub fn sort(blocks: &mut [Self]) {
-        if !blocks.is_sorted_by_key(|view| view.block.epoch) {
-            blocks.sort_by_key(|view| view.block.epoch);
+        let epoch = |view: &Self| match view.body {
+            Body::Stepped(&Block { epoch, .. }) | Body::Plain(_, epoch) => epoch,
+        };
+        if !blocks.is_sorted_by_key(epoch) {
+            blocks.sort_by_key(epoch);
         }
     }
 
     #[inline]
     pub fn times(&self) -> impl DoubleEndedIterator<Item = i64> + ExactSizeIterator + use<'a> {
-        self.block.times(self.rows)
+        let body = self.body;
+        (0..self.rows).map(move |row| match body {
+            Body::Stepped(block) => block.time_at(row),
+            Body::Plain(plain, _) => plain.time_at(row),
+        })
     }
 
     /// The size of its strings, or more.
     pub fn text_bytes(&self) -> usize {
-        self.block.spilled_bytes()
+        match self.body {
+            Body::Stepped(block) => block.spilled_bytes(),
+            Body::Plain(plain, _) => self.rows * plain.tail_bytes(),
+        }
     }
 
     /// Its rows, or more if they are very wide or hold long strings.
     #[inline]
     pub fn weight(&self) -> u32 {
-        self.rows.max(self.block.bytes() / TEXT_BYTES_PER_ROW) as u32
+        match self.body {
+            Body::Stepped(block) => self.rows.max(block.bytes() / TEXT_BYTES_PER_ROW) as u32,
+            Body::Plain(..) => self.rows as u32,
+        }
     }
 
     /// Appends a column's values in the `wanted` rows, which are not none.
     #[inline]
     pub fn decode(&self, column: ColumnId, wanted: Range<u32>, cells: &mut Cells) {
-        if let Some(position) = self.block.position_of(column) {
-            self.block.decode(position, wanted, cells);
+        let position = match self.body {
+            Body::Stepped(block) => block.position_of(column),
+            Body::Plain(plain, _) => plain.position_of(column),
+        };
+        if let Some(position) = position {
+            self.decode_at(position, wanted, cells);
+        }
+    }
+
+    #[inline(always)]
+    fn decode_at(&self, position: usize, wanted: Range<u32>, cells: &mut Cells) {
+        match self.body {
+            Body::Stepped(block) => block.decode(position, wanted, cells),
+            Body::Plain(plain, _) => plain.decode(position, wanted, cells),
         }
     }
 
@@ -86,14 +128,27 @@ impl<'a> BlockView<'a> {
     }
 
     fn stamps(&self) -> Vec<windlass_base::Sequence> {
-        self.snapshot.stamps((0..self.rows).map(|row| self.block.batch(row)))
+        self.snapshot.stamps((0..self.rows).map(|row| match self.body {
+            Body::Stepped(block) => block.batch(row),
+            Body::Plain(plain, _) => plain.batch(row),
+        }))
+    }
+
+    /// The position, ID and kind of each column that may have a value.
+    #[inline(always)]
+    fn columns(&self) -> impl Iterator<Item = (usize, ColumnId, ColumnKind)> {
+        let (stepped, plain) = match self.body {
+            Body::Stepped(block) => (Some(block.columns()), None),
+            Body::Plain(plain, _) => (None, Some(plain.columns(self.rows))),
+        };
+        stepped.into_iter().flatten().chain(plain.into_iter().flatten())
     }
 
     fn rows_with_fields(&self, erasures: &Erasures) -> Vec<bool> {
         let mut has_field = vec![false; self.rows];
-        for (position, _, kind) in self.block.columns().filter(|column| !erasures.is_dropped(column.1)) {
+        for (position, _, kind) in self.columns().filter(|column| !erasures.is_dropped(column.1)) {
             let mut cells = Cells::new(kind);
-            self.block.decode(position, 0..self.rows as u32, &mut cells);
+            self.decode_at(position, 0..self.rows as u32, &mut cells);
             cells.rows.iter().for_each(|&row| has_field[row as usize] = true);
             if !has_field.contains(&false) {
                 break;
@@ -105,15 +160,18 @@ impl<'a> BlockView<'a> {
 
 impl Columns for BlockView<'_> {
     fn append_times(&self, times: &mut Vec<i64>) -> Result<(), DecodeError> {
-        self.block.append_times(self.rows, times);
+        match self.body {
+            Body::Stepped(block) => block.append_times(self.rows, times),
+            Body::Plain(plain, _) => times.extend((0..self.rows).map(|row| plain.time_at(row))),
+        }
         Ok(())
     }
 
     #[inline]
     fn place_all(&self, placer: &mut Placer<'_>) -> Result<(), DecodeError> {
-        self.block.columns().try_for_each(|(position, column, kind)| {
+        self.columns().try_for_each(|(position, column, kind)| {
             placer.place(column, kind, |wanted, cells| {
-                self.block.decode(position, wanted, cells);
+                self.decode_at(position, wanted, cells);
                 Ok(())
             })
         })

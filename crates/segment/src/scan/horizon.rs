@@ -59,7 +59,7 @@ impl Horizon {
         match source {
             Source::Memory { snapshot, series } => {
                 for series in series {
-                    if series.time.overlaps(self.near()) {
+                    if series.time().overlaps(self.near()) {
                         for block in best_first(snapshot.blocks(series), descending) {
                             best_first(block.times(), descending).all(|time| self.offer(time));
                         }

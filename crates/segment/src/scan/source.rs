@@ -23,7 +23,7 @@ pub enum Origin {
 /// Series in key order. The tag filter has passed most, but is checked again as each is read.
 pub enum Source {
     Stored { segment: Segment, index: Arc<TableIndex>, series: Vec<u32> },
-    Memory { snapshot: Snapshot, series: Vec<Arc<Series>> },
+    Memory { snapshot: Snapshot, series: Vec<Series> },
 }
 
 impl Origin {
@@ -63,11 +63,10 @@ impl Origin {
                 Source::Stored { segment, index, series }
             }
             Self::Memory(snapshot) => {
-                let mut series = snapshot.series(query.table, &query.tags.probes);
-                series.retain(|s| {
-                    query.places.contains_hashed(&s.key, s.hash)
-                        && s.time.overlaps(time)
-                        && query.tags.accepts(&s.key)
+                let series = snapshot.series(query.table, &query.tags.probes, |it| {
+                    it.time().overlaps(time)
+                        && query.places.contains_hashed(it.key(), it.hash())
+                        && query.tags.accepts(it.key())
                 });
                 Source::Memory { snapshot, series }
             }
@@ -93,7 +92,7 @@ impl Source {
             Self::Stored { index, series, .. } => {
                 series.retain(|&series| chunks_in(index, series as usize, time).next().is_some())
             }
-            Self::Memory { series, .. } => series.retain(|series| series.time.overlaps(time)),
+            Self::Memory { series, .. } => series.retain(|series| series.time().overlaps(time)),
         }
     }
 
@@ -103,7 +102,7 @@ impl Source {
             Self::Stored { index, series, .. } => {
                 series.retain(|&series| !unwanted(index.key(series as usize)))
             }
-            Self::Memory { series, .. } => series.retain(|series| !unwanted(&series.key)),
+            Self::Memory { series, .. } => series.retain(|series| !unwanted(series.key())),
         }
     }
 
@@ -119,7 +118,7 @@ impl Source {
     pub fn key(&self, position: usize) -> &[u8] {
         match self {
             Self::Stored { index, series, .. } => index.key(series[position] as usize),
-            Self::Memory { series, .. } => &series[position].key,
+            Self::Memory { series, .. } => series[position].key(),
         }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::cmp::Ordering;
 use std::ops::Range;
-use std::sync::Arc;
 
 use windlass_base::DecodeError;
 use windlass_scan::{Frame, Output, TimeRange};
@@ -17,7 +16,6 @@ use super::slice::Slice;
 use super::source::Source;
 use super::view::{Place, StoredChunk, View};
 use crate::SegmentError;
-use crate::cpu::prefetch_value;
 use crate::memtable::{BlockView, Series};
 use crate::timeline::{Piece, for_each_by_time, for_each_stretch};
 
@@ -219,9 +217,9 @@ impl<'a> Walk<'a> {
 /// One series of a memtable lies far from the next, and three pointers deep. So each pointer is followed a
 /// little after the one before it was, and all of them before the series is reached.
 #[inline]
-fn prefetch(query: &Query, coming: &[Arc<Series>]) {
+fn prefetch(query: &Query, coming: &[Series]) {
     const MAX_COLUMNS: usize = 4;
-    coming.get(6).inspect(|series| prefetch_value::<Series>(series));
+    coming.get(6).inspect(|series| series.prefetch_head());
     coming.get(4).inspect(|series| series.prefetch_start());
     match coming.get(2) {
         Some(series) if query.columns.len() > MAX_COLUMNS => series.prefetch(),

@@ -1,11 +1,12 @@
 //! Memtables keep rows as steps. Whatever the values and their order, they must give back the same.
 
 use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use windlass_base::{ColumnId, ColumnKind, TableId};
-use windlass_batch::{Rows, RowsBuilder, SeriesKey, Value};
-use windlass_scan::{Column, Scan, TimeRange};
-use windlass_segment::Sizes;
+use windlass_base::{ColumnId, ColumnKind, Sequence, TableId};
+use windlass_batch::{Form, Packed, Rows, RowsBuilder, SeriesKey, Value};
+use windlass_scan::{Column, Literal, Predicate, Scan, Test, TimeRange};
+use windlass_segment::{Sizes, WriteOrder};
 
 use crate::model::Model;
 use crate::shard::Shard;
@@ -31,7 +32,7 @@ impl Device {
     fn new(seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         Self {
-            levels: vec![0; [1, 7, 8, 9, 40][rng.random_range(0..5)]],
+            levels: vec![0; [1, 2, 4, 7, 8, 9, 40][rng.random_range(0..7)]],
             largest_step: rng.random_range(1..STEPS.len()),
             omission: [0.0, 0.05, 0.7][rng.random_range(0..3)],
             disorder: [0.0, 0.02, 0.5][rng.random_range(0..3)],
@@ -87,6 +88,62 @@ async fn steps_of_any_size_in_any_order_are_read_back() {
         shard.flush().await;
         model.check(&all, &shard.scan(&all).await.unwrap());
     }
+}
+
+/// One reading of each of some meters. A few are late, have other fields, or have values that need a tail.
+fn readings(rng: &mut StdRng, meters: &[usize], round: i64, fields: u32) -> Rows {
+    let mut builder = RowsBuilder::default();
+    for meter in meters {
+        // Some keys begin others, and many agree in their first words.
+        let (feeder, id) = (format!("a long name {}", meter % 3), meter.to_string());
+        let key =
+            SeriesKey::encode([(ColumnId(0), &*feeder), (ColumnId(1), &*id)].into_iter().take(2.min(*meter)));
+        let time = if rng.random_bool(0.02) { rng.random_range(0..=round) } else { round };
+        let columns = if rng.random_bool(0.02) { 3..4 } else { 2..2 + fields };
+        let value = Value::Integer(rng.random::<i64>() >> if rng.random_bool(0.05) { 0 } else { 50 });
+        builder.push(TABLE, &key, time, columns.map(|column| (ColumnId(column), value)));
+    }
+    builder.finish()
+}
+
+#[tokio::test]
+async fn a_growing_fleet_of_narrow_series_is_read_back_in_whatever_order_it_reports() {
+    for seed in crate::seeds(12) {
+        let (mut rng, mut shard, mut model) =
+            (StdRng::seed_from_u64(seed), Shard::new(seed), Model::default());
+        let fields = (2..8).map(|id| Column { id: ColumnId(id), kind: ColumnKind::Integer });
+        let all =
+            Scan::rows(TABLE, [0, 1].map(|id| Column::tag(ColumnId(id))).into_iter().chain(fields).collect());
+        for round in 0..150 {
+            let mut meters =
+                Vec::from_iter((0..2 + 3 * round as usize).take(120).filter(|_| rng.random_bool(0.98)));
+            if rng.random_bool(0.3) {
+                meters.extend([1; 5]);
+                meters.shuffle(&mut rng);
+            }
+            let rows = readings(&mut rng, &meters, round, [1, 2, 6][seed as usize % 3]);
+            let pinned = (round % 25 == 3).then(|| (shard.snapshots(), model.clone()));
+            let packed = Packed::in_form([Form::Sorted, Form::Numbered][seed as usize % 2], &rows);
+            shard.memtables[0].append_packed(WriteOrder::default(), Sequence(1), &packed, |_| {});
+            model.write(&rows);
+            let Some((pinned, before)) = pinned else { continue };
+            before.check(&all, &shard.scan_at(&all, pinned).await.unwrap());
+            for (tag, value) in [(0, "a long name 2".into()), (1, meters[meters.len() - 1].to_string())] {
+                let test = Predicate::Test(Column::tag(ColumnId(tag)), Test::In(vec![Literal::Text(value)]));
+                let some = Scan { filters: vec![test], ..all.clone() };
+                model.check(&some, &shard.scan(&some).await.unwrap());
+            }
+        }
+        shard.flush().await;
+        model.check(&all, &shard.scan(&all).await.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn a_meter_with_one_reading_takes_under_256_bytes() {
+    let mut shard = Shard::new(1);
+    shard.write(readings(&mut StdRng::seed_from_u64(1), &Vec::from_iter(0..20_000), 0, 6));
+    assert!((shard.memtables[0].row_bytes()..20_000 * 256).contains(&shard.memtables[0].bytes()));
 }
 
 #[tokio::test]

@@ -56,18 +56,9 @@ impl Block {
     }
 
     #[inline]
-    pub fn times(&self, rows: usize) -> impl DoubleEndedIterator<Item = i64> + ExactSizeIterator {
-        (0..rows).map(
-            #[inline(always)]
-            |row| self.time_at(row),
-        )
-    }
-
-    /// The same, quicker.
-    #[inline]
     pub fn append_times(&self, rows: usize, out: &mut Vec<i64>) {
         match (self.time.min, self.interval) {
-            (_, 0) => out.extend(self.times(rows)),
+            (_, 0) => out.extend((0..rows).map(|row| self.time_at(row))),
             (min, interval) => {
                 out.extend((0..rows as u64).map(|row| min.wrapping_add_unsigned(row * interval)))
             }
@@ -94,7 +85,7 @@ impl Block {
     }
 
     #[inline(always)]
-    fn time_at(&self, row: usize) -> i64 {
+    pub fn time_at(&self, row: usize) -> i64 {
         match self.interval {
             0 => self.word(self.head_at(row).0) as i64,
             interval => self.time.min.wrapping_add_unsigned(row as u64 * interval),

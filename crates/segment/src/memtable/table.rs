@@ -1,0 +1,137 @@
+//! The series of one table: which have a tag, and their order.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::Series;
+use super::marks::{Mark, Marks};
+use crate::tags::{Probes, pair_hashes};
+
+/// A table with no more series than this is searched without an index.
+const UNINDEXED_SERIES: usize = 8;
+/// In the index, marks the position of a list of series. A tag value that only one series has needs no list.
+const LIST: u32 = 1 << 31;
+const PREFETCH_PAIRS: usize = 24;
+/// Of a series' number in a vector that has doubled some time ago.
+const NUMBER_BYTES: usize = 6;
+const LIST_BYTES: usize = 2 * size_of::<Vec<u32>>();
+
+#[derive(Default)]
+pub(super) struct Table {
+    /// Rising.
+    pub series: Vec<u32>,
+    /// So many of them are in the index.
+    indexed: usize,
+    by_tag: Marks,
+    lists: Vec<Vec<u32>>,
+    pub order: Arc<Order>,
+}
+
+impl Table {
+    /// Returns whether [`Self::index`] has become due.
+    #[inline]
+    pub fn add(&mut self, series: u32, bytes: &mut usize) -> bool {
+        self.series.push(series);
+        *bytes += NUMBER_BYTES + size_of::<u32>();
+        self.series.len() == self.indexed.max(UNINDEXED_SERIES) + 1
+    }
+
+    /// Indexes the series that have been added, all together so that their cache misses overlap.
+    pub fn index<'a>(&mut self, key: impl Fn(u32) -> &'a [u8], bytes: &mut usize) {
+        let mut pairs = Vec::new();
+        for &series in &self.series[std::mem::replace(&mut self.indexed, self.series.len())..] {
+            pairs.extend(pair_hashes(key(series)).map(|pair| (Mark::new(pair), series)));
+        }
+        *bytes -= self.by_tag.bytes();
+        for (position, &(pair, series)) in pairs.iter().enumerate() {
+            pairs.get(position + PREFETCH_PAIRS).inspect(|later| self.by_tag.prefetch(later.0));
+            let Some(held) = self.by_tag.find_or_add(pair, |_| true, series) else { continue };
+            if *held & LIST == 0 {
+                let first = std::mem::replace(held, LIST | self.lists.len() as u32);
+                self.lists.push(vec![first, series]);
+                *bytes += LIST_BYTES;
+            } else {
+                self.lists[(*held & !LIST) as usize].push(series);
+                *bytes += NUMBER_BYTES;
+            }
+        }
+        *bytes += self.by_tag.bytes();
+    }
+
+    /// The series that `probes` leave possible, unless that is all.
+    pub fn candidates(&self, probes: &Probes) -> Option<Vec<u32>> {
+        let postings = |pair| match self.by_tag.find(Mark::new(pair), |_| true) {
+            Some(held) if held & LIST == 0 => std::slice::from_ref(held),
+            Some(held) => &self.lists[(held & !LIST) as usize],
+            None => &[],
+        };
+        (self.indexed > 0).then(|| probes.candidates(postings)).flatten()
+    }
+}
+
+/// The order of a table's first series, as positions among them. Writers keep none: the first reader that needs it
+/// sorts, outside the memtable's lock, and later ones only fit in the series that are new.
+#[derive(Default)]
+pub(super) struct Order(Mutex<Arc<Vec<u32>>>);
+
+impl Order {
+    pub fn known(&self) -> Arc<Vec<u32>> {
+        self.0.lock().clone()
+    }
+
+    /// Sorts all the series of the table, which come by rising number, given what was `known` before they were picked.
+    pub fn sort(
+        &self,
+        mut known: Arc<Vec<u32>>,
+        series: Vec<Series>,
+        wanted: impl Fn(&Series) -> bool,
+    ) -> Vec<Series> {
+        if known.len() < series.len() {
+            known = Arc::new(extended(&known, &series));
+            let mut shared = self.0.lock();
+            if shared.len() < known.len() {
+                *shared = known.clone();
+            }
+        }
+        // They are tested in the order in which they lie in memory.
+        let mut series: Vec<_> = series.into_iter().map(|it| Some(it).filter(&wanted)).collect();
+        known.iter().filter_map(|&at| series[at as usize].take()).collect()
+    }
+}
+
+fn extended(mut known: &[u32], series: &[Series]) -> Vec<u32> {
+    let key = |at: u32| series[at as usize].key();
+    let mut new = Vec::from_iter((known.len() as u32..series.len() as u32).map(|at| (0, at)));
+    sort_by_keys(&mut new, key);
+    let mut all = Vec::with_capacity(series.len());
+    for (_, at) in new {
+        // Where many are new, each lies near the last.
+        let (is_before, mut reach) = (|&old: &u32| key(old) < key(at), 1);
+        while known.get(reach).is_some_and(is_before) {
+            reach *= 2;
+        }
+        let before = known[..reach.min(known.len())].partition_point(is_before);
+        all.extend(known.split_off(..before).into_iter().flatten().chain([&at]));
+    }
+    all.extend_from_slice(known);
+    all
+}
+
+/// Sorts by seven bytes of the keys at a time, which are copied beside the positions. So comparing follows no pointer.
+fn sort_by_keys<'a>(entries: &mut [(u64, u32)], key: impl Fn(u32) -> &'a [u8]) {
+    const STEP: usize = 7;
+    let mut unsorted = vec![(entries, 0)];
+    while let Some((entries, from)) = unsorted.pop() {
+        for (word, at) in entries.iter_mut() {
+            // The last byte counts the others, so that a key sorts before those that it begins.
+            let rest = &key(*at)[from..];
+            let padded = || std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0));
+            let bytes = rest.first_chunk().copied().unwrap_or_else(padded);
+            *word = u64::from_be_bytes(bytes) & !0xff | rest.len().min(STEP + 1) as u64;
+        }
+        entries.sort_unstable_by_key(|entry| entry.0);
+        let ties = entries.chunk_by_mut(|a, b| a.0 == b.0).filter(|ties| ties.len() > 1);
+        unsorted.extend(ties.map(|ties| (ties, from + STEP)));
+    }
+}
