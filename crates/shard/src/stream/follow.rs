@@ -39,6 +39,8 @@ pub(crate) struct Fetching {
     /// Catch-ups are numbered as they begin, and one serves every caller that came before it began.
     begun: AtomicU64,
     done: AtomicU64,
+    /// `done` has risen.
+    served: Notify,
     /// It has caught up once, so all rows from now on are new ones.
     is_current: AtomicBool,
     /// Rows are waiting.
@@ -66,6 +68,16 @@ pub(crate) enum Stuck {
 impl Fetching {
     fn try_turn(&self) -> Option<MutexGuard<'_, ()>> {
         self.turn.try_lock().ok()
+    }
+
+    async fn has_served(&self, wanted: u64) {
+        loop {
+            let served = self.served.notified();
+            if self.done.load(SeqCst) >= wanted {
+                return;
+            }
+            served.await;
+        }
     }
 }
 
@@ -113,7 +125,12 @@ pub(crate) async fn catch_up_from(
         wait_for_memory(owner, view, goal).await?;
     }
     let wanted = fetching.begun.load(SeqCst) + 1;
-    let _turn = fetching.turn.lock().await;
+    // All whom one catch-up has served go on together, and do not hand the turn from one to the next.
+    let _turn = tokio::select! {
+        biased;
+        turn = fetching.turn.lock() => turn,
+        () = fetching.has_served(wanted), if goal != Goal::Purge => return Ok(0),
+    };
     if goal != Goal::Purge && fetching.done.load(SeqCst) >= wanted {
         return Ok(0);
     }
@@ -162,6 +179,7 @@ pub(crate) async fn catch_up_from(
     // A pushed mark may be older than another caller.
     if !is_own {
         fetching.done.store(number, SeqCst);
+        fetching.served.notify_waiters();
     }
     fetching.is_current.store(true, SeqCst);
     Ok(bytes)
