@@ -10,6 +10,7 @@ use windlass_catalog::Member;
 use windlass_peer::{Address, Service};
 use windlass_scan::Frame;
 
+use crate::choice::Load;
 use crate::message::{CURSOR_LIFETIME, CursorId, HEARTBEAT, Page, Reply, Request};
 use crate::{Error, Handover, Reader};
 
@@ -24,6 +25,8 @@ pub(crate) enum Setback {
     /// A new scan, perhaps of a new owner, may work.
     Passing(String),
     Final(Error),
+    /// As [`Reply::Heavy`].
+    Heavy(Vec<i64>),
 }
 
 /// A cursor at an owner. Dropping this closes it.
@@ -37,6 +40,8 @@ pub(crate) struct Cursor {
     open: bool,
     /// If the owner is this node.
     handover: Option<Handover>,
+    /// For a heavy scan.
+    pub load: Option<Load>,
 }
 
 impl Cursor {
@@ -50,8 +55,16 @@ impl Cursor {
         let (owner, address) = (at.incarnation, at.peer_address.as_str().into());
         let handover = reader.handover.as_ref().filter(|_| reader.log.incarnation() == owner).cloned();
         handover.iter().for_each(|handover| handover.expect(id));
-        let mut cursor =
-            Self { reader: reader.clone(), owner, address, id, next_page: 0, open: true, handover };
+        let mut cursor = Self {
+            reader: reader.clone(),
+            owner,
+            address,
+            id,
+            next_page: 0,
+            open: true,
+            handover,
+            load: None,
+        };
         let reply = cursor.call(open.encode()).await?;
         // An owner closes a cursor whose first reply is its last.
         cursor.open = matches!(reply, Reply::Working | Reply::Page(Page { last: false, .. }));
@@ -73,6 +86,7 @@ impl Cursor {
                     None => open.next().await.map_err(|setback| match setback {
                         Setback::Passing(reason) => Error::Unavailable(format!("a scan broke off: {reason}")),
                         Setback::Final(error) => error,
+                        Setback::Heavy(_) => wrong_reply(),
                     })?,
                 };
                 let left =
@@ -138,13 +152,18 @@ impl Cursor {
             Reply::Busy => Setback::Passing("its owner is running too many scans".into()),
             Reply::Gone => Setback::Passing("its owner no longer knows the scan".into()),
             Reply::Retry(reason) => Setback::Passing(reason),
-            Reply::Segments(_) | Reply::Purged => {
-                Setback::Final(Error::Failed("an owner gave the wrong reply".into()))
+            Reply::Heavy { cuts } => Setback::Heavy(cuts),
+            Reply::Segments(_) | Reply::Purged | Reply::Released | Reply::StillReading { .. } => {
+                Setback::Final(wrong_reply())
             }
             Reply::Dropped => Setback::Final(Error::Dropped),
             Reply::Failed(reason) => Setback::Final(Error::Failed(reason)),
         })
     }
+}
+
+pub(crate) fn wrong_reply() -> Error {
+    Error::Failed("an owner gave the wrong reply".into())
 }
 
 impl Drop for Cursor {

@@ -12,13 +12,17 @@
 //! the second try, and all snapshots for the third. So a scan is overtaken twice at most, however fast
 //! columns are being added.
 //!
+//! From the level of followers on, a scan may go to one of those first. It answers as the owner would, or not at all.
+//!
 //! This crate knows nothing of SQL, nor of how an owner stores its rows.
 
+mod choice;
 mod cursor;
 mod failover;
 mod handover;
 mod members;
 pub mod message;
+mod offer;
 mod query;
 mod reach;
 mod upkeep;

@@ -15,6 +15,8 @@ use windlass_base::{
     DatabaseId, DecodeError, Epoch, Incarnation, Reader, RollupId, Sequence, ShardId, Writer,
 };
 use windlass_batch::PlaceBy;
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{wire_enum, wire_struct};
 use windlass_scan::{Frame, Scan, TimeRange};
 
 /// The longest that an owner keeps a request waiting.
@@ -61,7 +63,47 @@ pub enum Request {
         database: DatabaseId,
         millis: u64,
     },
+    /// Takes the place of [`Request::Open`] from the level of `FOLLOWERS` on.
+    Offer(Open, Terms),
+    /// Sent from the level of `PIN` on.
+    Release(Release),
 }
+
+/// How a node is to take a scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Terms {
+    pub answerer: Answerer,
+    /// Otherwise a scan that proves heavy gets [`Reply::Heavy`].
+    pub may_be_heavy: bool,
+    /// If this is over 1, so does a long scan that can be cut into parts, and into this many at most.
+    pub parts: u16,
+}
+
+/// As what a node answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answerer {
+    Owner,
+    /// It begins to follow the shard if it has to.
+    Follower,
+    /// The same, but until it has caught up it replies [`Reply::Retry`].
+    ReadyFollower,
+}
+
+/// Says that segments have been unlisted, and asks for [`Reply::Released`] once the receiver cannot read them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Release {
+    pub holder: Incarnation,
+    /// A catalog from after they were unlisted.
+    pub sequence: Sequence,
+    /// The shards that wrote them.
+    pub writers: Vec<ShardId>,
+    /// From the last [`Reply::StillReading`], so that scans which began since are not waited for.
+    pub before: Option<u64>,
+}
+
+wire_struct!(Terms { answerer, may_be_heavy, parts });
+wire_enum!(Answerer { 0 => Owner, 1 => Follower, 2 => ReadyFollower });
+wire_struct!(Release { holder, sequence, writers, before });
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Open {
@@ -117,6 +159,14 @@ pub enum Reply {
     Failed(String),
     Segments(Vec<SegmentInfo>),
     Purged,
+    /// The scan is handed back, as its [`Terms`] allow. It may be cut into parts that begin at these times, which rise.
+    Heavy {
+        cuts: Vec<i64>,
+    },
+    Released,
+    StillReading {
+        before: u64,
+    },
 }
 
 /// What operators are shown of one segment.
@@ -149,15 +199,25 @@ pub struct Page {
 }
 
 const OPEN_WITH_ROWS: u8 = 7;
+/// The terms, and then a whole [`Request::Open`].
+const OFFER: u8 = 9;
 /// A [`Help`] with a shard that is cut by a tag.
 const HELP_BY_TAG: u8 = 80;
 
 impl Request {
     pub fn encode(&self) -> Bytes {
-        let pushed = if let Self::Open(open) = self { &open.pushed[..] } else { &[] };
+        let pushed = if let Self::Open(open) | Self::Offer(open, _) = self { &open.pushed[..] } else { &[] };
         let mut out = Vec::with_capacity(512 + pushed.len());
+        if let Self::Offer(_, terms) = self {
+            out.put_u8(OFFER);
+            terms.put(&mut out);
+        }
         match self {
-            Self::Open(open) => {
+            Self::Release(release) => {
+                out.put_u8(10);
+                release.put(&mut out);
+            }
+            Self::Open(open) | Self::Offer(open, _) => {
                 out.put_u8(if pushed.is_empty() { 1 } else { OPEN_WITH_ROWS });
                 out.put_u64(open.cursor.0);
                 out.put_u64(open.query.0);
@@ -215,21 +275,11 @@ impl Request {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let input = &mut Reader::new(bytes);
         let request = match input.u8()? {
-            kind @ (1 | OPEN_WITH_ROWS) => Self::Open(Open {
-                cursor: CursorId(input.u64()?),
-                query: QueryId(input.u64()?),
-                asker: input.varint()?,
-                shard: input.varint()?,
-                epoch: input.varint()?,
-                sequence: input.varint()?,
-                keep_above: input.varint()?,
-                scan: Scan::decode(input)?,
-                pushed: if kind == OPEN_WITH_ROWS {
-                    Bytes::copy_from_slice(input.bytes()?)
-                } else {
-                    Bytes::new()
-                },
-            }),
+            OFFER => {
+                let terms = Terms::take(input)?;
+                Self::Offer(Open::decode(input.u8()?, input)?, terms)
+            }
+            10 => Self::Release(Release::take(input)?),
             2 => Self::Next { cursor: CursorId(input.u64()?), page: input.varint()? },
             3 => Self::Close { cursor: CursorId(input.u64()?) },
             8 => Self::Reading { database: input.varint()?, millis: input.varint()? },
@@ -245,9 +295,32 @@ impl Request {
                 scan: Scan::decode(input)?,
             }),
             6 => Self::Purge { shard: input.varint()?, epoch: input.varint()?, sequence: input.varint()? },
-            _ => return Err(DecodeError("unknown kind of scan request")),
+            kind => Self::Open(Open::decode(kind, input)?),
         };
         input.finish().map(|()| request)
+    }
+}
+
+impl Open {
+    fn decode(kind: u8, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        if !matches!(kind, 1 | OPEN_WITH_ROWS) {
+            return Err(DecodeError("unknown kind of scan request"));
+        }
+        Ok(Self {
+            cursor: CursorId(input.u64()?),
+            query: QueryId(input.u64()?),
+            asker: input.varint()?,
+            shard: input.varint()?,
+            epoch: input.varint()?,
+            sequence: input.varint()?,
+            keep_above: input.varint()?,
+            scan: Scan::decode(input)?,
+            pushed: if kind == OPEN_WITH_ROWS {
+                Bytes::copy_from_slice(input.bytes()?)
+            } else {
+                Bytes::new()
+            },
+        })
     }
 }
 
@@ -279,6 +352,15 @@ impl Reply {
                 out.put_str(reason);
             }
             Self::Purged => out.put_u8(10),
+            Self::Heavy { cuts } => {
+                out.put_u8(11);
+                Wire::put(cuts, &mut out);
+            }
+            Self::Released => out.put_u8(12),
+            Self::StillReading { before } => {
+                out.put_u8(13);
+                out.put_varint(*before);
+            }
             Self::Segments(segments) => {
                 // Any other format means that the level has risen, so the asker knows the longer reply.
                 let is_plain = segments.iter().all(|it| (it.format, it.segments, it.rollup) == (1, 1, None));
@@ -308,6 +390,9 @@ impl Reply {
             9 => Self::Segments(input.list(|input| SegmentInfo::decode(input, true))?),
             SEGMENTS_WITH_FORMATS => Self::Segments(input.list(|input| SegmentInfo::decode(input, false))?),
             10 => Self::Purged,
+            11 => Self::Heavy { cuts: Wire::take(input)? },
+            12 => Self::Released,
+            13 => Self::StillReading { before: input.varint()? },
             _ => return Err(DecodeError("unknown kind of scan reply")),
         };
         input.finish().map(|()| reply)

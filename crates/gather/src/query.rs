@@ -3,7 +3,6 @@
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{MaybeDone, try_join_all};
@@ -11,18 +10,18 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use windlass_base::{DatabaseId, Env, HashMap, Sequence, TableId};
+use windlass_catalog::records::FOLLOWERS;
 use windlass_catalog::{Catalog, Directory, Member, Shard, TableSchema};
 use windlass_log::Log;
 use windlass_peer::Network;
 use windlass_scan::{Frame, Scan};
 
-use crate::cursor::{Cursor, Setback};
-use crate::failover::{Failover, reassigned};
-use crate::message::{CursorId, Help, Open, Page, QueryId, Request};
+use crate::choice::Chooser;
+use crate::cursor::{Cursor, Setback, wrong_reply};
+use crate::failover::Failover;
+use crate::message::{Answerer, Help, QueryId, Request};
+use crate::offer::{Offer, Opened, for_good};
 use crate::{Error, Handover};
-
-/// A scan that has had no page for this long goes to its shard's next owner, if there is one. The last may be paused.
-const MOVED_PATIENCE: Duration = Duration::from_millis(200);
 
 /// The frames of one scan, from all shards in no order. An error voids those before it. Dropping this
 /// cancels the scan.
@@ -34,7 +33,8 @@ pub struct Reader {
     pub(crate) env: Env,
     pub(crate) network: Arc<dyn Network>,
     pub(crate) log: Log,
-    pusher: Option<Arc<Pusher>>,
+    pub(crate) pusher: Option<Arc<Pusher>>,
+    pub(crate) chooser: Arc<Chooser>,
     pub(crate) handover: Option<Handover>,
 }
 
@@ -59,7 +59,7 @@ struct State {
 
 impl Reader {
     pub fn new(env: &Env, network: Arc<dyn Network>, log: Log) -> Self {
-        Self { env: env.clone(), network, log, pusher: None, handover: None }
+        Self { env: env.clone(), network, log, pusher: None, chooser: Arc::default(), handover: None }
     }
 
     #[must_use]
@@ -245,35 +245,17 @@ impl Query {
         shard: &Shard,
         scan: &Scan,
         keep_above: Sequence,
-    ) -> Result<(Cursor, Page), Setback> {
-        let State { id: query, reader, .. } = &*self.0;
-        let owner = shard.owner.and_then(|owner| catalog.member(owner));
-        let owner = owner.ok_or_else(|| Setback::Passing("it has no owner".into()))?;
-        let sequence = self.sequence_for(shard, scan.table)?;
-        let (cursor, asker, scan) = (CursorId(reader.env.random()), reader.log.incarnation(), scan.clone());
-        let open = Open {
-            cursor,
-            query: *query,
-            asker,
-            shard: shard.id,
-            epoch: shard.epoch,
-            sequence,
-            keep_above,
-            scan,
-            pushed: reader
-                .pusher
-                .as_ref()
-                .and_then(|push| push(catalog, shard, sequence))
-                .unwrap_or_default(),
-        };
-        let given_up = async {
-            tokio::time::sleep(MOVED_PATIENCE).await;
-            reassigned(&reader.log, shard).await;
-        };
-        tokio::select! {
-            biased;
-            opened = Cursor::open(reader, owner, cursor, Request::Open(open)) => opened,
-            () = given_up => Err(Setback::Passing("it has moved".into())),
+    ) -> Result<Opened, Setback> {
+        let (State { id: query, reader, overtaken, .. }, sequence) =
+            (&*self.0, self.sequence_for(shard, scan.table)?);
+        let offer = Offer { reader, query: *query, catalog, shard, sequence, keep_above };
+        let has_followers = catalog.level() >= FOLLOWERS.level();
+        // A query that plans again must come back to the snapshots that were kept for it.
+        match has_followers && !overtaken.load(Relaxed) && !scan.time.is_empty() {
+            true => offer.make_to_any(scan).await,
+            false => {
+                Ok(vec![offer.make_to_owner(scan, has_followers.then(|| for_good(Answerer::Owner))).await?])
+            }
         }
     }
 
@@ -290,7 +272,8 @@ impl Query {
             let mut failover = Failover::new();
             loop {
                 let reason = match self.try_open(&catalog, &shard, scan, keep_above).await {
-                    Ok(opened) => return Ok(Some(vec![opened])),
+                    Ok(opened) => return Ok(Some(opened)),
+                    Err(Setback::Heavy(_)) => return Err(wrong_reply()),
                     Err(Setback::Final(error)) => return Err(error),
                     Err(Setback::Passing(reason)) => reason,
                 };
@@ -311,6 +294,3 @@ impl Query {
         opening.boxed()
     }
 }
-
-/// Cursors, each with its first page.
-type Opened = Vec<(Cursor, Page)>;

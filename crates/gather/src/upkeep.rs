@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, HashMap, TableId};
-use windlass_catalog::{Catalog, Shard};
+use windlass_catalog::{Catalog, Member, Shard};
 use windlass_peer::{Address, Service};
 use windlass_scan::{Scan, TimeRange};
 
 use crate::cursor::REPLY_PATIENCE;
 use crate::failover::{Failover, reassigned};
-use crate::message::{HEARTBEAT, Reply, Request, SegmentInfo};
+use crate::message::{HEARTBEAT, Release, Reply, Request, SegmentInfo};
 use crate::{Error, Query, Reader};
 
 impl Reader {
@@ -23,6 +23,13 @@ impl Reader {
             Ok(_) | Err(Error::Dropped) => Ok(()),
             Err(error) => Err(error),
         }
+    }
+
+    /// `None` if the member does not answer.
+    pub async fn release(&self, member: &Member, release: Release) -> Option<Reply> {
+        let (address, request) = (member.peer_address.as_str().into(), Request::Release(release).encode());
+        let reply = timeout(REPLY_PATIENCE, self.network.call(&address, Service::Scan, request)).await;
+        Reply::decode(&reply.ok()?.ok()?).ok()
     }
 
     /// Returns once no member says that it has a scan of the database which it opened before `moment`.

@@ -31,7 +31,9 @@ pub struct Config {
     pub flush_interval: Duration,
     /// A shard with this many bytes of unflushed rows flushes early, which bounds its replay after a crash.
     pub flush_bytes: usize,
-    /// How long a replaced segment stays in the store, for scans that run on a former owner.
+    /// Bytes of this node's replaced segments that pins may keep in the store. Beyond them, it ends the pins in its way.
+    pub pinned_bytes: usize,
+    /// Below the level of pins, how long a replaced segment stays in the store for scans that run on a former owner.
     pub deletion_delay: Duration,
     /// A slow scan is shared with other nodes if the segments that it may read hold this many points.
     pub shared_scan_points: u64,
@@ -57,6 +59,7 @@ impl Config {
             streams: windlass_stream::Config::with_memory(bytes / 8),
             flush_interval: Duration::from_secs(60),
             flush_bytes: 512 << 20,
+            pinned_bytes: 16 << 30,
             deletion_delay: Duration::from_secs(30),
             shared_scan_points: 1 << 30,
             binding: Default::default(),

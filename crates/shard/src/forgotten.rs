@@ -38,7 +38,7 @@ pub(crate) async fn run(owner: Arc<Owner>, shard: Arc<Shard>) {
             Ok(Some(garbage)) if garbage.is_empty() => sleep(LOOK_EVERY).await,
             Ok(Some(garbage)) => {
                 sweep::outlast_unknown_scans(&owner, shard.database).await;
-                sweep::delete_segments(&owner, shard.database, garbage.into_iter()).await;
+                sweep::delete_unlisted(&owner, &shard, garbage, 0).await;
             }
             // Damage is its own shard's to report.
             Ok(None) | Err(Error::Damage(_)) => {}

@@ -13,7 +13,9 @@
 //! - A scan is answered only by the tenure that its query has found in the log's tail.
 //! - A shard's files change only by compare-and-set of its manifest, which a new owner claims first.
 //!
-//! Neither depends on a clock. Timers here only decide how soon things happen.
+//! Any other node can answer a shard's scans as its `follower`, and `pins` keep the segments that it reads.
+//!
+//! None of this depends on a clock. Timers here only decide how soon things happen.
 //!
 //! This crate never looks inside a row or a segment, and never decides who owns what.
 
@@ -27,6 +29,7 @@ mod erase;
 mod error;
 mod files;
 mod flush;
+mod follower;
 mod forgotten;
 #[cfg(test)]
 mod format_tests;
@@ -35,6 +38,7 @@ mod layout;
 mod meter;
 mod metrics;
 mod owner;
+mod pins;
 mod purge;
 mod reclaim;
 mod rollup;

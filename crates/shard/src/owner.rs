@@ -16,7 +16,9 @@ use windlass_stream::Streams;
 
 use crate::cache::Cache;
 use crate::claim::Manifests;
+use crate::follower::Followers;
 use crate::metrics::ShardMetrics;
+use crate::pins::Tickets;
 use crate::scan::Scans;
 use crate::tenures::Tenures;
 use crate::wal::replay::Fetches;
@@ -25,6 +27,8 @@ use crate::{Config, Files, compact};
 const CLAIMS_AT_ONCE: usize = 128;
 /// A drain flushes hundreds of small shards, each waiting for two puts.
 const FLUSHES_AT_ONCE: usize = 64;
+/// The share of the memory for unflushed rows that followers may take, on a node that may own shards too.
+const FOLLOWERS_SHARE: usize = 4;
 const GAUGES_EVERY: Duration = Duration::from_secs(2);
 
 /// Locks are taken in the order `tenures`, then a tenure's `contents`.
@@ -46,6 +50,10 @@ pub(crate) struct Owner {
     pub unflushed: Budget,
     pub replay_fetches: Fetches,
     pub scans: Scans,
+    pub tickets: Tickets,
+    pub followers: Followers,
+    /// The bytes of replaced segments that wait for other readers.
+    pub pinned: Budget,
     /// Some shard's load has risen steeply.
     pub surged: Notify,
     /// Sent when a shard is found damaged.
@@ -68,6 +76,8 @@ impl Owner {
         let mut streams = config.streams.clone();
         streams.trim_interval = streams.trim_interval.min(config.flush_interval / 2);
         let flushed = crate::stream::flushed_by_manifests(&bucket, &log);
+        let catalog = log.current();
+        let only_follows = catalog.member(log.incarnation()).is_some_and(|me| catalog.is_query_node(me));
         Self {
             env: env.clone(),
             cluster,
@@ -84,6 +94,11 @@ impl Owner {
             unflushed: Budget::new(config.unflushed_bytes),
             replay_fetches: Fetches::new(config.unflushed_bytes),
             scans: Scans::new(&config),
+            tickets: Tickets::default(),
+            followers: Followers::new(
+                config.unflushed_bytes / if only_follows { 1 } else { FOLLOWERS_SHARE },
+            ),
+            pinned: Budget::new(config.pinned_bytes),
             surged: Notify::new(),
             set_aside: watch::Sender::new(()),
             turns: Turns {
@@ -150,6 +165,9 @@ impl Owner {
         }
         self.metrics.damaged_objects.set(damaged.len() as i64);
         self.metrics.shards.set(tenures.len() as i64);
+        self.metrics.followed_shards.set(self.followers.views().len() as i64);
+        self.metrics.followed_bytes.set(self.followers.memory.used() as i64);
+        self.metrics.pinned_bytes.set(self.pinned.used() as i64);
         self.metrics.segments.set(count as i64);
         self.metrics.outdated_segments.set(old as i64);
         self.metrics.segment_bytes.set(bytes as i64);

@@ -16,7 +16,7 @@ pub(crate) async fn purge(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bo
     if windlass_base::obeys("A purge waits for earlier batches") {
         match catch_up(owner, tenure, Goal::Purge).await {
             Ok(_) => {}
-            Err(Stuck::Moved) => return Ok(false),
+            Err(Stuck::Moved | Stuck::Outrun | Stuck::Full) => return Ok(false),
             Err(Stuck::Damaged(damage)) => return Err(damage.into()),
         }
     }

@@ -12,6 +12,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{Env, HashSet, ShardId};
 use windlass_blob::Bucket;
+use windlass_catalog::records::PIN;
 use windlass_gather::SegmentInfo;
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
@@ -59,6 +60,9 @@ impl Shards {
         env.spawn(damage::watch(owner.clone()));
         env.spawn(crate::tiers::run(owner.clone()));
         env.spawn(scan::expire(owner.clone()));
+        if owner.log.supported_level() >= PIN.level() {
+            env.spawn(crate::pins::end_spent(owner.clone()));
+        }
         // The network outlives an incarnation, and must not keep its memtables alive.
         let for_scans = Arc::downgrade(&owner);
         let scans = move |message| {

@@ -7,7 +7,8 @@
 //!   fenced. This collects what a crash left behind, before or after a compare-and-set.
 //! - Its shard was split or merged, and every shard that descends from it has a manifest without it.
 //!
-//! A manifest lists all that its volumes do.
+//! A manifest lists all that its volumes do. An unlisted segment still waits for this node's scans, and for the other
+//! readers that [`crate::pins`] name. Below the level of pins it waits a fixed time for those instead.
 //!
 //! A deletion that is missed costs only space, and the next takeover's sweep makes up for it. That looks only in the
 //! folders of the shard and its ancestors, so none is forgotten while it is [`Unswept`]. [`crate::forgotten`] has the other folders.
@@ -20,13 +21,14 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use windlass_base::{DatabaseId, HashSet, ShardId};
 use windlass_catalog::Shard;
+use windlass_catalog::records::PIN;
 
 use crate::cache::StoredSegment;
 use crate::layout::{FileId, shard_directory};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::volume::{Met, Volumes};
-use crate::{Error, damage};
+use crate::{Error, damage, pins};
 use windlass_base::insist;
 use windlass_manifest::Part;
 use windlass_scan::TimeRange;
@@ -80,7 +82,8 @@ pub(crate) async fn after_compaction(
     }
     let (own, inherited): (Vec<_>, Vec<_>) =
         inputs.iter().map(|input| input.part.file()).partition(|file| file.shard == shard.id);
-    delete_segments(&owner, shard.database, own.into_iter()).await;
+    let bytes = inputs.iter().map(|input| input.part.summary.bytes).sum();
+    delete_unlisted(&owner, &shard, own, bytes).await;
     // Only the volumes of their time can list them.
     let time = inputs.iter().fold(TimeRange::EMPTY, |time, input| time.union(input.part.summary.time));
     let volumes = Volumes { time, ..owner.volumes(shard.database) };
@@ -91,20 +94,26 @@ pub(crate) async fn after_compaction(
             finds.extend(garbage_of(&owner, volumes, ancestor, files).await);
         }
     }
-    sweep_ancestors(&owner, shard.database, &unswept, finds).await;
+    sweep_ancestors(&owner, &shard, &unswept, finds).await;
 }
 
-/// Waits for the scans that other tenures have under way, or are about to begin on what they have pinned.
+/// Below the level of pins, waits for the scans that other tenures have under way, or are about to begin on their snapshots.
 pub(crate) async fn outlast_unknown_scans(owner: &Owner, database: DatabaseId) {
-    let begun_by = wait_for_pins(owner, Duration::ZERO).await;
-    owner.reader.outlast_scans(database, begun_by).await;
+    if let Some(begun_by) = wait_for_snapshots(owner, Duration::ZERO).await {
+        owner.reader.outlast_scans(database, begun_by).await;
+    }
 }
 
-/// Waits out the deletion delay and `extra`. Returns the moment by which a scan of what is pinned now has begun.
-async fn wait_for_pins(owner: &Owner, extra: Duration) -> Instant {
+/// Waits out `extra` and, below the level of pins, the deletion delay. It then returns the moment by which a scan of a
+/// present snapshot has begun.
+async fn wait_for_snapshots(owner: &Owner, extra: Duration) -> Option<Instant> {
+    if owner.log.current().level() >= PIN.level() {
+        sleep(extra).await;
+        return None;
+    }
     let begun_by = Instant::now() + owner.config.deletion_delay / 2;
     sleep(owner.config.deletion_delay + extra).await;
-    begun_by
+    Some(begun_by)
 }
 
 /// A scan that holds a volume reads its parts without their handles, and one that holds those does not hold the volume.
@@ -133,7 +142,7 @@ pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let listed: HashSet<_> = tenure.segments().iter().map(|segment| segment.part.file()).collect();
     let is_long = tenure.segments().iter().any(|segment| segment.part.volume.is_some());
     let intervals = if is_long { LONG_HISTORY_INTERVALS } else { 1 };
-    let wait = wait_for_pins(&owner, owner.env.jitter(owner.config.flush_interval * intervals));
+    let wait = wait_for_snapshots(&owner, owner.env.jitter(owner.config.flush_interval * intervals));
     let (begun_by, ancestors) = futures::join!(wait, ancestors_with_segments(&owner, &tenure));
     let before = tenure.segments();
     let stored = insist(&owner.env, "list segments", || list(&owner, shard.database, shard.id)).await;
@@ -147,16 +156,16 @@ pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
         (owner.volumes(shard.database), || before.iter().map(|it| it.part.clone()).collect());
     let garbage = insist(&owner.env, "read volumes", || unlisted(volumes, earlier.clone(), parts())).await;
     drop(before);
-    if !garbage.is_empty() {
+    if let Some(begun_by) = begun_by.filter(|_| !garbage.is_empty()) {
         owner.reader.outlast_scans(shard.database, begun_by).await;
     }
-    delete_segments(&owner, shard.database, garbage.into_iter()).await;
+    delete_unlisted(&owner, shard, garbage, 0).await;
     let mut finds = Vec::new();
     for ancestor in ancestors {
         let files = insist(&owner.env, "list segments", || list(&owner, shard.database, ancestor)).await;
         finds.extend(garbage_of(&owner, volumes, ancestor, files).await);
     }
-    sweep_ancestors(&owner, shard.database, &tenure.unswept, finds).await;
+    sweep_ancestors(&owner, shard, &tenure.unswept, finds).await;
 }
 
 /// Looks once the earlier owners have had time for their own deletions. An ancestor without segments counts as swept from
@@ -187,13 +196,13 @@ async fn garbage_of(
 }
 
 /// Deletes them all after one wait, however many ancestors there are.
-async fn sweep_ancestors(owner: &Owner, database: DatabaseId, unswept: &Unswept, finds: Vec<Find>) {
+async fn sweep_ancestors(owner: &Owner, shard: &Shard, unswept: &Unswept, finds: Vec<Find>) {
     if finds.iter().any(|(_, garbage)| !garbage.is_empty()) {
         // Another heir may have let go of these only now, and its scans are not known here.
-        outlast_unknown_scans(owner, database).await;
+        outlast_unknown_scans(owner, shard.database).await;
     }
     for (ancestor, garbage) in finds {
-        delete_segments(owner, database, garbage.into_iter()).await;
+        delete_unlisted(owner, shard, garbage, 0).await;
         unswept.note_sweep(ancestor);
     }
 }
@@ -261,6 +270,14 @@ async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec
     Ok(listed.iter().filter_map(|listed| FileId::parse(&listed.key)).collect())
 }
 
+/// Deletes segments that a manifest may once have listed, and that no scan of this node's `shard` reads. Only the inputs
+/// of compactions can pile up, so only their `bytes` are given.
+pub(crate) async fn delete_unlisted(owner: &Owner, shard: &Shard, files: Vec<FileId>, bytes: u64) {
+    Box::pin(pins::outlast(owner, shard.id, &files, bytes)).await;
+    delete_segments(owner, shard.database, files.into_iter()).await;
+}
+
+/// Deletes segments at once.
 pub(crate) async fn delete_segments(
     owner: &Owner,
     database: DatabaseId,

@@ -162,6 +162,11 @@ impl Tenure {
         Ok(true)
     }
 
+    /// Waits until scans see every change of the manifest that the store had at the call.
+    pub async fn shows_last_change(&self) {
+        drop(self.manifest.lock().await);
+    }
+
     /// Takes up what a repair has done to the manifest, and restores it if it was lost.
     pub async fn reload(&self, owner: &Owner) -> Result<(), Fenced> {
         // Flushes need not wait for this read.

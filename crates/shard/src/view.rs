@@ -9,7 +9,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use windlass_base::{Budget, Env, Epoch, Reservation, Sequence};
 use windlass_batch::{Packed, Row};
-use windlass_catalog::{Progress, Shard};
+use windlass_catalog::{Catalog, Progress, Shard};
 use windlass_gather::SegmentInfo;
 use windlass_manifest::{Manifest, Part};
 use windlass_segment::{Memtable, Snapshot, Summary, WriteOrder};
@@ -44,6 +44,8 @@ pub(crate) struct View {
     pub fetching: Fetching,
     /// What its memtables are charged to.
     pub memory: Budget,
+    /// It is a [follower's](crate::follower).
+    pub follows: bool,
     /// The live memtable got its first batch.
     pub written: Notify,
     /// The live memtable should be flushed now.
@@ -66,6 +68,8 @@ pub(crate) struct Contents {
     pub places: Places,
     /// What the stored manifest says of itself.
     pub progress: Option<Progress>,
+    /// For a follower, the catalog from before it read that manifest.
+    pub basis: Option<Arc<Catalog>>,
     /// Its rows may be what felled its earlier owners.
     pub is_on_probation: bool,
     /// Some rows could not be applied or flushed. Nothing more is, and the memtables may be half changed.
@@ -104,14 +108,20 @@ impl View {
                 meter: Meter::new(),
                 places: Places::default(),
                 progress: None,
+                basis: None,
                 is_on_probation: false,
                 poison: None,
             }),
             fetching: Fetching::default(),
             memory,
+            follows: false,
             written: Notify::new(),
             flush_wanted: Notify::new(),
         }
+    }
+
+    pub fn for_follower(owner: &Owner, shard: Arc<Shard>) -> Self {
+        Self { follows: true, ..Self::new(&owner.env, shard, owner.followers.memory.clone()) }
     }
 
     /// Takes a manifest's segments, and its places as those from which to follow the stream.

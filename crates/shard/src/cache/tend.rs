@@ -22,8 +22,8 @@ pub(crate) async fn run(owner: Arc<Owner>) {
         let has_changed = std::mem::replace(&mut topology, catalog.topology_sequence()) != topology;
         let (mut unused_until, mut listed) = (0, HashSet::default());
         if look == LOOKS_PER_ROUND {
-            for tenure in owner.tenures() {
-                listed.extend(tenure.segments().iter().map(|segment| segment.name));
+            for view in owner.tenures().iter().map(|tenure| &tenure.view).chain(&owner.followers.views()) {
+                listed.extend(view.segments().iter().map(|segment| segment.name));
             }
             unused_until = std::mem::replace(&mut round_began, disk.clock());
         }

@@ -17,7 +17,9 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{
     Budget, DatabaseId, Env, Epoch, HashMap, Incarnation, ShardId, TableId, Turns, step_aside,
 };
-use windlass_gather::message::{CURSOR_LIFETIME, CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request};
+use windlass_gather::message::{
+    CURSOR_LIFETIME, CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request, Terms,
+};
 
 use self::admission::ScanPermits;
 pub(crate) use self::linger::release;
@@ -169,16 +171,9 @@ pub(crate) async fn expire(owner: Arc<Owner>) {
 
 pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
     let reply = match Request::decode(&message) {
-        Ok(Request::Open(open)) => {
-            // Nearly every scan waits here for one round trip to its stream's writer, and then for nothing.
-            let pinned = match timeout(PIN_PATIENCE, run::pin(owner, &open)).await.ok().transpose() {
-                Ok(pinned) => pinned,
-                Err(reply) => return reply.encode(),
-            };
-            let (id, asker, of) = (open.cursor, open.asker, Some((open.shard, open.query)));
-            let produce = |owner, outlet| async move { run::open(&owner, open, pinned, &outlet).await };
-            return first_reply(owner, id, start(owner, id, asker, of, produce)).await;
-        }
+        Ok(Request::Open(open)) => return open_scan(owner, open, None).await,
+        Ok(Request::Offer(open, terms)) => return open_scan(owner, open, Some(terms)).await,
+        Ok(Request::Release(release)) => Box::pin(crate::pins::release(owner, release)).await,
         Ok(Request::Help(help)) => {
             let (id, asker) = (help.cursor, help.asker);
             let produce = |owner: Arc<Owner>, outlet| async move { run::help(&owner, help, &outlet).await };
@@ -205,6 +200,17 @@ pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
         Err(error) => Reply::Failed(error.to_string()),
     };
     reply.encode()
+}
+
+async fn open_scan(owner: &Arc<Owner>, open: Open, terms: Option<Terms>) -> Bytes {
+    // Nearly every scan waits here for one round trip to its stream's writer, and then for nothing.
+    let pinned = match timeout(PIN_PATIENCE, run::pin(owner, &open, terms)).await.ok().transpose() {
+        Ok(pinned) => pinned,
+        Err(reply) => return reply.encode(),
+    };
+    let (id, asker, of) = (open.cursor, open.asker, Some((open.shard, open.query)));
+    let produce = |owner, outlet| async move { run::open(&owner, open, terms, pinned, &outlet).await };
+    first_reply(owner, id, start(owner, id, asker, of, produce)).await
 }
 
 async fn first_reply(owner: &Owner, id: CursorId, only: Option<Encoded>) -> Bytes {

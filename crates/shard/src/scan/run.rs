@@ -8,8 +8,9 @@ use futures::TryStreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, TableId};
 use windlass_batch::Places;
-use windlass_catalog::Catalog;
-use windlass_gather::message::{CursorId, Help, Open, Page, QueryId, Reply};
+use windlass_catalog::records::PIN;
+use windlass_catalog::{Catalog, PinId};
+use windlass_gather::message::{Answerer, CursorId, Help, Open, Page, QueryId, Reply, Terms};
 use windlass_scan::{Frame, Scan, TimeRange};
 use windlass_segment::{Execution, SegmentError, Size, Snapshot};
 
@@ -18,6 +19,7 @@ use super::{Outlet, share};
 use crate::cache::StoredSegment;
 use crate::erase::erasures_for_queries;
 use crate::owner::Owner;
+use crate::pins::Ticket;
 use crate::stream::{self, Goal, Stuck};
 use crate::tenure::Tenure;
 use crate::view::ShardSnapshot;
@@ -26,6 +28,8 @@ use windlass_manifest::Part;
 
 /// How long a scan waits for a takeover or for a flush.
 const PATIENCE: Duration = Duration::from_secs(4);
+/// A scan that is not small, and has no page after this long, counts as heavy.
+const HEAVY_AFTER: Duration = Duration::from_millis(100);
 /// How far the time by which a scan hides expired rows may lag, to save it a read of the catalog's tail.
 const EXPIRY_LAG: Duration = Duration::from_millis(250);
 
@@ -44,6 +48,15 @@ pub(super) struct Run {
     pub memtables: Vec<Snapshot>,
     /// The time by which rows have expired. Until [`Self::learn_time`], none has.
     now: i64,
+    /// Unless another node answers for the segments.
+    hold: Option<Arc<Hold>>,
+}
+
+/// What keeps a scan's segments from being deleted by another node.
+struct Hold {
+    _ticket: Option<Ticket>,
+    /// A follower's pin, or the one that an owner gets if its shard moves.
+    pin: PinId,
 }
 
 /// A snapshot, and a catalog sequence such that it has been purged of all deletions that were retired by then.
@@ -51,12 +64,15 @@ pub(super) struct Run {
 pub(super) struct Pinned {
     pin: ShardSnapshot,
     purged_at: Sequence,
+    hold: Arc<Hold>,
 }
 
 pub(super) struct Running {
     execution: Execution,
     database: DatabaseId,
     segments: Vec<Arc<StoredSegment>>,
+    hold: Option<Arc<Hold>>,
+    log: windlass_log::Log,
     /// For paging, which all the scans of its query share.
     seat: Option<Arc<Seat>>,
 }
@@ -81,7 +97,7 @@ struct Pager<'a> {
 }
 
 /// A snapshot that holds all that the query must see. This may be dropped and begun again.
-pub(super) async fn pin(owner: &Arc<Owner>, open: &Open) -> Result<Pinned, Reply> {
+pub(super) async fn pin(owner: &Arc<Owner>, open: &Open, terms: Option<Terms>) -> Result<Pinned, Reply> {
     if windlass_base::obeys("A scan names its epoch") {
         if owner.log.current().sequence() < open.sequence {
             owner.streams.hear(&open.pushed);
@@ -89,31 +105,72 @@ pub(super) async fn pin(owner: &Arc<Owner>, open: &Open) -> Result<Pinned, Reply
         catch_up(owner, open.sequence).await?;
     }
     let kept = owner.scans.pins.lock().get(&super::pin_key(open)).map(|(pin, _)| pin.clone());
-    Ok(match kept.filter(|kept| kept.suits(&owner.log.current(), open.scan.table)) {
-        Some(pin) => pin,
-        None => {
+    if let Some(kept) = kept.filter(|kept| kept.suits(&owner.log.current(), open.scan.table)) {
+        return Ok(kept);
+    }
+    let pinned = match terms.map_or(Answerer::Owner, |terms| terms.answerer) {
+        Answerer::Owner => {
+            let hold = Hold::of_owner(owner, open);
             let tenure = serving(owner, (open.shard, open.epoch)).await?;
             up_to_date(owner, &tenure, &open.pushed).await?;
-            keep(owner, open, Pinned::of(owner, open, &tenure))
+            Pinned::of(owner, open, &tenure, hold)
         }
-    })
+        answerer => Box::pin(follow(owner, open, answerer == Answerer::Follower)).await?,
+    };
+    Ok(keep(owner, open, pinned))
+}
+
+async fn follow(owner: &Arc<Owner>, open: &Open, waits_to_open: bool) -> Result<Pinned, Reply> {
+    let shard = owner.log.current().shard(open.shard).cloned();
+    let shard = shard.ok_or_else(|| Reply::Moved(owner.log.current().sequence()))?;
+    let (_ticket, follower) = (Some(owner.tickets.take(shard.clone())), owner.followers.of(owner, &shard));
+    let must_be_purged = windlass_base::obeys("A follower reads the manifest after a retirement");
+    let purged_for = || purged_for(&owner.log.current(), shard.database, open.scan.table);
+    let snapshot =
+        follower.snapshot(owner, waits_to_open, || if must_be_purged { purged_for() } else { Sequence(0) });
+    match timeout(PATIENCE, snapshot).await {
+        Ok(Ok((pin, basis))) => {
+            owner.metrics.follower_scans.inc();
+            let purged_at = if must_be_purged { basis } else { purged_for() };
+            Ok(Pinned { pin, purged_at, hold: Arc::new(Hold { _ticket, pin: follower.pin.id }) })
+        }
+        Ok(Err(declined)) => Err(Reply::Retry(declined.to_string())),
+        Err(_) => Err(Reply::Retry("its follower has not caught up with its stream".into())),
+    }
 }
 
 /// Scans a shard. An error is the reply that ends the scan.
 pub(super) async fn open(
     owner: &Arc<Owner>,
     open: Open,
+    terms: Option<Terms>,
     pinned: Option<Pinned>,
     outlet: &Outlet,
 ) -> Result<(), Reply> {
     let pin = match pinned {
         Some(pinned) => pinned,
-        None => Box::pin(pin(owner, &open)).await?,
+        None => Box::pin(pin(owner, &open, terms)).await?,
     };
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
     run.learn_time(owner).await?;
     let mut pager = Pager { owner, cursor: open.cursor, outlet, run: owner.env.random(), stamp };
     let mut running = run.clone().start(owner);
+    let cuts = || share::cuts(owner, &run, terms.map_or(1, |terms| terms.parts.into()));
+    let begin = async {
+        if terms.is_none_or(|terms| terms.may_be_heavy) {
+            return running.begin(owner, open.query).await;
+        }
+        let begun = match running.size().await? {
+            Size::Small => Some(running.begin(owner, open.query).await),
+            Size::Merged => timeout(HEAVY_AFTER, running.begin(owner, open.query)).await.ok(),
+            Size::Paged => None,
+        };
+        begun.unwrap_or_else(|| Err(Reply::Heavy { cuts: cuts() }))
+    };
+    let hand_back = async {
+        sleep(share::ALONE_FOR).await;
+        Some(cuts()).filter(|cuts| !cuts.is_empty())
+    };
     let turn_to_share = async {
         sleep(share::ALONE_FOR).await;
         let helpers = Some(share::helpers(owner, &run)).filter(|helpers| !helpers.is_empty())?;
@@ -122,7 +179,7 @@ pub(super) async fn open(
     };
     let (helpers, _turn) = tokio::select! {
         biased;
-        start = running.begin(owner, open.query) => return match start? {
+        start = begin => return match start? {
             Start::Going(first) => pager.finish(first, running).await,
             Start::InLine => pager.in_line(owner, open.query, running).await,
             Start::Again => {
@@ -130,7 +187,8 @@ pub(super) async fn open(
                 pager.in_line(owner, open.query, run.start(owner)).await
             }
         },
-        Some(turn) = turn_to_share => turn,
+        Some(cuts) = hand_back => return Err(Reply::Heavy { cuts }),
+        Some(turn) = turn_to_share, if terms.is_none() => turn,
     };
     drop(running);
     if !run.memtables.is_empty() {
@@ -168,6 +226,7 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
         segments: parts.into_iter().map(stored).collect(),
         memtables: vec![],
         now: i64::MIN,
+        hold: None,
     };
     // The owner may have destroyed rows by a later time than this node knows.
     owner.clock.outdate();
@@ -224,7 +283,9 @@ async fn up_to_date(owner: &Owner, tenure: &Tenure, pushed: &Bytes) -> Result<()
     }
     match timeout(PATIENCE, stream::catch_up_from(owner, tenure, Goal::Query, pushed)).await {
         Ok(Ok(_)) => Ok(()),
-        Ok(Err(Stuck::Moved)) => Err(Reply::Moved(owner.log.current().sequence())),
+        Ok(Err(Stuck::Moved | Stuck::Outrun | Stuck::Full)) => {
+            Err(Reply::Moved(owner.log.current().sequence()))
+        }
         Ok(Err(Stuck::Damaged(damage))) => Err(Reply::Failed(damage.with_advice())),
         Err(_) => Err(Reply::Retry("its owner has not caught up with its stream".into())),
     }
@@ -232,10 +293,11 @@ async fn up_to_date(owner: &Owner, tenure: &Tenure, pushed: &Bytes) -> Result<()
 
 /// A snapshot of segments only. What reaches a memtable after this flush began is newer than the query.
 async fn flushed(owner: &Arc<Owner>, open: &Open) -> Result<Pinned, Reply> {
+    let hold = Hold::of_owner(owner, open);
     let tenure = serving(owner, (open.shard, open.epoch)).await?;
     match timeout(PATIENCE, flush::spawn(owner, &tenure)).await {
         Ok(Ok(Ok(()))) => {
-            let mut pinned = Pinned::of(owner, open, &tenure);
+            let mut pinned = Pinned::of(owner, open, &tenure, hold);
             pinned.pin.memtables.clear();
             Ok(pinned)
         }
@@ -251,14 +313,32 @@ fn keep(owner: &Owner, open: &Open, pin: Pinned) -> Pinned {
     pin
 }
 
+impl Hold {
+    fn of_owner(owner: &Owner, open: &Open) -> Arc<Self> {
+        let _ticket = owner.log.current().shard(open.shard).map(|shard| owner.tickets.take(shard.clone()));
+        Arc::new(Self {
+            _ticket,
+            pin: PinId { holder: Some(owner.me), shard: Some(open.shard), number: open.epoch.0 },
+        })
+    }
+
+    fn has_ended(&self, catalog: &Catalog) -> bool {
+        let PinId { holder, shard, number } = self.pin;
+        let is_owner = shard
+            .and_then(|it| catalog.shard(it))
+            .is_some_and(|it| (it.owner, it.epoch.0) == (holder, number));
+        catalog.level() >= PIN.level() && !is_owner && !catalog.has_pin(self.pin)
+    }
+}
+
 impl Pinned {
-    fn of(owner: &Owner, open: &Open, tenure: &Tenure) -> Self {
+    fn of(owner: &Owner, open: &Open, tenure: &Tenure, hold: Arc<Hold>) -> Self {
         // A tenure that has ended was left out of later purges, but it lasted when the query began.
         let catalog = owner.log.current();
         let purged_at =
             if owner.holds_in(&catalog, tenure.id()) { catalog.sequence() } else { open.sequence };
         tenure.contents.lock().meter.sampler.iter_mut().for_each(|it| it.offer_scan(&owner.env, &open.scan));
-        Self { pin: tenure.snapshot(), purged_at }
+        Self { pin: tenure.snapshot(), purged_at, hold }
     }
 
     /// Whether `catalog` is sure to have every deletion that the snapshot needs.
@@ -296,7 +376,19 @@ impl Run {
         let segments = segments.iter().filter(relevant).cloned().collect();
         let stamp = stamp.max(invalidated(&catalog, shard.database, scan.table));
         let (scan, database) = (scan.clone(), shard.database);
-        Ok((Self { scan, catalog, database, places, segments, memtables, now: i64::MIN }, stamp))
+        Ok((
+            Self {
+                scan,
+                catalog,
+                database,
+                places,
+                segments,
+                memtables,
+                now: i64::MIN,
+                hold: Some(pinned.hold),
+            },
+            stamp,
+        ))
     }
 
     /// Picks a time at or after which the table's period was still in force. By a later one, the scan would hide
@@ -332,7 +424,7 @@ impl Run {
     }
 
     pub fn start(self, owner: &Owner) -> Running {
-        let Self { scan, catalog, database, places, segments, memtables, now } = self;
+        let Self { scan, catalog, database, places, segments, memtables, now, hold } = self;
         let engine = owner
             .engine
             .erasing(erasures_for_queries(&catalog, database, now))
@@ -342,14 +434,21 @@ impl Run {
             execution: engine.scan(scan, places, for_engine, memtables),
             database,
             segments,
+            hold,
+            log: owner.log.clone(),
             seat: None,
         }
     }
 }
 
 impl Running {
+    async fn size(&mut self) -> Result<Size, Reply> {
+        let size = self.execution.size().await;
+        self.explain(size).await
+    }
+
     async fn begin(&mut self, owner: &Owner, query: QueryId) -> Result<Start, Reply> {
-        match Self::explain(&self.segments, self.execution.size().await).await? {
+        match self.size().await? {
             Size::Small => return Ok(Start::Going(self.next().await?)),
             Size::Paged => return Ok(Start::InLine),
             Size::Merged => {}
@@ -365,19 +464,26 @@ impl Running {
 
     pub async fn next(&mut self) -> Result<Option<Frame>, Reply> {
         self.execution.share_with(self.seat.as_ref().map_or(1, Arc::strong_count));
-        Self::explain(&self.segments, self.execution.next().await).await
+        let frame = self.execution.next().await;
+        self.explain(frame).await
     }
 
-    async fn explain<T>(
-        segments: &[Arc<StoredSegment>],
-        result: Result<T, SegmentError>,
-    ) -> Result<T, Reply> {
+    async fn explain<T>(&mut self, result: Result<T, SegmentError>) -> Result<T, Reply> {
         let error = match result {
             Ok(value) => return Ok(value),
             Err(error @ SegmentError::RowTooLarge(_)) => return Err(Reply::Failed(error.to_string())),
             Err(error) => error,
         };
-        Err(match StoredSegment::blame(segments).await {
+        if let Some(hold) = self.hold.as_ref().filter(|_| matches!(error, SegmentError::Gone))
+            && self.log.supported_level() >= PIN.level()
+            && self.log.fresh().await.is_ok_and(|catalog| hold.has_ended(&catalog))
+        {
+            return Err(Reply::Retry(format!(
+                "{} has been ended, and a segment that it kept is gone",
+                hold.pin
+            )));
+        }
+        Err(match StoredSegment::blame(&self.segments).await {
             // The shard's next owner may have compacted it.
             Some(damage) if damage.fault == Fault::Missing => Reply::Retry(damage.with_advice()),
             Some(damage) => Reply::Failed(damage.with_advice()),

@@ -6,6 +6,8 @@
 //!
 //! A helper's cache is cold, so sharing costs more in all than scanning alone, and a scan's cost is hard to
 //! guess. So every scan starts alone, and only one that has proved long starts again shared.
+//!
+//! From the level of followers on, only [`cuts`] is used: the asker gives the parts to followers, and nothing is flushed.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,15 +27,26 @@ use windlass_manifest::Part;
 pub(super) const ALONE_FOR: Duration = Duration::from_millis(500);
 const MAX_PARTS: usize = 16;
 
-/// The nodes that would help with a scan, if it is of a kind and size to share.
-pub(super) fn helpers(owner: &Owner, run: &Run) -> Vec<Arc<Member>> {
+/// Whether a scan is of a kind and size to share.
+fn is_divisible(owner: &Owner, run: &Run) -> bool {
     let points: u64 = run.segments.iter().map(|segment| segment.part.summary.points).sum();
     // Rows are as slow to receive as to read, so more readers would not help.
     // Nor can a rollup be cut at any time, once its raw rows are gone.
-    if matches!(run.scan.output, Output::Rows(_))
-        || run.scan.rollup.is_some()
-        || points < owner.config.shared_scan_points
-    {
+    !matches!(run.scan.output, Output::Rows(_))
+        && run.scan.rollup.is_none()
+        && points >= owner.config.shared_scan_points
+}
+
+/// The times at which to begin all but the first of up to `parts` parts.
+pub(super) fn cuts(owner: &Owner, run: &Run, parts: usize) -> Vec<i64> {
+    let summaries: Vec<_> = run.segments.iter().map(|segment| &segment.part.summary).collect();
+    let parts = if is_divisible(owner, run) { parts.min(MAX_PARTS) } else { 1 };
+    cut(&summaries, run.scan.time, parts).iter().skip(1).map(|part| part.min).collect()
+}
+
+/// The nodes that would help with a scan.
+pub(super) fn helpers(owner: &Owner, run: &Run) -> Vec<Arc<Member>> {
+    if !is_divisible(owner, run) {
         return Vec::new();
     }
     let catalog = owner.log.current();

@@ -63,6 +63,10 @@ pub(crate) enum Goal {
 pub(crate) enum Stuck {
     Moved,
     Damaged(Damage),
+    /// A follower must read the manifest before it goes on.
+    Outrun,
+    /// A follower has no room for more rows.
+    Full,
 }
 
 impl Fetching {
@@ -92,7 +96,7 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
         match caught_up {
             Ok(BUSY_BYTES..) => {}
             Ok(_) => tenure.fetching.poked.notified().await,
-            Err(Stuck::Moved) => return,
+            Err(Stuck::Moved | Stuck::Outrun | Stuck::Full) => return,
             Err(Stuck::Damaged(damage)) => {
                 tenure.damaged(&owner, damage);
                 sleep(owner.env.jitter(LOOK_AGAIN)).await;
@@ -118,7 +122,7 @@ pub(crate) async fn catch_up_from(
     pushed: &Bytes,
 ) -> Result<usize, Stuck> {
     let fetching = &view.fetching;
-    if owner.log.current().route(&view.shard).is_none() {
+    if !view.follows && owner.log.current().route(&view.shard).is_none() {
         return Ok(0);
     }
     if goal == Goal::Upkeep {
@@ -151,11 +155,12 @@ pub(crate) async fn catch_up_from(
                 is_own |= is_last;
                 owner.streams.take_push(stream, &wants, push).await
             }
+            None if view.follows => owner.streams.follow(&catalog, stream, &wants).await,
             None => owner.streams.fetch(&catalog, stream, &wants, barrier).await,
         };
         let Ok(fetched) = fetched else { continue };
         has_rows = fetched.runs.iter().flatten().any(|run| !run.pieces.is_empty());
-        if has_rows && !has_memory(owner, Goal::Query) {
+        if has_rows && !has_memory(owner, view.follows, Goal::Query) {
             continue;
         }
         if !has_rows && owner.log.current().route(&view.shard).is_some_and(|it| it.awaits_end_of(stream.id)) {
@@ -187,7 +192,7 @@ pub(crate) async fn catch_up_from(
 
 /// Fetches once for several serving tenures. Those that need more, or another stream, go on by themselves.
 pub(super) async fn fetch_together(owner: Arc<Owner>, stream: StreamId, tenures: Vec<Arc<Tenure>>) {
-    if !has_memory(&owner, Goal::Upkeep) {
+    if !has_memory(&owner, false, Goal::Upkeep) {
         return tenures.iter().for_each(|tenure| tenure.fetching.poked.notify_one());
     }
     let (catalog, mut joined, mut wants) = (owner.log.current(), Vec::new(), Vec::new());
@@ -217,12 +222,30 @@ pub(super) async fn fetch_together(owner: Arc<Owner>, stream: StreamId, tenures:
 
 /// The stream in which a tenure is furthest behind, and what it wants from there. The caller has the turn.
 fn next_wants(owner: &Owner, catalog: &Catalog, view: &View) -> Result<(StreamId, Vec<Want>), Stuck> {
-    let lasts = owner.holds_in(catalog, (view.shard.id, view.shard.epoch))
-        || !obeys("Only a tenure that lasts passes over a floor");
+    let lasts = match view.follows {
+        true => catalog.shard(view.shard.id).is_some(),
+        false => {
+            owner.holds_in(catalog, (view.shard.id, view.shard.epoch))
+                || !obeys("Only a tenure that lasts passes over a floor")
+        }
+    };
     let route = catalog.route(&view.shard).filter(|_| lasts).ok_or(Stuck::Moved)?;
-    let Contents { places, poison, .. } = &mut *view.contents.lock();
+    let Contents { places, poison, basis, .. } = &mut *view.contents.lock();
     poison.clone().map_or(Ok(()), |poison| Err(Stuck::Damaged(poison)))?;
-    places.skip_trimmed(catalog, route);
+    match basis
+        .as_deref()
+        .filter(|_| obeys("A follower passes over no slot that was trimmed after its manifest"))
+    {
+        None => places.skip_trimmed(catalog, route),
+        // The shard may have been through a stream that the catalog has forgotten.
+        Some(basis) if basis.route(&view.shard) != Some(route) => return Err(Stuck::Outrun),
+        Some(basis) => {
+            places.skip_trimmed(basis, route);
+            if places.are_outrun(basis, catalog, route) {
+                return Err(Stuck::Outrun);
+            }
+        }
+    }
     let (stream, database) = (places.least().stream, view.shard.database);
     let behind = places.applied().iter().filter(|(_, position)| position.stream == stream);
     Ok((stream, behind.map(|&(range, position)| Want { database, range, from: position.slot }).collect()))
@@ -239,7 +262,7 @@ async fn apply(owner: &Owner, view: &View, stream: StreamId, want: &Want, run: R
                 continue;
             }
             (owner.config.on_apply)(rows.as_bytes().len());
-            view.add(owner, contents, STREAMED, *stamp, rows, is_current || *fresh);
+            view.add(owner, contents, STREAMED, *stamp, rows, !view.follows && (is_current || *fresh));
         }
         contents.places.advance(want.range, to);
         if contents.buffers().next().is_none() {
@@ -265,8 +288,12 @@ async fn apply(owner: &Owner, view: &View, stream: StreamId, want: &Want, run: R
     Ok(bytes)
 }
 
-fn has_memory(owner: &Owner, goal: Goal) -> bool {
-    let limit = owner.unflushed.limit();
+/// Followers have only what the node's own shards leave.
+fn has_memory(owner: &Owner, follows: bool, goal: Goal) -> bool {
+    let (limit, followed) = (owner.unflushed.limit(), &owner.followers.memory);
+    if follows {
+        return followed.used() < followed.limit().min(limit.saturating_sub(owner.unflushed.used()));
+    }
     owner.unflushed.used() < if goal == Goal::Upkeep { limit - limit / KEPT_FOR_QUERIES } else { limit }
 }
 
@@ -274,8 +301,10 @@ fn has_memory(owner: &Owner, goal: Goal) -> bool {
 /// has ended does not wait: its own memtables may be what takes the memory.
 async fn wait_for_memory(owner: &Owner, view: &View, goal: Goal) -> Result<(), Stuck> {
     while !view.has_ended() || !obeys("Only a tenure that lasts passes over a floor") {
-        if has_memory(owner, goal) {
+        if has_memory(owner, view.follows, goal) {
             return Ok(());
+        } else if view.follows {
+            return Err(Stuck::Full);
         }
         owner.relieve_memory();
         sleep(RETRY_PAUSE).await;

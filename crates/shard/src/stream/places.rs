@@ -75,7 +75,8 @@ impl Places {
 
     /// Moves on to the first slot that may hold rows: past the end of a stream that the shard has left, and past a floor.
     ///
-    /// `catalog` must show that this tenure lasts. Otherwise the floor may have risen on a successor's flush.
+    /// `catalog` must show that this tenure lasts, or be a follower's basis. Otherwise the floor may have risen on a flush
+    /// that this view knows nothing of.
     pub fn skip_trimmed(&mut self, catalog: &Catalog, route: &Route) {
         let floor = |stream| catalog.stream(stream).map_or(0, |stream| stream.floor);
         let start = |stream: StreamId| StreamPosition { stream, slot: floor(stream) };
@@ -93,6 +94,17 @@ impl Places {
             }
             alike
         });
+    }
+
+    /// Whether `now` may have trimmed rows from these places on, which `basis` had not. Both give the shard `route`.
+    pub fn are_outrun(&self, basis: &Catalog, now: &Catalog, route: &Route) -> bool {
+        let mut streams = route.earlier.iter().map(|&(stream, _)| stream).chain([route.stream]);
+        streams.any(|stream| {
+            basis.stream(stream).zip(now.stream(stream)).is_none_or(|(then, now)| {
+                (then.floor, &then.freed) != (now.floor, &now.freed)
+                    && self.least() < StreamPosition { stream, slot: now.trimmed_to() }
+            })
+        })
     }
 
     pub fn advance(&mut self, range: ShardRange, to: StreamPosition) {

@@ -21,6 +21,9 @@ use crate::store::Link;
 const DEVICE: ColumnId = ColumnId(0);
 const READING: ColumnId = ColumnId(1);
 
+/// A node whose name begins like this joins as one.
+const QUERY_NODE: &str = "query";
+
 /// A device, a time and a reading.
 pub type Point = (u32, i64, i64);
 
@@ -98,7 +101,8 @@ impl Site {
 }
 
 async fn join(env: &Env, bucket: Bucket, network: Arc<dyn Network>, level: Level, name: &str) -> Log {
-    let log = Log::open(env, bucket, network, LogConfig { level, ..LogConfig::default() }).await.unwrap();
+    let config = LogConfig { level, query_node: name.starts_with(QUERY_NODE), ..LogConfig::default() };
+    let log = Log::open(env, bucket, network, config).await.unwrap();
     log.join(name, name, "test").await.unwrap();
     log
 }
@@ -179,6 +183,13 @@ impl Cluster {
             name,
         )
         .await
+    }
+
+    /// A log that never joins.
+    pub async fn outsider(&self) -> Log {
+        let config = LogConfig { level: self.client.log.current().level(), ..LogConfig::default() };
+        let bucket = Bucket::new(&self.env, self.store.clone());
+        Log::open(&self.env, bucket, MemoryHub::default().network("outsider"), config).await.unwrap()
     }
 
     pub async fn commit(&self, change: Change) {
