@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
 use tokio::time::sleep;
-use windlass_base::{Env, Level};
+use windlass_base::{Env, Incarnation, Level};
 use windlass_blob::Bucket;
 use windlass_catalog::{Catalog, SUPPORTED_LEVEL, records};
 use windlass_node::{Node, NodeConfig, Session};
@@ -36,6 +36,7 @@ pub struct Sim {
     /// What nodes started from now on are given, apart from their names and levels.
     pub config: Arc<Mutex<NodeConfig>>,
     has_segment_store: Arc<AtomicBool>,
+    has_query_nodes: Arc<AtomicBool>,
     catalogs: Arc<Catalogs>,
     newest_binary: Arc<Mutex<Level>>,
     /// Of every process that ever ran.
@@ -61,6 +62,7 @@ impl Sim {
             history: Arc::default(),
             config: Arc::new(Mutex::new(config)),
             has_segment_store: Arc::default(),
+            has_query_nodes: Arc::default(),
             catalogs: Arc::default(),
             newest_binary: Arc::new(Mutex::new(SUPPORTED_LEVEL)),
             envs: Arc::default(),
@@ -85,6 +87,8 @@ impl Sim {
         *self.newest_binary.lock() = level.max(self.newest_binary());
         let mut config = self.config.lock().clone();
         (config.name, config.version, config.log.level) = (Self::name(id), format!("level-{level}"), level);
+        let committed = self.catalogs.newest().map_or(level, |catalog| catalog.level());
+        config.log.query_node = self.is_for_queries(id) && committed >= records::QUERY_ROLE.level();
         let process = Process::new(&self.world, id);
         self.envs.lock().push(process.env.clone());
         let mut bucket = Bucket::new(&process.env, self.world.backend(Tier::Main, id));
@@ -102,6 +106,15 @@ impl Sim {
     pub fn give_segment_store(&self, is_given: bool) {
         tracing::info!(target: "sim", "nodes get a segment store: {is_given}");
         self.has_segment_store.store(is_given, Relaxed);
+    }
+
+    /// From now on every third node starts as a query node, if the level allows.
+    pub fn use_query_nodes(&self) {
+        self.has_query_nodes.store(true, Relaxed);
+    }
+
+    pub(crate) fn is_for_queries(&self, id: NodeId) -> bool {
+        self.has_query_nodes.load(Relaxed) && id % 3 == 1
     }
 
     /// Starts nodes `0..count` and waits until they are ready.
@@ -232,6 +245,17 @@ impl Sim {
         }
     }
 
+    fn check_role(&self, catalog: &Catalog, me: Incarnation) {
+        if catalog.member(me).is_some_and(|member| catalog.is_query_node(member))
+            && (catalog.coordinator() == Some(me)
+                || catalog.shards_of(me).next().is_some()
+                || catalog.streams().any(|stream| stream.writer() == me))
+        {
+            self.world
+                .violate(format_args!("entry {} gives work to the query node {me}", catalog.sequence()));
+        }
+    }
+
     pub(crate) fn dismantle(&self) {
         self.nodes().into_iter().for_each(|id| self.kill(id));
         self.world.wires.dismantle();
@@ -248,6 +272,7 @@ impl Sim {
             let mut catalogs = session.log.subscribe();
             while session.log.halt().is_none() {
                 self.catalogs.observe(&self.world, id, instance.level, &catalogs.borrow_and_update());
+                self.check_role(&catalogs.borrow(), session.incarnation);
                 tokio::select! { biased; _ = catalogs.changed() => {}, _ = session.log.stopped() => {} }
             }
             self.until(|| instance.node.session().is_none_or(|next| !Arc::ptr_eq(&next, &session))).await;

@@ -26,7 +26,7 @@ use std::time::Duration;
 pub use client::select;
 pub use cluster::{Instance, NEW_LEVEL, OLD_LEVEL, Sim};
 pub use faults::LONG_PAUSE;
-pub use scenario::FIRST_PARTITIONED_SEED;
+pub use scenario::{FIRST_FOLLOWED_SEED, FIRST_PARTITIONED_SEED};
 use tokio::runtime::{Builder, RngSeed};
 
 /// A script that has not ended by then is waiting for something that will never happen.
@@ -56,6 +56,8 @@ pub struct Report {
     pub simulated: Duration,
     pub writes: usize,
     pub reads: usize,
+    /// The scans that followers answered.
+    pub followed: u64,
     /// The totals of [`COUNTERS`].
     pub counts: [u64; COUNTERS.len()],
 }
@@ -96,6 +98,7 @@ pub fn run(seed: u64, script: impl AsyncFnOnce(Sim)) -> Report {
             simulated,
             writes: history.writes.len(),
             reads: history.reads.len(),
+            followed: sim.count("follower_scans"),
             counts: COUNTERS.map(|counter| sim.count(counter)),
         }
     })

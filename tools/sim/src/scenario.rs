@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
 use windlass_blob::Backend;
-use windlass_catalog::records::PARTITION;
+use windlass_catalog::records::{PARTITION, QUERY_ROLE};
 use windlass_catalog::{Change, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
 use windlass_stream::slot::SlotId;
@@ -48,13 +48,23 @@ pub const FIRST_PARTITIONED_SEED: u64 = 81_000_000_000;
 const PARTITIONED_SEEDS: std::ops::Range<u64> =
     FIRST_PARTITIONED_SEED..FIRST_PARTITIONED_SEED + FIRST_DENSE_SEED;
 
+/// From this seed on, a cluster has pins, followers and query nodes, and in some storms partitions too.
+pub const FIRST_FOLLOWED_SEED: u64 = 72_000_000_000;
+const FOLLOWED_SEEDS: std::ops::Range<u64> = FIRST_FOLLOWED_SEED..FIRST_FOLLOWED_SEED + FIRST_DENSE_SEED;
+
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
     let world = &sim.world;
-    let is_partitioned = PARTITIONED_SEEDS.contains(&seed);
-    let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned;
+    let is_followed = FOLLOWED_SEEDS.contains(&seed);
+    if is_followed {
+        sim.use_query_nodes();
+    }
+    let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || is_followed && seed % 8 == 7;
+    let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && !is_followed;
     let shape = Shape {
+        level: if is_followed { QUERY_ROLE.level() } else { SUPPORTED_LEVEL },
+        new_level: if is_followed { QUERY_ROLE.level() } else { NEW_LEVEL },
         is_crowded: world.chance(if is_dense { 0.5 } else { 0.12 }),
         packs: world.chance(if is_dense { 0.6 } else { 0.15 }),
         tiering: match world.chance(if is_dense { 0.7 } else { 0.4 }) {
@@ -91,6 +101,9 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
 /// What may go with any scenario.
 #[derive(Clone, Copy, Debug)]
 struct Shape {
+    /// That of a cluster which is not rolled, and that to which one is.
+    level: Level,
+    new_level: Level,
     /// Past 8 nodes, requests are referred and the tail is relayed. Past 12 there are reserves.
     is_crowded: bool,
     /// Whether the log grows fast enough to be packed.
@@ -167,7 +180,7 @@ async fn storm(sim: &Sim, shape: Shape, is_partitioned: bool) {
     }
     let (size, is_amid_a_roll) = (world.pick(&[1, 2, 3, 3, 3, 4, 5]), world.chance(0.35));
     let [level, new_level] =
-        if is_partitioned { [PARTITION.level(); 2] } else { [SUPPORTED_LEVEL, NEW_LEVEL] };
+        if is_partitioned { [PARTITION.level(); 2] } else { [shape.level, shape.new_level] };
     shape.start(sim, size, if is_amid_a_roll { OLD_LEVEL } else { level }).await;
     if is_amid_a_roll {
         // Most nodes have the new binary, so that a raise may come at any time.
@@ -231,7 +244,7 @@ async fn storm(sim: &Sim, shape: Shape, is_partitioned: bool) {
 }
 
 async fn erasures(sim: &Sim, shape: Shape) {
-    shape.start(sim, sim.world.range(1..=4), SUPPORTED_LEVEL).await;
+    shape.start(sim, sim.world.range(1..=4), shape.level).await;
     let end = Instant::now() + Duration::from_secs(4);
     let workload = Workload { think: 100, drops: true, retention: false, strict: true, avoid: None };
     join_all([(); 6].map(|()| workload.client(sim.clone(), move |now| now > end))).await;
@@ -240,7 +253,7 @@ async fn erasures(sim: &Sim, shape: Shape) {
 /// Objects are lost or garbled while nodes crash, and are then put back.
 async fn damage(sim: &Sim, shape: Shape) {
     let world = &sim.world;
-    shape.start(sim, world.range(1..=4), SUPPORTED_LEVEL).await;
+    shape.start(sim, world.range(1..=4), shape.level).await;
     let end = Instant::now() + Duration::from_secs(12);
     let workload = Workload { think: 400, drops: false, retention: false, strict: false, avoid: None };
     let clients = join_all([(); 3].map(|()| workload.client(sim.clone(), move |now| now > end)));
@@ -275,7 +288,7 @@ async fn damage(sim: &Sim, shape: Shape) {
 async fn one_failure(sim: &Sim, shape: Shape) {
     const LASTS: Duration = Duration::from_secs(10);
     let world = &sim.world;
-    shape.start(sim, world.range(3..=6), SUPPORTED_LEVEL).await;
+    shape.start(sim, world.range(3..=6), shape.level).await;
     // The first write opens a stream, whose writer is then a likely victim.
     recover(sim).await;
     let (nodes, before, failure) = (sim.nodes(), sim.catalog(), world.range(0..5));
@@ -321,12 +334,17 @@ async fn upgrade(sim: &Sim, shape: Shape) {
     let (done, clients) = strict_clients(sim);
     reshape(sim, Fault::Split).await;
     if world.chance(0.5) {
-        roll(sim, NEW_LEVEL, 0.7).await;
+        roll(sim, shape.new_level, 0.7).await;
         roll(sim, OLD_LEVEL, 1.0).await;
     }
-    roll(sim, NEW_LEVEL, 1.0).await;
-    if let Err(error) = sim.commit(0, Change::Raise { level: NEW_LEVEL, despite_hold: false }).await {
+    roll(sim, shape.new_level, 1.0).await;
+    if let Err(error) = sim.commit(0, Change::Raise { level: shape.new_level, despite_hold: false }).await {
         world.violate(format_args!("P7: the level could not be raised: {error}"));
+    }
+    for node in sim.nodes().into_iter().filter(|&node| sim.is_for_queries(node)) {
+        sim.drain(node).await;
+        sim.start(node);
+        sim.until(|| sim.ready_nodes().contains(&node)).await;
     }
     reshape(sim, Fault::Split).await;
     reshape(sim, Fault::Reshard).await;

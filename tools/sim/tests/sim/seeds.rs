@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::SUPPORTED_LEVEL;
 use windlass_sim::world::Tier;
-use windlass_sim::{COUNTERS, run_seed};
+use windlass_sim::{COUNTERS, FIRST_FOLLOWED_SEED, run_seed};
 
 const SEEDS: u64 = 300;
 
@@ -31,6 +31,17 @@ fn random_runs_keep_every_promise() {
     for (counter, total) in COUNTERS.iter().zip(totals) {
         assert!(total.load(Relaxed) > 0, "no seed took the path of {counter}");
     }
+}
+
+#[test]
+fn random_runs_with_followers_keep_every_promise() {
+    let mut followed = 0;
+    for seed in (FIRST_FOLLOWED_SEED..).take(40) {
+        let report = run_seed(seed);
+        assert_eq!(report.violations, [""; 0], "seed {seed}");
+        followed += report.followed;
+    }
+    assert!(followed > 400, "followers answered only {followed} scans");
 }
 
 #[test]
