@@ -23,6 +23,10 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_ZONE", value_parser = windlass_store::parse_zone)]
     pub zone: Option<String>,
 
+    /// What it does besides taking requests
+    #[arg(long, env = "WINDLASS_ROLE", value_enum, default_value_t)]
+    pub role: Role,
+
     /// A folder for the disk cache. Nothing is lost with it [default: cache in memory only]
     #[arg(long, env = "WINDLASS_DIR")]
     pub dir: Option<PathBuf>,
@@ -65,6 +69,15 @@ pub struct Args {
 
     #[command(flatten)]
     pub tuning: Tuning,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Role {
+    /// It may log writes, own shards and coordinate
+    #[default]
+    Node,
+    /// It does none of those, and runs its queries' scans itself. Needs feature level 72
+    Query,
 }
 
 #[derive(clap::Args)]

@@ -73,6 +73,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
         args.name.clone().unwrap_or_else(|| url.split_once("://").map_or(&*url, |(_, rest)| rest).into());
     tracing::info!(name, url, version = VERSION, memory = %memory.total, "starting");
     let mut config = NodeConfig::new(name, url.clone(), VERSION.into(), memory.node);
+    config.log.query_node = args.role == args::Role::Query;
     config.zone = args.zone.clone().filter(|zone| !zone.is_empty());
     config.shards.sandbox = Some(std::sync::Arc::new(crate::sandbox::ChildProcess::default()));
     config.shards.cache_dir = args.dir.as_ref().map(|dir| dir.join("cache"));

@@ -30,6 +30,10 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_STORES as i64))]
     store_nodes: Option<u16>,
 
+    /// Query nodes to start as well. They need feature level 72
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..MAX_NODES as i64))]
+    query_nodes: u16,
+
     /// Deal the nodes and the store processes to this many zones in turn: a, b, c and so on
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=26))]
     zones: Option<u8>,
@@ -79,6 +83,10 @@ struct External {
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    ensure!(
+        args.nodes + args.query_nodes <= MAX_NODES,
+        "there may be at most {MAX_NODES} nodes, query nodes included"
+    );
     let dir = std::path::absolute(&args.dir)?;
     DirBuilder::new()
         .recursive(true)
@@ -100,6 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
         dir: dir.clone(),
         port: args.port,
         nodes: args.nodes,
+        query_nodes: args.query_nodes,
         zones: args.zones,
         storage: args.storage(earlier.as_ref())?,
         serve_flags: args.serve_flags.clone(),

@@ -38,10 +38,15 @@ impl Cluster {
     pub fn write(&self, dir: &Path) -> Result<()> {
         let path = Self::path(dir);
         let draft = path.with_extension(format!("json.{}", std::process::id()));
+        let mut shown = serde_json::to_value(self)?;
+        for (at, _) in self.processes.iter().enumerate().filter(|(_, it)| it.flag("--role") == Some("query"))
+        {
+            shown["processes"][at]["role"] = "query".into();
+        }
         let write = || {
             let mut file =
                 OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-            file.write_all(&serde_json::to_vec_pretty(self)?)?;
+            file.write_all(&serde_json::to_vec_pretty(&shown)?)?;
             file.sync_all()?;
             fs::rename(&draft, &path)
         };

@@ -34,6 +34,8 @@ pub struct Layout {
     pub dir: PathBuf,
     pub port: u16,
     pub nodes: u16,
+    /// These come after the other nodes.
+    pub query_nodes: u16,
     pub storage: Storage,
     /// The processes of each role are dealt to this many zones in turn, if to any.
     pub zones: Option<u8>,
@@ -78,6 +80,9 @@ impl Layout {
         node.argv.extend(self.serve_flags.iter().cloned());
         node.env.extend(self.serve_variables.iter().cloned());
         processes.extend((0..self.nodes).map(|index| Self::node_like(&node, &self.dir, self.port, index)));
+        node.set_flag("--role", "query");
+        let query_nodes = self.nodes..self.nodes + self.query_nodes;
+        processes.extend(query_nodes.map(|index| Self::node_like(&node, &self.dir, self.port, index)));
         for (role, variable) in [(Role::Node, "WINDLASS_ZONE"), (Role::Store, "WINDLASS_STORE_ZONE")] {
             let zones = ('a'..='z').take(self.zones.unwrap_or(0).into()).cycle();
             for (process, zone) in processes.iter_mut().filter(|it| it.role == role).zip(zones) {

@@ -24,6 +24,8 @@ const LOG_TAIL_BYTES: u64 = 2000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
+    /// A query node is started, stopped and rolled like any other. Only the file tells them apart.
+    #[serde(alias = "query")]
     Node,
     Store,
 }

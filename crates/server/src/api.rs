@@ -43,6 +43,8 @@ pub struct NodeView {
     pub version: String,
     pub level: u16,
     pub zone: Option<String>,
+    /// `node` or `query`.
+    pub role: String,
     /// `active` or `draining`.
     pub state: String,
     /// Higher for each later join of any node.

@@ -47,6 +47,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
         version: member.version.clone(),
         level: member.level.0,
         zone: catalog.zone_of(&member.name).map(String::from),
+        role: catalog.role_of(member).into(),
         state: member.state.as_str().into(),
         incarnation: member.incarnation.0,
         shards: catalog.shards_of(member.incarnation).count(),
