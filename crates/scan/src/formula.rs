@@ -38,6 +38,11 @@ pub enum Operation {
     Abs,
     Floor,
     Ceil,
+    /// With halves away from zero. Sent from the level of `PUSHED_SCANS`, like those below.
+    Round,
+    Truncate,
+    /// The square root.
+    Root,
 }
 
 impl Column {
@@ -55,7 +60,16 @@ impl Column {
 
 impl Operation {
     fn operands(self) -> usize {
-        if matches!(self, Self::Negate | Self::Abs | Self::Floor | Self::Ceil) { 1 } else { 2 }
+        match self {
+            Self::Add | Self::Subtract | Self::Multiply | Self::Divide | Self::Power | Self::Order => 2,
+            Self::Negate
+            | Self::Abs
+            | Self::Floor
+            | Self::Ceil
+            | Self::Round
+            | Self::Truncate
+            | Self::Root => 1,
+        }
     }
 
     /// Leaves the result in `left`. An operation of one operand does not look at `right`.
@@ -65,7 +79,7 @@ impl Operation {
         fn pairs(left: &mut [f64], right: &[f64], with: impl Fn(f64, f64) -> f64) {
             left.iter_mut().zip(right).for_each(|(left, &right)| *left = with(*left, right));
         }
-        let is_less = |a: f64, b: f64| f64::from(a < b || b.is_nan() && !a.is_nan());
+        let is_less = |a: f64, b: f64| f64::from((a < b) | b.is_nan() & !a.is_nan());
         match self {
             Self::Add => pairs(left, right, |a, b| a + b),
             Self::Subtract => pairs(left, right, |a, b| a - b),
@@ -77,6 +91,9 @@ impl Operation {
             Self::Abs => left.iter_mut().for_each(|value| *value = value.abs()),
             Self::Floor => left.iter_mut().for_each(|value| *value = value.floor()),
             Self::Ceil => left.iter_mut().for_each(|value| *value = value.ceil()),
+            Self::Round => left.iter_mut().for_each(|value| *value = value.round()),
+            Self::Truncate => left.iter_mut().for_each(|value| *value = value.trunc()),
+            Self::Root => left.iter_mut().for_each(|value| *value = value.sqrt()),
         }
     }
 }

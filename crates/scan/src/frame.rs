@@ -56,6 +56,12 @@ pub fn rank(kind: ColumnKind, word: u64) -> u64 {
     }
 }
 
+/// Undoes [`rank`].
+#[inline]
+pub fn float_of_rank(rank: u64) -> f64 {
+    f64::from_bits(if rank >> 63 == 1 { rank ^ 1 << 63 } else { !rank })
+}
+
 /// The number that a word of this kind stands for, or the nearest float.
 #[inline]
 pub fn as_float(kind: ColumnKind, word: u64) -> f64 {
@@ -119,6 +125,23 @@ impl Frame {
             vector.words.clear();
             vector.valid.clear();
             vector.texts.clear();
+        }
+    }
+
+    /// Appends all the rows of `other`, which has the same kinds.
+    pub fn append(&mut self, other: &Self) {
+        self.time.extend_from_slice(&other.time);
+        for (vector, source) in self.vectors.iter_mut().zip(&other.vectors) {
+            let (Texts { ends, data }, words) = (&mut vector.texts, source.words.iter().zip(&source.valid));
+            match ends.len() as u64 {
+                0 => vector.words.extend_from_slice(&source.words),
+                before => {
+                    vector.words.extend(words.map(|(word, &valid)| if valid { word + before } else { 0 }))
+                }
+            }
+            vector.valid.extend_from_slice(&source.valid);
+            ends.extend(source.texts.ends.iter().map(|end| data.len() + end));
+            data.push_str(&source.texts.data);
         }
     }
 

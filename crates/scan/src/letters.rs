@@ -25,3 +25,25 @@ pub fn take_number(text: &mut &[u8]) -> Option<u64> {
     }
     None
 }
+
+/// The entries of a map, in the order of their keys. Each key is given as the step from the one before.
+pub(crate) fn put_entries<const N: usize>(text: &mut String, entries: impl Iterator<Item = (u64, [u64; N])>) {
+    let (mut entries, mut last) = (Vec::from_iter(entries), 0);
+    entries.sort_unstable_by_key(|entry| entry.0);
+    for (key, values) in entries {
+        put_number(text, key - std::mem::replace(&mut last, key));
+        values.into_iter().for_each(|value| put_number(text, value));
+    }
+}
+
+/// Stops early if the text is malformed.
+pub(crate) fn take_entries<const N: usize>(mut text: &[u8]) -> impl Iterator<Item = (u64, [u64; N])> {
+    let (mut key, mut values) = (0u64, [0; N]);
+    std::iter::from_fn(move || {
+        key = key.checked_add(take_number(&mut text)?)?;
+        for value in &mut values {
+            *value = take_number(&mut text)?;
+        }
+        Some((key, values))
+    })
+}

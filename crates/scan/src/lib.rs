@@ -13,6 +13,7 @@
 //! was written for it, even when every column that a scan asks for is NULL.
 
 mod course;
+mod distinct;
 mod filter;
 mod formula;
 mod frame;
@@ -20,23 +21,30 @@ mod groups;
 pub mod letters;
 mod merge;
 mod moments;
+mod numbering;
+mod piece;
 mod request;
 mod rollup;
+mod sketch;
 mod top;
 mod wire;
 
 pub use course::{Overlap, Stretch};
+pub use distinct::Distinct;
 pub use filter::{Comparison, Literal, MAX_PREDICATE_DEPTH, Predicate, Test};
 pub use formula::{Formula, MAX_FORMULAS, MAX_STEPS, Operation, Step};
-pub use frame::{Datum, Frame, Texts, Vector, as_float, rank};
+pub use frame::{Datum, Frame, Texts, Vector, as_float, float_of_rank, rank};
 pub use groups::{Groups, Slot, TagGroup};
 pub use merge::Merger;
 pub use moments::Moments;
+pub use numbering::{Key, Numbering};
+pub use piece::{Measure, Piece, Point, Rule, between, seconds};
 pub use request::{
     Aggregate, Column, Function, Output, Scan, ScanInvalid, SortKey, TimeBucket, TimeRange, Top,
 };
 pub use rollup::Inexact;
-pub use top::TopRows;
+pub use sketch::{Sketch, rank_of_float};
+pub use top::{Bar, TopRows};
 
 /// How the reason begins when an owner fails a scan for what it asks. Frozen, since askers look for it.
 pub const ROW_TOO_LARGE: &str = "a row is too large to read";

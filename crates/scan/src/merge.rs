@@ -2,7 +2,7 @@
 
 use windlass_base::ColumnKind;
 
-use crate::{Frame, Groups, Output, ScanInvalid, TopRows};
+use crate::{Bar, Frame, Groups, Output, ScanInvalid, TopRows};
 
 /// Merges the frames that answer one scan into a single frame of the same shape.
 ///
@@ -12,6 +12,8 @@ use crate::{Frame, Groups, Output, ScanInvalid, TopRows};
 pub struct Merger {
     kinds: Vec<ColumnKind>,
     state: State,
+    /// Has all the groups so far, until one comes twice.
+    apart: Option<Box<Apart>>,
 }
 
 #[derive(Debug)]
@@ -19,6 +21,13 @@ enum State {
     Rows(Frame),
     Top(TopRows),
     Aggregate(Groups),
+}
+
+/// Frames that have no group in common, as when each series is one. They need only be put end to end.
+#[derive(Debug)]
+struct Apart {
+    keys: Groups,
+    rows: Frame,
 }
 
 impl Merger {
@@ -32,7 +41,25 @@ impl Merger {
                 State::Aggregate(Groups::new(group_by.len(), aggregates))
             }
         };
-        Self { kinds, state }
+        let apart = match output {
+            Output::Aggregate { group_by, .. } if !group_by.is_empty() && !output.has_keys() => {
+                Some(Box::new(Apart {
+                    keys: Groups::new(group_by.len(), &[]),
+                    rows: Frame::new(kinds.iter().copied()),
+                }))
+            }
+            _ => None,
+        };
+        Self { kinds, state, apart }
+    }
+
+    /// Has a top list tell the slices that are still to run what they must beat.
+    #[must_use]
+    pub fn sharing(mut self, bar: Option<Bar>) -> Self {
+        if let State::Top(top_rows) = self.state {
+            self.state = State::Top(top_rows.sharing(bar));
+        }
+        self
     }
 
     pub fn push(&mut self, frame: &Frame) -> Result<(), ScanInvalid> {
@@ -40,9 +67,19 @@ impl Merger {
             return Err(ScanInvalid("a frame has other columns than were asked for"));
         }
         match &mut self.state {
-            State::Rows(rows) => rows.extend_from(frame, 0..frame.len()),
+            State::Rows(rows) => rows.append(frame),
             State::Top(top_rows) => top_rows.push(frame),
-            State::Aggregate(groups) => groups.push(frame),
+            State::Aggregate(groups) => {
+                if let Some(Apart { keys, rows }) = self.apart.as_deref_mut() {
+                    keys.slots_of(frame);
+                    if keys.len() == rows.len() + frame.len() {
+                        rows.append(frame);
+                        return Ok(());
+                    }
+                }
+                self.apart.take().map(|apart| apart.rows).inspect(|rows| groups.push(rows));
+                groups.push(frame);
+            }
         }
         Ok(())
     }
@@ -50,7 +87,7 @@ impl Merger {
     /// The number of groups held; 0 for other outputs.
     pub fn groups(&self) -> usize {
         match &self.state {
-            State::Aggregate(groups) => groups.len(),
+            State::Aggregate(groups) => groups.len() + self.apart.as_ref().map_or(0, |it| it.rows.len()),
             State::Rows(_) | State::Top(_) => 0,
         }
     }
@@ -60,7 +97,7 @@ impl Merger {
         match &self.state {
             State::Rows(rows) => rows.bytes(),
             State::Top(top_rows) => top_rows.bytes(),
-            State::Aggregate(groups) => groups.bytes(),
+            State::Aggregate(groups) => groups.bytes() + self.apart.as_ref().map_or(0, |it| it.rows.bytes()),
         }
     }
 
@@ -68,7 +105,7 @@ impl Merger {
         match self.state {
             State::Rows(rows) => rows,
             State::Top(top_rows) => top_rows.finish(),
-            State::Aggregate(groups) => groups.finish(),
+            State::Aggregate(groups) => self.apart.map_or_else(|| groups.finish(), |it| it.rows),
         }
     }
 }

@@ -4,7 +4,7 @@ use windlass_base::{ColumnId, ColumnKind, RollupId, TableId};
 
 use std::cmp::Ordering;
 
-use crate::{Formula, MAX_FORMULAS, Moments, Predicate};
+use crate::{Formula, MAX_FORMULAS, Measure, Moments, Predicate};
 
 /// A read of one table.
 #[derive(Clone, Debug, PartialEq)]
@@ -94,6 +94,15 @@ pub enum Aggregate {
         column: Column,
         by_point: bool,
     },
+    /// Divides each group by the value of a field or a formula, and gives that value. Floats are told apart by their bits.
+    /// Sent from the level of `PUSHED_SCANS`, like those below.
+    Key(Column),
+    /// The [`crate::Distinct`] values of a number, as text.
+    Distinct(Column),
+    /// The [`crate::Sketch`] of a float, as text.
+    Sketch(Column),
+    /// The [`crate::Piece`]s of a number, as text. Unlike stretches, they know of dips, steps and gaps.
+    Pieces(Column, Measure),
 }
 
 /// An aggregate of one column. Each skips NULLs, and is NULL if nothing is left, unless it says
@@ -191,6 +200,11 @@ impl Output {
         matches!(self, Self::Aggregate { aggregates, .. } if aggregates.iter().any(by_point))
     }
 
+    /// Whether it groups by a field or a formula.
+    pub fn has_keys(&self) -> bool {
+        matches!(self, Self::Aggregate { aggregates, .. } if aggregates.iter().any(|it| matches!(it, Aggregate::Key(_))))
+    }
+
     /// The kinds of a frame's vectors, in order.
     pub fn kinds(&self) -> Vec<ColumnKind> {
         match self {
@@ -216,8 +230,10 @@ impl Aggregate {
                 ColumnKind::Integer
             }
             Self::Of(Function::FloatSum, _) | Self::Moments(..) => ColumnKind::Float,
-            Self::Course { .. } => ColumnKind::String,
-            Self::Of(_, column) => column.kind,
+            Self::Course { .. } | Self::Distinct(_) | Self::Sketch(_) | Self::Pieces(..) => {
+                ColumnKind::String
+            }
+            Self::Of(_, column) | Self::Key(column) => column.kind,
         }
     }
 
@@ -234,7 +250,12 @@ impl Aggregate {
 
     pub fn inputs(&self) -> impl Iterator<Item = Column> + use<> {
         let inputs = match *self {
-            Self::Of(_, column) | Self::Course { column, .. } => [Some(column), None],
+            Self::Of(_, column)
+            | Self::Course { column, .. }
+            | Self::Key(column)
+            | Self::Distinct(column)
+            | Self::Sketch(column)
+            | Self::Pieces(column, _) => [Some(column), None],
             Self::Moments(x, y) => [Some(x), Some(y)],
             Self::CountRows | Self::MinTime | Self::MaxTime => [None, None],
         };
@@ -243,10 +264,13 @@ impl Aggregate {
 
     fn sums_non_number(&self) -> bool {
         match self {
-            Self::Of(Function::Sum | Function::FloatSum, column) | Self::Course { column, .. } => {
-                !column.is_number()
+            Self::Of(Function::Sum | Function::FloatSum, column)
+            | Self::Course { column, .. }
+            | Self::Distinct(column)
+            | Self::Pieces(column, _) => !column.is_number(),
+            Self::Moments(..) | Self::Sketch(_) => {
+                self.inputs().any(|column| column.kind != ColumnKind::Float)
             }
-            Self::Moments(..) => self.inputs().any(|column| column.kind != ColumnKind::Float),
             _ => false,
         }
     }

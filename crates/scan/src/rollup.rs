@@ -40,7 +40,11 @@ impl Scan {
                     return Err(Inexact::Formula);
                 }
                 Aggregate::Moments(x, y) if x != y => return Err(Inexact::TwoFields),
-                Aggregate::Course { by_point: true, .. } => return Err(Inexact::Rows),
+                Aggregate::Course { by_point: true, .. }
+                | Aggregate::Key(_)
+                | Aggregate::Distinct(_)
+                | Aggregate::Sketch(_)
+                | Aggregate::Pieces(..) => return Err(Inexact::Rows),
                 _ => {}
             }
         }

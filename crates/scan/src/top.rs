@@ -1,13 +1,21 @@
 //! The first rows in some order, kept in bounded memory.
 
 use std::cmp::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use windlass_base::ColumnKind;
+use windlass_base::cpu::vectorised;
 
-use crate::{Datum, Frame, SortKey, Top};
+use crate::{Datum, Frame, SortKey, Top, rank};
 
 /// Rows that wait to be sorted may take this much, and a quarter of what the kept rows do.
 const WAITING_BYTES: usize = 4 << 20;
+
+/// What the lists of one scan's slices share: the best score that a full one has ended with. No row below it can be
+/// among the first of them all.
+#[derive(Clone, Debug, Default)]
+pub struct Bar(Arc<AtomicU64>);
 
 /// The result of an [`crate::Output::Top`] while it is being computed.
 #[derive(Debug)]
@@ -21,6 +29,7 @@ pub struct TopRows {
     full: bool,
     /// The size of `rows` when they were last cut.
     kept_bytes: usize,
+    bar: Option<Bar>,
 }
 
 impl TopRows {
@@ -38,6 +47,56 @@ impl TopRows {
             rows,
             full: false,
             kept_bytes: 0,
+            bar: None,
+        }
+    }
+
+    /// One of several lists of different rows, which will be merged. It may end with fewer rows than its limit.
+    #[must_use]
+    pub fn sharing(self, bar: Option<Bar>) -> Self {
+        Self { bar, ..self }
+    }
+
+    /// Higher for a number that comes sooner in the result.
+    #[inline(always)]
+    fn score(&self, word: u64) -> u64 {
+        rank(self.key_kind, word) ^ if self.descending { 0 } else { u64::MAX }
+    }
+
+    #[inline]
+    fn least_score(&self) -> u64 {
+        self.bar.as_ref().map_or(0, |bar| bar.0.load(Relaxed))
+    }
+
+    /// The positions of those of `words`, which are sort keys, that it [admits](Self::admits).
+    pub fn admitted(&self, words: &[u64]) -> Vec<u32> {
+        const BLOCK: usize = 32;
+        let (least, mut found) = (self.least_score(), Vec::new());
+        vectorised(
+            words.len(),
+            #[inline(always)]
+            || {
+                for (start, block) in (0..).step_by(BLOCK).zip(words.chunks(BLOCK)) {
+                    let mut has_any = false;
+                    for &word in block {
+                        has_any |= self.score(word) >= least;
+                    }
+                    if has_any {
+                        let admitted =
+                            (start..).zip(block).filter(|(_, word)| self.admits(Datum::Word(**word)));
+                        found.extend(admitted.map(|(position, _)| position));
+                    }
+                }
+            },
+        );
+        found
+    }
+
+    fn raise_bar(&self) {
+        if let Some(bar) = self.bar.as_ref().filter(|_| self.full && self.limit > 0)
+            && let Datum::Word(word) = self.key_of(&self.rows, self.limit - 1)
+        {
+            bar.0.fetch_max(self.score(word), Relaxed);
         }
     }
 
@@ -54,7 +113,9 @@ impl TopRows {
     /// False if a row with this sort key cannot improve the result. A time is given as a word.
     #[inline]
     pub fn admits(&self, key: Datum<'_>) -> bool {
-        self.limit > 0 && (!self.full || self.order(key, self.key_of(&self.rows, self.limit - 1)).is_lt())
+        self.limit > 0
+            && !matches!(key, Datum::Word(word) if self.score(word) < self.least_score())
+            && (!self.full || self.order(key, self.key_of(&self.rows, self.limit - 1)).is_lt())
     }
 
     /// The order of two sort keys in the result.
@@ -81,6 +142,7 @@ impl TopRows {
         };
         if !admitted.is_empty() && is_due() {
             self.sort_and_cut();
+            self.raise_bar();
         }
     }
 
@@ -89,6 +151,7 @@ impl TopRows {
         if self.limit == 1 && frame.len() == 1 && self.admits(self.key_of(frame, 0)) {
             std::mem::swap(&mut self.rows, frame);
             self.full = true;
+            self.raise_bar();
         } else {
             self.push(frame);
         }
@@ -99,6 +162,7 @@ impl TopRows {
     pub fn finish(mut self) -> Frame {
         if self.rows.len() > 1 {
             self.sort_and_cut();
+            self.raise_bar();
         }
         self.rows
     }

@@ -4,8 +4,8 @@
 use windlass_base::{ColumnKind, DecodeError, Reader, Writer};
 
 use crate::{
-    Aggregate, Column, Comparison, Formula, Frame, Function, Literal, MAX_PREDICATE_DEPTH, Operation, Output,
-    Predicate, Scan, SortKey, Step, Test, Texts, TimeBucket, TimeRange, Top, Vector,
+    Aggregate, Column, Comparison, Formula, Frame, Function, Literal, MAX_PREDICATE_DEPTH, Measure,
+    Operation, Output, Predicate, Rule, Scan, SortKey, Step, Test, Texts, TimeBucket, TimeRange, Top, Vector,
 };
 
 type Result<T> = std::result::Result<T, DecodeError>;
@@ -21,10 +21,14 @@ const FUNCTIONS: [Function; 11] = {
     [Count, Sum, FloatSum, Min, Max, MinAt, MaxAt, First, Last, FirstRow, LastRow]
 };
 
+/// Likewise for a rule.
+const RULES: [Rule; 3] = [Rule::Rise, Rule::Line, Rule::Step];
 /// An operation's code is its position here.
-const OPERATIONS: [Operation; 10] = {
-    use Operation::{Abs, Add, Ceil, Divide, Floor, Multiply, Negate, Order, Power, Subtract};
-    [Add, Subtract, Multiply, Divide, Power, Order, Negate, Abs, Floor, Ceil]
+const OPERATIONS: [Operation; 13] = {
+    use Operation::{
+        Abs, Add, Ceil, Divide, Floor, Multiply, Negate, Order, Power, Root, Round, Subtract, Truncate,
+    };
+    [Add, Subtract, Multiply, Divide, Power, Order, Negate, Abs, Floor, Ceil, Round, Truncate, Root]
 };
 /// Stands in the place of an output's code, before formulas and then the output.
 const WITH_FORMULAS: u8 = 3;
@@ -245,6 +249,10 @@ fn output(reader: &mut Reader<'_>, code: u8) -> Result<Output> {
 }
 
 fn put_aggregate(out: &mut Vec<u8>, aggregate: &Aggregate) {
+    let of_column = |out: &mut Vec<u8>, code, column| {
+        out.put_u8(code);
+        put_column(out, column);
+    };
     match aggregate {
         Aggregate::CountRows => out.put_u8(0),
         Aggregate::MinTime => out.put_u8(1),
@@ -264,6 +272,14 @@ fn put_aggregate(out: &mut Vec<u8>, aggregate: &Aggregate) {
             put_column(out, column);
             out.put_bool(*by_point);
         }
+        Aggregate::Key(column) => of_column(out, 6, column),
+        Aggregate::Distinct(column) => of_column(out, 7, column),
+        Aggregate::Sketch(column) => of_column(out, 8, column),
+        Aggregate::Pieces(column, Measure { rule, max_gap }) => {
+            of_column(out, 9, column);
+            put_code(out, &RULES, *rule);
+            out.put_option(*max_gap, Vec::put_varint);
+        }
     }
 }
 
@@ -275,6 +291,13 @@ fn aggregate(reader: &mut Reader<'_>) -> Result<Aggregate> {
         3 => Aggregate::Of(code(reader, &FUNCTIONS)?, column(reader)?),
         4 => Aggregate::Moments(column(reader)?, column(reader)?),
         5 => Aggregate::Course { column: column(reader)?, by_point: reader.bool()? },
+        6 => Aggregate::Key(column(reader)?),
+        7 => Aggregate::Distinct(column(reader)?),
+        8 => Aggregate::Sketch(column(reader)?),
+        9 => Aggregate::Pieces(
+            column(reader)?,
+            Measure { rule: code(reader, &RULES)?, max_gap: reader.option(Reader::varint)? },
+        ),
         _ => return Err(DecodeError("unknown aggregate")),
     })
 }

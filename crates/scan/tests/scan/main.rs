@@ -1,5 +1,7 @@
 //! The wire forms. What scans mean is tested with the engine that runs them.
 
+mod pushed;
+
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use windlass_base::{ColumnId, ColumnKind, DecodeError, Reader, TableId};
@@ -158,7 +160,7 @@ fn mutated_messages_are_refused_or_can_be_merged() {
         }
         bytes
     };
-    for scan in scans().iter().cycle().take(rounds) {
+    for scan in scans().iter().chain([&pushed::scan()]).cycle().take(rounds) {
         let Ok(scan) = decoded(&mutated(encoded(scan, Scan::encode)), Scan::decode) else { continue };
         let mut merger = Merger::new(&scan.output);
         for _ in 0..3 {

@@ -1,13 +1,15 @@
 //! The sink that aggregates: it reduces each bucket's rows to one state and hands that to [`Groups`].
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use windlass_base::{ColumnId, ColumnKind, DecodeError};
 use windlass_scan::{
-    Aggregate, Column, Datum, Frame, Function, Groups, Moments, Slot, Stretch, TagGroup, TimeBucket,
+    Aggregate, Column, Datum, Frame, Function, Groups, Measure, Moments, Slot, Stretch, TagGroup, TimeBucket,
     TimeRange, as_float,
 };
 
+use super::keyed::Keyed;
 use super::rollup::window_at;
 use super::view::{StoredChunk, View, in_common};
 use super::walk::Sink;
@@ -21,6 +23,8 @@ pub struct AggregateSink<'a> {
     bucket: Option<TimeBucket>,
     aggregates: &'a [Aggregate],
     groups: Groups,
+    /// If some aggregates are keys.
+    keyed: Option<Keyed<'a>>,
     /// Of the current series, once it is known to have rows.
     tag_group: Option<TagGroup>,
     /// The rows in view, by bucket.
@@ -42,6 +46,10 @@ impl<'a> AggregateSink<'a> {
             bucket,
             aggregates,
             groups,
+            keyed: aggregates
+                .iter()
+                .any(|it| matches!(it, Aggregate::Key(_)))
+                .then(|| Keyed::new(aggregates)),
             tag_group: None,
             spans: Vec::new(),
             spans_group: None,
@@ -147,6 +155,24 @@ impl<'a> AggregateSink<'a> {
         }
     }
 
+    /// No rollup has these, so the scan reads all of a series.
+    fn take_pieces(&mut self, index: usize, measure: Measure, view: &View<'_>, column: usize) {
+        let (cells, all) = (view.cells(column), view.times());
+        let times: Cow<[_]> = match cells.rows.len() == all.len() {
+            true => all.into(),
+            false => cells.rows.iter().map(|&row| all[row as usize]).collect(),
+        };
+        let floats: Cow<[_]> = match cells.kind {
+            ColumnKind::Float => cells.words[..].into(),
+            kind => cells.words.iter().map(|&word| as_float(kind, word).to_bits()).collect(),
+        };
+        for (slot, _, values) in with_values(&self.spans, &cells.rows) {
+            if let Some(piece) = measure.of_words(&times[values.clone()], &floats[values]) {
+                self.groups.add_piece(slot, index, piece, Some(self.series));
+            }
+        }
+    }
+
     /// Takes a chunk unread, if it lies in one bucket and `state_of` has a state for each aggregate.
     #[inline]
     pub fn take_chunk(
@@ -229,17 +255,20 @@ impl Sink for AggregateSink<'_> {
                 (Aggregate::Of(function, column), Some(input)) => view
                     .statistics(at, input)?
                     .and_then(|statistics| from_statistics(function, column, statistics)),
-                (Aggregate::Moments(..) | Aggregate::Course { .. }, _) => None,
+                (Aggregate::CountRows, _) => Some(Some(chunk.rows.into())),
                 (Aggregate::MinTime, _) => Some(Some(chunk.time.min as u64)),
                 (Aggregate::MaxTime, _) => Some(Some(chunk.time.max as u64)),
-                _ => Some(Some(chunk.rows.into())),
+                _ => None,
             })
         };
-        Ok(whole && self.take_chunk(view, at, state_of)?)
+        Ok(whole && self.keyed.is_none() && self.take_chunk(view, at, state_of)?)
     }
 
     fn take(&mut self, view: &mut View<'_>) -> Result<(), DecodeError> {
         self.find_spans(view);
+        if let Some(keyed) = &mut self.keyed {
+            return keyed.take(&mut self.groups, &self.spans, view);
+        }
         for (index, (aggregate, input)) in self.aggregates.iter().zip(&view.query.inputs).enumerate() {
             if let (Aggregate::Of(function, _), Some(column)) = (*aggregate, *input) {
                 view.load(column)?;
@@ -249,6 +278,19 @@ impl Sink for AggregateSink<'_> {
             if let (Aggregate::Course { by_point, .. }, Some(column)) = (*aggregate, *input) {
                 view.load(column)?;
                 self.take_course(index, by_point, view, column);
+                continue;
+            }
+            if let (Aggregate::Distinct(_) | Aggregate::Sketch(_), Some(column)) = (*aggregate, *input) {
+                view.load(column)?;
+                let cells = view.cells(column);
+                for (slot, _, values) in with_values(&self.spans, &cells.rows) {
+                    self.groups.add_words(slot, index, &cells.words[values]);
+                }
+                continue;
+            }
+            if let (Aggregate::Pieces(_, measure), Some(column)) = (*aggregate, *input) {
+                view.load(column)?;
+                self.take_pieces(index, measure, view, column);
                 continue;
             }
             if let Aggregate::Moments(x, y) = *aggregate {
@@ -278,7 +320,8 @@ impl Sink for AggregateSink<'_> {
         Ok(())
     }
 
-    fn finish(self) -> Frame {
+    fn finish(mut self) -> Frame {
+        self.keyed.into_iter().for_each(|keyed| keyed.finish(&mut self.groups));
         self.groups.finish()
     }
 }

@@ -13,6 +13,7 @@ mod cost;
 mod filter;
 mod horizon;
 mod job;
+mod keyed;
 mod pages;
 mod plan;
 mod query;
@@ -210,7 +211,9 @@ impl Execution {
             if self.passes_through || (self.merger.is_none() && self.is_drained()) {
                 return Ok(Some(frame));
             }
-            let merger = self.merger.get_or_insert_with(|| Merger::new(&self.planner.query.output));
+            let query = &self.planner.query;
+            let merger =
+                self.merger.get_or_insert_with(|| Merger::new(&query.output).sharing(query.bar.clone()));
             let groups_before = merger.groups();
             merger.push(&frame).expect("a slice's frame has its scan's shape");
             // Slices that share no groups, as when each series is one, gain nothing from being merged.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use windlass_base::{ColumnId, HashMap, TableId};
 use windlass_batch::Places;
-use windlass_scan::{Column, Formula, Output, Predicate, Scan, TimeRange, Top};
+use windlass_scan::{Bar, Column, Formula, Output, Predicate, Scan, SortKey, TimeRange, Top};
 
 use super::rollup::{Role, Windows, reaches};
 use super::source::chunks_in;
@@ -24,6 +24,8 @@ pub struct Query {
     /// The filters that must look at each row.
     pub filters: Vec<Predicate>,
     pub output: Output,
+    /// Of a top list by a column. One by time has rounds instead.
+    pub bar: Option<Bar>,
     pub formulas: Vec<Formula>,
     /// The most values that one slice may put in a frame of rows, unless that is a single row.
     pub frame_values: usize,
@@ -70,6 +72,7 @@ impl Query {
             windows: None,
             role: Role::Answer,
             filters,
+            bar: matches!(&output, Output::Top(top) if top.key != SortKey::Time).then(Bar::default),
             output,
             formulas,
             frame_values,

@@ -108,7 +108,12 @@ impl TopSink {
             SortKey::Time => None,
             SortKey::Column { index, .. } => query.inputs[index as usize],
         };
-        Self { top_rows: TopRows::new(top), limit: top.limit as usize, key, rows: RowsSink::new(query) }
+        Self {
+            top_rows: TopRows::new(top).sharing(query.bar.clone()),
+            limit: top.limit as usize,
+            key,
+            rows: RowsSink::new(query),
+        }
     }
 }
 
@@ -134,8 +139,12 @@ impl Sink for TopSink {
             Some(key) => view.cells(key).at_row(row),
             None => Datum::Word(view.times()[row as usize] as u64),
         };
-        let mut admitted: Vec<u32> =
-            (0..view.times().len() as u32).filter(|&row| self.top_rows.admits(key_of(row))).collect();
+        let mut admitted = match self.key.map(|key| view.cells(key)) {
+            Some(keys) if keys.rows.len() == view.times().len() && !keys.is_text() => {
+                self.top_rows.admitted(&keys.words)
+            }
+            _ => (0..view.times().len() as u32).filter(|&row| self.top_rows.admits(key_of(row))).collect(),
+        };
         if admitted.is_empty() {
             return Ok(());
         }

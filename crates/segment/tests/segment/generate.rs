@@ -271,3 +271,15 @@ impl Generator {
         Scan { table: self.table(), time, filters, output: self.output(), formulas: Vec::new(), rollup: None }
     }
 }
+
+/// An aggregate scan again, with sets and sketches of its inputs, and grouped by some of them.
+pub fn pushed(scan: &Scan) -> Option<Scan> {
+    let mut scan = scan.clone();
+    let Output::Aggregate { aggregates, .. } = &mut scan.output else { return None };
+    let inputs = Vec::from_iter(aggregates.iter().flat_map(Aggregate::inputs));
+    aggregates.extend(inputs.iter().filter(|it| it.is_number()).map(|&it| Aggregate::Distinct(it)));
+    aggregates
+        .extend(inputs.iter().filter(|it| it.kind == ColumnKind::Float).map(|&it| Aggregate::Sketch(it)));
+    aggregates.splice(..0, inputs.into_iter().skip(1).map(Aggregate::Key));
+    Some(scan)
+}

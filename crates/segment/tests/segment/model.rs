@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use windlass_base::{ColumnId, ColumnKind, TableId};
 use windlass_batch::{Rows, SeriesKey, Value};
 use windlass_scan::{
-    Aggregate, Column, Comparison, Datum, Frame, Function, Literal, Output, Predicate, Scan, SortKey, Test,
-    Top,
+    Aggregate, Column, Comparison, Datum, Distinct, Frame, Function, Literal, Output, Predicate, Scan,
+    Sketch, SortKey, Test, Top,
 };
 use windlass_segment::{Delete, Erasures};
 
@@ -116,7 +116,19 @@ fn aggregate(rows: &[&Row], aggregate: &Aggregate) -> Vec<(Cell, f64)> {
         Aggregate::MinTime => return whole(rows.iter().map(|row| row.0).min().unwrap()),
         Aggregate::MaxTime => return whole(rows.iter().map(|row| row.0).max().unwrap()),
         Aggregate::Of(function, column) => (function, column),
-        Aggregate::Moments(..) | Aggregate::Course { .. } => {
+        Aggregate::Key(_) => return Vec::new(),
+        Aggregate::Distinct(column) | Aggregate::Sketch(column) => {
+            let values = rows.iter().map(|row| get(row, column.id)).filter(|cell| *cell != Cell::Null);
+            let (mut set, mut sketch) = (Distinct::default(), Sketch::default());
+            let word =
+                |cell| if let Cell::Whole(whole) = cell { whole as u64 } else { cell.number().to_bits() };
+            set.add(column.kind, &Vec::from_iter(values.clone().map(word)));
+            sketch.add(values.map(|cell| cell.number()));
+            let text =
+                if let Aggregate::Distinct(_) = aggregate { set.to_text() } else { sketch.into_text() };
+            return vec![(Cell::Text(text), 0.0)];
+        }
+        Aggregate::Moments(..) | Aggregate::Course { .. } | Aggregate::Pieces(..) => {
             unreachable!("the tests of SQL compare these with their own")
         }
     };
@@ -216,7 +228,10 @@ impl Model {
                     });
                     let key =
                         [Cell::Whole(start)].into_iter().chain(group_by.iter().map(|&tag| get(row, tag)));
-                    groups.entry(key.collect()).or_default().push(row);
+                    let fields = aggregates.iter().map_while(|it| {
+                        if let Aggregate::Key(field) = it { Some(get(row, field.id)) } else { None }
+                    });
+                    groups.entry(key.chain(fields).collect()).or_default().push(row);
                 }
                 assert_eq!(frame.len(), groups.len(), "{scan:?}");
                 for (found, (key, rows)) in sorted(cells(frame)).iter().zip(groups) {

@@ -141,7 +141,8 @@ impl History {
                     self.shard.compact(Effort::Routine).await;
                 }
                 _ => {
-                    for scan in [(); 3].map(|()| self.generator.scan()) {
+                    let scans = [(); 3].map(|()| self.generator.scan());
+                    for scan in scans.clone().into_iter().chain(crate::generate::pushed(&scans[0])) {
                         self.check(&scan).await;
                     }
                 }

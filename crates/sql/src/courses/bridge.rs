@@ -17,7 +17,7 @@ use windlass_scan::TimeBucket;
 use super::calendar::{Calendar, Numbers};
 use super::call::{Call, Total};
 use super::node::{Role, Spec};
-use super::piece::{Piece, Point, Rule};
+use super::piece::{Piece, Point, Rule, end_of};
 use crate::operator::Batches;
 use crate::{guard, overlapping_series};
 
@@ -191,7 +191,7 @@ impl Joiner {
             return Err(overlapping_series(call.course.name()).into());
         }
         let [after, before] = outside;
-        let (after, mut last) = (Piece::end_of(after, false)?, Piece::end_of(before, true)?);
+        let (after, mut last) = (end_of(after, false)?, end_of(before, true)?);
         for &(piece, period) in &own {
             if let Some(last) = last {
                 self.share([last, piece.first], course, call, output)?;

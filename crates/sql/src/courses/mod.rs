@@ -29,7 +29,7 @@ mod rewrite;
 
 pub(crate) use call::{Course, MAX_GAP, span};
 pub(crate) use node::Bridge;
-pub(crate) use piece::{Measure, Piece, Point, Rule, sort};
+pub(crate) use piece::{Measure, Piece, Point, Rule, end_of, sort};
 pub(crate) use pieces::Want;
 pub(crate) use range::with_range;
 pub(crate) use rewrite::rewrite;

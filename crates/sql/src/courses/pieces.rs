@@ -13,7 +13,7 @@ use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Sign
 use windlass_scan::TimeBucket;
 
 use super::Course;
-use super::piece::{Measure, Piece, Point, sort};
+use super::piece::{Measure, Piece, Point, keep_end, sort};
 
 /// What such an aggregate makes of a group's values and times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -148,7 +148,7 @@ impl Accumulator for Points {
         let points = pairs.filter_map(|(time, value)| time.zip(value));
         self.points.extend(points);
         if let Keep::End { last } = self.keep {
-            Piece::keep_end(&mut self.points, last);
+            keep_end(&mut self.points, last);
             // One row comes once for each field that it is the last to have.
             self.points.dedup();
         }

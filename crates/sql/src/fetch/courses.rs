@@ -16,7 +16,7 @@ use windlass_scan::{
 };
 
 use super::{Fetch, merge};
-use crate::courses::{Course, Measure, Piece, Point, Rule, Want, sort};
+use crate::courses::{Course, Measure, Piece, Point, Rule, Want, end_of, sort};
 use crate::rollup::needs_expired_rows;
 use crate::session::{Session, unsettled};
 use crate::{Result, guard, overlapping_series};
@@ -118,7 +118,7 @@ pub(super) fn check_ends(fetch: &Fetch, series: &Frame) -> Result<()> {
             (0..series.len()).filter_map(|row| Some((slots[row], followed.point(vectors, row)?))).collect();
         points.sort_by_key(|point| point.0);
         for group in points.chunk_by(|one, next| one.0 == next.0) {
-            Piece::end_of(group.iter().map(|point| point.1).collect(), last)?;
+            end_of(group.iter().map(|point| point.1).collect(), last)?;
         }
     }
     Ok(())

@@ -11,10 +11,7 @@ use serde_json::Value;
 use windlass_base::{ClusterId, ColumnId, ColumnKind, DatabaseId, Env, TableId};
 use windlass_catalog::records::TOKEN;
 use windlass_catalog::{Catalog, Change, Draft, Entry, NodeInfo, TableSchema};
-use windlass_scan::{
-    Aggregate, Column, Datum, Formula, Frame, Function, Groups, Merger, Moments, Output, Scan, Stretch, Top,
-    as_float,
-};
+use windlass_scan::{Aggregate, Column, Datum, Formula, Frame, Groups, Merger, Output, Scan, Top};
 use windlass_sql::{Body, Engine, Error, Format, Frames, Limits, Request, Result, SegmentInfo, Source, View};
 
 /// 2025-03-01T00:00:00Z, which is also the time at which a seeded environment starts.
@@ -278,43 +275,20 @@ fn answer<'a>(output: &Output, rows: impl Iterator<Item = &'a Row>) -> Frame {
             let mut groups = Groups::new(group_by.len(), aggregates);
             for row in rows {
                 let group = groups.tag_group(group_by.iter().map(|&tag| row.get(Column::tag(tag))));
-                let slot = groups.slot(group, bucket.map_or(0, |bucket| bucket.containing(row.time).min));
-                for (index, aggregate) in aggregates.iter().enumerate() {
-                    match aggregate {
-                        Aggregate::Moments(x, y) => {
-                            if let (Datum::Word(x), Datum::Word(y)) = (row.get(*x), row.get(*y)) {
-                                groups.merge_moments(slot, index, Moments::of_words(&[x], &[y]));
-                            }
-                        }
-                        Aggregate::Course { column, .. } => {
-                            if let Datum::Word(word) = row.get(*column) {
-                                let point = Stretch::of_point(row.time, as_float(column.kind, word));
-                                groups.add_stretch(slot, index, point, None);
-                            }
-                        }
-                        _ => groups.update(slot, index, state_of(row, *aggregate), row.time),
-                    }
+                let mut slot =
+                    [groups.slot(group, bucket.map_or(0, |bucket| bucket.containing(row.time).min))];
+                let keys = aggregates
+                    .iter()
+                    .filter(|it| matches!(it, Aggregate::Key(_)))
+                    .flat_map(Aggregate::inputs);
+                for (key, column) in keys.enumerate() {
+                    let word = groups.word_of(key, row.get(column));
+                    groups.divide(key, &mut slot, [word].into_iter());
                 }
+                (0..aggregates.len())
+                    .for_each(|index| groups.add_row(slot[0], index, row.time, |it| row.get(it)));
             }
             groups.finish()
         }
-    }
-}
-
-fn state_of(row: &Row, aggregate: Aggregate) -> Datum<'_> {
-    match aggregate {
-        Aggregate::Moments(..) | Aggregate::Course { .. } => unreachable!("it is not one value"),
-        Aggregate::CountRows => Datum::Word(1),
-        Aggregate::MinTime | Aggregate::MaxTime => Datum::Word(row.time as u64),
-        Aggregate::Of(function, column) => match (function, column.kind, row.get(column)) {
-            (Function::Count, _, value) => Datum::Word((value != Datum::Null).into()),
-            (Function::FloatSum, ColumnKind::Integer, Datum::Word(word)) => {
-                Datum::Word((word as i64 as f64).to_bits())
-            }
-            (Function::FloatSum, ColumnKind::Unsigned, Datum::Word(word)) => {
-                Datum::Word((word as f64).to_bits())
-            }
-            (_, _, value) => value,
-        },
     }
 }

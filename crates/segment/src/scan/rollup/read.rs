@@ -68,6 +68,9 @@ fn states(aggregate: Aggregate) -> &'static [State] {
         Aggregate::Moments(..) => &[Count, Sum, Wraps, Spread],
         Aggregate::Course { .. } => &[Count, Sum, Wraps, First, FirstAt, Last, LastAt, Resets, Area],
         Aggregate::CountRows | Aggregate::MinTime | Aggregate::MaxTime => &[],
+        Aggregate::Key(_) | Aggregate::Distinct(_) | Aggregate::Sketch(_) | Aggregate::Pieces(..) => {
+            unreachable!("it fits no rollup")
+        }
     }
 }
 
