@@ -2,7 +2,7 @@
 //!
 //! DataFusion holds the left side, and has no row counts to put the smaller one there. So both sides are read
 //! in step until one ends, and the join is turned round if that is the right one. A side that has ended may
-//! also turn out to suit a [`Lookup`].
+//! also turn out to suit [one of our own](runs::join).
 
 use std::sync::Arc;
 
@@ -18,15 +18,13 @@ use parking_lot::Mutex;
 
 use super::physical::execute;
 use super::room::Room;
-use super::runs::Lookup;
+use super::runs;
 use crate::guard::{bytes, guard_operators};
 use crate::operator::Operator;
 use crate::session::Session;
 
 /// The right side is read ahead by no more than a query's memory over this. If it is longer, the left is held.
 const READ_AHEAD_SHARE: usize = 16;
-/// Likewise for the keys of a [`Lookup`]. DataFusion's table is slower and smaller.
-const LOOKUP_SHARE: usize = 16;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -80,15 +78,10 @@ async fn start(
         }
     };
     if let Some(held) = ended
-        && let Some(lookup) = Lookup::new(
-            &join,
-            [JoinSide::Left, JoinSide::Right][held],
-            &sides[held].head,
-            memory / LOOKUP_SHARE,
-        )?
+        && let Some(ours) =
+            runs::join(&join, [JoinSide::Left, JoinSide::Right][held], &sides[held].head, memory)?
     {
-        let streamed = sides.swap_remove(1 - held).replay();
-        return execute(guard_operators(lookup.plan(&join, streamed)?)?, &session);
+        return execute(guard_operators(ours(sides.swap_remove(1 - held).replay())?)?, &session);
     }
     // A recursive query runs its join many times, and each must begin with no rows held.
     let join =

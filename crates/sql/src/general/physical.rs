@@ -17,7 +17,7 @@ use tokio::sync::Notify;
 use windlass_catalog::TableSchema;
 use windlass_scan::{Frame, Output};
 
-use super::parts::PartsNode;
+use super::parts::Leaf;
 use super::room::Room;
 use super::scans::ScanNode;
 use super::{joins, runs};
@@ -162,9 +162,9 @@ impl ExtensionPlanner for OurNodes {
         _: &dyn datafusion::catalog::Session,
         _: &PhysicalPlanningContext,
     ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
-        if let Some(PartsNode(parts)) = node.as_any().downcast_ref() {
-            self.tables.lock().extend(parts.tables());
-            return Ok(Some(parts.physical(&self.session)));
+        if let Some(leaf) = node.as_any().downcast_ref::<Leaf>() {
+            self.tables.lock().extend(leaf.tables());
+            return Ok(Some(leaf.physical(&self.session)));
         }
         if let Some(join) = node.as_any().downcast_ref::<runs::AsOf>() {
             return Ok(Some(join.physical(inputs)));

@@ -25,7 +25,8 @@ mod types;
 mod windows;
 
 pub(crate) use functions::guarded_functions;
-pub(crate) use joins::guard_joins;
+pub(crate) use joins::{IN_TIME, guard_joins};
+pub(crate) use needs::row_needs;
 pub use patterns::check_match;
 pub(crate) use patterns::{guard_constant_match, guard_match};
 pub(crate) use planning::{check_width, claim_for_optimising, claim_for_planning};

@@ -59,6 +59,14 @@ pub(super) fn is_join(operator: &dyn ExecutionPlan) -> bool {
     operator.name().ends_with("JoinExec")
 }
 
+/// What `expr` may take for one row, whose columns have these `widths`.
+pub(crate) fn row_needs(expr: &Arc<dyn PhysicalExpr>, widths: &[usize]) -> Result<usize> {
+    let mut needs = Needs::default();
+    needs.add(expr)?;
+    let own: usize = needs.mentions.iter().zip(widths).map(|(times, width)| times * width).sum();
+    Ok(COPIES * own + needs.of_constants())
+}
+
 impl Needs {
     pub fn of(operator: &dyn ExecutionPlan) -> Result<Self> {
         let repeats = match operator.downcast_ref::<UnnestExec>() {
@@ -121,8 +129,12 @@ impl Needs {
             }
             _ => 0,
         };
-        let per_row = COPIES * self.per_row + if self.compiles_patterns { REGEX_BYTES } else { 0 };
-        repeated.saturating_add(COPIES * own + per_row * batch.num_rows())
+        repeated.saturating_add(COPIES * own + self.of_constants() * batch.num_rows())
+    }
+
+    /// For each row.
+    fn of_constants(&self) -> usize {
+        COPIES * self.per_row + if self.compiles_patterns { REGEX_BYTES } else { 0 }
     }
 
     /// What depends on all the rows that the operator has had, now that its `input` gives it `batch`.

@@ -192,6 +192,9 @@ async fn every_route_gives_the_same_answer() {
     assert!(direct * 10 >= count, "only {direct} took the direct route");
 }
 
+const DURING: &str =
+    "a.id = b.id AND a.time >= b.time AND a.time < to_timestamp(to_unixtime(b.time) + 300 * b.n)";
+
 /// Each join is tried with the smaller side on the left and on the right, and with an empty side.
 #[tokio::test]
 async fn a_join_gives_the_same_answer_whichever_side_is_held() {
@@ -221,7 +224,13 @@ async fn a_join_gives_the_same_answer_whichever_side_is_held() {
          SELECT m - 2 FROM r JOIN (SELECT DISTINCT n FROM $B b) ON n = m) SELECT m FROM r"
             .into(),
     ];
-    for on in ["a.site = b.site", "a.n = b.n AND a.u < b.u", "a.n > b.n + 5"] {
+    for on in [
+        "a.site = b.site",
+        "a.n = b.n AND a.u < b.u",
+        "a.n > b.n + 5",
+        DURING,
+        "b.n < a.n AND b.n + b.u::bigint >= a.n - 1 AND a.id <> b.id",
+    ] {
         for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
             shapes.push(format!("SELECT a.id, b.time, a.n, b.u FROM $A a {kind} JOIN $B b ON {on}"));
         }

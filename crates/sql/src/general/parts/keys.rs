@@ -8,6 +8,8 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use windlass_base::{ColumnId, ColumnKind};
 use windlass_scan::{Output, TimeBucket, TimeRange};
 
+use super::leaf::Leaf;
+use super::small::can_be_shared;
 use crate::courses::{Bridge, Want};
 use crate::fetch::Fetch;
 use crate::general::scans::ScanNode;
@@ -19,6 +21,8 @@ const AGGREGATED_BYTES: u64 = 1;
 /// The same for one that keeps its values, and for a sort or a join, which copies them several times.
 const COLLECTED_BYTES: u64 = 8;
 const SORTED_BYTES: u64 = 32;
+/// A side of a join that reads this many times the values of the other streams past it.
+const FAR_LARGER: u64 = 4;
 /// A dashboard asks for fewer, and is not worth sizing up.
 const MANY_BUCKETS: u64 = 2048;
 /// A union of more tables than this has enough scans side by side already.
@@ -52,7 +56,7 @@ pub(super) fn scan_of(plan: &LogicalPlan) -> Option<&ScanNode> {
     extension.node.as_any().downcast_ref()
 }
 
-fn any_node(plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> bool) -> bool {
+pub(super) fn any_node(plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> bool) -> bool {
     test(plan) || plan.inputs().into_iter().any(|input| any_node(input, test))
 }
 
@@ -111,17 +115,30 @@ pub(super) fn holds_only_groups(plan: &LogicalPlan) -> bool {
     })
 }
 
-/// What `plan` holds for each value that `fetch` reads, if that is one of its scans.
-fn bytes_per_value(plan: &LogicalPlan, fetch: &Arc<Fetch>) -> Option<u64> {
+/// What `plan` holds for each value that `fetch` reads, if that is one of its scans. `size` gives the values that a scan
+/// reads, or 0 while that is not known.
+pub(super) fn bytes_per_value(
+    plan: &LogicalPlan,
+    fetch: &Arc<Fetch>,
+    size: &dyn Fn(&Arc<Fetch>) -> u64,
+) -> Option<u64> {
     if let Some(scan) = scan_of(plan) {
         return Arc::ptr_eq(&scan.fetch, fetch).then_some(AGGREGATED_BYTES);
     }
     let inputs = plan.inputs();
-    let (side, below) =
-        (0usize..).zip(&inputs).find_map(|(side, input)| Some((side, bytes_per_value(input, fetch)?)))?;
+    let (side, below) = (0usize..)
+        .zip(&inputs)
+        .find_map(|(side, input)| Some((side, bytes_per_value(input, fetch, size)?)))?;
+    let read = |side: usize| Some(streamed_scans(inputs[side])?.iter().map(size).sum::<u64>());
+    let is_far_larger =
+        || read(side).zip(read(1 - side)).is_some_and(|(own, other)| own > FAR_LARGER * other);
     let own = match plan {
         // It holds the smaller side, and rows stream past what owners have aggregated.
-        LogicalPlan::Join(_) if reads_rows(inputs[side]) && !reads_rows(inputs[1 - side]) => AGGREGATED_BYTES,
+        LogicalPlan::Join(_)
+            if reads_rows(inputs[side]) && (!reads_rows(inputs[1 - side]) || is_far_larger()) =>
+        {
+            AGGREGATED_BYTES
+        }
         LogicalPlan::Window(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => SORTED_BYTES,
         LogicalPlan::Aggregate(aggregate) if aggregate.aggr_expr.iter().any(collects) => COLLECTED_BYTES,
         _ if Bridge::of(plan).is_some() && !reads_rows(plan) => SORTED_BYTES,
@@ -130,12 +147,20 @@ fn bytes_per_value(plan: &LogicalPlan, fetch: &Arc<Fetch>) -> Option<u64> {
     Some(own.max(below))
 }
 
+pub(super) fn has_subquery(node: &LogicalPlan) -> bool {
+    node.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop)).is_ok_and(|end| end == TreeNodeRecursion::Stop)
+}
+
+/// The side of a join that can be divided in any way, since each part has all the rows of the other.
+fn beside_found(plan: &LogicalPlan) -> Option<&LogicalPlan> {
+    let LogicalPlan::Join(join) = plan else { return None };
+    let is_found = |&side: &usize| matches!(Leaf::of(plan.inputs()[side]), Some(Leaf::Found(_)));
+    (0..2).find(is_found).filter(|&side| can_be_shared(join, side)).map(|side| plan.inputs()[1 - side])
+}
+
 /// The most promising first.
 pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
     // Each part would run a subquery again.
-    let has_subquery = |node: &LogicalPlan| {
-        node.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop)).is_ok_and(|end| end == TreeNodeRecursion::Stop)
-    };
     if any_node(plan, &has_subquery) {
         return Vec::new();
     }
@@ -168,7 +193,8 @@ pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
     let is_of_one_kind =
         |scans: &Scans| scans.iter().all(|it| (it.1 == Key::Time) == (scans[0].1 == Key::Time));
     let ways = ways.into_iter().filter(|scans| scans.len() <= MAX_SCANS && is_of_one_kind(scans));
-    let held = |scans: &Scans| scans.iter().filter_map(|(fetch, _)| bytes_per_value(plan, fetch)).collect();
+    let held =
+        |scans: &Scans| scans.iter().filter_map(|(fetch, _)| bytes_per_value(plan, fetch, &|_| 0)).collect();
     let mut ways: Vec<_> = ways.map(|scans| Way { held_bytes: held(&scans), scans }).collect();
     ways.sort_by_key(|way| way.scans[0].1 == Key::Time);
     ways
@@ -183,6 +209,7 @@ fn streamed_scans(plan: &LogicalPlan) -> Option<Vec<Arc<Fetch>>> {
         | LogicalPlan::Union(_) => {
             Some(plan.inputs().into_iter().map(streamed_scans).collect::<Option<Vec<_>>>()?.concat())
         }
+        _ if let Some(side) = beside_found(plan) => streamed_scans(side),
         _ => {
             let fetch = &scan_of(plan)?.fetch;
             matches!(fetch.scan.output, Output::Rows(_)).then(|| vec![fetch.clone()])
@@ -191,7 +218,7 @@ fn streamed_scans(plan: &LogicalPlan) -> Option<Vec<Arc<Fetch>>> {
 }
 
 /// A division of `plan` that puts all the rows with one value of the column `key` in one part.
-fn keeping_together(plan: &LogicalPlan, key: &Expr) -> Option<Scans> {
+pub(super) fn keeping_together(plan: &LogicalPlan, key: &Expr) -> Option<Scans> {
     let Expr::Column(column) = unaliased(key) else { return None };
     let index = plan.schema().maybe_index_of_column(column)?;
     match plan {
@@ -208,6 +235,16 @@ fn keeping_together(plan: &LogicalPlan, key: &Expr) -> Option<Scans> {
         }
         LogicalPlan::Window(window) if partitions_all(&window.window_expr, key) => {
             keeping_together(&window.input, key)
+        }
+        _ if let Some(side) = beside_found(plan) => {
+            let is_inner = matches!(plan, LogicalPlan::Join(join) if join.join_type == JoinType::Inner);
+            let twins = join_keys(plan)
+                .iter()
+                .filter(|(left, right)| is_inner && [left, right].contains(&unaliased(key)));
+            twins
+                .flat_map(|(left, right)| [left, right])
+                .chain([key])
+                .find_map(|key| keeping_together(side, key))
         }
         LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) => {
             // A side's key is NULL, in any part, in the rows that it has no match for.
@@ -252,6 +289,9 @@ fn join_keys(plan: &LogicalPlan) -> &[(Expr, Expr)] {
 }
 
 fn both_sides(join: &LogicalPlan, (left, right): &(Expr, Expr)) -> Option<Scans> {
+    if let Some(side) = beside_found(join) {
+        return keeping_together(side, left).or_else(|| keeping_together(side, right));
+    }
     let [left_input, right_input] = join.inputs()[..] else { return None };
     Some([keeping_together(left_input, left)?, keeping_together(right_input, right)?].concat())
 }

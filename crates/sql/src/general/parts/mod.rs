@@ -17,19 +17,21 @@
 
 mod groups;
 mod keys;
+mod leaf;
 mod node;
 mod sizes;
+mod small;
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Extension, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::Semaphore;
 
+pub(super) use self::leaf::Leaf;
 use self::node::Parts;
-pub(super) use self::node::PartsNode;
 use self::sizes::Spread;
 use crate::Result;
 use crate::session::Session;
@@ -53,8 +55,8 @@ struct Above {
 }
 
 /// Divides the largest pieces of `plan` that read many rows.
-pub(super) async fn divide(plan: LogicalPlan, session: &Session) -> Result<LogicalPlan> {
-    visit(plan, Above::default(), session).await
+pub(super) async fn divide(plan: LogicalPlan, session: &Arc<Session>) -> Result<LogicalPlan> {
+    visit(small::find(plan, session).await?, Above::default(), session).await
 }
 
 fn visit(plan: LogicalPlan, above: Above, session: &Session) -> BoxFuture<'_, Result<LogicalPlan>> {
@@ -65,8 +67,8 @@ fn visit(plan: LogicalPlan, above: Above, session: &Session) -> BoxFuture<'_, Re
         let is_worth_it = above.has_work || !above.may_stop_early && keys::holds_or_filters(&plan);
         let ways = if is_worth_it { keys::ways_to_divide(&plan) } else { Vec::new() };
         let mut best: Option<Parts> = None;
-        for way in ways.into_iter().take(MAX_TRIES) {
-            let Some((spread, values)) = Spread::of(&plan, &way, session).await? else { continue };
+        for mut way in ways.into_iter().take(MAX_TRIES) {
+            let Some((spread, values)) = Spread::of(&plan, &mut way, session).await? else { continue };
             if values < session.engine.limits.values_for_parts {
                 return Ok(plan);
             }
@@ -81,7 +83,7 @@ fn visit(plan: LogicalPlan, above: Above, session: &Session) -> BoxFuture<'_, Re
             }
         }
         if let Some(parts) = best.filter(|parts| parts.shares.len() > 1) {
-            return Ok(LogicalPlan::Extension(Extension { node: Arc::new(PartsNode(Arc::new(parts))) }));
+            return Ok(Leaf::Parts(Arc::new(parts)).plan());
         }
         let mut inputs = Vec::new();
         for input in plan.inputs().into_iter().cloned().collect::<Vec<_>>() {

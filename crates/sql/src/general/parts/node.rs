@@ -1,18 +1,17 @@
 //! The plan node that runs a plan once for each share of its rows.
 
-use std::cmp::Ordering;
 use std::fmt;
-use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
 use datafusion::common::tree_node::Transformed;
-use datafusion::common::{DFSchemaRef, Result};
-use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalNodeCore};
+use datafusion::logical_expr::{Extension, LogicalPlan};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
-use windlass_catalog::TableSchema;
+use windlass_scan::Scan;
 
 use super::keys::{Key, Way, scan_of};
 use super::sizes::Share;
@@ -42,10 +41,6 @@ pub(in crate::general) struct Parts {
 }
 
 impl Parts {
-    pub fn tables(&self) -> impl Iterator<Item = Arc<TableSchema>> {
-        self.way.scans.iter().map(|(fetch, _)| fetch.table.clone())
-    }
-
     pub fn physical(self: &Arc<Self>, session: &Arc<Session>) -> Arc<dyn ExecutionPlan> {
         let (parts, session, schema) = (self.clone(), session.clone(), self.plan.schema().inner().clone());
         let of_thread = move |thread: usize| {
@@ -66,33 +61,43 @@ impl Parts {
     }
 
     async fn start(self: Arc<Self>, part: usize, session: Arc<Session>) -> Result<Batches> {
-        let plan = self.restricted(&self.shares[part])?;
+        let plan = restricted(&self.plan, &|fetch, scan| {
+            let key = self.way.scans.iter().find(|(it, _)| Arc::ptr_eq(it, fetch));
+            self.shares[part].restrict(scan, key.expect("a way divides every scan").1);
+        })?;
         let plan = if self.fits { hold_right_sides(over_whole_partitions(plan)?)? } else { plan };
         let memory = session.engine.limits.query_memory_bytes;
         let room = Arc::new(Room::of_part(self.fits, self.turns.clone(), memory, self.threads));
         let physical = Physical::new(&plan, room.clone(), &session).await?;
         let schema = self.plan.schema().inner().clone();
-        // A physical plan may know more about NULLs than the logical one did.
         let as_planned = move |batch: Result<RecordBatch>| {
             let _until_the_part_ends = &room;
-            let (_, columns, rows) = batch?.into_parts();
-            let options = RecordBatchOptions::new().with_row_count(Some(rows));
-            Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+            as_planned(batch?, &schema)
         };
         Ok(execute(physical.plan, &session)?.map(as_planned).boxed())
     }
+}
 
-    fn restricted(&self, share: &Share) -> Result<LogicalPlan> {
-        let restrict = &mut |node: LogicalPlan| {
-            let Some(ScanNode { fetch, schema }) = scan_of(&node) else { return Ok(Transformed::no(node)) };
-            let key = self.way.scans.iter().find(|(scan, _)| Arc::ptr_eq(scan, fetch));
-            let mut fetch = Fetch::clone(fetch);
-            share.restrict(&mut fetch.scan, key.expect("a way divides every scan").1);
-            let node = Arc::new(ScanNode { fetch: Arc::new(fetch), schema: schema.clone() });
-            Ok(Transformed::yes(LogicalPlan::Extension(Extension { node })))
-        };
-        Ok(upwards(self.plan.clone(), restrict)?.data)
-    }
+/// A physical plan may know more about NULLs than the logical one did.
+pub(super) fn as_planned(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let (_, columns, rows) = batch.into_parts();
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+}
+
+/// `plan` with what `restrict` makes of the scan of each fetch.
+pub(super) fn restricted(
+    plan: &LogicalPlan,
+    restrict: &dyn Fn(&Arc<Fetch>, &mut Scan),
+) -> Result<LogicalPlan> {
+    let replace = &mut |node: LogicalPlan| {
+        let Some(ScanNode { fetch, schema }) = scan_of(&node) else { return Ok(Transformed::no(node)) };
+        let mut own = Fetch::clone(fetch);
+        restrict(fetch, &mut own.scan);
+        let node = Arc::new(ScanNode { fetch: Arc::new(own), schema: schema.clone() });
+        Ok(Transformed::yes(LogicalPlan::Extension(Extension { node })))
+    };
+    Ok(upwards(plan.clone(), replace)?.data)
 }
 
 impl fmt::Display for Parts {
@@ -103,55 +108,5 @@ impl fmt::Display for Parts {
         };
         let plan = self.plan.display_indent().to_string().replace('\n', "\n    ");
         write!(f, "{} by {key}, {} at once, each\n    {plan}", self.shares.len(), self.threads)
-    }
-}
-
-/// Parts in a plan. They are made after optimisation, so nothing gains by finding two of them equal.
-#[derive(Clone, Debug)]
-pub(in crate::general) struct PartsNode(pub Arc<Parts>);
-
-impl PartialEq for PartsNode {
-    fn eq(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.0, &other.0)
-    }
-}
-
-impl Eq for PartsNode {}
-
-impl PartialOrd for PartsNode {
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        (self == other).then_some(Ordering::Equal)
-    }
-}
-
-impl Hash for PartsNode {
-    fn hash<H: Hasher>(&self, state: &mut H) {
-        self.0.shares.len().hash(state);
-    }
-}
-
-impl UserDefinedLogicalNodeCore for PartsNode {
-    fn name(&self) -> &str {
-        "Parts"
-    }
-
-    fn inputs(&self) -> Vec<&LogicalPlan> {
-        Vec::new()
-    }
-
-    fn schema(&self) -> &DFSchemaRef {
-        self.0.plan.schema()
-    }
-
-    fn expressions(&self) -> Vec<Expr> {
-        Vec::new()
-    }
-
-    fn fmt_for_explain(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "Parts: {}", self.0)
-    }
-
-    fn with_exprs_and_inputs(&self, _: Vec<Expr>, _: Vec<LogicalPlan>) -> Result<Self> {
-        Ok(self.clone())
     }
 }

@@ -3,6 +3,7 @@
 //! Owners count rows from their indexes, so this costs little beside reading them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
@@ -13,7 +14,7 @@ use windlass_scan::{
 };
 
 use super::groups::Groups;
-use super::keys::{Key, Way, buckets_in};
+use super::keys::{Key, Way, buckets_in, bytes_per_value};
 use crate::Result;
 use crate::fetch::Fetch;
 use crate::session::Session;
@@ -44,38 +45,27 @@ pub(super) enum Share {
 }
 
 impl Spread {
-    /// Also gives how many values they read. `None` if the key has too many.
-    pub async fn of(plan: &LogicalPlan, way: &Way, session: &Session) -> Result<Option<(Self, u64)>> {
-        let (mut tags, mut time, mut total, mut read) = (BTreeMap::new(), TimeRange::EMPTY, 0, 0);
-        let counts = way
-            .scans
-            .iter()
-            .map(|(fetch, key)| async { session.scan_alike(&fetch.table, &counting(fetch, *key)).await });
+    /// Also gives how many values they read, and tells `way` what is held of them. `None` if the key has too many.
+    pub async fn of(plan: &LogicalPlan, way: &mut Way, session: &Session) -> Result<Option<(Self, u64)>> {
+        let counts = way.scans.iter().map(|(fetch, key)| count(plan, fetch, *key, session));
         let counts = try_join_all(counts.collect::<Vec<_>>()).await?;
-        for ((mut frames, (fetch, _)), bytes) in counts.into_iter().zip(&way.scans).zip(&way.held_bytes) {
-            let (width, groups) = (fetch.picks.len() as u64 + 1, Groups::of(plan, fetch).unwrap_or_default());
-            while let Some(frame) = frames.try_next().await? {
-                let [tag @ .., rows, first, last] = &frame.vectors[..] else { continue };
-                for row in 0..frame.len() {
-                    let span = TimeRange { min: first.words[row] as i64, max: last.words[row] as i64 };
-                    let buckets = rows.words[row].min(groups.bucket.map_or(1, |it| buckets_in(span, it)));
-                    let is_grouped = matches!(fetch.scan.output, Output::Aggregate { .. });
-                    let values = width * if is_grouped { buckets } else { rows.words[row] };
-                    let held = (values * bytes).max(buckets * groups.bytes);
-                    time = time.union(span);
-                    (total, read) = (total + held, read + values);
-                    if let [tag] = tag {
-                        let value =
-                            if let Datum::Text(text) = tag.get(row) { Some(text.to_owned()) } else { None };
-                        *tags.entry(value).or_insert(0) += held;
-                    }
-                }
-                if tags.len() > MAX_KEYS {
-                    return Ok(None);
-                }
+        let Some(counts) = counts.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
+        let read: Vec<u64> = counts.iter().map(|each| each.values().map(|it| it.values).sum()).collect();
+        let size = |fetch: &Arc<Fetch>| {
+            way.scans.iter().position(|it| Arc::ptr_eq(&it.0, fetch)).map_or(0, |at| read[at])
+        };
+        way.held_bytes =
+            way.scans.iter().filter_map(|(fetch, _)| bytes_per_value(plan, fetch, &size)).collect();
+        let (mut tags, mut time, mut total) = (BTreeMap::new(), TimeRange::EMPTY, 0);
+        for (each, bytes) in counts.into_iter().zip(&way.held_bytes) {
+            for (tag, count) in each {
+                let held = (count.values * bytes).max(count.group_bytes);
+                (time, total) = (time.union(count.time), total + held);
+                *tags.entry(tag).or_insert(0) += held;
             }
         }
-        Ok(Some((if way.scans[0].1 == Key::Time { Self::Time(time, total) } else { Self::Tags(tags) }, read)))
+        let spread = if way.scans[0].1 == Key::Time { Self::Time(time, total) } else { Self::Tags(tags) };
+        Ok(Some((spread, read.iter().sum())))
     }
 
     pub fn bytes(&self) -> u64 {
@@ -115,6 +105,47 @@ impl Spread {
         }
         (shares, largest)
     }
+}
+
+/// What one scan reads of one value of a tag.
+#[derive(Default)]
+struct Count {
+    time: TimeRange,
+    values: u64,
+    group_bytes: u64,
+}
+
+/// `None` if the key has too many values.
+async fn count(
+    plan: &LogicalPlan,
+    fetch: &Arc<Fetch>,
+    key: Key,
+    session: &Session,
+) -> Result<Option<BTreeMap<Option<String>, Count>>> {
+    let (width, groups) = (fetch.picks.len() as u64 + 1, Groups::of(plan, fetch).unwrap_or_default());
+    let mut frames = session.scan_alike(&fetch.table, &counting(fetch, key)).await?;
+    let mut counts = BTreeMap::<_, Count>::new();
+    while let Some(frame) = frames.try_next().await? {
+        let [tag @ .., rows, first, last] = &frame.vectors[..] else { continue };
+        for row in 0..frame.len() {
+            let span = TimeRange { min: first.words[row] as i64, max: last.words[row] as i64 };
+            let buckets = rows.words[row].min(groups.bucket.map_or(1, |it| buckets_in(span, it)));
+            let is_grouped = matches!(fetch.scan.output, Output::Aggregate { .. });
+            let tag = if let Some(Datum::Text(text)) = tag.first().map(|it| it.get(row)) {
+                Some(text.into())
+            } else {
+                None
+            };
+            let count = counts.entry(tag).or_default();
+            count.time = count.time.union(span);
+            count.values += width * if is_grouped { buckets } else { rows.words[row] };
+            count.group_bytes += buckets * groups.bytes;
+        }
+        if counts.len() > MAX_KEYS {
+            return Ok(None);
+        }
+    }
+    Ok(Some(counts))
 }
 
 /// Conditions on fields are left out, since owners would have to read the rows for them.

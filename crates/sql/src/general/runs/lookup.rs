@@ -9,21 +9,17 @@ use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, RecordBatchOption
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::{concat_batches, filter, filter_record_batch, take};
 use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
+use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::FilterExecBuilder;
-use datafusion::physical_plan::joins::HashJoinExec;
 use futures::StreamExt;
 use parking_lot::Mutex;
 
-use super::keys::{ABSENT, Keys};
+use super::keys::{ABSENT, KEY_BYTES, Keys};
+use super::sides::{Origin, Sides};
 use super::{Plan, evaluate, with_room_for};
 use crate::guard::{bytes, claim, widest};
 use crate::operator::Operator;
-
-/// What a held key takes, for each of its columns.
-const KEY_BYTES: usize = 96;
 
 /// Which of the streaming side's rows are in the result.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,67 +30,43 @@ enum Kept {
 }
 
 /// The held side of a join.
-pub(in crate::general) struct Lookup {
+pub(super) struct Lookup {
     keys: Keys,
     /// The row at each key's number.
     held: RecordBatch,
     streamed_keys: Vec<Arc<dyn PhysicalExpr>>,
     kept: Kept,
-    /// Whether each column of the result is the held side's, and its index there. Those for the filter are first.
-    columns: Vec<(bool, usize)>,
+    /// Those for the filter are first.
+    columns: Vec<Origin>,
     schema: SchemaRef,
     numbers: Vec<usize>,
 }
 
 impl Lookup {
-    /// `None` unless `join` can run so, with `rows` as the whole of its `side` and `key_bytes` for their keys.
-    pub fn new(join: &Plan, side: JoinSide, rows: &[RecordBatch], key_bytes: usize) -> Result<Option<Self>> {
-        let Some(join) = join.downcast_ref::<HashJoinExec>() else { return Ok(None) };
-        let holds_left = side == JoinSide::Left;
-        let kept = match if holds_left { join.join_type().swap() } else { *join.join_type() } {
+    /// `None` unless the join can run so, with `rows` as the whole of the held side and `key_bytes` for their keys.
+    pub fn new(sides: &Sides, rows: &[RecordBatch], key_bytes: usize) -> Result<Option<Self>> {
+        let kept = match sides.kind {
+            _ if sides.held_keys.is_empty() => return Ok(None),
             JoinType::Inner | JoinType::LeftSemi => Kept::Matched,
-            JoinType::LeftAnti if join.filter().is_none() => Kept::Unmatched,
-            JoinType::Left if join.filter().is_none() => Kept::All,
+            JoinType::LeftAnti if sides.filter.is_none() => Kept::Unmatched,
+            JoinType::Left if sides.filter.is_none() => Kept::All,
             _ => return Ok(None),
         };
-        let (left, right) = (join.left().schema(), join.right().schema());
-        let is_plain = |(one, other): &(Arc<dyn PhysicalExpr>, Arc<dyn PhysicalExpr>)| {
-            let kinds = one.data_type(&left).ok().zip(other.data_type(&right).ok());
-            kinds.is_some_and(|(one, other)| one == other && Keys::can_hold(&one))
-        };
-        if join.null_aware || join.fetch().is_some() || !join.on().iter().all(is_plain) {
-            return Ok(None);
-        }
-        let (left_keys, right_keys): (Vec<_>, Vec<_>) = join.on().iter().cloned().unzip();
-        let (schema, held_keys, streamed_keys) =
-            if holds_left { (&left, left_keys, right_keys) } else { (&right, right_keys, left_keys) };
-        let Some((keys, held)) = index(schema, rows, &held_keys, join.null_equality(), key_bytes)? else {
+        let Some((keys, held)) = index(&sides.held_schema, rows, &sides.held_keys, sides.nulls, key_bytes)?
+        else {
             return Ok(None);
         };
-
-        let first_right = match join.join_type() {
-            JoinType::RightSemi | JoinType::RightAnti => 0,
-            _ => left.fields().len(),
-        };
-        let of_result = |position: usize| {
-            let index = join.projection.as_ref().map_or(position, |picked| picked[position]);
-            index.checked_sub(first_right).map_or((holds_left, index), |index| (!holds_left, index))
-        };
-        let result = join.schema();
-        let tested =
-            join.filter().into_iter().flat_map(|it| it.column_indices().iter().zip(it.schema().fields()));
-        let tested = tested.map(|(column, field)| ((column.side == side, column.index), field.clone()));
-        let (columns, fields): (Vec<_>, Vec<_>) = tested
-            .chain((0..).map(of_result).take(result.fields().len()).zip(result.fields().to_vec()))
-            .unzip();
-        let schema = Arc::new(Schema::new(fields));
+        let fields = sides.filter.iter().flat_map(|it| it.schema().fields()).chain(sides.schema.fields());
+        let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
+        let (streamed_keys, columns) =
+            (sides.streamed_keys.clone(), [&sides.tested[..], &sides.shown].concat());
         Ok(Some(Self { keys, held, streamed_keys, kept, columns, schema, numbers: Vec::new() }))
     }
 
-    /// A plan with the result of `join`, which runs once. `streamed` is its other side.
-    pub fn plan(self, join: &Plan, streamed: Plan) -> Result<Plan> {
-        let added = self.columns.iter().filter(|column| column.0);
-        let row_bytes = added.map(|column| size_of::<u64>() + widest(self.held.column(column.1))).sum();
+    /// A plan with the result of the join, which runs once.
+    pub fn plan(self, sides: &Sides, streamed: Plan) -> Result<Plan> {
+        let added = self.columns.iter().filter(|column| column.is_held);
+        let row_bytes = added.map(|column| size_of::<u64>() + widest(self.held.column(column.index))).sum();
         let (schema, this) = (self.schema.clone(), Mutex::new(Some(self)));
         let pairs =
             Operator::plan("Lookup", Arc::new(""), schema.clone(), vec![streamed], move |mut inputs| {
@@ -102,10 +74,8 @@ impl Lookup {
                 let pieces = with_room_for(row_bytes, inputs.remove(0));
                 pieces.map(move |rows: Result<RecordBatch>| this.pair(rows?, row_bytes)).boxed()
             });
-        let Some(test) = join.downcast_ref::<HashJoinExec>().and_then(HashJoinExec::filter) else {
-            return Ok(pairs);
-        };
-        let result = (test.column_indices().len()..schema.fields().len()).collect();
+        let Some(test) = &sides.filter else { return Ok(pairs) };
+        let result = (sides.tested.len()..schema.fields().len()).collect();
         Ok(Arc::new(
             FilterExecBuilder::new(test.expression().clone(), pairs)
                 .apply_projection(Some(result))?
@@ -128,7 +98,7 @@ impl Lookup {
         if self.kept != Kept::All {
             (rows, matches) = (filter_record_batch(&rows, &is_kept)?, filter(&matches, &is_kept)?);
         }
-        let column = |&(is_held, index): &(bool, usize)| match is_held {
+        let column = |&Origin { is_held, index }: &Origin| match is_held {
             true => take(self.held.column(index), &matches, None),
             false => Ok(rows.column(index).clone()),
         };

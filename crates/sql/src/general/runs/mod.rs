@@ -5,16 +5,20 @@
 
 mod aggregate;
 mod as_of;
+mod candidates;
 mod keys;
 mod lookup;
+mod pairs;
+mod sides;
 mod sort;
+mod spans;
 mod window;
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{JoinSide, Result};
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::window::StandardWindowExpr;
@@ -23,12 +27,38 @@ use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use futures::{Stream, TryStreamExt, stream};
 
 pub(super) use self::as_of::{AsOf, hold_right_sides};
-pub(super) use self::lookup::Lookup;
+use self::lookup::Lookup;
+use self::pairs::Pairs;
+use self::sides::Sides;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
 /// The most that a join adds to one batch.
 const ADDED_BYTES: usize = 2 << 20;
+
+/// The keys of a [`Lookup`] take no more than a query's memory over this. DataFusion's table is slower and smaller.
+const LOOKUP_SHARE: usize = 16;
+/// Likewise for the index of [`Pairs`], without which a join may take hours.
+const PAIRS_SHARE: usize = 8;
+
+/// Gives a plan with the result of a join, which runs once, for a plan of its streamed side.
+type Joining = Box<dyn FnOnce(Plan) -> Result<Plan>>;
+
+/// Our own way to run `join`, if there is one, with `rows` as the whole of its `held` side.
+pub(super) fn join(
+    join: &Plan,
+    held: JoinSide,
+    rows: &[RecordBatch],
+    memory: usize,
+) -> Result<Option<Joining>> {
+    let has_rows = rows.iter().any(|batch| batch.num_rows() > 0);
+    let Some(sides) = Sides::of(join, held).filter(|_| has_rows) else { return Ok(None) };
+    if let Some(lookup) = Lookup::new(&sides, rows, memory / LOOKUP_SHARE)? {
+        return Ok(Some(Box::new(move |streamed| lookup.plan(&sides, streamed))));
+    }
+    let pairs = Pairs::new(&sides, rows, memory / PAIRS_SHARE)?;
+    Ok(pairs.map(|pairs| Box::new(|streamed| Ok(pairs.plan(streamed))) as _))
+}
 
 /// `fits` says that all the rows of the plan can be held at once.
 pub(super) fn exploit(plan: Plan, fits: bool) -> Result<Plan> {
