@@ -20,7 +20,7 @@ fn figures() -> Figures {
 
 /// Runs the roll on a sound cluster, and returns each state that it passed through.
 fn resume(mut roll: Roll) -> Vec<Vec<u8>> {
-    let plan = Plan { batch: None, pause: 0, judges: true, can_undo: true };
+    let plan = Plan { judges: true, can_undo: true, ..Plan::default() };
     let nodes = NODES.map(|name| Node { name: name.into(), is_member: true, ..Node::default() });
     let (mut outcome, mut states) = (Outcome::None, Vec::new());
     for _ in 0..MOST_STEPS {

@@ -64,10 +64,13 @@ pub struct Roll {
     /// Nodes that crashed before their turn.
     pub bystanders: Vec<String>,
     /// Those on trial that were down before their turn.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub were_down: Vec<String>,
     /// Nodes that were down at its end, and so were left as they were.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub passed_over: Vec<String>,
     /// Whether its command has ended because it was told to go no further.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_waiting: bool,
     pub before: Baseline,
     /// Why the verdict is bad.
