@@ -29,10 +29,9 @@ impl RemoteStores {
         let (mut named, mut serving) = (Vec::new(), Vec::new());
         for process in self.processes() {
             let url = process.url;
-            let report = process
-                .report()
-                .await
-                .with_context(|| format!("nothing was restarted, since {url} cannot be asked"))?;
+            let report = process.report().await.with_context(|| {
+                format!("nothing was restarted, since {url} does not answer as a store process")
+            })?;
             ensure!(report.is_ready, "the store process at {url} is not ready; nothing was restarted");
             if let Some((wanted, supported)) =
                 self.wanted.as_ref().and_then(|it| Some((it, store_level_of(it)?)))

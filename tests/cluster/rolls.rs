@@ -311,7 +311,7 @@ async fn the_same_command_rolls_the_store() {
     };
     let (ran, orders) = roll(&stores[1..], order).await;
     assert!(ran.failed().contains("each process once") && orders.is_empty());
-    assert!(roll(&cluster.urls(), order).await.0.failed().contains("is not `windlass store`"));
+    assert!(roll(&cluster.urls(), order).await.0.failed().contains("not answer as a store process"));
     // A command that fails is no fault of the release.
     let (ran, orders) = roll(&stores, "false").await;
     assert!(ran.failed().contains("run it again with --resume") && orders.len() == 1);
