@@ -61,7 +61,8 @@ pub async fn restore(
     for copy in &copies {
         left_out.extend(copy.only_in_rollups(env.wall_nanos()).await?);
     }
-    let left_out = String::from_iter(left_out.iter().map(|it| format!("\n  {it}")));
+    let listed = |all: Vec<String>| String::from_iter(all.iter().map(|it| format!("\n  {it}")));
+    let mut left_out = listed(left_out);
     ensure!(
         left_out.is_empty() || accept_loss,
         "the copy would lack:{left_out}\nA restore of the whole cluster has all of that. To do without it, give --accept-loss"
@@ -80,6 +81,7 @@ pub async fn restore(
         for copy in &copies {
             copy.fill(&mut load).await?;
         }
+        left_out += &listed(super::assets::views(&copies, &load).await?);
         match catalog.default_policy(database).filter(|policy| *policy != AUTOGEN) {
             Some(policy) => make_default(&client, name, policy).await,
             None => Ok(()),

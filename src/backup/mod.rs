@@ -1,5 +1,6 @@
 //! `windlass backup` and `windlass restore`.
 
+mod assets;
 mod family;
 mod lines;
 mod one_database;
@@ -108,6 +109,8 @@ const STANDING_ALONE: &[RecordId] = {
         TOKEN,
         TOKEN_V2,
         DATABASE_LIMIT,
+        ASSET_TABLE,
+        VIEW,
         ASSIGN,
         STREAM_PLAN,
         SET_HOLD,

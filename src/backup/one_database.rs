@@ -16,6 +16,7 @@ use windlass_base::{ColumnKind, TableId};
 use windlass_catalog::{Column, Database, Note, Rollup, RollupTerms, TableSchema};
 use windlass_node::Session;
 use windlass_sql::{Engine, Request};
+use windlass_statements::quoted;
 
 use super::lines::{self, Rows};
 use crate::admin::change;
@@ -48,6 +49,7 @@ impl Copy<'_> {
         for table in &tables {
             self.table(table, load).await.with_context(|| format!("cannot copy the table {}", table.name))?;
         }
+        self.asset_tables(load).await?;
         let names: HashMap<_, _> = tables.iter().map(|table| (table.id, &*table.name)).collect();
         for rollup in self.source.listed_rollups() {
             let name = &rollup.terms.name;
@@ -119,7 +121,7 @@ impl Copy<'_> {
         Ok(batches.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>()).flatten().sum())
     }
 
-    fn request(&self, sql: String) -> Request {
+    pub fn request(&self, sql: String) -> Request {
         Request { database: self.source.name.to_string(), sql, params: Default::default() }
     }
 
@@ -249,10 +251,6 @@ async fn patiently<T>(read: impl AsyncFn() -> Result<T>) -> Result<T> {
         }
         tokio::time::sleep(PAUSE).await;
     }
-}
-
-fn quoted(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }
 
 fn text_of(period: Duration) -> String {

@@ -11,7 +11,7 @@ use windlass_blob::s3::CATALOG;
 use windlass_blob::{Bucket, OUTDATED};
 
 use crate::index::{Entry, Index};
-use crate::look::WAL;
+use crate::look::{ASSETS, WAL};
 use crate::place::Files;
 use crate::take::{CATALOG_LOG, Run};
 use crate::{Backup, OBJECTS, read_copy};
@@ -76,7 +76,8 @@ fn lasts_in_catalog(key: &str) -> bool {
 impl Run {
     /// Fills what `index` lacks from the copies that are held, and records the rest as gaps.
     pub(crate) async fn complete(&mut self, mut index: Index) -> Result<Candidate> {
-        let is_segment = self.contents.is_segment;
+        // A page of a table without time is like a segment: it never changes, and its key has a random part.
+        let is_segment = |key: &str| (self.contents.is_segment)(key) || key.starts_with(ASSETS);
         let holds_rows = |key: &str| is_segment(key) || key.starts_with(WAL);
         for (key, entry) in
             index.0.iter_mut().filter(|(key, it)| it.is_none() && (holds_rows(key) || lasts_in_catalog(key)))

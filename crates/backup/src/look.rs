@@ -8,6 +8,7 @@
 //!   gained entries that *stand alone*, such as new columns, deletions, drops and moves. Then it names no shard, no end of a
 //!   generation and no floor that the rest lacks, and no slot that a manifest still needs has been deleted. The
 //!   checkpoint and the packs are those of the first listing.
+//! - Only the pages of tables without time come after it. Each is stored before an entry names it, and outlasts that by minutes.
 //!
 //! A node's own WAL, which came before streams, is deleted with no word in the catalog. Where there is one, no
 //! manifest may change until the WAL has been listed.
@@ -25,6 +26,7 @@ use crate::take::{CATALOG_LOG, Run};
 
 pub(crate) const SHARDS: &str = "shard/";
 pub(crate) const WAL: &str = "wal/";
+pub(crate) const ASSETS: &str = "asset/";
 const STREAMS: &str = "wal/s";
 
 /// How often in one look a database that keeps changing is listed and copied.
@@ -92,6 +94,7 @@ impl Run {
             return Ok(None);
         }
         state.extend(added.clone());
+        replace(&mut state, ASSETS, &source.list(ASSETS).await?);
         let index = self.copy(source, &state).await?;
         for key in added.keys() {
             if !self.stands_alone(key).await? {

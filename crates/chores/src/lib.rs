@@ -4,6 +4,7 @@
 //! Every member runs this, and acts while its catalog names it as the coordinator. Two at once do no harm, nor does one
 //! with an old catalog.
 
+mod assets;
 mod close;
 mod emptied;
 mod retire;
@@ -39,6 +40,7 @@ struct Chores {
 pub fn start(env: &Env, bucket: Bucket, reader: Reader, clock: Arc<Clock>, flush_interval: Duration) {
     let log = reader.log().clone();
     let chores = Arc::new(Chores { env: env.clone(), bucket, log, reader, clock, interval: flush_interval });
+    env.spawn(assets::run(chores.clone()));
     env.spawn(retire::run(chores.clone()));
     env.spawn(vouch::run(chores.clone()));
     env.spawn(unpin::run(chores.clone()));

@@ -144,7 +144,7 @@ fn schema_of(mut table: CreateTable, id: u64) -> Result<AssetSchema> {
     Ok(schema)
 }
 
-fn kind_of(data_type: &DataType) -> Result<AssetType> {
+pub(crate) fn kind_of(data_type: &DataType) -> Result<AssetType> {
     use DataType::*;
     let decimal = |digits: u64, places: i64| AssetType::Decimal {
         digits: digits.try_into().unwrap_or(u16::MAX),
@@ -190,19 +190,4 @@ fn kind_of(data_type: &DataType) -> Result<AssetType> {
             ));
         }
     })
-}
-
-/// As `CREATE TABLE` takes it.
-pub fn type_name(kind: AssetType) -> String {
-    match kind {
-        AssetType::Text { max_chars: None } => "TEXT".into(),
-        AssetType::Text { max_chars: Some(limit) } => format!("VARCHAR({limit})"),
-        AssetType::Integer => "BIGINT".into(),
-        AssetType::Unsigned => "BIGINT UNSIGNED".into(),
-        AssetType::Float => "DOUBLE".into(),
-        AssetType::Boolean => "BOOLEAN".into(),
-        AssetType::Timestamp => "TIMESTAMP".into(),
-        AssetType::Date => "DATE".into(),
-        AssetType::Decimal { digits, places } => format!("DECIMAL({digits}, {places})"),
-    }
 }

@@ -10,6 +10,7 @@ mod edit;
 mod insert;
 mod load;
 mod series;
+mod spell;
 mod target;
 mod turns;
 
@@ -20,8 +21,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use cast::to_column;
 use datafusion::sql::sqlparser::ast::Statement;
-pub use define::type_name;
 use futures::{FutureExt, StreamExt, stream};
+pub use spell::{create_table, create_view, quoted, type_name, type_named};
 use tokio::time::Instant;
 use windlass_base::Env;
 use windlass_catalog::{Catalog, Change, Database, Deed};

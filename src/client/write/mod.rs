@@ -8,6 +8,7 @@ mod input;
 mod lines;
 mod retry;
 mod rewrite;
+mod rows;
 mod send;
 mod table;
 
@@ -22,6 +23,7 @@ use tokio::sync::mpsc;
 use windlass_line::Precision;
 
 use self::rewrite::Stamps;
+pub use self::rows::{RowChunks, Rows};
 pub use self::send::Load;
 use super::Connection;
 
@@ -77,6 +79,12 @@ pub enum Step {
         name: String,
         default_policy: String,
     },
+    /// Create a table without time, and its database if need be.
+    CreateTable {
+        database: String,
+        statement: String,
+    },
+    Load(Rows),
     /// Report a row that cannot be sent.
     Refuse {
         line: u64,
@@ -141,12 +149,20 @@ pub async fn run(args: Args) -> Result<()> {
             Some(table) => load.columns(args.database()?, table).await.with_context(|| name.clone())?,
             None => table::Known::new(),
         };
+        let keyed = match args.table.table.as_ref().filter(|_| known.is_empty()) {
+            Some(table) => load.keyed_schema(args.database()?, table).await.with_context(|| name.clone())?,
+            None => None,
+        };
         let progress = ProgressBar::no_length();
         let (sender, steps) = mpsc::channel(1);
         let (args, path, bar) = (args.clone(), path.clone(), progress.clone());
         let reader = std::thread::spawn(move || {
             let mut send = |step| sender.blocking_send(Ok(step)).ok().context("the load has stopped");
-            if let Err(error) = read(&args, &known, &mut earlier, &path, &bar, &mut send) {
+            let outcome = match keyed.is_some() || !args.table.key.is_empty() {
+                true => table::read_keyed(&args, keyed.as_ref(), &path, &bar, &mut send),
+                false => read(&args, &known, &mut earlier, &path, &bar, &mut send),
+            };
+            if let Err(error) = outcome {
                 _ = sender.blocking_send(Err(error));
             }
             earlier

@@ -5,21 +5,23 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use reqwest::{Method, StatusCode};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio::sync::mpsc::Receiver;
 use windlass_base::ColumnKind;
-use windlass_catalog::policy_database;
+use windlass_catalog::{AssetColumn, AssetSchema, policy_database};
 use windlass_line::influx1;
+use windlass_statements::type_named;
 
 use super::lines::newlines;
 use super::retry::{Answer, Link, Refusal};
 use super::table::Known;
-use super::{Chunk, Step};
+use super::{Chunk, Rows, Step};
 use crate::client::{ANSWER_TIMEOUT, Client, WRITE_PATH};
 
 /// A chunk is compared only with the one before it.
@@ -27,6 +29,7 @@ const MAX_IN_FLIGHT: usize = 2;
 const MAX_PRINTED_ERRORS: u64 = 100;
 /// Without the parameter, its escapes would depend on the releases in the cluster.
 const DEFAULT_POLICY_PATH: &str = "/write?escapes=v3";
+const ROWS_PATH: &str = "/api/v3/rows";
 
 pub struct Load {
     link: Arc<Link>,
@@ -101,6 +104,11 @@ impl Load {
                         bar.suspend(|| self.print(name, line, &reason, &text));
                     }
                 }
+                Step::CreateTable { database, statement } => {
+                    self.influxql(&format!("CREATE DATABASE {}", Client::quoted(&database))).await?;
+                    self.define(&database, &statement).await?.map_err(anyhow::Error::msg)?;
+                }
+                Step::Load(rows) => self.rows(rows).await?,
                 Step::Note(note) => bar.suspend(|| warn(format_args!("{name}: {}", visible(&note)))),
                 Step::CreateDatabase { name, default_policy } => {
                     let [database, policy] = [&name, &default_policy].map(|name| Client::quoted(name));
@@ -159,6 +167,52 @@ impl Load {
             Some((column["name"].as_str()?.to_owned(), kind))
         };
         Ok(described[0]["columns"].as_array().into_iter().flatten().filter_map(column).collect())
+    }
+
+    /// That of a table without time, if there is one. The columns of its key are in the table's order.
+    pub async fn keyed_schema(&self, database: &str, table: &str) -> Result<Option<AssetSchema>> {
+        let request =
+            || self.link.client.request(Method::GET, ROWS_PATH).query(&[("db", database), ("table", table)]);
+        let described = self.link.ask(|| request().timeout(ANSWER_TIMEOUT)).await?.body;
+        let Some(described) = described.as_array() else { return Ok(None) };
+        let column = |it: &Value| {
+            Some(AssetColumn {
+                name: it["name"].as_str()?.into(),
+                kind: type_named(it["type"].as_str()?)?,
+                is_required: it["required"] == true,
+            })
+        };
+        let columns = described.iter().map(column).collect::<Option<_>>();
+        let key = (0..).zip(described).filter(|(_, it)| it["key"] == true).map(|(at, _)| at).collect();
+        Ok(Some(AssetSchema {
+            id: 0,
+            columns: columns.context("the table has a type that this release lacks")?,
+            key,
+        }))
+    }
+
+    /// Sends a statement that is safe to repeat. The inner error is why it was refused.
+    pub async fn define(&self, database: &str, statement: &str) -> Result<Result<(), String>> {
+        let request = || {
+            self.link
+                .client
+                .request(Method::POST, "/api/v3/query_sql")
+                .json(&json!({"db": database, "q": statement}))
+        };
+        let answer = self.link.ask(|| request().timeout(ANSWER_TIMEOUT)).await?;
+        Ok(answer.status.is_success().then_some(()).ok_or(answer.message))
+    }
+
+    pub async fn rows(&mut self, Rows { database, table, text, count }: Rows) -> Result<()> {
+        let text = Bytes::from(text);
+        let request =
+            || self.link.client.write_request(ROWS_PATH, &database, text.clone()).query(&[("table", &table)]);
+        let done = || format!("stopped with {} rows saved", HumanCount(self.lines));
+        let answer = self.link.ask(request).await.with_context(done)?;
+        ensure!(answer.status.is_success(), "{}: {}", done(), answer.message);
+        (self.lines, self.bytes) = (self.lines + count, self.bytes + text.len() as u64);
+        self.databases.insert(database);
+        Ok(())
     }
 
     async fn influxql(&self, statement: &str) -> Result<Answer> {

@@ -23,7 +23,6 @@ use crate::shelf::{REQUESTS_AT_ONCE, damaged};
 use crate::{Error, Place, Result, Shelf};
 
 const MAX_KEY_BYTES: usize = 1024;
-const MAX_ROW_BYTES: usize = 1 << 20;
 
 pub struct Edit {
     env: Env,
@@ -103,8 +102,6 @@ impl Edit {
             }
             if key.len() > MAX_KEY_BYTES {
                 return Err(Error::Invalid(format!("a primary key may take {MAX_KEY_BYTES} bytes")));
-            } else if bytes.len() - start > MAX_ROW_BYTES {
-                return Err(Error::Invalid(format!("a row may take {} MiB", MAX_ROW_BYTES >> 20)));
             }
             self.gathered.rows.push((key, bytes.len()));
         }

@@ -90,6 +90,8 @@ impl<'a> Copies<'a> {
                     && Manifest::decode(cluster, *id, &copy).is_ok_and(|it| it.sealed)
             }
             Object::Seal => false,
+            // Its key has a random part, and it names that key.
+            Object::Asset => super::fault_in(cluster, key, &copy).is_none(),
         };
         Ok(is_right.then_some(copy))
     }

@@ -5,6 +5,7 @@
 //! compare-and-set, and its owner takes the change up.
 
 mod ancestors;
+mod assets;
 mod backed_up;
 mod census;
 mod copies;
@@ -72,7 +73,7 @@ pub struct Report {
     pub wal_objects: usize,
     /// In key order.
     pub findings: Vec<Finding>,
-    /// The keys of the segments and WAL objects that are needed.
+    /// The keys of the segments, WAL objects and pages that are needed.
     needed: BTreeSet<String>,
 }
 
@@ -94,6 +95,8 @@ enum Object {
     Wal(Identity),
     Slot(SlotId),
     Seal,
+    /// A page or the index of a table without time.
+    Asset,
 }
 
 /// Rows that an object may have held.
@@ -144,6 +147,7 @@ async fn check(census: &Census, depth: Depth, only: Option<&BTreeSet<String>>) -
     logs::check(census, &mut report).await?;
     slots::check(census, only, &mut report).await?;
     segments::check(census, depth, only, &mut report).await?;
+    assets::check(census, depth, &mut report).await?;
     census.check_pairing().await?;
     Ok(report)
 }

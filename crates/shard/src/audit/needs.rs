@@ -84,6 +84,8 @@ pub fn fault_in(cluster: ClusterId, key: &str, object: &Bytes) -> Option<String>
     } else if let Some((incarnation, slot)) = parse_wal_key(key) {
         (!logs::is_sound(Identity { cluster, incarnation, slot }, object))
             .then(|| "a checksum does not match".into())
+    } else if let Some(place) = windlass_assets::Place::parse(key) {
+        windlass_assets::fault_in(cluster, place, object)
     } else if is_sealed(key) {
         let magic = object.first_chunk();
         Seal::inspect(magic.copied().unwrap_or_default(), object).err().map(|it| it.to_string())

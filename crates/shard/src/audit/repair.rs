@@ -162,6 +162,7 @@ impl Repair<'_> {
         }
         let outcome = self.outcome(finding.holds.is_empty(), notes.clone());
         match &finding.object {
+            Object::Asset => return Ok(Outcome::Unknown(super::assets::WAY_OUT.into())),
             Object::Manifest(shard) => return self.mend_manifest(census, copies, *shard).await,
             Object::Segment(database, part)
                 if (part.volume.is_some() || damaged.is_none())

@@ -13,7 +13,7 @@ use super::row::{Fate, Row};
 use super::time::AnyOrder;
 use super::{Args, Header, input};
 
-const DELIMITERS: [u8; 4] = *b",;\t|";
+pub const DELIMITERS: [u8; 4] = *b",;\t|";
 /// The header must be within this much of the file, and within this many lines. As many more show its rows.
 const HEAD_BYTES: u64 = 2 << 20;
 const HEAD_LINES: usize = 200;
@@ -138,7 +138,7 @@ pub fn is_hashed(row: &Row) -> bool {
 }
 
 /// The first rows that are not empty, if this is the delimiter.
-fn head(path: &Path, args: &Args, delimiter: u8) -> Result<Vec<Row>> {
+pub fn head(path: &Path, args: &Args, delimiter: u8) -> Result<Vec<Row>> {
     let input = input::open(path, &ProgressBar::hidden())?.take(HEAD_BYTES);
     let mut records = Records::new(input, args.table.encoding, delimiter);
     let (mut rows, mut row) = (Vec::new(), Row::default());

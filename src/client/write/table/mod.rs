@@ -8,6 +8,7 @@ mod columns;
 mod convert;
 mod csv;
 mod doubts;
+mod keyed;
 mod later;
 mod layout;
 mod notation;
@@ -33,7 +34,10 @@ use anyhow::Result;
 use chrono_tz::Tz;
 use encoding_rs::Encoding;
 use indicatif::ProgressBar;
+use tempfile::NamedTempFile;
 use windlass_base::ColumnKind;
+use windlass_catalog::records::ASSET_TABLE;
+use windlass_catalog::{AssetSchema, SUPPORTED_LEVEL};
 
 use self::columns::Survey;
 use self::convert::Converter;
@@ -58,6 +62,11 @@ pub struct Options {
     /// The columns that say which device a row is of
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "table")]
     tags: Vec<String>,
+
+    /// The primary key of a table without time, which is created if need be
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "table", conflicts_with_all = ["time", "tags"])]
+    #[arg(hide = SUPPORTED_LEVEL < ASSET_TABLE.level())]
+    pub key: Vec<String>,
 
     /// Columns that are saved as integers. Numbers are floats unless the table has them as something else
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "table")]
@@ -122,14 +131,9 @@ pub fn read(
     progress: &ProgressBar,
     steps: Steps,
 ) -> Result<()> {
-    if !input::can_be_read_twice(path) {
-        let mut copy = tempfile::NamedTempFile::new()?;
-        std::io::copy(&mut input::open(path, progress)?, &mut copy)?;
-        return read(args, known, repeats, copy.path(), progress, steps);
-    }
-    let mut start = Vec::new();
-    File::open(path)?.take(parquet::MAGIC.len() as u64).read_to_end(&mut start)?;
-    let sheet: Box<dyn Sheet> = match start == parquet::MAGIC {
+    let copy = copy_of_pipe(path, progress)?;
+    let path = copy.as_ref().map_or(path, NamedTempFile::path);
+    let sheet: Box<dyn Sheet> = match is_parquet(path)? {
         true => Box::new(parquet::Parquet::open(path)?),
         false => Box::new(csv::Csv::open(path, args)?),
     };
@@ -141,6 +145,37 @@ pub fn read(
     let mut converter = Converter::new(args, survey.finish()?, repeats, steps)?;
     ahead::rows(&*sheet, progress, |row| converter.add(row))?;
     converter.finish()
+}
+
+/// For a table without time, whose schema is `known` unless it is yet to be created.
+pub fn read_keyed(
+    args: &Args,
+    known: Option<&AssetSchema>,
+    path: &Path,
+    progress: &ProgressBar,
+    steps: Steps,
+) -> Result<()> {
+    let copy = copy_of_pipe(path, progress)?;
+    let path = copy.as_ref().map_or(path, NamedTempFile::path);
+    match is_parquet(path)? {
+        true => keyed::read(args, known, &parquet::Parquet::open(path)?, progress, steps),
+        false => keyed::read(args, known, &keyed::Csv::open(path, args)?, progress, steps),
+    }
+}
+
+fn copy_of_pipe(path: &Path, progress: &ProgressBar) -> Result<Option<NamedTempFile>> {
+    if input::can_be_read_twice(path) {
+        return Ok(None);
+    }
+    let mut copy = NamedTempFile::new()?;
+    std::io::copy(&mut input::open(path, progress)?, &mut copy)?;
+    Ok(Some(copy))
+}
+
+fn is_parquet(path: &Path) -> Result<bool> {
+    let mut start = Vec::new();
+    File::open(path)?.take(parquet::MAGIC.len() as u64).read_to_end(&mut start)?;
+    Ok(start == parquet::MAGIC)
 }
 
 impl Header {
