@@ -1,10 +1,8 @@
 //! How much memory a node takes, and how it is shared out.
 
-use std::fs::read_to_string;
-use std::path::Path;
-
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
+use windlass_base::cgroup::Groups;
 
 /// How `--memory` is shared out. The rest is for code, stacks, connections and the allocator's slack.
 pub struct Memory {
@@ -20,8 +18,7 @@ impl Memory {
     pub const DEFAULT: ByteSize = ByteSize::gib(2);
 
     pub fn new(given: Option<ByteSize>) -> Result<Self> {
-        let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
-        Self::within(given, cgroup_limit(&groups, Path::new("/sys/fs/cgroup")))
+        Self::within(given, Groups::own().memory_bytes().map(ByteSize))
     }
 
     fn within(given: Option<ByteSize>, limit: Option<ByteSize>) -> Result<Self> {
@@ -44,46 +41,9 @@ impl Memory {
     }
 }
 
-/// The lowest limit of the groups that `/proc/self/cgroup` names, and of those above them. A container sees its
-/// own group as the root, whatever that file calls it.
-fn cgroup_limit(groups: &str, root: &Path) -> Option<ByteSize> {
-    let limits = groups.lines().filter_map(|line| {
-        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
-        let (root, files) = match controllers {
-            "" => (root.to_owned(), &["memory.max", "memory.high"][..]),
-            _ if controllers.split(',').any(|name| name == "memory") => {
-                (root.join("memory"), &["memory.limit_in_bytes"][..])
-            }
-            _ => return None,
-        };
-        let paths =
-            Path::new(group).ancestors().flat_map(|group| files.iter().map(move |file| group.join(file)));
-        paths.filter_map(|path| read_to_string(root.join(path)).ok()?.trim().parse().ok()).min()
-    });
-    limits.min().map(ByteSize)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_lowest_limit_above_the_process_counts_in_either_version() {
-        let root = tempfile::tempdir().unwrap();
-        for (file, limit) in [
-            ("a/b/memory.max", "max\n"),
-            ("a/memory.max", "700\n"),
-            ("memory/memory.limit_in_bytes", "900\n"),
-        ] {
-            let file = root.path().join(file);
-            std::fs::create_dir_all(file.parent().unwrap()).unwrap();
-            std::fs::write(file, limit).unwrap();
-        }
-        let limit = |groups| cgroup_limit(groups, root.path()).map(|limit| limit.as_u64());
-        assert_eq!(limit("0::/a/b\n"), Some(700));
-        assert_eq!(limit("5:cpu:/a\n4:memory:/docker/1234\n0::/\n"), Some(900));
-        assert_eq!(limit("0::/c\n"), None);
-    }
 
     #[test]
     fn the_default_is_the_lesser_of_two_gibibytes_and_what_fits() {

@@ -53,6 +53,10 @@ pub trait Host: Send + Sync + 'static {
     fn parallelism(&self) -> usize {
         1
     }
+    /// How many cores this process may use. Under a quota that can be a fraction of one.
+    fn cores(&self) -> f64 {
+        8.0
+    }
     /// The time so far that this process's threads have spent on a core or waiting for one, for each core.
     fn cpu_demand(&self) -> Duration {
         Duration::ZERO
@@ -201,6 +205,16 @@ impl Env {
     /// How many [`Self::compute`] jobs run at once.
     pub fn parallelism(&self) -> usize {
         self.0.host.parallelism()
+    }
+
+    /// See [`Host::cores`].
+    pub fn cores(&self) -> f64 {
+        self.0.host.cores()
+    }
+
+    /// How long to allow a peer like this process for work that takes a whole core `time`.
+    pub fn stretch(&self, time: Duration) -> Duration {
+        time.div_f64(self.cores().clamp(0.1, 1.0))
     }
 
     /// See [`Host::cpu_demand`].

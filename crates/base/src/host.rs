@@ -23,10 +23,12 @@ use tokio::time::Instant;
 use self::idle::{Idle, become_idle};
 use crate::threads::{LOW_PRIORITY, Threads, lower_priority_by};
 
-use crate::{Host, Job};
+use crate::{Host, Job, cgroup};
 
 /// Beside busy threads this much lower, one that wakes waits a tenth as long as beside those of low priority.
 const LOWEST_PRIORITY: i32 = 19;
+/// A container's quota can change while it runs.
+const RECOUNT_CORES_AFTER: Duration = Duration::from_secs(2);
 
 /// The real clock, randomness and threads.
 pub struct SystemHost {
@@ -36,6 +38,8 @@ pub struct SystemHost {
     idle: Arc<Idle>,
     parallelism: usize,
     demand: Mutex<demand::Demand>,
+    /// With when they were counted.
+    cores: Mutex<Option<(Instant, f64)>>,
 }
 
 impl SystemHost {
@@ -61,6 +65,7 @@ impl SystemHost {
             idle: Arc::new(Idle::new()),
             parallelism,
             demand: Mutex::default(),
+            cores: Mutex::default(),
         }
     }
 
@@ -117,6 +122,16 @@ impl Host for SystemHost {
 
     fn parallelism(&self) -> usize {
         self.parallelism
+    }
+
+    fn cores(&self) -> f64 {
+        let count = || {
+            let whole = std::thread::available_parallelism().map_or(1, usize::from) as f64;
+            (Instant::now(), cgroup::Groups::own().cores().map_or(whole, |quota| quota.min(whole)))
+        };
+        let mut cores = self.cores.lock();
+        cores.take_if(|(counted, _)| counted.elapsed() > RECOUNT_CORES_AFTER);
+        cores.get_or_insert_with(count).1
     }
 
     fn cpu_demand(&self) -> Duration {

@@ -3,6 +3,7 @@
 //! This crate knows nothing about catalogs, shards or SQL.
 
 mod budget;
+pub mod cgroup;
 mod codec;
 pub mod cpu;
 mod env;
