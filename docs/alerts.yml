@@ -48,7 +48,7 @@ groups:
           summary: A tenth of queries take over two seconds; see `windlass queries list`
 
       - alert: WindlassNearOverload
-        expr: avg_over_time(windlass_request_bytes[5m]) / windlass_request_limit_bytes > 0.7
+        expr: avg_over_time(windlass_room_percent[5m]) < 30
         annotations:
           summary: "{{ $labels.instance }} will soon shed load; add nodes or raise --memory"
 

@@ -87,7 +87,7 @@ pub use rules::{
 pub use schema::{Column, TableSchema};
 pub use shard::{Manifested, Position, Shard, ShardRange};
 pub use state::Catalog;
-pub use stream::{Destination, Generation, Handoff, Route, Stream, StreamPlan};
+pub use stream::{Destination, Generation, Handoff, HomePlan, Homes, Route, Stream, StreamPlan};
 pub use token::{Grant, MAX_TOKENS, Terms, Token, TokenHash};
 pub use undo::{Hidden, MAX_UNDOABLE, MAX_UNDOABLE_FIELDS, Shortening};
 pub use whole::WholeCatalog;

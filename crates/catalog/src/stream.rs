@@ -1,11 +1,14 @@
 //! Write streams, and which of them carries each shard.
 
+mod homes;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
 use imbl::OrdMap;
-use windlass_base::{ColumnId, DatabaseId, Incarnation, Sequence, StreamId, TableId};
+use windlass_base::{ColumnId, DatabaseId, HashSet, Incarnation, Sequence, StreamId, TableId};
 
+pub use self::homes::{HomePlan, Homes};
 use crate::records::STREAM_PLAN;
 use crate::wire::Wire;
 use crate::{Catalog, Database, Position, Scope, Shard, ShardRange, wire_struct};
@@ -53,7 +56,7 @@ pub struct Handoff {
 pub enum Destination {
     /// One with a higher ID, so that a range's places in its streams only ever rise.
     Existing(StreamId),
-    /// A new stream with this writer.
+    /// A new stream with this writer. Where there are homes, its newest stream if that has a higher ID.
     New(Incarnation),
 }
 
@@ -196,6 +199,19 @@ impl Catalog {
     pub fn standing_streams(&self) -> impl ExactSizeIterator<Item = &Arc<Stream>> {
         self.streams()
             .skip(self.streams.open.len().saturating_sub(self.stream_plan().standing.max(1) as usize))
+    }
+
+    /// The streams to which some shard's writes go, in ID order. The others only wait to be flushed and closed.
+    pub fn carrying_streams(&self) -> impl Iterator<Item = &Arc<Stream>> {
+        let routes = self.streams.routes.values().flat_map(|routes| routes.iter());
+        let carrying: HashSet<_> = routes.filter_map(|(_, route)| Some(route.as_ref()?.stream)).collect();
+        self.streams().filter(move |stream| carrying.contains(&stream.id))
+    }
+
+    /// The shards whose writes go to a stream, with neighbours side by side.
+    pub fn shards_on(&self, stream: StreamId) -> impl Iterator<Item = &Arc<Shard>> {
+        let all = self.databases().flat_map(|database| database.shards());
+        all.filter(move |shard| self.route(shard).is_some_and(|route| route.stream == stream))
     }
 
     /// Where a shard's writes go. `None` until it has been switched to a stream.

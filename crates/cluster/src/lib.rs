@@ -9,6 +9,7 @@ mod config;
 mod detector;
 mod detour;
 mod heartbeat;
+mod homes;
 mod loads;
 mod majority;
 mod membership;

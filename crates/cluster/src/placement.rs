@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use windlass_base::Incarnation;
-use windlass_catalog::{Catalog, Change, Member, MemberState, Shard};
+use windlass_catalog::{Catalog, Change, Member, Shard};
 
 use crate::loads::Loads;
 
@@ -28,7 +28,7 @@ struct Exchange<'a> {
     taken: Vec<&'a Arc<Shard>>,
 }
 
-/// The active members and what each carries, updated as moves are planned.
+/// The homes, or without those all active members, and what each carries, updated as moves are planned.
 pub(crate) struct Planner<'a> {
     catalog: &'a Catalog,
     loads: &'a Loads,
@@ -50,7 +50,9 @@ impl Carrier {
 
 impl<'a> Planner<'a> {
     pub fn new(catalog: &'a Catalog, loads: &'a Loads) -> Self {
-        let active = catalog.members().filter(|member| member.state == MemberState::Active);
+        let homes = catalog.homes().map(|homes| homes.members);
+        let active = catalog.members().filter(|member| catalog.takes_work(member));
+        let active = active.filter(|it| homes.as_ref().is_none_or(|homes| homes.contains(&it.incarnation)));
         let members =
             active.map(|it| (it.incarnation, Carrier { weight: 0, strength: loads.strength(it) })).collect();
         let mut planner = Self { catalog, loads, members };
@@ -65,7 +67,7 @@ impl<'a> Planner<'a> {
         self.lodge(|shard| shard.owner.is_none())
     }
 
-    /// New owners for the shards of draining members.
+    /// New owners for the shards of members that drain, or are homes no more.
     pub fn evacuation(self) -> Vec<Change> {
         self.lodge(|shard| shard.owner.is_some())
     }
@@ -81,12 +83,14 @@ impl<'a> Planner<'a> {
         let mut stranded: Vec<_> =
             self.catalog.shards().filter(|shard| !self.has_active_owner(shard) && wanted(shard)).collect();
         stranded.sort_by_key(|shard| Reverse(self.loads.weight(shard)));
+        let plan = self.catalog.home_plan();
         let place = |shard: &Arc<Shard>| {
             let owner = self
                 .home(shard)
                 .map(|home| home.incarnation)
                 .or_else(|| self.best_for(self.loads.weight(shard)))?;
-            Some(self.assign(shard, owner, None))
+            let may_return = plan.as_ref().is_none_or(|plan| plan.names.contains(&shard.home));
+            Some(if may_return { self.assign(shard, owner, None) } else { self.rehome(shard, owner) })
         };
         stranded.into_iter().filter_map(place).collect()
     }

@@ -133,7 +133,7 @@ impl StandIn {
             slowest.retain(|_, (at, _)| at.elapsed() < timing.slowness_memory());
             slowest.get(&owner.incarnation).map(|&(_, took)| took).unwrap_or_default()
         };
-        let patience = timing.stand_in_patience().max(slowest * SLOWNESS_ALLOWED);
+        let patience = self.env.stretch(timing.stand_in_patience()).max(slowest * SLOWNESS_ALLOWED);
         let answers = self.node.prober.roll_call(std::slice::from_ref(owner), &[], patience).await;
         let took = began.elapsed();
         if answers != [Answer::Silent] {

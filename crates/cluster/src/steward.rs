@@ -14,9 +14,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use windlass_base::{Env, HashSet, Incarnation, ShardId};
+use windlass_catalog::records::HOME;
 use windlass_catalog::{Catalog, Change, Member, MemberState};
 use windlass_log::Log;
 
+use crate::homes::{Demand, Machines};
 use crate::loads::{Loads, SETTLING_ROUNDS};
 use crate::placement::Planner;
 use crate::stand_in::Rest;
@@ -41,11 +43,12 @@ pub(crate) struct Steward {
     log: Log,
     me: Incarnation,
     loads: Arc<Mutex<Loads>>,
+    demand: Mutex<Demand>,
 }
 
 impl Steward {
     pub fn new(env: Env, node: Arc<Membership>, log: Log, loads: Arc<Mutex<Loads>>) -> Self {
-        Self { env, node, me: log.incarnation(), log, loads }
+        Self { env, node, me: log.incarnation(), log, loads, demand: Mutex::default() }
     }
 
     /// Waits for the role and then keeps it, since nobody can become older than the oldest.
@@ -140,6 +143,7 @@ impl Steward {
                 }
                 (members, members_since) = (now, Instant::now());
             }
+            let absences_are_lasting = members_since.elapsed() > interval * ABSENCE_INTERVALS;
             let is_round = round_due <= Instant::now();
             if is_round || look_due.is_some_and(|due| due <= Instant::now()) {
                 (looked_at, look_due) = (Instant::now(), None);
@@ -151,8 +155,11 @@ impl Steward {
                     // The pieces may be too hot as well.
                     look_due = Some(Instant::now() + interval / 3);
                 } else if loads_known <= Instant::now() && !is_resting {
-                    self.even_out(members_since.elapsed() > interval * ABSENCE_INTERVALS).await;
+                    self.even_out(absences_are_lasting).await;
                 }
+            }
+            if self.choose_homes(absences_are_lasting).await {
+                look_due = Some(looked_at + BETWEEN_SURGES.min(interval));
             }
             tokio::select! {
                 biased;
@@ -163,6 +170,26 @@ impl Steward {
         }
     }
 
+    fn split_floor(&self) -> u64 {
+        self.node.config.split_floor(&self.env, &self.log.current())
+    }
+
+    /// Returns whether the plan had to change.
+    async fn choose_homes(&self, absences_are_lasting: bool) -> bool {
+        let catalog = self.log.current();
+        if catalog.level() < HOME.level() {
+            return false;
+        }
+        let machines =
+            Machines { cores: self.env.cores(), is_store_billed: self.node.bucket.kind().is_billed() };
+        let plan = self.demand.lock().plan(&catalog, &self.node.config, machines, absences_are_lasting);
+        let differs = !plan.names.is_empty() && catalog.home_plan().as_ref() != Some(&plan);
+        if differs {
+            self.commit(vec![plan.change()], "choosing the homes").await;
+        }
+        differs
+    }
+
     /// Asks members for their loads, from number `turn` on.
     async fn survey(&self, turn: &mut usize, is_round: bool) {
         let catalog = self.log.current();
@@ -171,11 +198,15 @@ impl Steward {
         members.rotate_left(first);
         members.truncate(MAX_SURVEYED);
         *turn = first + members.len();
-        let (network, floor) = (&*self.node.network, self.node.config.split_above);
+        let (network, floor) = (&*self.node.network, self.split_floor());
         let reports = join_all(members.iter().map(|it| survey::report(network, it, floor, is_round))).await;
         let answered =
             members.iter().zip(reports).filter_map(|(member, report)| Some((member.incarnation, report?)));
-        self.loads.lock().absorb(&catalog, answered.collect(), is_round);
+        let mut loads = self.loads.lock();
+        loads.absorb(&catalog, answered.collect(), is_round);
+        let work = catalog.shards().map(|shard| loads.weight(shard)).sum();
+        let stored = catalog.shards().filter_map(|shard| Some(loads.of(shard)?.stored_bytes));
+        self.demand.lock().note(work, stored.fold(0, u64::saturating_add), is_round);
     }
 
     /// Returns whether any shard was too hot. This does not wait for absent nodes: the shard may be the reason
@@ -184,7 +215,7 @@ impl Steward {
     /// The shard is flushed first. Otherwise each piece would read every slot since the last flush from the store.
     async fn split(&self) -> bool {
         let catalog = self.log.current();
-        let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.node.config.split_above);
+        let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.split_floor());
         let any = !splits.is_empty();
         self.flush(&catalog, &splits).await;
         self.commit(splits, "splitting hot shards").await;
@@ -196,13 +227,13 @@ impl Steward {
         let catalog = self.log.current();
         let is_home = |name| catalog.member_named(name).is_some_and(|home| home.state == MemberState::Active);
         if absences_are_lasting || catalog.shards().all(|shard| is_home(&shard.home)) {
-            let merges = Planner::new(&catalog, &self.loads.lock()).merges(self.node.config.split_above);
+            let merges = Planner::new(&catalog, &self.loads.lock()).merges(self.split_floor());
             if !merges.is_empty()
                 && self.move_in_waves(&catalog, merges, "merging shards that have cooled").await
             {
                 return self.loads.lock().inherit(&self.log.current());
             }
-            let moves = Planner::new(&catalog, &self.loads.lock()).balance(self.node.config.split_above);
+            let moves = Planner::new(&catalog, &self.loads.lock()).balance(self.split_floor());
             self.move_in_waves(&catalog, moves, "moving shards to even out load").await;
         }
     }

@@ -117,7 +117,7 @@ impl Door {
         set("http_connections", "Open connections from clients", self.slots.open());
         set("request_bytes", "Memory reserved for requests in progress", self.bodies.budget.used());
         set("request_limit_bytes", "The most that requests may reserve", self.bodies.budget.limit());
-        self.admission.publish(metrics);
+        self.admission.publish(metrics, &self.bodies.budget);
     }
 
     pub fn begin_to_drain(&self) {

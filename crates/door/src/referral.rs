@@ -20,6 +20,7 @@ use tokio::time::{Instant, timeout};
 use windlass_base::metrics::Counter;
 use windlass_base::{DatabaseId, Env, HashMap};
 use windlass_catalog::Database;
+use windlass_catalog::records::PASSED_BODIES;
 use windlass_catalog::wire::Wire;
 use windlass_peer::{Network, Service};
 use windlass_sql::{Body, Params, Request, Source};
@@ -76,19 +77,24 @@ pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> O
     let (referrals, session) = (&door.referrals, door.node.session()?);
     let catalog = Some(session.log.current()).filter(|catalog| session.log.refers(catalog))?;
     let database = catalog.database_named(&request.database)?;
-    if referrals.keeps(database.id) || !request.params.is_empty() {
+    let is_query_node = catalog.is_query_node(catalog.member(session.incarnation)?);
+    if is_query_node || referrals.keeps(database.id) || !request.params.is_empty() {
         return None;
     }
     // This node stamps the lines that it is sent by its own clock, so that is the one which must give `now()`.
     let (table, sql) = request.as_one_scan(door.env.wall_nanos())?;
+    let has_homes = catalog.level() >= PASSED_BODIES.level();
     let shards = match database.shards() {
         only @ [_] => only,
         _ => {
             let directory = timeout(PATIENCE, session.log.tables(database.id)).await.ok()?.ok()?;
-            Some(database.shards_of_table(directory.get(&table)?)).filter(|it| it.len() <= MAX_SHARDS)?
+            Some(database.shards_of_table(directory.get(&table)?))
+                .filter(|it| has_homes || it.len() <= MAX_SHARDS)?
         }
     };
-    let writer = session.shards.streams().referee(&catalog, catalog.route(shards.first()?)?.stream)?;
+    // Each of a table's homes has its schema.
+    let shard = shards.get(if has_homes { door.env.random() as usize % shards.len().max(1) } else { 0 })?;
+    let writer = session.shards.streams().referee(&catalog, catalog.route(shard)?.stream)?;
     let referral = Referral {
         token: if let Caller::Scoped(token) = caller { Some(token.hash) } else { None },
         address: address.map(|address| address.to_string()),
@@ -98,7 +104,7 @@ pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> O
     };
     let to = writer.peer_address.as_str().into();
     let call = referrals.network.call(&to, Service::Referral, referral.encode().into());
-    let reply = timeout(PATIENCE, call).await.ok().and_then(Result::ok).unwrap_or_default();
+    let reply = timeout(door.env.stretch(PATIENCE), call).await.ok().and_then(Result::ok).unwrap_or_default();
     match Reply::decode(&reply) {
         Ok(Reply::Answer(body)) => return Some(reply.slice_ref(body)),
         Ok(Reply::Failed) => {}
@@ -120,7 +126,7 @@ async fn handle(door: Weak<Door>, message: Bytes) -> Bytes {
     let Some(door) = door.upgrade() else { return Reply::Failed.encode().into() };
     let Ok(_room) = door.referrals.room.try_acquire() else { return Reply::TooMuch.encode().into() };
     let started = Instant::now();
-    let body = timeout(PATIENCE, answer(door.clone(), &message)).await;
+    let body = timeout(door.env.stretch(PATIENCE), answer(door.clone(), &message)).await;
     let reply = match &body {
         Ok(Some((Body::Whole(body), database))) if body.len() <= MAX_ANSWER_BYTES => {
             // One that is handed back is counted by the node that then runs it.

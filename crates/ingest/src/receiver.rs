@@ -16,7 +16,7 @@ use crate::cache::LayoutCache;
 use crate::deliver::{Delivered, deliver};
 use crate::expiry::{ClusterTime, TimeSource};
 use crate::progress::{Obstacle, Progress};
-use crate::refer::{Sent, Shares, parser, refer};
+use crate::refer::{Credit, Sent, Shares, Suspensions, parser, refer};
 use crate::refusals::Refusals;
 use crate::resolve::resolve;
 use crate::room::Room;
@@ -68,6 +68,9 @@ pub(crate) struct Shared {
     /// The shared part of `room`.
     pub memory: Budget,
     pub shares: Shares,
+    pub credit: Credit,
+    pub without_credit: Suspensions,
+    pub scattered: Suspensions,
     pub patience: Duration,
 }
 
@@ -162,6 +165,9 @@ impl Receiver {
             memory: room.shared.clone(),
             room,
             shares: Shares::default(),
+            credit: Credit::default(),
+            without_credit: Suspensions::default(),
+            scattered: Suspensions::default(),
             patience: config.patience,
         });
         shared.streams.parse_with(parser(Arc::downgrade(&shared)));
@@ -178,6 +184,11 @@ impl Receiver {
             Some(outcome) => outcome,
             None => self.write_after(began.elapsed(), target, ANYWHERE, body, options).await,
         }
+    }
+
+    /// Whether a write to a database is worth reading. It is not while its home turns writes away.
+    pub fn has_credit(&self, database: &str) -> bool {
+        self.0.log.current().database_named(database).is_none_or(|it| !self.0.without_credit.has(it.id))
     }
 
     /// Has the writer of the database's stream parse and save a body, where that is cheaper. `None` if nothing was

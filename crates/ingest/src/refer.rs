@@ -7,39 +7,44 @@
 //! whole answer, and the next writer can give it if this one fails. A body with a line to refuse comes back, and the
 //! receiver then treats it like any other.
 
+mod credit;
+mod glance;
+mod level67;
 mod text;
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use bytes::Bytes;
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
-use windlass_base::{DatabaseId, HashMap, Sequence, StreamId, step_aside};
-use windlass_batch::Verdict;
+use tokio::time::{sleep, timeout, timeout_at};
+use windlass_base::{DatabaseId, Sequence, StreamId, step_aside};
+use windlass_batch::{Cause, Verdict};
+use windlass_catalog::records::PASSED_BODIES;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Database, Shard};
-use windlass_line::{Clock, Line, Precision, first_line, influx1, next_line, skip_line};
+use windlass_line::{Clock, Precision, influx1};
 use windlass_stream::{Batch, Content, Parsed, Parser};
 
+pub(crate) use self::credit::{Credit, Suspensions};
+use self::glance::shards_of_lines;
+pub(crate) use self::level67::Shares;
 use self::text::Text;
-use crate::deliver::{by_shard, send};
+use crate::deliver::{by_shard, pause, send};
 use crate::piece::Piece;
 use crate::progress::{Obstacle, Progress};
 use crate::receiver::{ANYWHERE, Permit, Request, Shared, Target};
 use crate::resolve::resolve;
 use crate::{Outcome, WriteOptions, gzip};
 
-/// A larger body repays the loading of its tables, and would hold up a writer's other batches.
-const MAX_SENT_BYTES: usize = 128 << 10;
-const MAX_TEXT_BYTES: usize = 2 << 20;
-/// Text is many times as large as its rows. So all the receivers together refer this many bytes a second to a writer
-/// for each of its first few cores, after a burst, and parse the rest themselves.
-const BYTES_PER_SECOND: usize = 2 << 20;
-const MAX_CORES: usize = 4;
-const BURST: Duration = Duration::from_secs(4);
-/// A body this small costs its writer hardly more than its rows would, and is not counted.
-const TRIFLE_BYTES: usize = 2 << 10;
+/// A larger body is part of a bulk load. It repays the loading of its tables, and is best parsed by all the nodes.
+const MAX_SENT_BYTES: usize = 512 << 10;
+const MAX_TEXT_BYTES: usize = 8 << 20;
+/// A body is offered again to a home that has no credit, at this interval, until its client has waited this long.
+const OFFER_EVERY: Duration = Duration::from_millis(400);
+const OFFER_FOR: Duration = Duration::from_millis(600);
+/// How long a node refuses a database's writes by itself, once its home has refused one for good.
+const WITHOUT_CREDIT: Duration = Duration::from_millis(300);
+/// How long it parses a database's bodies itself, once one has turned out to have lines for several homes.
+const SCATTERED: Duration = Duration::from_secs(5);
 /// How long a writer waits for schemas and new columns. The receiver then has time left to try, and to fail cleanly.
 const PARSE_PATIENCE: Duration = Duration::from_millis(1200);
 const DIRECTORY_PATIENCE: Duration = Duration::from_millis(200);
@@ -47,31 +52,12 @@ const DIRECTORY_PATIENCE: Duration = Duration::from_millis(200);
 pub(crate) const LARGE_BYTES: usize = 512 << 10;
 
 /// A request's body as it arrived.
+#[derive(Clone, Copy)]
 pub struct Sent<'a> {
     pub bytes: &'a [u8],
     pub is_gzipped: bool,
     /// The most text that a body may hold.
     pub max_text_bytes: usize,
-}
-
-/// When this node's share of each writer will be whole again.
-#[derive(Default)]
-pub(crate) struct Shares(Mutex<HashMap<StreamId, Instant>>);
-
-impl Shares {
-    fn take(&self, catalog: &Catalog, cores: usize, stream: StreamId, bytes: usize) -> bool {
-        let (mut shares, now) = (self.0.lock(), Instant::now());
-        if !shares.contains_key(&stream) {
-            shares.retain(|_, whole_at| now < *whole_at);
-        }
-        let whole_at = shares.entry(stream).or_insert(now);
-        let is_left = *whole_at <= now + BURST;
-        if is_left {
-            let rate = BYTES_PER_SECOND * cores.clamp(1, MAX_CORES) / catalog.members().len();
-            *whole_at = now.max(*whole_at) + Duration::from_secs_f64(bytes as f64 / rate as f64);
-        }
-        is_left
-    }
 }
 
 /// `None` if nothing was saved or ever will be, and the caller should go on by itself.
@@ -80,50 +66,74 @@ pub(crate) async fn refer(
     waited: Duration,
     target: Target<'_>,
     permit: Permit<'_>,
-    Sent { bytes, is_gzipped, max_text_bytes }: Sent<'_>,
+    sent: Sent<'_>,
     options: WriteOptions,
 ) -> Option<Outcome> {
-    let (catalog, progress) = (shared.log.current(), Progress::new(shared.patience, waited));
-    let database = catalog.database_named(target.name())?;
-    if !shared.log.refers(&catalog) || target.has_lapsed(&catalog) || !permit(&catalog, target.name()) {
-        return None;
-    }
-    let stream = match only_stream(&catalog, database.shards()) {
-        None if !is_gzipped && bytes.len() <= MAX_SENT_BYTES => {
-            stream_of_tables(shared, &catalog, database, bytes).await
-        }
-        stream => stream,
-    }?;
-    let text_bytes = if is_gzipped { gzip::size_hint(bytes) } else { bytes.len() };
+    let text_bytes = text_bytes(sent.bytes, sent.is_gzipped);
     let suits = options.accept_partial
-        && shared.streams.referee(&catalog, stream).is_some()
-        && bytes.len() <= MAX_SENT_BYTES
-        && text_bytes <= MAX_TEXT_BYTES.min(max_text_bytes)
-        && (text_bytes <= TRIFLE_BYTES
-            || shared.shares.take(&catalog, shared.streams.cores(), stream, bytes.len()));
-    if !suits {
-        return None;
-    }
-    let text = Text {
-        precision: options.precision.name(),
-        now: shared.env.wall_nanos(),
-        means_default: matches!(target, Target::DefaultOf(_)),
-        is_gzipped,
-        body: bytes,
-    };
-    let text = text.encode();
-    let batch = Batch { database: database.id, content: Content::Text(&text) };
-    let sending = timeout_at(progress.deadline(), send(shared, &catalog, stream, batch, &progress));
-    match shared.env.run(sending).await {
-        Some(Ok((Verdict::Saved, _))) => Some(Outcome::Saved),
-        Some(Ok((Verdict::Refused(_), _))) => {
-            shared.counters.returned.inc();
-            None
+        && sent.bytes.len() <= MAX_SENT_BYTES
+        && text_bytes <= MAX_TEXT_BYTES.min(sent.max_text_bytes);
+    let progress = suits.then(|| Progress::new(shared.patience, waited))?;
+    loop {
+        let catalog = shared.log.current();
+        let database = catalog.database_named(target.name())?;
+        if !shared.log.refers(&catalog) || target.has_lapsed(&catalog) || !permit(&catalog, target.name()) {
+            return None;
         }
-        Some(Ok((Verdict::Unknown(_), _))) => Some(progress.fail(Obstacle::InDoubt)),
-        Some(Err(_)) => Some(progress.give_up()),
-        None => Some(progress.fail(Obstacle::Departed)),
+        let has_homes = catalog.level() >= PASSED_BODIES.level();
+        let only = only_stream(&catalog, database.shards());
+        let may_guess = if has_homes { !shared.scattered.has(database.id) } else { !sent.is_gzipped };
+        let stream = match only {
+            None if may_guess => guess_stream(shared, &catalog, database, sent).await,
+            stream => stream,
+        }?;
+        shared.streams.referee(&catalog, stream)?;
+        if !has_homes
+            && !shared.shares.admit(&catalog, shared.streams.cores(), stream, sent.bytes.len(), text_bytes)
+        {
+            return None;
+        }
+        let text = Text {
+            precision: options.precision.name(),
+            now: shared.env.wall_nanos(),
+            means_default: matches!(target, Target::DefaultOf(_)),
+            is_gzipped: sent.is_gzipped,
+            body: sent.bytes,
+        };
+        let text = text.encode();
+        let batch = Batch { database: database.id, content: Content::Text(&text) };
+        let sending = timeout_at(progress.deadline(), send(shared, &catalog, stream, batch, &progress));
+        let (cause, sequence) = match shared.env.run(sending).await {
+            Some(Ok((Verdict::Saved, _))) => return Some(Outcome::Saved),
+            Some(Ok((Verdict::Refused(cause), sequence))) => (cause, sequence),
+            Some(Ok((Verdict::Unknown(_), _))) => return Some(progress.fail(Obstacle::InDoubt)),
+            Some(Err(_)) => return Some(progress.give_up()),
+            None => return Some(progress.fail(Obstacle::Departed)),
+        };
+        progress.withdraw(1);
+        let is_early = progress.waited() < OFFER_FOR;
+        match cause {
+            Cause::Moved if has_homes && is_early && only.is_some() => {
+                pause(shared, &catalog, sequence, &progress).await
+            }
+            Cause::Overloaded if has_homes && is_early => sleep(shared.env.jitter(OFFER_EVERY)).await,
+            Cause::Overloaded if has_homes => {
+                shared.without_credit.suspend(database.id, WITHOUT_CREDIT);
+                return Some(progress.fail(Obstacle::OwnerOverloaded));
+            }
+            _ => {
+                if cause == Cause::Moved && only.is_none() {
+                    shared.scattered.suspend(database.id, SCATTERED);
+                }
+                shared.counters.returned.inc();
+                return None;
+            }
+        }
     }
+}
+
+fn text_bytes(body: &[u8], is_gzipped: bool) -> usize {
+    if is_gzipped { gzip::size_hint(body) } else { body.len() }
 }
 
 fn only_stream(catalog: &Catalog, shards: &[Arc<Shard>]) -> Option<StreamId> {
@@ -135,32 +145,43 @@ fn the_same(mut streams: impl Iterator<Item = Option<StreamId>>) -> Option<Strea
     first.filter(|_| streams.all(|other| other == first))
 }
 
-/// For a database on several streams: the one that has all the tables of a body, if one does.
-async fn stream_of_tables(
+/// For a database on several streams: the one that seems to have all the lines of a body, if one does.
+async fn guess_stream(
     shared: &Shared,
     catalog: &Catalog,
     database: &Database,
-    body: &[u8],
+    sent: Sent<'_>,
 ) -> Option<StreamId> {
     let directory = timeout(DIRECTORY_PATIENCE, shared.log.tables(database.id)).await.ok()?.ok()?;
-    let starts = std::iter::successors(first_line(body), |&start| next_line(body, skip_line(body, start)));
-    the_same(starts.map(|start| {
-        only_stream(catalog, database.shards_of_table(directory.get(&Line::table(body, start)?)?))
-    }))
+    the_same(
+        shards_of_lines(database, &directory, &sent.sample()).map(|shards| only_stream(catalog, shards?)),
+    )
 }
 
 /// What this node does with the text that others refer to it.
 pub(crate) fn parser(shared: Weak<Shared>) -> Parser {
     Arc::new(move |database, seen, text| {
         let shared = shared.upgrade();
-        Box::pin(async move { timeout(PARSE_PATIENCE, parse(&*shared?, database, seen, &text)).await.ok()? })
+        Box::pin(async move {
+            let (shared, text) = shared.zip(Text::decode(&text).ok()).ok_or(Cause::Stale)?;
+            let bytes = Some(text_bytes(text.body, text.is_gzipped))
+                .filter(|&it| it <= MAX_TEXT_BYTES)
+                .ok_or(Cause::Stale)?;
+            let _grant =
+                shared.credit.grant(database, bytes, shared.env.cores()).await.ok_or(Cause::Overloaded)?;
+            timeout(PARSE_PATIENCE, parse(&shared, database, seen, text))
+                .await
+                .ok()
+                .flatten()
+                .ok_or(Cause::Stale)
+        })
     })
 }
 
-async fn parse(shared: &Shared, database: DatabaseId, seen: Sequence, text: &Bytes) -> Option<Parsed> {
-    let Text { precision, now, means_default, is_gzipped, body } = Text::decode(text).ok()?;
-    let text_bytes = if is_gzipped { gzip::size_hint(body) } else { body.len() };
-    let _text = shared.memory.try_reserve(Some(text_bytes).filter(|&bytes| bytes <= MAX_TEXT_BYTES)?)?;
+async fn parse(shared: &Shared, database: DatabaseId, seen: Sequence, text: Text<'_>) -> Option<Parsed> {
+    let Text { precision, now, means_default, is_gzipped, body } = text;
+    let text_bytes = text_bytes(body, is_gzipped);
+    let _text = shared.memory.try_reserve(text_bytes)?;
     let _aside = if text_bytes >= LARGE_BYTES { Some(step_aside().await) } else { None };
     let mut inflated = Vec::new();
     if is_gzipped {

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use windlass_base::{Backoff, DatabaseId, Sequence, ShardId, StreamId};
-use windlass_batch::{BatchId, Cause, Packed, Rows, Verdict};
+use windlass_batch::{BatchId, Cause, Form, Packed, Rows, Verdict};
+use windlass_catalog::records::{NUMBERED_ROWS, PASSED_BODIES};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Member, MemberState, ShardRange, Stream};
+use windlass_catalog::{Catalog, Member, ShardRange, Stream};
 use windlass_peer::CallError;
 
 use crate::config::due_patience;
@@ -65,8 +66,12 @@ pub struct Due {
     pub overdue: Vec<ShardId>,
 }
 
-pub(crate) fn pack<'a>(parts: impl IntoIterator<Item = (ShardRange, &'a Rows)>) -> Vec<(ShardRange, Packed)> {
-    parts.into_iter().map(|(range, rows)| (range, Packed::new(rows))).collect()
+pub(crate) fn pack<'a>(
+    catalog: &Catalog,
+    parts: impl IntoIterator<Item = (ShardRange, &'a Rows)>,
+) -> Vec<(ShardRange, Packed)> {
+    let form = if catalog.level() >= NUMBERED_ROWS.level() { Form::Numbered } else { Form::Sorted };
+    parts.into_iter().map(|(range, rows)| (range, Packed::in_form(form, rows))).collect()
 }
 
 impl Streams {
@@ -76,11 +81,12 @@ impl Streams {
     }
 
     /// The member to which this node should refer the requests for a stream's tables, if there is one. A writer that
-    /// was sealed may have had too much to do, so its successor is given no more than it must have.
+    /// was sealed may have had too much to do, so its successor is spared, unless it can limit that by credit.
     pub fn referee<'a>(&self, catalog: &'a Catalog, stream: StreamId) -> Option<&'a Arc<Member>> {
         let (node, writer) = (&self.0, catalog.member(catalog.stream(stream)?.writer())?);
-        let is_fit = writer.state == MemberState::Active && writer.incarnation != node.me;
-        (is_fit && node.log.refers(catalog) && !node.links.follows_recent_seal(stream)).then_some(writer)
+        let is_fit = catalog.takes_work(writer) && writer.incarnation != node.me;
+        let is_spared = catalog.level() < PASSED_BODIES.level() && node.links.follows_recent_seal(stream);
+        (is_fit && !is_spared).then_some(writer)
     }
 
     /// Says what this node's writers do with a text. Only the first call counts.
@@ -110,7 +116,7 @@ impl Streams {
         };
         let _wait = node.awaited.enter(sender.id.0);
         let (parts, text) = match batch.content {
-            Content::Rows(parts) => (pack(parts), None),
+            Content::Rows(parts) => (pack(catalog, parts), None),
             Content::Text(text) => (Vec::new(), Some(text)),
         };
         let append = Append {

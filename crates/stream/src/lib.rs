@@ -20,7 +20,6 @@
 mod awaited;
 mod client;
 mod config;
-mod division;
 mod fence;
 mod hedge;
 pub mod history;

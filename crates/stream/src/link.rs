@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{HashMap, Incarnation, StreamId};
+use windlass_base::{Env, HashMap, Incarnation, StreamId};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Stream};
 use windlass_peer::{CallError, Service};
@@ -34,6 +34,9 @@ const APPEAL_PATIENCE: Duration = Duration::from_millis(700);
 const LAST_REPLIES: Duration = Duration::from_millis(10);
 /// A ping's patience is counted in this many sleeps. If this node is the one that stalled, that uses up only one.
 const PING_TICKS: u32 = 3;
+/// A writer gets this many times as long for a ping as its slowest recent answer took.
+const SLOWNESS_ALLOWED: u32 = 4;
+const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Links(Mutex<HashMap<StreamId, Link>>);
@@ -48,6 +51,8 @@ struct Link {
     usual: Duration,
     /// For one generation, the peer through which its writer is called, and until when.
     detour: Option<(u64, Incarnation, Instant)>,
+    /// The slowest recent answer to a ping: when it came, and how long it took.
+    slowest: Option<(Instant, Duration)>,
     investigating: bool,
     seals: VecDeque<Instant>,
     /// When the open generation was first seen, and how many members there were.
@@ -103,12 +108,24 @@ impl Links {
         self.0.lock().retain(|&stream, _| catalog.stream(stream).is_some());
     }
 
-    fn patience(&self, stream: StreamId) -> Duration {
+    fn note_ping(&self, stream: StreamId, took: Duration) {
+        self.with(stream, |link| {
+            link.slowest.take_if(|(at, slowest)| at.elapsed() > SLOWNESS_REMEMBERED || *slowest < took);
+            link.slowest.get_or_insert((Instant::now(), took));
+        });
+    }
+
+    /// A writer that is only slow must not be sealed: its successor would get the same load, with cold caches. A ping waits
+    /// behind some work, which takes longer on a fraction of a core.
+    fn patience(&self, stream: StreamId, env: &Env) -> Duration {
         self.with(stream, |link| {
             link.seals.retain(|at| at.elapsed() < SEALS_REMEMBERED);
             let rush = link.opened.filter(|(at, _)| at.elapsed() < OPENING).map_or(0, |(_, members)| members);
             let usual = PING_PATIENCE * (1 << link.seals.len().saturating_sub(1).min(MAX_DOUBLINGS));
-            usual.max(OPENING_PATIENCE * rush)
+            let slowest = link.slowest.filter(|(at, _)| at.elapsed() < SLOWNESS_REMEMBERED);
+            let earned = slowest.map_or(Duration::ZERO, |(_, took)| took * SLOWNESS_ALLOWED);
+            let slow = earned.max(env.stretch(PING_PATIENCE)).min(PING_PATIENCE * (1 << MAX_DOUBLINGS));
+            usual.max(slow).max(OPENING_PATIENCE * rush)
         })
     }
 }
@@ -189,11 +206,13 @@ impl Node {
     /// The load of a stream, if its writer answers in time.
     pub async fn ping(&self, catalog: &Catalog, stream: &Stream, patience: Duration) -> Option<u64> {
         let mut reply = pin!(self.send_to(catalog, stream.writer(), ask(catalog, stream, Ask::Ping, 0)));
+        let began = Instant::now();
         for _ in 0..PING_TICKS {
             if let Ok(reply) = timeout(patience / PING_TICKS, &mut reply).await {
                 let Reply::Alive { load_percent } = Reply::decode(&reply.ok()?).ok()? else {
                     return None;
                 };
+                self.links.note_ping(stream.id, began.elapsed().min(patience));
                 return Some(load_percent);
             }
         }
@@ -213,7 +232,7 @@ impl Node {
 
     async fn investigate(self: &Arc<Self>, id: (StreamId, u64)) {
         let (catalog, patience, began) =
-            (self.log.current(), self.links.patience(id.0), Some(Instant::now()));
+            (self.log.current(), self.links.patience(id.0, &self.env), Some(Instant::now()));
         let Some(stream) = catalog.stream(id.0) else { return };
         let writer = stream.writer();
         if writer == self.me || catalog.member(writer).is_none() {
@@ -268,7 +287,7 @@ impl Node {
     pub async fn hear_appeal(self: &Arc<Self>, id: (StreamId, u64), settled: u64) -> Reply<'static> {
         let (catalog, began) = (self.log.current(), Some(Instant::now()));
         if let Some(stream) = catalog.stream(id.0).filter(|_| succession::is_open(&catalog, id)) {
-            let load = self.ping(&catalog, stream, self.links.patience(id.0)).await;
+            let load = self.ping(&catalog, stream, self.links.patience(id.0, &self.env)).await;
             if load.is_some()
                 || self.links.with(id.0, |link| link.heard > began && link.helper(id.1).is_none())
             {

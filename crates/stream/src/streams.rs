@@ -19,6 +19,7 @@ use crate::link::Links;
 use crate::message::{Append, Ask, Reply, Request, bytes_of};
 use crate::succession::{succeed_departed, take_over};
 use crate::writer::Writer;
+use crate::writer::level67::standing;
 use crate::{Config, Flushed, Parser, plan};
 
 /// How one incarnation writes to streams and reads from them. Clones share everything.
@@ -121,7 +122,7 @@ impl Streams {
                 writers.reconcile();
             }
         });
-        env.spawn(plan::review(node.clone()));
+        env.spawn(standing::review(node.clone()));
         env.spawn(plan::stay_connected(node.clone()));
         Self(node)
     }

@@ -6,15 +6,13 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{BoxFuture, try_join_all};
 use tokio::time::{sleep, timeout};
-use windlass_base::{DatabaseId, ShardId, StreamId, obeys};
+use windlass_base::{DatabaseId, Incarnation, ShardId, StreamId, obeys};
 use windlass_blob::{Created, StoreError};
-use windlass_catalog::{Catalog, Change, Handoff, Progress, Stream};
+use windlass_catalog::{Catalog, Change, Progress, Stream};
 
-use crate::division::{BATCH_BYTES, Division};
-use crate::history;
-use crate::slot::{self, SEAL_BYTES, SUMMARY_SLOTS, SlotId, directory};
+use crate::slot::{self, SEAL_BYTES, SlotId, directory};
 use crate::streams::Node;
-use crate::writer::MAX_IN_FLIGHT;
+use crate::writer::{MAX_IN_FLIGHT, level67};
 
 /// How long each possible successor of a departed writer leaves to those before it.
 const TURN: Duration = Duration::from_millis(400);
@@ -56,7 +54,7 @@ pub(crate) async fn ended(node: &Node, id: (StreamId, u64)) {
 /// Sees to it that a generation whose writer has left the cluster gets a successor.
 pub(crate) async fn succeed_departed(node: Arc<Node>, id: (StreamId, u64)) {
     let rank = node.log.current().possible_writers().iter().position(|member| member.incarnation == node.me);
-    let mut wait = TURN * rank.unwrap_or(0).min(MAX_TURNS) as u32;
+    let mut wait = TURN * rank.unwrap_or(MAX_TURNS).min(MAX_TURNS) as u32;
     while timeout(wait, ended(&node, id)).await.is_err() {
         take_over(&node, id, node.links.settled(id.0)).await;
         wait = node.env.jitter(TURN);
@@ -68,13 +66,11 @@ pub(crate) async fn take_over(node: &Node, id: (StreamId, u64), settled: u64) {
     let _alone = node.sealing.lock().await;
     let catalog = node.log.current();
     let Some(stream) = catalog.stream(id.0).filter(|_| is_open(&catalog, id)) else { return };
-    let (generation, writer) = (id.1, node.me);
+    let Some(writer) = successor(&catalog, stream, node.me) else { return sleep(TURN).await };
+    let generation = id.1;
     let sealed = async {
         let end = seal(node, &catalog, stream, settled).await.map_err(|error| error.to_string())?;
-        let handoffs = match node.links.follows_recent_seal(id.0) {
-            true => relief(node, &catalog, stream, end).await,
-            false => Vec::new(),
-        };
+        let handoffs = level67::relief(node, &catalog, stream, end).await;
         let change = Change::EndGeneration { stream: id.0, generation, end, sealed: true, writer, handoffs };
         node.log.commit(change).await.map_err(|error| error.to_string())
     };
@@ -91,18 +87,11 @@ pub(crate) async fn take_over(node: &Node, id: (StreamId, u64), settled: u64) {
     }
 }
 
-/// Divides a stream whose writers fall silent one after another, by the load in its last slots. It is most likely more than one
-/// member can take, and the next would drown before it could divide it.
-async fn relief(node: &Node, catalog: &Catalog, stream: &Stream, end: u64) -> Vec<Handoff> {
-    let mut last = (end.saturating_sub(SUMMARY_SLOTS).max(stream.trimmed_to())..end).collect();
-    let slots = history::load(&node.bucket, catalog.cluster(), stream, &mut last).await.unwrap_or_default();
-    let parts = slots.values().flat_map(|slot| &slot.parts);
-    let loads: Vec<_> = parts.map(|it| (it.database, it.range, u64::from(it.length) + BATCH_BYTES)).collect();
-    let total = loads.iter().map(|&(.., bytes)| bytes as f64).sum::<f64>();
-    // Into three, which is as many as this node and the other reserves can take.
-    match loads.is_empty() {
-        true => Vec::new(),
-        false => Division { catalog, stream: stream.id }.divide(&loads, total * 0.7, node.me),
+/// Whoever seals goes on with the stream, unless that is a query node.
+fn successor(catalog: &Catalog, stream: &Stream, sealer: Incarnation) -> Option<Incarnation> {
+    match catalog.member(sealer).is_some_and(|it| catalog.is_query_node(it)) {
+        true => catalog.possible_writers().iter().map(|it| it.incarnation).find(|&it| it != stream.writer()),
+        false => Some(sealer),
     }
 }
 

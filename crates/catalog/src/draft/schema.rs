@@ -168,7 +168,9 @@ impl Draft<'_> {
     fn least_loaded(&self) -> Result<Incarnation, Refusal> {
         let mut counts = HashMap::<_, usize>::default();
         self.catalog.shards().for_each(|shard| *counts.entry(shard.owner).or_default() += 1);
+        let homes = self.catalog.homes().map(|homes| homes.members).unwrap_or_default();
         (self.catalog.workers())
+            .filter(|member| homes.is_empty() || homes.contains(&member.incarnation))
             .min_by_key(|member| (!self.catalog.takes_work(member), counts.get(&Some(member.incarnation))))
             .map(|member| member.incarnation)
             .ok_or_else(|| Refusal::NotFound("a member to hold the database".into()))

@@ -12,7 +12,7 @@ use crate::records::{
 };
 use crate::wire::Wire;
 use crate::{
-    Catalog, Destination, Generation, Handoff, Member, MemberState, Record, Refusal, Scope, Stream,
+    Catalog, Destination, Generation, Handoff, Member, MemberState, Record, Refusal, Scope, Shard, Stream,
     StreamPlan,
 };
 
@@ -24,7 +24,7 @@ impl Catalog {
     /// roll has passed them. One that cannot put comes after all who can.
     pub fn possible_writers(&self) -> Vec<&Arc<Member>> {
         let heir = self.successors().map(|it| it.incarnation).find(|&it| Some(it) != self.coordinator);
-        let (mut members, reserves) = (self.members().collect::<Vec<_>>(), self.stream_plan().reserves);
+        let (mut members, reserves) = (self.workers().collect::<Vec<_>>(), self.stream_plan().reserves);
         members.sort_by_cached_key(|member| {
             let id = member.incarnation;
             let streams = self.streams().filter(|stream| stream.writer() == id).count();
@@ -56,9 +56,11 @@ impl Draft<'_> {
         if self.catalog.level < STREAM_V1.level() {
             return;
         }
-        let database = self.catalog.shard(id).expect("the caller has seen it").database;
+        let &Shard { database, owner, .. } = &**self.catalog.shard(id).expect("the caller has seen it");
+        let logger = self.catalog.homes().and_then(|homes| homes.logger_for(owner?));
         let standing: Vec<_> = self.catalog.standing_streams().map(|stream| stream.id).collect();
         let stream = match standing.len() {
+            _ if let Some(logger) = logger => self.stream_of(logger, StreamId(0)),
             0 => self.open_stream(self.catalog.possible_writers()[0].incarnation),
             count => standing[database.0 as usize % count],
         };
@@ -116,7 +118,12 @@ impl Draft<'_> {
         let stream = match *to {
             _ if heirs.is_empty() => return,
             Destination::Existing(stream) if stream > from && self.catalog.stream(stream).is_some() => stream,
-            Destination::New(writer) if self.catalog.member(writer).is_some() => self.open_stream(writer),
+            Destination::New(writer) if self.catalog.member(writer).is_some() => {
+                match self.catalog.home_plan() {
+                    Some(_) => self.stream_of(writer, from),
+                    None => self.open_stream(writer),
+                }
+            }
             _ => return,
         };
         for shard in heirs {
@@ -149,6 +156,12 @@ impl Draft<'_> {
             self.write(Scope::Cluster, &CloseStream { stream });
         }
         Ok(())
+    }
+
+    /// A home's newest stream, or a fresh one unless that is newer than `after`.
+    fn stream_of(&mut self, writer: Incarnation, after: StreamId) -> StreamId {
+        let newest = self.catalog.streams().filter(|it| it.writer() == writer && it.id > after).last();
+        newest.map(|stream| stream.id).unwrap_or_else(|| self.open_stream(writer))
     }
 
     pub(super) fn open_stream(&mut self, writer: Incarnation) -> StreamId {

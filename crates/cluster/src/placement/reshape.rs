@@ -153,7 +153,7 @@ impl Planner<'_> {
             let is_ready = manifested.contains(shard.id) && self.has_active_owner(shard);
             Some((self.loads.recent_peak(shard)?, load.stored_bytes, load.series())).filter(|_| is_ready)
         };
-        let mut merges = Vec::new();
+        let (mut merges, has_homes) = (Vec::new(), catalog.home_plan().is_some());
         for database in catalog.databases() {
             let mut rest = database.shards();
             while rest.len() > 1 && merges.len() < MAX_MERGES {
@@ -164,14 +164,26 @@ impl Planner<'_> {
                         work <= most_work
                             && bytes <= MAX_MERGED_BYTES
                             && series <= SPLIT_SERIES / 2
-                            && catalog.route(shard) == catalog.route(&rest[0])
+                            && (has_homes || catalog.route(shard) == catalog.route(&rest[0]))
                     })
                 };
                 let parents;
                 (parents, rest) = rest.split_at(rest.iter().take(MAX_PIECES).take_while(fits).count().max(1));
                 let largest = parents.iter().max_by_key(|shard| size(shard).map(|size| size.1));
                 if let Some(owner) = largest.and_then(|shard| shard.owner).filter(|_| parents.len() > 1) {
-                    merges.push(self.reshard(parents, vec![(parents[0].range.start, owner)], &manifested));
+                    if parents.iter().all(|it| catalog.route(it) == catalog.route(&parents[0])) {
+                        merges.push(self.reshard(
+                            parents,
+                            vec![(parents[0].range.start, owner)],
+                            &manifested,
+                        ));
+                        continue;
+                    }
+                    // At one home their routes become alike, once the streams that they left are trimmed.
+                    let home = catalog.member(owner).map(|member| &member.name);
+                    merges.extend(parents.iter().filter(|it| it.owner != Some(owner)).map(|it| {
+                        Change::Assign { shard: it.id, expected: it.epoch, owner, home: home.cloned() }
+                    }));
                 }
             }
         }

@@ -4,10 +4,13 @@
 //! in the `lobby` until its turn is near, and its body is then read, as it was sent. Then it waits (`queue`) for room
 //! in the `window`, and only then is it inflated and parsed. So a write that is refused has cost one copy, and one
 //! that is let in is saved long before its client gives up.
+//! Old rows first wait for as long as live ones are slow (`backlog`).
 //! `journal/admission.md` has the measurements.
 
+mod backlog;
 mod lobby;
 mod queue;
+mod room;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -23,7 +26,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use windlass_base::metrics::{Counter, Histogram, Metrics};
 use windlass_base::{Budget, Env};
 
+use self::backlog::{Backlog, Pass};
 use self::queue::{Entry, Key, Queue, Waiter};
+use self::room::Room;
 use self::window::Window;
 use crate::body::Share;
 use crate::error::{Error, Result};
@@ -39,6 +44,8 @@ pub(crate) struct Admission {
     env: Env,
     keys: RandomState,
     queue: Mutex<Queue>,
+    backlog: Backlog,
+    room: Mutex<Room>,
     /// For bodies as they were sent. The rest of the memory for requests is kept for inflating those that run.
     sent_bodies: Budget,
     shed: Counter,
@@ -56,6 +63,8 @@ impl Admission {
                 2 * request_memory_bytes,
                 now,
             )),
+            backlog: Backlog::new(request_memory_bytes / 4),
+            room: Mutex::new(Room::new(env)),
             sent_bodies: Budget::new(request_memory_bytes / 8 * 5),
             shed: metrics.counter("writes_shed", "Writes refused because the cluster could not keep up"),
             waits: metrics
@@ -84,7 +93,8 @@ impl Admission {
         };
         let share = Share { all: self.sent_bodies.clone(), own };
         let in_lobby = bytes.filter(|_| !matches!(entry, Entry::Refuse)).map(|bytes| (number, bytes));
-        let mut ticket = Ticket { admission: self, key, share, in_lobby, waited: Duration::ZERO, turn: None };
+        let mut ticket =
+            Ticket { admission: self, key, share, in_lobby, waited: Duration::ZERO, turn: None, pass: None };
         let is_let_in = match entry {
             Entry::Read => true,
             Entry::Wait(woken) => {
@@ -97,9 +107,25 @@ impl Admission {
         if is_let_in { Ok(ticket) } else { Err(ticket.shed()) }
     }
 
-    pub fn publish(&self, metrics: &Metrics) {
+    fn leave_lobby(&self, key: Key, place: Option<(u64, usize)>) {
+        if let Some((number, bytes)) = place {
+            self.queue.lock().leave_lobby(key, number, bytes);
+        }
+    }
+
+    pub fn publish(&self, metrics: &Metrics, memory: &Budget) {
+        let room = self.room.lock().percent(
+            &self.env,
+            self.shed.get(),
+            memory.used() as f64 / memory.limit() as f64,
+        );
         let queue = self.queue.lock();
         let set = |name, help, value: usize| metrics.gauge(name, help).set(value as i64);
+        set(
+            "room_percent",
+            "What is left of this node's cores or memory for requests; 0 while it sheds writes",
+            room,
+        );
         set("write_window_bytes", "How much of writes the node works on at once", queue.window.bytes());
         set("write_running_bytes", "How much it is working on", queue.running_bytes);
         set("write_unread_bytes", "Bodies that wait in their sockets", queue.unread_bytes());
@@ -117,6 +143,8 @@ pub(crate) struct Ticket<'a> {
     /// In the lobby and in the queue.
     pub waited: Duration,
     turn: Option<Turn>,
+    /// Only backlog has one.
+    pass: Option<Pass>,
 }
 
 struct Turn {
@@ -137,10 +165,27 @@ impl Ticket<'_> {
         if let Ok(body) = timeout(PROMPT_READ, read.as_mut()).await {
             return body;
         }
-        if let Some((number, bytes)) = self.in_lobby.take() {
-            self.admission.queue.lock().leave_lobby(self.key, number, bytes);
-        }
+        self.admission.leave_lobby(self.key, self.in_lobby.take());
         read.await
+    }
+
+    /// Has a body of `bytes` let live rows go first, if its own `age` makes it backlog.
+    pub async fn give_way(&mut self, bytes: usize, age: Duration) -> Result<()> {
+        let (backlog, began) = (&self.admission.backlog, Instant::now());
+        if !backlog.has(self.key, age) {
+            return Ok(());
+        }
+        let mut pass = pin!(backlog.pass(self.key, bytes + REQUEST_COST_BYTES));
+        self.pass = match pass.as_mut().now_or_never() {
+            Some(pass) => pass,
+            None => {
+                self.admission.leave_lobby(self.key, self.in_lobby.take());
+                let pass = timeout(LONGEST_WAIT.saturating_sub(self.waited), pass).await;
+                self.waited += began.elapsed();
+                pass.ok().flatten()
+            }
+        };
+        if self.pass.is_some() { Ok(()) } else { Err(self.shed()) }
     }
 
     /// The third step: waits until a body that inflates to `bytes` may be worked on.
@@ -180,7 +225,14 @@ impl Ticket<'_> {
 
     fn note_done(&self, took: impl FnOnce(Instant) -> Duration) {
         if let Some(Turn { cost, began, .. }) = self.turn {
-            self.admission.queue.lock().note_saved(self.key, cost, took(began), Instant::now());
+            let slow_after = {
+                let mut queue = self.admission.queue.lock();
+                queue.note_saved(self.key, cost, took(began), Instant::now());
+                queue.window.slow_after()
+            };
+            if self.pass.is_none() {
+                self.admission.backlog.note_live(self.waited + began.elapsed() > slow_after);
+            }
         }
     }
 

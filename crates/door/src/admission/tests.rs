@@ -26,10 +26,15 @@ impl Cluster {
     }
 
     async fn write(&self, database: &str, bytes: usize) -> Result<()> {
+        self.write_aged(database, bytes, Duration::ZERO).await
+    }
+
+    async fn write_aged(&self, database: &str, bytes: usize, age: Duration) -> Result<()> {
         let mut ticket = self.admission.enter(database, Some(bytes)).await?;
         if database == "distant" {
             ticket.read(async |_| sleep(SECOND).await).await;
         }
+        ticket.give_way(bytes, age).await?;
         ticket.wait(bytes).await?;
         if database == "stuck" {
             sleep(4 * SECOND).await;
@@ -47,10 +52,14 @@ impl Cluster {
 
     /// Sends writes of `bytes` on a fixed schedule for 20 seconds.
     async fn offer(&self, database: &str, bytes: usize, each_second: u32) -> Vec<Answer> {
+        self.offer_aged(database, bytes, each_second, Duration::ZERO).await
+    }
+
+    async fn offer_aged(&self, database: &str, bytes: usize, each_second: u32, age: Duration) -> Vec<Answer> {
         let send = async |due| {
             sleep(due).await;
             let sent = Instant::now();
-            let refusal = self.write(database, bytes).await.err();
+            let refusal = self.write_aged(database, bytes, age).await.err();
             (due, sent.elapsed(), refusal)
         };
         join_all((0..20 * each_second).map(|number| send(SECOND * number / each_second))).await
@@ -179,4 +188,15 @@ async fn a_small_tenant_waits_behind_two_of_a_loaders_bodies_at_most() {
     let cluster = Cluster::new(500 * MEGABYTE, SECOND / 500);
     let (_, small) = tokio::join!(cluster.offer("a", MEGABYTE, 600), cluster.offer("small", 1000, 50));
     assert!(saved(&small) == small.len() && slowest(&small) < SECOND / 100, "{:?}", slowest(&small));
+}
+
+#[tokio::test(start_paused = true)]
+async fn live_rows_go_before_their_own_databases_backlog() {
+    let cluster = Cluster::new(40 * MEGABYTE, Duration::from_millis(5));
+    let backlog = cluster.offer_aged("grid", MEGABYTE / 4, 400, 600 * SECOND);
+    let (live, backlog) = tokio::join!(cluster.offer("grid", MEGABYTE / 20, 400), backlog);
+    assert_eq!(saved(&live), live.len());
+    assert!(slowest(&live[400..]) < SECOND / 4, "{:?}", slowest(&live[400..]));
+    assert!(saved(&backlog) > 20 * 70, "it gets most of the 80 a second that are left: {}", saved(&backlog));
+    cluster.assert_idle();
 }

@@ -106,6 +106,17 @@ impl Window {
         self.saved.rate(now)
     }
 
+    /// A write that takes longer has queued somewhere.
+    pub fn slow_after(&self) -> Duration {
+        Duration::from_secs_f64(
+            (TARGET_OVER_QUICKEST * self.quickest()).max(2.0 * SHORTEST_SHARED_TARGET_SECONDS),
+        )
+    }
+
+    fn quickest(&self) -> f64 {
+        (1.0 / self.speed.value).min(LONGEST_TARGET_SECONDS / TARGET_OVER_QUICKEST)
+    }
+
     pub fn note_small_tenant(&mut self, now: Instant) {
         self.shared_until = now + SHARED_FOR;
     }
@@ -120,7 +131,7 @@ impl Window {
         self.ordinary.add(if bytes < LARGE_BYTES { bytes } else { 0 }, now);
         self.peak_ordinary_rate.raise(self.ordinary.rate(now), now);
         self.speed.raise(1.0 / took.as_secs_f64().max(1e-3), now);
-        let quickest = (1.0 / self.speed.value).min(LONGEST_TARGET_SECONDS / TARGET_OVER_QUICKEST);
+        let quickest = self.quickest();
         let (rate, shortest, narrowest) = match self.is_shared(now) {
             true => (self.peak_ordinary_rate.value, SHORTEST_SHARED_TARGET_SECONDS, self.narrowest_shared),
             false => (self.peak_rate.value, SHORTEST_TARGET_SECONDS, NARROWEST),

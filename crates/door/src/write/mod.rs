@@ -98,6 +98,9 @@ impl Door {
     ) -> Result<Option<Refused>> {
         let Write { options, has_influx1_escapes, may_be_empty, arrived, .. } = write;
         let mut ticket = self.admission.enter(target.name(), sender.can_wait()).await?;
+        if self.node.session().is_some_and(|session| !session.receiver.has_credit(target.name())) {
+            return Err(ticket.shed());
+        }
         // A write has one time limit. All but the time that its body takes to arrive counts against it.
         let waited = arrived.elapsed();
         let receive = async |share: &_| sender.receive(&self.bodies, share).await;
@@ -106,7 +109,12 @@ impl Door {
             received => received?,
         };
         let (read, bytes) = (Instant::now(), self.bodies.text_bytes(&received));
-        let turn = ticket.wait(bytes).await;
+        let age = self.bodies.as_sent(&received).age(options.precision, self.env.wall_nanos());
+        let turn = async {
+            ticket.give_way(bytes, age).await?;
+            ticket.wait(bytes).await
+        };
+        let turn = turn.await;
         usage.waited = ticket.waited;
         turn?;
         let gives_way = || bytes >= FLOOD_BYTES && self.env.is_giving_way();

@@ -2,14 +2,15 @@
 
 mod announced;
 mod append;
-mod balance;
 mod cut;
 mod feed;
-mod heirs;
+mod follow;
 mod inherit;
 mod late;
+pub(crate) mod level67;
 mod queue;
 mod receipts;
+mod stuck;
 mod text;
 mod trim;
 
@@ -19,7 +20,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
-use windlass_base::{Env, StreamId};
+use windlass_base::{Env, Incarnation, StreamId};
 use windlass_catalog::{Catalog, Change, Generation, Handoff, Stream};
 
 pub(crate) use self::append::MAX_IN_FLIGHT;
@@ -83,7 +84,9 @@ impl Writer {
         let it = writer.clone();
         writer.env.spawn(async move { it.run().await });
         let it = writer.clone();
-        writer.env.spawn(async move { futures::join!(it.inherit(), it.trim(), it.balance()) });
+        writer.env.spawn(async move {
+            futures::join!(it.inherit(), it.trim(), it.retire_when_due(), it.seek_relief_when_stuck())
+        });
         writer
     }
 
@@ -121,12 +124,37 @@ impl Writer {
         }
     }
 
+    async fn retire_when_due(&self) {
+        let [mut topology, mut routes] = [(); 2].map(|()| self.node.log.subscribe_topology());
+        let retirement = loop {
+            let awaited = async { routes.wait_for(|it| it.is_end_awaited(self.stream.id)).await.is_ok() };
+            let has_homes = topology.borrow().home_plan().is_some();
+            let policy = async { if has_homes { self.follow_owners().await } else { self.balance().await } };
+            let outdated =
+                async { topology.wait_for(|it| it.home_plan().is_some() != has_homes).await.is_ok() };
+            tokio::select! {
+                biased;
+                true = outdated => {}
+                retirement = policy => break retirement,
+                true = awaited => break Retirement { leaves: false, handoffs: Vec::new() },
+            }
+        };
+        self.close_intake(Some(retirement));
+    }
+
+    fn heir(&self, catalog: &Catalog) -> Option<Incarnation> {
+        match catalog.home_plan() {
+            Some(_) => follow::heir(catalog, self.node.me),
+            None => level67::heir(catalog, &self.stream),
+        }
+    }
+
     /// Every slot has settled and no more is cut, so this needs no seal. The writer never resumes: an attempt that
     /// seems to have failed may yet be granted.
     async fn commit_end(&self, Retirement { leaves, handoffs }: Retirement) {
         let ((stream, generation), end) = (self.id(), self.settled());
         loop {
-            let heir = leaves.then(|| heirs::heir(&self.node.log.current(), &self.stream)).flatten();
+            let heir = leaves.then(|| self.heir(&self.node.log.current())).flatten();
             let (writer, handoffs) = (heir.unwrap_or(self.node.me), handoffs.clone());
             let change = Change::EndGeneration { stream, generation, end, sealed: false, writer, handoffs };
             match self.node.log.commit(change).await {

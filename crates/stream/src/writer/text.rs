@@ -12,9 +12,9 @@ use super::Writer;
 use crate::client::pack;
 use crate::message::Append;
 
-/// Makes rows of a text for a database, which its receiver knew as of a sequence. `None` leaves that to the receiver.
+/// Makes rows of a text for a database, which its receiver knew as of a sequence. [`Cause::Stale`] leaves that to the receiver.
 pub type Parser =
-    Arc<dyn Fn(DatabaseId, Sequence, Bytes) -> BoxFuture<'static, Option<Parsed>> + Send + Sync>;
+    Arc<dyn Fn(DatabaseId, Sequence, Bytes) -> BoxFuture<'static, Result<Parsed, Cause>> + Send + Sync>;
 
 /// All the lines of a text.
 pub struct Parsed {
@@ -30,12 +30,21 @@ impl Writer {
     pub async fn take_text(&self, append: Append<'_>, text: Bytes) -> Option<Verdict> {
         let (judge, verdict) = self.sight(&append)?;
         let Some(judge) = judge else { return verdict.await.ok() };
-        let parse = async { self.node.parser.get()?(append.database, append.stamp, text).await };
-        let Some(Parsed { stamp, parts, on_saved }) = self.env.run(parse).await? else {
-            let _ = judge.send(Verdict::Refused(Cause::Stale));
-            return verdict.await.ok();
+        let parse = async {
+            // Before any work is spent on it. Only the rows can tell whether they are for a shard that is damaged.
+            if self.holds_back(append.database, [ShardRange::ALL].into_iter()) == Some(Cause::Overloaded) {
+                return Err(Cause::Overloaded);
+            }
+            self.node.parser.get().ok_or(Cause::Stale)?(append.database, append.stamp, text).await
         };
-        let parts = pack(parts.iter().map(|(range, rows)| (*range, rows)));
+        let Parsed { stamp, parts, on_saved } = match self.env.run(parse).await? {
+            Ok(parsed) => parsed,
+            Err(cause) => {
+                let _ = judge.send(Verdict::Refused(cause));
+                return verdict.await.ok();
+            }
+        };
+        let parts = pack(&self.node.log.current(), parts.iter().map(|(range, rows)| (*range, rows)));
         self.enqueue(&append, stamp, parts, judge);
         let verdict = verdict.await.ok()?;
         if verdict == Verdict::Saved {

@@ -4,7 +4,7 @@ use windlass_base::Incarnation;
 use windlass_catalog::{Catalog, MemberState, Stream};
 
 /// The member that is to write `stream` next, if its writer is about to stop or has other work.
-pub(super) fn heir(catalog: &Catalog, stream: &Stream) -> Option<Incarnation> {
+pub(crate) fn heir(catalog: &Catalog, stream: &Stream) -> Option<Incarnation> {
     if !is_leaving(catalog, stream) && !is_crowded(catalog, stream) {
         return None;
     }

@@ -1,7 +1,11 @@
-//! Deciding when a writer ends its own generation: to leave the stream to another member, to divide it, to even out
-//! its load, to share it with standing streams that are empty, or to fold it into a newer one.
+//! How streams are placed in a cluster that has no homes, as at level 67. It can go once no such level can be held.
+//!
+//! Each writer decides by its own load when to end its generation: to leave the stream to another member, to divide it, to
+//! even out its load, to share it with standing streams that are empty, or to fold it into a newer one.
 
-mod stuck;
+mod division;
+mod heirs;
+pub(crate) mod standing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,13 +14,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use windlass_base::HashSet;
 use windlass_catalog::{Catalog, Destination, Handoff, Stream};
 
-use super::heirs::{heir, is_active};
+use self::division::{BATCH_BYTES, Division, Loads, tail_of};
+pub(super) use self::heirs::heir;
+use self::heirs::is_active;
 use super::{Retirement, Writer};
 use crate::config::PING_PATIENCE;
-use crate::division::{BATCH_BYTES, Division, Loads, tail_of};
+use crate::history;
+use crate::slot::SUMMARY_SLOTS;
+use crate::streams::Node;
 
 /// How often the load is measured.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -40,23 +47,35 @@ const FOLD_BELOW: f64 = 0.65;
 const COMPARED: usize = 3;
 const EVEN_OUT_EVERY: Duration = Duration::from_secs(3);
 const MUCH_LIGHTER: f64 = 0.7;
-impl Writer {
-    pub(super) async fn balance(&self) {
-        futures::join!(self.retire_when_due(), self.seek_relief_when_stuck());
-    }
 
-    async fn retire_when_due(&self) {
+/// Divides a stream whose writers fall silent one after another, by the load in its last slots. It is most likely more than one
+/// member can take, and the next would drown before it could divide it.
+pub(crate) async fn relief(node: &Node, catalog: &Catalog, stream: &Stream, end: u64) -> Vec<Handoff> {
+    if !node.links.follows_recent_seal(stream.id) || catalog.home_plan().is_some() {
+        return Vec::new();
+    }
+    let mut last = (end.saturating_sub(SUMMARY_SLOTS).max(stream.trimmed_to())..end).collect();
+    let slots = history::load(&node.bucket, catalog.cluster(), stream, &mut last).await.unwrap_or_default();
+    let parts = slots.values().flat_map(|slot| &slot.parts);
+    let loads: Vec<_> = parts.map(|it| (it.database, it.range, u64::from(it.length) + BATCH_BYTES)).collect();
+    let total = loads.iter().map(|&(.., bytes)| bytes as f64).sum::<f64>();
+    // Into three, which is as many as this node and the other reserves can take.
+    match loads.is_empty() {
+        true => Vec::new(),
+        false => Division { catalog, stream: stream.id }.divide(&loads, total * 0.7, node.me),
+    }
+}
+
+impl Writer {
+    /// Returns when this generation should end.
+    pub(super) async fn balance(&self) -> Retirement {
         let mut catalogs = self.node.log.subscribe_topology();
         let unsuited = async { drop(catalogs.wait_for(|catalog| self.should_leave(catalog)).await) };
-        let mut routes = self.node.log.subscribe_topology();
-        let awaited = async { drop(routes.wait_for(|catalog| catalog.is_end_awaited(self.stream.id)).await) };
-        let retirement = tokio::select! {
+        tokio::select! {
             biased;
             () = unsuited => Retirement { leaves: true, handoffs: Vec::new() },
-            () = awaited => Retirement { leaves: false, handoffs: Vec::new() },
             handoffs = self.watch_load() => Retirement { leaves: false, handoffs },
-        };
-        self.close_intake(Some(retirement));
+        }
     }
 
     /// Whether another member is better placed, because this one is about to stop or has other work.
@@ -85,11 +104,7 @@ impl Writer {
             let lasting = strain.min(std::mem::replace(&mut last_strain, strain));
             let (rate, work) = (bytes / seconds, (bytes + (batches as u64 * BATCH_BYTES) as f64) / seconds);
             let catalog = node.log.current();
-            let carrying = catalog
-                .shards()
-                .filter_map(|it| Some(catalog.route(it)?.stream))
-                .collect::<HashSet<_>>()
-                .len();
+            let carrying = catalog.carrying_streams().count();
             self.carrying_streams.store(carrying, Relaxed);
             let load_over =
                 |smallest: f64| (rate / node.config.divide_above as f64).max(lasting.min(work / smallest));
@@ -144,7 +159,9 @@ impl Writer {
         let ask = async |stream| Some((self.node.ping(catalog, stream, PING_PATIENCE).await?, stream));
         let answers =
             join_all(others.into_iter().take(COMPARED).map(|it| ask(&**it)).collect::<Vec<_>>()).await;
-        let (percent, lightest) = answers.into_iter().flatten().min_by_key(|&(percent, _)| percent)?;
+        // Where all are strained, a move would only add to everybody's work.
+        let with_room = answers.into_iter().flatten().filter(|&(percent, _)| percent < 100);
+        let (percent, lightest) = with_room.min_by_key(|&(percent, _)| percent)?;
         let share = Some(percent as f64 / 100.0 / load).filter(|&share| share < MUCH_LIGHTER)?;
         let shards = tail_of(self.division(catalog).weighed_shards(loads), (1.0 - share) / 2.0);
         let is_newer = lightest.id > self.stream.id;

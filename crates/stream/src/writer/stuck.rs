@@ -13,12 +13,13 @@ use tokio::time::{sleep, timeout};
 use windlass_base::{Backoff, Incarnation, StreamId, insist};
 use windlass_catalog::wire::Wire;
 
-use super::{LOOK_EVERY, Writer};
+use super::Writer;
 use crate::link::{HELPERS, ask};
 use crate::message::{Ask, Reply};
 use crate::slot::{SlotId, directory};
 use crate::streams::Node;
 
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A writer is stuck at this many looks in a row. They are counted, so that a pause of the process is not blamed on the
 /// store. After a recent seal it takes four times as many, since that seal has not helped.
 const STUCK_LOOKS: u32 = 6;
@@ -77,12 +78,17 @@ impl Writer {
         }
     }
 
-    async fn has_store(&self, peer: Incarnation) -> bool {
+    pub(super) async fn has_store(&self, peer: Incarnation) -> bool {
         let reply = self.request(peer, Ask::TryStore, TRIAL_PATIENCE + LOOK_EVERY).await;
         matches!(reply.as_deref().map(Reply::decode), Some(Ok(Reply::Alive { .. })))
     }
 
-    async fn request(&self, peer: Incarnation, what: Ask<'_>, patience: Duration) -> Option<Bytes> {
+    pub(super) async fn request(
+        &self,
+        peer: Incarnation,
+        what: Ask<'_>,
+        patience: Duration,
+    ) -> Option<Bytes> {
         let catalog = self.node.log.current();
         let request = ask(&catalog, &self.stream, what, 0);
         timeout(patience, self.node.send_to(&catalog, peer, request)).await.ok()?.ok()

@@ -24,10 +24,7 @@ pub(crate) struct Division<'a> {
 impl Division<'_> {
     /// This stream's shards, with neighbours side by side.
     pub fn shards(self) -> Vec<ShardId> {
-        let all = self.catalog.databases().flat_map(|database| database.shards());
-        all.filter(|it| self.catalog.route(it).is_some_and(|it| it.stream == self.stream))
-            .map(|it| it.id)
-            .collect()
+        self.catalog.shards_on(self.stream).map(|it| it.id).collect()
     }
 
     /// The same, each with its bytes.

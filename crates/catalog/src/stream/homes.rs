@@ -1,0 +1,92 @@
+//! The members that are homes: they own the shards, and each logs the writes of its own.
+//!
+//! All of this is policy. Nodes that disagree about it move shards or streams in vain, and do no other harm.
+
+use std::cmp::Reverse;
+
+use windlass_base::{HashSet, Incarnation};
+
+use crate::records::HOME;
+use crate::wire::Wire;
+use crate::{Catalog, Change, StreamPlan, wire_struct};
+
+/// The plan's tag among [`StreamPlan::extras`].
+const TAG: u32 = 1;
+
+/// The steward's choice of homes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct HomePlan {
+    /// By name, so that a home keeps its place through a restart.
+    pub names: Vec<String>,
+    /// The first so many write streams, and log for the rest. That is all of them, unless each put costs money.
+    pub loggers: u32,
+}
+
+wire_struct!(HomePlan { names, loggers });
+
+/// The members that act as homes at one moment.
+#[derive(Clone, Debug)]
+pub struct Homes {
+    pub members: Vec<Incarnation>,
+    pub loggers: Vec<Incarnation>,
+}
+
+impl HomePlan {
+    /// The change that records it. One stream stands, since a stream is known to be closed only while a newer one is open.
+    pub fn change(&self) -> Change {
+        Change::PlanStreams(StreamPlan { extras: vec![(TAG, self.encode().into())], ..StreamPlan::default() })
+    }
+}
+
+impl Homes {
+    /// The member whose stream should carry an owner's shards. `None` if that is no home, and is about to lose them.
+    pub fn logger_for(&self, owner: Incarnation) -> Option<Incarnation> {
+        let rank = self.members.iter().position(|&it| it == owner)?;
+        let in_turn = || Some(self.loggers[rank.checked_rem(self.loggers.len())?]);
+        self.loggers.contains(&owner).then_some(owner).or_else(in_turn)
+    }
+}
+
+impl Catalog {
+    /// `None` until the level allows homes and the steward has chosen some.
+    pub fn home_plan(&self) -> Option<HomePlan> {
+        let plan = (self.level >= HOME.level()).then(|| self.stream_plan())?;
+        HomePlan::decode(&plan.extras.iter().find(|(tag, _)| *tag == TAG)?.1).ok()
+    }
+
+    /// The planned homes, with a spare member in the place of each that is away, as far as there are spares.
+    pub fn homes(&self) -> Option<Homes> {
+        let plan = self.home_plan()?;
+        let present =
+            |name: &String| Some(self.member_named(name).filter(|it| self.takes_work(it))?.incarnation);
+        let places: Vec<_> = plan.names.iter().map(present).collect();
+        let mut spares = if places.contains(&None) { self.spares(&places) } else { Vec::new() }.into_iter();
+        let members: Vec<_> = places.into_iter().filter_map(|it| it.or_else(|| spares.next())).collect();
+        let fit = members.iter().copied().filter(|&it| !self.is_unfit_writer(it));
+        Some(Homes { loggers: fit.take(plan.loggers as usize).collect(), members })
+    }
+
+    /// One that has begun to stand in goes on with it. Otherwise the newest is first, since a roll has passed it.
+    fn spares(&self, places: &[Option<Incarnation>]) -> Vec<Incarnation> {
+        let owners: HashSet<_> = self.shards().filter_map(|shard| shard.owner).collect();
+        let writers: HashSet<_> = self.carrying_streams().map(|stream| stream.writer()).collect();
+        let able = self.members().filter(|it| self.takes_work(it)).map(|it| it.incarnation);
+        let mut spares: Vec<_> = able.filter(|&it| !places.contains(&Some(it))).collect();
+        spares.sort_by_key(|it| {
+            (!owners.contains(it), !writers.contains(it), self.coordinator == Some(*it), Reverse(*it))
+        });
+        spares
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_plan_is_pinned() {
+        let change = HomePlan { names: vec!["a".into(), "b".into()], loggers: 1 }.change();
+        let Change::PlanStreams(plan) = change else { panic!("it is no plan") };
+        assert_eq!(plan.encode(), b"\x01\0\x01\x01\x06\x02\x01a\x01b\x01");
+    }
+}

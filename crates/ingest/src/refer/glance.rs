@@ -1,0 +1,94 @@
+//! What a glance at a body tells, with no schema and no parsing. A wrong guess costs time, and nothing else.
+
+use std::borrow::Cow;
+use std::io::Read;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flate2::bufread::GzDecoder;
+use windlass_catalog::{Database, Directory, Shard};
+use windlass_line::{Line, Precision, first_line, next_line, skip_line};
+
+use super::Sent;
+
+/// So much of a gzipped body is inflated. That holds a line of a thousand fields.
+const INFLATED_BYTES: usize = 24 << 10;
+
+impl<'a> Sent<'a> {
+    /// All of its lines, or the first few if it is gzipped.
+    pub(super) fn sample(self) -> Cow<'a, [u8]> {
+        if !self.is_gzipped {
+            return self.bytes.into();
+        }
+        let mut text = Vec::with_capacity(INFLATED_BYTES);
+        let read = GzDecoder::new(self.bytes).take(INFLATED_BYTES as u64).read_to_end(&mut text);
+        if !read.is_ok_and(|bytes| bytes < INFLATED_BYTES) {
+            text.truncate(memchr::memrchr(b'\n', &text).unwrap_or(0));
+        }
+        text.into()
+    }
+
+    /// How long before `now` one of its lines was stamped. Zero for a line without a time.
+    pub fn age(self, precision: Precision, now: i64) -> Duration {
+        let text = self.sample();
+        let text = text.trim_ascii_end();
+        let digits = text.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
+        let (fields, stamp) = text.split_at(text.len() - digits);
+        let stamp = str::from_utf8(stamp)
+            .ok()
+            .and_then(|it| it.parse::<i64>().ok())
+            .filter(|_| fields.ends_with(b" "));
+        let time = stamp.map_or(now, |stamp| stamp.saturating_mul(precision.unit(stamp)));
+        Duration::from_nanos(now.saturating_sub(time).max(0) as u64)
+    }
+}
+
+/// For each line, the shards that it may be for. `None` for one of a new table.
+pub(super) fn shards_of_lines<'a>(
+    database: &'a Database,
+    directory: &Directory,
+    text: &[u8],
+) -> impl Iterator<Item = Option<&'a [Arc<Shard>]>> {
+    let starts = std::iter::successors(first_line(text), |&start| next_line(text, skip_line(text, start)));
+    starts.map(|start| {
+        let table = directory.get(&Line::table(text, start)?)?;
+        let by_tag = database.order().group_of(table).and_then(|(group, _)| {
+            Some(database.shards_of_value(group, tag_value(&text[start..], &group.tag)?))
+        });
+        Some(by_tag.unwrap_or_else(|| database.shards_of_table(table)))
+    })
+}
+
+/// `None` also if the line's series has an escape.
+fn tag_value<'a>(line: &'a [u8], tag: &str) -> Option<&'a str> {
+    let end = memchr::memchr2(b' ', b'\\', line).filter(|&end| line[end] == b' ')?;
+    let mut tags = line[..end].split(|&byte| byte == b',').skip(1);
+    str::from_utf8(tags.find_map(|pair| pair.strip_prefix(tag.as_bytes())?.strip_prefix(b"="))?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use flate2::Compression;
+    use flate2::bufread::GzEncoder;
+
+    use super::*;
+
+    #[test]
+    fn a_body_is_as_old_as_the_last_whole_line_that_is_seen() {
+        let age = |bytes: &[u8], is_gzipped| {
+            Sent { bytes, is_gzipped, max_text_bytes: 0 }.age(Precision::Seconds, 1_000_000_000_000).as_secs()
+        };
+        let bodies = ["m f=1 1\nm f=1 700\r\n", "m f=700", "m f=1 2000", "m f=1 99999999999999999999", ""];
+        assert_eq!(bodies.map(|body| age(body.as_bytes(), false)), [300, 0, 0, 0, 0]);
+        let (text, mut zipped) = ("m f=1 900\n".repeat(INFLATED_BYTES) + "m f=1 1", Vec::new());
+        GzEncoder::new(text.as_bytes(), Compression::fast()).read_to_end(&mut zipped).unwrap();
+        assert_eq!([age(&zipped, true), age(b"no gzip", true)], [100, 0]);
+    }
+
+    #[test]
+    fn a_tag_is_found_only_among_plain_tags() {
+        let site = |line: &'static str| tag_value(line.as_bytes(), "site");
+        assert_eq!(site("m,sites=a,site=b f=1"), Some("b"));
+        assert_eq!(["site=a f=1", "m f=1,site=2", r"m,site=a\ b f=1"].map(site), [None; 3]);
+    }
+}
