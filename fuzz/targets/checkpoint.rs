@@ -24,7 +24,8 @@ fn root(input: &[u8]) -> Option<()> {
     let root = Root::decode(input, SUPPORTED_LEVEL).ok()?;
     for database in root.catalog.databases() {
         for (table, hash) in [(0, 0), (1, 1 << 63), (u32::MAX, u64::MAX)] {
-            assert!(database.shard_for(TableId(table), hash).range.contains(TableId(table), hash));
+            let at = database.order().at(TableId(table), hash);
+            assert!(database.shard_at(at).range.holds(at));
         }
     }
     let again = Root::decode(&root.encode(), SUPPORTED_LEVEL).unwrap();

@@ -1,8 +1,8 @@
 //! Manifests of all forms, and the compactions that are planned from what they list.
 #![no_main]
 
-use windlass_base::{Epoch, ShardId, StreamId, StreamPosition};
-use windlass_catalog::ShardRange;
+use windlass_base::{ColumnId, Epoch, ShardId, StreamId, StreamPosition, TableId};
+use windlass_catalog::{Group, Order, OrderId, Region, ShardRange};
 use windlass_fuzz::generate::Generator;
 use windlass_fuzz::shard::{CLUSTER, Shard};
 use windlass_fuzz::{block_on, round_trip, seed};
@@ -29,6 +29,13 @@ async fn object(flushes: u64) -> Vec<u8> {
         (manifest.parts[0].volume, manifest.parts[0].summary.format) =
             (Some(volume.into()), SegmentFormat::VOLUME);
     }
+    if flushes == 8 {
+        let group = Group { tag: "site".into(), tables: vec![(TableId(1), ColumnId(0))] };
+        let order = Order::new(OrderId(3), vec![group]).unwrap();
+        let range = ShardRange { start: order.at(TableId(1), 1 << 63), end: None };
+        manifest.parts[0].visible = Region::new(&order, range);
+        manifest.ahead = vec![(Region::new(&order, range), manifest.streamed[0].1)];
+    }
     manifest.encode(CLUSTER)
 }
 
@@ -37,8 +44,8 @@ libfuzzer_sys::fuzz_target!(init: seed((0..12).map(|flushes| block_on(object(flu
     _ = str::from_utf8(input).map(FileId::parse);
     let decode = |bytes: &[u8]| Manifest::decode(CLUSTER, SHARD, bytes);
     if let Some(manifest) = round_trip(input, decode, |manifest| manifest.encode(CLUSTER)) {
-        let range = manifest.range.unwrap_or(ShardRange::ALL);
-        manifest.parts.iter().for_each(|part| _ = (part.may_reach(range), part.bytes_in(range)));
+        let region = &Region::new(&manifest.order, manifest.range.unwrap_or(ShardRange::ALL));
+        manifest.parts.iter().for_each(|part| _ = (part.may_reach(region), part.bytes_in(region)));
         let summaries: Vec<_> = manifest.parts.iter().map(|part| &part.summary).collect();
         plan_compaction(&summaries, Effort::Full);
     }
