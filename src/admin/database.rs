@@ -3,6 +3,8 @@
 use anyhow::Result;
 use reqwest::Method;
 use serde_json::{Value, json};
+use windlass_catalog::SUPPORTED_LEVEL;
+use windlass_catalog::records::PARTITION;
 
 use super::undo::{self, NewName, When, report, report_retention};
 use super::{change, order, print_rows};
@@ -41,6 +43,17 @@ pub enum Command {
         /// The most tables, or none
         #[arg(long, group = "limits", value_name = "N", value_parser = limit)]
         tables: Option<Value>,
+    },
+    /// Choose the tag by which a database is cut into shards. With neither option, Windlass picks it from the traffic again
+    #[command(hide = SUPPORTED_LEVEL < PARTITION.level())]
+    Partition {
+        name: String,
+        /// Keep the series of each of this tag's values together, in every table that has it
+        #[arg(long, value_name = "TAG", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+        by: Option<String>,
+        /// Cut it only by tables and the hashes of series
+        #[arg(long, conflicts_with = "by")]
+        by_hash: bool,
     },
     /// Delete a database and its retention policies with all their data, and take their names out of the tokens. For a day, undrop brings it back
     Drop {
@@ -88,6 +101,10 @@ pub async fn run(command: Command, client: &Client) -> Result<()> {
             let keys = json!({"db": name, "columns": columns, "tables": tables});
             change(client, Method::PUT, &format!("{PATH}/limits"), keys).await
         }
+        Command::Partition { name, by, by_hash } => {
+            let keys = json!({"db": name, "tag": by.or(by_hash.then(String::new))});
+            change(client, Method::PUT, &format!("{PATH}/partition"), keys).await
+        }
         Command::Drop { name, keep_tokens, when } => remove(client, &name, keep_tokens, when).await,
         Command::Undrop { name, under } => {
             undo::undrop(client, json!({"db": name, "as": under.new_name})).await
@@ -104,7 +121,8 @@ async fn list(client: &Client) -> Result<()> {
             limits.map(|(key, what)| row[key].as_u64().map(|limit| format!("at most {limit} {what}")));
         row["limits"] = limits.into_iter().flatten().collect::<Vec<_>>().join(", ").into();
     }
-    print_rows(&rows, &[NAME, "retention_period", "limits"]);
+    let tags = Some("partition_tags").filter(|&key| rows.iter().any(|row| row.get(key).is_some()));
+    print_rows(&rows, &Vec::from_iter([NAME, "retention_period", "limits"].into_iter().chain(tags)));
     Ok(())
 }
 

@@ -17,6 +17,7 @@ mod http;
 mod limits;
 mod loading;
 mod overload;
+mod partitions;
 mod promises;
 mod queries;
 mod referrals;

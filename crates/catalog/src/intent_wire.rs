@@ -91,6 +91,9 @@ impl Change {
             | Self::Raise { .. }
             | Self::Hold
             | Self::Resume => None,
+            Self::Attach(record) if record.id == crate::records::PARTITION_TAG && !record.tombstone => {
+                Some(crate::records::PARTITION)
+            }
             Self::Attach(record) => (!record.skip_safe).then_some(record.id),
             Self::Lower { .. } => Some(LOWER),
             Self::Asset { change: AssetChange::PutView { .. } | AssetChange::DropView { .. }, .. } => {

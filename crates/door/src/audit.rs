@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use windlass_base::{ColumnId, DatabaseId, TableId};
-use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, ROLL};
+use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL};
 use windlass_catalog::{Catalog, Change, Deed, Intent, Quota, RollupChange, Scope, Token};
 use windlass_log::Log;
 
@@ -159,6 +159,10 @@ fn describe(change: &Change, catalog: &Catalog) -> Described {
         ),
         Change::Attach(ref record) if record.id == DATABASE_LIMIT => {
             ("limit", record.scope, Quota::describe(record))
+        }
+        Change::Attach(ref record) if record.id == PARTITION_TAG => {
+            let action = if record.tombstone { "clear partition tag" } else { "set partition tag" };
+            (action, record.scope, String::from_utf8_lossy(&record.body).into())
         }
         Change::Attach(ref record) if record.id == DEFAULT_POLICY => {
             ("set default policy", record.scope, String::new())

@@ -9,6 +9,7 @@ mod history;
 mod model;
 mod mutation;
 mod orders;
+mod partitions;
 mod pinned;
 mod readers;
 mod rollups;

@@ -244,9 +244,10 @@ impl Cluster {
 
     /// Replaces all of a database's shards with ones that divide `table` evenly among `owners`.
     pub async fn reshard(&self, table: Table, owners: &[&Node]) {
+        let order = self.shard(table).order.clone();
         let start = |index: usize| match index as u64 {
-            0 => Position::MIN,
-            index => Position::new(table.id, u64::MAX / owners.len() as u64 * index),
+            0 => Position::first(order.id()),
+            index => order.at(table.id, u64::MAX / owners.len() as u64 * index),
         };
         let parents = self.shards(table).iter().map(|shard| (shard.id, shard.epoch)).collect();
         let children = owners.iter().enumerate().map(|(index, owner)| (start(index), owner.id())).collect();

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use windlass_base::{ColumnId, ColumnKind, RollupId};
+use windlass_base::{ColumnId, ColumnKind, Level, RollupId};
 use windlass_batch::{Cause, Verdict};
 use windlass_blob::Backend;
-use windlass_catalog::{Change, Manifested, RollupChange, RollupTerms, RowFilter};
+use windlass_catalog::records::PARTITION;
+use windlass_catalog::{Change, Manifested, RollupChange, RollupTerms, RowFilter, SUPPORTED_LEVEL};
 use windlass_scan::{Aggregate, Column, Datum, Function, Merger, Output, Scan, TimeBucket};
 use windlass_segment::Binding;
 use windlass_shard::Config;
@@ -31,7 +32,10 @@ struct Plant {
 
 impl Plant {
     async fn new(config: Config, retention: Option<Duration>) -> (Self, [Node; 2]) {
-        let cluster = Cluster::with_config(config).await;
+        Self::on(Cluster::with_config(config).await, retention).await
+    }
+
+    async fn on(cluster: Cluster, retention: Option<Duration>) -> (Self, [Node; 2]) {
         let nodes = [cluster.node("a").await, cluster.node("b").await];
         let table = cluster.table("db", &nodes[0]).await;
         let every = Duration::from_nanos(WIDTH as u64);
@@ -120,9 +124,19 @@ fn stored(nodes: &[Node]) -> [u64; 2] {
 
 #[tokio::test(start_paused = true)]
 async fn a_rollup_holds_every_reading_while_shards_change_and_rows_expire() {
+    change_shards_while_rows_expire(SUPPORTED_LEVEL).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rollup_holds_every_reading_while_orders_change_and_rows_expire() {
+    change_shards_while_rows_expire(PARTITION.level()).await;
+}
+
+async fn change_shards_while_rows_expire(level: Level) {
     let tiny_volumes = Binding { settled_bytes: 1, segments: 2, volumes: 2 };
     for binding in [Binding::default(), tiny_volumes] {
-        let (mut plant, nodes) = Plant::new(Config { binding, ..Config::default() }, None).await;
+        let cluster = Cluster::at(level, Config { binding, ..Config::default() }).await;
+        let (mut plant, nodes) = Plant::on(cluster, None).await;
         let (table, mut refusals) = (plant.table, 0);
         plant.cluster.commit(retain(table, Some(RETENTION), plant.now())).await;
         for _ in 0..150 {
@@ -134,7 +148,12 @@ async fn a_rollup_holds_every_reading_while_shards_change_and_rows_expire() {
                 1 => {
                     let known = Manifested::all_but(&plant.cluster.client.log.current(), Vec::new());
                     plant.cluster.commit(known.change()).await;
-                    plant.cluster.reshard(table, &[some, other, some][..1 + plant.pick(3) as usize]).await;
+                    let owners = &[some, other, some][..1 + plant.pick(3) as usize];
+                    let is_by_tag = !plant.cluster.shard(table).order.groups().is_empty();
+                    match level >= PARTITION.level() && plant.pick(3) > 0 {
+                        true => plant.cluster.repartition(table, !is_by_tag, owners).await,
+                        false => plant.cluster.reshard(table, owners).await,
+                    }
                 }
                 2..5 => {
                     let first = plant.now() - plant.pick(3 * RETENTION) * SECOND;

@@ -45,6 +45,13 @@ fn random_runs_with_followers_keep_every_promise() {
 }
 
 #[test]
+fn changes_of_order_keep_every_promise() {
+    for seed in (windlass_sim::FIRST_PARTITIONED_SEED..).take(24) {
+        assert_eq!(run_seed(seed).violations, [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..16 {
         let elsewhere = std::thread::spawn(move || run_seed(seed));

@@ -61,6 +61,11 @@ pub(super) async fn list(
         if let Some(period) = database.shown_retention() {
             row["retention_period"] = Period(period).to_string().into();
         }
+        let tags = BTreeSet::from_iter(database.order().groups().iter().map(|group| &group.tag));
+        if !tags.is_empty() {
+            row["partition_tags"] = json!(tags);
+        }
+        database.wanted_tag().into_iter().for_each(|tag| row["wanted_partition_tag"] = tag.into());
         for (quota, key) in QUOTA_KEYS {
             database.quota(quota).into_iter().for_each(|limit| row[key] = limit.into());
         }

@@ -6,6 +6,7 @@
 mod columns;
 pub(super) mod create;
 pub(super) mod databases;
+mod partitions;
 pub(super) mod retention;
 mod rollups;
 mod rows;
@@ -46,6 +47,7 @@ pub(super) fn changes() -> Router<Arc<Server>> {
         .route(TABLE, post(tables::create).put(retention::set_on_table).delete(tables::remove))
         .route("/api/v3/configure/database/retention_period", delete(retention::clear_on_database))
         .route("/api/v3/configure/database/limits", put(databases::limit))
+        .route("/api/v3/configure/database/partition", put(partitions::set))
         .route("/api/v3/configure/table/retention_period", delete(retention::clear_on_table))
         .route("/api/v3/configure/field", put(columns::rename).delete(columns::remove))
         .route("/api/v3/configure/description", put(columns::describe))
