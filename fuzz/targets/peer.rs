@@ -7,12 +7,15 @@ mod config;
 mod detour;
 #[path = "../../crates/peer/src/tcp/frame.rs"]
 mod frame;
+#[path = "../../crates/cluster/src/homes.rs"]
+mod homes;
 #[path = "../../crates/cluster/src/probe.rs"]
 mod probe;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
+use config::ClusterConfig;
 use windlass_base::Env;
 use windlass_blob::{Bucket, MemoryBackend};
 use windlass_fuzz::block_on;
