@@ -1,6 +1,7 @@
 //! Measures a window: what every node counted, and what test requests showed from outside.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
@@ -31,6 +32,8 @@ const WINDOWS_AFTER_A_MOVE: u32 = 6;
 #[derive(Default)]
 struct Known {
     question: Question,
+    /// It is asked no more from then on, since other judges would take its refusals for clients'.
+    is_outdated: AtomicBool,
     /// As of its first asking.
     last_erasure: Option<String>,
     answer: Option<Value>,
@@ -202,8 +205,7 @@ impl Observer {
                 known.answer.as_ref().is_some_and(|then| answers.any(|now| difference(now, then).is_some()));
             let was_erased =
                 async || questions::last_erasure(client, &known.question).await > known.last_erasure;
-            (is_refused && questions::is_outdated(client, &known.question).await
-                || (is_refused || has_changed) && was_erased().await)
+            (known.is_outdated.load(Relaxed) || (is_refused || has_changed) && was_erased().await)
                 .then_some(index)
         });
         join_all(checks).await.into_iter().flatten().collect()
@@ -240,7 +242,8 @@ impl Observer {
     ) -> Round<'a> {
         sleep(self.length * number / ROUNDS).await;
         let index = number as usize % self.known.len().max(1);
-        let question = self.known.get(index).map(|known| &known.question);
+        let known = self.known.get(index).filter(|known| !known.is_outdated.load(Relaxed));
+        let question = known.map(|known| &known.question);
         let visit = async |node: &'a NodeView| {
             let client = fleet.at(node);
             let query = match question {
@@ -255,6 +258,12 @@ impl Observer {
         };
         let other = OptionFuture::from(other.map(visit)).await;
         let trial = OptionFuture::from(trial.map(visit)).await;
+        if let Some(known) = known
+            && other.iter().chain(&trial).any(|visit| visit.query.is_refusal())
+            && questions::is_outdated(&fleet.client, &known.question).await
+        {
+            known.is_outdated.store(true, Relaxed);
+        }
         let differing = async {
             let (question, other, trial) = (question?, other.as_ref()?, trial.as_ref()?);
             let (usual, tried) = (other.query.rows.as_ref()?, trial.query.rows.as_ref()?);
