@@ -1,6 +1,7 @@
 //! Getting a segment's blocks from the store, each once however many readers lack it.
 //!
-//! The slices of a cold scan run side by side, and their pages are far smaller than a block.
+//! The slices of a cold scan run side by side, and neighbours share a block. A get is as large as what is
+//! read, unless one read would then need too many.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -13,9 +14,10 @@ use windlass_segment::{RangeReader, SegmentError};
 
 use super::{BLOCK_BYTES, Reads, StoredSegment, blocks, missing};
 
-/// A larger object that is read whole is being compacted, and would only push others out.
-const MAX_WHOLE_KEPT: usize = BLOCK_BYTES;
-const FETCHES_AT_ONCE: usize = 16;
+/// Fetching this much takes about as long as asking. An object up to this size is fetched whole. A larger one that is read
+/// whole is being compacted, and would only push others out.
+const SMALL_BYTES: usize = 128 << 10;
+const FETCHES_AT_ONCE: usize = 32;
 
 type Get = BoxFuture<'static, Result<Bytes, SegmentError>>;
 /// A run of blocks, and its get. That lasts as long as some reader holds it, and whichever is awake drives it.
@@ -47,17 +49,12 @@ impl StoredSegment {
 
     /// Makes one get for each run of adjacent blocks that nobody is fetching yet.
     async fn read_store(&self, reads: &mut Reads) -> Result<(), SegmentError> {
-        let mut runs: Vec<_> = missing(reads).map(blocks).collect();
-        runs.sort_unstable_by_key(|run| run.start);
-        runs.dedup_by(|next, run| {
-            let joins = next.start <= run.end;
-            if joins {
-                run.end = run.end.max(next.end);
-            }
-            joins
-        });
+        let runs = match self.size() <= SMALL_BYTES {
+            true => Vec::from_iter(missing(reads).take(1).map(|_| blocks(&(0..self.size())))),
+            false => plan_gets(missing(reads).map(blocks).collect()),
+        };
         let is_whole = reads.iter().any(|(range, _)| range.len() == self.size());
-        let fetches = match is_whole && self.size() > MAX_WHOLE_KEPT {
+        let fetches = match is_whole && self.size() > SMALL_BYTES {
             true => runs.into_iter().map(|run| (run.clone(), self.get(run, false).shared())).collect(),
             false => self.share(runs),
         };
@@ -131,6 +128,26 @@ impl StoredSegment {
     }
 }
 
+/// Joins runs of blocks that touch, and then those with the smallest gaps, until all can be fetched at once.
+fn plan_gets(mut runs: Vec<Range<usize>>) -> Vec<Range<usize>> {
+    let join_within = |runs: &mut Vec<Range<usize>>, gap: usize| {
+        runs.dedup_by(|next, run| {
+            let joins = next.start <= run.end + gap;
+            if joins {
+                run.end = run.end.max(next.end);
+            }
+            joins
+        });
+    };
+    runs.sort_unstable_by_key(|run| run.start);
+    join_within(&mut runs, 0);
+    if let Some(last_joined) = runs.len().checked_sub(FETCHES_AT_ONCE + 1) {
+        let mut gaps: Vec<_> = runs.windows(2).map(|pair| pair[1].start - pair[0].end).collect();
+        join_within(&mut runs, (*gaps.select_nth_unstable(last_joined).1).min(SMALL_BYTES / BLOCK_BYTES));
+    }
+    runs
+}
+
 /// Forgets the gets that have failed or that nobody holds, and returns the rest.
 fn live(under_way: &mut Vec<UnderWay>) -> Vec<Fetch> {
     let mut live = Vec::new();
@@ -155,5 +172,23 @@ fn join(pieces: Vec<Bytes>) -> Bytes {
     match &pieces[..] {
         [only] => only.clone(),
         several => several.concat().into(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gaps_are_fetched_only_if_they_are_small_and_there_would_be_too_many_gets() {
+        let spaced =
+            |count: usize, stride: usize| Vec::from_iter((0..count).map(|at| at * stride..at * stride + 1));
+        assert_eq!(plan_gets(vec![5..6, 0..2, 1..3, 3..4]), [0..4, 5..6]);
+        assert_eq!(plan_gets(spaced(32, 4)), spaced(32, 4));
+        assert_eq!(
+            plan_gets([spaced(40, 4), vec![900..901, 910..911]].concat()),
+            [0..157, 900..901, 910..911]
+        );
+        assert_eq!(plan_gets(spaced(40, 100)), spaced(40, 100));
     }
 }

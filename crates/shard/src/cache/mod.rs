@@ -31,8 +31,8 @@ use crate::layout::database_of;
 use crate::{Config, Damage};
 use windlass_manifest::Part;
 
-/// The unit of fetching, and of the cache in memory: about 128 kB.
-const BLOCK_BYTES: usize = 32 * PAGE_CONTENT;
+/// The unit of fetching, and of the cache in memory: about 8 kB.
+const BLOCK_BYTES: usize = 2 * PAGE_CONTENT;
 /// A disk read of up to this much is first tried on the calling thread, without waiting for the device.
 const MAX_INLINE_BYTES: usize = 256 << 10;
 
@@ -73,7 +73,7 @@ impl Cache {
         // The number of locks is fixed, since the default follows the machine and a seed must not.
         let options = OptionsBuilder::new()
             .shards(4)
-            .estimated_items_capacity(4 * config.memory_cache_bytes / BLOCK_BYTES + 256)
+            .estimated_items_capacity(config.memory_cache_bytes / BLOCK_BYTES + 256)
             .weight_capacity(config.memory_cache_bytes as u64)
             .build()
             .expect("both capacities are given");

@@ -22,7 +22,7 @@ const MAX_BYTES: u64 = 128 << 20;
 const SHARE_OF_CACHE: u64 = 64;
 /// This much is fetched at once, even of a lent shard. Its queries would fetch most of that, a block at a time.
 const LENT_BYTES: u64 = 4 << 20;
-const BLOCKS_PER_GET: usize = 16;
+const BLOCKS_PER_GET: usize = 256;
 
 /// The tables of a tenure's shard.
 fn tables_of(tenure: &Tenure) -> Keep {
