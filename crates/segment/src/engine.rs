@@ -61,14 +61,21 @@ pub struct Sizes {
     pub piece_bytes: usize,
 }
 
+impl Sizes {
+    /// Whether a set has too many series for a scan to hold the keys of, which is 131,072.
+    pub(crate) fn is_crowded(self, series: u64) -> bool {
+        series > self.slice_cost as u64 / 2
+    }
+}
+
 impl Default for Sizes {
     fn default() -> Self {
         Self { segment_bytes: SEGMENT_BYTES, slice_cost: SLICE_COST, piece_bytes: PIECE_BYTES }
     }
 }
 
-/// Without a table, the root. Without a piece, all of the table's index.
-type CacheKey = (SegmentId, Option<(TableId, Option<u32>)>);
+/// Without a table, the root. Without pieces, all of the table's index.
+type CacheKey = (SegmentId, Option<(TableId, Option<(u32, u32)>)>);
 
 #[derive(Clone)]
 enum Decoded {
@@ -114,6 +121,10 @@ impl Engine {
         }
     }
 
+    pub fn env(&self) -> &Env {
+        &self.env
+    }
+
     #[must_use]
     pub fn with_sizes(self, sizes: Sizes) -> Self {
         Self { sizes, ..self }
@@ -132,7 +143,7 @@ impl Engine {
     }
 
     pub(crate) fn layout(&self) -> Layout {
-        Layout { rollup: self.layer, format: self.format, sizes: self.sizes }
+        Layout { rollup: self.layer, format: self.format, sizes: self.sizes, has_totals: false }
     }
 
     /// An engine, with the same cache, whose scans hide what `erase` removes and whose flushes and
@@ -217,7 +228,11 @@ impl Engine {
     /// those tables lie in it.
     pub async fn prepare(&self, segment: &Segment, keep: &Keep) -> Result<Range<u64>, SegmentError> {
         let root = self.root(segment).await?;
-        let kept: Vec<_> = root.tables.iter().filter(|entry| keep(entry.table).is_some()).collect();
+        let kept: Vec<_> = root
+            .tables
+            .iter()
+            .filter(|entry| keep(entry.table).is_some_and(|kept| !entry.pieces_of(&kept).is_empty()))
+            .collect();
         let mut room = self.cache.capacity() / PREPARED_SHARE;
         for entry in kept.iter().filter(|entry| !entry.pages.is_empty()) {
             let bytes = entry.index.end - entry.index.start;
@@ -259,21 +274,17 @@ impl Engine {
         }
     }
 
-    /// Decodes one piece of an index, or with `None` all of it.
+    /// Decodes some pieces of an index, or with `None` all of it.
     pub(crate) async fn read_index(
         &self,
         segment: &Segment,
         entry: &TableEntry,
-        piece: Option<u32>,
+        pieces: Option<Range<u32>>,
     ) -> Result<TableIndex, SegmentError> {
-        let range = piece.zip(entry.pieces.as_ref()).map(|(piece, pieces)| pieces.0.get(piece as usize));
-        let (is_piece, entry) = (range.is_some(), entry.clone());
-        let bytes = segment.read_one(range.unwrap_or_else(|| entry.whole_index())).await?;
-        let heavy = bytes.len() > INLINE_INDEX_BYTES;
-        let decode = move || match is_piece {
-            true => TableIndex::decode_pieces([&bytes[..]].into_iter(), &entry),
-            false => TableIndex::decode(&bytes, &entry),
-        };
+        let (pieces, entry) = (pieces.unwrap_or(0..entry.piece_count()), entry.clone());
+        let bytes = segment.read_one(entry.bytes_of(&pieces)).await?;
+        let heavy = bytes.len() > INLINE_INDEX_BYTES || pieces.len() > INLINE_INDEX_BYTES / PIECE_BYTES;
+        let decode = move || TableIndex::decode_runs([(pieces, &bytes[..])], &entry);
         Ok(self.run(heavy, decode).await.inspect_err(|_| segment.reader.suspect())?)
     }
 
@@ -282,13 +293,14 @@ impl Engine {
         &self,
         segment: &Segment,
         entry: &TableEntry,
-        piece: Option<u32>,
+        pieces: Option<Range<u32>>,
     ) -> Result<Arc<TableIndex>, SegmentError> {
+        let key = (segment.summary.id, Some((entry.table, pieces.as_ref().map(|it| (it.start, it.end)))));
         let load = async {
-            Ok::<_, SegmentError>(Decoded::Table(Arc::new(self.read_index(segment, entry, piece).await?)))
+            Ok::<_, SegmentError>(Decoded::Table(Arc::new(self.read_index(segment, entry, pieces).await?)))
         };
         // Scans that miss together share one read.
-        match self.cache.get_or_insert_async(&(segment.summary.id, Some((entry.table, piece))), load).await? {
+        match self.cache.get_or_insert_async(&key, load).await? {
             Decoded::Table(index) => Ok(index),
             Decoded::Root(_) => unreachable!("a key with a table holds an index"),
         }

@@ -156,7 +156,8 @@ impl Waste {
             let erasures = Erasures::of(erase, entry.table, time, summary.stamp);
             let left = time.intersect(erasures.unexpired());
             let deletes_all = |delete: &Delete| delete.tags.is_empty() && delete.time.covers(left);
-            let is_kept = keep(entry.table).is_some() && !left.is_empty();
+            let is_kept =
+                keep(entry.table).is_some_and(|kept| !entry.pieces_of(&kept).is_empty()) && !left.is_empty();
             // Also for another shard's table: its erased rows stay in the bucket for as long as any shard lists this.
             if !left.is_empty() {
                 waste.masked |= erasures.dropped_columns.iter().any(|dropped| dropped.1 > summary.stamp);

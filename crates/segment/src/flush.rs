@@ -100,14 +100,19 @@ impl State {
         while self.series.is_empty() {
             let Some(table) = tables.pop() else { return false };
             let Some(places) = (self.keep)(table) else { continue };
-            self.rewriter.erasures = Erasures::of(self.erase.as_ref(), table, TimeRange::ALL, self.stamps.0);
+            self.rewriter.begin_table(
+                &places,
+                Erasures::of(self.erase.as_ref(), table, TimeRange::ALL, self.stamps.0),
+            );
+            let order = self.rewriter.layout.order(&places);
             for (position, memtable) in self.memtables.iter().enumerate() {
                 let is_kept = |it: &Series| places.contains_hashed(it.key(), it.hash());
-                let kept = memtable.series(table, &Probes::default(), is_kept);
+                let kept = memtable.series(table, &Probes::default(), order, is_kept);
                 self.series.extend(kept.into_iter().map(|it| (it, position)));
             }
             if self.memtables.len() > 1 {
-                self.series.sort_by(|a, b| a.0.key().cmp(b.0.key()));
+                let place = |series: &Series| order.place(series.key(), series.hash());
+                self.series.sort_by(|(a, _), (b, _)| (place(a), a.key()).cmp(&(place(b), b.key())));
             }
             self.series.reverse();
         }

@@ -71,13 +71,14 @@ fn check_table(object: &[u8], entry: &TableEntry) -> Result<(TableIndex, u64), D
     let index = TableIndex::decode(bytes_at(object, entry.whole_index()), entry)?;
     let pages = &object[entry.pages.start as usize..];
     for (group, bytes) in index.pages(index.times) {
-        index.open_page(group, &pages[bytes])?;
+        index.open_page(group, &pages[bytes], &mut Vec::new())?;
     }
-    let mut points = 0;
+    let (mut points, mut unfolded) = (0, Vec::new());
     for (group, bytes) in index.columns.iter().flat_map(|column| index.pages(column.2)) {
-        let mut runs = index.open_page(group, &pages[bytes.clone()])?;
+        unfolded.clear();
+        let mut runs = index.open_page(group, &pages[bytes], &mut unfolded)?;
         while let Some((chunk, run)) = runs.next_run()? {
-            let (bytes, rows) = (&pages[bytes.start + run.start..], index.chunks[chunk].rows.into());
+            let (bytes, rows) = (&runs.page[run.start..], index.chunks[chunk].rows.into());
             points += Run { bytes, rows }.statistics()?.count as u64;
         }
     }

@@ -23,6 +23,7 @@ mod format;
 mod inspect;
 mod lookup;
 mod memtable;
+mod order;
 mod rewrite;
 mod scan;
 mod source;

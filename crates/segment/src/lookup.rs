@@ -1,8 +1,10 @@
 //! Using guides to read only what may hold a scan's series: which volumes, which segments of a set, and which pieces
 //! of an index.
 
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use smallvec::{SmallVec, smallvec};
 use windlass_base::{DecodeError, TableId};
@@ -16,6 +18,52 @@ use crate::{Engine, Segment, SegmentError, SegmentFormat, Summary};
 
 /// A scan that needs more pieces of one index than this, or more than half of them, reads all of it at once.
 const MAX_PIECES: usize = 32;
+/// So few pieces of a larger index are not deferred, so that those of a few series stay in the cache.
+const NEVER_DEFERRED_PIECES: usize = 2;
+
+/// What a scan needs of one segment's index.
+pub enum Indexes {
+    /// They share no series.
+    Decoded(SmallVec<[Arc<TableIndex>; 1]>),
+    Deferred(Box<Deferred>),
+}
+
+/// Pieces of an index that are to be decoded a run of places at a time.
+pub struct Deferred {
+    pub segment: Segment,
+    /// It has a spread.
+    pub entry: TableEntry,
+    /// Rising. There is at least one.
+    pub pieces: Vec<u32>,
+}
+
+impl Deferred {
+    /// Each piece's first place, and the number of its series.
+    pub fn starts(&self) -> impl Iterator<Item = (u64, usize)> {
+        let all = &self.entry.spread.as_ref().expect("only such are deferred").pieces;
+        self.pieces.iter().map(|&piece| all[piece as usize]).map(|(place, series)| (place, series as usize))
+    }
+
+    pub fn pieces_in(&self, run: &RangeInclusive<u64>) -> &[u32] {
+        let Range { start, end } = self.entry.pieces_in(run);
+        let [start, end] = [start, end].map(|bound| self.pieces.partition_point(|&piece| piece < bound));
+        &self.pieces[start..end]
+    }
+
+    /// Each run of adjacent pieces that has places of `run`, with its bytes.
+    pub async fn read(&self, run: &RangeInclusive<u64>) -> Result<Vec<(Range<u32>, Bytes)>, SegmentError> {
+        let runs = self.pieces_in(run).chunk_by(|a, b| a + 1 == *b);
+        let runs: Vec<_> = runs.map(|run| run[0]..run[0] + run.len() as u32).collect();
+        let ranges: Vec<_> = runs.iter().map(|run| self.entry.bytes_of(run)).collect();
+        Ok(runs.into_iter().zip(self.segment.read(&ranges).await?).collect())
+    }
+
+    /// Takes what [`Self::read`] gave.
+    pub fn decode(&self, runs: &[(Range<u32>, Bytes)]) -> Result<TableIndex, DecodeError> {
+        let runs = runs.iter().map(|(pieces, bytes)| (pieces.clone(), &bytes[..]));
+        TableIndex::decode_runs(runs, &self.entry).inspect_err(|_| self.segment.reader.suspect())
+    }
+}
 
 /// What a scan looks for.
 pub struct Sought<'a> {
@@ -92,20 +140,21 @@ impl Engine {
         }
     }
 
-    /// Indexes that share no series, and together have all of a segment's that are sought.
+    /// What has all of a segment's series that are sought. Only that of a set which `is_crowded` is deferred.
     pub(crate) async fn indexes(
         &self,
         segment: &Segment,
         sought: &Sought<'_>,
-    ) -> Result<SmallVec<[Arc<TableIndex>; 1]>, SegmentError> {
-        match self.cached_index(segment, sought.table) {
-            Some(index) if index.time.overlaps(sought.time) => Ok(smallvec![index]),
-            Some(_) => Ok(SmallVec::new()),
+        is_crowded: bool,
+    ) -> Result<Indexes, SegmentError> {
+        match self.cached_index(segment, sought.table).filter(|_| !is_crowded) {
+            Some(index) if index.time.overlaps(sought.time) => Ok(Indexes::Decoded(smallvec![index])),
+            Some(_) => Ok(Indexes::Decoded(SmallVec::new())),
             None => {
                 let root = self.root(segment).await?;
                 match root.find(sought.table).filter(|entry| entry.time.overlaps(sought.time)) {
-                    Some(entry) => Box::pin(self.read_indexes(segment, entry, sought)).await,
-                    None => Ok(SmallVec::new()),
+                    Some(entry) => Box::pin(self.read_indexes(segment, entry, sought, is_crowded)).await,
+                    None => Ok(Indexes::Decoded(SmallVec::new())),
                 }
             }
         }
@@ -116,19 +165,38 @@ impl Engine {
         segment: &Segment,
         entry: &TableEntry,
         sought: &Sought<'_>,
-    ) -> Result<SmallVec<[Arc<TableIndex>; 1]>, SegmentError> {
+        is_crowded: bool,
+    ) -> Result<Indexes, SegmentError> {
+        let (run, mut named) = (entry.pieces_of(sought.places), None);
+        if run.is_empty() {
+            return Ok(Indexes::Decoded(SmallVec::new()));
+        }
         if let Some((pieces, guide)) = entry.pieces.as_deref().filter(|_| !sought.probes.is_empty()) {
-            let places = self.places(segment, guide, sought).await?;
+            let mut places = self.places(segment, guide, sought).await?;
             if places.last().is_some_and(|&last| last as usize >= pieces.len()) {
                 segment.reader.suspect();
                 return Err(DecodeError("a guide names a piece that its index lacks").into());
             }
-            if places.len() <= MAX_PIECES.min(pieces.len() / 2) {
-                let reads = places.into_iter().map(|piece| self.piece(segment, entry, Some(piece)));
-                return Ok(try_join_all(reads).await?.into());
+            places.retain(|piece| run.contains(piece));
+            if places.len()
+                <= (run.len() / 2).min(if is_crowded { NEVER_DEFERRED_PIECES } else { MAX_PIECES })
+            {
+                let reads =
+                    places.into_iter().map(|piece| self.piece(segment, entry, Some(piece..piece + 1)));
+                return Ok(Indexes::Decoded(try_join_all(reads).await?.into()));
             }
+            named = Some(places);
         }
-        Ok(smallvec![self.piece(segment, entry, None).await?])
+        if is_crowded && entry.spread.is_some() && entry.pieces.is_some() {
+            let pieces = named.unwrap_or_else(|| run.collect());
+            return Ok(Indexes::Deferred(Box::new(Deferred {
+                segment: segment.clone(),
+                entry: entry.clone(),
+                pieces,
+            })));
+        }
+        let part = Some(run).filter(|run| *run != (0..entry.piece_count()));
+        Ok(Indexes::Decoded(smallvec![self.piece(segment, entry, part).await?]))
     }
 
     async fn places(

@@ -21,7 +21,7 @@ pub struct Built {
 pub struct SegmentId {
     /// Random. The segments of one *set* were written together and divide its series among them.
     pub set: u64,
-    /// The position in the set, in the order of tables and series keys.
+    /// The position in the set, in the order of tables and series.
     pub part: u32,
 }
 
@@ -39,12 +39,18 @@ impl SegmentFormat {
     pub const FIRST: Self = Self(1);
     /// Large indexes are in pieces, and have guides.
     pub const SECOND: Self = Self(2);
+    /// Series are in the order of their places, and what is short is laid out across them.
+    pub const THIRD: Self = Self(3);
     /// It holds no rows, but stands for a list of segments.
     pub const VOLUME: Self = Self(128);
 
     /// The level that a reader needs. `windlass-shard` checks this against the registry as it is compiled.
     pub const fn level(self) -> Level {
-        if self.0 == Self::FIRST.0 { Level(1) } else { Level(60) }
+        match self {
+            Self::FIRST => Level(1),
+            Self::THIRD => Level(78),
+            _ => Level(60),
+        }
     }
 }
 

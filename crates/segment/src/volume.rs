@@ -84,7 +84,7 @@ fn runs(listed: &[(&Summary, u8)], fits: impl Fn(u8) -> bool) -> impl Iterator<I
 fn settled(sets: &[Set], binding: Binding) -> Option<Vec<usize>> {
     let (mut taken, mut passed) = (Vec::new(), Vec::<&Set>::new());
     for set in sets {
-        if set.bytes < binding.settled_bytes {
+        if set.bytes < binding.settled_bytes || set.is_sparse() {
             passed.push(set);
             // Merges have had their chance with so many.
             if passed.len() < binding.segments {
@@ -127,7 +127,10 @@ impl Engine {
         let listed_tables = self.tables_of(segments).await?;
         let entries = self.guide_to(segments).await?;
         let guide;
-        (guide, bytes) = self.env.compute(move || (entries.map(|it| it.finish(&mut bytes)), bytes)).await;
+        (guide, bytes) = self
+            .env
+            .compute(move || (entries.map(|it| it.finish(SegmentFormat::VOLUME, &mut bytes)), bytes))
+            .await;
         let (id, format) = (SegmentId { set: self.env.random(), part: 0 }, SegmentFormat::VOLUME);
         let root = Root { tables: Vec::new(), listing: Some(listing), listed_tables, guide }.encode(
             self.cluster,

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_catalog::Catalog;
-use windlass_catalog::records::SEGMENT_V2;
+use windlass_catalog::records::{KEYED_SEGMENT, SEGMENT_V2};
 use windlass_segment::{
     Effort, Plan, RangeReader, SegmentError, SegmentFormat, Summary, plan_compaction, plan_compaction_within,
 };
@@ -72,9 +72,15 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
 
 /// The format in which segments are written. Only a repair meets a level that needs the first.
 pub(crate) fn format(catalog: &Catalog) -> SegmentFormat {
-    if catalog.level() >= SEGMENT_V2.level() { SegmentFormat::SECOND } else { SegmentFormat::FIRST }
+    const { assert!(SegmentFormat::THIRD.level().0 == KEYED_SEGMENT.level().0) };
+    match catalog.level() {
+        level if level >= KEYED_SEGMENT.level() => SegmentFormat::THIRD,
+        level if level >= SEGMENT_V2.level() => SegmentFormat::SECOND,
+        _ => SegmentFormat::FIRST,
+    }
 }
 
+/// The second format is never rewritten for its age alone, so a lowering has only newer data to write again.
 pub(crate) fn is_outdated(segment: &StoredSegment) -> bool {
     segment.part.summary.format == SegmentFormat::FIRST
 }
@@ -220,6 +226,22 @@ pub(crate) async fn compact(
     allowance: u64,
 ) -> Result<u64, Error> {
     let _alone = tenure.compacting.lock().await;
+    let rewritten = merge_all_due(owner, tenure, effort, allowance).await?;
+    loop {
+        match volume::bind(owner, tenure, usize::MAX).await {
+            Ok(Some(_)) | Err(Error::Damage(_)) => {}
+            done => return done.map(|_| rewritten),
+        }
+    }
+}
+
+/// The merges of [`compact`], for a caller that holds [`Tenure::compacting`].
+pub(crate) async fn merge_all_due(
+    owner: &Arc<Owner>,
+    tenure: &Arc<Tenure>,
+    effort: Effort,
+    allowance: u64,
+) -> Result<u64, Error> {
     // A large merge runs alone, and may borrow the share of the scans, which are seldom all in use.
     let held_bytes = 2 * owner.config.working_bytes as u64;
     if plan(&tenure.segments(), effort, held_bytes).is_some() {
@@ -233,12 +255,7 @@ pub(crate) async fn compact(
     while let Some(read) = merge_next(owner, tenure, plan, allowance - rewritten).await? {
         rewritten += read;
     }
-    loop {
-        match volume::bind(owner, tenure, usize::MAX).await {
-            Ok(Some(_)) | Err(Error::Damage(_)) => {}
-            done => return done.map(|_| rewritten),
-        }
-    }
+    Ok(rewritten)
 }
 
 /// Runs the next merge, if there is one within `allowance` bytes, and returns how many it read.

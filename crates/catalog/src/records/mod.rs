@@ -179,8 +179,9 @@ registry! {
     // Series numbers.
     77 NUMBERED_ROWS   Format                  "rows under series numbers" => Undo::Waiting;
 
-    // Segments.
-    78 KEYED_SEGMENT   Format                  "segments in key order" => Undo::Rewriting;
+    // Segments. Millions of series take a third of the space and bounded memory, and a split shard reads only its own run.
+    // Turn it on once a lowering rewrites them. See journal/placed-segments.md.
+    78 KEYED_SEGMENT   Format                  "segments in the order of places" => Undo::Rewriting;
 
     // Partitions. A query that names the tag is one scan, and a sender's body stays in one shard. Turn them on once a
     // lowering can rewrite what they leave in manifests. See journal/partitions.md.

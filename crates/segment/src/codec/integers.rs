@@ -125,6 +125,29 @@ fn put_patches(out: &mut Vec<u8>, numbers: &[u64], frame: Frame) {
     }
 }
 
+/// Encoded integers, taken apart after the header and the count of patches.
+pub struct Parts<'a> {
+    pub head_bytes: usize,
+    pub factor: Option<u64>,
+    pub offset: u64,
+    pub base: Option<u64>,
+    pub rest: &'a [u8],
+}
+
+#[inline]
+pub fn parts(bytes: &[u8]) -> Result<Parts<'_>, DecodeError> {
+    let mut reader = Reader::new(bytes);
+    let header = reader.u8()?;
+    let extras: u64 = if header & EXTRAS != 0 { reader.varint()? } else { 0 };
+    Ok(Parts {
+        head_bytes: bytes.len() - reader.rest().len(),
+        factor: (extras & 1 != 0).then(|| reader.varint()).transpose()?,
+        offset: reader.signed()? as u64,
+        base: (header & STEPPED != 0).then(|| reader.signed()).transpose()?.map(|base| base as u64),
+        rest: reader.rest(),
+    })
+}
+
 /// Appends `count` values to `out`. The caller bounds `count`, which is not 0.
 #[inline]
 pub fn decode(reader: &mut Reader<'_>, count: usize, out: &mut Vec<u64>) -> Result<(), DecodeError> {

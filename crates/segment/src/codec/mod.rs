@@ -8,6 +8,7 @@ pub(crate) mod decimal;
 mod factor;
 mod frame;
 pub(crate) mod integers;
+pub(crate) mod names;
 pub(crate) mod run;
 mod strings;
 #[cfg(test)]

@@ -29,7 +29,7 @@ const ABSENT_ROWS: u8 = 2;
 const PRESENT_ROWS: u8 = 3;
 
 /// Runs of this many values always have statistics, the sum among them.
-const LONG_RUN: usize = 256;
+pub const LONG_RUN: usize = 256;
 /// Shorter runs have statistics if their values take this many times the space.
 const STATISTICS_SHARE: usize = 10;
 
@@ -194,6 +194,13 @@ fn keep_only<T: Copy>(items: &mut Vec<T>, start: usize, kept: &Range<usize>) {
         items.copy_within(start + kept.start..start + kept.end, start);
     }
     items.truncate(start + kept.len());
+}
+
+/// Where a run's integers start, if only its header comes before them.
+#[inline]
+pub fn integers_start(run: &[u8], kind: ColumnKind) -> Option<usize> {
+    let is_bare = |header: &u8| header >> PRESENCE_SHIFT == ALL_ROWS && header & STATISTICS == 0;
+    (kind != ColumnKind::String && run.first().is_some_and(is_bare)).then_some(1)
 }
 
 /// An encoded run, in a chunk of `rows` rows. `bytes` may go on past its end.

@@ -10,6 +10,7 @@ use windlass_base::{ClusterId, ColumnId, ColumnKind, DecodeError, Sequence, Tabl
 use windlass_batch::Places;
 
 use crate::format::{Chunk, Root, TableEntry, TableIndex, bytes_at};
+use crate::order::Rank;
 use crate::{Keep, SegmentError, Summary};
 
 /// In place of a column's position, marks a run of times.
@@ -24,7 +25,7 @@ pub struct Input {
     keep: Keep,
     remaining: std::vec::IntoIter<TableEntry>,
     /// The table that is being read, its series that are kept, and the pieces of its index that are still to come.
-    current: Option<(TableEntry, Places, Range<usize>)>,
+    current: Option<(TableEntry, Places, Range<u32>)>,
     /// `None` at the end.
     pub table: Option<Table>,
 }
@@ -37,13 +38,15 @@ pub struct Table {
     pub index: TableIndex,
     /// The series that the input is at.
     pub series: usize,
-    kept: Places,
+    pub kept: Places,
     /// The segment from the table's first page on.
     pages: Bytes,
     /// The group, the column and the bytes of each page, by rising group.
     places: Vec<(u32, u32, Range<u32>)>,
     /// The chunks whose runs are listed.
     listed: Range<usize>,
+    /// Those of their pages that were folded.
+    unfolded: Vec<u8>,
     /// Sorted by chunk, which undoes the layout by column.
     runs: Vec<RunPlace>,
     /// For each listed chunk, where its runs end in `runs`.
@@ -55,6 +58,7 @@ struct RunPlace {
     column: u32,
     start: u32,
     size: u32,
+    is_unfolded: bool,
 }
 
 impl Input {
@@ -98,19 +102,16 @@ impl Input {
     fn next_piece(&mut self) -> Result<Option<Table>, DecodeError> {
         if self.current.as_ref().is_none_or(|(.., pieces)| pieces.is_empty()) {
             self.current = self.remaining.find_map(|entry| {
-                let (kept, pieces) =
-                    ((self.keep)(entry.table)?, entry.pieces.as_ref().map_or(1, |it| it.0.len()));
-                Some((entry, kept, 0..pieces))
+                let kept = (self.keep)(entry.table)?;
+                let pieces = entry.pieces_of(&kept);
+                (!pieces.is_empty()).then_some((entry, kept, pieces))
             });
         }
         let Some((entry, kept, pieces)) = &mut self.current else { return Ok(None) };
         let piece = pieces.next().expect("a table has a piece");
-        let index = match entry.pieces.as_deref() {
-            Some((all, _)) => {
-                TableIndex::decode_pieces([bytes_at(&self.bytes, all.get(piece))].into_iter(), entry)?
-            }
-            None => TableIndex::decode(bytes_at(&self.bytes, entry.whole_index()), entry)?,
-        };
+        let run = piece..piece + 1;
+        let index =
+            TableIndex::decode_runs([(run.clone(), bytes_at(&self.bytes, entry.bytes_of(&run)))], entry)?;
         let fields = (0..).zip(&index.columns).map(|(position, column)| (position, column.2));
         let mut places = Vec::new();
         for (column, pages) in [(TIMES, index.times)].into_iter().chain(fields) {
@@ -130,6 +131,7 @@ impl Input {
             pages: self.bytes.slice(entry.pages.start as usize..),
             places,
             listed: 0..0,
+            unfolded: Vec::new(),
             runs: Vec::new(),
             ends: Vec::new(),
         }))
@@ -157,13 +159,16 @@ impl Table {
         let [start, end] =
             [first, last + 1].map(|group| self.places.partition_point(|place| (place.0 as usize) < group));
         let (mut found, mut next) = (Vec::new(), vec![0u32; self.listed.len()]);
+        self.unfolded.clear();
         for (group, column, bytes) in self.places[start..end].iter().cloned() {
-            let mut runs =
-                index.open_page(group as usize, &self.pages[bytes.start as usize..bytes.end as usize])?;
+            let page = &self.pages[bytes.start as usize..bytes.end as usize];
+            let mut runs = index.open_page(group as usize, page, &mut self.unfolded)?;
+            let (is_unfolded, offset) =
+                (runs.unfolded_at.is_some(), runs.unfolded_at.map_or(bytes.start, |at| at as u32));
             while let Some((chunk, run)) = runs.next_run()? {
-                let (chunk, start) = (chunk - self.listed.start, bytes.start + run.start as u32);
+                let (chunk, start) = (chunk - self.listed.start, offset + run.start as u32);
                 next[chunk] += 1;
-                found.push((chunk as u32, RunPlace { column, start, size: run.len() as u32 }));
+                found.push((chunk as u32, RunPlace { column, start, size: run.len() as u32, is_unfolded }));
             }
         }
         // A counting sort.
@@ -178,6 +183,17 @@ impl Table {
     }
 
     /// What inputs are merged by.
+    #[inline]
+    pub fn rank(&self) -> (TableId, Rank<'_>) {
+        (self.id, self.index.rank(self.series))
+    }
+
+    /// From the start of a run on.
+    #[inline]
+    fn bytes_at(&self, place: &RunPlace) -> &[u8] {
+        &(if place.is_unfolded { &self.unfolded[..] } else { &self.pages[..] })[place.start as usize..]
+    }
+
     pub fn position(&self) -> (TableId, &[u8]) {
         (self.id, self.index.key(self.series))
     }
@@ -191,7 +207,7 @@ impl Table {
     /// A chunk's run of times.
     pub fn times(&self, chunk: usize) -> Option<&[u8]> {
         let place = self.places(chunk).first().filter(|place| place.column == TIMES)?;
-        Some(&self.pages[place.start as usize..][..place.size as usize])
+        Some(&self.bytes_at(place)[..place.size as usize])
     }
 
     /// The stored weight of a chunk counts only rows and strings.
@@ -205,7 +221,7 @@ impl Table {
     pub fn runs(&self, chunk: usize) -> impl Iterator<Item = (ColumnId, ColumnKind, &[u8], usize)> {
         self.places(chunk).iter().filter_map(|place| {
             let &(id, kind, _) = self.index.columns.get(place.column as usize)?;
-            Some((id, kind, &self.pages[place.start as usize..], place.size as usize))
+            Some((id, kind, self.bytes_at(place), place.size as usize))
         })
     }
 }

@@ -10,8 +10,8 @@
 
 use windlass_scan::TimeRange;
 
-use crate::Summary;
 use crate::rewrite::SEGMENT_BYTES;
+use crate::{SegmentFormat, Summary};
 
 /// A routine merge takes at least this many sets,
 const MIN_SETS: usize = 6;
@@ -24,6 +24,15 @@ const MAX_SETS: usize = 16;
 const MAX_INPUT_BYTES: u64 = 512 << 20;
 /// Sets of this size are too large for a routine merge of their like.
 pub const SETTLED_BYTES: u64 = MAX_INPUT_BYTES / MIN_SETS as u64;
+/// A set of the third format is *sparse* if it has this many series, and less than this for each. Much of it is then keys,
+/// which a merge stores once. So sparse sets go on merging up to a larger size.
+const SPARSE_SERIES: u64 = 128 << 10;
+const SPARSE_SERIES_BYTES: u64 = 128;
+const MAX_SPARSE_INPUT_BYTES: u64 = 8 << 30;
+/// Large sparse sets merge for so little growth, if merges are seen to shrink them: the largest has so many times the
+/// points for each series that some other set has.
+const SPARSE_GROWTH: f64 = 1.5;
+const RECURRENCE: f64 = 1.2;
 /// A series is never divided among segments, so a merge holds all of it twice.
 const MAX_SERIES_BYTES: u64 = 64 << 20;
 /// A summary does not say how large the largest series is. It is taken to be this many times the mean.
@@ -60,6 +69,21 @@ pub struct Set {
     heaviest: u64,
     pub time: TimeRange,
     bulk: TimeRange,
+    /// Of segments in the third format.
+    series: u64,
+    points: u64,
+}
+
+impl Set {
+    pub fn is_sparse(&self) -> bool {
+        self.series >= SPARSE_SERIES
+            && self.bytes / SPARSE_SERIES_BYTES < self.series
+            && self.bytes < MAX_SPARSE_INPUT_BYTES / MIN_SETS as u64
+    }
+
+    fn points_per_series(&self) -> f64 {
+        self.points as f64 / self.series as f64
+    }
 }
 
 /// The sets among `segments`, oldest first.
@@ -74,7 +98,16 @@ pub fn sets<'a>(segments: impl Iterator<Item = &'a Summary>) -> Vec<Set> {
         if sets.last().is_none_or(|set| set.id != summary.id.set) || parts.contains(&summary.id.part) {
             parts.clear();
             let (id, none) = (summary.id.set, TimeRange::EMPTY);
-            sets.push(Set { positions: Vec::new(), id, bytes: 0, heaviest: 0, time: none, bulk: none });
+            sets.push(Set {
+                positions: Vec::new(),
+                id,
+                bytes: 0,
+                heaviest: 0,
+                time: none,
+                bulk: none,
+                series: 0,
+                points: 0,
+            });
         }
         let set = sets.last_mut().expect("one has been added");
         set.positions.push(position);
@@ -83,6 +116,10 @@ pub fn sets<'a>(segments: impl Iterator<Item = &'a Summary>) -> Vec<Set> {
         let last = summary.bytes.saturating_sub(SEGMENT_BYTES as u64);
         set.heaviest = set.heaviest.max(last).max(summary.bytes / (summary.series / SERIES_SKEW).max(1));
         set.bytes += summary.bytes;
+        if summary.format == SegmentFormat::THIRD {
+            (set.series, set.points) =
+                (set.series + summary.series, set.points.saturating_add(summary.points));
+        }
         (set.time, set.bulk) = (set.time.union(summary.time), set.bulk.union(summary.bulk));
     }
     sets
@@ -102,20 +139,22 @@ pub fn plan_compaction_within(segments: &[&Summary], effort: Effort, held_bytes:
     if effort == Effort::Full {
         ceilings.reverse();
     }
+    let sparsest =
+        sets.iter().filter(|set| set.is_sparse()).map(Set::points_per_series).fold(f64::MAX, f64::min);
     ceilings.into_iter().find_map(|ceiling| {
         let mut merge = Merge::new(held_bytes);
         for set in &sets {
             if set.bytes > ceiling {
                 merge.pass(set);
             } else if !merge.take(set) {
-                if let Some(plan) = merge.plan(effort) {
+                if let Some(plan) = merge.plan(effort, sparsest) {
                     return Some(plan);
                 }
                 merge = Merge::new(held_bytes);
                 merge.take(set);
             }
         }
-        merge.plan(effort)
+        merge.plan(effort, sparsest)
     })
 }
 
@@ -164,9 +203,11 @@ impl<'a> Merge<'a> {
         let all = || self.inputs.iter().copied().chain([set]);
         let held = set.bytes.min(SEGMENT_BYTES as u64);
         self.is_full = self.inputs.len() >= MIN_SETS && held > self.room;
+        let is_sparse = all().all(|set| set.is_sparse() || set.bytes < MAX_INPUT_BYTES / MAX_SETS as u64);
         let fits = self.inputs.len() < MAX_SETS
             && !self.is_full
-            && all().map(|set| set.bytes).sum::<u64>() <= MAX_INPUT_BYTES
+            && all().map(|set| set.bytes).sum::<u64>()
+                <= if is_sparse { MAX_SPARSE_INPUT_BYTES } else { MAX_INPUT_BYTES }
             && all().map(|set| set.heaviest).sum::<u64>() <= MAX_SERIES_BYTES;
         if !fits || !(to_first || to_last) {
             return false;
@@ -177,9 +218,16 @@ impl<'a> Merge<'a> {
         true
     }
 
-    fn plan(&self, effort: Effort) -> Option<Plan> {
+    /// `sparsest` is the fewest points for each series in any sparse set.
+    fn plan(&self, effort: Effort, sparsest: f64) -> Option<Plan> {
         let sizes = || self.inputs.iter().map(|set| set.bytes);
+        let largest = self.inputs.iter().max_by_key(|set| set.bytes)?;
+        let shrinks = largest.is_sparse()
+            && largest.bytes >= SETTLED_BYTES
+            && largest.points_per_series() >= RECURRENCE * sparsest
+            && late_cut(&self.inputs, SEGMENT_BYTES).is_none();
         let worthwhile = match effort {
+            Effort::Routine if shrinks => sizes().sum::<u64>() as f64 >= SPARSE_GROWTH * largest.bytes as f64,
             Effort::Routine => {
                 let count = if self.is_full { MAX_SETS } else { self.inputs.len() };
                 let (_, growth) = GROWTH_BY_SETS.iter().rfind(|(sets, _)| count >= *sets)?;

@@ -8,19 +8,31 @@
 //!        checksum
 //! ```
 //!
+//! In the third format a page is *packed*: it keeps only so many bits of each hash that about one value in 256 is
+//! found where it is not.
+//!
+//! ```text
+//! page   varint: entries;  u8: bits left out;  the hashes, as integers;  the places, as integers;  checksum
+//! ```
+//!
 //! The pages divide the range of hashes evenly, so the root need only give their sizes.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use windlass_base::{DecodeError, Reader, TableId, Writer};
 
 use super::{extents::Extents, put_checksum, verified};
+use crate::SegmentFormat;
+use crate::codec::integers;
 use crate::tags::{Probes, pair_hashes};
 
 /// A page then has about 2 kB.
 const PAGE_ENTRIES: usize = 512;
 /// How many recent entries are remembered, so that the values which many series share are not all sorted.
 const RECENT: usize = 1024;
+/// A packed hash has this many bits more than would number the distinct ones.
+const SPARE_BITS: u32 = 8;
+const MAX_PACKED_ENTRIES: usize = 1 << 20;
 
 /// What a pair's hash is filed under. A volume's guide holds many tables.
 fn filed(table: TableId, pair: u32) -> u32 {
@@ -48,16 +60,17 @@ impl GuideWriter {
     }
 
     /// Notes that `place` holds all that `other` knows of.
-    pub fn add_all(&mut self, other: &Self, place: u32) {
+    pub fn add_all(&mut self, other: &mut Self, place: u32) {
+        other.settle();
         other.entries.iter().for_each(|entry| self.add((entry >> 32) as u32, place));
     }
 
-    /// The same for the `bytes` of all of a stored guide.
+    /// The same for the `bytes` of all of a stored guide. A packed one can only be checked so, since it lacks bits.
     pub fn add_stored(&mut self, guide: &Guide, bytes: &[u8], place: u32) -> Result<(), DecodeError> {
         let start = guide.0.range().start;
         (0..guide.0.len()).map(|page| guide.0.get(page)).try_for_each(|page| {
             let page = &bytes[(page.start - start) as usize..(page.end - start) as usize];
-            for_each_entry(page, |hash, _| self.add(hash, place))
+            for_each_entry(page, guide.1, |hashes, _| self.add(*hashes.start(), place))
         })
     }
 
@@ -77,6 +90,10 @@ impl GuideWriter {
         self.entries.len()
     }
 
+    pub fn entries(&self) -> usize {
+        self.entries.len()
+    }
+
     fn settle(&mut self) {
         self.entries.sort_unstable();
         self.entries.dedup();
@@ -84,28 +101,50 @@ impl GuideWriter {
     }
 
     /// Appends the pages to a segment.
-    pub fn finish(mut self, out: &mut Vec<u8>) -> Guide {
+    pub fn finish(mut self, format: SegmentFormat, out: &mut Vec<u8>) -> Guide {
         self.settle();
         let (count, mut rest) = (self.entries.len().div_ceil(PAGE_ENTRIES).max(1), &self.entries[..]);
         let mut pages = Extents::at(out.len() as u64);
+        let is_packed = format == SegmentFormat::THIRD;
+        let hashes = self.entries.chunk_by(|a, b| a >> 32 == b >> 32).count();
+        let shift = (u32::BITS - SPARE_BITS).saturating_sub(hashes.next_power_of_two().ilog2());
         for page in 0..count {
             let end = rest.partition_point(|entry| page_of((entry >> 32) as u32, count) <= page);
-            let (start, mut previous) = (out.len(), 0);
-            for entry in rest.split_off(..end).unwrap_or_default() {
-                let hash = (entry >> 32) as u32;
-                out.put_varint(hash - std::mem::replace(&mut previous, hash));
-                out.put_varint(*entry as u32);
+            let (start, entries) = (out.len(), rest.split_off(..end).unwrap_or_default());
+            if is_packed {
+                put_packed(entries, shift, out)
+            } else {
+                put_plain(entries, out)
             }
             put_checksum(out, start);
             pages.push(out.len() - start);
         }
-        Guide(pages)
+        Guide(pages, is_packed)
     }
 }
 
-/// Where a guide's pages are. There is at least one.
+fn put_plain(entries: &[u64], out: &mut Vec<u8>) {
+    let mut previous = 0;
+    for entry in entries {
+        let hash = (entry >> 32) as u32;
+        out.put_varint(hash - std::mem::replace(&mut previous, hash));
+        out.put_varint(*entry as u32);
+    }
+}
+
+fn put_packed(entries: &[u64], shift: u32, out: &mut Vec<u8>) {
+    out.put_count(entries.len());
+    if !entries.is_empty() {
+        let mut integers = integers::Encoder::default();
+        out.put_u8(shift as u8);
+        integers.encode(&Vec::from_iter(entries.iter().map(|entry| entry >> 32 >> shift)), out);
+        integers.encode(&Vec::from_iter(entries.iter().map(|&entry| u64::from(entry as u32))), out);
+    }
+}
+
+/// Where a guide's pages are, of which there is at least one, and whether they are packed.
 #[derive(Clone, Debug)]
-pub struct Guide(pub(super) Extents);
+pub struct Guide(pub(super) Extents, pub(super) bool);
 
 impl Guide {
     pub fn range(&self) -> Range<u64> {
@@ -121,7 +160,7 @@ impl Guide {
         wanted.sort_unstable();
         let mut pages: Vec<_> = wanted.iter().map(|it| self.0.get(page_of(it.0, self.0.len()))).collect();
         pages.dedup();
-        Lookup { wanted, lists: probes.lists().len(), pages }
+        Lookup { wanted, lists: probes.lists().len(), is_packed: self.1, pages }
     }
 }
 
@@ -130,6 +169,7 @@ pub struct Lookup {
     /// By rising hash, each with the position of its list.
     wanted: Vec<(u32, usize)>,
     lists: usize,
+    is_packed: bool,
     pub pages: Vec<Range<u64>>,
 }
 
@@ -138,11 +178,11 @@ impl Lookup {
     pub fn places(&self, pages: &[impl AsRef<[u8]>]) -> Result<Vec<u32>, DecodeError> {
         let (mut found, mut wanted) = (Vec::new(), &self.wanted[..]);
         for page in pages {
-            for_each_entry(page.as_ref(), |hash, place| {
-                while wanted.first().is_some_and(|next| next.0 < hash) {
+            for_each_entry(page.as_ref(), self.is_packed, |hashes, place| {
+                while wanted.first().is_some_and(|next| next.0 < *hashes.start()) {
                     wanted = &wanted[1..];
                 }
-                found.extend(wanted.iter().take_while(|it| it.0 == hash).map(|it| (place, it.1)));
+                found.extend(wanted.iter().take_while(|it| it.0 <= *hashes.end()).map(|it| (place, it.1)));
             })?;
         }
         found.sort_unstable();
@@ -152,11 +192,27 @@ impl Lookup {
     }
 }
 
-fn for_each_entry(page: &[u8], mut visit: impl FnMut(u32, u32)) -> Result<(), DecodeError> {
+/// Calls `visit` with the hashes that each entry may stand for, and its place.
+fn for_each_entry(
+    page: &[u8],
+    is_packed: bool,
+    mut visit: impl FnMut(RangeInclusive<u32>, u32),
+) -> Result<(), DecodeError> {
+    const DISORDERED: DecodeError = DecodeError("a guide's hashes are out of order");
     let (mut reader, mut hash) = (Reader::new(verified(page)?), 0u32);
-    while !reader.is_empty() {
-        hash = hash.checked_add(reader.varint()?).ok_or(DecodeError("a guide's hashes are out of order"))?;
-        visit(hash, reader.varint()?);
+    if is_packed && let count @ 1..=MAX_PACKED_ENTRIES = reader.varint()? {
+        let (shift, mut numbers) = (u32::from(reader.u8()?) % u32::BITS, Vec::new());
+        (0..2).try_for_each(|_| integers::decode(&mut reader, count, &mut numbers))?;
+        let (hashes, places) = numbers.split_at(count);
+        hashes.is_sorted().then_some(()).ok_or(DISORDERED)?;
+        for (&hash, &place) in hashes.iter().zip(places) {
+            let least = (hash as u32) << shift;
+            visit(least..=least | !(u32::MAX << shift), place as u32);
+        }
     }
-    Ok(())
+    while !is_packed && !reader.is_empty() {
+        hash = hash.checked_add(reader.varint()?).ok_or(DISORDERED)?;
+        visit(hash..=hash, reader.varint()?);
+    }
+    reader.finish()
 }

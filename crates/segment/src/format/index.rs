@@ -7,13 +7,15 @@ use windlass_base::{ColumnId, ColumnKind, DecodeError, Reader};
 use windlass_batch::{MAX_KEY_BYTES, series_hash};
 use windlass_scan::TimeRange;
 
-use super::{MAX_CHUNK_ROWS, MAX_GROUP_CHUNKS, PageRuns, TableEntry, page, verified};
+use super::tips::Tips;
+use super::{MAX_CHUNK_ROWS, MAX_GROUP_CHUNKS, PageRuns, TableEntry, bytes_at, page, roster, verified};
 use crate::codec::integers;
+use crate::order::{Order, Rank};
 use crate::tags::{Probes, pair_hashes};
 
-pub(super) const IRREGULAR: u32 = 1;
-pub(super) const HEAVY: u32 = 2;
-pub(super) const ROWS_SHIFT: u32 = 2;
+const IRREGULAR: u32 = 1;
+const HEAVY: u32 = 2;
+const ROWS_SHIFT: u32 = 2;
 
 /// A table with no more series than this is searched without postings.
 const UNINDEXED_SERIES: usize = 8;
@@ -38,9 +40,12 @@ pub struct Chunk {
 pub struct TableIndex {
     /// The times of all rows.
     pub time: TimeRange,
-    keys: Vec<u8>,
+    pub order: Order,
+    pub(super) keys: Vec<u8>,
     series: Vec<SeriesEntry>,
     pub chunks: Vec<Chunk>,
+    /// They are named as if they were further chunks.
+    pub tips: Tips,
     /// For each chunk.
     groups: Vec<u32>,
     /// Each group's first chunk, and then the number of chunks.
@@ -58,6 +63,7 @@ pub struct TableIndex {
 
 struct SeriesEntry {
     hash: u64,
+    place: u64,
     key_end: u32,
     chunk_end: u32,
 }
@@ -87,11 +93,28 @@ enum Starts {
 impl TableIndex {
     /// All of a table's index. `bytes` are those at [`TableEntry::whole_index`].
     pub fn decode(bytes: &[u8], entry: &TableEntry) -> Result<Self, DecodeError> {
-        if let Some((pieces, _)) = entry.pieces.as_deref() {
-            let at = |offset: u64| (offset - pieces.range().start) as usize;
-            let each = (0..pieces.len()).map(|piece| pieces.get(piece));
-            return Self::decode_pieces(each.map(|piece| &bytes[at(piece.start)..at(piece.end)]), entry);
-        }
+        Self::decode_runs([(0..entry.piece_count(), bytes)], entry)
+    }
+
+    /// The index of the series in some runs of pieces, which are in order. Each has the bytes at [`TableEntry::bytes_of`].
+    pub fn decode_runs<'a>(
+        runs: impl IntoIterator<Item = (Range<u32>, &'a [u8])>,
+        entry: &TableEntry,
+    ) -> Result<Self, DecodeError> {
+        let mut runs = runs.into_iter();
+        let Some((all, _)) = entry.pieces.as_deref() else {
+            return Self::decode_only_piece(runs.next().expect("there is a run").1, entry);
+        };
+        let pieces = runs.flat_map(|(pieces, bytes)| {
+            let start = all.get(pieces.start as usize).start;
+            pieces
+                .map(|piece| all.get(piece as usize))
+                .map(move |it| bytes_at(bytes, it.start - start..it.end - start))
+        });
+        Self::decode_pieces(pieces, entry)
+    }
+
+    fn decode_only_piece(bytes: &[u8], entry: &TableEntry) -> Result<Self, DecodeError> {
         let mut index = Self::empty(entry);
         let (mut reader, mut page_bytes) =
             (Reader::new(verified(bytes)?), entry.pages.end - entry.pages.start);
@@ -107,8 +130,7 @@ impl TableIndex {
         Ok(index.shrunk())
     }
 
-    /// The index of the series in some of a table's pieces, which are in order.
-    pub fn decode_pieces<'a>(
+    fn decode_pieces<'a>(
         pieces: impl Iterator<Item = &'a [u8]>,
         entry: &TableEntry,
     ) -> Result<Self, DecodeError> {
@@ -142,7 +164,13 @@ impl TableIndex {
     }
 
     fn empty(entry: &TableEntry) -> Self {
-        Self { offset: entry.pages.start, time: entry.time, group_starts: vec![0], ..Self::default() }
+        Self {
+            offset: entry.pages.start,
+            time: entry.time,
+            order: entry.order,
+            group_starts: vec![0],
+            ..Self::default()
+        }
     }
 
     fn shrunk(mut self) -> Self {
@@ -156,37 +184,58 @@ impl TableIndex {
 
     /// Adds a piece's series and groups to those before it. `times` and `columns` get its pages alone.
     fn read_piece(&mut self, reader: &mut Reader<'_>, starts: Starts) -> Result<(), DecodeError> {
-        let first_group = self.group_count();
-        self.read_series(reader)?;
+        let (first_series, first_group) = (self.series.len(), self.group_count());
+        let header: usize = reader.varint()?;
+        match self.order {
+            Order::Key => self.read_series(reader, header)?,
+            Order::Place(_) if header & 1 == 0 => self.read_series(reader, header >> 1)?,
+            Order::Place(_) => roster::decode(reader, header >> 1, self)?,
+        }
         self.read_groups(reader)?;
         self.times = self.read_pages(reader, first_group, starts)?;
         self.read_columns(reader, first_group, starts)?;
+        if self.order != Order::Key && !reader.is_empty() {
+            let mut tips = std::mem::take(&mut self.tips);
+            tips.read(reader, self, first_series)?;
+            self.tips = tips;
+        }
         reader.finish()
     }
 
-    fn read_series(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
-        let (count, mut start_time) = (reader.count()?, 0);
-        let last = self.series.len().checked_sub(1).map_or(0, |last| self.key(last).len());
-        let mut key = self.keys.len() - last..self.keys.len();
-        self.series.reserve(count);
+    /// The series and chunks of a list that is laid out by series.
+    pub(super) fn of_list(list: &[u8], count: usize, order: Order) -> Result<Self, DecodeError> {
+        let mut index = Self { order, ..Self::default() };
+        index.read_series(&mut Reader::new(list), count).map(|()| index)
+    }
+
+    fn read_series(&mut self, reader: &mut Reader<'_>, count: usize) -> Result<(), DecodeError> {
+        let mut start_time = 0;
+        self.series.reserve(count.min(reader.rest().len()));
         for _ in 0..count {
-            let (shared, start) = (usize::from(reader.u8()?).min(key.len()), self.keys.len());
-            self.keys.extend_from_within(key.start..key.start + shared);
+            let last = self.series.len().checked_sub(1).map_or(0, |last| self.key(last).len());
+            let (shared, previous) = (usize::from(reader.u8()?).min(last), self.keys.len() - last);
+            self.keys.extend_from_within(previous..previous + shared);
             self.keys.extend_from_slice(reader.bytes()?);
-            let previous = std::mem::replace(&mut key, start..self.keys.len());
-            let in_order = self.series.is_empty() || self.keys[previous] < self.keys[key.clone()];
-            let key_end = u32::try_from(key.end).ok().filter(|_| in_order && key.len() <= MAX_KEY_BYTES);
             for _ in 0..reader.count()? {
                 let chunk = Chunk::decode(reader, start_time)?;
                 start_time = chunk.time.min;
                 self.chunks.push(chunk);
             }
-            self.series.push(SeriesEntry {
-                hash: series_hash(&self.keys[key.clone()]),
-                key_end: key_end.ok_or(DecodeError("series keys are out of order"))?,
-                chunk_end: self.chunks.len() as u32,
-            });
+            self.end_series()?;
         }
+        Ok(())
+    }
+
+    /// Makes a series of the key and the chunks that were added since the last.
+    #[inline]
+    pub(super) fn end_series(&mut self) -> Result<(), DecodeError> {
+        let key = &self.keys[self.series.last().map_or(0, |last| last.key_end as usize)..];
+        let hash = series_hash(key);
+        let place = self.order.place(key, hash);
+        let in_order = self.series.len().checked_sub(1).is_none_or(|last| self.rank(last) < (place, key));
+        let key_end = u32::try_from(self.keys.len()).ok().filter(|_| in_order && key.len() <= MAX_KEY_BYTES);
+        let key_end = key_end.ok_or(DecodeError("series keys are out of order"))?;
+        self.series.push(SeriesEntry { hash, place, key_end, chunk_end: self.chunks.len() as u32 });
         Ok(())
     }
 
@@ -247,6 +296,7 @@ impl TableIndex {
     pub fn heap_bytes(&self) -> usize {
         size_of::<Self>()
             + self.keys.len()
+            + self.tips.heap_bytes()
             + self.series.len() * (size_of::<SeriesEntry>() + POSTINGS_BYTES)
             + self.chunks.len() * (size_of::<Chunk>() + size_of::<u32>())
             + size_of_val(&self.columns[..])
@@ -267,6 +317,12 @@ impl TableIndex {
     #[inline]
     pub fn hash(&self, series: usize) -> u64 {
         self.series[series].hash
+    }
+
+    /// In its own order.
+    #[inline]
+    pub fn rank(&self, series: usize) -> Rank<'_> {
+        (self.series[series].place, self.key(series))
     }
 
     #[inline]
@@ -317,9 +373,18 @@ impl TableIndex {
         self.pages[page].start as usize..self.pages[page].end as usize
     }
 
-    /// Checks the bytes of one of `group`'s pages.
-    pub fn open_page<'a>(&self, group: usize, page: &'a [u8]) -> Result<PageRuns<'a>, DecodeError> {
-        Ok(PageRuns::new(if self.inline.is_some() { page } else { verified(page)? }, self.chunks_in(group)))
+    /// Checks the bytes of one of `group`'s pages. See [`PageRuns::new`].
+    pub fn open_page<'a>(
+        &self,
+        group: usize,
+        page: &'a [u8],
+        unfolded: &'a mut Vec<u8>,
+    ) -> Result<PageRuns<'a>, DecodeError> {
+        PageRuns::new(
+            if self.inline.is_some() { page } else { verified(page)? },
+            self.chunks_in(group),
+            unfolded,
+        )
     }
 
     /// Builds what [`Self::candidates`] looks in, unless that has been done.
@@ -357,15 +422,33 @@ impl TableIndex {
 }
 
 impl Chunk {
+    pub(super) const FIELDS: usize = 4;
+
+    /// Its header, its first time, the last less that, and its weight less its rows.
+    #[inline]
+    pub(super) fn fields(&self) -> [u64; Self::FIELDS] {
+        let extra_weight = self.weight - u32::from(self.rows);
+        let flags = if self.irregular { IRREGULAR } else { 0 } | if extra_weight > 0 { HEAVY } else { 0 };
+        let header = u32::from(self.rows) << ROWS_SHIFT | flags;
+        [header.into(), self.time.min as u64, self.time.max.abs_diff(self.time.min), extra_weight.into()]
+    }
+
     fn decode(reader: &mut Reader<'_>, previous_start: i64) -> Result<Self, DecodeError> {
         let header: u32 = reader.varint()?;
-        let (rows, irregular) = (header >> ROWS_SHIFT, header & IRREGULAR != 0);
         let min = previous_start.wrapping_add(reader.signed()?);
-        let span: u64 = if rows > 1 { reader.varint()? } else { 0 };
-        let weight = rows.saturating_add(if header & HEAVY != 0 { reader.varint()? } else { 0 });
+        let span = if header >> ROWS_SHIFT > 1 { reader.varint()? } else { 0 };
+        Self::of([header.into(), min as u64, span, if header & HEAVY != 0 { reader.varint()? } else { 0 }])
+    }
+
+    #[inline]
+    pub(super) fn of([header, min, span, extra_weight]: [u64; Self::FIELDS]) -> Result<Self, DecodeError> {
+        let [header, extra_weight] = [header, extra_weight].map(|it| u32::try_from(it).unwrap_or(u32::MAX));
+        let (rows, irregular, min) = (header >> ROWS_SHIFT, header & IRREGULAR != 0, min as i64);
+        let weight = rows.saturating_add(extra_weight);
         let steps = u64::from(rows.max(2) - 1);
         let sound = (1..=MAX_CHUNK_ROWS).contains(&(rows as usize))
             && span >= u64::from(rows - 1)
+            && (rows > 1 || span == 0)
             && (irregular || span.is_multiple_of(steps));
         let max =
             min.checked_add_unsigned(span).filter(|_| sound).ok_or(DecodeError("a chunk is malformed"))?;

@@ -9,6 +9,8 @@ use std::ops::Range;
 
 use windlass_base::{DecodeError, Reader, Writer};
 
+use super::fold;
+
 /// Appends a run that follows `skipped` chunks without one.
 #[inline]
 pub fn put_run(page: &mut Vec<u8>, skipped: usize, run: &[u8]) {
@@ -36,14 +38,26 @@ pub fn sized(reader: &mut Reader<'_>, slots: &mut Range<usize>) -> Result<(usize
 /// Walks the runs of a page.
 pub struct PageRuns<'a> {
     reader: Reader<'a>,
-    size: usize,
+    pub page: &'a [u8],
     chunks: Range<usize>,
+    /// Where the page starts among the unfolded ones, if it was folded.
+    pub unfolded_at: Option<usize>,
 }
 
 impl<'a> PageRuns<'a> {
-    /// `page` belongs to the group made of `chunks`.
-    pub fn new(page: &'a [u8], chunks: Range<usize>) -> Self {
-        Self { reader: Reader::new(page), size: page.len(), chunks }
+    /// `page` belongs to the group made of `chunks`. If it is folded, it is first appended to `unfolded`.
+    #[inline]
+    pub fn new(
+        mut page: &'a [u8],
+        chunks: Range<usize>,
+        unfolded: &'a mut Vec<u8>,
+    ) -> Result<Self, DecodeError> {
+        let unfolded_at = (page.first() == Some(&fold::MARK)).then_some(unfolded.len());
+        if let Some(start) = unfolded_at {
+            fold::unfold(page, unfolded)?;
+            page = &unfolded[start..];
+        }
+        Ok(Self { reader: Reader::new(page), page, chunks, unfolded_at })
     }
 
     /// The next run's chunk, and its bytes within the page.
@@ -53,7 +67,7 @@ impl<'a> PageRuns<'a> {
             return Ok(None);
         }
         let (size, chunk) = sized(&mut self.reader, &mut self.chunks)?;
-        let start = self.size - self.reader.rest().len();
+        let start = self.page.len() - self.reader.rest().len();
         Ok(Some((chunk, start..start + self.reader.raw(size)?.len())))
     }
 }

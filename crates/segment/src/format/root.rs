@@ -1,23 +1,27 @@
 //! The directory of tables that ends a segment.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use windlass_base::{ClusterId, DecodeError, Reader, Seal, TableId, Writer};
+use windlass_base::{ClusterId, ColumnId, DecodeError, Reader, Seal, TableId, Writer};
+use windlass_batch::{PlaceBy, Places};
 use windlass_scan::TimeRange;
 
-use super::{Extents, Guide};
+use super::{Extents, Guide, Spread, Totals};
+use crate::order::Order;
 use crate::{SegmentError, SegmentFormat, SegmentId, Summary};
 
 const MAGIC: [u8; 4] = *b"WLSG";
 
-/// The tags of the second format's extras. A reader passes over any other.
+/// The tags of the extras. A reader passes over any other.
 const PIECES: u64 = 1;
 const SPAN: u64 = 2;
 const LISTING: u64 = 3;
 const LISTING_GUIDE: u64 = 4;
 const LISTED_TABLES: u64 = 5;
+const SPREAD: u64 = 6;
+const TOTALS: u64 = 7;
 
 /// Where one table is.
 #[derive(Clone, Debug)]
@@ -28,6 +32,11 @@ pub struct TableEntry {
     /// Follows `pages`, and includes the guides.
     pub index: Range<u64>,
     pub time: TimeRange,
+    pub order: Order,
+    /// In the third format, unless the table is small.
+    pub spread: Option<Arc<Spread>>,
+    /// In the third format, if the table has many short series.
+    pub totals: Option<Arc<Totals>>,
     /// If the index is in several pieces: where they are, and the guide to them.
     pub pieces: Option<Arc<(Extents, Guide)>>,
     /// If the table began in an earlier segment of the set and ends in this one: how many it spans, and the guide to
@@ -43,6 +52,25 @@ impl TableEntry {
             (None, Some(span)) => self.index.start..span.1.range().start,
             (None, None) => self.index.clone(),
         }
+    }
+
+    /// Where some of the index's pieces are, of which there is at least one.
+    pub fn bytes_of(&self, pieces: &Range<u32>) -> Range<u64> {
+        let Some((all, _)) = self.pieces.as_deref() else { return self.whole_index() };
+        all.get(pieces.start as usize).start..all.get(pieces.end as usize - 1).end
+    }
+
+    pub fn piece_count(&self) -> u32 {
+        self.pieces.as_ref().map_or(1, |pieces| pieces.0.len() as u32)
+    }
+
+    /// The pieces that may have series in a run of its own order.
+    pub fn pieces_in(&self, run: &RangeInclusive<u64>) -> Range<u32> {
+        self.spread.as_ref().map_or(0..self.piece_count(), |spread| spread.pieces_in(run))
+    }
+
+    pub fn pieces_of(&self, places: &Places) -> Range<u32> {
+        self.pieces_in(&self.order.run_of(places))
     }
 
     pub fn guides(&self) -> impl Iterator<Item = &Guide> {
@@ -79,6 +107,9 @@ impl Root {
                 out.put_varint(entry.index.end - entry.index.start);
                 out.put_signed(entry.time.min.wrapping_sub(time.min));
                 out.put_signed(entry.time.max.wrapping_sub(time.max));
+                if let Order::Place(PlaceBy(tag)) = entry.order {
+                    out.put_varint(tag.map_or(0, |tag| u64::from(tag) + 1));
+                }
                 (table, time) = (entry.table.0, entry.time);
             });
             if format != SegmentFormat::FIRST {
@@ -105,6 +136,18 @@ impl Root {
                     out.put_count(position);
                     pieces.put(out);
                     guide.0.put(out);
+                });
+            }
+            if let Some(spread) = &entry.spread {
+                add(SPREAD, &|out| {
+                    out.put_count(position);
+                    spread.put(out);
+                });
+            }
+            if let Some(totals) = &entry.totals {
+                add(TOTALS, &|out| {
+                    out.put_count(position);
+                    totals.put(out);
                 });
             }
             if let Some((segments, guide)) = entry.span.as_deref() {
@@ -148,12 +191,13 @@ impl Root {
         cluster: ClusterId,
         summary: &Summary,
     ) -> Result<(Self, SegmentFormat), SegmentError> {
-        let (level, body) = seal(cluster, SegmentFormat::SECOND).open(bytes)?;
+        let (level, body) = seal(cluster, SegmentFormat::THIRD).open(bytes)?;
         let reader = &mut Reader::new(body);
         if (SegmentId { set: reader.u64()?, part: reader.varint()? }) != summary.id {
             return Err(DecodeError("the object is another segment").into());
         }
         let (mut table, mut offset, mut time) = (0u32, 0u64, TimeRange::at(0));
+        let is_placed = level >= SegmentFormat::THIRD.level();
         let tables = reader.list(|reader| {
             table = table.saturating_add(reader.varint()?);
             let pages = offset..offset.saturating_add(reader.varint::<u32>()?.into());
@@ -161,7 +205,21 @@ impl Root {
             time.min = time.min.wrapping_add(reader.signed()?);
             time.max = time.max.wrapping_add(reader.signed()?);
             let index = pages.end..offset;
-            Ok(TableEntry { table: TableId(table), index, pages, time, pieces: None, span: None })
+            let order = match is_placed {
+                true => Order::Place(PlaceBy(reader.varint::<u32>()?.checked_sub(1).map(ColumnId))),
+                false => Order::Key,
+            };
+            Ok(TableEntry {
+                table: TableId(table),
+                index,
+                pages,
+                time,
+                order,
+                spread: None,
+                totals: None,
+                pieces: None,
+                span: None,
+            })
         })?;
         let (mut root, mut format) = (Self { tables, ..Self::default() }, SegmentFormat::FIRST);
         let after_tables = offset..Self::range(summary).start;
@@ -169,13 +227,20 @@ impl Root {
             for _ in 0..reader.count()? {
                 root.take_extra(reader.varint()?, &mut Reader::new(reader.bytes()?), &after_tables)?;
             }
-            format = if root.listing.is_some() { SegmentFormat::VOLUME } else { SegmentFormat::SECOND };
+            format = match root.listing {
+                Some(_) => SegmentFormat::VOLUME,
+                None if is_placed => SegmentFormat::THIRD,
+                None => SegmentFormat::SECOND,
+            };
         }
         let size = reader.u32()?;
         reader.finish()?;
         if size != summary.root_bytes
             || root.guide.as_ref().map_or(offset..offset, Guide::range) != after_tables
             || !root.tables.is_sorted_by(|a, b| a.table < b.table)
+            || root.tables.iter().any(|it| {
+                it.spread.as_ref().is_some_and(|spread| spread.pieces.len() as u32 != it.piece_count())
+            })
             || !root.listed_tables.is_sorted_by(|a, b| a.0 < b.0)
             || root.listing.is_some() == root.listed_tables.is_empty()
         {
@@ -191,18 +256,23 @@ impl Root {
         after_tables: &Range<u64>,
     ) -> Result<(), DecodeError> {
         match tag {
-            PIECES | SPAN => {
+            PIECES | SPAN | SPREAD | TOTALS => {
                 let entry = self.tables.get_mut(body.varint::<usize>()?);
                 let entry = entry.ok_or(DecodeError("the directory names a table that it lacks"))?;
-                if tag == PIECES {
-                    let pieces = Extents::take(body, &entry.index)?;
-                    entry.pieces = Some(Arc::new((pieces, Guide(Extents::take(body, &entry.index)?))));
-                } else {
-                    entry.span = Some(Arc::new((body.varint()?, Guide(Extents::take(body, &entry.index)?))));
+                let guide = |body: &mut Reader<'_>| {
+                    Extents::take(body, &entry.index).map(|pages| Guide(pages, entry.order != Order::Key))
+                };
+                match tag {
+                    PIECES => {
+                        entry.pieces = Some(Arc::new((Extents::take(body, &entry.index)?, guide(body)?)))
+                    }
+                    SPAN => entry.span = Some(Arc::new((body.varint()?, guide(body)?))),
+                    TOTALS => entry.totals = Some(Arc::new(Totals::take(body)?)),
+                    _ => entry.spread = Some(Arc::new(Spread::take(body)?)),
                 }
             }
             LISTING => self.listing = Some(Bytes::copy_from_slice(body.rest())),
-            LISTING_GUIDE => self.guide = Some(Guide(Extents::take(body, after_tables)?)),
+            LISTING_GUIDE => self.guide = Some(Guide(Extents::take(body, after_tables)?, false)),
             LISTED_TABLES => {
                 self.listed_tables = body.list(|body| {
                     let (table, min) = (body.varint()?, body.signed()?);
@@ -231,6 +301,13 @@ impl Root {
         let pieces = self.tables.iter().filter_map(|entry| Some(&entry.pieces.as_ref()?.0));
         size_of_val(&self.tables[..])
             + pieces.chain(self.guides().map(|guide| &guide.0)).map(Extents::heap_bytes).sum::<usize>()
+            + self
+                .tables
+                .iter()
+                .flat_map(|it| &it.spread)
+                .map(|it| size_of_val(&it.pieces[..]))
+                .sum::<usize>()
+            + self.tables.iter().flat_map(|it| &it.totals).map(|it| it.heap_bytes()).sum::<usize>()
             + size_of_val(&self.listed_tables[..])
             + self.listing.as_ref().map_or(0, Bytes::len)
     }

@@ -1,22 +1,26 @@
-//! Writing a segment, a series at a time in the order of tables and keys.
+//! Writing a segment, a series at a time in the order of tables and series.
 
 use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 
 use windlass_base::{ClusterId, ColumnId, ColumnKind, Sequence, TableId};
-use windlass_batch::series_hash;
+use windlass_batch::Places;
 use windlass_scan::TimeRange;
 
 use super::chunking::for_each_chunk;
 use super::table_writer::{TableWriter, Written};
+use super::totals::TotalsWriter;
 use super::{Chunk, GuideWriter, MAX_CHUNK_ROWS, Root, TEXT_BYTES_PER_ROW, TableEntry};
 use crate::cells::{Cells, Sheet};
 use crate::codec::{integers, run};
+use crate::order::{Order, Rank};
 use crate::{Built, SegmentFormat, SegmentId, Sizes, Summary};
 
 /// Chunks with long strings have fewer rows, so that decoding one takes about this much memory.
 const CHUNK_TEXT_BYTES: usize = 1 << 20;
+/// The guide to a set takes 8 bytes for each entry while it is made. With more, each segment is asked instead.
+const MAX_SPAN_ENTRIES: usize = 12 << 20;
 
 /// How a set of segments is written.
 #[derive(Clone, Copy, Default)]
@@ -24,24 +28,38 @@ pub struct Layout {
     pub rollup: Option<windlass_base::RollupId>,
     pub format: SegmentFormat,
     pub sizes: Sizes,
+    /// Only a merge that may make a crowded set gathers them.
+    pub has_totals: bool,
+}
+
+impl Layout {
+    /// The order in which a table is written of which `kept` is kept.
+    pub fn order(&self, kept: &Places) -> Order {
+        if self.format == SegmentFormat::THIRD { Order::Place(kept.by()) } else { Order::Key }
+    }
 }
 
 /// A table that filled the segments before this one.
 struct Span {
     table: TableId,
     segments: u32,
-    guide: GuideWriter,
+    /// `None` once it has grown too large.
+    guide: Option<GuideWriter>,
 }
 
 /// The segment being written.
 #[derive(Default)]
 pub struct SegmentWriter {
     layout: Layout,
+    /// Of the next table that is begun.
+    pub order: Order,
     span: Option<Span>,
     out: Vec<u8>,
     entries: Vec<TableEntry>,
     table_id: TableId,
     table: TableWriter,
+    /// Of that table, until it has a chunk that is long, or whose values are not seen here.
+    totals: Option<TotalsWriter>,
     runs: run::Encoder,
     integers: integers::Encoder,
     offsets: Vec<u64>,
@@ -76,6 +94,10 @@ impl SegmentWriter {
             self.start_encoded_chunk(table, key, &times[rows.clone()], weight);
             for (column, cells) in sheet.columns() {
                 if let Some((_, points)) = self.encode_run(cells, rows.clone()) {
+                    self.totals.take_if(|totals| {
+                        let first = cells.rows.partition_point(|&row| (row as usize) < rows.start);
+                        points >= run::LONG_RUN || !totals.add(*column, cells, first..first + points)
+                    });
                     self.points += points as u64;
                     self.table.put_run(*column, cells.kind, &self.run);
                 }
@@ -124,27 +146,30 @@ impl SegmentWriter {
 
     /// Adds a run, encoded already, to the last chunk.
     pub fn copy_run(&mut self, column: ColumnId, kind: ColumnKind, run: &[u8], points: usize) {
+        self.totals = None;
         self.points += points as u64;
         self.table.put_run(column, kind, run);
     }
 
     /// Whether this series sorts after all that were written.
-    pub fn precedes(&self, series: (TableId, &[u8])) -> bool {
-        self.series == 0 || (self.table_id, self.table.last_key()) < series
+    pub fn precedes(&self, series: (TableId, Rank<'_>)) -> bool {
+        self.series == 0 || (self.table_id, self.table.last_rank()) < series
     }
 
     fn start_chunk(&mut self, table: TableId, key: &[u8], chunk: Chunk) {
-        if table != self.table_id {
-            assert!(table > self.table_id, "tables are written in order");
+        if table != self.table_id || self.series == 0 {
+            assert!(table >= self.table_id, "tables are written in order");
             self.finish_table(false);
-            self.table_id = table;
+            (self.table_id, self.table.order) = (table, self.order);
+            self.totals = self.layout.has_totals.then(TotalsWriter::default);
         }
         if self.table.start_chunk(key, chunk) {
-            let hash = series_hash(key);
+            let hash = self.table.hash;
             self.hashes =
                 Some(self.hashes.map_or((hash, hash), |(low, high)| (low.min(hash), high.max(hash))));
             self.series += 1;
         }
+        self.totals.iter_mut().for_each(|totals| totals.rows += u64::from(chunk.rows));
         self.spans.push((chunk.time, chunk.rows));
     }
 
@@ -152,20 +177,39 @@ impl SegmentWriter {
     fn finish_table(&mut self, may_go_on: bool) {
         let (table, start) = (self.table_id, self.out.len() as u64);
         let is_spanning = may_go_on || self.span.as_ref().is_some_and(|span| span.table == table);
-        let guide = (is_spanning || self.table.is_in_pieces()).then(|| self.table.guide(table));
-        let Some(Written { page_bytes, time, pieces }) = self.table.finish(&mut self.out) else { return };
+        let mut guide = (is_spanning || self.table.is_in_pieces()).then(|| self.table.guide(table));
+        let Some(Written { page_bytes, time, pieces, spread }) = self.table.finish(&mut self.out) else {
+            return;
+        };
         let mut span = self.span.take().filter(|span| span.table == table);
-        if let Some(guide) = guide.as_ref().filter(|_| is_spanning) {
-            let span = span.get_or_insert_with(|| Span { table, segments: 0, guide: GuideWriter::default() });
-            span.guide.add_all(guide, span.segments);
+        if let Some(guide) = guide.as_mut().filter(|_| is_spanning) {
+            let span =
+                span.get_or_insert_with(|| Span { table, segments: 0, guide: Some(GuideWriter::default()) });
+            span.guide.iter_mut().for_each(|all| all.add_all(guide, span.segments));
+            span.guide.take_if(|all| all.entries() > MAX_SPAN_ENTRIES);
             span.segments += 1;
         }
-        let pieces = pieces.zip(guide).map(|(pieces, guide)| Arc::new((pieces, guide.finish(&mut self.out))));
+        let format = self.layout.format;
+        let pieces =
+            pieces.zip(guide).map(|(pieces, guide)| Arc::new((pieces, guide.finish(format, &mut self.out))));
         self.span = span.take_if(|_| may_go_on);
-        let span = span.map(|span| Arc::new((span.segments, span.guide.finish(&mut self.out))));
+        let span =
+            span.and_then(|span| Some(Arc::new((span.segments, span.guide?.finish(format, &mut self.out)))));
+        let totals = self.totals.take().filter(|_| pieces.is_some()).map(|totals| Arc::new(totals.finish()));
+        let (order, spread) = (self.table.order, spread.map(Arc::new));
         let (pages, end) = (start..start + page_bytes as u64, self.out.len() as u64);
         assert!(end - start <= u32::MAX.into(), "a table's part of a segment is under 4 GiB");
-        self.entries.push(TableEntry { table, index: pages.end..end, pages, time, pieces, span });
+        self.entries.push(TableEntry {
+            table,
+            index: pages.end..end,
+            pages,
+            time,
+            order,
+            pieces,
+            spread,
+            totals,
+            span,
+        });
     }
 
     /// `None` if nothing was written. The writer is then ready for the next segment.

@@ -32,6 +32,7 @@ use self::page::Writing;
 pub(crate) use self::series::Series;
 pub(crate) use self::view::BlockView;
 use crate::cpu::vectorised;
+use crate::order::Order;
 use crate::tags::Probes;
 
 /// A batch's place in its shard's order of writes.
@@ -165,11 +166,12 @@ impl Snapshot {
         self.state.read().series.tables.get(&table).map_or(0, |table| table.series.len())
     }
 
-    /// In key order, the series of `table` that `probes` leave possible and that are `wanted`. Some may have no rows here.
+    /// In `order`, the series of `table` that `probes` leave possible and that are `wanted`. Some may have no rows here.
     pub(crate) fn series(
         &self,
         table: TableId,
         probes: &Probes,
+        order: Order,
         wanted: impl Fn(&Series) -> bool,
     ) -> Vec<Series> {
         let state = self.state.read();
@@ -177,13 +179,14 @@ impl Snapshot {
         let found = table.candidates(probes);
         let numbers = found.as_ref().unwrap_or(&table.series);
         let mut series: Vec<_> = numbers.iter().map(|&number| state.series.series(number)).collect();
-        let order = (found.is_none() && series.len() > 1).then(|| (table.order.clone(), table.order.known()));
+        let sorted =
+            (found.is_none() && series.len() > 1).then(|| (table.sorted.clone(), table.sorted.known(order)));
         drop(state);
-        if let Some((order, known)) = order {
-            return order.sort(known, series, wanted);
+        if let Some((sorted, known)) = sorted {
+            return sorted.sort(order, known, series, wanted);
         }
         series.retain(wanted);
-        series.sort_unstable_by(|a, b| a.key().cmp(b.key()));
+        sort(&mut series, order);
         series
     }
 
@@ -191,5 +194,12 @@ impl Snapshot {
     #[inline]
     pub(crate) fn blocks<'a>(&'a self, series: &'a Series) -> impl DoubleEndedIterator<Item = BlockView<'a>> {
         series.bodies().filter_map(|body| BlockView::new(self, body))
+    }
+}
+
+pub(crate) fn sort(series: &mut [Series], order: Order) {
+    series.sort_unstable_by(|a, b| a.key().cmp(b.key()));
+    if order != Order::Key {
+        series.sort_by_cached_key(|series| order.place(series.key(), series.hash()));
     }
 }

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 
 use super::Series;
 use super::marks::{Mark, Marks};
+use crate::order::Order;
 use crate::tags::{Probes, pair_hashes};
 
 /// A table with no more series than this is searched without an index.
@@ -25,7 +26,7 @@ pub(super) struct Table {
     indexed: usize,
     by_tag: Marks,
     lists: Vec<Vec<u32>>,
-    pub order: Arc<Order>,
+    pub sorted: Arc<Sorted>,
 }
 
 impl Table {
@@ -73,25 +74,29 @@ impl Table {
 /// The order of a table's first series, as positions among them. Writers keep none: the first reader that needs it
 /// sorts, outside the memtable's lock, and later ones only fit in the series that are new.
 #[derive(Default)]
-pub(super) struct Order(Mutex<Arc<Vec<u32>>>);
+pub(super) struct Sorted(Mutex<(Order, Arc<Vec<u32>>)>);
 
-impl Order {
-    pub fn known(&self) -> Arc<Vec<u32>> {
-        self.0.lock().clone()
+impl Sorted {
+    pub fn known(&self, order: Order) -> Arc<Vec<u32>> {
+        Some(&*self.0.lock())
+            .filter(|known| known.0 == order)
+            .map(|known| known.1.clone())
+            .unwrap_or_default()
     }
 
     /// Sorts all the series of the table, which come by rising number, given what was `known` before they were picked.
     pub fn sort(
         &self,
+        order: Order,
         mut known: Arc<Vec<u32>>,
         series: Vec<Series>,
         wanted: impl Fn(&Series) -> bool,
     ) -> Vec<Series> {
         if known.len() < series.len() {
-            known = Arc::new(extended(&known, &series));
+            known = Arc::new(extended(&known, &series, order));
             let mut shared = self.0.lock();
-            if shared.len() < known.len() {
-                *shared = known.clone();
+            if shared.0 != order || shared.1.len() < known.len() {
+                *shared = (order, known.clone());
             }
         }
         // They are tested in the order in which they lie in memory.
@@ -100,14 +105,18 @@ impl Order {
     }
 }
 
-fn extended(mut known: &[u32], series: &[Series]) -> Vec<u32> {
+fn extended(mut known: &[u32], series: &[Series], order: Order) -> Vec<u32> {
     let key = |at: u32| series[at as usize].key();
-    let mut new = Vec::from_iter((known.len() as u32..series.len() as u32).map(|at| (0, at)));
-    sort_by_keys(&mut new, key);
+    let place = |at: u32| order.place(key(at), series[at as usize].hash());
+    let mut new = Vec::from_iter((known.len() as u32..series.len() as u32).map(|at| (place(at), at)));
+    new.sort_unstable_by_key(|entry| entry.0);
+    new.chunk_by_mut(|a, b| a.0 == b.0)
+        .filter(|ties| ties.len() > 1)
+        .for_each(|ties| sort_by_keys(ties, key));
     let mut all = Vec::with_capacity(series.len());
     for (_, at) in new {
         // Where many are new, each lies near the last.
-        let (is_before, mut reach) = (|&old: &u32| key(old) < key(at), 1);
+        let (is_before, mut reach) = (|&old: &u32| (place(old), key(old)) < (place(at), key(at)), 1);
         while known.get(reach).is_some_and(is_before) {
             reach *= 2;
         }

@@ -5,6 +5,7 @@ mod by_column;
 use std::ops::Range;
 
 use windlass_base::{ColumnId, ColumnKind, DecodeError, TableId};
+use windlass_batch::Places;
 use windlass_scan::TimeRange;
 
 use self::by_column::Selection;
@@ -69,6 +70,7 @@ pub struct Rewriter {
     pub erasures: Erasures,
     /// The weight of the pieces that have been looked at.
     pub weight: usize,
+    pub layout: Layout,
     timeline: Timeline,
     sheet: Sheet,
     /// About the most text that the sheet takes at once.
@@ -79,10 +81,17 @@ impl Rewriter {
     pub fn new(layout: Layout, cut: Option<i64>) -> Self {
         Self {
             writers: [layout; 2].map(SegmentWriter::new),
+            layout,
             cut: cut.unwrap_or(i64::MIN),
             sheet_bytes: layout.sizes.segment_bytes,
             ..Self::default()
         }
+    }
+
+    /// Call this before the first series of a table.
+    pub fn begin_table(&mut self, kept: &Places, erasures: Erasures) {
+        self.writers.iter_mut().for_each(|writer| writer.order = self.layout.order(kept));
+        self.erasures = erasures;
     }
 
     /// Writes `pieces`, which are sorted by time, and leaves none.

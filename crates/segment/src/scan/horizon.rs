@@ -39,7 +39,7 @@ impl Horizon {
     }
 
     /// False if this time is no better than `rows` others.
-    fn offer(&mut self, time: i64) -> bool {
+    pub fn offer(&mut self, time: i64) -> bool {
         let score = self.score(time);
         if self.best.len() >= self.rows && self.best.peek().is_some_and(|worst| worst.0 >= score) {
             return false;

@@ -36,7 +36,7 @@ use windlass_batch::Places;
 use windlass_scan::{Frame, Merger, Output, Scan, TimeRange};
 
 use self::job::Job;
-use self::plan::Planner;
+use self::plan::{Bands, Planner, Round};
 use self::query::Query;
 use self::rollup::RolledScan;
 pub use self::rollup::{RollUp, Rolled, RollupRules};
@@ -89,6 +89,9 @@ pub enum Size {
     Paged,
 }
 
+/// A band, and the frame of its next slice.
+type BandStep = (Box<Execution>, Option<Frame>);
+
 /// A scan in progress. It starts slices only while [`Execution::next`] is polled, and stops when dropped.
 pub struct Execution {
     planner: Planner,
@@ -99,6 +102,9 @@ pub struct Execution {
     sources: Arc<[Source]>,
     slices: VecDeque<Slice>,
     running: FuturesOrdered<BoxFuture<'static, Result<Walked, SegmentError>>>,
+    /// Of a round that has bands in place of slices: those that have not begun, and the next step of each that has.
+    bands: Option<Box<Bands>>,
+    running_bands: FuturesOrdered<BoxFuture<'static, Result<BandStep, SegmentError>>>,
     merger: Option<Merger>,
     /// Whether slices' frames are returned as they are.
     passes_through: bool,
@@ -152,6 +158,8 @@ impl Execution {
             sources: Arc::new([]),
             slices: VecDeque::new(),
             running: FuturesOrdered::new(),
+            bands: None,
+            running_bands: FuturesOrdered::new(),
             merger: None,
             passes_through: false,
             sharers: 1,
@@ -164,7 +172,7 @@ impl Execution {
         self.plan().await.inspect_err(|failure| self.failure = Some(failure.clone()))?;
         Ok(match self.slices.len() {
             _ if !self.later.is_empty() => Size::Merged,
-            0 => Size::Small,
+            0 if !self.has_bands() => Size::Small,
             1 if self.slices[0].cost <= self.planner.query.frame_values && !self.planner.goes_on() => {
                 Size::Small
             }
@@ -193,7 +201,39 @@ impl Execution {
 
     fn is_drained(&self) -> bool {
         let has_planned_all = !self.planner.has_more() && self.preparing.is_none() && self.later.is_empty();
-        self.slices.is_empty() && self.running.is_empty() && has_planned_all
+        self.slices.is_empty() && self.running.is_empty() && !self.has_bands() && has_planned_all
+    }
+
+    fn has_bands(&self) -> bool {
+        self.bands.as_ref().is_some_and(|bands| !bands.is_empty()) || !self.running_bands.is_empty()
+    }
+
+    /// Bands take turns, a slice at a time, so that frames come in the same order however long each takes.
+    async fn next_of_bands(&mut self) -> Result<Option<Frame>, SegmentError> {
+        if let Some(frame) = self.bands.as_mut().and_then(|bands| bands.from_totals.take()) {
+            return Ok(Some(frame));
+        }
+        let Engine { env, sizes, .. } = &self.planner.engine;
+        let at_once = (MAX_SLICES_IN_FLIGHT * sizes.slice_cost / SLICE_COST).clamp(2, MAX_SLICES_IN_FLIGHT);
+        while self.running_bands.len() < at_once.div_ceil(self.sharers)
+            && let Some(planner) = self.bands.as_mut().and_then(|bands| bands.next())
+        {
+            let band = |planner| Box::new(Self { sharers: MAX_SLICES_IN_FLIGHT, ..Self::of(planner) });
+            self.running_bands.push_back(env.drive(async move { band(planner.await?).step().await }).boxed());
+        }
+        let (band, frame) = self.running_bands.next().await.expect("there are bands")?;
+        if !band.is_drained() {
+            self.running_bands.push_back(env.drive(band.step()).boxed());
+        }
+        Ok(frame)
+    }
+
+    fn step(mut self: Box<Self>) -> BoxFuture<'static, Result<BandStep, SegmentError>> {
+        Box::pin(async move {
+            let frame = self.next_slice().await?;
+            frame.iter().filter(|frame| !frame.is_empty()).for_each(|frame| self.planner.observe(frame));
+            Ok((self, frame))
+        })
     }
 
     /// For a scan whose sinks return nothing.
@@ -234,20 +274,30 @@ impl Execution {
             self.later = preparing.await?.into();
             self.preparing = None;
         }
-        while self.slices.is_empty() && self.running.is_empty() {
+        while self.slices.is_empty() && self.running.is_empty() && !self.has_bands() {
             if !self.planner.has_more() {
                 let Some(next) = self.later.pop_front() else { break };
                 self.planner = next;
                 continue;
             }
-            let (sources, slices) = self.planner.next_round().await?;
-            (self.sources, self.slices) = (sources, slices.into());
+            match self.planner.next_round().await? {
+                Round::Slices(sources, slices) => {
+                    (self.sources, self.slices, self.bands) = (sources, slices.into(), None)
+                }
+                Round::Bands(bands) => (self.sources, self.bands) = (Arc::new([]), Some(bands)),
+            }
         }
         Ok(())
     }
 
     async fn next_slice(&mut self) -> Result<Option<Frame>, SegmentError> {
         self.plan().await?;
+        while self.has_bands() {
+            if let Some(frame) = self.next_of_bands().await? {
+                return Ok(Some(frame));
+            }
+            self.plan().await?;
+        }
         let (Planner { engine, query, .. }, lone) =
             (&self.planner, self.slices.len() == 1 && self.running.is_empty());
         // A small slice can still have to decode a large page, so a scan that must be small also runs fewer.

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use windlass_base::{ColumnKind, DecodeError};
+use windlass_base::{ColumnId, ColumnKind, DecodeError};
 use windlass_scan::{Column, TimeRange};
 
 use super::query::Query;
@@ -13,6 +13,8 @@ use crate::format::{Chunk, ColumnPages, TableIndex};
 use crate::{Segment, SegmentError};
 
 const NO_RUN: u32 = u32::MAX;
+/// In place of a buffer's position.
+const UNFOLDED: u32 = u32::MAX;
 /// One field that every row has is usually among the first few.
 const FEW_OTHER_FIELDS: usize = 2;
 
@@ -30,6 +32,8 @@ pub struct Pages {
     /// The other fields' kinds, if any are needed; and whether they are all the fields there are.
     other_fields: Option<(Vec<ColumnKind>, bool)>,
     index: Arc<TableIndex>,
+    /// If any tips are read, the query's columns that the index has.
+    tip_columns: Vec<Option<ColumnId>>,
     /// The groups that hold the slice's chunks, rising.
     groups: Vec<u32>,
     /// For each column, for each of `groups`.
@@ -37,6 +41,7 @@ pub struct Pages {
     /// Ranges of the segment, and their bytes once they have been fetched.
     wanted: Vec<Range<u64>>,
     buffers: Vec<Bytes>,
+    unfolded: Vec<u8>,
     /// For each chunk of each page that has been opened, where its run starts in the buffer.
     run_starts: Vec<u32>,
 }
@@ -82,11 +87,18 @@ impl Pages {
         query: &Query,
         other_fields: OtherFields,
     ) -> Self {
-        let mut groups = Vec::new();
+        let (mut groups, mut reads_tips) = (Vec::new(), false);
         for (chunk, _) in series.iter().flat_map(|&series| query.chunks_in(index, series as usize, time)) {
+            if chunk >= index.chunks.len() {
+                reads_tips = true;
+                continue;
+            }
             let group = index.group_of(chunk) as u32;
             groups.extend((groups.last() != Some(&group)).then_some(group));
         }
+        // The series may have been brought into another order than the segment's.
+        groups.sort_unstable();
+        groups.dedup();
         let is_dropped = |id| query.erasures.is_dropped(id);
         let in_slice =
             |column: ColumnPages| groups.iter().any(|&group| index.page(column, group as usize).is_some());
@@ -118,7 +130,9 @@ impl Pages {
         {
             pages.extend(groups.iter().map(|&group| Page::locate(index, column, group, &mut wanted)));
         }
+        let stored = |column: &Column| index.pages(field(column)).next().map(|_| column.id);
         Self {
+            tip_columns: if reads_tips { query.columns.iter().map(stored).collect() } else { Vec::new() },
             time_column,
             other_fields,
             index: index.clone(),
@@ -126,6 +140,7 @@ impl Pages {
             pages,
             wanted,
             buffers: Vec::new(),
+            unfolded: Vec::new(),
             run_starts: Vec::new(),
         }
     }
@@ -186,6 +201,9 @@ impl Pages {
     /// The position among the slice's groups of the one that holds `chunk`.
     #[inline]
     pub fn slot_of(&self, chunk: usize) -> u32 {
+        if chunk >= self.index.chunks.len() {
+            return 0;
+        }
         let group = self.index.group_of(chunk) as u32;
         let guess = group - self.groups[0];
         if self.groups.get(guess as usize) == Some(&group) {
@@ -197,7 +215,8 @@ impl Pages {
 
     #[inline]
     pub fn chunk(&self, chunk: usize) -> Chunk {
-        self.index.chunks[chunk]
+        let TableIndex { chunks, tips, .. } = &*self.index;
+        chunks.get(chunk).copied().unwrap_or_else(|| tips.chunk(chunk - chunks.len()))
     }
 
     /// Appends the times of a chunk's rows.
@@ -211,14 +230,19 @@ impl Pages {
     /// The bytes from the start of a run on, if the chunk has one in this column.
     #[inline]
     pub fn run(&mut self, column: usize, slot: u32, chunk: usize) -> Result<Option<&[u8]>, DecodeError> {
+        if let Some(tip) = chunk.checked_sub(self.index.chunks.len()) {
+            return Ok(self.tip_columns[column].and_then(|column| self.index.tips.run(tip, column)));
+        }
         let (page, group) = (column * self.groups.len() + slot as usize, self.groups[slot as usize] as usize);
         let (buffer, first_run) = match self.pages[page].clone() {
             Page::Absent => return Ok(None),
-            Page::Closed { buffer, bytes } => (buffer, self.open(page, group, buffer, bytes)?),
+            Page::Closed { buffer, bytes } => self.open(page, group, buffer, bytes)?,
             Page::Open { buffer, first_run } => (buffer, first_run),
         };
         let start = self.run_starts[first_run as usize + chunk - self.index.chunks_in(group).start];
-        Ok((start != NO_RUN).then(|| &bytes_of(&self.index, &self.buffers, buffer)[start as usize..]))
+        let bytes =
+            if buffer == UNFOLDED { &self.unfolded } else { bytes_of(&self.index, &self.buffers, buffer) };
+        Ok((start != NO_RUN).then(|| &bytes[start as usize..]))
     }
 
     fn open(
@@ -227,16 +251,18 @@ impl Pages {
         group: usize,
         buffer: u32,
         bytes: Range<u32>,
-    ) -> Result<u32, DecodeError> {
+    ) -> Result<(u32, u32), DecodeError> {
         let (first_run, chunks) = (self.run_starts.len(), self.index.chunks_in(group));
         self.run_starts.resize(first_run + chunks.len(), NO_RUN);
         let content = &bytes_of(&self.index, &self.buffers, buffer)[bytes.start as usize..bytes.end as usize];
-        let mut runs = self.index.open_page(group, content)?;
+        let mut runs = self.index.open_page(group, content, &mut self.unfolded)?;
+        let (buffer, start) =
+            runs.unfolded_at.map_or((buffer, bytes.start), |start| (UNFOLDED, start as u32));
         while let Some((chunk, run)) = runs.next_run()? {
-            self.run_starts[first_run + chunk - chunks.start] = bytes.start + run.start as u32;
+            self.run_starts[first_run + chunk - chunks.start] = start + run.start as u32;
         }
         self.pages[page] = Page::Open { buffer, first_run: first_run as u32 };
-        Ok(first_run as u32)
+        Ok((buffer, first_run as u32))
     }
 }
 

@@ -7,7 +7,6 @@ use windlass_batch::Places;
 use windlass_scan::{Bar, Column, Formula, Output, Predicate, Scan, SortKey, TimeRange, Top};
 
 use super::rollup::{Role, Windows, reaches};
-use super::source::chunks_in;
 use crate::Erasures;
 use crate::format::{Chunk, TableIndex};
 use crate::tags::TagFilter;
@@ -102,7 +101,15 @@ impl Query {
         time: TimeRange,
     ) -> impl Iterator<Item = (usize, &'a Chunk)> {
         let windows = self.windows.as_ref().map(|windows| windows.of(index.key(series)));
-        chunks_in(index, series, time)
+        // Whether a row has any field left is told by pages.
+        let tip = index.tips.find(series, time).filter(|_| self.erasures.dropped_columns.is_empty());
+        let (first, chunks) = match (tip, index.chunks_of(series)) {
+            (Some((tip, row)), _) => (index.chunks.len() + tip, std::slice::from_ref(row)),
+            (None, all) => (all.start, &index.chunks[all]),
+        };
+        (first..)
+            .zip(chunks)
+            .filter(move |(_, chunk)| chunk.time.overlaps(time))
             .filter(move |(_, chunk)| windows.is_none_or(|it| reaches(it, chunk.time)))
     }
 

@@ -9,6 +9,9 @@ use windlass_scan::{Aggregate, Datum, Frame, Function, Output};
 
 use crate::tags::tag;
 
+/// Further groups are not noted, and so are read again.
+const MAX_GROUPS: usize = 256 << 10;
+
 /// The tags' values of the groups that need no more rows.
 #[derive(Clone)]
 pub struct Settled {
@@ -48,6 +51,9 @@ impl Settled {
 
     /// Notes a partial result of the current round.
     pub fn observe(&mut self, frame: &Frame) {
+        if self.groups.len() >= MAX_GROUPS {
+            return;
+        }
         let mut name = Vec::new();
         for row in
             (0..frame.len()).filter(|&row| self.needed.iter().all(|&vector| frame.vectors[vector].valid[row]))

@@ -1,6 +1,6 @@
 //! Dividing a scan into jobs of bounded cost.
 //!
-//! A slice is a range of series keys and a range of time, across all sources. Two writes of one
+//! A slice is a run of series and a range of time, across all sources. Two writes of one
 //! point agree on both, so they always meet in one slice, and slices can run in any order.
 
 use std::ops::Range;
@@ -9,6 +9,7 @@ use windlass_scan::TimeRange;
 
 use super::cost::Costs;
 use super::source::Source;
+use crate::order::{Order, Rank};
 
 /// Each source reports its cost this many times for each slice's worth of it.
 const MARKS_PER_SLICE: usize = 16;
@@ -20,6 +21,7 @@ const SMALLEST_SHARE: usize = 4;
 pub struct Slice {
     /// For each source that takes part, in write order: its position, and those of its series.
     pub parts: Vec<(usize, Range<usize>)>,
+    pub order: Order,
     pub time: TimeRange,
     pub cost: usize,
 }
@@ -27,13 +29,13 @@ pub struct Slice {
 /// Slices of up to about `limit` that cover `sources` in `time`. They are made smaller if that gives each of
 /// `threads` one.
 pub fn cut(
-    sources: &[Source],
+    (sources, order): (&[Source], Order),
     time: TimeRange,
     costs: Costs<'_>,
     limit: usize,
     threads: usize,
 ) -> Vec<Slice> {
-    let mut marks = marks(sources, time, costs, limit);
+    let mut marks = marks(sources, order, time, costs, limit);
     let total: usize = marks.iter().map(|mark| mark.1).sum();
     // Even slices finish together.
     let count = if total > limit {
@@ -56,11 +58,16 @@ pub fn cut(
         }
         covered += cost;
         let parts = sources.iter().zip(&mut starts).enumerate().map(|(position, (source, start))| {
-            let end = if next.is_some() { end_of(source, *start, key) } else { source.len() };
+            let end = if next.is_some() {
+                source.first_past(*start, order, |rank| rank <= key)
+            } else {
+                source.len()
+            };
             (position, std::mem::replace(start, end)..end)
         });
         let slice = Slice {
             parts: parts.filter(|part| !part.1.is_empty()).collect(),
+            order,
             time,
             cost: std::mem::take(&mut cost),
         };
@@ -73,34 +80,25 @@ pub fn cut(
     slices
 }
 
-/// Series keys, each with the cost in its source of the series since the mark before.
+/// Series, each with the cost in its source of the series since the mark before.
 fn marks<'a>(
     sources: &'a [Source],
+    order: Order,
     time: TimeRange,
     costs: Costs<'_>,
     limit: usize,
-) -> Vec<(&'a [u8], usize)> {
+) -> Vec<(Rank<'a>, usize)> {
     let (mut marks, step) = (Vec::new(), limit / MARKS_PER_SLICE / sources.len().max(1));
     for source in sources {
         let mut cost = 0;
         for position in 0..source.len() {
             cost += costs.total(source, position, time);
             if cost > step || position + 1 == source.len() {
-                marks.push((source.key(position), std::mem::take(&mut cost)));
+                marks.push((source.rank(position, order), std::mem::take(&mut cost)));
             }
         }
     }
     marks
-}
-
-/// The position of the first series after `key`, which is `start` or later.
-fn end_of(source: &Source, mut start: usize, key: &[u8]) -> usize {
-    let mut end = source.len();
-    while start < end {
-        let middle = start.midpoint(end);
-        if source.key(middle) <= key { start = middle + 1 } else { end = middle }
-    }
-    start
 }
 
 /// For a series whose history is too long for one job.
@@ -117,10 +115,10 @@ fn cut_by_time(sources: &[Source], slice: &Slice, costs: Costs<'_>, limit: usize
     let (mut min, mut cost) = (slice.time.min, 0);
     for (time, mark_cost) in marks {
         if cost >= limit && time > min {
-            out.push(Slice { parts: slice.parts.clone(), time: TimeRange { min, max: time - 1 }, cost });
+            out.push(Slice { time: TimeRange { min, max: time - 1 }, cost, ..slice.clone() });
             (min, cost) = (time, 0);
         }
         cost += mark_cost;
     }
-    out.push(Slice { parts: slice.parts.clone(), time: TimeRange { min, max: slice.time.max }, cost });
+    out.push(Slice { time: TimeRange { min, max: slice.time.max }, cost, ..slice.clone() });
 }

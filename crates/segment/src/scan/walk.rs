@@ -1,4 +1,4 @@
-//! Running one slice: each series in key order, from all the sources that have it.
+//! Running one slice: each series in order, from all the sources that have it.
 
 use std::cmp::Ordering;
 use std::ops::Range;
@@ -127,7 +127,7 @@ impl<'a> Walk<'a> {
         }
         let slices = [(current, TimeRange { min, ..self.time }), (later, self.time)].into_iter();
         let slices = slices.filter(|(parts, _)| !parts.is_empty());
-        slices.map(|(parts, time)| Slice { parts, time, cost: self.slice.cost }).collect()
+        slices.map(|(parts, time)| Slice { parts, time, ..*self.slice }).collect()
     }
 
     /// The next series. Sets `holders` to the parts that have it.
@@ -136,8 +136,8 @@ impl<'a> Walk<'a> {
         for (part, &(source, ref series)) in
             self.parts.iter().enumerate().filter(|(_, part)| !part.1.is_empty())
         {
-            let key = source.key(series.start);
-            match least.map_or(Ordering::Less, |least| key.cmp(least)) {
+            let key = source.rank(series.start, self.slice.order);
+            match least.map_or(Ordering::Less, |least| key.cmp(&least)) {
                 Ordering::Less => {
                     least = Some(key);
                     holders.clear();
@@ -147,7 +147,7 @@ impl<'a> Walk<'a> {
             }
             holders.push(part);
         }
-        least
+        least.map(|rank| rank.1)
     }
 
     /// Lists the pieces of the next series. False if the pages need more other fields.

@@ -209,7 +209,7 @@ async fn a_scan_that_loses_a_segment_keeps_failing() {
     let mut shard = shard_of([one_point(1, 1.0), one_point(2, 2.0)]).await;
     shard.segments[1].reader = Arc::new(Gone);
     let mut execution =
-        shard.engine.scan(Scan::rows(TABLE, vec![FIELD]), shard.hashes, shard.segments, Vec::new());
+        shard.engine.scan(Scan::rows(TABLE, vec![FIELD]), shard.places, shard.segments, Vec::new());
     for _ in 0..2 {
         assert_eq!(execution.next().await, Err(SegmentError::Gone));
         assert!(!execution.is_finished());

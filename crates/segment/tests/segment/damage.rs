@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use windlass_base::{Env, Reader, SEAL_HEADER_BYTES, Seal, TableId};
 use windlass_scan::Scan;
-use windlass_segment::{Engine, Plan, Segment, Summary};
+use windlass_segment::{Engine, Plan, Segment, SegmentFormat, Summary};
 
 use crate::generate::{Generator, TABLES, column};
 use crate::model::cells;
@@ -17,9 +17,18 @@ use crate::shard::{CLUSTER, Shard};
 
 const MUTATIONS: usize = 150;
 
+/// Each seed with the first format, and those that make many series with the third too.
+fn cases(seeds: u64) -> impl Iterator<Item = (u64, SegmentFormat)> {
+    let formats = |seed| {
+        [SegmentFormat::FIRST, SegmentFormat::THIRD].into_iter().take(if seed % 4 == 3 { 2 } else { 1 })
+    };
+    crate::seeds(seeds).flat_map(move |seed| formats(seed).map(move |format| (seed, format)))
+}
+
 /// Two segments, and the bytes of the first.
-async fn segments(generator: &mut Generator) -> (Vec<Segment>, Vec<u8>) {
+async fn segments(generator: &mut Generator, format: SegmentFormat) -> (Vec<Segment>, Vec<u8>) {
     let mut shard = Shard::new(0);
+    shard.engine = shard.engine.writing(format);
     for batches in [2, 1] {
         (0..batches).for_each(|_| shard.write(generator.batch()));
         shard.flush().await;
@@ -30,19 +39,22 @@ async fn segments(generator: &mut Generator) -> (Vec<Segment>, Vec<u8>) {
 }
 
 fn with_first(segments: &[Segment], bytes: Vec<u8>) -> Shard {
-    let mut shard = Shard::on(Engine::new(Env::seeded(1), CLUSTER, 0));
+    let mut shard = Shard::on(Engine::new(Env::seeded(1), CLUSTER, 0).writing(segments[1].summary.format));
     shard.segments = segments.to_vec();
     shard.segments[0].reader = Arc::new(Bytes::from(bytes));
     shard
 }
 
 /// Each table's index, and the root.
-fn checksummed_parts(bytes: &[u8]) -> (Vec<Range<usize>>, Range<usize>) {
+fn checksummed_parts(bytes: &[u8], format: SegmentFormat) -> (Vec<Range<usize>>, Range<usize>) {
     let root = bytes.len() - u32::from_le_bytes(*bytes.last_chunk().unwrap()) as usize..bytes.len();
     let mut reader = Reader::new(&bytes[root.start + SEAL_HEADER_BYTES + 8 + 1..]);
     let mut end = 0;
     let indexes = reader.list(|reader| {
         let [_, pages, index, _, _] = [(); 5].map(|()| reader.varint::<usize>().unwrap());
+        if format == SegmentFormat::THIRD {
+            reader.varint::<u32>()?;
+        }
         end += pages + index;
         Ok(end - index..end)
     });
@@ -71,9 +83,9 @@ const BOTH: fn() -> Plan = || Plan { inputs: vec![0, 1], anchor: 0 };
 
 #[tokio::test]
 async fn damage_gives_an_error_and_never_another_answer() {
-    for seed in crate::seeds(4) {
+    for (seed, format) in cases(4) {
         let mut generator = Generator::new(seed);
-        let (segments, bytes) = segments(&mut generator).await;
+        let (segments, bytes) = segments(&mut generator, format).await;
         let (intact, scans) = (with_first(&segments, bytes.clone()), (0..TABLES).map(everything));
         for _ in 0..MUTATIONS / 5 {
             let mut damaged = bytes.clone();
@@ -93,10 +105,10 @@ async fn damage_gives_an_error_and_never_another_answer() {
 #[tokio::test]
 async fn decoders_survive_damage_under_a_matching_checksum() {
     let (mut accepted, mut refused) = (0, 0);
-    for seed in crate::seeds(12) {
+    for (seed, format) in cases(12) {
         let mut generator = Generator::new(seed);
-        let (segments, bytes) = segments(&mut generator).await;
-        let (indexes, root) = checksummed_parts(&bytes);
+        let (segments, bytes) = segments(&mut generator, format).await;
+        let (indexes, root) = checksummed_parts(&bytes, format);
         for _ in 0..MUTATIONS {
             let mut damaged = bytes.clone();
             if generator.rng.random_bool(0.1) {
@@ -123,7 +135,7 @@ async fn decoders_survive_damage_under_a_matching_checksum() {
 #[tokio::test]
 async fn a_damaged_summary_is_refused_or_harmless() {
     let mut generator = Generator::new(2);
-    let (segments, bytes) = segments(&mut generator).await;
+    let (segments, bytes) = segments(&mut generator, SegmentFormat::FIRST).await;
     let mut encoded = Vec::new();
     segments[0].summary.encode(&mut encoded);
     assert_eq!(Summary::decode(&mut Reader::new(&encoded)).as_ref(), Ok(&segments[0].summary));

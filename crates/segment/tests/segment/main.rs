@@ -7,6 +7,7 @@ mod guides;
 mod model;
 mod packing;
 mod pinned;
+mod placed;
 mod planning;
 mod property;
 mod rollups;

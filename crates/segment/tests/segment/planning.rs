@@ -201,3 +201,26 @@ fn a_merge_with_little_memory_takes_fewer_sets_but_still_takes_some() {
         assert_eq!([0, 130 * MEGABYTE, 320 * MEGABYTE].map(taken), [6, 8, 16]);
     }
 }
+
+#[test]
+fn sparse_sets_merge_beyond_the_usual_size_and_sooner_if_their_series_recur() {
+    let sparse = |set: u64, series: u64, readings: u64| Summary {
+        format: windlass_segment::SegmentFormat::THIRD,
+        series,
+        points: series * readings * 3,
+        ..summary(set, series * (11 + 3 * readings), TimeRange::at(set as i64))
+    };
+    let in_parts = |sets: &[(u64, u64)]| -> Vec<_> {
+        let part =
+            |set, readings, part| Summary { id: SegmentId { set, part }, ..sparse(set, 500_000, readings) };
+        let each = (0..).zip(sets).map(|(set, &(millions, readings))| (set, 2 * millions as u32, readings));
+        each.flat_map(|(set, parts, readings)| (0..parts).map(move |at| part(set, readings, at))).collect()
+    };
+    let merged = |sets: &[_]| plan(&in_parts(sets), Effort::Routine).map_or(0, |plan| plan.inputs.len());
+    assert_eq!(merged(&[(10, 1); 6]), 120);
+    assert_eq!(merged(&[(10, 1); 5]), 0, "nothing shows that their series recur");
+    assert_eq!(merged(&[(10, 2), (4, 1), (4, 1)]), 36);
+    assert_eq!(merged(&[(10, 2), (4, 1)]), 0);
+    let list = in_parts(&[(30, 4); 4]);
+    assert_eq!(plan_volume(&Vec::from_iter(list.iter().map(|it| (it, 0))), Binding::default()), None);
+}

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use windlass_base::{Reader, Sequence, TableId};
-use windlass_batch::series_hash;
+use windlass_base::{ColumnId, Reader, Sequence, TableId};
+use windlass_batch::{PlaceBy, Places};
 use windlass_scan::{Frame, Scan};
 use windlass_segment::{Effort, Erase, Erasures, Plan, SegmentFormat, Sizes, Waste};
 
@@ -21,6 +21,8 @@ struct History {
     model: Model,
     /// Of [`ERASED_TABLE`].
     erasures: Erasures,
+    /// Flushes take these in turn.
+    formats: &'static [SegmentFormat],
 }
 
 impl History {
@@ -34,7 +36,8 @@ impl History {
             };
             shard.engine = shard.engine.with_sizes(sizes);
         }
-        Self { generator, shard, model: Model::default(), erasures: Erasures::default() }
+        let formats = &[SegmentFormat::FIRST, SegmentFormat::SECOND, SegmentFormat::SECOND];
+        Self { generator, shard, model: Model::default(), erasures: Erasures::default(), formats }
     }
 
     /// Epochs reach the memtables out of order, as when a WAL is replayed beside new writes.
@@ -53,7 +56,7 @@ impl History {
     }
 
     fn forget_what_is_not_kept(&mut self) {
-        self.model.rows.retain(|(_, key, _), _| self.shard.hashes.contains(&series_hash(key)));
+        self.model.rows.retain(|(_, key, _), _| self.shard.places.contains(key));
         self.model.erase(ERASED_TABLE, &self.erasures);
     }
 
@@ -98,10 +101,16 @@ impl History {
     }
 
     fn split(&mut self) {
-        let (start, end) = self.shard.hashes.clone().into_inner();
-        let hashes = start + (end - start) / 8..=end - (end - start) / 8;
-        self.shard.hashes = hashes.clone();
-        self.shard.keep = Arc::new(move |_| Some(hashes.clone().into()));
+        let by = self.shard.places.by();
+        let (start, end) = self.shard.places.run(by).into_inner();
+        self.keep_only(Places::new(by, start + (end - start) / 8..=end - (end - start) / 8));
+    }
+
+    /// New segments are in the order of `places`.
+    fn keep_only(&mut self, places: Places) {
+        let places = places.and(&self.shard.places).unwrap();
+        self.shard.places = places.clone();
+        self.shard.keep = Arc::new(move |_| Some(places.clone()));
         self.forget_what_is_not_kept();
     }
 
@@ -128,13 +137,16 @@ impl History {
                 1 | 2 => self.shard.compact(Effort::Full).await,
                 3 | 4 => self.check_that_a_snapshot_ignores_later_writes().await,
                 5..10 => self.write(),
+                34 | 35 if self.formats.contains(&SegmentFormat::THIRD) => {
+                    let tag = [None, Some(0), Some(2), Some(9)][self.generator.rng.random_range(0..4)];
+                    self.keep_only(Places::new(PlaceBy(tag.map(ColumnId)), 0..=u64::MAX));
+                }
                 36..40 if erases => {
                     self.erase();
                     self.sweep().await;
                 }
                 10..22 => {
-                    let formats = [SegmentFormat::FIRST, SegmentFormat::SECOND, SegmentFormat::SECOND];
-                    let format = formats[self.shard.slot as usize / 2 % 3];
+                    let format = self.formats[self.shard.slot as usize / 2 % self.formats.len()];
                     self.shard.engine = self.shard.engine.clone().writing(format);
                     self.write();
                     self.shard.flush().await;
@@ -168,4 +180,30 @@ async fn deletes_drops_and_expiry_agree_with_a_naive_model() {
     for seed in crate::seeds(24) {
         History::new(seed).run(true).await;
     }
+}
+
+#[tokio::test]
+async fn segments_in_the_order_of_any_places_agree_with_a_naive_model_beside_earlier_ones() {
+    const NEW: SegmentFormat = SegmentFormat::THIRD;
+    let mut bands = 0;
+    for seed in crate::seeds(24) {
+        // Every other one has many series.
+        let mut history = History::new(if seed % 2 == 0 { seed / 2 } else { seed * 2 + 1 });
+        if seed % 4 == 1 {
+            let sizes = Sizes {
+                segment_bytes: 2048 << (seed % 5),
+                slice_cost: 16 << (seed % 3),
+                piece_bytes: 1 << (seed % 9),
+            };
+            history.shard.engine = history.shard.engine.with_sizes(sizes);
+        }
+        history.formats = if seed % 3 == 0 {
+            &[NEW]
+        } else {
+            &[SegmentFormat::FIRST, NEW, NEW, SegmentFormat::SECOND, NEW]
+        };
+        history.run(seed % 5 < 3).await;
+        bands += history.shard.engine.env().metrics().counter("scan_bands", "").get();
+    }
+    assert!(bands > 0);
 }

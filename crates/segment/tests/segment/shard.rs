@@ -1,10 +1,9 @@
 //! The least of a shard: a list of segments and some memtables, all in memory.
 
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use windlass_base::{ClusterId, Env, Epoch, Host, Job, RollupId, SeededHost, Sequence};
-use windlass_batch::Rows;
+use windlass_batch::{Places, Rows};
 use windlass_scan::{Frame, Merger, Scan};
 use windlass_segment::{
     Effort, Engine, Erase, Erasures, Keep, Memtable, Plan, RollupRules, Segment, SegmentError, Snapshot,
@@ -42,7 +41,7 @@ pub struct Shard {
     pub engine: Engine,
     pub segments: Vec<Segment>,
     pub memtables: [Memtable; 2],
-    pub hashes: RangeInclusive<u64>,
+    pub places: Places,
     pub keep: Keep,
     /// Also serves as the catalog sequence.
     pub slot: u64,
@@ -65,7 +64,7 @@ impl Shard {
             engine,
             segments: Vec::new(),
             memtables: Default::default(),
-            hashes: 0..=u64::MAX,
+            places: Places::ALL,
             keep: Arc::new(|_| Some(windlass_batch::Places::ALL)),
             slot: 0,
         }
@@ -133,7 +132,7 @@ impl Shard {
 
     pub async fn scan_at(&self, scan: &Scan, memtables: Vec<Snapshot>) -> Result<Frame, SegmentError> {
         let mut execution =
-            self.engine.scan(scan.clone(), self.hashes.clone(), self.segments.clone(), memtables);
+            self.engine.scan(scan.clone(), self.places.clone(), self.segments.clone(), memtables);
         let (mut merger, mut finished) = (Merger::new(&scan.output), false);
         while let Some(frame) = execution.next().await? {
             assert!(!finished && !frame.is_empty());

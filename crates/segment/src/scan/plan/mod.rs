@@ -2,14 +2,18 @@
 //! that wants only the newest or oldest of something has several, and stops when it has enough. So does one of
 //! more history than it can hold the indexes of.
 
+mod bands;
 mod open;
+mod totals;
 
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use smallvec::smallvec;
+use smallvec::{SmallVec, smallvec};
 use windlass_scan::{Frame, Output, SortKey, TimeRange};
 
+pub use self::bands::Bands;
+use self::bands::Found;
 use self::open::{MAX_INDEX_READS, Path};
 use super::MAX_SLICES_IN_FLIGHT;
 use super::cost::Costs;
@@ -19,7 +23,8 @@ use super::rollup::Role;
 use super::settled::Settled;
 use super::slice::{self, Slice};
 use super::source::{Origin, Source};
-use crate::{Engine, Segment, SegmentError, Snapshot};
+use crate::order::Order;
+use crate::{Engine, Segment, SegmentError, SegmentFormat, Snapshot};
 
 /// Choosing among more series than this runs on a compute thread.
 const INLINE_SERIES: usize = 4096;
@@ -39,7 +44,10 @@ pub struct Planner {
     pub engine: Engine,
     pub query: Arc<Query>,
     segments: Vec<Segment>,
-    memtables: Vec<Snapshot>,
+    /// What is in memory, and comes after the segments.
+    held: Vec<Origin>,
+    /// In a band, the order that all of that has been given.
+    order: Option<Order>,
     /// The time that no round has covered.
     unplanned: TimeRange,
     goal: Goal,
@@ -47,6 +55,12 @@ pub struct Planner {
     descending: bool,
     /// The rows that the next round is to look at.
     horizon_rows: usize,
+}
+
+pub enum Round {
+    /// With the sources, in write order.
+    Slices(Arc<[Source]>, Vec<Slice>),
+    Bands(Box<Bands>),
 }
 
 /// When a scan has enough.
@@ -68,6 +82,23 @@ impl Planner {
         segments.retain(|it| {
             it.summary.tables.contains(&query.table) && it.summary.rollup.is_some() == reads_figures
         });
+        // That which the rounds are likely to have, and the next flush.
+        let order = match segments.last().is_some_and(|newest| newest.summary.format == SegmentFormat::THIRD)
+        {
+            true => Order::Place(query.places.by()),
+            false => Order::Key,
+        };
+        let held = memtables.into_iter().map(|snapshot| Origin::Memory(snapshot, order)).collect();
+        Self::of(engine, Arc::new(query), time, segments, held)
+    }
+
+    fn of(
+        engine: Engine,
+        query: Arc<Query>,
+        time: TimeRange,
+        segments: Vec<Segment>,
+        held: Vec<Origin>,
+    ) -> Self {
         let (goal, descending, horizon_rows) = match (&query.output, Settled::new(&query.output)) {
             (Output::Top(top), _) if top.key == SortKey::Time => {
                 (Goal::Rows { missing: top.limit as usize }, top.descending, top.limit as usize)
@@ -82,16 +113,7 @@ impl Planner {
             }
             _ => (Goal::Everything, false, usize::MAX),
         };
-        Self {
-            engine,
-            query: Arc::new(query),
-            segments,
-            memtables,
-            unplanned: time,
-            goal,
-            descending,
-            horizon_rows,
-        }
+        Self { engine, query, segments, held, order: None, unplanned: time, goal, descending, horizon_rows }
     }
 
     /// Whether another round is needed, once all frames of the last have been observed.
@@ -117,8 +139,7 @@ impl Planner {
         }
     }
 
-    /// The sources of the next round, in write order, and its slices.
-    pub async fn next_round(&mut self) -> Result<(Arc<[Source]>, Vec<Slice>), SegmentError> {
+    pub async fn next_round(&mut self) -> Result<Round, SegmentError> {
         let (mut sources, time) = if self.horizon_rows <= MAX_HORIZON_ROWS {
             let (sources, horizon) = match &self.goal {
                 Goal::Groups(settled) if settled.is_grouped() => self.select_window_and_observe().await?,
@@ -128,13 +149,35 @@ impl Planner {
         } else {
             self.select_window().await?
         };
-        sources.retain(|source| source.len() > 0);
-        let heavy = sources.iter().map(Source::len).sum::<usize>() > INLINE_SERIES;
+        sources.retain(|it| it.len() > 0 && it.deferred().is_none_or(|it| it.entry.time.overlaps(time)));
+        let in_memory =
+            if let Some(Origin::Memory(_, order)) = self.held.first() { *order } else { Order::Key };
+        let order = self.order.or_else(|| prevailing_order(&sources)).unwrap_or(in_memory);
+        for found in &mut sources {
+            if let Some(it) = found.deferred().filter(|it| it.entry.order != order) {
+                let index = Box::pin(self.engine.piece(&it.segment, &it.entry, None)).await?;
+                *found = Found::Ready(self.select(Origin::Stored(it.segment.clone(), index), time).await);
+            }
+        }
+        let heavy = sources.iter().map(Found::len).sum::<usize>() > INLINE_SERIES;
         let (query, limit) = (self.query.clone(), self.engine.sizes.slice_cost);
-        let threads = self.engine.env.parallelism().min(MAX_SLICES_IN_FLIGHT);
+        let threads =
+            if self.order.is_some() { 1 } else { self.engine.env.parallelism().min(MAX_SLICES_IN_FLIGHT) };
+        let for_bands = sources.iter().any(|it| it.deferred().is_some()).then(|| self.engine.clone());
+        let is_sorted = self.order.is_some();
         let cut = move || {
-            let slices = slice::cut(&sources, time, Costs::new(&query), limit, threads);
-            (sources.into(), slices)
+            for found in sources.iter_mut().filter(|_| !is_sorted) {
+                if let Found::Ready(source) = found {
+                    source.sort(order, in_memory);
+                }
+            }
+            if let Some(engine) = for_bands {
+                return Round::Bands(Box::new(Bands::new(engine, query, sources, order, time)));
+            }
+            let ready = |found| if let Found::Ready(source) = found { Some(source) } else { None };
+            let sources: Arc<[_]> = sources.into_iter().filter_map(ready).collect();
+            let slices = slice::cut((&sources, order), time, Costs::new(&query), limit, threads);
+            Round::Slices(sources, slices)
         };
         let round = self.engine.run(heavy, cut).await;
         let rest = Horizon::new(self.unplanned, self.descending, 1).after(time);
@@ -143,16 +186,21 @@ impl Planner {
     }
 
     /// Any segment may hold a group that no newer one has, so all of a window are opened.
-    async fn select_window_and_observe(&self) -> Result<(Vec<Source>, Horizon), SegmentError> {
+    async fn select_window_and_observe(&self) -> Result<(Vec<Found>, Horizon), SegmentError> {
         let ((mut sources, time), descending) = (self.select_window().await?, self.descending);
         let mut horizon = Horizon::new(time, descending, self.horizon_rows);
-        let heavy = sources.iter().map(Source::len).sum::<usize>().max(self.horizon_rows) > INLINE_SERIES;
+        // Each band finds its own.
+        if sources.iter().any(|it| it.deferred().is_some()) {
+            return Ok((sources, horizon));
+        }
+        let heavy = sources.iter().map(Found::len).sum::<usize>().max(self.horizon_rows) > INLINE_SERIES;
         let query = self.query.clone();
         let worth_rounds = self.engine.sizes.slice_cost / SERIES_PER_SLICE_WITHOUT_ROUNDS;
         let observe = move || {
             let costs = Costs::new(&query);
             let each = sources
                 .iter()
+                .filter_map(Found::ready)
                 .flat_map(|source| (0..source.len()).map(|series| costs.total(source, series, time)));
             let (series, cost) = each.fold((0, 0), |(series, total), cost| (series + 1, total + cost));
             if cost <= series * worth_rounds {
@@ -160,21 +208,27 @@ impl Planner {
             }
             // The most promising first, so that the rest are dismissed by one comparison each.
             match descending {
-                true => sources.iter().rev().for_each(|source| horizon.observe(source)),
-                false => sources.iter().for_each(|source| horizon.observe(source)),
+                true => {
+                    sources.iter().rev().filter_map(Found::ready).for_each(|source| horizon.observe(source))
+                }
+                false => sources.iter().filter_map(Found::ready).for_each(|source| horizon.observe(source)),
             }
-            sources.iter_mut().for_each(|source| source.narrow(horizon.near()));
+            for found in &mut sources {
+                if let Found::Ready(source) = found {
+                    source.narrow(horizon.near());
+                }
+            }
             (sources, horizon)
         };
         Ok(self.engine.run(heavy, observe).await)
     }
 
     /// Opens the most promising segments first, and none that lies beyond the horizon by then.
-    async fn select_near(&self) -> Result<(Vec<Source>, Horizon), SegmentError> {
+    async fn select_near(&self) -> Result<(Vec<Found>, Horizon), SegmentError> {
         let mut horizon = Horizon::new(self.unplanned, self.descending, self.horizon_rows);
         let (mut sources, mut at_once) = (Vec::new(), 1);
-        for snapshot in &self.memtables {
-            let source = self.select(Origin::Memory(snapshot.clone()), horizon.near()).await;
+        for origin in &self.held {
+            let source = Found::Ready(self.select(origin.clone(), horizon.near()).await);
             horizon = self.observe_source(horizon, (smallvec![u32::MAX], source), &mut sources).await;
         }
         let mut unopened = self.unopened(horizon.near());
@@ -200,12 +254,21 @@ impl Planner {
     async fn observe_source(
         &self,
         mut horizon: Horizon,
-        source: (Path, Source),
-        sources: &mut Vec<(Path, Source)>,
+        source: (Path, Found),
+        sources: &mut Vec<(Path, Found)>,
     ) -> Horizon {
-        let heavy = source.1.len().max(self.horizon_rows) > INLINE_SERIES;
+        let heavy = source.1.ready().map_or(0, Source::len).max(self.horizon_rows) > INLINE_SERIES;
+        let (descending, rows) = (self.descending, self.horizon_rows);
         let observe = move || {
-            horizon.observe(&source.1);
+            match &source.1 {
+                Found::Ready(source) => horizon.observe(source),
+                // Each of its series has a row by the end that comes last. Its bands then look more closely.
+                Found::Deferred(it) => {
+                    let time = it.entry.time.intersect(horizon.near());
+                    (0..source.1.len().min(rows))
+                        .all(|_| horizon.offer(if descending { time.min } else { time.max }));
+                }
+            }
             (horizon, source)
         };
         let (horizon, source) = self.engine.run(heavy, observe).await;
@@ -226,4 +289,21 @@ impl Planner {
         };
         self.engine.run(heavy, select).await
     }
+}
+
+/// That of most of the deferred series, or else of most of the stored ones. Sources in any other are read out of order.
+fn prevailing_order(sources: &[Found]) -> Option<Order> {
+    let mut totals = SmallVec::<[(bool, usize, Order); 2]>::new();
+    for found in sources {
+        let (is_deferred, order) = match found {
+            Found::Deferred(deferred) => (true, deferred.entry.order),
+            Found::Ready(Source::Stored { index, .. }) => (false, index.order),
+            Found::Ready(Source::Memory { .. }) => continue,
+        };
+        match totals.iter_mut().find(|total| (total.0, total.2) == (is_deferred, order)) {
+            Some(total) => total.1 += found.len(),
+            None => totals.push((is_deferred, found.len(), order)),
+        }
+    }
+    totals.into_iter().max().map(|total| total.2)
 }

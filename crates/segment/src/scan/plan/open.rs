@@ -8,16 +8,19 @@ use smallvec::SmallVec;
 use windlass_scan::TimeRange;
 
 use super::Planner;
-use crate::lookup::{Sought, sets};
+use super::bands::Found;
+use crate::lookup::{Indexes, Sought, sets};
 use crate::scan::horizon::Horizon;
 use crate::scan::query::Query;
 use crate::scan::source::{Origin, Source};
-use crate::{Segment, SegmentError};
+use crate::{Segment, SegmentError, SegmentFormat};
 
 /// The indexes that one scan fetches at once.
 pub const MAX_INDEX_READS: usize = 30;
 /// A round ends once it holds this many bytes of indexes for each value of a slice, which is 32 MiB.
 const INDEX_BYTES_PER_SLICE_COST: usize = 128;
+/// The same holds at this many sets whose indexes are deferred, since a band has some pieces of each.
+const MAX_DEFERRED_SETS: usize = 12;
 
 /// A place in the write order: a position among the scan's segments, and then one in each volume on the way.
 pub type Path = SmallVec<[u32; 4]>;
@@ -27,29 +30,35 @@ pub struct Unopened<'a> {
     path: Path,
     segments: Cow<'a, [Segment]>,
     pub time: TimeRange,
+    series: u64,
 }
 
 impl<'a> Unopened<'a> {
     fn new(within: &[u32], position: u32, segments: Cow<'a, [Segment]>) -> Self {
         let time = segments.iter().fold(TimeRange::EMPTY, |time, it| time.union(it.summary.time));
-        Self { path: within.iter().copied().chain([position]).collect(), segments, time }
+        let series = segments.iter().map(|it| it.summary.series).sum();
+        Self { series, path: within.iter().copied().chain([position]).collect(), segments, time }
     }
 }
 
 impl Planner {
     /// The sources, in write order, of as much of the unplanned time as one round can hold the indexes of; and that time.
-    pub(super) async fn select_window(&self) -> Result<(Vec<Source>, TimeRange), SegmentError> {
-        let in_memory = self
-            .memtables
-            .iter()
-            .map(|snapshot| self.select(Origin::Memory(snapshot.clone()), self.unplanned));
+    pub(super) async fn select_window(&self) -> Result<(Vec<Found>, TimeRange), SegmentError> {
+        let in_memory = self.held.iter().map(|origin| self.select(origin.clone(), self.unplanned));
         let (stored, in_memory) = join(self.open_window(), join_all(in_memory)).await;
         let (mut stored, window) = stored?;
         stored.sort_by(|a, b| a.0.cmp(&b.0));
-        Ok((stored.into_iter().map(|source| source.1).chain(in_memory).collect(), window))
+        Ok((
+            stored
+                .into_iter()
+                .map(|source| source.1)
+                .chain(in_memory.into_iter().map(Found::Ready))
+                .collect(),
+            window,
+        ))
     }
 
-    async fn open_window(&self) -> Result<(Vec<(Path, Source)>, TimeRange), SegmentError> {
+    async fn open_window(&self) -> Result<(Vec<(Path, Found)>, TimeRange), SegmentError> {
         let (mut unopened, mut sources) = (self.unopened(self.unplanned), Vec::new());
         let order = Horizon::new(self.unplanned, self.descending, 1);
         loop {
@@ -72,14 +81,28 @@ impl Planner {
 
     /// Whether a round should end with `window`. The next one opens again whatever reaches beyond that, so that
     /// must be the lesser part.
-    fn is_full(&self, sources: &[(Path, Source)], window: TimeRange) -> bool {
+    fn is_full(&self, sources: &[(Path, Found)], window: TimeRange) -> bool {
         let (mut within, mut beyond) = (0, 0);
-        for (_, source) in sources {
-            let Source::Stored { index, .. } = source else { continue };
-            let ends = !window.is_empty() && window.covers(index.time.intersect(self.unplanned));
-            *(if ends { &mut within } else { &mut beyond }) += index.heap_bytes();
+        let room = self.engine.sizes.slice_cost * INDEX_BYTES_PER_SLICE_COST;
+        let mut orders = sources.iter().filter_map(|it| Some(it.1.deferred()?.entry.order));
+        // Only those of one order can stay deferred.
+        let is_mixed = orders.next().is_some_and(|first| orders.any(|other| other != first));
+        for (at, (path, found)) in sources.iter().enumerate() {
+            let (time, bytes) = match found {
+                Found::Ready(Source::Stored { index, .. }) => (index.time, index.heap_bytes()),
+                Found::Deferred(it)
+                    if sources[..at]
+                        .last()
+                        .is_none_or(|last| last.0 != *path || last.1.ready().is_some()) =>
+                {
+                    (it.entry.time, if is_mixed { room } else { room.div_ceil(MAX_DEFERRED_SETS) })
+                }
+                _ => continue,
+            };
+            let ends = !window.is_empty() && window.covers(time.intersect(self.unplanned));
+            *(if ends { &mut within } else { &mut beyond }) += bytes;
         }
-        within >= beyond.max(self.engine.sizes.slice_cost * INDEX_BYTES_PER_SLICE_COST)
+        within >= beyond.max(room)
     }
 
     /// What reaches into `time`.
@@ -99,14 +122,14 @@ impl Planner {
         unopened: &mut Vec<Unopened<'_>>,
         count: usize,
         time: TimeRange,
-    ) -> Result<Vec<(Path, Source)>, SegmentError> {
+    ) -> Result<Vec<(Path, Found)>, SegmentError> {
         let Query { table, places, tags, .. } = &*self.query;
         let sought = Sought { table: *table, places, time, probes: &tags.probes };
         let taken: SmallVec<[_; 1]> = unopened.drain(unopened.len().saturating_sub(count)..).collect();
         let (mut segments, mut sources) = (SmallVec::<[_; 1]>::new(), Vec::new());
         for set in taken.iter().filter(|set| !sought.needs_guide(&set.segments)) {
             let reached = set.segments.iter().filter(|segment| sought.may_be_in(&segment.summary));
-            segments.extend(reached.map(|segment| (&set.path, Cow::Borrowed(segment))));
+            segments.extend(reached.map(|segment| (set, Cow::Borrowed(segment))));
         }
         let guided = || taken.iter().filter(|set| sought.needs_guide(&set.segments));
         if guided().next().is_some() {
@@ -116,15 +139,15 @@ impl Planner {
                     let inner = sets(&found).zip(0..);
                     unopened.extend(inner.map(|(it, at)| Unopened::new(&set.path, at, it.to_vec().into())));
                 } else {
-                    segments.extend(found.into_iter().map(|segment| (&set.path, Cow::Owned(segment))));
+                    segments.extend(found.into_iter().map(|segment| (set, Cow::Owned(segment))));
                 }
             }
         }
         for segments in segments.chunks(MAX_INDEX_READS) {
             let found =
-                try_join_all(segments.iter().map(|(_, segment)| self.select_stored(segment, &sought)));
-            for ((path, _), found) in segments.iter().zip(found.await?) {
-                sources.extend(found.into_iter().map(|source| (Path::from_slice(path), source)));
+                try_join_all(segments.iter().map(|(set, segment)| self.select_stored(set, segment, &sought)));
+            for ((set, _), found) in segments.iter().zip(found.await?) {
+                sources.extend(found.into_iter().map(|source| (set.path.clone(), source)));
             }
         }
         Ok(sources)
@@ -132,13 +155,20 @@ impl Planner {
 
     async fn select_stored(
         &self,
+        set: &Unopened<'_>,
         segment: &Segment,
         sought: &Sought<'_>,
-    ) -> Result<SmallVec<[Source; 1]>, SegmentError> {
+    ) -> Result<SmallVec<[Found; 1]>, SegmentError> {
+        let is_crowded =
+            segment.summary.format == SegmentFormat::THIRD && self.engine.sizes.is_crowded(set.series);
+        let indexes = match self.engine.indexes(segment, sought, is_crowded).await? {
+            Indexes::Decoded(indexes) => indexes,
+            Indexes::Deferred(deferred) => return Ok([Found::Deferred(deferred)].into()),
+        };
         let mut sources = SmallVec::new();
-        for index in self.engine.indexes(segment, sought).await? {
+        for index in indexes {
             let source = self.select(Origin::Stored(segment.clone(), index), sought.time).await;
-            sources.extend((source.len() > 0).then_some(source));
+            sources.extend((source.len() > 0).then_some(Found::Ready(source)));
         }
         Ok(sources)
     }
