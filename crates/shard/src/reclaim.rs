@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{HashMap, HashSet, Sequence, TableId};
 use windlass_catalog::{Catalog, Region, expiry_step};
-use windlass_segment::{Engine, Keep, Plan, SegmentError, Summary};
+use windlass_segment::{Effort, Engine, Keep, Plan, SegmentError, Summary};
 
 use crate::cache::StoredSegment;
 use crate::layout::FileId;
@@ -102,7 +102,7 @@ pub(crate) async fn reclaim(
     let listed: HashSet<_> = tenure.segments().iter().map(|it| it.part.name()).collect();
     cleared.0.retain(|name, _| listed.contains(name));
     seen.retain(|name| listed.contains(name));
-    let mut has_opened = false;
+    let (mut has_opened, mut flushes) = (false, tenure.flushed.subscribe());
     while !tenure.has_ended() {
         let segments = tenure.segments();
         let run = first_wasteful_run(owner, tenure, &segments, seen, &mut cleared).await?;
@@ -134,6 +134,11 @@ pub(crate) async fn reclaim(
         }
         seen.extend(outputs.iter().map(Part::name));
         compact::replace(owner, tenure, &plan, inputs, outputs).await;
+        // Rewriting a history can take hours. To let go of the lock instead would have the opened volume bound each time.
+        if flushes.has_changed().unwrap_or(false) {
+            flushes.mark_unchanged();
+            Box::pin(compact::merge_all_due(owner, tenure, Effort::Routine, u64::MAX)).await?;
+        }
     }
     let segments = tenure.segments();
     let passed_over = segments.iter().filter(|segment| !seen.contains(&segment.part.name()));

@@ -247,3 +247,31 @@ async fn deleting_a_device_rewrites_only_the_segments_that_hold_it() {
     pass(400).await;
     assert_eq!((deletes_in_force(&cluster, table), cluster.read(table).await.len()), (0, 3));
 }
+
+#[tokio::test(start_paused = true)]
+async fn what_is_flushed_during_an_erasure_is_merged_between_its_rewrites() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    let flush = async |node: &Node, times: std::ops::Range<i64>| {
+        for time in times {
+            cluster.write(table, &fleet(time, 1)).await;
+            node.shards.flush_all().await;
+        }
+    };
+    flush(&a, 0..5).await;
+    let folder = format!("shard/{}/{}/", table.database, cluster.shard(table).id);
+    let old = format!("get {folder}{}-", cluster.shard(table).epoch);
+    cluster.hand(table, &b).await;
+    b.link.hold(&old);
+    cluster.commit(delete_device(table, 1)).await;
+    while b.link.count(&old) == 0 {
+        pass(1).await;
+    }
+    flush(&b, 5..12).await;
+    b.link.release(&old);
+    pass(30).await;
+    // Seven flushes, the first rewrite, and then one merge of everything.
+    assert_eq!(b.link.count(&format!("put {folder}{}-", cluster.shard(table).epoch)), 9);
+    assert_eq!(stored_points(&b), 12 * 100 - 5);
+}
