@@ -223,7 +223,7 @@ impl RowsBuilder {
     }
 
     /// Appends a row. `key` is a series key of at most [`crate::MAX_KEY_BYTES`].
-    #[inline]
+    #[inline(always)]
     pub fn push_fields(&mut self, table: TableId, key: &[u8], time: i64, fields: &Fields) {
         match fields.near.get(fields.low..fields.high) {
             Some(cells) if fields.far.is_empty() && cells.len() <= fields.present * MAX_GAP => {

@@ -147,6 +147,11 @@ impl<'a> Cached<'a> {
         Self { cache, scope, met: SmallVec::new(), by_name, last: 0 }
     }
 
+    #[inline(always)]
+    fn is_at(&self, position: usize, table: &[u8]) -> bool {
+        matches!(self.met.get(position), Some((name, _)) if short::equal(name, table))
+    }
+
     #[inline(never)]
     fn find(&mut self, table: &[u8]) -> Option<usize> {
         if let Some(&position) = self.by_name.get(table) {
@@ -169,10 +174,8 @@ impl Layouts for Cached<'_> {
     /// Lines of one table tend to come together, and tables to return in the same order.
     #[inline(always)]
     fn get(&mut self, table: &[u8]) -> Option<&Layout> {
-        let is_at =
-            |position| self.met.get(position).is_some_and(|it: &(Name, _)| short::equal(&it.0, table));
-        if !is_at(self.last) {
-            self.last = if is_at(self.last + 1) { self.last + 1 } else { self.find(table)? };
+        if !self.is_at(self.last, table) {
+            self.last = if self.is_at(self.last + 1, table) { self.last + 1 } else { self.find(table)? };
         }
         Some(&self.met[self.last].1.layout)
     }

@@ -1,8 +1,10 @@
 //! From text to rows: the only code that runs for every point on its way in.
 
+use windlass_base::cpu::prefetch;
 use windlass_base::{ColumnKind, TableId};
 use windlass_batch::{Fields, RowsBuilder, SeriesKey};
 
+use crate::head::LastHead;
 use crate::line::field_value;
 use crate::short::{self, Key, Next, Place};
 use crate::text::{Token, byte, ends_value, skip_spaces};
@@ -15,6 +17,8 @@ use crate::{Clock, Layout, MAX_LINE_BYTES, MAX_LINE_COLUMNS, MAX_TAG_BYTES, TAG_
 const LESSONS_PER_LINE: u32 = 3;
 /// The room that a key is given for the short tags that may follow.
 const SPARE_KEY_BYTES: usize = 192;
+/// A large body has left the cache by the time that it has arrived, and is fetched this far ahead.
+const PREFETCH_BYTES: usize = 2048;
 
 /// Finds the layouts of one database's tables.
 pub trait Layouts {
@@ -34,6 +38,7 @@ pub struct Encoder {
     key: Key,
     text: Vec<u8>,
     spelling: Vec<u8>,
+    head: LastHead,
     ending: LastEnding,
     points: u64,
 }
@@ -76,12 +81,20 @@ impl Encoder {
         let layout = layouts.get(table)?;
         let columns = &*layout.columns;
         let mut place = Place { layout: columns, slot: columns.slot(0), at, lessons: LESSONS_PER_LINE };
-        self.tags(vectors, &mut place, body)?;
+        if !self.head.follow(vectors, &mut place, body, &mut self.key)
+            && self.tags(vectors, &mut place, body)?
+        {
+            self.head.note(&layout.columns, body, at, &place);
+        }
+        place.at = skip_spaces(body, place.at);
         self.fields(vectors, &mut place, body)?;
         let (time, end) = self.ending.finish_line(vectors, clock, body, place.at)?;
         if end - start > MAX_LINE_BYTES || self.key.tags + self.fields.len() > MAX_LINE_COLUMNS {
             return None;
         }
+        (start..end.min(start + PREFETCH_BYTES))
+            .step_by(64)
+            .for_each(|at| prefetch(body, at + PREFETCH_BYTES));
         let table = layout.table();
         if !layouts.keeps(table, time) {
             return None;
@@ -96,10 +109,10 @@ impl Encoder {
         self.points
     }
 
-    /// Builds the series key, and moves on to where the fields start.
+    /// Builds the series key, and moves on to the space after it. Returns whether the tags were short and in order.
     #[inline(always)]
-    fn tags(&mut self, vectors: impl Vectors, place: &mut Place<'_>, body: &[u8]) -> Option<()> {
-        let key = &mut self.key;
+    fn tags(&mut self, vectors: impl Vectors, place: &mut Place<'_>, body: &[u8]) -> Option<bool> {
+        let (key, mut are_short) = (&mut self.key, true);
         (key.length, key.tags, key.value_bytes, key.is_sorted) = (0, 0, 0, true);
         loop {
             short::tags(vectors, place, body, &mut self.key);
@@ -110,13 +123,14 @@ impl Encoder {
                 break;
             }
             self.any_tag(place, body)?;
+            are_short = false;
         }
         if !self.key.is_sorted {
             self.text.clear();
             SeriesKey::sort(&self.key.bytes[..self.key.length], &mut self.text)?;
             self.key.bytes[..self.key.length].copy_from_slice(&self.text);
         }
-        (byte(body, place.at) == b' ').then(|| place.at = skip_spaces(body, place.at))
+        (byte(body, place.at) == b' ').then_some(are_short && self.key.is_sorted)
     }
 
     #[inline(never)]

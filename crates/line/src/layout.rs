@@ -168,6 +168,12 @@ impl Columns {
         &self.slots[number as usize]
     }
 
+    /// Of one of its own slots.
+    #[inline(always)]
+    pub(crate) fn number_of(&self, slot: &Slot) -> u32 {
+        self.slots.element_offset(slot).expect("the slot is of this layout") as u32
+    }
+
     /// The column whose spelling starts `text`, and the length of that, unless the window is too short for it.
     /// It makes no call.
     #[inline(always)]

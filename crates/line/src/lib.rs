@@ -22,6 +22,7 @@
 
 mod encoder;
 mod error;
+mod head;
 pub mod influx1;
 mod layout;
 mod line;

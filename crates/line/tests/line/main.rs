@@ -1,6 +1,7 @@
 //! The parser against its rules, the standard library and another implementation.
 
 mod database;
+mod neighbours;
 mod numbers;
 mod oracle;
 mod rules;
