@@ -32,6 +32,7 @@
 mod builder;
 mod cell;
 mod key;
+mod marks;
 mod packed;
 mod place;
 mod row;
@@ -40,6 +41,7 @@ mod verdict;
 pub use builder::{Fields, NearFields, RowsBuilder};
 pub use cell::{Cell, MAX_SCALE, Value};
 pub use key::{MAX_KEY_BYTES, SeriesKey, series_hash};
+pub use marks::{Mark, Marks};
 pub use packed::{Cursor, Form, Packed};
 pub use place::{PlaceBy, Places};
 pub use row::{Row, Rows, Run, run_columns};

@@ -7,7 +7,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
-use windlass_base::{HashSet, Incarnation, StreamId};
+use windlass_base::{HashMap, Incarnation, StreamId};
+use windlass_batch::Packed;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Member};
 use windlass_peer::CallError;
@@ -24,22 +25,27 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 /// fail their racing overwrites during a roll.
 const CANNOT_SAY: &str = "0.5.";
 
-/// The IDs of the batches whose clients have had no answer, and have not been seen to go.
+/// The IDs of the batches whose clients have had no answer, and have not been seen to go. One that goes to a writer
+/// on this node has its rows here until that takes them, and so need not check them.
 #[derive(Default)]
-pub(crate) struct Awaited(Mutex<HashSet<u64>>);
+pub(crate) struct Awaited(Mutex<HashMap<u64, Vec<Packed>>>);
 
 /// Keeps an ID awaited until it is dropped.
 pub(crate) struct Wait<'a>(&'a Awaited, u64);
 
 impl Awaited {
-    pub fn enter(&self, id: u64) -> Wait<'_> {
-        self.0.lock().insert(id);
+    pub fn enter(&self, id: u64, rows: Vec<Packed>) -> Wait<'_> {
+        self.0.lock().insert(id, rows);
         Wait(self, id)
+    }
+
+    pub fn take_rows(&self, id: u64) -> Vec<Packed> {
+        self.0.lock().get_mut(&id).map(std::mem::take).unwrap_or_default()
     }
 
     fn of(&self, mut ids: Vec<u64>) -> Vec<u64> {
         let awaited = self.0.lock();
-        ids.retain(|id| awaited.contains(id));
+        ids.retain(|id| awaited.contains_key(id));
         ids
     }
 }

@@ -114,11 +114,12 @@ impl Streams {
         let Some(first) = catalog.stream(stream) else {
             return (Verdict::Refused(Cause::Moved), catalog.sequence());
         };
-        let _wait = node.awaited.enter(sender.id.0);
         let (parts, text) = match batch.content {
             Content::Rows(parts) => (pack(catalog, parts), None),
             Content::Text(text) => (Vec::new(), Some(text)),
         };
+        let own = parts.iter().filter(|_| first.writer() == node.me).map(|(_, rows)| rows.clone());
+        let _wait = node.awaited.enter(sender.id.0, own.collect());
         let append = Append {
             receiver: node.me,
             id: sender.id.0,

@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use windlass_base::{
-    ClusterId, ColumnId, DatabaseId, Incarnation, Sequence, ShardId, StreamId, StreamPosition, TableId,
+    ClusterId, ColumnId, DatabaseId, Incarnation, Level, Seal, Sequence, ShardId, StreamId, StreamPosition,
+    TableId,
 };
-use windlass_batch::{RowsBuilder, Value};
+use windlass_batch::{Form, Packed, RowsBuilder, Value};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Position, ShardRange};
 use windlass_log::News;
@@ -65,6 +66,25 @@ fn the_second_form_ends_its_head_with_a_trail() {
     let object = head.encode(CLUSTER, [&first[rows_at..]].into_iter());
     assert_eq!(hex::encode(&object[rows_at..head.own.rows_at as usize]), "a20201060000010405ab02");
     assert_eq!(Head::decode(CLUSTER, ID, &object), Ok(head));
+}
+
+#[test]
+fn a_slot_states_level_77_only_if_it_has_numbered_rows() {
+    let mut rows = RowsBuilder::default();
+    (0..9).for_each(|time| rows.push(TableId(1), &[], time, [(ColumnId(0), Value::Integer(11))]));
+    let (rows, (mut head, _)) = (rows.finish(), slot());
+    head.trail = Some(Trail { since: 290, ranges: Vec::new() });
+    for form in [Form::Sorted, Form::Numbered] {
+        let part = [&rows.as_bytes()[..], Packed::in_form(form, &rows).as_bytes()].concat();
+        let object = head.encode(CLUSTER, [&part[..]].into_iter());
+        let opens_at = |level| {
+            Seal { magic: *b"WLSL", level: Level(level), cluster: CLUSTER }
+                .open(&object[..head.own.rows_at as usize])
+                .is_ok()
+        };
+        assert_eq!([67, 77].map(opens_at), [form == Form::Sorted, true]);
+        assert_eq!(Head::decode(CLUSTER, ID, &object).as_ref(), Ok(&head));
+    }
 }
 
 #[test]

@@ -17,7 +17,6 @@ const QUAD_WORDS: usize = QUAD_BYTES / size_of::<Word>();
 /// The length of the rows, and the numbers of whole cells and of steps.
 pub(super) const SIZES_BYTES: usize = 3 * size_of::<u32>();
 
-#[derive(Default)]
 pub(super) struct ColumnWriter {
     wholes: Vec<Word>,
     steps: Vec<Word>,
@@ -34,6 +33,11 @@ pub(super) fn step_bytes(old: &[Word], new: &[Word]) -> usize {
 }
 
 impl ColumnWriter {
+    pub fn with_capacity(bytes: usize) -> Self {
+        let [wholes, steps] = [(); 2].map(|()| Vec::with_capacity(bytes / size_of::<Word>()));
+        Self { wholes, steps }
+    }
+
     #[inline(always)]
     pub fn put_whole(&mut self, cells: &[Word]) {
         match *cells {

@@ -266,7 +266,7 @@ fn write(form: Form, rows: &Rows, out: Vec<u8>) -> (Vec<u8>, Vec<u64>) {
         rows.as_bytes().len(),
         #[inline(always)]
         || {
-            let mut frames = FrameWriter::new(form, out, rows.len());
+            let mut frames = FrameWriter::new(form, out, rows);
             let fingerprints = match form {
                 Form::Sorted => write_sorted(rows, &mut frames),
                 Form::Numbered => write_numbered(rows, &mut frames),

@@ -3,6 +3,8 @@
 //! Unlike a sort by hash, that keeps a sender's order: neighbours' keys are alike, and an owner finds each series next
 //! to the one before.
 
+use windlass_base::cpu::prefetch_item;
+
 use super::fingerprint;
 use super::write::FrameWriter;
 use crate::{Row, Rows};
@@ -10,7 +12,9 @@ use crate::{Row, Rows};
 /// A series that finds so many places taken takes the last, and the one that had it is spelt again if it returns. So
 /// no choice of keys makes a lookup slow.
 const MAX_PROBES: usize = 8;
+const PREFETCH_ROWS: usize = 16;
 
+#[derive(Clone, Copy)]
 struct Entry {
     offset: u32,
     mark: u32,
@@ -38,7 +42,7 @@ pub(super) fn write_numbered<'a>(rows: &'a Rows, frames: &mut FrameWriter) -> Ve
     fingerprints
 }
 
-/// Links each row to the next of its series. This is the one time that a key is hashed on its way to a slot.
+/// Links each row to the next of its series.
 #[inline(always)]
 fn link(rows: &Rows) -> (Vec<Entry>, Vec<u64>) {
     let bytes = &rows.as_bytes()[..];
@@ -50,18 +54,27 @@ fn link(rows: &Rows) -> (Vec<Entry>, Vec<u64>) {
     for (offset, row) in rows.with_offsets() {
         let hash = row.hash();
         fingerprints.push(fingerprint(row.table(), hash, row.time()));
-        let (mark, number) = (fingerprint(row.table(), hash, 0) as u32, entries.len() as u32);
-        let (mut place, mut is_first) = (0, true);
+        let mark = fingerprint(row.table(), hash, 0) as u32;
+        entries.push(Entry { offset: offset as u32, mark, next: 0, is_first: true });
+    }
+    let mask = lasts.len() - 1;
+    for number in 0..entries.len() {
+        entries
+            .get(number + PREFETCH_ROWS)
+            .inspect(|later| prefetch_item(&lasts, later.mark as usize & mask));
+        let (Entry { offset, mark, .. }, mut place) = (entries[number], 0);
         for probe in 0..MAX_PROBES {
-            place = (mark as usize + probe) & (lasts.len() - 1);
+            place = (mark as usize + probe) & mask;
             let Some(last) = entries.get_mut((lasts[place] as usize).wrapping_sub(1)) else { break };
-            if last.mark == mark && Row::at(bytes, last.offset as usize).has_series_of(row) {
-                (last.next, is_first) = (number, false);
+            if last.mark == mark
+                && Row::at(bytes, last.offset as usize).has_series_of(Row::at(bytes, offset as usize))
+            {
+                last.next = number as u32;
+                entries[number].is_first = false;
                 break;
             }
         }
-        lasts[place] = number + 1;
-        entries.push(Entry { offset: offset as u32, mark, next: 0, is_first });
+        lasts[place] = number as u32 + 1;
     }
     (entries, fingerprints)
 }

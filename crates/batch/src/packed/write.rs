@@ -9,7 +9,7 @@ use super::patch::Patches;
 use super::words::{self, CellSteps, Coding, QUAD_BYTES, Quad, TailSteps, WholeCells};
 use super::{END_OF_KEY, FRAME_BYTES, KEY, NEW_TAG, RUNS, TABLE, TAIL, TIME, Times, WHOLE};
 use crate::key::take_tag;
-use crate::{Row, run_columns};
+use crate::{Row, Rows, run_columns};
 
 /// Once the steps from one series to the next have been too large, they are not tried for this many series.
 const UNTRIED_SERIES: u8 = 15;
@@ -42,15 +42,17 @@ pub(super) struct FrameWriter {
 }
 
 impl FrameWriter {
-    /// Appends about so many rows to `out`.
-    pub fn new(form: Form, out: Vec<u8>, rows: usize) -> Self {
+    /// For appending `rows` to `out`.
+    pub fn new(form: Form, out: Vec<u8>, rows: &Rows) -> Self {
+        let cell_bytes =
+            if form == Form::Numbered { rows.as_bytes().len().min(NUMBERED_FRAME_BYTES) } else { 0 };
         Self {
             form,
             out,
             start: 0,
             plain_bytes: 0,
             span: Default::default(),
-            dictionary: Dictionary::for_rows(rows),
+            dictionary: Dictionary::for_rows(rows.len()),
             table: TableId(0),
             runs: Vec::new(),
             times: Times::default(),
@@ -60,7 +62,7 @@ impl FrameWriter {
             packed: Vec::new(),
             untried: 0,
             patches: Patches::default(),
-            columns: ColumnWriter::default(),
+            columns: ColumnWriter::with_capacity(cell_bytes),
         }
     }
 

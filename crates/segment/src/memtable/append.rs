@@ -8,11 +8,10 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use windlass_base::{HashMap, TableId};
-use windlass_batch::{Packed, Row, RowsBuilder};
+use windlass_batch::{Mark, Marks, Packed, Row, RowsBuilder};
 
 use super::Series;
 use super::blocks::Blocks;
-use super::marks::{Mark, Marks};
 use super::page::{PAGE_SERIES, Page, Writing};
 use super::table::Table;
 use crate::cpu::{prefetch_item, prefetch_value, vectorised};
@@ -77,10 +76,15 @@ impl Numbered {
                 let (page, index) = place(guess);
                 if open.as_ref().is_none_or(|open| open.0 != page) {
                     pages = self.pages.get_mut(page..).unwrap_or_default();
-                    let held = pages.split_off_first_mut().filter(|held| held.is_of(index, row));
-                    open = held.map(|held| (page, Arc::make_mut(held)));
+                    open = match pages.split_off_first_mut() {
+                        Some(held) if held.is_of(index, row) => Some((page, Arc::make_mut(held))),
+                        _ => None,
+                    };
+                    pages.get(2).inspect(|later| prefetch_value::<Page>(later));
                 }
-                if let Some((_, page)) = open.as_mut().filter(|open| !is_first || open.1.is_of(index, row)) {
+                if let Some((_, page)) = &mut open
+                    && (!is_first || page.is_of(index, row))
+                {
                     page.push(index, row, &mut self.blocks[guess], to);
                     if is_first {
                         prefetch_next(pages, index, &self.blocks[guess..], to.block);
@@ -146,7 +150,7 @@ impl Numbered {
         let is_it = |number| self.pages[place(number as usize).0].is_of(place(number as usize).1, row);
         let number = match self.by_mark.find_or_add(mark, is_it, self.blocks.len() as u32) {
             Some(&mut number) => number as usize,
-            None => self.add_series(row, hash, to),
+            None => self.add_series(row.table(), row.key(), hash, to),
         };
         let (page, index) = place(number);
         Arc::make_mut(&mut self.pages[page]).push(index, row, &mut self.blocks[number], to);
@@ -154,7 +158,7 @@ impl Numbered {
     }
 
     #[inline(never)]
-    fn add_series(&mut self, row: Row<'_>, hash: u64, to: &mut Writing<'_>) -> usize {
+    fn add_series(&mut self, id: TableId, key: &[u8], hash: u64, to: &mut Writing<'_>) -> usize {
         let number = self.blocks.len();
         assert!(i32::try_from(number).is_ok(), "a memtable is flushed long before");
         self.blocks.push(None);
@@ -165,13 +169,13 @@ impl Numbered {
         }
         let page = Arc::make_mut(&mut self.pages[place(number).0]);
         let before = page.bytes();
-        page.add(row, hash);
+        page.add(id, key, hash);
         *to.bytes += page.bytes() - before;
-        let table = self.tables.entry(row.table()).or_insert_with(|| {
+        let table = self.tables.entry(id).or_insert_with(|| {
             *to.bytes += TABLE_BYTES;
             Table::default()
         });
-        self.unindexed.extend(table.add(number as u32, to.bytes).then_some(row.table()));
+        self.unindexed.extend(table.add(number as u32, to.bytes).then_some(id));
         number
     }
 

@@ -20,6 +20,8 @@ use crate::cpu::{prefetch, prefetch_item, short};
 pub(super) const PAGE_SERIES: usize = 32;
 /// With [`PAGE_SERIES`], this bounds what is copied when a scan holds a page that is written to.
 const MAX_POCKET_BYTES: usize = 1344;
+/// Pockets double while they are this small, and then grow by half.
+const DOUBLED_BYTES: usize = 128;
 /// Fewer rows are not worth an allocation of their own.
 const LEAST_SEALED_ROWS: usize = 16;
 
@@ -74,13 +76,13 @@ impl Page {
             + self.pockets.capacity()
     }
 
-    /// Adds the series of `row`, without rows.
+    /// Adds a series without rows.
     #[inline]
-    pub fn add(&mut self, row: Row<'_>, hash: u64) {
-        let (key_start, key_bytes) = (self.keys.len() as u32, row.key().len() as u16);
-        let (time, table, shape) = (TimeRange::EMPTY, row.table(), Shape::default());
+    pub fn add(&mut self, table: TableId, key: &[u8], hash: u64) {
+        let (key_start, key_bytes) = (self.keys.len() as u32, key.len() as u16);
+        let (time, shape) = (TimeRange::EMPTY, Shape::default());
         self.heads.push(Head { time, hash, table, key_start, key_bytes, used: 0, shape });
-        short::append(&mut self.keys, [row.key()]);
+        short::append(&mut self.keys, [key]);
         if self.pockets.len() < self.heads.len() * self.room {
             self.pockets.resize(self.heads.capacity() * self.room, 0);
         }
@@ -106,7 +108,8 @@ impl Page {
     /// Whether there is a series at `index`, and `row` is of it.
     #[inline(always)]
     pub fn is_of(&self, index: usize, row: Row<'_>) -> bool {
-        self.heads.get(index).is_some_and(|head| head.table == row.table())
+        index < self.heads.len()
+            && self.heads[index].table == row.table()
             && short::equal(self.key(index), row.key())
     }
 
@@ -122,10 +125,14 @@ impl Page {
         let head = &mut self.heads[index];
         let is_timely = row.time() > head.time.max && to.epoch == self.epoch;
         head.time = head.time.union(TimeRange::at(row.time()));
-        let fits = head.shape.fits(row) && usize::from(head.used) + head.shape.row_bytes() <= self.room;
+        let fits = head.shape.fits(row);
+        let has_room = fits && usize::from(head.used) + head.shape.row_bytes() <= self.room;
         // Wider rows that took turns between a pocket and blocks would have to be merged by every reader.
         let may_be_plain = is_timely && (blocks.is_none() || head.shape.is_narrow());
-        if !(may_be_plain && (fits || self.make_room(index, row, blocks, to.bytes))) {
+        let is_plain = may_be_plain
+            && (has_room
+                || matches!(Shape::of(row), Some(own) if self.make_room(index, own, fits, blocks, to.bytes)));
+        if !is_plain {
             to.block =
                 Some(Blocks::open(blocks, to.bytes).push(row, to.epoch, to.batch, to.scratch, to.bytes));
             return;
@@ -137,26 +144,32 @@ impl Page {
         to.block = None;
     }
 
-    /// Gives a pocket the shape and the space for `row`, unless that would waste memory.
+    /// Gives a pocket the shape and the space for a row of this shape, unless that would waste memory. The row `fits` the
+    /// shape that the pocket has, or not.
     #[inline(never)]
     fn make_room(
         &mut self,
         index: usize,
-        row: Row<'_>,
+        own: Shape,
+        fits: bool,
         blocks: &mut Option<Arc<Blocks>>,
         bytes: &mut usize,
     ) -> bool {
-        let Some(own) = Shape::of(row) else { return false };
         let (held, used) = (self.heads[index].shape, usize::from(self.heads[index].used));
         if used > 0 {
             // One busy series must not widen the pockets of idle neighbours.
             let is_well_used = 2 * self.used >= self.heads.len() * self.room;
             let needed = used + held.row_bytes();
-            if held.fits(row) && is_well_used && needed <= MAX_POCKET_BYTES {
-                self.widen(needed.max((used * 3 / 2).next_multiple_of(held.row_bytes())), bytes);
+            if fits && is_well_used && needed <= MAX_POCKET_BYTES {
+                self.widen(
+                    needed.max(
+                        (used + used.min(DOUBLED_BYTES).max(used / 2)).next_multiple_of(held.row_bytes()),
+                    ),
+                    bytes,
+                );
                 return true;
             }
-            let has_new_shape = !held.fits(row) && blocks.is_none();
+            let has_new_shape = !fits && blocks.is_none();
             if !(held.is_narrow()
                 && own.is_narrow()
                 && (has_new_shape || used >= LEAST_SEALED_ROWS * held.row_bytes()))
@@ -166,7 +179,7 @@ impl Page {
             Blocks::open(blocks, bytes).seal(self.pocket(index), bytes);
             (self.heads[index].used, self.used) = (0, self.used - used);
         }
-        if !held.fits(row) {
+        if !fits {
             self.heads[index].shape = own;
         }
         if self.room < own.row_bytes() {

@@ -33,7 +33,7 @@ pub(super) struct Shape {
 
 impl Shape {
     /// The least that `row` fits, unless that is too large.
-    #[inline]
+    #[inline(always)]
     pub fn of(row: Row<'_>) -> Option<Self> {
         let ([run], []) = row.run_bytes().as_chunks() else { return None };
         let (columns, bytes) = (run_columns(run), HEAD_BYTES + row.cell_bytes().len() + row.tail().len());

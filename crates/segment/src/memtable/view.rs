@@ -169,11 +169,31 @@ impl Columns for BlockView<'_> {
 
     #[inline]
     fn place_all(&self, placer: &mut Placer<'_>) -> Result<(), DecodeError> {
-        self.columns().try_for_each(|(position, column, kind)| {
-            placer.place(column, kind, |wanted, cells| {
-                self.decode_at(position, wanted, cells);
-                Ok(())
-            })
-        })
+        match self.body {
+            Body::Stepped(block) => {
+                block.prefetch_all();
+                place(placer, block.columns(), |position, wanted, cells| {
+                    block.decode(position, wanted, cells)
+                })
+            }
+            Body::Plain(plain, _) => place(placer, plain.columns(self.rows), |position, wanted, cells| {
+                plain.decode(position, wanted, cells)
+            }),
+        }
     }
+}
+
+#[inline(always)]
+fn place(
+    placer: &mut Placer<'_>,
+    columns: impl Iterator<Item = (usize, ColumnId, ColumnKind)>,
+    decode: impl Fn(usize, Range<u32>, &mut Cells),
+) -> Result<(), DecodeError> {
+    for (position, column, kind) in columns {
+        placer.place(column, kind, |wanted, cells| {
+            decode(position, wanted, cells);
+            Ok(())
+        })?;
+    }
+    Ok(())
 }

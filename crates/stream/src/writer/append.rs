@@ -90,8 +90,12 @@ impl Intake {
 impl Writer {
     /// Judges a batch of this generation, once. `None` if there will be no verdict from here.
     pub async fn take(&self, append: Append<'_>, message: &Bytes) -> Option<Verdict> {
-        let parts =
-            append.parts.iter().map(|&(range, rows)| Ok((range, Packed::decode(message.slice_ref(rows))?)));
+        let is_own = append.receiver == self.node.me;
+        let mut own = is_own.then(|| self.node.awaited.take_rows(append.id)).into_iter().flatten();
+        let parts = append.parts.iter().map(|&(range, rows)| match own.next() {
+            Some(own) if own.as_bytes() == rows => Ok((range, own)),
+            _ => Ok((range, Packed::decode(message.slice_ref(rows))?)),
+        });
         let parts = parts
             .collect::<Result<Vec<_>, windlass_base::DecodeError>>()
             .inspect_err(|error| tracing::warn!(%error, "a peer sent rows that cannot be read"))

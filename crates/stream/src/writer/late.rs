@@ -17,8 +17,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::sync::watch;
-use windlass_base::{HashMap, HashSet, TableId, obeys};
-use windlass_batch::{Cause, Packed, Row, SeriesKey};
+use windlass_base::{HashSet, TableId, obeys};
+use windlass_batch::{Cause, Mark, Marks, Packed, Row, SeriesKey};
 use windlass_catalog::{Catalog, RowDelete, ShardRange};
 
 use super::Writer;
@@ -42,7 +42,9 @@ pub(super) struct Written {
 /// Fingerprints, each with the slot that was next to be cut when it last came.
 #[derive(Default)]
 struct Points {
-    slots: HashMap<u64, u64>,
+    /// By the low half of a fingerprint: its top 16 bits, and the slot's [rank](Self::rank).
+    slots: Marks,
+    first: u64,
     last: Option<u64>,
 }
 
@@ -75,10 +77,43 @@ pub(super) fn fingerprints(parts: &[(ShardRange, Packed)]) -> Vec<u64> {
     points
 }
 
+const RANK_MASK: u32 = 0xffff;
+const PREFETCH_POINTS: usize = 24;
+
+/// A fingerprint's mark, and its bits above the rank.
+fn halves(point: u64) -> (Mark, u32) {
+    (Mark::new(point as u32), (point >> u32::BITS) as u32 & !RANK_MASK)
+}
+
 impl Points {
+    /// A later slot never has a lower one. Two that have the same only cost a question.
+    fn rank(&self, slot: u64) -> u32 {
+        slot.saturating_sub(self.first).min(RANK_MASK.into()) as u32
+    }
+
+    fn prefetch(&self, points: &[u64], index: usize) {
+        points.get(index + PREFETCH_POINTS).inspect(|&&later| self.slots.prefetch(halves(later).0));
+    }
+
     fn has_any(&self, points: &[u64], from: u64) -> bool {
-        self.last >= Some(from)
-            && points.iter().any(|it| self.slots.get(it).is_some_and(|&slot| slot >= from))
+        let has = |(index, &point)| {
+            self.prefetch(points, index);
+            let (mark, top) = halves(point);
+            self.slots.find(mark, |held| (top | self.rank(from)..=top | RANK_MASK).contains(&held)).is_some()
+        };
+        self.last >= Some(from) && points.iter().enumerate().any(has)
+    }
+
+    fn add(&mut self, point: u64, slot: u64) {
+        if self.slots.count() == 0 {
+            self.first = slot;
+        }
+        let (mark, top) = halves(point);
+        let new = top | self.rank(slot);
+        if let Some(held) = self.slots.find_or_add(mark, |held| held & !RANK_MASK == top, new) {
+            *held = new.max(*held);
+        }
+        self.last = Some(slot);
     }
 }
 
@@ -118,14 +153,14 @@ impl Written {
     }
 
     fn note(&mut self, points: &[u64], slot: u64) {
-        for &point in points {
-            if self.newer.slots.len() >= self.capacity {
+        for (index, &point) in points.iter().enumerate() {
+            self.newer.prefetch(points, index);
+            if self.newer.slots.count() >= self.capacity {
                 std::mem::swap(&mut self.newer, &mut self.older);
                 self.forgotten = self.newer.last;
                 self.newer.slots.clear();
             }
-            self.newer.slots.insert(point, slot);
-            self.newer.last = Some(slot);
+            self.newer.add(point, slot);
         }
     }
 }
@@ -201,6 +236,18 @@ mod tests {
         assert!(!written.enter(&[3], 0, 8));
         assert!(written.enter(&[4], 5, 9));
         assert!(!written.enter(&[5], 6, 9));
+    }
+
+    #[test]
+    fn a_point_is_contested_however_many_slots_have_passed_and_not_for_half_of_its_fingerprint() {
+        let mut written = Written::new(8);
+        assert!(!written.enter(&[1], 0, 5));
+        assert!(!written.enter(&[1 | 1 << 63], 0, 5));
+        for slot in [65_539, 65_540, 65_541, 1 << 40] {
+            assert!(!written.enter(&[slot + 2], slot, slot));
+            assert!(written.enter(&[slot + 2], slot, slot));
+        }
+        assert!(!written.enter(&[1], 1 << 40, 1 << 40));
     }
 
     #[test]

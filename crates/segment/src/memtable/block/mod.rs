@@ -162,6 +162,7 @@ fn grow(bytes: &mut Vec<u8>, more: usize) {
 
 impl Block {
     /// A block with the columns of `row`, which it holds.
+    #[inline(always)]
     pub fn new(row: Row<'_>, epoch: Epoch, batch: u32) -> Self {
         let (runs, cells) = (row.run_bytes(), row.cell_bytes());
         let columns = cells.len() / CELL_BYTES;

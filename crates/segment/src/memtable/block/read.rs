@@ -6,7 +6,7 @@ use windlass_base::ColumnId;
 use windlass_batch::Cell;
 use windlass_scan::TimeRange;
 
-use super::{Block, CELL_BYTES, Steps, TILE_ROWS};
+use super::{Block, CELL_BYTES, MAX_BYTES, Steps, TILE_ROWS};
 use crate::cells::Cells;
 use crate::cpu::prefetch;
 
@@ -18,6 +18,14 @@ impl Block {
         (self.bytes.len().saturating_sub(bytes)..self.bytes.len())
             .step_by(64)
             .for_each(|offset| prefetch(&self.bytes, offset));
+    }
+
+    /// Starts fetching all of it, unless it is one huge row.
+    #[inline]
+    pub fn prefetch_all(&self) {
+        for bytes in [&self.bytes, &self.spill] {
+            (0..bytes.len().min(MAX_BYTES)).step_by(64).for_each(|offset| prefetch(bytes, offset));
+        }
     }
 
     /// Starts fetching what reading one column touches. Reads the start of the block.
