@@ -245,7 +245,7 @@ async fn a_replay_that_outgrows_its_memory_flushes_as_it_goes_and_newer_writes_s
     let (mut past, mut expected) = (Past::new().await, Vec::new());
     let table = past.table("db").await;
     for round in 0..20 {
-        let points: Vec<_> = (round * 1000..(round + 1) * 1000).map(|device| (device, 1, 1)).collect();
+        let points: Vec<_> = (round * 2500..(round + 1) * 2500).map(|device| (device, 1, 1)).collect();
         past.write(table, &points).await;
         expected.extend(points);
     }
@@ -256,8 +256,8 @@ async fn a_replay_that_outgrows_its_memory_flushes_as_it_goes_and_newer_writes_s
     cluster.hand(table, &a).await;
     b.link.hold("get wal/1/");
     cluster.hand(table, &b).await;
-    cluster.write(table, &[(19_999, 1, 2)]).await;
-    expected[19_999].2 = 2;
+    cluster.write(table, &[(49_999, 1, 2)]).await;
+    expected[49_999].2 = 2;
     b.link.hold("get catalog/");
     b.link.release("get wal/1/");
     pass(1).await;

@@ -131,7 +131,7 @@ async fn frames_that_are_handed_over_within_a_node_come_whole() {
 
 #[tokio::test(start_paused = true)]
 async fn an_unread_scan_keeps_a_flushed_memtable_only_while_writes_can_spare_the_memory() {
-    for (unflushed_bytes, is_spared) in [(512 << 20, true), (20 << 20, false)] {
+    for (unflushed_bytes, is_spared) in [(512 << 20, true), (8 << 20, false)] {
         let cluster = Cluster::with_config(Config { unflushed_bytes, ..Config::default() }).await;
         let a = cluster.node("a").await;
         let table = cluster.table("db", &a).await;

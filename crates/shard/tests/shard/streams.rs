@@ -156,10 +156,10 @@ async fn a_deletion_voids_no_batch_and_a_rename_only_those_that_name_the_field()
 
 #[tokio::test(start_paused = true)]
 async fn one_fetch_of_packed_rows_does_not_carry_its_owner_far_past_its_memory() {
-    // A new series takes some 400 bytes there, and 12 in a slot.
+    // A new series takes some 150 bytes there, and 12 in a slot.
     let (cluster, _nodes, table) = trio(Config { unflushed_bytes: 400 << 10, ..Config::default() }).await;
-    let all: Vec<_> = (0..9_000).map(|device| (device, 1, 1)).collect();
-    for some in all.chunks(300) {
+    let all: Vec<_> = (0..24_000).map(|device| (device, 1, 1)).collect();
+    for some in all.chunks(800) {
         cluster.write(table, some).await;
     }
     assert_eq!(cluster.read(table).await, all);
