@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use windlass_base::TableId;
-use windlass_batch::{Packed, Rows, RowsBuilder};
+use windlass_batch::{Form, Packed, Rows, RowsBuilder};
 use windlass_fuzz::generate::Generator;
 use windlass_fuzz::shard::Shard;
 use windlass_fuzz::{block_on, scan_all, seed, small_batch};
@@ -37,7 +37,8 @@ fn unpack(packed: &Packed) -> Rows {
 
 fn sample(seed: u64) -> Bytes {
     let rows = small_batch(&mut Generator::new(seed));
-    if seed.is_multiple_of(2) { rows.as_bytes().clone() } else { Packed::new(&rows).as_bytes().clone() }
+    let form = [Form::Sorted, Form::Numbered].get(seed as usize % 3);
+    form.map_or_else(|| Packed::from(&rows), |&form| Packed::in_form(form, &rows)).as_bytes().clone()
 }
 
 libfuzzer_sys::fuzz_target!(
