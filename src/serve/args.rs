@@ -91,6 +91,14 @@ pub struct Addresses {
     #[arg(long, env = "WINDLASS_PEER_LISTEN")]
     pub peer_listen: Option<SocketAddr>,
 
+    /// Where to listen for PostgreSQL's clients. Any address but loopback needs --tls-cert
+    #[arg(long, env = "WINDLASS_PG_LISTEN", value_name = "ADDRESS")]
+    pub pg_listen: Option<SocketAddr>,
+
+    /// For `up`: listens for them on loopback, so many ports above --listen, if that port is free
+    #[arg(long, env = windlass_local::PG_OFFSET_VARIABLE, hide = true)]
+    pub pg_port_offset: Option<u16>,
+
     /// The name or address by which others reach this machine. Needed when listening on 0.0.0.0
     #[arg(long, env = "WINDLASS_HOST")]
     pub host: Option<String>,

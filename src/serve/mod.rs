@@ -66,7 +66,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     let env = Env::with_threads(threads);
     let tokens = Tokens::new(args.token.clone())?;
     let bucket = args.segment_store.beside(&env, &args.store)?;
-    let (listener, url) = listen_for_clients(&env, &args)?;
+    let (listener, postgres, url) = listen_for_clients(&env, &args)?;
     let network = listen_for_peers(&env, &args).await?;
 
     let name =
@@ -116,7 +116,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
         older_nodes: Arc::new(upgrade::older_nodes::AtTheirUrls::new(node.clone(), access)),
     };
     let door = Door::open(&env, node.clone(), network, engine, tokens, memory.requests);
-    let server = Server::new(door, config);
+    let server = Server::new(door, config).with_postgres(postgres);
     tokio::select! {
         () = server.run(listener, stop) => Ok(()),
         () = hurry => Ok(()),
@@ -163,18 +163,34 @@ fn second_interrupt() -> Result<impl Future<Output = ()>> {
     })
 }
 
-/// The client port, and its URL.
-fn listen_for_clients(env: &Env, args: &Args) -> Result<(Listener, String)> {
+/// The ports for HTTP and for PostgreSQL's protocol, and the URL of the first.
+fn listen_for_clients(env: &Env, args: &Args) -> Result<(Listener, Option<Listener>, String)> {
     let files = args.tls.tls_cert.as_deref().zip(args.tls.tls_key.as_deref());
     let tls = files.map(|(chain, key)| Certificates::load(chain, key, None, None)).transpose()?;
     tls.iter().for_each(|it| follow(env, it, "tls_certificate_expiry_seconds"));
     let scheme = if tls.is_some() { "https" } else { "http" };
+    let postgres = listen_for_postgres(args, tls.as_ref())?;
     let listener = Listener::bind(args.addresses.listen, tls.map(|it| it.server()))?;
     let url = match &args.addresses.advertise_url {
         Some(url) => url.trim_end_matches('/').into(),
         None => format!("{scheme}://{}", reachable(args, listener.address()?)?),
     };
-    Ok((listener, url))
+    Ok((listener, postgres, url))
+}
+
+fn listen_for_postgres(args: &Args, tls: Option<&Arc<Certificates>>) -> Result<Option<Listener>> {
+    let (addresses, bind) = (&args.addresses, |address| Listener::bind(address, tls.map(|it| it.server())));
+    if let Some(address) = addresses.pg_listen {
+        ensure!(
+            tls.is_some() || address.ip().is_loopback(),
+            "--pg-listen needs --tls-cert, unless it is on loopback: its clients send their tokens as passwords"
+        );
+        return bind(address).map(Some);
+    }
+    // A node that was started with another's variables has not asked for this port, and must not fail for it.
+    let port = addresses.pg_port_offset.and_then(|offset| addresses.listen.port().checked_add(offset));
+    let warn = |error: &_| tracing::warn!("going on without PostgreSQL's protocol: {error:#}");
+    Ok(port.and_then(|port| bind(([127, 0, 0, 1], port).into()).inspect_err(warn).ok()))
 }
 
 async fn listen_for_peers(env: &Env, args: &Args) -> Result<Arc<TcpNetwork>> {

@@ -204,6 +204,7 @@ fn welcome(cluster: &Cluster, dir: &Path, console: &str, demo: bool) -> String {
     let urls: Vec<_> = cluster.with_role(Role::Node).map(|node| node.url.as_str()).collect();
     let (first, last, token) = (urls[0], urls[urls.len() - 1], &cluster.token);
     let (nodes, stores) = (urls.len(), cluster.with_role(Role::Store).count());
+    let postgres = cluster.processes.iter().find_map(|it| it.pg_address.as_deref()).unwrap_or_default();
     let feed = if demo {
         format!("A simulated wind farm is writing to the database {}.\n", demo::DATABASE)
     } else {
@@ -219,6 +220,9 @@ Write to one node:
 
 Query another:
   curl -H "Authorization: Bearer $WINDLASS_TOKEN" '{last}/api/v3/query_sql?db=plant&format=pretty' -G --data-urlencode 'q=SELECT * FROM turbine'
+
+Or with psql:
+  PGPASSWORD=$WINDLASS_TOKEN psql postgresql://{postgres}/plant -c 'SELECT * FROM turbine'
 
 Open the console (the link signs in once; after that, enter the token):
   {console}

@@ -11,6 +11,7 @@ import http.client
 import json
 import random
 import re
+import socket
 import statistics
 import time
 from collections.abc import Callable
@@ -95,6 +96,40 @@ def over_adbc(cluster: Cluster, url: str) -> Ask:
     return ask
 
 
+def over_postgres(cluster: Cluster, address: str, is_binary: bool) -> Ask:
+    """Reads the bytes and no more, as `over_http` does."""
+    host, port = address.split(":")
+    connection, room = socket.create_connection((host, int(port))), bytearray(1 << 20)
+
+    def exchange(*messages: tuple[str, str]) -> bytes:
+        framed = (
+            tag.encode() + (len(body) + 4).to_bytes(4) + body.encode()
+            for tag, body in messages
+        )
+        connection.sendall(b"".join(framed))
+        tail = b""
+        while not tail.endswith(b"Z\0\0\0\5I"):
+            count = connection.recv_into(room)
+            assert count, tail
+            tail = (tail + room[max(count - 64, 0) : count])[-64:]
+        return tail
+
+    def ask(query: str) -> None:
+        bind = "\0" * 7 + "\1\0\1"
+        extended = [
+            ("P", f"\0{query}\0\0\0"),
+            ("B", bind),
+            ("D", "P\0"),
+            ("E", "\0" * 5),
+            ("S", ""),
+        ]
+        tail = exchange(*extended) if is_binary else exchange(("Q", f"{query}\0"))
+        assert re.search(rb"SELECT (1|%d)\0" % (DEVICES * SAMPLES), tail), tail
+
+    exchange(("", f"\0\3\0\0user\0{DB}\0\0"), ("p", f"{cluster.token}\0"))
+    return ask
+
+
 def seconds(ask: Ask, query: str) -> float:
     start = time.perf_counter()
     ask(query)
@@ -132,6 +167,12 @@ def main() -> None:
         }
         interfaces["Flight"] = over_flight(cluster, url)
         interfaces["ADBC"] = over_adbc(cluster, url)
+        for name, is_binary in [("text", False), ("binary", True)] * (
+            "pg_address" in node
+        ):
+            interfaces[f"PostgreSQL, {name}"] = over_postgres(
+                cluster, node["pg_address"], is_binary
+            )
         interfaces["InfluxQL"] = over_http(cluster, url, "/query")
         print(
             "| | one row, p50 ms | a million rows, million values a second | node's memory grew, MiB |"

@@ -32,6 +32,8 @@ pub enum Wait {
     /// It has never sent a whole request head.
     Silent,
     BetweenRequests,
+    /// The same, but its client keeps settings and statements here, and does not expect to lose them.
+    InSession,
     /// It has yet to send a body, or to take an answer.
     Slow,
 }
@@ -51,12 +53,13 @@ fn patience(wait: Wait) -> Duration {
         // Longer than clients and load balancers keep an idle connection, so that it is they who close it. A
         // server that closes first races with the next request, and that request fails.
         Wait::BetweenRequests | Wait::Slow => Duration::from_secs(15 * 60),
+        Wait::InSession => Duration::from_secs(24 * 3600),
     }
 }
 
 /// The same, when others wait to be let in.
 fn patience_when_full(wait: Wait) -> Duration {
-    Duration::from_secs(if wait == Wait::Slow { 10 } else { 1 })
+    Duration::from_secs(if wait >= Wait::InSession { 10 } else { 1 })
 }
 
 #[derive(Clone)]

@@ -13,6 +13,11 @@ pub const MAX_STORES: u16 = 90;
 
 const NODE_PEER_PORTS: u16 = 400;
 const STORE_PORTS: u16 = 800;
+/// They suffice for the first 90 nodes.
+const PG_PORTS: std::ops::Range<u16> = 905..995;
+
+/// A variable, which earlier releases pass over, and an offset, so that a copy of a node's settings gives another port.
+pub const PG_OFFSET_VARIABLE: &str = "WINDLASS_PG_PORT_OFFSET";
 
 const TOKEN: &str = "WINDLASS_TOKEN";
 const PEER_SECRET: &str = "WINDLASS_PEER_SECRET";
@@ -98,6 +103,10 @@ impl Layout {
         place(&mut node, dir, format!("node{}", index + 1), port + index);
         node.set_flag("--peer-listen", loopback(port + NODE_PEER_PORTS + index));
         node.set_flag("--name", node.name.clone());
+        node.pg_address = PG_PORTS.clone().nth(index.into()).map(|offset| loopback(port + offset));
+        node.env.remove(PG_OFFSET_VARIABLE);
+        node.env
+            .extend(node.pg_address.iter().map(|_| (PG_OFFSET_VARIABLE.into(), PG_PORTS.start.to_string())));
         node
     }
 
@@ -119,7 +128,12 @@ impl Layout {
 
     /// The ports that a cluster starting at `port` uses for its first `count` processes of each role.
     pub fn ports(port: u16, count: u16) -> impl Iterator<Item = u16> {
-        let ranges = [(0, count), (NODE_PEER_PORTS, count), (STORE_PORTS, count.min(MAX_STORES))];
+        let ranges = [
+            (0, count),
+            (NODE_PEER_PORTS, count),
+            (STORE_PORTS, count.min(MAX_STORES)),
+            (PG_PORTS.start, count.min(PG_PORTS.len() as u16)),
+        ];
         ranges.into_iter().flat_map(move |(offset, count)| port + offset..port + offset + count)
     }
 
@@ -143,6 +157,7 @@ impl Layout {
             name: String::new(),
             role,
             url: String::new(),
+            pg_address: None,
             pid: 0,
             argv: vec![self.binary.display().to_string(), command.to_owned()],
             env: secrets

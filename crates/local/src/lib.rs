@@ -13,7 +13,7 @@ mod process;
 
 pub use cluster::Cluster;
 pub use files::make_room_for_files;
-pub use layout::{Layout, MAX_NODES, MAX_STORES, PORTS, Storage, secret};
+pub use layout::{Layout, MAX_NODES, MAX_STORES, PG_OFFSET_VARIABLE, PORTS, Storage, secret};
 pub use pid_file::PidFile;
 pub use port::is_taken;
 pub use process::{Lifetime, Process, Role, Signal, http_client};

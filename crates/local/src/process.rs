@@ -44,6 +44,9 @@ pub struct Process {
     pub name: String,
     pub role: Role,
     pub url: String,
+    /// Where a node takes PostgreSQL's protocol, as `HOST:PORT`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pg_address: Option<String>,
     pub pid: u32,
     pub argv: Vec<String>,
     pub env: BTreeMap<String, String>,

@@ -40,6 +40,7 @@ pub struct Server {
     door: Arc<Door>,
     version: String,
     links: Links,
+    postgres: Option<Listener>,
     query_time: Duration,
     older_nodes: Arc<dyn OlderNodes>,
     /// The latest incarnation from before the bucket was restored, once that has been read.
@@ -55,28 +56,40 @@ impl Server {
             door,
             version,
             links: Links::default(),
+            postgres: None,
             query_time,
             older_nodes,
             last_inherited: OnceCell::new(),
         }
     }
 
+    /// Also takes PostgreSQL's protocol, on this port.
+    #[must_use]
+    pub fn with_postgres(self, postgres: Option<Listener>) -> Self {
+        Self { postgres, ..self }
+    }
+
     /// Serves until `stop` gives a grace time, and then drains without failing a request:
     ///
     /// 1. `/ready` turns off, and every answer asks its client to close the connection.
     /// 2. The shards are handed over. Requests are served meanwhile, and for at least the grace time.
-    /// 3. The port closes, and open requests finish. So do the scans that this node runs for other nodes' queries.
+    /// 3. The ports close, and open requests finish. So do the scans that this node runs for other nodes' queries.
     /// 4. The node spends the prepared statements whose values it holds, and leaves the cluster.
-    pub async fn run(self, listener: Listener, stop: impl Future<Output = Duration>) {
-        let server = Arc::new(self);
+    pub async fn run(mut self, listener: Listener, stop: impl Future<Output = Duration>) {
+        let (postgres, server) = (self.postgres.take(), Arc::new(self));
         // Queries run on after the port has closed, and tokens are revoked then too.
         tokio::select! {
             never = end_revoked_queries(&server.door) => match never {},
-            () = Self::serve_and_drain(&server, listener, stop) => {}
+            () = Self::serve_and_drain(&server, listener, postgres, stop) => {}
         }
     }
 
-    async fn serve_and_drain(server: &Arc<Self>, listener: Listener, stop: impl Future<Output = Duration>) {
+    async fn serve_and_drain(
+        server: &Arc<Self>,
+        listener: Listener,
+        postgres: Option<Listener>,
+        stop: impl Future<Output = Duration>,
+    ) {
         let drained = async {
             let grace = stop.await;
             tracing::info!(?grace, "draining");
@@ -85,6 +98,7 @@ impl Server {
         };
         tokio::select! {
             never = listener.accept(&server.door.env, &server.door.slots, Routes::new(server.clone())) => match never {},
+            Some(never) = async { Some(postgres?.accept_postgres(&server.door).await) } => match never {},
             never = server.door.slots.sweep() => match never {},
             () = drained => {}
         }

@@ -77,6 +77,7 @@ impl Minio {
             name: "minio".into(),
             role: Role::Store,
             url: s3.url.clone(),
+            pg_address: None,
             pid: 0,
             argv: vec![binary.display().to_string()],
             env: Default::default(),

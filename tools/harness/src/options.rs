@@ -71,6 +71,7 @@ impl Options {
             name: "up".into(),
             role: Role::Node,
             url: String::new(),
+            pg_address: None,
             pid: 0,
             argv: vec![self.binary.display().to_string(), "up".into()],
             env: self.env.clone(),

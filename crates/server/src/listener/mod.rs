@@ -1,4 +1,4 @@
-//! Accepting connections: HTTP/1.1 and HTTP/2 on one port, with TLS or without.
+//! Accepting connections: HTTP/1.1 and HTTP/2 on one port, and PostgreSQL's protocol on another, with TLS or without.
 
 mod connection;
 mod secure;
@@ -21,12 +21,14 @@ use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::yield_now;
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use windlass_base::Env;
-use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Order, Slots};
+use windlass_door::Door;
+use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Occupant, Order, Slots};
+use windlass_postgres::Postgres;
 
 pub(crate) use self::connection::{Connection, Exchange};
 use self::secure::Secure;
@@ -44,15 +46,11 @@ type Failure = Box<dyn std::error::Error + Send + Sync>;
 /// A bound port.
 pub struct Listener {
     socket: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<ServerConfig>,
 }
 
 impl Listener {
     pub fn bind(address: SocketAddr, tls: Option<ServerConfig>) -> anyhow::Result<Self> {
-        let tls = tls.map(|mut config| {
-            config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-            Arc::new(config).into()
-        });
         let listen = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
@@ -75,17 +73,43 @@ impl Listener {
         // `Connection::hung_up` tells a client that has gone from one that has only finished sending.
         // The buffer's size is also the limit on a request's headers.
         http.http1().half_close(true).max_buf_size(CONNECTION_BUFFER_BYTES);
-        let port = Arc::new(Port { http, tls: self.tls, routes });
+        let tls = self.tls.map(|mut config| {
+            config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+            Arc::new(config).into()
+        });
+        let port = Arc::new(Port { http, tls, routes });
+        let converse = |stream, client| {
+            let (port, connection) = (port.clone(), Connection::new(stream, client));
+            (connection.clone() as _, async move { port.converse(&connection).await })
+        };
+        Self::take_each(self.socket, env, slots, converse).await
+    }
+
+    /// As [`Self::accept`].
+    pub(crate) async fn accept_postgres(self, door: &Arc<Door>) -> Infallible {
+        let postgres = Postgres::new(door.clone(), self.tls);
+        Self::take_each(self.socket, &door.env, &door.slots, |stream, client| {
+            postgres.clone().converse(stream, client)
+        })
+        .await
+    }
+
+    async fn take_each<E: std::fmt::Display, F: Future<Output = Result<(), E>> + Send + 'static>(
+        socket: TcpListener,
+        env: &Env,
+        slots: &Slots,
+        converse: impl Fn(TcpStream, SocketAddr) -> (Arc<dyn Occupant>, F),
+    ) -> Infallible {
         let mut turn_left = Duration::ZERO;
         loop {
             slots.make_room().await;
-            match self.socket.accept().await {
+            match socket.accept().await {
                 Ok((stream, client)) => {
-                    let connection = Connection::new(stream, client);
-                    let (port, slot) = (port.clone(), slots.take(connection.clone()));
+                    let (connection, conversation) = converse(stream, client);
+                    let slot = slots.take(connection);
                     Tasks::spawn(env, async move {
                         let _slot = slot;
-                        if let Err(error) = port.converse(&connection).await {
+                        if let Err(error) = conversation.await {
                             tracing::debug!(%client, %error, "a connection failed");
                         }
                     });

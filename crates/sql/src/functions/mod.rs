@@ -3,6 +3,7 @@
 mod buckets;
 mod floats;
 mod named_cast;
+mod oid;
 mod selector;
 mod statistics;
 mod templates;
@@ -24,7 +25,7 @@ pub(crate) use to_char::to_char_functions;
 use crate::courses::Course;
 
 pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {
-    [time::tz(), date_bin_wallclock(), named_cast::function()]
+    [time::tz(), date_bin_wallclock(), named_cast::function(), oid::function()]
         .into_iter()
         .chain(crate::gapfill::markers())
         .chain(crate::guard::guarded_functions())

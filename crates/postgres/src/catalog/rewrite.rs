@@ -1,0 +1,259 @@
+//! One pass over a query, which writes out views and macros, and respells PostgreSQL's casts and operators.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{
+    Array, BinaryOperator, DataType, Expr, Function, FunctionArguments, Ident, ObjectName, Query, Select,
+    Statement, TableAlias, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut, visit_relations,
+};
+use windlass_sql::Param;
+
+use super::syntax::{arguments, expression, last_name, parts, substituted, text, text_of};
+use super::{DEFINITIONS, prune, shape};
+use crate::error::{Error, Result};
+use crate::settings::Settings;
+
+/// The functions whose values the session knows.
+pub(super) const OF_SESSION: [&str; 4] =
+    ["current_database", "current_setting", "pg_backend_pid", "set_config"];
+
+/// PostgreSQL's patterns for reading a time, and strftime's.
+const PATTERNS: [(&str, &str); 8] = [
+    ("YYYY", "%Y"),
+    ("HH24", "%H"),
+    (".US", "%.f"),
+    (".MS", "%.f"),
+    ("MM", "%m"),
+    ("DD", "%d"),
+    ("MI", "%M"),
+    ("SS", "%S"),
+];
+
+pub(super) struct Rewriter {
+    settings: Settings,
+    databases: Vec<Arc<str>>,
+    /// It reads no data, so PostgreSQL's rules can hold where they differ from the engine's.
+    is_of_catalog: bool,
+    /// Parameters that stand for texts with a quote in them, some of which the printer would get wrong.
+    pub constants: Vec<(String, Param)>,
+}
+
+fn view_named(name: &ObjectName) -> Option<&'static Query> {
+    let parts = parts(name);
+    let name = match &parts[..] {
+        [.., schema, table] if schema != "pg_catalog" => format!("{schema}.{table}"),
+        _ => parts.last()?.clone(),
+    };
+    DEFINITIONS.views.get(&name).map(|it| &**it)
+}
+
+pub(super) fn alias(name: String) -> TableAlias {
+    TableAlias { explicit: true, name: Ident::with_quote('"', name), columns: Vec::new(), at: None }
+}
+
+fn flow(outcome: Result) -> ControlFlow<Error> {
+    outcome.err().map_or(ControlFlow::Continue(()), ControlFlow::Break)
+}
+
+impl Rewriter {
+    pub fn new(settings: Settings, databases: Vec<Arc<str>>) -> Self {
+        Self { settings, databases, is_of_catalog: false, constants: Vec::new() }
+    }
+
+    pub fn rewrite(&mut self, tree: &mut Statement) -> Result {
+        let is_view =
+            |name: &ObjectName| view_named(name).map_or(ControlFlow::Continue(()), ControlFlow::Break);
+        self.is_of_catalog = visit_relations(tree, is_view).is_break();
+        tree.visit(self).break_value().map_or(Ok(()), Err)
+    }
+
+    /// What `expr` is to become, if anything. That is then rewritten in turn.
+    fn respelt(&self, expr: &mut Expr) -> Result<Option<Expr>> {
+        Ok(Some(match expr {
+            Expr::Collate { expr, .. } if self.is_of_catalog => (**expr).clone(),
+            Expr::Identifier(Ident { value, quote_style: None, .. }) => match &*value.to_ascii_lowercase() {
+                "current_schema" => text("public"),
+                _ => return Ok(None),
+            },
+            Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(words), right }
+                if let Some(op) = words.last().filter(|op| {
+                    ["~", "!~", "~*", "!~*", "=", "<>", "<", ">", "<=", ">=", "||"].contains(&op.as_str())
+                }) =>
+            {
+                expression(&format!("x {op} y"), &[left, right])
+            }
+            Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
+                let Some(escape) = escape_char.take() else { return Ok(None) };
+                // The engine's is always the backslash.
+                const RESPELT: &str = r"replace(replace(replace(replace(replace(x, y || y, chr(1)), y || '\', '\'), '\', '\\'),
+                    y, '\'), chr(1), replace(y, '\', '\\'))";
+                **pattern = match text_of(&escape) {
+                    Some(none) if none.is_empty() => expression(r"replace(x, '\', '\\')", &[pattern]),
+                    _ => expression(RESPELT, &[pattern, &escape]),
+                };
+                return Ok(None);
+            }
+            Expr::Cast { expr, data_type, .. } => return Ok(cast(expr, data_type)),
+            Expr::Function(call) => return self.call(call),
+            _ => return Ok(None),
+        }))
+    }
+
+    fn call(&self, call: &mut Function) -> Result<Option<Expr>> {
+        let name = last_name(&call.name);
+        if let [_, bare] = &call.name.0[..]
+            && parts(&call.name)[0] == "pg_catalog"
+        {
+            call.name.0 = vec![bare.clone()];
+        }
+        let (given, settings): (Vec<_>, _) = (arguments(call).collect(), &self.settings);
+        let constant = |index| {
+            given
+                .get(index)
+                .copied()
+                .and_then(text_of)
+                .ok_or_else(|| Error::unsupported(format!("{name} of anything but a constant")))
+        };
+        let list = |items: &mut dyn Iterator<Item = &str>| {
+            Expr::Array(Array { elem: items.map(text).collect(), named: true })
+        };
+        Ok(Some(match &*name {
+            "current_database" | "current_catalog" => text(&settings.database),
+            "current_user" | "session_user" => text(&settings.user),
+            "user" if self.is_of_catalog => text(&settings.user),
+            "pg_backend_pid" => expression(&format!("CAST({} AS INT)", settings.process), &[]),
+            "current_setting" if constant(0).is_err() => {
+                expression("(SELECT setting FROM pg_settings WHERE lower(name) = lower(x))", &given)
+            }
+            "current_setting" => match settings.get(&constant(0)?) {
+                Err(_) if given.len() > 1 => expression("CAST(NULL AS TEXT)", &[]),
+                found => text(found?.1),
+            },
+            // A query cannot change the session, and `jit`, which drivers set in this way, has no effect.
+            "set_config" if constant(0)? == "jit" => expression("CAST(y AS TEXT)", &given),
+            "set_config" => return Err(Error::unsupported("set_config (use SET)")),
+            "windlass_databases" => list(&mut self.databases.iter().map(|it| &**it)),
+            "windlass_setting_names" => list(&mut settings.all().map(|it| it.0)),
+            "windlass_setting_values" => list(&mut settings.all().map(|it| it.1)),
+            "to_timestamp" | "to_date"
+                if let Ok(pattern) = constant(1)
+                    && pattern.contains("YYYY") =>
+            {
+                let pattern = PATTERNS.iter().fold(pattern, |pattern, (from, to)| pattern.replace(from, to));
+                expression(&format!("{name}(x, y)"), &[given[0], &text(&pattern)])
+            }
+            _ if let Some((names, body)) = DEFINITIONS.macros.get(&name) => {
+                Expr::Nested(substituted(body.clone(), names, &given).into())
+            }
+            _ => return Ok(None),
+        }))
+    }
+}
+
+/// A name that is cast to `regclass` or `regtype` becomes an OID, and anything else the name for its OID.
+fn cast(value: &Expr, to: &DataType) -> Option<Expr> {
+    let is_name = text_of(value).is_some_and(|it| it.parse::<u32>().is_err())
+        || matches!(value, Expr::Value(it) if matches!(it.value, Value::Placeholder(_)));
+    let to = to.to_string().to_ascii_lowercase();
+    let template = match to.trim_start_matches("pg_catalog.") {
+        "regclass" if is_name => "windlass_table_oid(parse_ident(x)[-1])",
+        "regtype" if is_name => "to_regtype(x)",
+        "regclass" if !matches!(value, Expr::Value(_)) => {
+            "(SELECT max(of_name) FROM windlass.relations WHERE of_oid = x)"
+        }
+        "regtype" => "format_type(x)",
+        "oid" | "regclass" | "xid" => "CAST(x AS BIGINT)",
+        "name" | "\"char\"" | "bpchar" | "regproc" => "CAST(x AS TEXT)",
+        "oid[]" => "CAST(x AS BIGINT[])",
+        "name[]" => "CAST(x AS TEXT[])",
+        bare if bare != to
+            && let Some(kind) = crate::types::Type::named(bare) =>
+        {
+            &format!("CAST(x AS {}{})", kind.scalar.facts().name, if kind.is_array { "[]" } else { "" })
+        }
+        _ => return None,
+    };
+    Some(expression(template, &[value]))
+}
+
+impl VisitorMut for Rewriter {
+    type Break = Error;
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        shape::name_columns(select, self.is_of_catalog);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        if self.is_of_catalog {
+            prune::query(query);
+            shape::mend_order(query);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+        let TableFactor::Table { name, alias: given, args: None, .. } = table else {
+            if self.is_of_catalog {
+                shape::function_as_table(table);
+            }
+            return ControlFlow::Continue(());
+        };
+        match (view_named(name), &parts(name)[..]) {
+            (Some(view), _) => {
+                let alias = Some(given.take().unwrap_or_else(|| alias(last_name(name))));
+                *table = TableFactor::Derived {
+                    lateral: false,
+                    subquery: view.clone().into(),
+                    alias,
+                    sample: None,
+                };
+            }
+            (_, [schema, own]) if schema == "windlass_information_schema" => {
+                *name = vec![Ident::new("information_schema"), Ident::with_quote('"', own)].into();
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        loop {
+            // A macro that names its argument twice doubles it at each level.
+            flow(
+                windlass_quota::is_wanted()
+                    .then_some(())
+                    .ok_or_else(|| Error::new("57014", "the query was ended")),
+            )?;
+            match self.respelt(expr) {
+                Ok(Some(respelt)) => *expr = respelt,
+                done => return flow(done.map(drop)),
+            }
+        }
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if let Expr::Function(Function { name, args: FunctionArguments::Subquery(rows), .. }) = expr
+            && last_name(name) == "array"
+        {
+            *expr = shape::array_of(rows);
+        }
+        if self.is_of_catalog {
+            prune::expr(expr);
+            shape::mend_lookup(expr);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_value(&mut self, it: &mut ValueWithSpan) -> ControlFlow<Error> {
+        if let Value::SingleQuotedString(value) | Value::EscapedStringLiteral(value) = &it.value
+            && value.contains('\'')
+        {
+            let name = format!("text_{}", self.constants.len());
+            self.constants.push((name.clone(), Param::Text(value.clone())));
+            it.value = Value::Placeholder(format!("${name}"));
+        }
+        ControlFlow::Continue(())
+    }
+}

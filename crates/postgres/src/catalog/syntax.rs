@@ -1,0 +1,105 @@
+//! Getting at a statement's syntax tree, and small parts of one.
+
+use datafusion::sql::sqlparser::ast::{
+    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query, Statement,
+    Value, visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use windlass_door::Reading;
+
+use crate::error::Result;
+use crate::lexer::lexemes;
+use crate::params::Bound;
+
+/// Not counting commas and what stands alone between two. It bounds a tree's depth, and so the stack that walking it takes.
+const MAX_LEXEMES: usize = 6_000;
+
+pub(super) fn parse(sql: &str) -> Result<Vec<Statement>, ParserError> {
+    Parser::parse_sql(&GenericDialect, sql)
+}
+
+/// Runs `work` like a query: on those threads, and within those limits. `None` if `sql` is malformed or too long.
+pub(crate) async fn with_tree<T: Send + 'static>(
+    reading: &Reading,
+    database: &str,
+    sql: &str,
+    work: impl FnOnce(Statement) -> Result<T> + Send + 'static,
+) -> Result<Option<T>> {
+    let (job, sql) = (
+        reading.door.engine.job(
+            reading,
+            Bound::plain(sql).request(database),
+            vec![(database.into(), None)],
+        )?,
+        sql.to_owned(),
+    );
+    let done = job.run(async move {
+        let (mut count, mut before) = (0, ["", ""]);
+        for lexeme in lexemes(&sql) {
+            count += usize::from(lexeme.text != ",");
+            count -= usize::from(lexeme.text == "," && before[0] == "," && before[1] != ",");
+            before = [before[1], lexeme.text];
+        }
+        let tree = (count <= MAX_LEXEMES).then(|| parse(&sql).ok()?.pop()).flatten();
+        Ok(tree.map(work).transpose())
+    });
+    Box::pin(done).await?
+}
+
+/// As the engine reads it: in lower case unless quoted.
+pub(crate) fn folded(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
+}
+
+pub(super) fn parts(name: &ObjectName) -> Vec<String> {
+    name.0.iter().filter_map(|part| part.as_ident()).map(folded).collect()
+}
+
+pub(crate) fn last_name(name: &ObjectName) -> String {
+    parts(name).pop().unwrap_or_default()
+}
+
+pub(crate) fn arguments(call: &Function) -> impl Iterator<Item = &Expr> + Clone {
+    let listed = if let FunctionArguments::List(list) = &call.args { &list.args[..] } else { &[] };
+    listed.iter().filter_map(|it| {
+        if let FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) = it { Some(expr) } else { None }
+    })
+}
+
+pub(super) fn text_of(expr: &Expr) -> Option<String> {
+    if let Expr::Value(it) = expr { it.value.clone().into_string() } else { None }
+}
+
+pub(super) fn text(value: &str) -> Expr {
+    Expr::value(Value::SingleQuotedString(value.into()))
+}
+
+/// `body`, with `values` in the place of `names`.
+pub(super) fn substituted(mut body: Expr, names: &[impl AsRef<str>], values: &[&Expr]) -> Expr {
+    let _ = visit_expressions_mut(&mut body, |expr| {
+        if let Expr::Identifier(name) = expr
+            && let Some(index) = names.iter().position(|it| it.as_ref() == name.value)
+        {
+            *expr = match values.get(index) {
+                Some(&plain @ (Expr::Value(_) | Expr::Array(_) | Expr::Function(_))) => plain.clone(),
+                Some(&other) => Expr::Nested(other.clone().into()),
+                None => Expr::value(Value::Null),
+            };
+        }
+        std::ops::ControlFlow::<()>::Continue(())
+    });
+    body
+}
+
+/// One of our own, in which `x` and `y` stand for `values`.
+pub(super) fn expression(sql: &str, values: &[&Expr]) -> Expr {
+    let parsed = Parser::new(&GenericDialect).try_with_sql(sql).and_then(|mut it| it.parse_expr());
+    substituted(parsed.expect("it is an expression"), &["x", "y"], values)
+}
+
+/// As [`expression`].
+pub(super) fn query(sql: &str, values: &[&Expr]) -> Box<Query> {
+    let Expr::Subquery(query) = expression(&format!("({sql})"), values) else { panic!("{sql} is no query") };
+    query
+}

@@ -1,0 +1,218 @@
+//! One bound value, from its text or its binary form. Whatever is malformed gives `None`.
+
+use bytes::Buf;
+use chrono::{DateTime, NaiveDate, NaiveTime, SecondsFormat};
+use windlass_sql::{Param, ParamType};
+
+use crate::types::{EPOCH_DAYS, EPOCH_MICROS, Scalar, Type};
+
+/// Of the engine's widest decimal.
+const MAX_DIGITS: usize = 76;
+
+pub(super) enum Value {
+    One(Param),
+    Many(Vec<Param>),
+}
+
+pub(super) fn value(bytes: &[u8], kind: Type, is_binary: bool, max_items: usize) -> Option<Value> {
+    let text = || str::from_utf8(bytes).ok();
+    match (kind.is_array, is_binary) {
+        (false, true) => from_binary(bytes, kind.scalar).map(Value::One),
+        (false, false) => from_text(text()?, kind.scalar).map(Value::One),
+        (true, true) => binary_items(bytes, kind.scalar, max_items).map(Value::Many),
+        (true, false) => text_items(text()?, kind.scalar, max_items).map(Value::Many),
+    }
+}
+
+pub(super) fn float(value: f64) -> Param {
+    let text = format!("{value:?}");
+    // What is not finite is no number to JSON.
+    text.parse().map_or_else(|_| Param::Typed(text, ParamType::Float), Param::Number)
+}
+
+pub(super) fn time(text: String, scalar: Scalar) -> Param {
+    Param::Typed(text, ParamType::Time { zone: (scalar == Scalar::Timestamptz).then(|| "UTC".into()) })
+}
+
+/// As in SQL, a fraction that a float gives back digit for digit is one.
+fn decimal(text: &str) -> Option<Param> {
+    let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
+    if let Some((number, exponent)) = unsigned.split_once(['e', 'E']) {
+        let sign = &text[..text.len() - unsigned.len()];
+        return decimal(&format!("{sign}{}", shifted(number, exponent.parse().ok()?)?));
+    }
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let digits = whole.trim_start_matches('0').len() + fraction.len();
+    if let Ok(integer) = text.parse::<i64>() {
+        Some(Param::Number(integer.into()))
+    } else if digits <= f64::DIGITS as usize
+        || !whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit())
+    {
+        text.parse().ok().map(float)
+    } else {
+        let kind = ParamType::Decimal { digits: digits as u8, places: fraction.len() as u8 };
+        (digits <= MAX_DIGITS).then(|| Param::Typed(text.into(), kind))
+    }
+}
+
+/// `number` times ten to the power of `exponent`.
+fn shifted(number: &str, exponent: i8) -> Option<String> {
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let places = fraction.len() as isize - isize::from(exponent);
+    let zeros = "0".repeat(places.unsigned_abs());
+    if places <= 0 {
+        return Some([whole, fraction, &zeros].concat());
+    }
+    let digits = [&zeros, whole, fraction].concat();
+    let (whole, fraction) = digits.split_at_checked(digits.len() - zeros.len())?;
+    Some(format!("0{}.{fraction}", whole.trim_start_matches('0')))
+}
+
+fn from_text(text: &str, scalar: Scalar) -> Option<Param> {
+    let trimmed = text.trim();
+    Some(match scalar {
+        Scalar::Bool => match &*trimmed.to_ascii_lowercase() {
+            "t" | "true" | "y" | "yes" | "on" | "1" => Param::Boolean(true),
+            "f" | "false" | "n" | "no" | "off" | "0" => Param::Boolean(false),
+            _ => return None,
+        },
+        Scalar::Int2 | Scalar::Int4 | Scalar::Int8 | Scalar::Oid => {
+            Param::Number(trimmed.parse::<i64>().ok()?.into())
+        }
+        Scalar::Float4 | Scalar::Float8 => float(trimmed.parse().ok()?),
+        Scalar::Numeric => decimal(trimmed)?,
+        Scalar::Bytea => from_binary(&hex::decode(text.strip_prefix("\\x")?).ok()?, scalar)?,
+        // JDBC adds its zone.
+        Scalar::Date => Param::Typed(trimmed.split(' ').next()?.into(), ParamType::Date),
+        Scalar::Time => Param::Typed(trimmed.into(), ParamType::TimeOfDay),
+        Scalar::Timestamp | Scalar::Timestamptz => time(trimmed.into(), scalar),
+        Scalar::Interval => Param::Typed(
+            trimmed.split(' ').map(clock_in_units).collect::<Vec<_>>().join(" "),
+            ParamType::Interval,
+        ),
+        Scalar::Text | Scalar::Varchar | Scalar::Bpchar | Scalar::Name | Scalar::Char | Scalar::Uuid => {
+            Param::Text(text.into())
+        }
+    })
+}
+
+/// `-1:30:00` as the engine reads it. Any other word stays.
+fn clock_in_units(word: &str) -> String {
+    if !word.contains(':') {
+        return word.into();
+    }
+    let (sign, clock) = word.strip_prefix('-').map_or(("", word.trim_start_matches('+')), |rest| ("-", rest));
+    let parts = clock.splitn(3, ':').zip(["hours", "minutes", "seconds"]);
+    parts.map(|(count, unit)| format!("{sign}{count} {unit}")).collect::<Vec<_>>().join(" ")
+}
+
+fn from_binary(bytes: &[u8], scalar: Scalar) -> Option<Param> {
+    let long = || Some(i64::from_be_bytes(bytes.try_into().ok()?));
+    let word = || Some(i32::from_be_bytes(bytes.try_into().ok()?));
+    Some(match scalar {
+        Scalar::Bool => Param::Boolean(<[u8; 1]>::try_from(bytes).ok()? != [0]),
+        Scalar::Int2 => Param::Number(i16::from_be_bytes(bytes.try_into().ok()?).into()),
+        Scalar::Int4 => Param::Number(word()?.into()),
+        Scalar::Oid => Param::Number((word()? as u32).into()),
+        Scalar::Int8 => Param::Number(long()?.into()),
+        Scalar::Float4 => from_text(&f32::from_bits(word()? as u32).to_string(), scalar)?,
+        Scalar::Float8 => float(f64::from_bits(long()? as u64)),
+        Scalar::Numeric => decimal(&numeric_text(bytes)?)?,
+        Scalar::Bytea => Param::Typed(hex::encode(bytes), ParamType::Bytes),
+        Scalar::Date => Param::Typed(
+            NaiveDate::from_epoch_days(word()?.checked_add(EPOCH_DAYS)?)?.to_string(),
+            ParamType::Date,
+        ),
+        Scalar::Time => {
+            let (seconds, micros) =
+                (u32::try_from(long()? / 1_000_000).ok()?, u32::try_from(long()? % 1_000_000).ok()?);
+            let time = NaiveTime::from_num_seconds_from_midnight_opt(seconds, micros * 1000)?;
+            Param::Typed(time.to_string(), ParamType::TimeOfDay)
+        }
+        Scalar::Timestamp | Scalar::Timestamptz => {
+            let instant = DateTime::from_timestamp_micros(long()?.checked_add(EPOCH_MICROS)?)?;
+            time(instant.to_rfc3339_opts(SecondsFormat::AutoSi, true), scalar)
+        }
+        Scalar::Interval => {
+            let mut parts = Some(bytes).filter(|it| it.len() == 16)?;
+            let (micros, days, months) = (parts.get_i64(), parts.get_i32(), parts.get_i32());
+            Param::Typed(format!("{months} months {days} days {micros} microseconds"), ParamType::Interval)
+        }
+        Scalar::Uuid => {
+            let bytes = Some(bytes).filter(|it| it.len() == 16)?;
+            Param::Text([0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hex::encode(&bytes[part])).join("-"))
+        }
+        Scalar::Text | Scalar::Varchar | Scalar::Bpchar | Scalar::Name | Scalar::Char => {
+            from_text(str::from_utf8(bytes).ok()?, scalar)?
+        }
+    })
+}
+
+/// From groups of four digits, of which the first counts 10,000 to the power of `weight`.
+fn numeric_text(mut bytes: &[u8]) -> Option<String> {
+    let (count, weight) = (bytes.try_get_u16().ok()?, isize::from(bytes.try_get_i16().ok()?));
+    let (sign, places) = (bytes.try_get_u16().ok()?, usize::from(bytes.try_get_u16().ok()?));
+    let sign = match sign {
+        0 => "",
+        0x4000 => "-",
+        0xc000 => return Some("NaN".into()),
+        0xd000 => return Some("inf".into()),
+        0xf000 => return Some("-inf".into()),
+        _ => return None,
+    };
+    (bytes.len() == 2 * usize::from(count) && weight < MAX_DIGITS as isize && places <= MAX_DIGITS)
+        .then_some(())?;
+    let group = |at: isize| {
+        let found = usize::try_from(at).ok().and_then(|at| bytes.get(2 * at..)?.try_get_u16().ok());
+        Some(format!("{:04}", found.unwrap_or(0))).filter(|digits| digits.len() == 4)
+    };
+    let whole: String = (0..=weight).map(group).collect::<Option<_>>()?;
+    let fraction: String = (weight + 1..).take(places.div_ceil(4)).map(group).collect::<Option<_>>()?;
+    Some(format!("{sign}0{whole}{}{}", if places > 0 { "." } else { "" }, &fraction[..places]))
+}
+
+fn binary_items(mut bytes: &[u8], scalar: Scalar, max_items: usize) -> Option<Vec<Param>> {
+    let mut word = || bytes.try_get_u32().ok();
+    let count = match [word()?, word()?, word()?] {
+        [0, ..] => 0,
+        [1, ..] => [word()?, word()?][0] as usize,
+        _ => return None,
+    };
+    let item = |_| match usize::try_from(bytes.try_get_i32().ok()?) {
+        Ok(length) => from_binary(bytes.split_off(..length)?, scalar),
+        Err(_) => Some(Param::Null),
+    };
+    (0..Some(count).filter(|it| *it <= max_items)?).map(item).collect()
+}
+
+fn text_items(text: &str, scalar: Scalar, max_items: usize) -> Option<Vec<Param>> {
+    let (mut rest, mut items) = (text.trim().strip_prefix('{')?.strip_suffix('}')?.trim(), Vec::new());
+    while !rest.is_empty() && items.len() < max_items {
+        if !items.is_empty() {
+            rest = rest.strip_prefix(',')?.trim_start();
+        }
+        if let Some(quoted) = rest.strip_prefix('"') {
+            let (mut characters, mut item) = (quoted.chars(), String::new());
+            loop {
+                match characters.next()? {
+                    '"' => break,
+                    '\\' => item.push(characters.next()?),
+                    other => item.push(other),
+                }
+            }
+            items.push(from_text(&item, scalar)?);
+            rest = characters.as_str().trim_start();
+        } else {
+            let item;
+            (item, rest) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
+            let item =
+                Some(item.trim_end()).filter(|it| !it.is_empty() && !it.contains(['{', '}', '"', '\\']))?;
+            items.push(if item.eq_ignore_ascii_case("NULL") {
+                Param::Null
+            } else {
+                from_text(item, scalar)?
+            });
+        }
+    }
+    rest.is_empty().then_some(items)
+}

@@ -1,0 +1,149 @@
+//! A connection as others reach it: to make room, to drain, to cancel its query or to revoke its token.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use windlass_base::HashMap;
+use windlass_door::slots::{Occupant, Order, Wait};
+use windlass_door::{Caller, Door};
+
+use crate::error::Error;
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct Presence {
+    state: Mutex<State>,
+    changed: Notify,
+    /// It keeps no permit, so a request to cancel reaches only the statement that is running.
+    pub cancelled: Notify,
+    /// A statement that changes something is never broken off, since nobody would know its outcome.
+    pub is_changing: AtomicBool,
+}
+
+struct State {
+    wait: Option<(Wait, Instant)>,
+    is_finishing: bool,
+    ended: Option<Error>,
+}
+
+/// The node waits for the client until this is dropped.
+pub(crate) struct Waiting<'a>(&'a Presence, Option<(Wait, Instant)>);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.state.lock().wait = self.1;
+    }
+}
+
+impl Presence {
+    pub fn new() -> Self {
+        let state = Mutex::new(State { wait: None, is_finishing: false, ended: None });
+        Self { state, changed: Notify::new(), cancelled: Notify::new(), is_changing: false.into() }
+    }
+
+    pub fn waits(&self, wait: Wait) -> Waiting<'_> {
+        Waiting(self, self.state.lock().wait.replace((wait, Instant::now())))
+    }
+
+    fn end(&self, why: Error) {
+        self.state.lock().ended.get_or_insert(why);
+        self.changed.notify_waiters();
+    }
+
+    /// Resolves once the connection must close. One that `is_idle` does so as soon as the node stops.
+    pub async fn ended(&self, is_idle: bool) -> Error {
+        loop {
+            let changed = self.changed.notified();
+            let why = {
+                let state = self.state.lock();
+                state.ended.clone().or_else(|| (is_idle && state.is_finishing).then(stopping))
+            };
+            match why {
+                Some(why) => return why,
+                None => changed.await,
+            }
+        }
+    }
+}
+
+fn stopping() -> Error {
+    Error::new("57P01", "this node is stopping: connect again, to another")
+}
+
+impl Occupant for Presence {
+    fn wait(&self) -> Option<(Wait, Instant)> {
+        let state = self.state.lock();
+        let (wait, since) = state.wait?;
+        Some((
+            if wait == Wait::InSession && state.is_finishing { Wait::BetweenRequests } else { wait },
+            since,
+        ))
+    }
+
+    fn order(&self, order: Order) {
+        let is_finishing = self.state.lock().is_finishing;
+        match order {
+            Order::Close if is_finishing => self.end(stopping()),
+            Order::Close => self.end(Error::new("57P05", "the connection was idle for too long")),
+            Order::Finish => {
+                self.state.lock().is_finishing = true;
+                self.changed.notify_waiters();
+            }
+        }
+    }
+}
+
+/// What a client shows in order to cancel. Both halves are random.
+pub(crate) type Key = (i32, i32);
+
+/// The connections that have shown a token.
+#[derive(Default)]
+pub(crate) struct Register(Mutex<HashMap<Key, (Arc<Presence>, Caller)>>);
+
+pub(crate) struct Registered<'a> {
+    register: &'a Register,
+    pub key: Key,
+}
+
+impl Drop for Registered<'_> {
+    fn drop(&mut self) {
+        self.register.0.lock().remove(&self.key);
+    }
+}
+
+impl Register {
+    pub fn add(&self, presence: &Arc<Presence>, caller: &Caller) -> Registered<'_> {
+        loop {
+            let key = (rand::random_range(1..i32::MAX), rand::random());
+            if let Entry::Vacant(place) = self.0.lock().entry(key) {
+                place.insert((presence.clone(), caller.clone()));
+                return Registered { register: self, key };
+            }
+        }
+    }
+
+    pub fn cancel(&self, key: Key) {
+        if let Some((presence, _)) = self.0.lock().get(&key) {
+            presence.cancelled.notify_waiters();
+        }
+    }
+
+    /// Closes the connections of tokens that have lapsed. The catalog at hand will do: each query reads the log's tail.
+    pub async fn end_revoked(&self, door: &Door) {
+        loop {
+            door.env.doze(REVIEW_INTERVAL).await;
+            let (Some(session), open) = (door.node.session(), self.0.lock()) else { continue };
+            // Taken under the lock, so that it is no older than any of these tokens.
+            let catalog = session.log.current();
+            for (presence, caller) in open.values() {
+                if let Err(lapsed) = caller.confirm(&session, &catalog) {
+                    presence.end(lapsed.into());
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! Prepared statements and portals. A simple query and a cursor run as a portal too.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
+    TARGET_TYPE_BYTE_STATEMENT,
+};
+use windlass_base::Reservation;
+
+use super::Session;
+use crate::command::Command;
+use crate::error::{Error, Result};
+use crate::params::{Bound, declared, infer};
+use crate::rows::{Columns, Rows};
+use crate::types::{Formats, Type};
+use crate::wire::reserve;
+
+/// About what a statement or a portal takes besides its text.
+const OVERHEAD_BYTES: usize = 512;
+/// Each can be a running query.
+const MAX_PORTALS: usize = 32;
+
+pub(super) type Kept = [Reservation; 2];
+
+pub(super) struct Prepared {
+    sql: String,
+    command: Option<Command>,
+    types: Mutex<Vec<Option<Type>>>,
+    pub told: Mutex<Option<Told>>,
+    _kept: Option<Kept>,
+}
+
+/// The columns that the client takes a statement's result to have.
+pub(super) struct Told {
+    pub columns: Arc<Columns>,
+    /// It has not run since.
+    pub is_fresh: bool,
+    pub _kept: Kept,
+}
+
+pub(super) struct Portal {
+    statement: Arc<Prepared>,
+    formats: Formats,
+    state: State,
+    /// It outlasts its transaction.
+    pub is_held: bool,
+    _kept: Option<Kept>,
+}
+
+enum State {
+    Bound(Bound),
+    Running(Rows),
+    Done,
+}
+
+impl Portal {
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, State::Running(_))
+    }
+}
+
+impl Prepared {
+    fn new(sql: String, oids: &[u32], kept: Option<Kept>) -> Result<Arc<Self>> {
+        let (command, types) = (Command::of(&sql)?, declared(&sql, oids)?.into());
+        Ok(Arc::new(Self { sql, command, types, told: Mutex::default(), _kept: kept }))
+    }
+}
+
+impl Session<'_> {
+    pub(super) fn keep(&self, bytes: usize) -> Result<Kept> {
+        let own = self.memory[1].try_reserve(bytes);
+        let own =
+            own.ok_or_else(|| Error::new("53200", "this connection holds too many statements: close some"))?;
+        Ok([reserve(&self.memory[0], bytes)?, own])
+    }
+
+    /// A connection has room for one small statement and portal without a name, whatever others hold.
+    fn keep_for(&self, name: &str, bytes: usize) -> Result<Option<Kept>> {
+        let is_free = name.is_empty() && bytes <= crate::wire::BUFFER_BYTES;
+        (!is_free).then(|| self.keep(name.len() + bytes + OVERHEAD_BYTES)).transpose()
+    }
+
+    fn statement(&self, name: Option<String>) -> Result<Arc<Prepared>> {
+        let name = name.unwrap_or_default();
+        let missing = || Error::new("26000", format!("prepared statement \"{name}\" does not exist"));
+        self.statements.get(&name).cloned().ok_or_else(missing)
+    }
+
+    /// A portal is taken out while it works, so one that fails or is cancelled is gone, and can never look complete.
+    fn take_portal(&mut self, name: &str) -> Result<(String, Portal)> {
+        self.portals
+            .remove_entry(name)
+            .ok_or_else(|| Error::new("34000", format!("cursor \"{name}\" does not exist")))
+    }
+
+    fn add_portal(&mut self, name: String, portal: Portal) -> Result {
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(Error::new("42P03", format!("cursor \"{name}\" already exists")));
+        }
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub(super) fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> Result {
+        let name = name.unwrap_or_default();
+        if name.is_empty() {
+            self.statements.remove("");
+        } else if self.statements.contains_key(&name) {
+            return Err(Error::new("42P05", format!("prepared statement \"{name}\" already exists")));
+        }
+        let mut statements = crate::lexer::statements(&query);
+        let (sql, None) = (statements.next().unwrap_or_default(), statements.next()) else {
+            return Err(Error::new("42601", "prepare one statement at a time"));
+        };
+        let sql = crate::catalog::simplified(sql);
+        let parameters = declared(sql, &type_oids)?.len();
+        let kept = self.keep_for(&name, 2 * sql.len() + parameters * size_of::<Type>())?;
+        self.statements.insert(name, Prepared::new(sql.into(), &type_oids, kept)?);
+        self.outbox.put(ParseComplete::new())
+    }
+
+    pub(super) fn bind(&mut self, bind: Bind) -> Result {
+        let (statement, name) = (self.statement(bind.statement_name)?, bind.portal_name.unwrap_or_default());
+        let bound = Bound::new(
+            &statement.sql,
+            &statement.types.lock(),
+            &Formats(bind.parameter_format_codes),
+            &bind.parameters,
+        )?;
+        let formats = Formats(bind.result_column_format_codes);
+        let _kept = self.keep_for(&name, bound.bytes() + size_of_val(&formats.0[..]))?;
+        self.add_portal(
+            name,
+            Portal { statement, formats, state: State::Bound(bound), is_held: false, _kept },
+        )?;
+        self.outbox.put(BindComplete::new())
+    }
+
+    pub(super) async fn describe(&mut self, Describe { target_type, name, .. }: Describe) -> Result {
+        let (columns, formats) = if target_type == TARGET_TYPE_BYTE_STATEMENT {
+            (self.describe_statement(&*self.statement(name)?).await?, Formats::default())
+        } else {
+            let (name, mut portal) = self.take_portal(&name.unwrap_or_default())?;
+            let described = (self.start(&mut portal, true).await?, portal.formats.clone());
+            self.portals.insert(name, portal);
+            described
+        };
+        match columns {
+            Some(columns) => self.outbox.put(columns.description(&formats)),
+            None => self.outbox.put(NoData::new()),
+        }
+    }
+
+    async fn describe_statement(&mut self, statement: &Prepared) -> Result<Option<Arc<Columns>>> {
+        self.check(statement.command.as_ref())?;
+        let declared = statement.types.lock().clone();
+        let types = infer(&self.reading, &self.settings.database, &statement.sql, &declared).await?;
+        let columns = match &statement.command {
+            Some(command) => self.columns_of(command)?,
+            None => {
+                let columns = self.plan(&statement.sql, &types).await?;
+                let told =
+                    Told { _kept: self.keep(columns.bytes())?, columns: columns.clone(), is_fresh: true };
+                *statement.told.lock() = Some(told);
+                Some(columns)
+            }
+        };
+        self.outbox.put(ParameterDescription::new(types.iter().map(|it| it.oid()).collect()))?;
+        *statement.types.lock() = types.into_iter().map(Some).collect();
+        Ok(columns)
+    }
+
+    fn columns_of(&self, command: &Command) -> Result<Option<Arc<Columns>>> {
+        Ok(match command {
+            Command::Show(name) => Some(self.show(name.as_deref(), &Formats::default())?.columns),
+            Command::Fetch { name, .. } => {
+                self.portals.get(name).and_then(|it| Some(it.statement.told.lock().as_ref()?.columns.clone()))
+            }
+            _ => None,
+        })
+    }
+
+    pub(super) async fn execute(&mut self, Execute { name, max_rows, .. }: Execute) -> Result {
+        let (name, mut portal) = self.take_portal(&name.unwrap_or_default())?;
+        self.run_portal(
+            &mut portal,
+            usize::try_from(max_rows).ok().filter(|it| *it > 0).unwrap_or(usize::MAX),
+        )
+        .await?;
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub(super) fn close(&mut self, Close { target_type, name, .. }: Close) -> Result {
+        match target_type {
+            TARGET_TYPE_BYTE_STATEMENT => drop(self.statements.remove(&name.unwrap_or_default())),
+            _ => drop(self.portals.remove(&name.unwrap_or_default())),
+        }
+        self.outbox.put(CloseComplete::new())
+    }
+
+    /// One statement of a simple query.
+    pub(super) async fn run_whole(&mut self, sql: &str) -> Result {
+        let (statement, state) = (Prepared::new(sql.into(), &[], None)?, State::Bound(Bound::plain(sql)));
+        let mut portal =
+            Portal { statement, formats: Formats::default(), state, is_held: false, _kept: None };
+        if let Some(columns) = self.start(&mut portal, true).await? {
+            self.outbox.put(columns.description(&portal.formats))?;
+        }
+        self.run_portal(&mut portal, usize::MAX).await
+    }
+
+    /// Gives its columns, if it has any. A query begins here, so that it is planned once, and as it is described.
+    async fn start(&mut self, portal: &mut Portal, is_described: bool) -> Result<Option<Arc<Columns>>> {
+        self.check(portal.statement.command.as_ref())?;
+        if let Some(command) = &portal.statement.command {
+            return self.columns_of(command);
+        }
+        if let State::Bound(bound) = &mut portal.state {
+            if self.portals.values().filter(|it| it.is_running()).count() >= MAX_PORTALS {
+                return Err(Error::new("54000", format!("a connection may have {MAX_PORTALS} open cursors")));
+            }
+            let bound = std::mem::replace(bound, Bound::plain(""));
+            // Nobody will run a statement again that nothing else holds.
+            let told =
+                (Arc::strong_count(&portal.statement) > 1 || !is_described).then_some(&portal.statement.told);
+            portal.state = State::Running(self.query(bound, told, is_described, &portal.formats).await?);
+        }
+        Ok(match &portal.state {
+            State::Running(rows) => Some(rows.columns.clone()),
+            _ => portal.statement.told.lock().as_ref().map(|it| it.columns.clone()),
+        })
+    }
+
+    async fn run_portal(&mut self, portal: &mut Portal, wanted: usize) -> Result {
+        self.start(portal, false).await?;
+        let Some(command) = &portal.statement.command else {
+            let count = self.send(&mut portal.state, wanted, &portal.formats).await?;
+            return if portal.is_running() {
+                self.outbox.put(PortalSuspended::new())
+            } else {
+                self.complete(format!("SELECT {count}"))
+            };
+        };
+        let State::Bound(bound) = std::mem::replace(&mut portal.state, State::Done) else {
+            return Err(Error::new("55000", "this portal has run already"));
+        };
+        match command {
+            Command::Show(name) => {
+                self.send(
+                    &mut State::Running(self.show(name.as_deref(), &portal.formats)?),
+                    usize::MAX,
+                    &portal.formats,
+                )
+                .await?;
+                self.complete("SHOW")
+            }
+            Command::Declare { name, is_binary, is_held, .. } => {
+                // Binding may have rewritten its query.
+                let Some(Command::Declare { query, .. }) = Command::of(&bound.sql)? else {
+                    return Err(Error::unsupported("a parameter as the name of a cursor"));
+                };
+                let (statement, bound) =
+                    (Prepared::new(query.clone(), &[], None)?, Bound { sql: query, ..bound });
+                if statement.command.is_some() {
+                    return Err(Error::unsupported("a cursor for anything but a query"));
+                }
+                let (_kept, formats) =
+                    (self.keep_for(name, 2 * bound.bytes())?, Formats(vec![(*is_binary).into()]));
+                let mut cursor =
+                    Portal { statement, formats, state: State::Bound(bound), is_held: *is_held, _kept };
+                self.start(&mut cursor, false).await?;
+                self.add_portal(name.clone(), cursor)?;
+                self.complete("DECLARE CURSOR")
+            }
+            Command::Fetch { name, rows } => {
+                let (name, mut cursor) = self.take_portal(name)?;
+                self.start(&mut cursor, false).await?;
+                let formats = if portal.formats.0.is_empty() { &cursor.formats } else { &portal.formats };
+                let count = self.send(&mut cursor.state, *rows, formats).await?;
+                self.portals.insert(name, cursor);
+                self.complete(format!("FETCH {count}"))
+            }
+            Command::Change => self.change(bound).await,
+            Command::Close(Some(name)) => self.take_portal(name).and_then(|_| self.complete("CLOSE CURSOR")),
+            other => self.obey(other),
+        }
+    }
+
+    /// Sends up to `wanted` rows, and counts them.
+    async fn send(&mut self, state: &mut State, wanted: usize, formats: &Formats) -> Result<usize> {
+        let mut sent = 0;
+        while let State::Running(rows) = state
+            && sent < wanted
+        {
+            match rows.take(wanted - sent, formats).await? {
+                Some((messages, count)) => {
+                    sent += count;
+                    self.outbox.put_encoded(messages);
+                    self.flush_if_full().await?;
+                }
+                None => *state = State::Done,
+            }
+        }
+        Ok(sent)
+    }
+}

@@ -1,0 +1,198 @@
+//! A connection that has shown its token: one message at a time, until the client or the node ends it.
+
+mod commands;
+mod extended;
+mod queries;
+
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use bytes::BytesMut;
+use pgwire::messages::PgWireFrontendMessage as Sent;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::ParameterStatus;
+use windlass_base::{Budget, HashMap};
+use windlass_door::slots::Wait;
+use windlass_door::{Kind, Meter, Reading};
+
+use self::commands::Transaction;
+use self::extended::{Portal, Prepared};
+use crate::error::{Error, Result};
+use crate::lexer::statements;
+use crate::presence::Presence;
+use crate::settings::Settings;
+use crate::wire::{Inbox, MAX_MESSAGE_BYTES, Outbox, decode};
+
+/// For the prepared statements and portals of one connection.
+const MAX_KEPT_BYTES: usize = 8 << 20;
+
+pub(crate) struct Session<'a> {
+    reading: Reading,
+    settings: Settings,
+    /// As the client was last told of them.
+    reported: Option<Settings>,
+    presence: &'a Presence,
+    outbox: &'a mut Outbox,
+    /// The node's, and this connection's own.
+    memory: [Budget; 2],
+    statements: HashMap<String, std::sync::Arc<Prepared>>,
+    portals: HashMap<String, Portal>,
+    transaction: Option<Transaction>,
+}
+
+impl<'a> Session<'a> {
+    pub fn new(
+        reading: Reading,
+        settings: Settings,
+        presence: &'a Presence,
+        outbox: &'a mut Outbox,
+        memory: &Budget,
+    ) -> Self {
+        let (memory, (statements, portals)) =
+            ([memory.clone(), Budget::new(MAX_KEPT_BYTES)], Default::default());
+        Self {
+            reading,
+            settings,
+            reported: None,
+            presence,
+            outbox,
+            memory,
+            statements,
+            portals,
+            transaction: None,
+        }
+    }
+
+    pub async fn run(mut self, inbox: &mut Inbox) -> Result {
+        // After an error in the extended protocol, messages are passed over until `Sync`.
+        let (mut is_ready, mut has_failed) = (true, false);
+        loop {
+            if is_ready {
+                has_failed = false;
+                self.say_ready()?;
+            }
+            if is_ready || has_failed || self.outbox.is_full() {
+                tokio::select! {
+                    biased;
+                    flushed = self.outbox.flush(self.presence) => flushed?,
+                    why = self.presence.ended(false) => return Err(why),
+                }
+            }
+            let frame = self.next_frame(inbox, is_ready).await?;
+            is_ready = frame[0] == b'S' || frame[0] == b'Q' && !has_failed;
+            match frame[0] {
+                b'X' => return Ok(()),
+                b'S' => continue,
+                _ if has_failed => continue,
+                _ => {}
+            }
+            let began = Instant::now();
+            if let Err(error) = self.answer_unless_interrupted(frame, inbox).await {
+                self.reading.door.traffic.answered(Kind::Query, error.status, began.elapsed());
+                if error.is_fatal() {
+                    return Err(error);
+                }
+                self.outbox.put(error.response("ERROR"))?;
+                self.transaction.iter_mut().for_each(|it| it.has_failed = true);
+                has_failed = true;
+            }
+        }
+    }
+
+    async fn next_frame(&mut self, inbox: &mut Inbox, is_ready: bool) -> Result<BytesMut> {
+        // A client may have sent thousands of messages ahead, none of which waits for anything.
+        tokio::task::coop::consume_budget().await;
+        let is_busy = !is_ready || self.portals.values().any(Portal::is_running);
+        let _waiting = self.presence.waits(if is_busy { Wait::Slow } else { Wait::InSession });
+        tokio::select! {
+            biased;
+            why = self.presence.ended(!is_busy && self.transaction.is_none()) => Err(why),
+            frame = inbox.frame(true, MAX_MESSAGE_BYTES, &self.memory[0]) => frame,
+        }
+    }
+
+    async fn answer_unless_interrupted(&mut self, frame: BytesMut, inbox: &mut Inbox) -> Result {
+        let (presence, limit, meter) = (self.presence, self.settings.statement_timeout(), Meter::default());
+        let cancelled = presence.cancelled.notified();
+        // Boxed, because a connection would otherwise keep the room for it while it is idle.
+        let mut work = pin!(meter.run(Box::pin(self.answer(frame))));
+        let why = tokio::select! {
+            biased;
+            outcome = &mut work => return outcome,
+            () = cancelled => Error::new("57014", "canceling statement due to user request"),
+            () = after(limit) => Error::new("57014", "canceling statement due to statement timeout"),
+            why = presence.ended(false) => why,
+            why = inbox.closed() => why,
+        };
+        let is_changing = || presence.is_changing.load(Relaxed);
+        poll_fn(|context| match is_changing().then(|| work.as_mut().poll(context)) {
+            Some(polled) if polled.is_ready() || is_changing() => polled,
+            _ => Poll::Ready(Err(why.clone())),
+        })
+        .await
+    }
+
+    async fn answer(&mut self, frame: BytesMut) -> Result {
+        match decode(frame, false)? {
+            Sent::Query(query) => self.simple_query(&query.query).await,
+            Sent::Parse(parse) => self.parse(parse),
+            Sent::Bind(bind) => self.bind(bind),
+            Sent::Describe(describe) => self.describe(describe).await,
+            Sent::Execute(execute) => self.execute(execute).await,
+            Sent::Close(close) => self.close(close),
+            Sent::Flush(_) => self.outbox.flush(self.presence).await,
+            _ => Err(Error::violation("a message of COPY or of signing in is out of place")),
+        }
+    }
+
+    async fn simple_query(&mut self, sql: &str) -> Result {
+        let _held = self.keep(sql.len().saturating_sub(crate::wire::BUFFER_BYTES))?;
+        let mut is_empty = true;
+        for statement in statements(sql) {
+            if !std::mem::take(&mut is_empty) {
+                tokio::task::yield_now().await;
+                self.flush_if_full().await?;
+            }
+            self.run_whole(statement).await?;
+        }
+        if is_empty { self.outbox.put(EmptyQueryResponse::new()) } else { Ok(()) }
+    }
+
+    async fn flush_if_full(&mut self) -> Result {
+        if self.outbox.is_full() { self.outbox.flush(self.presence).await } else { Ok(()) }
+    }
+
+    fn complete(&mut self, tag: impl Into<String>) -> Result {
+        self.outbox.put(CommandComplete::new(tag.into()))
+    }
+
+    fn say_ready(&mut self) -> Result {
+        if self.reported.as_ref().is_none_or(|told| told.values != self.settings.values) {
+            let told = self.reported.replace(self.settings.clone());
+            for (name, value) in self.settings.reported() {
+                if !told.iter().flat_map(Settings::reported).any(|it| it == (name, value)) {
+                    self.outbox.put(ParameterStatus::new(name.into(), value.into()))?;
+                }
+            }
+        }
+        let status = match &self.transaction {
+            Some(Transaction { has_failed: true, .. }) => TransactionStatus::Error,
+            Some(_) => TransactionStatus::Transaction,
+            None => {
+                self.portals.retain(|_, portal| portal.is_held);
+                TransactionStatus::Idle
+            }
+        };
+        self.outbox.put(ReadyForQuery::new(status))
+    }
+}
+
+async fn after(limit: Option<Duration>) {
+    match limit {
+        Some(limit) => tokio::time::sleep(limit).await,
+        None => std::future::pending().await,
+    }
+}

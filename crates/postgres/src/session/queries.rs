@@ -1,0 +1,103 @@
+//! What a session asks of the engine.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use windlass_door::{Kind, StatusCode};
+use windlass_sql::Param;
+
+use super::Session;
+use super::extended::Told;
+use crate::catalog::ask;
+use crate::error::{Error, Result};
+use crate::params::Bound;
+use crate::rows::{Columns, Rows};
+use crate::types::{Formats, Type};
+
+impl Session<'_> {
+    pub(super) async fn change(&mut self, bound: Bound) -> Result {
+        let (began, is_open) = (Instant::now(), self.transaction.is_some());
+        if self.settings.is_on(if is_open {
+            "transaction_read_only"
+        } else {
+            "default_transaction_read_only"
+        }) {
+            return Err(Error::new("25006", "this transaction only reads"));
+        }
+        self.presence.is_changing.store(true, Relaxed);
+        let done = self.reading.execute(bound.request(&self.settings.database)).await;
+        self.presence.is_changing.store(false, Relaxed);
+        let done = done.map_err(Error::from);
+        let may_be_done = done.as_ref().err().is_none_or(|it| it.status == StatusCode::GATEWAY_TIMEOUT);
+        self.transaction.iter_mut().for_each(|open| open.changes += usize::from(may_be_done));
+        let done = done?;
+        self.reading.door.traffic.answered(Kind::Query, StatusCode::OK, began.elapsed());
+        self.complete(match done.command {
+            "INSERT" => format!("INSERT 0 {}", done.rows),
+            "UPDATE" | "DELETE" => format!("{} {}", done.command, done.rows),
+            other => other.into(),
+        })
+    }
+
+    /// The columns that a query would have, whatever its values.
+    pub(super) async fn plan(&mut self, sql: &str, types: &[Type]) -> Result<Arc<Columns>> {
+        let Self { reading, settings, .. } = &*self;
+        let mut refusal = None;
+        // Some functions look at their text while they are planned: a unit, a zone, a time.
+        for text in [Param::Null]
+            .into_iter()
+            .chain(["day", "UTC", "1 day", "2000-01-01", "1"].map(|it| Param::Text(it.into())))
+        {
+            let describe = |request| async { reading.door.engine.describe(reading, request).await?.schema };
+            match ask(reading, settings, Bound::with_samples(sql, types, &text)?, describe).await {
+                Ok(schema) => return Columns::of(&schema),
+                Err(error) if error.status == StatusCode::BAD_REQUEST && !types.is_empty() => {
+                    _ = refusal.get_or_insert(error)
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Err(refusal.expect("each attempt was refused"))
+    }
+
+    /// Starts a query, with the columns that its client was `told` of.
+    ///
+    /// A write can add a column at any moment. The first run after a statement was described leaves that out, so a driver
+    /// always gets on. A later run is refused as in PostgreSQL, upon which the driver describes it again.
+    pub(super) async fn query(
+        &mut self,
+        bound: Bound,
+        told: Option<&Mutex<Option<Told>>>,
+        is_described: bool,
+        formats: &Formats,
+    ) -> Result<Rows> {
+        let (began, has_parameters) = (Instant::now(), !bound.values.is_empty());
+        let (reading, door) = (&self.reading, &self.reading.door);
+        let mut answer =
+            ask(reading, &self.settings, bound, |request| door.engine.query(reading, request)).await?;
+        answer.hold_back().await?;
+        let (mut columns, mut places) = (Columns::of(&answer.schema)?, None);
+        if let Some(mut told) = told.map(Mutex::lock) {
+            let was_fresh = told.as_mut().is_some_and(|it| std::mem::take(&mut it.is_fresh));
+            match told.as_ref().map(|it| it.columns.clone()) {
+                Some(earlier) if earlier == columns => {}
+                Some(earlier) if was_fresh || !is_described || formats.0.len() > 1 => {
+                    let found = earlier.places_in(&answer, has_parameters);
+                    let found = found.filter(|it| was_fresh || it.len() == answer.schema.fields().len());
+                    (columns, places) = (earlier, Some(found.ok_or_else(Error::changed_result)?));
+                }
+                _ => {
+                    *told = Some(Told {
+                        _kept: self.keep(columns.bytes())?,
+                        columns: columns.clone(),
+                        is_fresh: false,
+                    })
+                }
+            }
+        }
+        door.traffic.answered(Kind::Query, StatusCode::OK, began.elapsed());
+        Rows::new(&door.env, answer, columns, places, formats)
+    }
+}

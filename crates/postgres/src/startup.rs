@@ -1,0 +1,137 @@
+//! From a new connection to a session: TLS, the token and the database.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use pgwire::messages::PgWireFrontendMessage as Sent;
+use pgwire::messages::startup::{
+    Authentication, BackendKeyData, GssEncRequest, NegotiateProtocolVersion, SecretKey, SslRequest, Startup,
+};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use windlass_door::slots::Wait;
+use windlass_door::{Caller, Confirm, Door, Reading};
+
+use crate::Postgres;
+use crate::error::{Error, Result};
+use crate::presence::Presence;
+use crate::session::Session;
+use crate::settings::Settings;
+use crate::wire::{Inbox, Outbox, decode};
+
+/// Of a message from somebody who has shown no token yet.
+const MAX_GREETING_BYTES: usize = 10_000;
+/// The first byte of a client that begins with TLS at once.
+const TLS_HANDSHAKE: u8 = 0x16;
+const VERSION_3_0: i32 = 3 << 16;
+
+pub(crate) async fn converse(
+    service: &Postgres,
+    presence: &Arc<Presence>,
+    stream: TcpStream,
+    client: SocketAddr,
+) -> Result {
+    let waiting = presence.waits(Wait::Silent);
+    let (mut inbox, mut outbox, is_secure) = unless_ended(presence, secure(service, stream)).await?;
+    let is_private = is_secure || client.ip().to_canonical().is_loopback();
+    let greeted = unless_ended(presence, greet(service, presence, &mut inbox, &mut outbox, is_private)).await;
+    drop(waiting);
+    let served = async {
+        let Some((caller, settings)) = greeted? else { return Ok(()) };
+        let registered = service.register.add(presence, &caller);
+        let (process, secret) = registered.key;
+        outbox.put(Authentication::Ok)?;
+        outbox.put(BackendKeyData::new(process, SecretKey::I32(secret)))?;
+        let reading = Reading { door: service.door.clone(), caller, address: Some(client) };
+        let settings = Settings { process, ..settings };
+        Session::new(reading, settings, presence, &mut outbox, &service.memory).run(&mut inbox).await
+    };
+    match served.await {
+        Ok(()) => Ok(()),
+        Err(why) => outbox.close(presence, &why).await.and(Err(why)),
+    }
+}
+
+async fn unless_ended<T>(presence: &Presence, work: impl Future<Output = Result<T>>) -> Result<T> {
+    tokio::select! {
+        // Boxed, so that a session does not carry the room for it.
+        outcome = Box::pin(work) => outcome,
+        why = presence.ended(false) => Err(why),
+    }
+}
+
+/// Answers the requests for encryption. No byte after one is read in clear, so none can pass for part of the session.
+async fn secure(service: &Postgres, mut stream: TcpStream) -> Result<(Inbox, Outbox, bool)> {
+    let mut head = [0; 8];
+    stream.peek(&mut head[..1]).await?;
+    let mut tls = service.tls.as_ref().filter(|_| head[0] == TLS_HANDSHAKE);
+    loop {
+        if let Some(tls) = tls {
+            let (read, write) = tokio::io::split(tls.accept(stream).await?);
+            return Ok((Inbox::new(read, &[]), Outbox::new(write), true));
+        }
+        stream.read_exact(&mut head).await?;
+        if SslRequest::is_ssl_request_packet(&head) {
+            tls = service.tls.as_ref();
+        } else if !GssEncRequest::is_gss_enc_request_packet(&head) {
+            let (read, write) = stream.into_split();
+            return Ok((Inbox::new(read, &head), Outbox::new(write), false));
+        }
+        stream.write_all(if tls.is_some() { b"S" } else { b"N" }).await?;
+    }
+}
+
+/// `None` for a connection that has come only to cancel another's query.
+async fn greet(
+    service: &Postgres,
+    presence: &Presence,
+    inbox: &mut Inbox,
+    outbox: &mut Outbox,
+    is_private: bool,
+) -> Result<Option<(Caller, Settings)>> {
+    let first = decode(inbox.frame(false, MAX_GREETING_BYTES, &service.memory).await?, true)?;
+    let Startup { protocol_number_minor, mut parameters, .. } = match first {
+        Sent::Startup(startup) => startup,
+        Sent::CancelRequest(request) if let SecretKey::I32(secret) = request.secret_key => {
+            service.register.cancel((request.pid, secret));
+            return Ok(None);
+        }
+        _ => return Err(Error::violation("the first message must begin a session")),
+    };
+    if !is_private {
+        return Err(Error::new(
+            "28000",
+            "a token may cross a network only in TLS: connect with sslmode=verify-full",
+        ));
+    }
+    let extensions: Vec<_> =
+        parameters.extract_if(.., |name, _| name.starts_with("_pq_.")).map(|it| it.0).collect();
+    if protocol_number_minor > 0 || !extensions.is_empty() {
+        outbox.put(NegotiateProtocolVersion::new(VERSION_3_0, extensions))?;
+    }
+    let settings = Settings::at_startup(parameters)?;
+    // Only a token's hash is stored, which SCRAM cannot work from.
+    outbox.put(Authentication::CleartextPassword)?;
+    outbox.flush(presence).await?;
+    let Sent::PasswordMessageFamily(password) =
+        decode(inbox.frame(true, MAX_GREETING_BYTES, &service.memory).await?, false)?
+    else {
+        return Err(Error::violation("send a token as the password"));
+    };
+    let caller =
+        service.door.identify(Some(password.into_password()?.password.as_bytes()), Confirm::Now).await?;
+    check_database(&service.door, &caller, &settings.database).await?;
+    Ok(Some((caller, settings)))
+}
+
+/// Nobody is refused on the word of a catalog that may be old.
+async fn check_database(door: &Door, caller: &Caller, name: &str) -> Result {
+    let session = door.session().await?;
+    let check = |catalog: &_| {
+        let rights = caller.confirm(&session, catalog)?;
+        rights.check_write(name).or_else(|_| rights.check_read(name))?;
+        catalog.database_meant(name).ok_or_else(|| windlass_sql::Error::DatabaseNotFound(name.into()))?;
+        Ok(())
+    };
+    if check(&session.log.current()).is_ok() { Ok(()) } else { check(&door.fresh().await?.1) }
+}

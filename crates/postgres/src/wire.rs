@@ -1,0 +1,143 @@
+//! Messages in and out. A message's length is checked before its body is read.
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use windlass_base::{Budget, Reservation};
+use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Wait};
+
+use crate::error::{Error, Result};
+use crate::presence::Presence;
+
+/// For each direction.
+pub(crate) const BUFFER_BYTES: usize = CONNECTION_BUFFER_BYTES / 2;
+const READ_BYTES: usize = 4 << 10;
+/// It has room for the longest query, or for all its values.
+pub(crate) const MAX_MESSAGE_BYTES: usize = windlass_sql::MAX_SQL_BYTES + (64 << 10);
+
+pub(crate) fn reserve(memory: &Budget, bytes: usize) -> Result<Reservation> {
+    memory.try_reserve(bytes).ok_or_else(|| Error::new("53200", "this node's memory for statements is spent"))
+}
+
+pub(crate) struct Inbox {
+    stream: Box<dyn AsyncRead + Send + Unpin>,
+    buffer: BytesMut,
+}
+
+impl Inbox {
+    pub fn new(stream: impl AsyncRead + Send + Unpin + 'static, read: &[u8]) -> Self {
+        Self { stream: Box::new(stream), buffer: read.into() }
+    }
+
+    /// The next message's bytes. A connection's first has no tag before its length.
+    pub async fn frame(&mut self, is_tagged: bool, max_bytes: usize, memory: &Budget) -> Result<BytesMut> {
+        let tag = usize::from(is_tagged);
+        while self.buffer.len() < tag + 4 {
+            self.read(READ_BYTES).await?;
+        }
+        let length = (&self.buffer[tag..]).get_u32() as usize;
+        if !(4..=max_bytes).contains(&length) {
+            return Err(Error::violation(format!("a message has {length} bytes; the limit is {max_bytes}")));
+        }
+        let mut held = Vec::new();
+        while let Some(lacking @ 1..) = (tag + length).checked_sub(self.buffer.len()) {
+            let more = lacking.min(self.buffer.len()).max(READ_BYTES);
+            while held.len() * BUFFER_BYTES + BUFFER_BYTES < self.buffer.len() + more {
+                held.push(reserve(memory, BUFFER_BYTES)?);
+            }
+            self.read(more).await?;
+        }
+        let frame = self.buffer.split_to(tag + length);
+        if length > BUFFER_BYTES {
+            self.buffer = self.buffer[..].into();
+        }
+        Ok(frame)
+    }
+
+    async fn read(&mut self, bytes: usize) -> Result {
+        self.buffer.reserve(bytes);
+        match self.stream.read_buf(&mut (&mut self.buffer).limit(bytes)).await? {
+            0 => Err(Error::new("08006", "the client has closed the connection")),
+            _ => Ok(()),
+        }
+    }
+
+    /// Resolves once the client has gone.
+    pub async fn closed(&mut self) -> Error {
+        while self.buffer.len() < BUFFER_BYTES {
+            if let Err(error) = self.read(READ_BYTES).await {
+                return error;
+            }
+        }
+        std::future::pending().await
+    }
+}
+
+pub(crate) fn decode(mut frame: BytesMut, is_first: bool) -> Result<PgWireFrontendMessage> {
+    let (start, texts) = match frame[0] {
+        _ if is_first => (8, if frame[4..].starts_with(&[0, 3]) { usize::MAX } else { 0 }),
+        b'Q' => (5, 1),
+        b'P' => (5, 2),
+        _ => (5, 0),
+    };
+    // The decoder would put one mark in the place of any bytes that are not UTF-8, and so make one name of several.
+    let body = frame.get(start..).unwrap_or_default();
+    if body.split(|byte| *byte == 0).take(texts).any(|text| str::from_utf8(text).is_err()) {
+        return Err(Error::new("22021", "the message is not text in UTF-8"));
+    }
+    let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+    (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, is_first);
+    PgWireFrontendMessage::decode(&mut frame, &context)?
+        .ok_or_else(|| Error::violation("a message is cut short"))
+}
+
+/// Whatever is dropped while it waits here, only whole messages go out.
+pub(crate) struct Outbox {
+    stream: Box<dyn AsyncWrite + Send + Sync + Unpin>,
+    /// What goes before `buffer`.
+    earlier: Vec<Bytes>,
+    buffer: BytesMut,
+}
+
+impl Outbox {
+    pub fn new(stream: impl AsyncWrite + Send + Sync + Unpin + 'static) -> Self {
+        Self { stream: Box::new(stream), earlier: Vec::new(), buffer: BytesMut::new() }
+    }
+
+    pub fn put(&mut self, message: impl Message) -> Result {
+        let length = self.buffer.len();
+        Ok(message.encode(&mut self.buffer).inspect_err(|_| self.buffer.truncate(length))?)
+    }
+
+    pub fn put_encoded(&mut self, messages: Bytes) {
+        match messages.len() < BUFFER_BYTES {
+            true => self.buffer.extend_from_slice(&messages),
+            false => self.earlier.extend([self.buffer.split().freeze(), messages]),
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        !self.earlier.is_empty() || self.buffer.len() >= BUFFER_BYTES
+    }
+
+    pub async fn flush(&mut self, presence: &Presence) -> Result {
+        let (_waiting, was_full) = (presence.waits(Wait::Slow), self.is_full());
+        for part in &mut self.earlier {
+            self.stream.write_all_buf(part).await?;
+        }
+        self.earlier.clear();
+        self.stream.write_all_buf(&mut self.buffer).await?;
+        if was_full {
+            self.buffer = BytesMut::new();
+        }
+        Ok(self.stream.flush().await?)
+    }
+
+    /// Says why the connection ends, if the client will take that at once.
+    pub async fn close(mut self, presence: &Presence, why: &Error) -> Result {
+        const PATIENCE: std::time::Duration = std::time::Duration::from_millis(200);
+        self.put(why.response("FATAL"))?;
+        let said = async { self.flush(presence).await.and(Ok(self.stream.shutdown().await?)) };
+        tokio::time::timeout(PATIENCE, said).await.unwrap_or(Ok(()))
+    }
+}
