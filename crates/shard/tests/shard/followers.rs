@@ -31,10 +31,10 @@ impl Stage {
 
     /// Opens a scan that the follower must answer.
     pub async fn open(&self) -> Frames {
-        let before = followed(&self.follower);
+        let before = followed(&self.cluster);
         let query = reader(&self.follower).begin().await.unwrap();
         let frames = query.scan(self.table.database, scan(self.table)).await.unwrap();
-        assert_eq!(followed(&self.follower) - before, self.cluster.shards(self.table).len() as u64);
+        assert_eq!(followed(&self.cluster) - before, self.cluster.shards(self.table).len() as u64);
         frames
     }
 
@@ -51,8 +51,9 @@ pub fn reader(node: &Node) -> Reader {
     Reader::new(&node.env, node.network.clone(), node.log.clone())
 }
 
-fn followed(node: &Node) -> u64 {
-    node.env.metrics().counter("follower_scans", "").get()
+/// The scans that followers have begun, on all nodes.
+fn followed(cluster: &Cluster) -> u64 {
+    cluster.env.metrics().counter("follower_scans", "").get()
 }
 
 fn quickly_trimmed() -> Config {
@@ -169,7 +170,7 @@ async fn the_owner_answers_for_a_follower_that_cannot_and_a_follower_for_a_shard
     it.follower.link.hold("get shard/");
     let query = reader(&it.follower).begin().await.unwrap();
     let frames = query.scan(it.table.database, scan(it.table)).await.unwrap();
-    assert_eq!((points(frames).await.unwrap(), followed(&it.follower)), (vec![(1, 1, 1)], 0));
+    assert_eq!((points(frames).await.unwrap(), followed(cluster)), (vec![(1, 1, 1)], 0));
     it.follower.link.release("get shard/");
     pass(5).await;
     cluster.kill(&b).await;
@@ -194,7 +195,7 @@ async fn a_node_that_keeps_waiting_for_one_shard_comes_to_follow_it() {
             assert_eq!(points(frames.unwrap().unwrap()).await.unwrap(), [(1, 1, 1)]);
             tokio::time::advance(Duration::from_millis(pause)).await;
         }
-        assert_eq!(followed(&b) > 0, follows);
+        assert_eq!(followed(&cluster) > 0, follows);
     }
 }
 
@@ -216,5 +217,6 @@ async fn a_heavy_scan_leaves_its_owner_in_parts_that_count_each_row_once() {
         merger.push(&frame.unwrap()).unwrap();
     }
     assert_eq!(merger.finish().vectors[0].get(0), Datum::Word(500 + 10 + 100));
-    assert_eq!([&it.follower, &other].map(followed), [1, 1]);
+    let pins = |node: &Node| node.log.current().pins_of(node.id()).count();
+    assert_eq!(([&it.follower, &other].map(pins), followed(cluster)), ([1, 1], 2));
 }
