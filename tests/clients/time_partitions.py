@@ -2,9 +2,11 @@
 
 WINDLASS_BINARY=target/release/windlass python tests/clients/time_partitions.py
 
-The build needs WINDLASS_UNFINISHED_FORMATS. The database is first split by hash, and is then left to pick its tag.
+The database is first split by hash. In a build with unfinished formats it is then left to pick its tag.
+Releases up to 0.7.0 count no scans.
 """
 
+import json
 import os
 import random
 import re
@@ -15,7 +17,7 @@ from pathlib import Path
 
 from local_cluster import START_NS, Cluster, started
 
-DB, NODES, SITES, FIELDS, CLIENTS, SECONDS = "plant", 6, 300, 10, 3, 10
+DB, NODES, SITES, FIELDS, CLIENTS, SECONDS = "plant", 6, 300, 10, 3, 6
 PARTITION = "/api/v3/configure/database/partition"
 # Sites are of very uneven sizes.
 DEVICES = [range(8 + 400 // (1 + site)) for site in range(SITES)]
@@ -79,10 +81,10 @@ def shards(cluster: Cluster) -> int:
 
 
 def wait_for_tags(cluster: Cluster, tags: list[str] | None) -> None:
-    deadline = time.monotonic() + 300
+    deadline = time.monotonic() + 30
     while True:
         (row,) = cluster.call("GET", "/api/v3/configure/database").json()
-        if row.get("partition_tags") == tags and shards(cluster) >= NODES:
+        if row.get("partition_tags") == tags and shards(cluster) > 1:
             return time.sleep(3)
         assert time.monotonic() < deadline, row
         time.sleep(0.5)
@@ -92,21 +94,17 @@ def main() -> None:
     flags = ["--split-above=1000", "--balance-interval=2s"]
     with started(*flags, nodes=NODES) as cluster, ThreadPoolExecutor() as pool:
         cluster.configure("POST", "/api/v3/configure/database", db=DB)
-        cluster.configure("PUT", PARTITION, db=DB, tag="")
+        by_hash = json.dumps({"db": DB, "tag": ""}).encode()
+        has_orders = cluster.call("PUT", PARTITION, by_hash).status == 200
         clients = Clients(cluster)
         running = [pool.submit(clients.run, client) for client in range(CLIENTS)]
         try:
-            for tag in [None, "device", "device"]:
-                cluster.configure("PUT", PARTITION, db=DB, tag="")
-                wait_for_tags(cluster, None)
-                clients.measure("by hash")
-                start = time.monotonic()
-                cluster.configure("PUT", PARTITION, db=DB, tag=tag)
+            wait_for_tags(cluster, None)
+            clients.measure("by hash")
+            if has_orders:
+                cluster.configure("PUT", PARTITION, db=DB)
                 wait_for_tags(cluster, ["device"])
-                how = "as ordered" if tag else "by its own choice"
-                clients.measure(
-                    f"by device, {how} after {time.monotonic() - start:.0f} s"
-                )
+                clients.measure("by device")
         finally:
             clients.stop.set()
             for client in running:

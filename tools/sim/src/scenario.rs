@@ -360,8 +360,14 @@ async fn repartitions(sim: &Sim, shape: Shape) {
     reshape(sim, Fault::Split).await;
     roll(sim, PARTITION.level(), 1.0).await;
     Fault::Raise.decide(sim, 0).await;
+    let mut was_cut_by_tag = false;
     for how in [Fault::Repartition, Fault::Repartition, Fault::Split, Fault::Reshard].repeat(4) {
         reshape(sim, how).await;
+        was_cut_by_tag |=
+            sim.catalog().shards().any(|it| !it.order.groups().is_empty() && !it.range.is_whole());
+    }
+    if !was_cut_by_tag {
+        sim.world.violate("no database was ever cut by a tag");
     }
     done.store(true, Relaxed);
     clients.join_all().await;

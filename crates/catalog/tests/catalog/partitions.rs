@@ -5,7 +5,7 @@ use windlass_catalog::checkpoint::Root;
 use windlass_catalog::records::PARTITION;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{
-    Change, Database, Destination, Group, Handoff, LOWEST_LEVEL, Manifested, Order, Position, Route,
+    Change, Database, Destination, Group, Handoff, LOWEST_LEVEL, Manifested, Order, Position, Records, Route,
     ShardRange,
 };
 
@@ -56,7 +56,8 @@ fn a_group_takes_the_place_of_its_first_table_and_a_checkpoint_keeps_that() {
     assert_eq!(change.encode(), [&[51, 2, 2, 7, 3, 7, 0][..], group, &[2, 0, 0, 1, 1, 9, 2]].concat());
     model.commit(change.clone()).unwrap();
     let record = [&group[..], &[0, 2, 0, 0, 1, 4, 1, 1, 9, 1, 5, 2]].concat();
-    assert!(model.entries.last().unwrap().records.ends_with(&record));
+    let first = Records::new(&model.entries.last().unwrap().records).next().unwrap().unwrap();
+    assert_eq!((first.id, first.body), (PARTITION, &record[..]));
     assert!(model.commit(change).is_err());
     assert_eq!([1, 2, 3].map(|table| database(&model).shards_of_table(TableId(table)).len()), [2, 1, 2]);
     assert!(!model.catalog.is_routed_to(FARM, ShardRange::ALL, StreamId(1)));
