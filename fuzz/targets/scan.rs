@@ -4,7 +4,7 @@
 use std::sync::LazyLock;
 
 use windlass_base::Reader;
-use windlass_fuzz::generate::Generator;
+use windlass_fuzz::generate::{Generator, pushed};
 use windlass_fuzz::shard::Shard;
 use windlass_fuzz::{block_on, encoded, round_trip, seed, small_batch};
 use windlass_scan::Scan;
@@ -20,8 +20,13 @@ static SHARD: LazyLock<Shard> = LazyLock::new(|| {
     })
 });
 
+fn scans() -> impl Iterator<Item = Scan> {
+    let plain = (0..100).map(|seed| Generator::new(seed).scan());
+    plain.clone().chain(plain.filter_map(|scan| pushed(&scan)))
+}
+
 libfuzzer_sys::fuzz_target!(
-    init: seed((0..100).map(|seed| encoded(&Generator::new(seed).scan(), Scan::encode))),
+    init: seed(scans().map(|scan| encoded(&scan, Scan::encode))),
     |input: &[u8]| {
         let decode = |bytes: &[u8]| Scan::decode(&mut Reader::new(bytes));
         if let Some(scan) = round_trip(input, decode, |scan| encoded(scan, Scan::encode)) {

@@ -36,6 +36,7 @@ LINES_PER_WRITE = 20_000
 FIRST_HOUR = "time >= '2025-03-01 00:00:00' AND time < '2025-03-01 01:00:00'"
 EIGHT = ", ".join(f"'d{n * 97:04}'" for n in range(8))
 BY_DEVICE = "PARTITION BY id ORDER BY time"
+DURING = "s.id = t.id AND t.time >= s.time AND t.time < «s.until::timestamp¦s.until::timestamp¦toDateTime64(s.until, 6, 'UTC')»"
 # `bin(N)` is a bucket of N seconds. Other differences are written «Windlass¦DuckDB¦ClickHouse».
 QUERIES = {
     "servers": {
@@ -67,7 +68,23 @@ QUERIES = {
         "against the site's weather": "SELECT a.site, avg(a.wind - b.w) FROM t AS a JOIN (SELECT site, time, max(wind) AS w FROM t GROUP BY 1, 2) AS b "
         "ON a.site = b.site AND a.time = b.time GROUP BY 1 ORDER BY 1",
     },
-    # Not in the mean, which is compared between releases.
+    "explorer": {
+        "an hour of raw rows": f"SELECT * FROM t WHERE {FIRST_HOUR}",
+        "estimated percentile by site": "SELECT site, «approx_percentile_cont(0.95) WITHIN GROUP (ORDER BY kw)¦approx_quantile(kw, 0.95)¦quantile(0.95)(kw)» "
+        "FROM t GROUP BY 1 ORDER BY 1",
+        "two sets of rows joined": "SELECT a.site, avg(a.kw - b.amps) FROM t AS a JOIN (SELECT id, time, amps FROM t WHERE rpm > 15) AS b "
+        "ON a.id = b.id AND a.time = b.time GROUP BY 1 ORDER BY 1",
+        "distinct values": "SELECT count(DISTINCT kw) FROM t",
+        "distinct values by device": "SELECT id, count(DISTINCT hz), avg(kw) FROM t GROUP BY 1 ORDER BY 1",
+        "highest readings": "SELECT id, time, kw, wind FROM t ORDER BY kw DESC, id, time LIMIT 100",
+        "highest products": "SELECT id, time, volts * amps AS va FROM t ORDER BY va DESC, id, time LIMIT 10",
+        "best stretches": "SELECT id, bin(600) AS t, sum(kw) AS e FROM t GROUP BY 1, 2 ORDER BY e DESC LIMIT 10",
+        "share above a limit": "SELECT site, avg(CASE WHEN kw > 2000 THEN 1 ELSE 0 END), sum(CASE WHEN wind > 3 THEN kw ELSE 0 END) FROM t GROUP BY 1 ORDER BY 1",
+        "apparent power": "SELECT model, avg(sqrt(volts * volts + amps * amps)) FROM t GROUP BY 1 ORDER BY 1",
+        "power curve by site": "SELECT site, round(wind * 2 + 0.001) / 2 AS w, avg(kw) FROM t GROUP BY 1, 2 ORDER BY 1, 2",
+        "wind during stops": f"SELECT s.cause, count(*), avg(wind) FROM stop AS s JOIN t ON {DURING} GROUP BY 1 ORDER BY 1",
+        "devices that had a stop": "SELECT t.id, avg(kw) FROM t JOIN (SELECT DISTINCT id FROM stop WHERE cause = 'fire') AS s ON s.id = t.id GROUP BY 1 ORDER BY 1",
+    },
     "others": {
         "median of everything": "SELECT «median(kw)¦median(kw)¦quantileExactInclusive(0.5)(kw)» FROM t",
         "running total": f"SELECT max(m) FROM (SELECT sum(kw) OVER ({BY_DEVICE}) AS m FROM t) AS s",
@@ -101,6 +118,10 @@ def make_rows(duck: Any, rows: int) -> None:
         f"printf('m%d', n % {DEVICES} % 3) AS model, make_timestamp({START_NS // 1000} + n // {DEVICES} * {STEP_S * 10**6}) AS time, "
         f"{', '.join(values)} FROM range({rows}) AS r(n) ORDER BY id, time"
     )
+    duck.execute(
+        "CREATE TABLE stop AS SELECT id, time, CASE WHEN hash(id, time, 1) % 10000 = 0 THEN 'fire' ELSE 'c' || hash(id, time, 2) % 9 END AS cause, "
+        "(time + to_seconds((hash(id, time, 3) % 300)::int))::text AS until FROM t WHERE hash(id, time) % 100 = 0"
+    )
 
 
 def load(cluster: Cluster, duck: Any) -> None:
@@ -108,7 +129,10 @@ def load(cluster: Cluster, duck: Any) -> None:
         f"'{',' if n else ' '}{name}=' || {name}" for n, name in enumerate(FIELDS)
     )
     line = f"'t,id=' || id || ',site=' || site || ',model=' || model || {fields} || ' ' || epoch_ns(time)"
-    lines = duck.execute(f"SELECT {line} FROM t ORDER BY time, id")
+    stop = """'stop,id=' || id || ' cause="' || cause || '",until="' || until || '" ' || epoch_ns(time)"""
+    lines = duck.execute(
+        f"(SELECT {line} FROM t ORDER BY time, id) UNION ALL SELECT {stop} FROM stop"
+    )
     with ThreadPoolExecutor(2) as writers:
         while bodies := [
             body
@@ -129,10 +153,18 @@ def ask_windlass(cluster: Cluster, sql: str) -> Any:
     )
 
 
-def is_same(ours: Any, theirs: Any) -> bool:
+def is_same(ours: Any, theirs: Any, sql: str) -> bool:
+    tolerance = 0.02 if "approx_" in sql else 1e-9
+    if sql.startswith("SELECT *"):
+        order = [("id", "ascending"), ("time", "ascending")]
+        ours, theirs = (
+            ours.sort_by(order),
+            theirs.select(ours.column_names).sort_by(order),
+        )
+
     def same(one: Any, other: Any) -> bool:
         if isinstance(one, float):
-            return math.isclose(one, other, rel_tol=1e-9, abs_tol=1e-9)
+            return math.isclose(one, other, rel_tol=tolerance, abs_tol=1e-9)
         return bool(
             one
             == (other.replace(tzinfo=None) if isinstance(other, datetime) else other)
@@ -165,22 +197,26 @@ def timed(
     return min(times), (cpu_seconds(pids) - cpu) / runs, answer
 
 
-def compare(engines: list[tuple[Callable[[str], Any], list[int]]], runs: int) -> int:
+def compare(
+    engines: list[tuple[Callable[[str], Any], list[int]]], runs: int, skipped: list[str]
+) -> int:
     """Prints a table, and returns how many queries were refused or answered differently."""
     print(
         f"| Query | {' | '.join(f'{name}, ms (CPU)' for name in ENGINES)} | Over the best |\n|---|---|---|---|---|"
     )
-    means, failed = [], 0
+    means, every, failed = [], [], 0
     for group, queries in QUERIES.items():
         ratios = []
         for name, sql in queries.items():
+            if name in skipped:
+                continue
             results = [
                 timed(partial(ask, spelled(sql, n)), pids, runs)
                 for n, (ask, pids) in enumerate(engines)
             ]
             (ours, _, answer), *peers = results
             if not isinstance(answer, pa.Table) or not all(
-                is_same(answer, peer[2]) for peer in peers
+                is_same(answer, peer[2], sql) for peer in peers
             ):
                 failed += 1
                 print(
@@ -192,10 +228,12 @@ def compare(engines: list[tuple[Callable[[str], Any], list[int]]], runs: int) ->
                 f"{wall * 1e3:.1f} ({cpu * 1e3:.0f})" for wall, cpu, _ in results
             )
             print(f"| {name} | {cells} | {ratios[-1]:.2f} |", flush=True)
+        every += ratios
         means.append(statistics.geometric_mean(ratios))
         print(f"| **{group}** | | | | **{means[-1]:.2f}** |")
     print(
-        f"geometric mean of the first three groups: {statistics.geometric_mean(means[:-1]):.2f}; refused or different: {failed}"
+        f"geometric mean of the first three groups: {statistics.geometric_mean(means[:3]):.2f}; "
+        f"of all queries: {statistics.geometric_mean(every):.2f}; worst: {max(every):.2f}; refused or different: {failed}"
     )
     return failed
 
@@ -207,6 +245,7 @@ def main() -> None:
     )
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--skip", action="append", default=[], metavar="QUERY")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, started(nodes=args.nodes) as cluster:
         duck = duckdb.connect(
@@ -215,7 +254,9 @@ def main() -> None:
         )
         make_rows(duck, args.rows)
         load(cluster, duck)
-        duck.execute(f"CHECKPOINT; COPY t TO '{folder}/t.parquet'")
+        duck.execute(
+            f"CHECKPOINT; COPY t TO '{folder}/t.parquet'; COPY stop TO '{folder}/stop.parquet'"
+        )
         house = session.Session(f"{folder}/house")
         columns = ", ".join(f"{name} Float64" for name in FIELDS)
         tags = ", ".join(
@@ -226,12 +267,16 @@ def main() -> None:
         )
         house.query(f"INSERT INTO t SELECT * FROM file('{folder}/t.parquet')")
         house.query("OPTIMIZE TABLE t FINAL")
+        house.query(
+            "CREATE TABLE stop (id LowCardinality(String), time DateTime64(6, 'UTC'), cause String, until String) ENGINE = MergeTree ORDER BY (id, time)"
+        )
+        house.query(f"INSERT INTO stop SELECT * FROM file('{folder}/stop.parquet')")
         engines: list[tuple[Callable[[str], Any], list[int]]] = [
             (partial(ask_windlass, cluster), [node["pid"] for node in cluster.nodes]),
             (lambda sql: duck.sql(sql).to_arrow_table(), [os.getpid()]),
             (lambda sql: house.query(sql, "ArrowTable"), [os.getpid()]),
         ]
-        failed = compare(engines, args.runs)
+        failed = compare(engines, args.runs, args.skip)
         house.close()
     raise SystemExit(failed > 0)
 

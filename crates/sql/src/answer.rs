@@ -11,12 +11,11 @@ use windlass_base::{ColumnKind, Env};
 use windlass_catalog::TableSchema;
 use windlass_quota::Quota;
 
+use crate::encode::{INLINE_VALUES, parquet_of};
 use crate::guard::bytes;
 use crate::table::data_type;
 use crate::{Encoder, Format, Result};
 
-/// A batch of more values than this is encoded on the compute pool. This many take about half a millisecond.
-const INLINE_VALUES: usize = 10_000;
 /// A result is held back up to this size, so that it can be sent with its length, or fail with a status.
 const WHOLE_BYTES: usize = 256 << 10;
 
@@ -75,8 +74,27 @@ pub fn in_pieces(rows: RecordBatch, max_bytes: usize) -> impl Iterator<Item = Re
 impl Answer {
     /// Encodes the rows. An error that comes early, as nearly all do, is returned here.
     pub async fn encode(self, format: Format) -> Result<Body> {
-        let start = (Some(Encoder::new(format, &self)?), self.batches, self.env, self.memory.clone());
-        let mut chunks = Box::pin(stream::try_unfold(start, async |(encoder, mut batches, env, memory)| {
+        let memory = self.memory.clone();
+        let mut chunks = if format == Format::Parquet { parquet_of(self)? } else { self.text(format)? };
+        let mut head = Vec::new();
+        while let Some(chunk) = chunks.try_next().await? {
+            if head.len() + chunk.len() > WHOLE_BYTES {
+                let all = stream::iter([Ok(head.into()), Ok(chunk)]).chain(chunks);
+                return Ok(Body::Stream(
+                    all.try_filter(|chunk| std::future::ready(!chunk.is_empty())).boxed(),
+                ));
+            }
+            if let Err(exceeded) = memory.run(|| head.extend_from_slice(&chunk)) {
+                chunks.try_next().await?;
+                return Err(exceeded.into());
+            }
+        }
+        Ok(Body::Whole(head.into()))
+    }
+
+    fn text(self, format: Format) -> Result<BoxStream<'static, Result<Bytes>>> {
+        let start = (Some(Encoder::new(format, &self)?), self.batches, self.env, self.memory);
+        Ok(stream::try_unfold(start, async |(encoder, mut batches, env, memory)| {
             let Some(mut encoder) = encoder else { return Ok(None) };
             let Some(batch) = batches.try_next().await? else {
                 return Ok(Some((memory.run(|| encoder.finish())??, (None, batches, env, memory))));
@@ -89,21 +107,8 @@ impl Answer {
                 while let Some(Ok(_)) = batches.next().await {}
             }
             Result::<_>::Ok(Some((chunk??, (Some(encoder), batches, env, memory))))
-        }));
-        let mut head = Vec::new();
-        while let Some(chunk) = chunks.try_next().await? {
-            if head.len() + chunk.len() > WHOLE_BYTES {
-                let all = stream::iter([Ok(head.into()), Ok(chunk)]).chain(chunks);
-                return Ok(Body::Stream(
-                    all.try_filter(|chunk| std::future::ready(!chunk.is_empty())).boxed(),
-                ));
-            }
-            if let Err(exceeded) = self.memory.run(|| head.extend_from_slice(&chunk)) {
-                chunks.try_next().await?;
-                return Err(exceeded.into());
-            }
-        }
-        Ok(Body::Whole(head.into()))
+        })
+        .boxed())
     }
 
     /// Computes the first rows, about as many as [`Self::encode`] would, so that an early error is returned here.

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use windlass_base::DatabaseId;
 use windlass_blob::Bucket;
-use windlass_catalog::records::{PEER_V2, PEER_V3};
+use windlass_catalog::records::{PEER_V2, PEER_V3, PUSHED_SCANS};
 use windlass_catalog::{Catalog, Database, TableSchema, Token};
 use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
@@ -96,6 +96,11 @@ pub trait View: Send + Sync {
     /// Whether every owner can compute the course of a value.
     fn has_courses(&self) -> bool {
         self.catalog().level() >= PEER_V3.level()
+    }
+
+    /// Whether every owner can group by fields, keep sets and sketches, and round.
+    fn has_pushed_scans(&self) -> bool {
+        self.catalog().level() >= PUSHED_SCANS.level()
     }
 
     async fn table_names(&self) -> Result<Vec<Arc<str>>>;

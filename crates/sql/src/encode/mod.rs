@@ -3,6 +3,7 @@
 
 mod csv;
 mod lines;
+mod parquet;
 mod text;
 mod time;
 
@@ -15,20 +16,17 @@ use arrow::datatypes::{Schema, SchemaRef};
 use arrow::json;
 use arrow::json::writer::{JsonArray, LineDelimited};
 use bytes::Bytes;
-use parquet::arrow::ArrowWriter;
-use parquet::basic::{Compression, ZstdLevel};
-use parquet::errors::ParquetError;
-use parquet::file::properties::WriterProperties;
 use windlass_base::{HashMap, HashSet};
 
 use self::csv::Csv;
 pub use self::lines::Lines;
+pub(crate) use self::parquet::parquet_of;
 use self::text::Table;
 pub(crate) use self::time::Clock;
 use crate::{Answer, Error, Result};
 
-/// A Parquet row group is written out once it holds this much.
-const ROW_GROUP_BYTES: usize = 16 << 20;
+/// A batch of more values than this is encoded on the compute pool. This many take about half a millisecond.
+pub(crate) const INLINE_VALUES: usize = 10_000;
 /// Aligning columns needs all their rows, so a long result is printed as several tables of about this size.
 const TABLE_BYTES: usize = 4 << 20;
 
@@ -81,7 +79,7 @@ impl FromStr for Format {
     }
 }
 
-/// Writes one result. The output is what [`push`](Self::push) and [`finish`](Self::finish) return, in order.
+/// Writes one result as text. The output is what [`push`](Self::push) and [`finish`](Self::finish) return, in order.
 pub struct Encoder {
     schema: SchemaRef,
     state: State,
@@ -92,7 +90,6 @@ enum State {
     JsonLines(json::LineDelimitedWriter<Vec<u8>>),
     /// With the header, until that has been sent.
     Csv(Csv, Vec<u8>),
-    Parquet(Box<ArrowWriter<Vec<u8>>>),
     Lines(Lines),
     Pretty {
         waiting: Table,
@@ -103,7 +100,7 @@ enum State {
 impl Encoder {
     pub fn new(format: Format, answer: &Answer) -> Result<Self> {
         let schema = match format {
-            Format::Json | Format::JsonLines | Format::Parquet => with_distinct_names(&answer.schema),
+            Format::Json | Format::JsonLines => with_distinct_names(&answer.schema),
             _ => answer.schema.clone(),
         };
         let json = || json::WriterBuilder::new().with_encoder_factory(Arc::new(time::JsonTimes));
@@ -116,10 +113,7 @@ impl Encoder {
             }
             Format::LineProtocol => State::Lines(Lines::new(answer)?),
             Format::Pretty => State::Pretty { waiting: Table::new(&schema), started: false },
-            Format::Parquet => {
-                let options = parquet_options(schema.flattened_fields().len());
-                State::Parquet(Box::new(ArrowWriter::try_new(Vec::new(), schema.clone(), Some(options))?))
-            }
+            Format::Parquet => return Err(Error::Internal("Parquet is not text".into())),
         };
         Ok(Self { schema, state })
     }
@@ -140,13 +134,6 @@ impl Encoder {
             State::Csv(csv, out) => {
                 csv.rows(batch.columns(), out)?;
                 take(out)
-            }
-            State::Parquet(writer) => {
-                writer.write(batch)?;
-                if writer.memory_size() >= ROW_GROUP_BYTES {
-                    writer.flush()?;
-                }
-                take(writer.inner_mut())
             }
             State::Lines(lines) => {
                 let mut out = Vec::new();
@@ -173,23 +160,11 @@ impl Encoder {
                 writer.into_inner()
             }
             State::Csv(_, header) => header,
-            State::Parquet(writer) => writer.into_inner()?,
             State::Pretty { waiting, started } if !started || waiting.rows() > 0 => waiting.print(),
             State::JsonLines(_) | State::Lines(_) | State::Pretty { .. } => Vec::new(),
         };
         Ok(rest.into())
     }
-}
-
-/// The writer has a compressor and a dictionary for each column, so wide results do with less. zstd's compressor takes
-/// from 30 kB to over 1 MB from C's allocator, which no quota sees. Snappy's takes 2 kB or more, and a dictionary 73 kB.
-fn parquet_options(columns: usize) -> WriterProperties {
-    let compression = match columns {
-        ..=256 => Compression::ZSTD(ZstdLevel::default()),
-        257..=5000 => Compression::SNAPPY,
-        _ => Compression::UNCOMPRESSED,
-    };
-    WriterProperties::builder().set_compression(compression).set_dictionary_enabled(columns <= 512).build()
 }
 
 /// The columns of a join can share a name. The second `kw` becomes `kw:1`, as it does in a subquery.
@@ -209,10 +184,4 @@ fn with_distinct_names(schema: &SchemaRef) -> SchemaRef {
         (**field).clone().with_name(name)
     });
     Arc::new(Schema::new_with_metadata(fields.collect::<Vec<_>>(), schema.metadata().clone()))
-}
-
-impl From<ParquetError> for Error {
-    fn from(error: ParquetError) -> Self {
-        Self::Invalid(format!("the result cannot be written as Parquet: {error}"))
-    }
 }

@@ -12,7 +12,7 @@ use arrow::datatypes::{
     ArrowPrimitiveType, Float64Type, Int64Type, SchemaRef, TimestampNanosecondType, UInt64Type,
 };
 use windlass_base::ColumnKind;
-use windlass_scan::{Frame, Moments, Vector};
+use windlass_scan::{Datum, Distinct, Frame, Moments, Vector};
 
 use crate::error::OVERFLOW_ADVICE;
 use crate::functions::{Selector, finisher};
@@ -82,6 +82,12 @@ fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> Result<ArrayRef> {
                 std::array::from_fn(|part| f64::from_bits(frame.vectors[first + part].words[row]))
             };
             Arc::new(rows.map(|row| finish(Moments::from_parts(parts(row)))).collect::<Float64Array>())
+        }
+        Pick::Distinct(index) => {
+            let count = |row| {
+                if let Datum::Text(set) = frame.vectors[index].get(row) { Distinct::count(set) } else { 0 }
+            };
+            Arc::new(Int64Array::from_iter_values(rows.map(|row| count(row) as i64)))
         }
         Pick::Pieces(place) => values(&frame.vectors[frame.vectors.len() - 1 - place], rows),
         Pick::Point(index) => {

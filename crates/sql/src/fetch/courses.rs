@@ -42,6 +42,8 @@ pub(crate) struct Followed {
     pub column: Column,
     /// With this, the value is 1 where the column passes it and 0 where it does not.
     pub state: Option<Predicate>,
+    /// Whether owners make the pieces themselves. Only series that overlap in time then leave a group open.
+    pub in_pieces: bool,
 }
 
 /// What the figures say of one group.
@@ -71,6 +73,9 @@ impl Followed {
         let course = Aggregate::Course { column: self.column, by_point: false };
         match self.want {
             Want::End { last } => vec![of(if last { Last } else { First })],
+            Want::Course(_, measure) if self.in_pieces => {
+                vec![of(Count), Aggregate::Pieces(self.column, measure)]
+            }
             Want::Course(_, Measure { rule: Rule::Line, .. }) => vec![of(Count), course],
             Want::Course(_, Measure { rule: Rule::Rise, .. }) => vec![of(Count), course, of(Min), of(Max)],
             Want::Course(_, Measure { rule: Rule::Step, .. }) => {
@@ -103,17 +108,16 @@ impl Followed {
     }
 }
 
-/// Fails if two `series` of one group both have its first or last point, and so are two devices.
-pub(super) fn check_ends(fetch: &Fetch, series: &Frame) -> Result<()> {
-    let Output::Aggregate { group_by, aggregates, .. } = &fetch.scan.output else { return Ok(()) };
-    for followed in &fetch.followed {
+/// Fails if two `series` that have one of the `slots` both have its first or last point, and so are two devices.
+pub(super) fn check_ends(
+    all: &[Followed],
+    aggregates: &[Aggregate],
+    series: &Frame,
+    slots: &[usize],
+) -> Result<()> {
+    for followed in all {
         let Want::End { last } = followed.want else { continue };
-        let keys = Frame {
-            time: series.time.clone(),
-            vectors: series.vectors[fetch.extra_tags..group_by.len()].into(),
-        };
-        let (slots, vectors) =
-            (Groups::new(keys.vectors.len(), &[]).slots_of(&keys), followed.vectors(aggregates, series)[0]);
+        let vectors = followed.vectors(aggregates, series)[0];
         let mut points: Vec<_> =
             (0..series.len()).filter_map(|row| Some((slots[row], followed.point(vectors, row)?))).collect();
         points.sort_by_key(|point| point.0);
@@ -229,6 +233,23 @@ impl Settler<'_> {
     /// `vectors` are those of [`Followed::aggregates`].
     fn read(&self, vectors: &[&[Vector]], row: usize) -> Result<Finding> {
         let (Self { followed, measure, .. }, count) = (self, vectors[0][0].words[row]);
+        if followed.in_pieces {
+            let Datum::Text(text) = vectors[1][0].get(row) else { return Ok(Finding::Settled(None)) };
+            let mut pieces = Vec::from_iter(Piece::list(text));
+            pieces.sort_by_key(|piece| piece.first.0);
+            if pieces.is_sorted_by(|earlier, later| earlier.last.0 < later.first.0) {
+                return Ok(Finding::Settled(
+                    pieces.into_iter().reduce(|piece, next| measure.then(piece, next)),
+                ));
+            }
+            let spans = pieces.iter().map(|it| TimeRange { min: it.first.0, max: it.last.0 });
+            let open = Open { row, time: spans.fold(TimeRange::EMPTY, TimeRange::union), count };
+            let may_be_apart = count <= open.nanos().saturating_add(1)
+                && pieces.is_sorted_by(|earlier, later| earlier.first.0 < later.first.0);
+            return may_be_apart
+                .then_some(Finding::Open(open))
+                .ok_or_else(|| overlapping_series(self.course.name()));
+        }
         let (first, last, amount) = if measure.rule == Rule::Step {
             let [first, last] = [1, 2].map(|at| followed.point(vectors[at], row));
             let Some((first, last)) = first.zip(last) else { return Ok(Finding::Settled(None)) };

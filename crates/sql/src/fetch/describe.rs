@@ -43,6 +43,10 @@ impl fmt::Display for Fetch {
                     Aggregate::Of(function, column) => format!("{function:?}({})", self.name(column.id)),
                     Aggregate::Moments(x, y) => format!("Moments({}, {})", self.name(x.id), self.name(y.id)),
                     Aggregate::Course { column, .. } => format!("Course({})", self.name(column.id)),
+                    Aggregate::Key(column) => format!("Key({})", self.name(column.id)),
+                    Aggregate::Distinct(column) => format!("Distinct({})", self.name(column.id)),
+                    Aggregate::Sketch(column) => format!("Sketch({})", self.name(column.id)),
+                    Aggregate::Pieces(column, _) => format!("Pieces({})", self.name(column.id)),
                     other => format!("{other:?}"),
                 };
                 write!(f, ", aggregates=[{}]", join(aggregates, ", ", describe))

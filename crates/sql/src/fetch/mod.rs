@@ -11,7 +11,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::TableSchema;
-use windlass_scan::{Datum, Frame, Merger, Output, Scan, SortKey, Top};
+use windlass_scan::{Aggregate, Datum, Frame, Merger, Output, Scan, SortKey, Top};
 
 pub(crate) use self::arrays::{row_bytes, sum_over};
 pub(crate) use self::courses::Followed;
@@ -26,6 +26,11 @@ use crate::{Error, Frames, Result};
 const SPARE_ROWS: usize = 32;
 /// How much longer the list gets each time that was not enough.
 const WIDENING: u32 = 32;
+
+/// A group costs one thread about as much as this many rows cost all of them together.
+const MIN_ROWS_PER_GROUP: u64 = 32;
+/// Fewer groups cost less than planning again.
+const MANY_GROUPS: usize = 8192;
 
 /// A scan, and how to read a result's columns out of its frames.
 #[derive(Clone, Debug)]
@@ -88,6 +93,22 @@ impl Fetch {
         self.ties_after = ties_after;
     }
 
+    /// Whether it pays only if a field has few values. If that has many, the query is planned again without it.
+    pub fn is_a_guess(&self) -> bool {
+        let counts_on_few = |it: &Aggregate| matches!(it, Aggregate::Key(_) | Aggregate::Distinct(_));
+        matches!(&self.scan.output, Output::Aggregate { aggregates, .. } if aggregates.iter().any(counts_on_few))
+    }
+
+    /// Whether `frame` shows that groups by a field are too many to be worth making at the owners.
+    pub fn groups_too_finely(&self, frame: &Frame) -> bool {
+        let Output::Aggregate { group_by, .. } = &self.scan.output else { return false };
+        let counts = frame
+            .vectors
+            .get(group_by.len())
+            .filter(|_| self.scan.output.has_keys() && frame.len() >= MANY_GROUPS);
+        counts.is_some_and(|it| it.words.iter().sum::<u64>() < frame.len() as u64 * MIN_ROWS_PER_GROUP)
+    }
+
     /// Whether its frames are merged into one before any row is handed on.
     pub fn is_merged(&self) -> bool {
         !self.unmerged && !matches!(self.scan.output, Output::Rows(_))
@@ -119,8 +140,7 @@ impl Fetch {
         loop {
             let mut merged = merge(frames, &self.scan.output).await?;
             if self.extra_tags > 0 {
-                courses::check_ends(&self, &merged)?;
-                merged = ties::merge_series(merged, &mut self.scan.output, self.extra_tags);
+                merged = ties::merge_series(merged, &mut self.scan.output, self.extra_tags, &self.followed)?;
             }
             match &mut self.scan.output {
                 Output::Top(top)

@@ -7,6 +7,9 @@ use windlass_base::ColumnKind;
 use windlass_catalog::TableSchema;
 use windlass_scan::{Aggregate, Frame, Function, Groups, Output};
 
+use super::courses::{Followed, check_ends};
+use crate::Result;
+
 const ENDS: [Function; 2] = [Function::FirstRow, Function::LastRow];
 
 fn takes(aggregate: &Aggregate, end: Function) -> bool {
@@ -31,12 +34,21 @@ pub(super) fn keep_series_apart(output: &mut Output, table: &TableSchema, asked:
 }
 
 /// Undoes that, in the `output` and in its merged result. Of tied rows, that of the greatest series is taken.
-pub(super) fn merge_series(mut series: Frame, output: &mut Output, extra_tags: usize) -> Frame {
-    let Output::Aggregate { group_by, aggregates, .. } = output else { return series };
+pub(super) fn merge_series(
+    mut series: Frame,
+    output: &mut Output,
+    extra_tags: usize,
+    followed: &[Followed],
+) -> Result<Frame> {
+    let Output::Aggregate { group_by, aggregates, .. } = output else { return Ok(series) };
     group_by.drain(..extra_tags);
     let extra: Vec<_> = series.vectors.drain(..extra_tags).collect();
     let mut groups = Groups::new(group_by.len(), aggregates);
     let slots = groups.slots_of(&series);
+    if groups.len() == series.len() {
+        return Ok(series);
+    }
+    check_ends(followed, aggregates, &series, &slots)?;
     for end in ENDS {
         let mut next = group_by.len();
         let times = aggregates.iter().filter_map(|aggregate| {
@@ -63,5 +75,5 @@ pub(super) fn merge_series(mut series: Frame, output: &mut Output, extra_tags: u
         times.into_iter().for_each(|index| series.vectors[index].valid.clone_from(&takes_part));
     }
     groups.push(&series);
-    groups.finish()
+    Ok(groups.finish())
 }

@@ -12,8 +12,9 @@ use datafusion::logical_expr::{
 };
 use windlass_scan::Scan;
 
-use super::scans::Read;
+use super::scans::{Read, ScanNode};
 use crate::fetch::Fetch;
+use crate::mend::unaliased;
 use crate::push::{Stored, Wanted};
 
 const EXTREME: &str = "__extreme_time";
@@ -34,7 +35,24 @@ pub(super) fn under_aggregate(aggregate: &Aggregate) -> Option<LogicalPlan> {
     if !aggregate.aggr_expr.iter().all(|call| wants_last(call) == Some(last)) {
         return None;
     }
-    end_rows(&read, &LogicalPlan::Aggregate(aggregate.clone()), &aggregate.group_expr, last)
+    by_time_alone(aggregate, &read, last)
+        .or_else(|| end_rows(&read, &LogicalPlan::Aggregate(aggregate.clone()), &aggregate.group_expr, last))
+}
+
+/// With nothing to break ties by, the fetch can choose each group's row itself. DataFusion would box every value.
+fn by_time_alone(aggregate: &Aggregate, read: &Read, last: bool) -> Option<LogicalPlan> {
+    let pusher = read.source.pusher();
+    let tag = |key| read.in_table(key).filter(|key| pusher.tag(key).is_some());
+    let keys: Vec<_> = aggregate.group_expr.iter().map(tag).collect::<Option<_>>()?;
+    let mut wanted = Wanted::groups(pusher, &keys)?;
+    let mut picks: Vec<_> = keys.iter().map(|key| wanted.add(key)).collect::<Option<_>>()?;
+    for call in &aggregate.aggr_expr {
+        let Expr::AggregateFunction(call) = unaliased(call) else { return None };
+        let order = call.params.order_by.iter().filter(|key| !aggregate.group_expr.contains(&key.expr));
+        let ([value], 1) = (&call.params.args[..], order.count()) else { return None };
+        picks.push(wanted.end_row(&read.in_table(value)?, last)?);
+    }
+    ScanNode::plan(Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks), &aggregate.schema)
 }
 
 /// `row_number() OVER (PARTITION BY device ORDER BY time DESC) = 1`.

@@ -1,6 +1,8 @@
 //! The general route: DataFusion plans and runs the query, over scans that do as much of it as they can.
 
+mod cases;
 mod current;
+mod distinct;
 mod ends;
 mod hints;
 mod joins;

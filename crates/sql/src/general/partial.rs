@@ -12,7 +12,8 @@
 //!                                               Scan: sum(kw), count(kw) by site, id
 //! ```
 //!
-//! A change of unit, as in `avg(kw * 1000)`, is likewise applied to the owners' sums.
+//! A change of unit, as in `avg(kw * 1000)`, is likewise applied to the owners' sums. From the level of `PUSHED_SCANS`
+//! they also group by what the query needs of fields: see [`FieldKeys`].
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -27,14 +28,15 @@ use datafusion::logical_expr::{
     Aggregate, Expr, LogicalPlan, LogicalPlanBuilder, Operator, Union, binary_expr, cast, lit, when,
 };
 
-use windlass_scan::Moments;
+use windlass_scan::{Aggregate as State, Moments};
 
+use super::cases::{Cases, of_constant};
 use super::scans::{Read, ScanNode, lower};
 use crate::courses::Want;
 use crate::fetch::Fetch;
 use crate::functions::{finisher, merging_moments};
-use crate::mend::{CHECKED_PRODUCT, unaliased};
-use crate::push::{Pick, Wanted};
+use crate::mend::{CHECKED_PRODUCT, estimate, estimated, unaliased};
+use crate::push::{FieldKeys, Pick, Pusher, Wanted};
 use crate::table::TIME;
 
 /// Enough for any change of unit. A constant beyond these is likely there to keep a sum in range.
@@ -43,12 +45,17 @@ const SCALES: RangeInclusive<f64> = 1e-30..=1e30;
 /// Takes a bare sum to that of the scaled values.
 type Scale = Box<dyn Fn(Expr) -> Expr>;
 
-pub(super) fn split(aggregate: &Aggregate) -> Option<LogicalPlan> {
+/// With `by_fields`, owners may group by those too.
+pub(super) fn split(aggregate: &Aggregate, by_fields: bool) -> Option<LogicalPlan> {
     let keys = aggregate.group_expr.len();
     let exprs: Vec<_> =
         aggregate.group_expr.iter().chain(&aggregate.aggr_expr).map(|e| e.clone().unalias()).collect();
     let mut branches = Vec::new();
-    collect(&aggregate.input, exprs.clone(), keys, exprs.len(), &mut branches)?;
+    collect(&aggregate.input, exprs.clone(), &mut |read, own| {
+        let (outputs, filters) = own.split_at(exprs.len());
+        branch(read, &outputs[..keys], &outputs[keys..], filters, by_fields)
+            .map(|it| branches.push(Arc::new(it)))
+    })?;
     // The series of several tables may overlap in time.
     if branches.len() > 1 && exprs.iter().any(|call| matches!(want_of(call), Some(Want::Course(..)))) {
         return None;
@@ -83,83 +90,63 @@ fn numbered(prefix: &str, index: usize) -> Expr {
     Expr::Column(Column::new_unqualified(format!("{prefix}{index}")))
 }
 
-/// Follows `exprs` down to each table. They are `keys` keys, then aggregates up to `outputs`, then filters.
+/// Follows `exprs` down to each table. The filters on the way are added to them.
 fn collect(
     plan: &LogicalPlan,
     mut exprs: Vec<Expr>,
-    keys: usize,
-    outputs: usize,
-    found: &mut Vec<Arc<LogicalPlan>>,
+    visit: &mut dyn FnMut(&Read, &[Expr]) -> Option<()>,
 ) -> Option<()> {
     match plan {
-        LogicalPlan::TableScan(_) => {
-            let branch =
-                branch(&Read::whole(plan)?, &exprs[..keys], &exprs[keys..outputs], &exprs[outputs..])?;
-            found.push(Arc::new(branch));
-            return Some(());
-        }
+        LogicalPlan::TableScan(_) => return visit(&Read::whole(plan)?, &exprs),
         LogicalPlan::Filter(filter) => exprs.push(filter.predicate.clone()),
         LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {}
         _ => return None,
     }
     plan.inputs().into_iter().try_for_each(|input| {
         let lowered = exprs.iter().map(|expr| lower(expr.clone(), plan, input)).collect::<Option<_>>()?;
-        collect(input, lowered, keys, outputs, found)
+        collect(input, lowered, visit)
     })
 }
 
 /// One table's rows for the final aggregate: the keys, and then each aggregate's partial state.
-fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> Option<LogicalPlan> {
-    let scan = read.scan()?;
-    let mut wanted = Wanted::finer_groups(read.source.pusher(), keys.iter().chain(filters), scan.time)?;
-    let mut tags =
-        keys.iter().chain(filters).flat_map(Expr::column_refs).filter(|column| column.name != TIME);
-    let keeps_tags_apart = tags.all(|tag| keys.iter().any(|key| unaliased(key).try_as_col() == Some(tag)));
-    let mut picks = Vec::new();
-    let mut column = |pick: Pick| {
-        picks.push(pick);
-        numbered("scan", picks.len() - 1)
-    };
-    let mut over_groups = |expr: &Expr| {
-        let swap = |expr: Expr| {
-            Ok(wanted.key(&expr).map_or(Transformed::no(expr), |pick| Transformed::yes(column(pick))))
-        };
-        expr.clone().transform_up(swap).ok().map(|swapped| swapped.data)
-    };
-    let mut outputs: Vec<_> = keys.iter().map(&mut over_groups).collect::<Option<_>>()?;
-    let filters: Vec<_> = filters.iter().map(&mut over_groups).collect::<Option<_>>()?;
-    let mut must_merge = false;
-    for call in aggregates {
-        let (first, scaled) = (outputs.len(), without_scale(call, read));
-        match wanted.add(scaled.as_ref().map_or(call, |(call, ..)| call))? {
-            Pick::Average { sum, count } => {
-                outputs.extend([Pick::Vector(sum), Pick::Count(count)].map(&mut column))
-            }
-            Pick::Point(value) => {
-                outputs.extend([Pick::Vector(value), Pick::Times(value + 1)].map(&mut column))
-            }
-            pieces @ Pick::Pieces(_) => {
-                // Where series overlap in time, their points are fetched, but only within one group of the scan.
-                let are_apart = keeps_tags_apart || matches!(want_of(call)?, Want::End { .. });
-                (read.source.has_courses && (are_apart || read.source.rollup.is_some())).then_some(())?;
-                outputs.push(column(pieces));
-                must_merge = true;
-            }
-            value if let Some(last) = picks_latest(call) => {
-                outputs.extend([value, wanted.time_of(value, last)?].map(&mut column));
-                must_merge = true;
-            }
-            Pick::Statistic { first, .. } => {
-                outputs.extend((first..first + Moments::PARTS).map(Pick::Vector).map(&mut column))
-            }
-            whole => outputs.push(column(whole)),
-        }
-        if let Some((_, scale)) = scaled {
-            outputs[first] = scale(outputs[first].clone());
-        }
+fn branch(
+    read: &Read,
+    keys: &[Expr],
+    aggregates: &[Expr],
+    filters: &[Expr],
+    by_fields: bool,
+) -> Option<LogicalPlan> {
+    let (scan, pusher) = (read.scan()?, read.source.pusher());
+    let (mut keys, mut filters) = (keys.to_vec(), filters.to_vec());
+    let (mut cases, mut fields) = (Vec::from_iter(aggregates.iter().map(Cases::of)), FieldKeys::new(pusher));
+    let shown: Vec<_> = keys.iter().filter_map(|key| unaliased(key).try_as_col().cloned()).collect();
+    let mut tests =
+        Vec::from_iter(keys.iter_mut().chain(&mut filters).chain(cases.iter_mut().flat_map(Cases::tests)));
+    let by_fields = by_fields && pusher.has_pushed_scans() && read.source.rollup.is_none();
+    for test in tests.iter_mut().filter(|_| by_fields) {
+        **test = fields.of(test)?;
     }
+    let keeps_tags_apart =
+        tests.iter().flat_map(|it| it.column_refs()).all(|it| it.name == TIME || shown.contains(it));
+    let wanted = Wanted::finer_groups(pusher, tests.iter().map(|it| &**it), &fields, scan.time)?;
+    let mut columns = Columns { read, wanted, picks: Vec::new(), keeps_tags_apart, must_merge: false };
+    for test in tests {
+        *test = columns.over_groups(test, &fields)?;
+    }
+    let mut outputs = keys;
+    for mut cases in cases {
+        let first = columns.picks.len();
+        let states = cases.calls.iter().map(|call| columns.state(call)).collect::<Option<_>>()?;
+        // The sum of the rows that are left out could overflow.
+        let leaves_out = cases.tests().next().is_some() || !filters.is_empty() && !fields.columns.is_empty();
+        if leaves_out && columns.picks[first..].iter().any(|pick| matches!(pick, Pick::IntegerSum { .. })) {
+            return None;
+        }
+        outputs.extend(cases.state(states));
+    }
+    let Columns { wanted, picks, must_merge, .. } = columns;
     let fetch = Fetch::new(read.source.table.clone(), scan, wanted, picks);
-    let fetch = if must_merge { fetch } else { fetch.unmerged() };
+    let fetch = if must_merge { fields.columns.is_empty().then_some(fetch)? } else { fetch.unmerged() };
     let kinds = fetch.kinds();
     let fields = fetch
         .picks
@@ -173,6 +160,71 @@ fn branch(read: &Read, keys: &[Expr], aggregates: &[Expr], filters: &[Expr]) -> 
     }
     let outputs = outputs.into_iter().enumerate().map(|(index, value)| value.alias(format!("part{index}")));
     plan.project(outputs).ok()?.build().ok()
+}
+
+/// The columns of one table's groups, while they are being asked for.
+struct Columns<'a> {
+    read: &'a Read<'a>,
+    wanted: Wanted<'a>,
+    picks: Vec<Pick>,
+    /// Whether each tag of the groups is a key of the query too.
+    keeps_tags_apart: bool,
+    must_merge: bool,
+}
+
+impl Columns<'_> {
+    fn add(&mut self, pick: Pick) -> Expr {
+        self.picks.push(pick);
+        numbered("scan", self.picks.len() - 1)
+    }
+
+    fn over_groups(&mut self, expr: &Expr, fields: &FieldKeys) -> Option<Expr> {
+        let swap = |expr: Expr| {
+            let pick = match expr.try_as_col().map(|column| fields.named(column)) {
+                Some(Some(key)) => self.wanted.state(State::Key(key)).map(Pick::Vector),
+                Some(None) => self.wanted.key(&expr),
+                None => None,
+            };
+            Ok(pick.map_or(Transformed::no(expr), |pick| Transformed::yes(self.add(pick))))
+        };
+        expr.clone().transform_up(swap).ok().map(|swapped| swapped.data)
+    }
+
+    /// The parts of the partial state of a call without conditions.
+    fn state(&mut self, call: &Expr) -> Option<Vec<Expr>> {
+        let rows = || self.wanted.state(State::CountRows).map(|count| self.add(Pick::Count(count)));
+        if let Some(state) = of_constant(call, rows) {
+            return Some(state);
+        } else if let Some((value, _)) = estimated(call) {
+            let pusher = Some(self.read.source.pusher()).filter(Pusher::has_pushed_scans)?;
+            let sketch = self.wanted.state(State::Sketch(pusher.float(value)?))?;
+            return Some(vec![self.add(Pick::Vector(sketch))]);
+        }
+        let (source, scaled) = (self.read.source, without_scale(call, self.read));
+        let picks = match self.wanted.add(scaled.as_ref().map_or(call, |(call, ..)| call))? {
+            Pick::Average { sum, count } => vec![Pick::Vector(sum), Pick::Count(count)],
+            Pick::Point(value) => vec![Pick::Vector(value), Pick::Times(value + 1)],
+            Pick::Distinct(_) => return None,
+            pieces @ Pick::Pieces(_) => {
+                // Where series overlap in time, their points are fetched, but only within one group of the scan.
+                let are_apart = self.keeps_tags_apart || matches!(want_of(call)?, Want::End { .. });
+                (source.has_courses && (are_apart || source.rollup.is_some())).then_some(())?;
+                self.must_merge = true;
+                vec![pieces]
+            }
+            value if let Some(last) = picks_latest(call) => {
+                self.must_merge = true;
+                vec![value, self.wanted.time_of(value, last)?]
+            }
+            Pick::Statistic { first, .. } => (first..first + Moments::PARTS).map(Pick::Vector).collect(),
+            whole => vec![whole],
+        };
+        let mut parts: Vec<_> = picks.into_iter().map(|pick| self.add(pick)).collect();
+        if let Some((_, scale)) = scaled {
+            parts[0] = scale(parts[0].clone());
+        }
+        Some(parts)
+    }
 }
 
 /// `sum` or `avg` of a float times or over a constant, as the bare aggregate and what to do to its sums.
@@ -260,6 +312,8 @@ fn picks_latest(call: &Expr) -> Option<bool> {
 fn combine(call: &Expr, states: &mut impl Iterator<Item = Expr>) -> Option<Vec<Expr>> {
     if want_of(call).is_some() {
         return Some(vec![Want::gathering().call(vec![states.next()?])]);
+    } else if let Some((_, share)) = estimated(call) {
+        return Some(vec![estimate(share).call(vec![states.next()?])]);
     } else if let Some(last) = picks_latest(call) {
         let (value, time) = (states.next()?, states.next()?);
         return Some(vec![first_value(value, vec![time.sort(!last, false)])]);

@@ -66,10 +66,12 @@ impl Physical {
         Ok(Self { plan, scans, tables, outgrown: ours.outgrown.clone() })
     }
 
-    /// Whether a scan outside its parts merges groups in memory.
+    /// Whether a scan outside its parts merges groups in memory, or has them made by a field.
     pub fn merges_groups(&self) -> bool {
         let mut fetches = self.scans.iter().map(|scan| &scan.fetch);
-        fetches.any(|fetch| fetch.is_merged() && matches!(fetch.scan.output, Output::Aggregate { .. }))
+        fetches.any(|fetch| {
+            fetch.is_a_guess() || fetch.is_merged() && matches!(fetch.scan.output, Output::Aggregate { .. })
+        })
     }
 
     /// Starts the query, or gives `None` if it must be planned again. Every scan is opened first, because
@@ -126,7 +128,11 @@ impl OurNodes {
                     None => session.scan_alike(&fetch.table, &fetch.scan).await?,
                 };
                 let most = session.engine.limits.query_memory_bytes / HELD_SHARE;
-                let frames = if fetch.is_merged() { held_in(room, frames, most, outgrown) } else { frames };
+                let frames = match fetch.is_merged() {
+                    true => held_in(room, frames, most, outgrown),
+                    false if fetch.is_a_guess() => watched(fetch.clone(), frames, outgrown),
+                    false => frames,
+                };
                 crate::Result::<_>::Ok(fetch.batches(frames, schema, session))
             };
             stream::once(batches).try_flatten().err_into().boxed()
@@ -149,6 +155,21 @@ fn held_in(room: Arc<Room>, frames: Frames, most: usize, outgrown: Arc<Notify>) 
         }
     };
     frames.and_then(make_room).boxed()
+}
+
+/// Tells `outgrown` if the groups of `fetch` turn out to have few rows each.
+fn watched(fetch: Fetch, frames: Frames, outgrown: Arc<Notify>) -> Frames {
+    let watch = move |frame: Frame| {
+        let outgrown = fetch.groups_too_finely(&frame).then(|| outgrown.clone());
+        async move {
+            if let Some(outgrown) = outgrown {
+                outgrown.notify_one();
+                tokio::task::yield_now().await;
+            }
+            Ok(frame)
+        }
+    };
+    frames.and_then(watch).boxed()
 }
 
 #[async_trait]

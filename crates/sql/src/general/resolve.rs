@@ -19,6 +19,7 @@ use super::{Names, first_plan, hints, scans};
 use crate::assets::AssetSource;
 use crate::home::Home;
 use crate::parse::{Parsed, Survey, Tokens};
+use crate::push::Formulas;
 use crate::session::Session;
 use crate::table::{PUBLIC, full_schema, is_plain_schema, named_schema};
 use crate::{Error, Result, Route, guard, rollup_of, system};
@@ -154,7 +155,7 @@ impl<'a> Resolver<'a> {
             schema,
             constants: session.admitted.constants,
             push_down: push_down || rollup.is_some(),
-            formulas: session.view.has_formulas().then(Default::default),
+            formulas: Formulas::at_owners_of(&*session.view, table),
             has_courses: session.view.has_courses(),
             rollup,
         })

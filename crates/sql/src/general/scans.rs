@@ -14,15 +14,14 @@ use datafusion::logical_expr::{
     Aggregate, Expr, Extension, LogicalPlan, LogicalPlanBuilder, Sort, TableProviderFilterPushDown,
     TableScan, TableSource, UserDefinedLogicalNodeCore,
 };
-use parking_lot::Mutex;
 use windlass_base::{ColumnKind, RollupId};
 use windlass_catalog::TableSchema;
-use windlass_scan::{Formula, Scan};
+use windlass_scan::{Output, Scan};
 
-use super::{ends, latest, partial};
+use super::{distinct, ends, latest, partial};
 use crate::fetch::Fetch;
 use crate::mend::unaliased;
-use crate::push::{Constants, Order, Pick, Pusher, Wanted};
+use crate::push::{Constants, Formulas, Order, Pick, Pusher, Wanted};
 
 /// One of the database's tables, as the planner sees it.
 pub(super) struct Source {
@@ -31,7 +30,7 @@ pub(super) struct Source {
     pub constants: Constants,
     /// False only for comparing answers: DataFusion then computes everything from whole rows.
     pub push_down: bool,
-    pub formulas: Option<Mutex<Vec<Formula>>>,
+    pub formulas: Option<Formulas>,
     /// Whether every owner can compute `increase` and its like.
     pub has_courses: bool,
     pub rollup: Option<RollupId>,
@@ -66,9 +65,10 @@ pub(super) fn rewrite(plan: LogicalPlan, must_spill: bool) -> Result<LogicalPlan
                 None => None,
             },
             LogicalPlan::Aggregate(aggregate) => latest::under_aggregate(aggregate)
-                .or_else(|| must_spill.then(|| partial::split(aggregate))?)
+                .or_else(|| must_spill.then(|| partial::split(aggregate, false))?)
                 .or_else(|| groups(aggregate, must_spill))
-                .or_else(|| partial::split(aggregate))
+                .or_else(|| groups(&distinct::in_one_step(aggregate)?, must_spill))
+                .or_else(|| partial::split(aggregate, !must_spill))
                 .or_else(|| ends::of_each_series(aggregate)),
             LogicalPlan::Sort(sort) => top(sort),
             LogicalPlan::Filter(filter) => {
@@ -121,19 +121,29 @@ fn groups(aggregate: &Aggregate, must_spill: bool) -> Option<LogicalPlan> {
     if !read.source.has_courses && picks.iter().any(|pick| matches!(pick, Pick::Pieces(_))) {
         return None;
     }
-    ScanNode::plan(Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks), &aggregate.schema)
+    let fetch = Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks);
+    (read.source.rollup.is_none() || !fetch.is_a_guess()).then(|| ScanNode::plan(fetch, &aggregate.schema))?
 }
 
 /// The sort stays, and finds its few rows among those that the scan has left.
 fn top(sort: &Sort) -> Option<LogicalPlan> {
     let (limit, first, read) = (sort.fetch?, sort.expr.first()?, Read::whole(&sort.input)?);
-    let key = read.source.pusher().stored(&read.in_table(&first.expr)?)?;
-    let mut fetch = read.fetch_rows()?;
-    let columns = read.table_scan.projected_schema.columns().into_iter().map(Expr::Column);
-    let by =
-        columns.zip(&fetch.picks).find(|(column, _)| read.source.pusher().stored(column) == Some(key))?.1;
+    let (pusher, key, mut fetch) = (read.source.pusher(), read.in_table(&first.expr)?, read.fetch_rows()?);
+    let by = match (pusher.stored(&key), &mut fetch.scan.output) {
+        (Some(key), _) => {
+            let columns = read.table_scan.projected_schema.columns().into_iter().map(Expr::Column);
+            *columns.zip(&fetch.picks).find(|(column, _)| pusher.stored(column) == Some(key))?.1
+        }
+        (None, Output::Rows(columns)) if pusher.has_pushed_scans() => {
+            columns.push(pusher.float(&key)?);
+            let by = Pick::Vector(columns.len() - 1);
+            pusher.list_formulas(&mut fetch.scan);
+            by
+        }
+        _ => return None,
+    };
     fetch.first_rows(
-        Order { by: *by, descending: !first.asc, nulls_first: first.nulls_first },
+        Order { by, descending: !first.asc, nulls_first: first.nulls_first },
         sort.expr.len(),
         limit,
     );

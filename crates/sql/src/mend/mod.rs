@@ -53,7 +53,7 @@ pub(crate) use kernel::kernel;
 pub(crate) use long_numbers::spell as spell_long_number;
 pub(crate) use namesakes::tell_apart as tell_namesakes_apart;
 pub(crate) use operators::Operators;
-pub(crate) use percentile::Overflow;
+pub(crate) use percentile::{Overflow, estimate, estimated};
 pub(crate) use sliding::Wrapped;
 pub(crate) use using::{FILTERED, MERGED_KEYS, UsingJoins};
 pub(crate) use zones::keeps_order;
@@ -101,6 +101,7 @@ const AFTER_COERCION: &[Rule] = &[
 ];
 const AFTER_PUSH_DOWN: &[Rule] = &[
     ends::as_first_value,
+    percentile::by_sketch,
     comparisons::of_floats,
     rounding::by_vectors,
     sliding::without_subtraction,
@@ -112,6 +113,7 @@ pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState, constants: Consta
     let plan = defaults::with_most_unquoted(|quotes| coerce(plan.clone(), state, constants, quotes))?;
     let mend = |node| {
         apply(node, AFTER_COERCION)?
+            .transform_data(retype::values)?
             .transform_data(correlated::compare_columns)?
             .transform_data(|node| comparisons::keys(node, comparisons::is_interval))
     };

@@ -11,7 +11,7 @@ use super::{Constants, Pusher};
 use crate::table::TIME;
 
 /// Every integer of smaller magnitude is exactly a float, and stays in order when converted.
-const EXACT_INTEGERS: f64 = (1u64 << 52) as f64;
+pub(super) const EXACT_INTEGERS: f64 = (1u64 << 52) as f64;
 
 /// The times that pass `term`, if it limits `time` to one range and does nothing else.
 fn time_range(term: &Expr, constants: Constants) -> Option<TimeRange> {
@@ -142,7 +142,7 @@ impl Pusher<'_> {
     }
 }
 
-fn comparison(op: Operator, negated: bool) -> Option<Comparison> {
+pub(super) fn comparison(op: Operator, negated: bool) -> Option<Comparison> {
     Some(match if negated { op.negate()? } else { op } {
         Operator::Eq => Comparison::Equal,
         Operator::NotEq => Comparison::NotEqual,

@@ -2,15 +2,74 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
+use parking_lot::Mutex;
 use windlass_base::ColumnKind;
+use windlass_catalog::TableSchema;
 use windlass_scan::{Column, Formula, MAX_FORMULAS, MAX_STEPS, Operation, Scan, Step};
 
 use super::Pusher;
+use crate::View;
+use crate::mend::unaliased;
+
+/// Those that the plan has needed of one table so far.
+pub(crate) struct Formulas {
+    listed: Mutex<Vec<Formula>>,
+    has_pushed_scans: bool,
+    has_rollups: bool,
+}
+
+impl Formulas {
+    /// `None` while some owner may not know formulas.
+    pub fn at_owners_of(view: &dyn View, table: &TableSchema) -> Option<Self> {
+        let has_rollups = view
+            .catalog()
+            .database(table.database)
+            .is_some_and(|it| it.rollups_of(table.id).next().is_some());
+        view.has_formulas().then(|| Self {
+            listed: Mutex::default(),
+            has_pushed_scans: view.has_pushed_scans(),
+            has_rollups,
+        })
+    }
+}
+
+/// The root of a negative number is an error, which owners cannot give.
+fn is_never_negative(value: &Expr) -> bool {
+    match unaliased(value) {
+        Expr::Literal(ScalarValue::Float64(constant), _) => constant.is_some_and(f64::is_sign_positive),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+            *op == Operator::Multiply && unaliased(left) == unaliased(right)
+                || *op != Operator::Minus && is_never_negative(left) && is_never_negative(right)
+        }
+        Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+            ("power", [_, Expr::Literal(ScalarValue::Float64(Some(exponent)), _)]) => exponent % 2.0 == 0.0,
+            (name, _) => name == "abs",
+        },
+        _ => false,
+    }
+}
 
 impl Pusher<'_> {
+    /// See [`View::has_pushed_scans`].
+    pub fn has_pushed_scans(&self) -> bool {
+        self.formulas.is_some_and(|it| it.has_pushed_scans)
+    }
+
+    /// Whether to ask for pieces, and not for the figures that a rollup could give without reading the rows.
+    pub(super) fn asks_for_pieces(&self) -> bool {
+        self.formulas.is_some_and(|it| it.has_pushed_scans && !it.has_rollups)
+    }
+
+    /// A column that holds the float `expr` without its fraction.
+    pub(super) fn truncated(&self, expr: &Expr) -> Option<Column> {
+        let mut steps = Vec::new();
+        self.add_operation(Operation::Truncate, &[expr], &mut steps)?;
+        self.column_for(steps)
+    }
+
     /// A column that holds `expr`, which has been through coercion, if that is a float.
-    pub(super) fn float(&self, expr: &Expr) -> Option<Column> {
+    pub fn float(&self, expr: &Expr) -> Option<Column> {
         let mut steps = Vec::new();
         self.add_steps(expr, &mut steps)?;
         self.column_for(steps)
@@ -25,7 +84,7 @@ impl Pusher<'_> {
 
     /// Gives `scan` the formulas that it names. Those that it does not are replaced by one that it does.
     pub fn list_formulas(&self, scan: &mut Scan) {
-        let Some(formulas) = self.formulas.map(|formulas| formulas.lock()) else { return };
+        let Some(formulas) = self.formulas.map(|formulas| formulas.listed.lock()) else { return };
         let mut named = Vec::new();
         scan.for_each_input(&mut |column| named.extend(column.formula()));
         let Some(&last) = named.iter().max() else { return };
@@ -34,7 +93,7 @@ impl Pusher<'_> {
     }
 
     fn column_for(&self, steps: Vec<Step>) -> Option<Column> {
-        let (mut formulas, formula) = (self.formulas?.lock(), Formula(steps));
+        let (mut formulas, formula) = (self.formulas?.listed.lock(), Formula(steps));
         match formula.0[..] {
             [Step::Field(field)] if field.kind == ColumnKind::Float => return Some(field),
             _ if !formula.is_sound() => return None,
@@ -82,6 +141,14 @@ impl Pusher<'_> {
                     {
                         Operation::Power
                     }
+                    _ if !self.has_pushed_scans() => return None,
+                    ("round", [_]) => Operation::Round,
+                    ("round", [value, Expr::Literal(ScalarValue::Int32(Some(places @ -15..=15)), _)]) => {
+                        let scale = lit(10f64.powi(*places));
+                        self.add_operation(Operation::Round, &[&(value.clone() * scale.clone())], steps)?;
+                        return self.add_operation(Operation::Divide, &[&scale], steps);
+                    }
+                    ("sqrt", [value]) if is_never_negative(value) => Operation::Root,
                     _ => return None,
                 };
                 return self.add_operation(operation, &call.args.iter().collect::<Vec<_>>(), steps);

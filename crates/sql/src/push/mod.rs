@@ -8,17 +8,19 @@ mod constant;
 mod filter;
 mod formula;
 mod grain;
+mod keys;
 mod output;
 
 pub(crate) use constant::Constants;
 use datafusion::logical_expr::Expr;
 pub(crate) use filter::times_that_pass;
+pub(crate) use formula::Formulas;
 pub use grain::zone_grain;
 pub(crate) use grain::{DAY, HOUR, MINUTE, SECOND, common_grain};
+pub(crate) use keys::FieldKeys;
 pub(crate) use output::{MAX_TOP_ROWS, Order, Pick, Wanted};
-use parking_lot::Mutex;
 use windlass_catalog::TableSchema;
-use windlass_scan::{Column, Formula, Scan};
+use windlass_scan::{Column, Scan};
 
 use crate::table::TIME;
 
@@ -27,8 +29,8 @@ use crate::table::TIME;
 pub(crate) struct Pusher<'a> {
     pub table: &'a TableSchema,
     pub constants: Constants,
-    /// Those that the plan has needed so far. `None` before coercion, and while some owner may not know formulas.
-    pub formulas: Option<&'a Mutex<Vec<Formula>>>,
+    /// `None` before coercion, and while some owner may not know formulas.
+    pub formulas: Option<&'a Formulas>,
 }
 
 /// A stored value of a row.

@@ -8,7 +8,7 @@ use windlass_scan::{Aggregate, Column, Function, Output, Scan, TimeBucket, TimeR
 
 use super::filter::without_float_cast;
 use super::grain::{DAY, HOUR, MINUTE, SECOND, common_grain};
-use super::{Pusher, Stored};
+use super::{FieldKeys, Pusher, Stored};
 use crate::courses::{Rule, Want};
 use crate::fetch::Followed;
 use crate::functions::{Buckets, Selector, statistic_named};
@@ -50,6 +50,8 @@ pub(crate) enum Pick {
     },
     /// The pieces of the value that is followed in this place, which are in the vector that far from the end.
     Pieces(usize),
+    /// The size of each set in a vector of distinct values.
+    Distinct(usize),
 }
 
 impl Pick {
@@ -63,6 +65,7 @@ impl Pick {
             | Self::Average { sum: index, .. } => data_type(kinds[index]),
             Self::Statistic { .. } => DataType::Float64,
             Self::Pieces(_) => DataType::Utf8,
+            Self::Distinct(_) => DataType::Int64,
             Self::Point(index) => DataType::Struct(Selector::fields(&data_type(kinds[index]), &TIME_TYPE)),
         }
     }
@@ -110,10 +113,11 @@ impl<'a> Wanted<'a> {
         Some(Self::grouped(pusher, group_by, bucket))
     }
 
-    /// Groups within which each of `exprs` has one value, for rows in `range`.
+    /// Groups within which each of `exprs` has one value, for rows in `range`. They may name `keys`.
     pub fn finer_groups<'e>(
         pusher: Pusher<'a>,
         exprs: impl Iterator<Item = &'e Expr>,
+        keys: &FieldKeys,
         range: TimeRange,
     ) -> Option<Self> {
         let (mut group_by, mut width) = (Vec::new(), 0);
@@ -122,15 +126,23 @@ impl<'a> Wanted<'a> {
                 return None;
             }
             width = common_grain(width, pusher.grain(expr, range)?);
-            let mut columns: Vec<_> =
-                expr.column_refs().into_iter().filter(|column| column.name != TIME).collect();
+            let mut columns: Vec<_> = expr
+                .column_refs()
+                .into_iter()
+                .filter(|column| column.name != TIME && keys.named(column).is_none())
+                .collect();
             columns.sort();
             for column in columns {
                 position_or_push(&mut group_by, pusher.tag(&Expr::Column(column.clone()))?);
             }
         }
-        let bucket = (width > 0).then_some(TimeBucket { width, origin: 0 });
-        Some(Self::grouped(pusher, group_by, bucket))
+        let mut wanted =
+            Self::grouped(pusher, group_by, (width > 0).then_some(TimeBucket { width, origin: 0 }));
+        // The count tells whether such groups are few enough to pay.
+        for aggregate in keys.columns.iter().flat_map(|&key| [Aggregate::CountRows, Aggregate::Key(key)]) {
+            wanted.state(aggregate)?;
+        }
+        Some(wanted)
     }
 
     /// What stands for a bare column in those groups: its own value, or for time the start of the bucket.
@@ -216,8 +228,15 @@ impl<'a> Wanted<'a> {
 
     fn aggregate(&mut self, call: &AggregateFunction) -> Option<Pick> {
         let (name, params) = (call.func.name(), &call.params);
-        if params.distinct || params.filter.is_some() {
+        if params.filter.is_some() {
             return None;
+        } else if params.distinct {
+            let ("count", [value], true) = (name, &params.args[..], self.pusher.has_pushed_scans()) else {
+                return None;
+            };
+            let column =
+                self.pusher.column(value).filter(|it| it.is_number()).or_else(|| self.pusher.float(value))?;
+            return self.state(Aggregate::Distinct(column)).map(Pick::Distinct);
         }
         if let ("first_value" | "last_value", [value]) = (name, &params.args[..]) {
             let skip_nulls = params.null_treatment == Some(NullTreatment::IgnoreNulls);
@@ -231,7 +250,7 @@ impl<'a> Wanted<'a> {
         match args[..] {
             [value, time] if let Some(want) = Want::of(call) => {
                 (self.pusher.stored(time)? == Stored::Time).then_some(())?;
-                self.follow(want, unaliased(without_float_cast(value)))
+                self.follow(want, value)
             }
             [first, .., last] | [first @ last] if let Some(function) = statistic_named(name) => {
                 let moments = Aggregate::Moments(self.pusher.float(first)?, self.pusher.float(last)?);
@@ -256,11 +275,14 @@ impl<'a> Wanted<'a> {
     }
 
     fn follow(&mut self, want: Want, value: &Expr) -> Option<Pick> {
-        let followed = match self.pusher.column(value).filter(|it| it.is_number()) {
-            Some(column) => Followed { want, column, state: None },
+        let (in_pieces, bare) = (self.pusher.asks_for_pieces(), unaliased(without_float_cast(value)));
+        let formula = || in_pieces.then(|| self.pusher.float(value))?;
+        let followed = match self.pusher.column(bare).filter(|it| it.is_number()).or_else(formula) {
+            Some(column) => Followed { want, column, state: None, in_pieces },
             None if matches!(want, Want::Course(_, measure) if measure.rule != Rule::Step) => return None,
             None => {
-                self.pusher.state(value).map(|(column, test)| Followed { want, column, state: Some(test) })?
+                let (column, test) = self.pusher.state(bare)?;
+                Followed { want, column, state: Some(test), in_pieces: false }
             }
         };
         followed.aggregates().into_iter().try_for_each(|aggregate| self.state(aggregate).map(drop))?;
@@ -325,7 +347,7 @@ impl<'a> Wanted<'a> {
     }
 }
 
-fn position_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+pub(super) fn position_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
     list.iter().position(|known| *known == item).unwrap_or_else(|| {
         list.push(item);
         list.len() - 1

@@ -60,6 +60,10 @@ pub struct State {
     pub open_views: AtomicUsize,
     /// Whether some owners are of a release that has no formulas.
     pub is_mixed: AtomicBool,
+    /// Whether the level is below `PUSHED_SCANS`.
+    pub lacks_pushed_scans: AtomicBool,
+    /// What each scan so far has asked for.
+    pub asked: Mutex<Vec<(Output, Vec<Formula>)>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -210,6 +214,10 @@ impl View for FakeView {
         self.has_formulas()
     }
 
+    fn has_pushed_scans(&self) -> bool {
+        self.has_formulas() && !self.0.lacks_pushed_scans.load(Ordering::SeqCst)
+    }
+
     async fn table_names(&self) -> Result<Vec<Arc<str>>> {
         Ok(self.0.tables.lock().keys().map(|name| name.as_str().into()).collect())
     }
@@ -222,6 +230,7 @@ impl View for FakeView {
 
     async fn scan(&self, scan: &Scan) -> Result<Option<Frames>> {
         scan.validate().unwrap();
+        self.0.asked.lock().push((scan.output.clone(), scan.formulas.clone()));
         if let Some(lines) = self.0.overtaking.lock().take() {
             self.0.write(&lines);
             return Ok(None);

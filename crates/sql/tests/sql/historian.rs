@@ -188,6 +188,7 @@ async fn several_ranges_and_local_keys() {
 #[tokio::test]
 async fn the_points_outside_a_range_are_found_without_reading_rows() {
     let database = Database::new(PLANT);
+    database.state.lacks_pushed_scans.store(true, std::sync::atomic::Ordering::SeqCst);
     for (source, value, raw_scans) in [
         ("m", "kwh", 0),
         ("m", "kwh / 1000", 1),

@@ -8,6 +8,7 @@ mod limits;
 mod mended;
 mod parts;
 mod push_down;
+mod pushed;
 mod quick;
 mod routes;
 mod schema;

@@ -10,6 +10,7 @@ async fn unsigned_and_signed_integers_together_are_integers() {
         ("SELECT u / 1, (u - 1) / 2 / 1, u % 10 FROM big", "18446744073709551615,9223372036854775807,5"),
         ("SELECT u / 0 FROM t", "!zero"),
         ("SELECT column1 / 2 FROM (VALUES (18446744073709551615), (-3))", "9223372036854775807 -1"),
+        ("SELECT column1 / 2 FROM (VALUES (7::bigint unsigned + 0), (-3))", "3 -1"),
         ("SELECT unnest([u, n]) / 4 FROM t WHERE id = 'a'", "2 0"),
         ("SELECT x / 4 FROM (SELECT sum(u + 1) AS x FROM t WHERE id = 'a') q", "2"),
         ("SELECT x / 4 FROM (SELECT sum(CAST(u AS DECIMAL(20)) + 1) AS x FROM t WHERE id = 'a') q", "2.7500"),

@@ -24,7 +24,7 @@ async fn latest_readings() {
         ("SELECT id, selector_last(kw, time)['value'] FROM t GROUP BY id", "direct", &["Last(kw)"]),
         ("SELECT id, last_value(kw ORDER BY time), max(time) FROM t GROUP BY id", "direct", &["LastRow(kw), MaxTime"]),
         ("SELECT * FROM t WHERE id = 'a' AND time = (SELECT max(time) FROM t WHERE id = 'a')", "general", &["LastRow(kw)"]),
-        ("SELECT DISTINCT ON (id) * FROM t ORDER BY id, time DESC", "general", &["group_by=[id, site]", "LastRow(kw)"]),
+        ("SELECT DISTINCT ON (id) * FROM t ORDER BY id, time DESC", "general", &["group_by=[site, id]", "LastRow(kw)"]),
         ("SELECT * FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY time DESC) AS r FROM t) WHERE r = 1", "general", &["LastRow(kw)"]),
         ("SELECT id, kw FROM t QUALIFY row_number() OVER (PARTITION BY id ORDER BY time DESC) = 1", "general", &["LastRow(kw)"]),
     ];

@@ -14,7 +14,7 @@ use crate::push::DAY;
 
 /// For a key or a number: itself, its place in a table of groups, and the room that those have to grow.
 const VALUE_BYTES: u64 = 32;
-/// For an aggregate that allocates a state for each group, and for one whose state is a t-digest.
+/// For an aggregate that allocates a state for each group, and for one whose state is a sketch.
 const STATE_BYTES: u64 = 512;
 const DIGEST_BYTES: u64 = 4096;
 /// For a bucket's course, which is copied as it is merged and again as it is joined to the next.

@@ -160,8 +160,8 @@ fn beside_found(plan: &LogicalPlan) -> Option<&LogicalPlan> {
 
 /// The most promising first.
 pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
-    // Each part would run a subquery again.
-    if any_node(plan, &has_subquery) {
+    // Each part would run a subquery again, and none could take back a guess.
+    if any_node(plan, &|node| has_subquery(node) || scan_of(node).is_some_and(|it| it.fetch.is_a_guess())) {
         return Vec::new();
     }
 

@@ -9,8 +9,9 @@ use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, Float64Type, UInt64Type};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
+use windlass_scan::rank_of_float;
 
-use super::values::{Overflow, Values, percentile, rank_of};
+use super::values::{Overflow, Values, percentile};
 
 /// A group with fewer values stays in memory. If there are very many such groups, DataFusion spills them together.
 const MIN_MOVED_VALUES: usize = 512;
@@ -104,12 +105,12 @@ impl GroupsAccumulator for OfGroups {
             let rows = start..start + run.len();
             start = rows.end;
             if filter.is_none() && column.null_count() == 0 {
-                self.extend(run[0], column.values()[rows].iter().copied().map(rank_of));
+                self.extend(run[0], column.values()[rows].iter().copied().map(rank_of_float));
                 continue;
             }
             let passes = |row| filter.is_none_or(|filter| filter.is_valid(row) && filter.value(row));
             for row in rows.filter(|&row| column.is_valid(row) && passes(row)) {
-                self.extend(run[0], [rank_of(column.value(row))].into_iter());
+                self.extend(run[0], [rank_of_float(column.value(row))].into_iter());
             }
         }
         self.move_if_due()

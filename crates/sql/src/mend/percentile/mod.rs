@@ -1,5 +1,6 @@
 //! Percentiles of floats. DataFusion rounds the weight between two values to six digits, and sorts all the rows first.
 
+mod estimate;
 mod groups;
 mod values;
 
@@ -15,10 +16,13 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, Expr, GroupsAccumulator, Signature, Volatility,
     WindowFunctionDefinition,
 };
+use windlass_scan::rank_of_float;
 
+pub(super) use self::estimate::by_sketch;
+pub(crate) use self::estimate::{estimate, estimated};
 use self::groups::{OfAll, OfGroups, state_item};
 pub(crate) use self::values::Overflow;
-use self::values::{percentile, rank_of};
+use self::values::percentile;
 use super::{aggregate_call, type_of, with_arguments};
 
 pub(super) fn exact(
@@ -134,7 +138,7 @@ struct OfWindow {
 
 impl Accumulator for OfWindow {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
-        self.ranks.extend(columns[0].as_primitive::<Float64Type>().iter().flatten().map(rank_of));
+        self.ranks.extend(columns[0].as_primitive::<Float64Type>().iter().flatten().map(rank_of_float));
         Ok(())
     }
 

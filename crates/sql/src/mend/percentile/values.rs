@@ -10,8 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use datafusion::common::Result;
 use datafusion::execution::disk_manager::DiskManager;
 use parking_lot::Mutex;
-use windlass_base::ColumnKind;
-use windlass_scan::rank;
+use windlass_scan::float_of_rank;
 
 use crate::functions::between;
 use crate::general::ScratchFile;
@@ -24,14 +23,6 @@ const LOADED_SHARE: usize = 32;
 const EXTENT_VALUES: usize = 32 << 10;
 /// A pass over the file counts values by this many more of their bits.
 const BITS_PER_PASS: u32 = 16;
-
-pub(super) fn rank_of(value: f64) -> u64 {
-    rank(ColumnKind::Float, if value.is_nan() { f64::NAN } else { value + 0.0 }.to_bits())
-}
-
-fn value_of(rank: u64) -> f64 {
-    f64::from_bits(if rank >> 63 == 1 { rank ^ 1 << 63 } else { !rank })
-}
 
 /// What the percentiles of one query share: a count of the values in memory, and a file for the rest.
 pub(crate) struct Overflow {
@@ -76,7 +67,7 @@ impl fmt::Debug for Overflow {
 }
 
 /// The value at `share` of the way through `count`. `nth` gives the rank at a place, and the next if it knows that.
-fn interpolated(
+pub(super) fn interpolated(
     share: f64,
     count: usize,
     mut nth: impl FnMut(usize) -> Result<(u64, Option<u64>)>,
@@ -85,10 +76,10 @@ fn interpolated(
     let place = share * last as f64;
     let (low, high) = nth(place as usize)?;
     if place.fract() == 0.0 {
-        return Ok(Some(value_of(low)));
+        return Ok(Some(float_of_rank(low)));
     }
     let high = high.map_or_else(|| nth(place as usize + 1).map(|found| found.0), Ok)?;
-    Ok(Some(between(value_of(low), value_of(high), place.fract())))
+    Ok(Some(between(float_of_rank(low), float_of_rank(high), place.fract())))
 }
 
 fn select(ranks: &mut [u64], place: usize) -> (u64, Option<u64>) {
