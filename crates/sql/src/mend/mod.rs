@@ -176,14 +176,14 @@ pub(crate) fn before_folding(node: LogicalPlan) -> Result<Transformed<LogicalPla
 
 /// The last step before a plan is made physical.
 pub(crate) fn finish(plan: LogicalPlan, overflow: &dyn Fn() -> Arc<Overflow>) -> Result<LogicalPlan> {
+    // By itself, since it puts a projection in the place of the node that the others are for.
+    let plan = upwards(plan, &mut integers::exact_sums)?.data;
     let mend = |node| {
-        integers::exact_sums(node)?.transform_data(|node| {
-            apply(node, AFTER_PUSH_DOWN)?
-                .transform_data(|node| {
-                    apply(node, &[|expr: &Expr, schema: &DFSchema| percentile::exact(expr, schema, overflow)])
-                })?
-                .transform_data(|node| comparisons::keys(node, DataType::is_floating))
-        })
+        apply(node, AFTER_PUSH_DOWN)?
+            .transform_data(|node| {
+                apply(node, &[|expr: &Expr, schema: &DFSchema| percentile::exact(expr, schema, overflow)])
+            })?
+            .transform_data(|node| comparisons::keys(node, DataType::is_floating))
     };
     Ok(upwards(plan, &mut { mend })?.data)
 }

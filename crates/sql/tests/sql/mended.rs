@@ -421,3 +421,12 @@ async fn branches_and_casts_need_no_aliases() {
         ("SELECT CAST(v AS VARCHAR), count(*) FROM a GROUP BY v ORDER BY v", "9,1 10,1"),
     ]).await;
 }
+
+#[tokio::test]
+async fn calls_beside_a_sum_of_integers_are_mended_too() {
+    #[rustfmt::skip]
+    check("t n=1i,v=1e20,w=0 0\nt n=1i,v=1,w=1 1\nt n=1i,v=0,w=0 2", &[
+        ("SELECT sum(n) OVER p, sum(v) OVER p FROM t WINDOW p AS (ORDER BY time ROWS 1 PRECEDING) ORDER BY time DESC LIMIT 1", "2,1.0"),
+        ("SELECT sum(n + 1), min(v / w), max(v / w) FROM t", "6,1.0,NaN"),
+    ]).await;
+}
