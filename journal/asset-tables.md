@@ -34,6 +34,7 @@ and that such an entry counts as a change of topology, so queries in flight begi
 ## Mistakes that tests found
 
 - An `UPDATE` counted a row twice, and missed its two different values, if a join's matches fell in two merges. They are now sorted by key, and no merge parts them.
+- Two seeds of 30 differed from SQLite: it refuses a NULL in a required column even if `ON CONFLICT` would pass the row over. Now so does Windlass.
 - A token that may only write could read through `INSERT … SELECT`, since the direct route takes the grant as checked. Such a statement now takes the general route.
 
 ## Figures

@@ -168,6 +168,7 @@ def test_bad_input_is_named_and_changes_nothing(sql: Session) -> None:
         (insert + "('a', '2025-01-01', NULL)", "cannot be NULL"),
         (insert + "('a', '2025-01-01')", "2 values for 3"),
         (insert + "('a', '2025-01-01', 1) RETURNING id", "RETURNING"),
+        (insert + "('é', '1600-01-01', NULL) ON CONFLICT DO NOTHING", "be NULL"),
         (update + "i = i - 1", "verflow"),
         (update + "i = 1 / i", "zero"),
         (update + "u = -1", "-1"),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringBuilder};
 use serde_json::value::RawValue;
-use windlass_assets::{OnConflict, Operation};
+use windlass_assets::Operation;
 use windlass_sql::{Error, Result};
 
 use crate::edit::positions;
@@ -25,7 +25,7 @@ impl Context {
             &table,
             &names.map_err(|_| at_line(1, "it must be a JSON array of the columns' names"))?,
         )?;
-        let mut editor = self.editor(&table, Operation::Insert(OnConflict::Set(given.clone()))).await?;
+        let mut editor = self.editor(&table, Operation::Load(given.clone())).await?;
         while let Some(columns) = columns_of(lines.by_ref().take(ROWS_AT_ONCE), given.len())? {
             editor.push(&given, &columns).await?;
         }

@@ -18,6 +18,8 @@ const MAX_ROW_BYTES: usize = 1 << 20;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Operation {
     Insert(OnConflict),
+    /// As [`OnConflict::Set`], but only a row with a new key needs every required column.
+    Load(Vec<usize>),
     /// Sets these columns of the row that has its key. Rows of one key must follow each other, and agree.
     Update(Vec<usize>),
     Delete,
@@ -49,7 +51,9 @@ fn cells_of(cells: &[u8]) -> impl Iterator<Item = Cell<'_>> {
 impl<'a> Merge<'a> {
     pub fn new(table: &'a AssetTable, operation: &'a Operation) -> Self {
         let set = match operation {
-            Operation::Update(columns) | Operation::Insert(OnConflict::Set(columns)) => &columns[..],
+            Operation::Update(columns)
+            | Operation::Load(columns)
+            | Operation::Insert(OnConflict::Set(columns)) => &columns[..],
             _ => &[],
         };
         let cells: Vec<_> = value_positions(&table.schema).map(|at| (at, set.contains(&at))).collect();
@@ -77,15 +81,18 @@ impl<'a> Merge<'a> {
     /// The cells of the row that is left of `stored` after all the `rows` of its key.
     fn outcome<'r>(&mut self, stored: Option<&'r [u8]>, rows: &[Row<'r>]) -> Result<Option<Cow<'r, [u8]>>> {
         let ((key, first), (_, last)) = (rows[0], rows[rows.len() - 1]);
+        if let Operation::Insert(_) = self.operation {
+            rows.iter().try_for_each(|row| self.check(row.1))?;
+        }
         let (affected, cells) = match (self.operation, stored) {
-            (Operation::Insert(_), None) if rows.len() == 1 => (1, Some(first.into())),
+            (Operation::Insert(_) | Operation::Load(_), None) if rows.len() == 1 => (1, Some(first.into())),
             (Operation::Insert(OnConflict::Refuse), _) => {
                 return Err(self.refuse("would have two rows with", key));
             }
             (Operation::Insert(OnConflict::Skip), _) => {
                 (stored.is_none().into(), Some(stored.unwrap_or(first).into()))
             }
-            (Operation::Insert(OnConflict::Set(_)), _) => {
+            (Operation::Insert(OnConflict::Set(_)) | Operation::Load(_), _) => {
                 (rows.len() as u64, Some(self.overlay(stored.unwrap_or(first), last).into()))
             }
             (Operation::Update(_), _) if rows.iter().any(|row| row.1 != first) => {
