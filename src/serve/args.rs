@@ -226,7 +226,6 @@ impl Tuning {
         set(&mut config.shards.streams.budget, self.wal_puts);
         config.shards.streams.standing = self.streams;
         set(&mut config.cluster.least_streams, self.streams.map(|count| count as usize));
-        config.cluster.splits_by_cores = self.split_above.is_none();
         config.shards.streams.cores = std::thread::available_parallelism().map_or(1, usize::from);
         set(&mut config.shards.segment_backlog_bytes, self.segment_backlog.map(|size| size.as_u64()));
         set(&mut config.shards.disk_cache_bytes, self.disk_cache.map(|size| size.as_u64()));

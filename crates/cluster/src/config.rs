@@ -2,12 +2,6 @@
 
 use std::time::Duration;
 
-use windlass_base::Env;
-use windlass_catalog::Catalog;
-use windlass_catalog::records::HOME;
-
-use crate::homes::USABLE_CORES;
-
 /// How a node behaves towards the rest of the cluster.
 #[derive(Clone, Copy, Debug)]
 pub struct ClusterConfig {
@@ -22,8 +16,6 @@ pub struct ClusterConfig {
     pub undo_window: Duration,
     /// A shard that takes fewer points a second than this is never split.
     pub split_above: u64,
-    /// Whether homes on small machines lower that in proportion to their cores.
-    pub splits_by_cores: bool,
     /// There is a home for each so many stored bytes, which is what one can cache.
     pub home_bytes: u64,
     /// At least this many homes write a stream, if there are as many members.
@@ -40,20 +32,9 @@ impl Default for ClusterConfig {
             migrate: false,
             undo_window: Duration::from_secs(24 * 3600),
             split_above: 250_000,
-            splits_by_cores: true,
             home_bytes: 8 << 30,
             least_streams: 1,
             balance_interval: Duration::from_secs(5),
-        }
-    }
-}
-
-impl ClusterConfig {
-    /// The points a second below which no shard is split.
-    pub(crate) fn split_floor(&self, env: &Env, catalog: &Catalog) -> u64 {
-        match self.splits_by_cores && catalog.level() >= HOME.level() {
-            true => (self.split_above as f64 * (env.cores() / USABLE_CORES).min(1.0)) as u64,
-            false => self.split_above,
         }
     }
 }

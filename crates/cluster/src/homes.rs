@@ -2,6 +2,8 @@
 //!
 //! Each home makes its own puts and follows the whole catalog, so a cluster costs least with few. But making more takes
 //! flushes and cold starts, which nobody can afford once the load has come. So there are enough for ten times the usual load.
+//!
+//! A small cluster passes no bodies on, so a logger there only logs. Each further one would add its puts and save nothing.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
@@ -13,7 +15,7 @@ use crate::ClusterConfig;
 /// The points a second that one core of a home parses, logs, applies and flushes, with their requests.
 const POINTS_PER_CORE: f64 = 2.5e6;
 /// One task cuts a home's slots and one thread serves its sockets, so more cores than this add little.
-pub(crate) const USABLE_CORES: f64 = 5.0;
+const USABLE_CORES: f64 = 5.0;
 /// The homes can take this many times the usual load, and this many times the highest of late.
 const STEP: f64 = 10.0;
 const OVER_PEAK: f64 = 2.0;
@@ -21,6 +23,9 @@ const OVER_PEAK: f64 = 2.0;
 const BILLED_OVER_PEAK: f64 = 3.0;
 /// An idle cluster is as ready as one with this usual load.
 const LEAST_USUAL: f64 = 3e6;
+/// In a cluster of up to this many nodes all are homes, and the loggers can take between these multiples of the load.
+const SMALL_CLUSTER: usize = 8;
+const SMALL_OVER_LOAD: [f64; 2] = [1.25, 1.6];
 /// With fewer, one failure would hold up most requests.
 const LEAST_HOMES: usize = 3;
 /// The usual load is the lowest in this many rounds.
@@ -31,6 +36,12 @@ const ROUNDS: usize = 12;
 pub(crate) struct Machines {
     pub cores: f64,
     pub is_store_billed: bool,
+}
+
+impl Machines {
+    fn needed_for(self, work: f64) -> usize {
+        (work / POINTS_PER_CORE / self.cores.min(USABLE_CORES)).ceil() as usize
+    }
 }
 
 /// The cluster's load in the last rounds, the newest first, in points a second.
@@ -57,9 +68,7 @@ impl Demand {
         let is_settled = self.work.len() == ROUNDS;
         let usual = self.work.iter().min().filter(|_| is_settled).map_or(0.0, |&it| it as f64);
         let peak = self.work.iter().max().map_or(0.0, |&it| it as f64);
-        let carrying = |work: f64| {
-            ((work / POINTS_PER_CORE / machines.cores.min(USABLE_CORES)).ceil() as usize).max(LEAST_HOMES)
-        };
+        let carrying = |work| machines.needed_for(work).max(LEAST_HOMES);
         let steady = |now: usize, wanted: usize| {
             if is_settled && now > wanted * 3 / 2 { wanted } else { now.max(wanted) }
         };
@@ -80,7 +89,16 @@ impl Demand {
         absences_are_lasting: bool,
     ) -> HomePlan {
         let known = catalog.home_plan().unwrap_or_default();
-        let (homes, loggers) = self.counts(&known, config, machines);
+        let (homes, loggers) = if catalog.roster().len() <= SMALL_CLUSTER {
+            let work = self.work.front().map_or(0.0, |&it| it as f64);
+            let [least, most] =
+                SMALL_OVER_LOAD.map(|it| machines.needed_for(it * work).max(config.least_streams));
+            (SMALL_CLUSTER, (known.loggers as usize).clamp(least, most))
+        } else if catalog.shards().len() == 0 {
+            self.counts(&HomePlan::default(), config, machines)
+        } else {
+            self.counts(&known, config, machines)
+        };
         let mut shards = BTreeMap::<&str, usize>::new();
         catalog.shards().for_each(|shard| *shards.entry(&shard.home).or_default() += 1);
         let ranks: BTreeMap<_, _> = known.names.iter().zip(0..).collect();
@@ -98,7 +116,9 @@ impl Demand {
             false => (1 + u8::from(coordinator == Some(it)), rank(it), Reverse(shards.get(it.as_str()))),
         });
         names.truncate(homes);
-        names.sort_by_key(|it| rank(it));
+        names.sort_by_key(
+            |&it| if coordinator == Some(it) && !is_settled_in(it) { (1, 0) } else { (0, rank(it)) },
+        );
         HomePlan { loggers: loggers.min(names.len()) as u32, names: names.into_iter().cloned().collect() }
     }
 }

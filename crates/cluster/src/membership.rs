@@ -81,13 +81,7 @@ impl Membership {
         let stand_in = StandIn::new(env.clone(), self.clone(), log.clone(), Arc::clone(&loads));
         env.spawn(stand_in.clone().watch());
         let surges = survey::serve(env, &*self.network, shards.clone(), stand_in);
-        env.spawn(survey::tell_of_surges(
-            self.network.clone(),
-            log.clone(),
-            shards,
-            env.clone(),
-            self.config,
-        ));
+        env.spawn(survey::tell_of_surges(self.network.clone(), log.clone(), shards, self.config.split_above));
         env.spawn(Detector::new(env.clone(), self.clone(), log.clone(), me).run());
         env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), loads).run(surges));
     }

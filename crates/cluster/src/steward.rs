@@ -170,10 +170,6 @@ impl Steward {
         }
     }
 
-    fn split_floor(&self) -> u64 {
-        self.node.config.split_floor(&self.env, &self.log.current())
-    }
-
     /// Returns whether the plan had to change.
     async fn choose_homes(&self, absences_are_lasting: bool) -> bool {
         let catalog = self.log.current();
@@ -198,7 +194,7 @@ impl Steward {
         members.rotate_left(first);
         members.truncate(MAX_SURVEYED);
         *turn = first + members.len();
-        let (network, floor) = (&*self.node.network, self.split_floor());
+        let (network, floor) = (&*self.node.network, self.node.config.split_above);
         let reports = join_all(members.iter().map(|it| survey::report(network, it, floor, is_round))).await;
         let answered =
             members.iter().zip(reports).filter_map(|(member, report)| Some((member.incarnation, report?)));
@@ -215,7 +211,7 @@ impl Steward {
     /// The shard is flushed first. Otherwise each piece would read every slot since the last flush from the store.
     async fn split(&self) -> bool {
         let catalog = self.log.current();
-        let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.split_floor());
+        let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.node.config.split_above);
         let any = !splits.is_empty();
         self.flush(&catalog, &splits).await;
         self.commit(splits, "splitting hot shards").await;
@@ -227,13 +223,13 @@ impl Steward {
         let catalog = self.log.current();
         let is_home = |name| catalog.member_named(name).is_some_and(|home| home.state == MemberState::Active);
         if absences_are_lasting || catalog.shards().all(|shard| is_home(&shard.home)) {
-            let merges = Planner::new(&catalog, &self.loads.lock()).merges(self.split_floor());
+            let merges = Planner::new(&catalog, &self.loads.lock()).merges(self.node.config.split_above);
             if !merges.is_empty()
                 && self.move_in_waves(&catalog, merges, "merging shards that have cooled").await
             {
                 return self.loads.lock().inherit(&self.log.current());
             }
-            let moves = Planner::new(&catalog, &self.loads.lock()).balance(self.split_floor());
+            let moves = Planner::new(&catalog, &self.loads.lock()).balance(self.node.config.split_above);
             self.move_in_waves(&catalog, moves, "moving shards to even out load").await;
         }
     }

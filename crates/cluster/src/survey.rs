@@ -14,7 +14,6 @@ use windlass_log::Log;
 use windlass_peer::{Network, Service};
 use windlass_shard::{Samples, ShardLoad, Shards};
 
-use crate::ClusterConfig;
 use crate::loads::{Load, Report};
 use crate::stand_in::StandIn;
 
@@ -97,16 +96,10 @@ impl Answerer {
     }
 }
 
-/// Tells the steward whenever a shard's load has leapt to where it may be split, so that it need not wait for its next round.
-pub(crate) async fn tell_of_surges(
-    network: Arc<dyn Network>,
-    log: Log,
-    shards: Shards,
-    env: Env,
-    config: ClusterConfig,
-) {
+/// Tells the steward whenever a shard's load has leapt to over `floor`, so that it need not wait for its next round.
+pub(crate) async fn tell_of_surges(network: Arc<dyn Network>, log: Log, shards: Shards, floor: u64) {
     loop {
-        shards.surge_above(config.split_floor(&env, &log.current()) as f64).await;
+        shards.surge_above(floor as f64).await;
         let catalog = log.current();
         if let Some(steward) = catalog.members().next() {
             call(&*network, steward, vec![SURGE], SHORT_PATIENCE).await;

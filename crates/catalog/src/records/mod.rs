@@ -189,7 +189,8 @@ registry! {
     80 KEYED_MANIFEST  Format                  "manifests of partitions" => Undo::Rewriting;
     81 PARTITION       Event(Repartition)      "partitions by a tag" => Undo::Rewriting;
 
-    // Homes.
+    // Homes. They gain one planner, credit, and an eighth of the CPU on 150 nodes. They are off since a lowering does not yet
+    // wait for passed bodies, and goodput in overload was lower with them. Turn them on after both. See journal/homes.md.
     82 HOME            Format                  "a home for a partition" => Undo::Waiting;
     83 PASSED_BODIES   Format                  "bodies passed to their home" => Undo::Waiting;
 }

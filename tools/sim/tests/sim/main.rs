@@ -2,6 +2,7 @@
 
 mod copies;
 mod erasing;
+mod homes;
 mod known_bugs;
 mod late;
 mod moves;

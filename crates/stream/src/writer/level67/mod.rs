@@ -159,9 +159,7 @@ impl Writer {
         let ask = async |stream| Some((self.node.ping(catalog, stream, PING_PATIENCE).await?, stream));
         let answers =
             join_all(others.into_iter().take(COMPARED).map(|it| ask(&**it)).collect::<Vec<_>>()).await;
-        // Where all are strained, a move would only add to everybody's work.
-        let with_room = answers.into_iter().flatten().filter(|&(percent, _)| percent < 100);
-        let (percent, lightest) = with_room.min_by_key(|&(percent, _)| percent)?;
+        let (percent, lightest) = answers.into_iter().flatten().min_by_key(|&(percent, _)| percent)?;
         let share = Some(percent as f64 / 100.0 / load).filter(|&share| share < MUCH_LIGHTER)?;
         let shards = tail_of(self.division(catalog).weighed_shards(loads), (1.0 - share) / 2.0);
         let is_newer = lightest.id > self.stream.id;
