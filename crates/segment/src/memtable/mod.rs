@@ -12,7 +12,6 @@
 mod append;
 mod block;
 mod blocks;
-mod marks;
 mod page;
 mod plain;
 mod series;

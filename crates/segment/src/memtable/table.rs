@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use windlass_batch::{Mark, Marks};
 
 use super::Series;
-use super::marks::{Mark, Marks};
 use crate::order::Order;
 use crate::tags::{Probes, pair_hashes};
 
