@@ -5,8 +5,8 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use windlass_base::{ColumnId, Reader, RollupId, Sequence};
-use windlass_batch::Rows;
+use windlass_base::{ColumnId, Reader, RollupId, Sequence, TableId};
+use windlass_batch::{Rows, RowsBuilder, SeriesKey, Value};
 use windlass_fuzz::generate::Generator;
 use windlass_fuzz::shard::{CLUSTER, Shard, open_rollup};
 use windlass_fuzz::{block_on, encoded, scan_all, seed, small_batch};
@@ -16,11 +16,28 @@ use windlass_segment::{Erasures, Plan, RollupRules, Segment, SegmentFormat, Size
 static SOUND: LazyLock<Rows> = LazyLock::new(|| small_batch(&mut Generator::new(1)));
 
 fn format(choice: u8) -> SegmentFormat {
-    if choice & 4 == 0 { SegmentFormat::FIRST } else { SegmentFormat::SECOND }
+    match (choice & 4, choice & 64) {
+        (0, 0) => SegmentFormat::FIRST,
+        (_, 0) => SegmentFormat::SECOND,
+        _ => SegmentFormat::THIRD,
+    }
 }
 
 fn rules(choice: u8) -> Option<RollupRules> {
     (choice & 12 == 12).then(|| open_rollup(RollupId(1), 50_000))
+}
+
+/// Rows that make rosters and folded pages, and for some seeds a tip.
+fn alike_series(seed: u64) -> Rows {
+    let mut rows = RowsBuilder::default();
+    for series in 0..24 {
+        let key = SeriesKey::encode([(ColumnId(0), &*format!("d{series:03}")), (ColumnId(2), "idle")]);
+        for time in 0..if series == 0 && seed.is_multiple_of(5) { 512 } else { 1 + seed as i64 % 3 } {
+            let values = [4, 11, 16, 23].map(|id| (ColumnId(id), Value::Integer(series * time)));
+            rows.push(TableId(1), &key, time * 1000, values);
+        }
+    }
+    rows.finish()
 }
 
 async fn stored(seed: u64) -> Vec<u8> {
@@ -28,6 +45,11 @@ async fn stored(seed: u64) -> Vec<u8> {
     if format(seed as u8) == SegmentFormat::SECOND {
         let sizes = Sizes { segment_bytes: 256 << (seed % 3), piece_bytes: 16, ..Sizes::default() };
         shard.engine = shard.engine.with_sizes(sizes).writing(SegmentFormat::SECOND);
+    }
+    if format(seed as u8) == SegmentFormat::THIRD {
+        let sizes = Sizes { piece_bytes: 128 << (seed % 3), ..Sizes::default() };
+        shard.engine = shard.engine.with_sizes(sizes).writing(SegmentFormat::THIRD);
+        shard.write(alike_series(seed));
     }
     (0..=seed % 3).for_each(|_| shard.write(small_batch(&mut generator)));
     shard.flush().await;
@@ -75,6 +97,6 @@ async fn check(input: &[u8]) -> Option<()> {
     shard.merge(&Plan { inputs: (0..shard.segments.len()).collect(), anchor: 0 }).await.ok()
 }
 
-libfuzzer_sys::fuzz_target!(init: seed((0..64).map(|seed| block_on(stored(seed)))), |input: &[u8]| {
+libfuzzer_sys::fuzz_target!(init: seed((0..128).map(|seed| block_on(stored(seed)))), |input: &[u8]| {
     block_on(check(input));
 });

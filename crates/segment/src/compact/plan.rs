@@ -256,6 +256,8 @@ pub(super) fn late_cut(sets: &[&Set], segment_bytes: usize) -> Option<i64> {
         let (before, after) = (cut.abs_diff(earliest) as f64, latest.abs_diff(cut) as f64 + 1.0);
         timely >= segment_bytes as u64 / 2
             && before > after
+            // One reading of many series takes no time, and would make all earlier ones seem thin.
+            && (latest > cut || !sets.iter().any(|set| set.is_sparse()))
             && (total - timely) as f64 / before * LATE_THINNESS < timely as f64 / after
     };
     sets.iter().map(|set| set.bulk.min).filter(parts_well).min()

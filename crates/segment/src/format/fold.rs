@@ -21,7 +21,7 @@ use crate::codec::{integers, run};
 pub const MARK: u8 = 0;
 /// Folding gains nothing on fewer runs than this, and too little on longer ones.
 const MIN_RUNS: usize = 6;
-const MAX_MEAN_RUN_BYTES: usize = 64;
+const MAX_MEAN_RUN_BYTES: usize = 32;
 const MAX_HEAD_BYTES: usize = 64;
 
 /// Which numbers follow a head.
@@ -68,7 +68,7 @@ impl Folder {
         let start = out.len();
         if runs >= MIN_RUNS && page.len() <= runs * MAX_MEAN_RUN_BYTES {
             // A run that was copied may be malformed. And unfolding takes time, so it must gain something.
-            if self.fold(page, kind, out).is_ok() && out.len() - start < page.len() - page.len() / 16 {
+            if self.fold(page, kind, out).is_ok() && out.len() - start < page.len() - page.len() / 8 {
                 return;
             }
         }

@@ -208,7 +208,7 @@ fn sparse_sets_merge_beyond_the_usual_size_and_sooner_if_their_series_recur() {
         format: windlass_segment::SegmentFormat::THIRD,
         series,
         points: series * readings * 3,
-        ..summary(set, series * (11 + 3 * readings), TimeRange::at(set as i64))
+        ..summary(set, series * (11 + 3 * readings), TimeRange::at(set as i64 * 900_000_000_000))
     };
     let in_parts = |sets: &[(u64, u64)]| -> Vec<_> {
         let part =
