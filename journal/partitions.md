@@ -47,6 +47,19 @@ from a quarter of the load that splits it, when a change costs almost nothing.
 | A model of manifests: 60 histories of 60 writes, flushes, deletions, splits, merges and changes of order | Each series shows its last write after every step |
 | `windlass-sim --seed 81000000000 --count 500`: changes of order amid kills, pauses and cuts, and after a raise with no fault | No violation in 98,584 writes and 47,163 queries |
 
+## Figures
+
+Each is one run of a debug build on a crowded machine, so only the counts mean anything.
+
+| What | By hash, or before | Now |
+|---|---|---|
+| Scans for a device's query on 6 nodes (`tests/clients/time_partitions.py`). The database picked `device` by itself under load, and no request failed | 3.67, with up to 5 shards | 1.02, with 67 |
+| A cold sum of one field of 800 million points, before and after a split over 6 nodes. The gain is that of the segments in the order of places | 82 and 494 MB, on 0.6.0 | 74 and 77 MB |
+| 30 million meters on three nodes, one reading each | One node, on 0.6.0 | 14 shards: 211, 152 and 132 MB a node. The load's rate alone would also have caused a split |
+
+**A mistake.** Those 67 shards took 1.6 times the CPU a query that the 5 had. Scans counted towards a shard's load, but not towards the member's share that it is compared with, so a database with many
+queries and few writes was split far too finely. Both now count them. That has not been measured again.
+
 ## The way back
 
 It is not built. A lowering must do this, and each step exists by itself:

@@ -29,7 +29,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(3600);
 
 /// The owner of a database's first shard looks after the whole database, if that was ever split.
 pub(crate) async fn run(owner: Arc<Owner>, shard: Arc<Shard>) {
-    if shard.range.start != Position::MIN || shard.ancestors.is_empty() {
+    if shard.range.start != Position::first(shard.order.id()) || shard.ancestors.is_empty() {
         return;
     }
     loop {

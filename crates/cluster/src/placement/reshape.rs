@@ -88,7 +88,9 @@ impl Planner<'_> {
 
     /// The load above which a shard is split: `floor`, or most of one member's share if that is more.
     fn split_limit(&self, floor: u64) -> u64 {
-        floor.max(self.loads.total_points_per_second() / self.members.len().max(1) as u64 * 2 / 3).max(1)
+        let scans = self.catalog.shards().filter_map(|it| Some(narrow_scans(it, self.loads.of(it)?).0));
+        let work = self.loads.total_points_per_second() + scans.sum::<u64>();
+        floor.max(work / self.members.len().max(1) as u64 * 2 / 3).max(1)
     }
 
     /// Splits each shard that is over a limit into pieces of at most three quarters of it, all at once.
