@@ -53,6 +53,7 @@ Only what is chosen was built, unless it says otherwise.
 - The points beside a range still cost two scans, so short courses of many devices stay slower than in 0.6.0.
 - Current values decode a page for each field of each device, and JSON is written on one thread.
 - Half of Parquet's time is the library's dictionary of floats, which misses the cache when they seldom repeat.
+- No wall time was taken on an idle machine, so the gain from encoding columns side by side is not measured. Nor is that from sizing a join by its smaller side.
 
 ## The way back
 

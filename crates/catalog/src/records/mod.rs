@@ -167,7 +167,8 @@ registry! {
     71 FOLLOWERS       Format                  "a follower" => Undo::Waiting;
     72 QUERY_ROLE      Setting                 "a query node" => Undo::Clearing("stopping that node");
 
-    // Queries.
+    // Queries. Owners group by fields and keep sets, sketches and pieces, which saves over half of their CPU and moves
+    // no rows. It is off until the level can fall below it; turn it on with that. See journal/pushed-scans.md.
     73 PUSHED_SCANS    Format                  "more work in a scan" => Undo::Waiting;
 
     // Assets and views. They gain `CREATE TABLE` and `CREATE VIEW`, and are off only because they follow LOWER. Finish them
