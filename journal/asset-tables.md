@@ -39,7 +39,21 @@ and that such an entry counts as a change of topology, so queries in flight begi
 
 ## Figures
 
-`tests/clients/time_assets.py` measures them.
+These are from one run of `tests/clients/time_assets.py`, on three nodes of a **debug** build, on 27 cores with a load average over 40. They show
+how the costs grow, and no more: the small table's are mostly noise. An optimised build has not been timed.
+
+| Median, and worst, in ms | 1,000 rows | 1,000,000 rows |
+|---|---|---|
+| Loading shuffled CSV, once | 610 | 15,822 |
+| A sum, cold | 53, 84 | 395, 533 |
+| A sum, cached | 8, 139 | 7, 12 |
+| Reading one row by its key | 9, 20 | 6, 14 |
+| Updating one row | 43, 450 | 18, 35 |
+| Inserting one row | 35, 117 | 14, 27 |
+| Updating every row | 48, 73 | 1,501, 1,758 |
+
+A device's sum took 2.7 ms from its table, 13 ms through a view and 12 ms from another database. `INSERT … SELECT` of a million rows of time series took 2.8 s.
+Six clients that changed one row through three nodes got 20 statements a second, and the slowest waited 979 ms. The device's sum took 2.8 ms beside them.
 
 ## The way back
 
