@@ -85,6 +85,32 @@ from 0.89 to 0.95 million points per CPU-second (one run each). Of those 1,040 n
 
 So 600 ns lie outside what series numbers can touch, except through fewer bytes. Three times as fast is 370 ns, which design A would not have reached either.
 
+### Against the aims
+
+On an idle 32-core machine, in turn, with `--lines 15000000` and every count and sum right. The new build has **every** unfinished format on: homes, partitions and the third segment format too.
+
+| Million points per CPU-second, flushed and compacted | 0.6.0 | New | Ratio of medians | Aim |
+|---|---|---|---|---|
+| One field | 1.02, 0.75, 1.07 | 1.57, 1.58, 1.65 | 1.5 | 3 |
+| Two fields | 1.78, 1.76, 1.85 | 2.72, 2.92, 2.96 | 1.6 | 3 |
+| TSBS | 5.70, 5.58, 5.69 | 4.12, 4.22, 4.48 | **0.74** | 2.2 |
+| 50 fields | 8.55, 8.49, 8.93 | 7.82, 6.73, 8.32 | **0.91** | 1.4 |
+
+All four are missed, and two are worse than before. **The cause of that is not known.** The hot loop shows no such loss, but it has no splits, no requests that overtake
+one another, and writes the second segment format. One cost is this design's: a numbered frame has no span of hashes, so each piece of a split shard unpacks all of it. That was
+a few percent in a profile of a debug build. The next step is the same benchmark held at levels 67, 77 and 78, which also tells whether the default build has lost anything.
+
+### A flood of unique tags
+
+Six senders flooded one database for 30 s, on three nodes of 512 MiB, while another wrote and counted. One run each, of debug builds.
+
+| | Series taken | Peak memory of a node | The other's failures | Its p99, ms: writes; queries |
+|---|---|---|---|---|
+| 0.6.0 | 3.4 million | 297 MiB | 0 | 346; 68 |
+| New, with every unfinished format | 9.3 million | 321 MiB | 0 | 388; 1,631 |
+
+In calm both were under 40 ms. So memory is bounded, but **a flood still slows other databases,** and their queries more than before, when it stayed on one node.
+
 ## The way back
 
 Row 77 is undone by waiting. Receivers and writers pick the form from the catalog for each batch, so they go back to the first once told of the lowering. The level may fall
