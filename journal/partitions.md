@@ -57,7 +57,8 @@ Each is one run of a debug build on a crowded machine, so only the counts mean a
 | A cold sum of one field of 800 million points, before and after a split over 6 nodes. The gain is that of the segments in the order of places | 82 and 494 MB, on 0.6.0 | 74 and 77 MB |
 | 30 million meters on three nodes, one reading each | One node, on 0.6.0 | 14 shards: 211, 152 and 132 MB a node. The load's rate alone would also have caused a split |
 
-**A mistake.** Those 67 shards took 1.6 times the CPU a query that the 5 had. Scans counted towards a shard's load, but not towards the member's share that it is compared with, so a database with many
+**A mistake.** Those 67 shards took 1.6 times the CPU a query that the 5 had. On an idle machine, three optimised runs went from 7.7 to 10.9 scans a query to 1.0, but to 96 shards, and from 2.6 to 2.8 ms of CPU
+to 5.0 to 7.0, writes included. Scans counted towards a shard's load, but not towards the member's share that it is compared with, so a database with many
 queries and few writes was split far too finely. Both now count them. That has not been measured again.
 
 ## The way back
