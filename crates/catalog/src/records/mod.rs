@@ -175,9 +175,11 @@ registry! {
     // with it. See journal/asset-tables.md and journal/views-and-other-databases.md.
     74 ASSET_TABLE     Setting                 "a table without time" => Undo::Clearing("DROP TABLE");
     75 VIEW            Setting                 "a view" => Undo::Clearing("DROP VIEW");
+    // Reserved: nothing writes it yet.
     76 ROLLUP_FORMULA  Format                  "a rollup with a condition or a formula" => Undo::Waiting;
 
-    // Series numbers.
+    // Series numbers. Narrow lines that come in order take half the bytes. Turn it on once a lowering waits for such
+    // slots to pass. See journal/series-numbers.md.
     77 NUMBERED_ROWS   Format                  "rows under series numbers" => Undo::Waiting;
 
     // Segments. Millions of series take a third of the space and bounded memory, and a split shard reads only its own run.
