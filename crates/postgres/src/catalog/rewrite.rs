@@ -239,6 +239,12 @@ impl VisitorMut for Rewriter {
         {
             *expr = shape::array_of(rows);
         }
+        // Two minus signs would be printed as a comment.
+        if let Expr::UnaryOp { expr: operand, .. } = expr
+            && matches!(**operand, Expr::UnaryOp { .. })
+        {
+            **operand = Expr::Nested(operand.clone());
+        }
         if self.is_of_catalog {
             prune::expr(expr);
             shape::mend_lookup(expr);

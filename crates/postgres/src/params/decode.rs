@@ -85,7 +85,12 @@ fn from_text(text: &str, scalar: Scalar) -> Option<Param> {
         // JDBC adds its zone.
         Scalar::Date => Param::Typed(trimmed.split(' ').next()?.into(), ParamType::Date),
         Scalar::Time => Param::Typed(trimmed.into(), ParamType::TimeOfDay),
-        Scalar::Timestamp | Scalar::Timestamptz => time(trimmed.into(), scalar),
+        // JDBC adds its zone to a `LocalDateTime` too, knowing that PostgreSQL passes over it.
+        Scalar::Timestamp => {
+            let offset = trimmed.find(':').and_then(|at| Some(at + trimmed[at..].find(['+', '-'])?));
+            time(trimmed[..offset.unwrap_or(trimmed.len())].trim_end().into(), scalar)
+        }
+        Scalar::Timestamptz => time(trimmed.into(), scalar),
         Scalar::Interval => Param::Typed(
             trimmed.split(' ').map(clock_in_units).collect::<Vec<_>>().join(" "),
             ParamType::Interval,

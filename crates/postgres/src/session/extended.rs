@@ -15,7 +15,7 @@ use crate::command::Command;
 use crate::error::{Error, Result};
 use crate::params::{Bound, declared, infer};
 use crate::rows::{Columns, Rows};
-use crate::types::{Formats, Type};
+use crate::types::{Formats, Scalar, Type};
 use crate::wire::reserve;
 
 /// About what a statement or a portal takes besides its text.
@@ -29,6 +29,8 @@ pub(super) struct Prepared {
     sql: String,
     command: Option<Command>,
     types: Mutex<Vec<Option<Type>>>,
+    /// Its client listed the types, if only as unknown.
+    has_listed_types: bool,
     pub told: Mutex<Option<Told>>,
     _kept: Option<Kept>,
 }
@@ -65,7 +67,14 @@ impl Portal {
 impl Prepared {
     fn new(sql: String, oids: &[u32], kept: Option<Kept>) -> Result<Arc<Self>> {
         let (command, types) = (Command::of(&sql)?, declared(&sql, oids)?.into());
-        Ok(Arc::new(Self { sql, command, types, told: Mutex::default(), _kept: kept }))
+        Ok(Arc::new(Self {
+            sql,
+            command,
+            types,
+            has_listed_types: !oids.is_empty(),
+            told: Mutex::default(),
+            _kept: kept,
+        }))
     }
 }
 
@@ -157,7 +166,13 @@ impl Session<'_> {
     async fn describe_statement(&mut self, statement: &Prepared) -> Result<Option<Arc<Columns>>> {
         self.check(statement.command.as_ref())?;
         let declared = statement.types.lock().clone();
-        let types = infer(&self.reading, &self.settings.database, &statement.sql, &declared).await?;
+        let mut types = infer(&self.reading, &self.settings.database, &statement.sql, &declared).await?;
+        // JDBC leaves an instant's type open, and sends it with an offset. That must count after this as it did before.
+        for (kind, _) in types.iter_mut().zip(declared).filter(|it| it.1.is_none()) {
+            if statement.has_listed_types && kind.scalar == Scalar::Timestamp {
+                kind.scalar = Scalar::Timestamptz;
+            }
+        }
         let columns = match &statement.command {
             Some(command) => self.columns_of(command)?,
             None => {
