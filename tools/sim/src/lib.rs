@@ -26,7 +26,7 @@ use std::time::Duration;
 pub use client::select;
 pub use cluster::{Instance, NEW_LEVEL, OLD_LEVEL, Sim};
 pub use faults::LONG_PAUSE;
-pub use scenario::{FIRST_FOLLOWED_SEED, FIRST_PARTITIONED_SEED};
+pub use scenario::{FIRST_FOLLOWED_SEED, FIRST_HOMED_SEED, FIRST_PARTITIONED_SEED};
 use tokio::runtime::{Builder, RngSeed};
 
 /// A script that has not ended by then is waiting for something that will never happen.

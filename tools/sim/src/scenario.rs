@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
 use windlass_blob::Backend;
-use windlass_catalog::records::{PARTITION, QUERY_ROLE};
+use windlass_catalog::records::{PARTITION, PASSED_BODIES, QUERY_ROLE};
 use windlass_catalog::{Change, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
 use windlass_stream::slot::SlotId;
@@ -52,6 +52,9 @@ const PARTITIONED_SEEDS: std::ops::Range<u64> =
 pub const FIRST_FOLLOWED_SEED: u64 = 72_000_000_000;
 const FOLLOWED_SEEDS: std::ops::Range<u64> = FIRST_FOLLOWED_SEED..FIRST_FOLLOWED_SEED + FIRST_DENSE_SEED;
 
+/// From this seed on, the newest binary has homes, and half of the clusters are large enough to pass bodies to them.
+pub const FIRST_HOMED_SEED: u64 = 83_000_000_000;
+
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
@@ -60,12 +63,17 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     if is_followed {
         sim.use_query_nodes();
     }
-    let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || is_followed && seed % 8 == 7;
-    let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && !is_followed;
+    let is_homed = (FIRST_HOMED_SEED..FIRST_HOMED_SEED + FIRST_DENSE_SEED).contains(&seed);
+    if is_homed {
+        sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);
+    }
+    let later_level = is_followed.then_some(QUERY_ROLE.level()).or(is_homed.then_some(PASSED_BODIES.level()));
+    let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || later_level.is_some() && seed % 8 == 7;
+    let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && later_level.is_none();
     let shape = Shape {
-        level: if is_followed { QUERY_ROLE.level() } else { SUPPORTED_LEVEL },
-        new_level: if is_followed { QUERY_ROLE.level() } else { NEW_LEVEL },
-        is_crowded: world.chance(if is_dense { 0.5 } else { 0.12 }),
+        level: later_level.unwrap_or(SUPPORTED_LEVEL),
+        new_level: later_level.unwrap_or(NEW_LEVEL),
+        is_crowded: world.chance(if is_dense || is_homed { 0.5 } else { 0.12 }),
         packs: world.chance(if is_dense { 0.6 } else { 0.15 }),
         tiering: match world.chance(if is_dense { 0.7 } else { 0.4 }) {
             true => world.pick(&[Tiering::Always, Tiering::Later]),
@@ -180,7 +188,7 @@ async fn storm(sim: &Sim, shape: Shape, is_partitioned: bool) {
     }
     let (size, is_amid_a_roll) = (world.pick(&[1, 2, 3, 3, 3, 4, 5]), world.chance(0.35));
     let [level, new_level] =
-        if is_partitioned { [PARTITION.level(); 2] } else { [shape.level, shape.new_level] };
+        if is_partitioned { [PARTITION.level().max(shape.level); 2] } else { [shape.level, shape.new_level] };
     shape.start(sim, size, if is_amid_a_roll { OLD_LEVEL } else { level }).await;
     if is_amid_a_roll {
         // Most nodes have the new binary, so that a raise may come at any time.

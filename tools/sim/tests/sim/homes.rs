@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use windlass_catalog::records::PASSED_BODIES;
 use windlass_catalog::{Catalog, Change, Shard};
 use windlass_sim::history::{Place, Table};
-use windlass_sim::{OLD_LEVEL, Sim};
+use windlass_sim::{FIRST_HOMED_SEED, OLD_LEVEL, Sim, run_seed};
 
 use crate::{SAVED, play};
 
@@ -65,4 +65,11 @@ fn a_raise_gathers_shards_on_homes_and_a_spare_stands_in_for_one_that_is_away() 
         assert_eq!(generations(), before, "nothing moves in a calm cluster");
         assert!(sim.catalog().streams().len() <= 4, "the streams that were left are closed");
     });
+}
+
+#[test]
+fn random_runs_with_homes_keep_every_promise() {
+    for seed in FIRST_HOMED_SEED..FIRST_HOMED_SEED + 32 {
+        assert_eq!(run_seed(seed).violations, [""; 0], "seed {seed}");
+    }
 }
