@@ -74,6 +74,8 @@ progress are halved while over a tenth of live writes are slow. Equal shares for
 | Live write p50; p99, ms | 7,537; 28,836 | 31; 354 |
 | Million points saved a second | 8.0 | 14.4 |
 
+At first every body that had to give way made room for the next to be read. A loader with many large bodies then filled the queue and got 503, where it used to wait. Now only a database that has live rows too is read ahead.
+
 The gate of 250 ms is still missed. Each database may always run one write of backlog at each node, which is the likely floor.
 
 ## The way back

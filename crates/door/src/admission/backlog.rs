@@ -73,6 +73,11 @@ impl Backlog {
         false
     }
 
+    /// Whether a database has lately been sent rows that were no backlog.
+    pub fn is_live(&self, key: Key) -> bool {
+        self.0.lock().freshest.get(&key).is_some_and(|(_, at)| at.elapsed() < FRESHEST_REMEMBERED)
+    }
+
     /// `None` if too much is waiting already.
     pub async fn pass(&self, key: Key, bytes: usize) -> Option<Pass> {
         let (wake, woken) = oneshot::channel();

@@ -179,7 +179,10 @@ impl Ticket<'_> {
         self.pass = match pass.as_mut().now_or_never() {
             Some(pass) => pass,
             None => {
-                self.admission.leave_lobby(self.key, self.in_lobby.take());
+                // Live bodies may wait behind this one. If none do, the others are better left in their sockets.
+                if backlog.is_live(self.key) {
+                    self.admission.leave_lobby(self.key, self.in_lobby.take());
+                }
                 let pass = timeout(LONGEST_WAIT.saturating_sub(self.waited), pass).await;
                 self.waited += began.elapsed();
                 pass.ok().flatten()

@@ -200,3 +200,16 @@ async fn live_rows_go_before_their_own_databases_backlog() {
     assert!(saved(&backlog) > 20 * 70, "it gets most of the 80 a second that are left: {}", saved(&backlog));
     cluster.assert_idle();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_loader_that_gives_way_to_another_database_waits_unread_and_is_not_refused() {
+    let cluster = Cluster::new(100 * MEGABYTE, Duration::from_millis(5));
+    let load = async |_| {
+        for _ in 0..10 {
+            assert!(cluster.write_aged("archive", 8 * MEGABYTE, 86_400 * SECOND).await.is_ok());
+        }
+    };
+    let (live, _) = tokio::join!(cluster.offer("grid", 1000, 100), join_all((0..16).map(load)));
+    assert_eq!(saved(&live), live.len());
+    cluster.assert_idle();
+}
