@@ -114,7 +114,10 @@ impl<'a> Planner<'a> {
         let (loads, mean) = (self.loads, self.mean_strain());
         let tolerated = hot.saturating_mul(5).clamp(mean * 3 / 20, mean * 2 / 5);
         let mut movable = Movable::new();
-        for shard in self.catalog.shards().filter(|shard| self.has_active_owner(shard)) {
+        let has_homes = self.catalog.home_plan().is_some();
+        let may_move =
+            |shard: &&Arc<Shard>| self.has_active_owner(shard) && !(has_homes && self.may_await_merge(shard));
+        for shard in self.catalog.shards().filter(may_move) {
             movable.entry(shard.owner.expect("it has an owner")).or_default().push(shard);
         }
         let mut moves = Vec::new();
@@ -147,6 +150,14 @@ impl<'a> Planner<'a> {
             }
         }
         moves
+    }
+
+    /// Whether a shard that is no longer new has lately joined another of its database here, as those do that are to merge.
+    fn may_await_merge(&self, shard: &Shard) -> bool {
+        let all = self.catalog.database(shard.database).map_or(&[][..], |it| it.shards());
+        let here = || all.iter().filter(|it| it.owner == shard.owner && self.loads.recent_peak(it).is_some());
+        here().any(|it| it.id == shard.id)
+            && here().any(|it| self.catalog.route(it) != self.catalog.route(shard))
     }
 
     /// For a member whose shards are all too large to give away: its smallest, against smaller ones of another member.

@@ -19,7 +19,7 @@ use windlass_catalog::{Catalog, Change, Member, MemberState};
 use windlass_log::Log;
 
 use crate::homes::{Demand, Machines};
-use crate::loads::{Loads, SETTLING_ROUNDS};
+use crate::loads::{Load, Loads, SETTLING_ROUNDS};
 use crate::placement::Planner;
 use crate::stand_in::Rest;
 use crate::upgrade::raise_after_soak;
@@ -200,9 +200,7 @@ impl Steward {
             members.iter().zip(reports).filter_map(|(member, report)| Some((member.incarnation, report?)));
         let mut loads = self.loads.lock();
         loads.absorb(&catalog, answered.collect(), is_round);
-        let work = catalog.shards().map(|shard| loads.weight(shard)).sum();
-        let stored = catalog.shards().filter_map(|shard| Some(loads.of(shard)?.stored_bytes));
-        self.demand.lock().note(work, stored.fold(0, u64::saturating_add), is_round);
+        self.demand.lock().note(loads.total(Load::work), loads.total(|it| it.stored_bytes), is_round);
     }
 
     /// Returns whether any shard was too hot. This does not wait for absent nodes: the shard may be the reason

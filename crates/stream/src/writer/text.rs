@@ -32,7 +32,7 @@ impl Writer {
         let Some(judge) = judge else { return verdict.await.ok() };
         let parse = async {
             // Before any work is spent on it. Only the rows can tell whether they are for a shard that is damaged.
-            if self.holds_back(append.database, [ShardRange::ALL].into_iter()) == Some(Cause::Overloaded) {
+            if self.is_behind_with(append.database) {
                 return Err(Cause::Overloaded);
             }
             self.node.parser.get().ok_or(Cause::Stale)?(append.database, append.stamp, text).await
@@ -51,5 +51,11 @@ impl Writer {
             on_saved();
         }
         Some(verdict)
+    }
+
+    fn is_behind_with(&self, database: DatabaseId) -> bool {
+        let catalog = self.node.log.current();
+        let ranges = catalog.database(database).into_iter().flat_map(|it| it.shards()).map(|it| it.range);
+        self.holds_back(database, ranges) == Some(Cause::Overloaded)
     }
 }
