@@ -78,6 +78,21 @@ At first every body that had to give way made room for the next to be read. A lo
 
 The gate of 250 ms is still missed. Each database may always run one write of backlog at each node, which is the likely floor.
 
+## Against 0.6.0, and what is open
+
+Commit `4cc4a9e`, which has few loggers in a small cluster, then ran in turn with 0.6.0, three times each, with all the new formats on. **It was worse in the catch-up:** 7.2 to 8.0 million points a second,
+against 14.9 to 17.8. In the first pair 68,790 attempts failed against 5,627, and the mix through a roll took 2.30 cores against 2.00. So the good figure above did not hold. The two differ in the number of loggers, in a warm-up of 5 s for 15,
+and in other commits. The first suspect is that one logger now meets the step, and more come only with the next survey. Try `--streams 3`. Giving way has not been measured at level 67.
+
+`windlass-check` ran twice, on a debug build and a crowded machine, with kills, pauses and cuts.
+
+| Run | Result |
+|---|---|
+| 9 nodes, rolled from 0.6.0 and raised, seed 347185958 | No violation |
+| 10 nodes, `--split-above=500 --balance-interval=2s`, seed 342498582 | **Not every node served 45 s after a paused writer woke.** Nothing was lost or wrong in the history, but the run ended before its audit |
+
+In that run streams were sealed 23 times in 80 s while shards were split and moved, and the checker itself stood still for over a second. It looks like overload that feeds itself, but the cause is not established.
+
 ## The way back
 
 Nothing stored changes. Once the level is below 82 the plan is not read, writers go back to dividing, and the steward spreads shards over all members by its usual balancing. A lowering must only wait out
