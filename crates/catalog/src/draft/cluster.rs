@@ -127,8 +127,7 @@ impl Draft<'_> {
         let ids = (self.catalog.next.shard.0..).map(ShardId);
         let record = Reshard {
             parents: shards.iter().map(|shard| shard.id).collect(),
-            // A manifest that is being copied may still list their segments.
-            forgotten: if self.catalog.is_being_copied() { Vec::new() } else { forgotten.to_vec() },
+            forgotten: self.may_forget(forgotten),
             children: children
                 .iter()
                 .zip(ids)

@@ -37,7 +37,7 @@ impl Draft<'_> {
             (self.streams_after(&streams, children), (self.catalog.next.shard.0..).map(ShardId));
         let child = |((&(start, owner), stream), id)| ((start, stream), Child { id, owner });
         let children = children.iter().zip(streams).zip(ids).map(child).collect();
-        let record = Repartition { groups: groups.to_vec(), forgotten: forgotten.to_vec(), children };
+        let record = Repartition { groups: groups.to_vec(), forgotten: self.may_forget(forgotten), children };
         self.write(Scope::Database(database), &record);
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The rules for [pins](crate::pin).
 
 use imbl::ordmap::DiffItem;
-use windlass_base::obeys;
+use windlass_base::{ShardId, obeys};
 
 use super::{Draft, Step};
 use crate::records::{MANIFESTED, PIN, PROGRESS};
@@ -38,6 +38,11 @@ impl Draft<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// None of these ancestors while a manifest that is being copied may list their segments.
+    pub(super) fn may_forget(&self, ancestors: &[ShardId]) -> Vec<ShardId> {
+        if self.catalog.is_being_copied() { Vec::new() } else { ancestors.to_vec() }
     }
 
     fn check_new_pin(&self, record: &Record) -> Step {
