@@ -22,13 +22,17 @@ const IDLE: Duration = Duration::from_secs(120);
 const IDLE_WHEN_SHORT: Duration = Duration::from_secs(5);
 /// How long the shard's scans are declined after its follower has given up.
 const REST: Duration = Duration::from_secs(3);
+/// Each try at a shard that does not fit costs its writer a whole memtable.
+const REST_WHEN_FULL: Duration = Duration::from_secs(60);
 
 pub(super) async fn run(owner: Arc<Owner>, follower: Arc<Follower>) {
     let Err(why) = follow(&owner, &follower).await;
     tracing::debug!(shard = %follower.shard.id, %why, "a shard is no longer followed");
     follower.replace(&owner, State::Closed(why.clone()));
-    if why != Declined::Idle {
-        sleep(REST).await;
+    match why {
+        Declined::Idle => {}
+        Declined::Full => sleep(REST_WHEN_FULL).await,
+        _ => sleep(REST).await,
     }
     owner.followers.by_shard.write().remove(&follower.shard.id);
 }

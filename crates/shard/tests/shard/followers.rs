@@ -220,3 +220,18 @@ async fn a_heavy_scan_leaves_its_owner_in_parts_that_count_each_row_once() {
     let pins = |node: &Node| node.log.current().pins_of(node.id()).count();
     assert_eq!(([&it.follower, &other].map(pins), followed(cluster)), ([1, 1], 2));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_without_room_leaves_the_scans_to_the_owner_and_does_not_keep_trying() {
+    let mut cluster = Cluster::at(QUERY_ROLE.level(), Config::default()).await;
+    let table = cluster.table("db", &cluster.node("a").await).await;
+    cluster.config.unflushed_bytes = 1;
+    let small = cluster.node("query").await;
+    for time in 0..30 {
+        cluster.write(table, &[(1, time, 1)]).await;
+        let frames = reader(&small).begin().await.unwrap().scan(table.database, scan(table)).await.unwrap();
+        assert_eq!(points(frames).await.unwrap().len(), time as usize + 1);
+        pass(1).await;
+    }
+    assert_eq!(small.link.count("get shard/"), 1);
+}
