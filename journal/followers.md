@@ -25,6 +25,25 @@ Only the option in bold was built.
 
 Pins are left out of the catalog's topology. Otherwise each new follower would make every running query start again.
 
+## First figures
+
+`tools/load/readers.py`, in runs of 5 to 10 s, on 27 cores at a load average of 60 to 96. **The machine was too crowded to judge either target by wall time.** No answer was wrong.
+
+| `hot`: queries a second | 1 node | 6 nodes | Ratio | The busiest node's share of the CPU |
+|---|---|---|---|---|
+| 0.6.0 | 1,895; 1,879 | 3,315; 6,885 | 1.75; 3.66 | 32%; 32% |
+| With followers | 1,608; 2,075; 2,343 | 7,939; 5,362; 5,675 | 4.94; 2.58; 2.42 | 21%; 24%; 23% |
+
+An even share is 17%. No node of the six got over 0.73 of its core, so the target of 4.5 needs an idle machine. The writes' p99 on six nodes was 289 to 550 ms with followers, and 86 to 139 ms
+on 0.6.0; that is unexplained. Waking together the scans that one catch-up has served is in these figures, and was not measured by itself.
+
+| `analysts`: cores, one run each | Their three nodes | The other three | Analyses a second |
+|---|---|---|---|
+| 0.6.0 | 0.74 | 0.76 | 34 |
+| Query nodes | 1.04, and 0.07 in calm | 0.27, and 0.28 in calm | 27 |
+
+So their CPU stays on the query nodes. The p99 of writes and dashboards was ten times that of calm in that run, while the machine's load tripled. It must be measured again.
+
 ## Shared scans
 
 From level 71 a long aggregate is handed back with the times at which to cut it, and the asker gives the parts to followers. Nothing is flushed for it. `Request::Help`, `share::frames`

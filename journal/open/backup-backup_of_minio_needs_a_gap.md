@@ -9,4 +9,5 @@ a join during a look may free objects that the copied manifests need.
 |---|---|
 | Ending the copied log before the first such entry, and the WAL before the first slot that is stamped later | A manifest that was flushed after that entry names it. With many shards some manifest always is |
 | Copying again the manifests that a trim has passed | They name later entries, which hold the next trims. It ends only in the same gap |
-| A note that holds trims, splits and retirements back during a backup | It would close this. But `backup` would have to write to the catalog, every node would have to obey, and the note would have to lapse when a backup dies |
+
+[Pins](../pins.md) close it from level 70 on: the script holds on a build with unfinished formats. It stays open until that level is the default.

@@ -31,6 +31,7 @@ impl ExternalS3 {
 pub struct Options {
     pub binary: PathBuf,
     pub nodes: u16,
+    pub query_nodes: u16,
     /// How many nodes will be added later, if more than a few, so that their ports are reserved too.
     pub later_nodes: u16,
     pub store_nodes: u16,
@@ -54,6 +55,7 @@ impl Options {
         Self {
             binary: binary.into(),
             nodes: 3,
+            query_nodes: 0,
             later_nodes: 0,
             store_nodes: 3,
             dir: None,
@@ -81,6 +83,10 @@ impl Options {
         up.set_flag("--dir", dir.display());
         up.set_flag("--port", port);
         up.set_flag("--nodes", self.nodes);
+        // Earlier releases lack the flag.
+        if self.query_nodes > 0 {
+            up.set_flag("--query-nodes", self.query_nodes);
+        }
         if let Some(s3) = &self.s3 {
             up.set_flag("--store", &s3.url);
             up.set_flag("--store-bucket", &s3.bucket);

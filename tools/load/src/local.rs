@@ -23,6 +23,9 @@ pub struct ClusterArgs {
     pub binary: Option<PathBuf>,
     #[arg(long, default_value_t = 6)]
     pub nodes: u16,
+    /// Query nodes to start as well
+    #[arg(long, default_value_t = 0)]
+    pub query_nodes: u16,
     #[arg(long, default_value_t = 3)]
     pub store_nodes: u16,
     /// Where data and logs are kept [default: a temporary folder that is deleted]
@@ -49,6 +52,7 @@ impl ClusterArgs {
         Self {
             binary,
             nodes,
+            query_nodes: 0,
             store_nodes: 3,
             dir: None,
             port: None,
@@ -72,6 +76,7 @@ impl ClusterArgs {
         };
         let options = Options {
             nodes: self.nodes,
+            query_nodes: self.query_nodes,
             store_nodes: self.store_nodes,
             dir: self.dir.clone(),
             port: self.port,
