@@ -105,6 +105,13 @@ impl Log {
             "a log joins under one name"
         );
         if replica.config.query_node {
+            let (needed, supported) = (windlass_catalog::records::QUERY_ROLE.level(), replica.config.level);
+            if supported < needed {
+                let why = format!(
+                    "a query node needs feature level {needed}, but this binary supports {supported}"
+                );
+                return Err(CommitError::Refused(Refusal::Invalid(why)));
+            }
             // An older coordinator would not say why it refuses.
             Intent::from(Change::query_role(name))
                 .check_level(&self.current())
