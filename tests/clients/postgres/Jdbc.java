@@ -17,7 +17,8 @@ class Jdbc {
             connection.setAutoCommit(false);
             connection.setReadOnly(true);
             PreparedStatement query = connection.prepareStatement(
-                "SELECT kw, time, brake FROM turbine WHERE id = ? AND time >= ? AND time < ? AND kw > ? ORDER BY time");
+                "SELECT kw, time, brake FROM turbine WHERE id = ? AND time >= ? AND time < ? AND kw > ?"
+                    + " AND time <= ? ORDER BY time");
             query.setFetchSize(1);
             // From the fifth run on, the statement has a name and its results are binary.
             for (int run = 0; run < 7; run++) {
@@ -25,6 +26,7 @@ class Jdbc {
                 query.setTimestamp(2, Timestamp.from(Instant.parse("2025-03-01T00:00:30Z")));
                 query.setObject(3, OffsetDateTime.parse("2025-03-01T02:01:30+02:00"));
                 query.setDouble(4, 0.5);
+                query.setObject(5, LocalDateTime.parse("2025-03-01T00:01:00"));
                 print(query.executeQuery(), "kw", "time", "brake");
             }
             connection.commit();

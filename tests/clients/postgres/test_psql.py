@@ -34,6 +34,7 @@ COLUMNS = [
         ("SELECT 1, 1; SELECT ';'; ;", ["1|1", ";"]),
         ("SELECT count(*) FROM public.turbine", ["8"]),
         ("SELECT kw, kw, kw::text FROM turbine ORDER BY kw LIMIT 1", ["100|100|100.0"]),
+        ("SELECT current_user, 1 + - -1", ["anyone|2"]),
         ("SHOW TIME ZONE", ["UTC"]),
         (
             "SELECT current_user, current_schema, quote_ident('a''''b')",
