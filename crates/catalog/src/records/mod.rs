@@ -196,6 +196,25 @@ registry! {
     // wait for passed bodies, and goodput in overload was lower with them. Turn them on after both. See journal/homes.md.
     82 HOME            Format                  "a home for a partition" => Undo::Waiting;
     83 PASSED_BODIES   Format                  "bodies passed to their home" => Undo::Waiting;
+
+    // Zones.
+    84 LIVENESS        Format                  "one judge of liveness" => Undo::Waiting;
+    85 HEIRS           Format                  "a standing heir" => Undo::Waiting;
+    86 CORDON          Format                  "a cordon" => Undo::Waiting;
+
+    // Cuts.
+    87 CUTS            Format                  "a cut" => Undo::Waiting;
+    88 UNDOABLE_DELETE Format                  "a delete that can be taken back" => Undo::Waiting;
+    89 UNDELETE        Format                  "taking a delete back" => Undo::Waiting;
+    90 SHARED_SEGMENTS Format                  "a restore to a past time" => Undo::Waiting;
+
+    // The feed.
+    91 FEED            Format                  "the change feed" => Undo::Waiting;
+
+    // Sites.
+    92 STANDBY         Format                  "a standby site" => Undo::Waiting;
+    93 PROMOTION       Format                  "promoting a standby" => Undo::Waiting;
+    94 SWITCH          Format                  "a switch of sites" => Undo::Waiting;
 }
 
 /// The ID of a named hold on the level.
