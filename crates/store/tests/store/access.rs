@@ -14,6 +14,7 @@ use windlass_blob::{Backend, BackendError, Condition};
 
 use crate::cluster::{ACCESS_KEY, Cluster, SECRET_KEY, bucket_at, eventually};
 use crate::conformance::conform;
+use crate::in_turn::InTurn;
 use crate::noise;
 
 #[tokio::test]
@@ -67,7 +68,7 @@ async fn tls_covers_clients_and_replicas() {
     }
     cluster.ca = Some(cert);
     cluster.start_all().await;
-    conform(cluster.client()).await;
+    conform(InTurn::at(&cluster)).await;
     let distrustful = S3::new(&S3Args { ca: Some(stranger), ..cluster.args([0]) }).unwrap();
     assert!(distrustful.list("", None).await.unwrap_err().to_string().contains("certificate"));
 }

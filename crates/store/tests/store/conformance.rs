@@ -10,6 +10,7 @@ use windlass_blob::s3::S3;
 use windlass_blob::{Backend, BackendError, Bucket, Condition, Created, MemoryBackend, Swapped};
 
 use crate::cluster::Cluster;
+use crate::in_turn::InTurn;
 use crate::minio::Minio;
 use crate::noise;
 
@@ -113,7 +114,7 @@ async fn the_memory_backend_conforms() {
 async fn stores_of_one_three_and_five_processes_conform() {
     for size in [1, 3, 5] {
         let cluster = Cluster::running(size).await;
-        conform(cluster.client()).await;
+        conform(InTurn::at(&cluster)).await;
     }
 }
 

@@ -24,6 +24,14 @@ async fn until_looked_up(cluster: &Cluster, client: &S3, leader: usize) {
     eventually("a get is answered on a channel", looked_up).await;
 }
 
+/// A client leaves a process that stalls for a moment, which is no answer.
+async fn answer<T>(ask: impl AsyncFn() -> Result<T, BackendError>) -> Result<T, BackendError> {
+    let mut last = None;
+    let is_answered = async || !matches!(last.insert(ask().await), Err(BackendError::Unavailable(_)));
+    eventually("the store answers", is_answered).await;
+    last.unwrap()
+}
+
 #[tokio::test]
 async fn a_lookup_gives_what_an_s3_request_does() {
     for size in [1, 3, 5] {
@@ -37,7 +45,8 @@ async fn a_lookup_gives_what_an_s3_request_does() {
             for range in [None, Some(0..26), Some(499..900), Some(600..(2 << 20) + 1)] {
                 let key = format!("catalog/log/{n}");
                 // A new client has not been offered a channel yet.
-                match (client.get(&key, range.clone()).await, cluster.client().get(&key, range).await) {
+                let requested = answer(async || cluster.client().get(&key, range.clone()).await).await;
+                match (answer(async || client.get(&key, range.clone()).await).await, requested) {
                     (Err(BackendError::Refused(_)), Err(BackendError::Refused(_))) => {}
                     (looked_up, requested) => assert!(looked_up == requested, "{key}"),
                 }
@@ -69,7 +78,7 @@ async fn a_leader_that_was_replaced_behind_its_back_is_not_believed() {
 async fn lookups_go_on_whichever_replica_is_paused() {
     let cluster = Cluster::running(3).await;
     let client = cluster.client();
-    client.put(KEY, "x".into(), Condition::Always).await.unwrap();
+    cluster.bucket().put(KEY, "x".into()).await.unwrap();
     for at in [1, 2, 0] {
         until_looked_up(&cluster, &client, 0).await;
         cluster.signal(at, Signal::SIGSTOP);

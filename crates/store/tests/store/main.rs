@@ -8,6 +8,7 @@ mod damage;
 mod disks;
 #[cfg(target_os = "linux")]
 mod full;
+mod in_turn;
 mod linearizability;
 mod lookups;
 mod membership;
