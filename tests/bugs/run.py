@@ -30,6 +30,7 @@ from finding import SHOWS
 HERE = Path(__file__).resolve().parent
 WORST_KINDS = {"loss", "leak", "wrong"}
 KINDS = WORST_KINDS | {"outage", "other"}
+LAST_CHARACTERS = 800
 RUNNING: set[int] = set()
 IN_OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
@@ -71,8 +72,12 @@ def stop(number: int, _frame: object) -> None:
     os._exit(128 + number)
 
 
+def log_of(script: Path, folder: Path) -> Path:
+    return folder / f"{name_of(script).replace('/', '-')}.log"
+
+
 def outcome(script: Path, args: argparse.Namespace) -> str:
-    log = args.logs / f"{name_of(script).replace('/', '-')}.log"
+    log = log_of(script, args.logs)
     argv = [*IN_OWN_NETWORK, sys.executable, script, *["--control"] * args.control]
     started = time.monotonic()
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch, log.open("w") as output:
@@ -117,7 +122,10 @@ def main() -> None:
     scripts = [it for it in scripts if not args.kind or kind_of(it) in args.kind.split(",")]
     scripts = [it for it in scripts if not args.fixed or name_of(it) not in listed("open.txt")]
     with ThreadPoolExecutor(args.jobs) as pool:
-        counts = Counter(pool.map(lambda script: outcome(script, args), scripts))
+        outcomes = list(pool.map(lambda script: outcome(script, args), scripts))
+    counts = Counter(outcomes)
+    for script in (script for script, word in zip(scripts, outcomes) if word == "failed"):
+        print(f"FAILED {name_of(script)}, ending with:\n{log_of(script, args.logs).read_text(errors='replace')[-LAST_CHARACTERS:]}")
     print(f"whole outputs are in {args.logs}\n{counts['open']} open bugs showed, as expected")
     print(f"{counts['passed']} passed, {counts['failed']} failed")
     sys.exit(0 if scripts and not counts["failed"] else 1)
