@@ -80,6 +80,10 @@ impl Binaries {
         self.notes.get(&process.name).map_or_else(|| PathBuf::from(&process.argv[0]), |it| it.earlier.clone())
     }
 
+    pub fn is_on_trial(&self, process: &Process) -> bool {
+        self.notes.get(&process.name).is_some_and(|note| note.is_on_trial)
+    }
+
     pub fn set_on_trial(&mut self, is_meant: impl Fn(&str) -> bool, is_on_trial: bool) -> Result<()> {
         let meant = self.notes.iter_mut().filter(|(name, _)| is_meant(name));
         meant.for_each(|(_, note)| note.is_on_trial = is_on_trial);

@@ -27,7 +27,7 @@ impl RemoteStores {
     /// Fails unless the URLs are those of one whole store, which is ready and can run the release.
     pub async fn check(&self) -> Result<()> {
         let (mut named, mut serving) = (Vec::new(), Vec::new());
-        for process in self.processes() {
+        for process in self.processes(None) {
             let url = process.url;
             let report = process.report().await.with_context(|| {
                 format!("nothing was restarted, since {url} does not answer as a store process")
@@ -54,25 +54,27 @@ impl RemoteStores {
         Ok(())
     }
 
-    /// As [`roll_stores`].
-    pub async fn restart(&self) -> Result<Option<String>> {
-        roll_stores(&self.processes()).await
+    /// As [`roll_stores`]. A process that runs the version `release` already is on trial too.
+    pub async fn restart(&self, release: Option<&str>, watch: Duration) -> Result<Option<String>> {
+        roll_stores(&self.processes(release), watch).await
     }
 
-    fn processes(&self) -> Vec<Remote<'_>> {
+    fn processes<'a>(&'a self, release: Option<&'a str>) -> Vec<Remote<'a>> {
         let urls = self.urls.iter();
         urls.map(|url| Remote {
             stores: self,
             name: url.authority(),
             url: url.as_str().trim_end_matches('/'),
+            release,
             trial: Mutex::default(),
+            latest: Mutex::default(),
         })
         .collect()
     }
 }
 
 /// What a process's `/metrics` say.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 struct Report {
     index: u16,
     is_ready: bool,
@@ -115,7 +117,9 @@ struct Remote<'a> {
     stores: &'a RemoteStores,
     name: &'a str,
     url: &'a str,
+    release: Option<&'a str>,
     trial: Mutex<Trial>,
+    latest: Mutex<Option<Report>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -131,8 +135,14 @@ impl Remote<'_> {
     async fn report(&self) -> Result<Report> {
         let client = self.stores.client.at(self.url);
         let response = client.send(client.without_token(Method::GET, "/metrics").timeout(PATIENCE)).await?;
-        Report::parse(&response.text().await?)
-            .with_context(|| format!("{} is not `windlass store`", self.url))
+        let report = Report::parse(&response.text().await?)
+            .with_context(|| format!("{} is not `windlass store`", self.url))?;
+        Ok(self.latest.lock().insert(report).clone())
+    }
+
+    /// A process that misses one question may still be the run that answered the last.
+    async fn last_report(&self) -> Option<Report> {
+        self.report().await.ok().or_else(|| self.latest.lock().clone())
     }
 
     /// A command may return while the old run is still serving, so only another run counts.
@@ -167,7 +177,8 @@ impl StoreProcess for Remote<'_> {
     async fn restart(&self, release: Release) -> Result<()> {
         let (RemoteStores { exec, undo, wanted, patience, .. }, name) = (self.stores, self.name);
         let wanted = wanted.as_ref().filter(|_| release == Release::New);
-        let (before, began) = (self.report().await.ok(), Instant::now());
+        let (before, began) = (self.last_report().await, Instant::now());
+        let old_run = before.as_ref().and_then(|it| it.run);
         if wanted.is_some() && before.as_ref().and_then(|it| it.version.as_ref()) == wanted {
             return self.until_ready().await;
         }
@@ -176,7 +187,6 @@ impl StoreProcess for Remote<'_> {
             Release::Earlier => (undo.as_ref().context("there is no --store-undo-exec")?, Trial::NotBegun),
         };
         *self.trial.lock() = trial;
-        let old_run = before.and_then(|it| it.run);
         let back = async {
             let back = tokio::time::timeout(*patience, self.until_back(old_run)).await;
             back.map_err(|_| anyhow!("{name} was not ready again within {patience:?}"))
@@ -198,7 +208,8 @@ impl StoreProcess for Remote<'_> {
     }
 
     async fn is_on_trial(&self) -> bool {
-        *self.trial.lock() != Trial::NotBegun
+        let version = self.last_report().await.and_then(|it| it.version);
+        *self.trial.lock() != Trial::NotBegun || version.is_some() && version.as_deref() == self.release
     }
 
     async fn crash(&self) -> Option<String> {

@@ -1,6 +1,9 @@
 //! The order in which a roll restarts the store's processes, however that is done.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail};
+use tokio::time::sleep;
 
 use super::restart::Release;
 
@@ -8,7 +11,7 @@ pub trait StoreProcess {
     async fn until_ready(&self) -> Result<()>;
     /// Returns once it is ready again. An [`Untouched`] error is no fault of the release.
     async fn restart(&self, release: Release) -> Result<()>;
-    /// Whether it has been restarted into the new release.
+    /// Whether it has been restarted into the new release, by this command or an earlier one.
     async fn is_on_trial(&self) -> bool;
     /// How it ended, if it died while it was on trial.
     async fn crash(&self) -> Option<String>;
@@ -25,14 +28,18 @@ impl std::fmt::Display for Untouched {
 }
 
 /// Returns the release's fault if it has one, and then the processes have gone back. An error is no fault of the release.
-pub async fn roll_stores(stores: &[impl StoreProcess]) -> Result<Option<String>> {
+/// Each process is watched while the later ones restart, and the last for `watch`.
+pub async fn roll_stores(stores: &[impl StoreProcess], watch: Duration) -> Result<Option<String>> {
     for (index, store) in stores.iter().enumerate() {
         let (tried, untried) = (&stores[..index], &stores[index + 1..]);
         until_ready(untried).await?;
         let trial = async {
             until_ready(tried).await?;
             store.restart(Release::New).await?;
-            until_ready(tried).await?;
+            if untried.is_empty() {
+                sleep(watch).await;
+            }
+            until_ready(&stores[..=index]).await?;
             for store in stores {
                 if let Some(crash) = store.crash().await {
                     bail!("{crash}");

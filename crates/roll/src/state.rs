@@ -78,6 +78,9 @@ pub struct Roll {
     /// Nodes that this command has tried in vain to turn back.
     #[serde(skip)]
     pub stuck: Vec<String>,
+    /// The zone in which this command took its first step.
+    #[serde(skip)]
+    pub(crate) first_zone: Option<String>,
     #[serde(skip)]
     pub(crate) strikes: Strikes,
     /// The windows that the latest step has been watched for, and the last of them.

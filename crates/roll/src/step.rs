@@ -1,7 +1,7 @@
 //! What a roll does next.
 
 use crate::judge::some_of;
-use crate::turns::{due, zone_in_hand};
+use crate::turns::due;
 use crate::version::numbers;
 use crate::{Figures, Phase, Roll, Strikes, Window, judge};
 
@@ -108,7 +108,7 @@ pub fn step(roll: &mut Roll, plan: &Plan, Observation { nodes, outcome }: Observ
     let (mut checked, mut stopped) = (false, false);
     let faults = match outcome {
         Outcome::None => {
-            begin(roll, &nodes);
+            begin(roll, plan, &nodes);
             Vec::new()
         }
         Outcome::Watched(window) => weigh(roll, plan, window),
@@ -148,13 +148,27 @@ pub fn step(roll: &mut Roll, plan: &Plan, Observation { nodes, outcome }: Observ
         adopt(roll, &nodes);
     }
     match roll.phase {
-        Phase::Rolling | Phase::RollingBack if !stopped => advance(roll, plan, &nodes, checked),
+        Phase::Rolling | Phase::RollingBack if !stopped => {
+            let action = advance(roll, plan, &nodes, checked);
+            if let Action::Restart(names) | Action::Check(names) = &action {
+                note_zone(roll, &nodes, names);
+            }
+            action
+        }
         Phase::Rejected if roll.on_trial.is_empty() => {
             roll.phase = Phase::TurnedBack;
             Action::End
         }
         Phase::Rejected if plan.can_undo => turn_back(roll, plan, &nodes),
         _ => Action::End,
+    }
+}
+
+/// Nodes that were down are started out of turn, and so begin no zone.
+fn note_zone(roll: &mut Roll, nodes: &[Node], step: &[String]) {
+    let is_in_turn = |node: &&Node| step.contains(&node.name) && !roll.were_down.contains(&node.name);
+    if roll.first_zone.is_none() {
+        roll.first_zone = nodes.iter().find(is_in_turn).map(|node| node.zone.clone());
     }
 }
 
@@ -167,11 +181,13 @@ fn judges(roll: &Roll, plan: &Plan) -> bool {
 }
 
 /// Notes where a new roll starts from, and brings one that had stopped into line with what the nodes now run.
-fn begin(roll: &mut Roll, nodes: &[Node]) {
+fn begin(roll: &mut Roll, plan: &Plan, nodes: &[Node]) {
     roll.is_waiting = false;
     if roll.from.is_empty() {
-        let due = nodes.iter().filter(|node| !node.is_done).map(|node| &node.version);
-        roll.from = due.max_by_key(|it| (**it != roll.to, numbers(it))).cloned().unwrap_or_default();
+        // A node that is left out must not make an upgrade of the others pass for a roll back.
+        let rank = |node: &&Node| (plan.restarts(node), node.version != roll.to, numbers(&node.version));
+        let newest = nodes.iter().filter(|node| !node.is_done).max_by_key(rank);
+        roll.from = newest.map(|node| node.version.clone()).unwrap_or_default();
     }
     if roll.phase == Phase::Rolling && goes_back(roll) {
         roll.phase = Phase::RollingBack;
@@ -280,8 +296,8 @@ fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Actio
             !roll.on_trial.is_empty() && due.iter().all(|node| plan.canary.as_ref() != Some(&node.name))
         }
         Some(Stage::Zone) => {
-            let zones = zone_in_hand(roll, nodes).zip(due.first().filter(|next| next.is_member));
-            checked && zones.is_some_and(|(zone, next)| next.zone != zone)
+            let is_over = |zone: &String| due.first().is_none_or(|next| next.is_member && next.zone != *zone);
+            roll.first_zone.as_ref().is_some_and(is_over)
         }
         None => false,
     };

@@ -27,7 +27,7 @@ pub fn due<'a>(roll: &Roll, plan: &Plan, nodes: &'a [Node]) -> Vec<&'a Node> {
 }
 
 /// The zone whose running nodes were restarted last. Those that were down are started out of turn.
-pub(crate) fn zone_in_hand<'a>(roll: &Roll, nodes: &'a [Node]) -> Option<&'a str> {
+fn zone_in_hand<'a>(roll: &Roll, nodes: &'a [Node]) -> Option<&'a str> {
     let last = roll.on_trial.iter().rfind(|name| !roll.were_down.contains(name))?;
     nodes.iter().find(|node| node.name == *last).map(|node| &*node.zone)
 }

@@ -289,14 +289,37 @@ fn zones_go_one_by_one_from_the_canarys() {
 #[test]
 fn a_roll_waits_after_the_canary_and_after_each_zone() {
     let (mut roll, mut told) = (Roll::default(), Vec::new());
-    for stage in [Stage::Canary, Stage::Canary, Stage::Zone, Stage::Zone, Stage::Zone] {
+    for stage in [Stage::Canary, Stage::Canary, Stage::Zone, Stage::Zone, Stage::Zone, Stage::Zone] {
         let plan = Plan { by_zone: true, stop_after: Some(stage), ..JUDGED };
         let actions;
         (roll, actions) = carry_on(stored(&roll), &nodes(6), &plan, |_, _, _| ());
         told.push(zones(&actions));
-        assert_eq!((roll.is_waiting, roll.holds_level()), (told.len() < 5, told.len() < 5));
+        assert_eq!((roll.is_waiting, roll.holds_level()), (told.len() < 6, told.len() < 6));
     }
-    assert_eq!(told, ["b", "", "b", "c c", "a a"]);
+    assert_eq!(told, ["b", "", "b", "c c", "a a", ""]);
+}
+
+#[test]
+fn a_zone_whose_last_node_dies_before_its_turn_is_over() {
+    let plan =
+        Plan { by_zone: true, skips_down: true, judges: false, stop_after: Some(Stage::Zone), ..JUDGED };
+    let (mut roll, mut nodes) = (Roll::default(), nodes(6));
+    let mut next =
+        |nodes: &[Node], outcome| step(&mut roll, &plan, Observation { nodes: nodes.into(), outcome });
+    next(&nodes, Outcome::None);
+    next(&nodes, Outcome::Restarted { untouched: Vec::new(), faults: Vec::new() });
+    assert_eq!(next(&nodes, Outcome::Checked { faults: Vec::new() }), Action::Restart(names(&["n4"])));
+    nodes[4].is_member = false;
+    assert_eq!(next(&nodes, Outcome::Postponed), Action::End);
+    assert!(roll.is_waiting);
+}
+
+#[test]
+fn a_later_release_on_a_dead_machine_does_not_spare_an_upgrade_its_judging() {
+    let (mut roll, mut nodes) = (Roll::default(), fleet(&["1", "1", "3"]));
+    (roll.to, nodes[2].is_member) = ("2".into(), false);
+    step(&mut roll, &Plan { skips_down: true, ..JUDGED }, Observation { nodes, outcome: Outcome::None });
+    assert_eq!((roll.phase, &*roll.from), (Phase::Rolling, "1"));
 }
 
 #[test]

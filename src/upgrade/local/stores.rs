@@ -47,14 +47,14 @@ fn for_stores(patience: Patience) -> Patience {
 impl Local {
     /// Returns the release's fault if it has one, and then the processes have gone back. An error is no fault of the release.
     /// [`Self::keep_stores_running`] must run beside this.
-    pub async fn restart_stores(&self, patience: Patience) -> Result<Option<String>> {
+    pub async fn restart_stores(&self, patience: Patience, watch: Duration) -> Result<Option<String>> {
         let serving = self.serving_stores().await;
         let stores =
             self.stores.iter().filter(|store| serving.iter().any(|it| it.name == store.process.name));
         let stores =
             Vec::from_iter(stores.map(|store| Rolled { local: self, patience: for_stores(patience), store }));
         let fault = tokio::select! {
-            fault = roll_stores(&stores) => fault?,
+            fault = roll_stores(&stores, watch) => fault?,
             trouble = trouble(&stores) => bail!("{trouble}"),
         };
         if fault.is_none() {
@@ -152,7 +152,7 @@ impl StoreProcess for Rolled<'_> {
     }
 
     async fn is_on_trial(&self) -> bool {
-        *self.store.is_on_trial.lock().await
+        *self.store.is_on_trial.lock().await || self.local.binaries.lock().is_on_trial(&self.store.process)
     }
 
     async fn crash(&self) -> Option<String> {

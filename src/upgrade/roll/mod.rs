@@ -413,10 +413,13 @@ impl Driver<'_> {
             .map(|node| node.name.clone())
             .partition(|name| self.passes_over(name));
         self.roll.passed_over = passed_over;
+        let is_judged = !self.args.no_judge && self.roll.phase == Phase::Rolling;
+        let watch = if is_judged { self.args.window } else { Duration::ZERO };
+        let release = Some(&*self.roll.to).filter(|to| *to != self.roll.from);
         let faults = match (&self.restarter, &self.stores) {
             _ if !lost.is_empty() => lost.iter().map(|name| format!("{name} has gone down")).collect(),
-            (Restarter::Local(local), _) => Vec::from_iter(local.restart_stores(self.patience).await?),
-            (_, Some(stores)) => Vec::from_iter(stores.restart().await?),
+            (Restarter::Local(local), _) => Vec::from_iter(local.restart_stores(self.patience, watch).await?),
+            (_, Some(stores)) => Vec::from_iter(stores.restart(release, watch).await?),
             (_, None) => Vec::new(),
         };
         // Every node has run the earlier release, so this is no reason to put them on the newer one again.
