@@ -1,10 +1,13 @@
 //! The bundled store's commands: running a process, looking at the store as a whole, and giving it orders.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
+use windlass_base::Env;
 use windlass_blob::Bucket;
+use windlass_blob::s3::S3;
 use windlass_catalog::SUPPORTED_LEVEL;
 use windlass_store::orders;
 
@@ -30,6 +33,13 @@ enum Command {
     },
     /// Raise the store's level to this binary's. Older releases can never run a store process again
     Raise {
+        #[command(flatten)]
+        store: WhichBucket,
+    },
+    /// Say that a restarted process has the very disk that it last ran on, so that it can start while a peer is down
+    Trust {
+        /// The process's --index. If its disk is an old copy, acknowledged data can be lost
+        index: u16,
         #[command(flatten)]
         store: WhichBucket,
     },
@@ -61,6 +71,13 @@ pub async fn run(args: Args) -> Result<()> {
             order(&bucket, orders::RAISE).await?;
             bucket
         }
+        Command::Trust { index, store } => {
+            let address = orders::address_in(&read(&store.connect()?, orders::STATUS).await?, index);
+            let bucket =
+                connect_to(&store, &address.with_context(|| format!("the store has no process {index}"))?)?;
+            order(&bucket, &format!("{}{index}", orders::TRUST)).await?;
+            bucket
+        }
         Command::Retire { index, store } => {
             let bucket = store.connect()?;
             order(&bucket, &format!("{}{index}", orders::RETIRE)).await?;
@@ -77,6 +94,16 @@ pub async fn run(args: Args) -> Result<()> {
         table.lines().map(|row| row.split('\t').map(String::from).collect()).collect();
     print!("{}\n{remarks}", align(&rows));
     Ok(())
+}
+
+/// To one process. If --store names just one, that is taken for it, however it is spelt.
+fn connect_to(store: &WhichBucket, address: &str) -> Result<Bucket> {
+    let mut store = store.store()?;
+    if store.endpoints.len() > 1 {
+        store.endpoints.retain(|url| url.trim_end_matches('/').ends_with(&format!("//{address}")));
+    }
+    ensure!(!store.endpoints.is_empty(), "--store does not name {address}; give that process's URL alone");
+    Ok(Bucket::new(&Env::system(), Arc::new(S3::new(&store)?)))
 }
 
 async fn order(bucket: &Bucket, key: &str) -> Result<()> {

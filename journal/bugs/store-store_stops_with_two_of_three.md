@@ -17,9 +17,9 @@ that restarts. A newcomer to a seat needs neither, so no word counts while a sea
 - Word that is delayed could arrive after a later run's survey. It bears a ticket that the keeper changes whenever it forgets.
 - Older binaries survey at every start, so a run of one in between is noticed too.
 
-This is an argument, and has not been added to `models/seats.pml`.
+`models/restarts.pml` checks the word with one keeper, but not its delay.
 
-**After a crash no fix is possible.** Let A survive, B restart and C be away. In one history B crashed with its disk current. In the other B and C
+**After a crash the disks alone allow no fix** (but [shared memory does](../store-heals-itself.md)). Let A survive, B restart and C be away. In one history B crashed with its disk current. In the other B and C
 acknowledged a put that A had not yet received, and B's disk was then put back to before it. A and B hold the same bytes in both, so serving in the first
 loses a put in the second. There the group waits, as before.
 

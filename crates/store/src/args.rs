@@ -37,6 +37,10 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_STORE_ACCEPT_LOSS")]
     pub accept_loss: bool,
 
+    /// How long a process may be down before others take its place, where the store has more than three.
+    #[arg(long, env = "WINDLASS_STORE_REPLACE_AFTER", default_value = "10m", value_parser = humantime::parse_duration)]
+    pub replace_after: Duration,
+
     /// Name of the bucket.
     #[arg(long, env = "WINDLASS_STORE_BUCKET", default_value = "windlass")]
     pub bucket: String,

@@ -2,6 +2,7 @@
 //! [`FOLDER`], so they are signed like any other.
 
 use std::fmt::Write;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
@@ -25,12 +26,27 @@ pub const RAISE: &str = ".store/raise";
 /// A put to this prefix and an index has that process give up its groups.
 pub const RETIRE: &str = ".store/retire/";
 
+/// A put to this prefix and its index tells a process that its disk is no old copy. Each must be told itself.
+pub const TRUST: &str = ".store/trust/";
+
+/// A put to this prefix and its zone has a process leave leading to the others for [`REST_FOR`]. Each must be told itself,
+/// and answers 503 while it still leads.
+pub const REST: &str = ".store/rest/";
+pub const REST_FOR: Duration = Duration::from_secs(10);
+
 /// The state of a process that has given up its groups, and the first word of its `/ready`.
 pub const RETIRED: &str = "retired";
 
 /// Carries out the order that a put to `key` stands for. Each can be repeated.
 pub(crate) async fn obey(router: &Router, key: &str) -> anyhow::Result<()> {
-    let Some(command) = prepare(router, key).await? else { return Ok(()) };
+    let command = prepare(router, key).await?;
+    if let Some(zone) = key.strip_prefix(REST) {
+        return Ok(rest(router, zone)?);
+    } else if key.starts_with(TRUST) {
+        tracing::warn!("the operator says that this disk is no old copy, so one peer is enough to start");
+        router.peers.trust_disk();
+    }
+    let Some(command) = command else { return Ok(()) };
     let outcome = router.execute(GroupId::ROOT, Operation::Write(command.clone().into())).await?;
     ensure!(outcome == Outcome::Done, "another change came in between; try again");
     match command {
@@ -53,13 +69,36 @@ pub(crate) async fn read(router: &Router, key: &str) -> Result<String, Refusal> 
 
 /// The entry that an order needs in the root group's log, unless it has been carried out already.
 async fn prepare(router: &Router, key: &str) -> anyhow::Result<Option<Command>> {
-    match key.strip_prefix(RETIRE) {
-        Some(index) => {
-            retire(router, Slot(index.parse().context("a process is named by its --index")?)).await
-        }
-        None if key == RAISE => raise(router).map(Some),
-        None => bail!("{FOLDER} is reserved for orders to the store"),
+    let slot = |index: &str| index.parse().map(Slot).context("a process is named by its --index");
+    match (key.strip_prefix(RETIRE), key.strip_prefix(TRUST)) {
+        (Some(index), _) => retire(router, slot(index)?).await,
+        (_, Some(index)) => check_trust(router, slot(index)?).map(|()| None),
+        _ if key == RAISE => raise(router).map(Some),
+        _ if key.starts_with(REST) => Ok(None),
+        _ => bail!("{FOLDER} is reserved for orders to the store"),
     }
+}
+
+fn rest(router: &Router, zone: &str) -> Result<(), Refusal> {
+    let peers = &router.peers;
+    if peers.profile(peers.me).is_some_and(|it| it.zone.as_deref() == Some(zone)) {
+        peers.rest_until(Instant::now() + REST_FOR);
+        if router.groups.all().iter().any(|group| group.leads()) {
+            return Err(Refusal::NotLeader(None));
+        }
+    }
+    Ok(())
+}
+
+fn check_trust(router: &Router, slot: Slot) -> anyhow::Result<()> {
+    let peers = &router.peers;
+    ensure!(slot == peers.me, "this is process {}; name process {slot} in --store", peers.me);
+    let is_whole = router.groups.all().iter().all(|group| group.has_recovered() || group.could_be_trusted());
+    ensure!(
+        peers.has_joined(slot) && is_whole,
+        "process {slot} needs both of its peers, since its disk is empty, damaged, old or at a new address, or a seat is passing"
+    );
+    Ok(())
 }
 
 fn raise(router: &Router) -> anyhow::Result<Command> {
@@ -105,9 +144,16 @@ async fn retire(router: &Router, slot: Slot) -> anyhow::Result<Option<Command>> 
 
 /// Whether a [`STATUS`] says that the process with this index can be switched off.
 pub fn shows_retired(status: &str, index: u16) -> bool {
-    status
-        .lines()
-        .any(|line| line.starts_with(&format!("{index}\t")) && line.split('\t').nth(4) == Some(RETIRED))
+    cell(status, index, 4) == Some(RETIRED)
+}
+
+/// The address that a [`STATUS`] gives for the process with this index.
+pub fn address_in(status: &str, index: u16) -> Option<String> {
+    cell(status, index, 1).map(String::from)
+}
+
+fn cell(status: &str, index: u16, column: usize) -> Option<&str> {
+    status.lines().find(|line| line.starts_with(&format!("{index}\t")))?.split('\t').nth(column)
 }
 
 /// One line for each process, with tabs between the columns, and then remarks.

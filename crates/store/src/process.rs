@@ -50,9 +50,9 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     let listening = tokio::spawn(front.clone().listen(listener));
     tokio::spawn(peers.clone().gossip());
     let mut work = JoinSet::new();
+    work.spawn(balance::run(router.clone(), args.replace_after));
     work.spawn(monitor::run(args, router.clone()));
     work.spawn(run_groups(router.clone()));
-    work.spawn(balance::run(router.clone()));
     work.spawn(balance::fences::run(router.clone()));
     work.spawn(scrub_roster(peers.clone()));
     tokio::select! {

@@ -1,6 +1,6 @@
 //! Which processes hold each group, where that is not as the layout has it.
 //!
-//! A group has three *seats*. To keep its replicas in different zones, or to retire a process, one seat passes to
+//! A group has three *seats*. To keep its replicas in different zones, or to do without a process that is retired or dead, one seat passes to
 //! another process. The newcomer starts empty, and has no say until it has made a survey of the others. The former
 //! holder has no say any more, but is heard in every survey, and asked for what is missing, until the newcomer has
 //! everything. `group::survey` has the rules.
@@ -13,6 +13,9 @@ use imbl::OrdMap;
 
 use crate::codec::codec;
 use crate::layout::{GroupId, Layout, Slot};
+
+/// There is a group for each process.
+const USUAL_SEATS: usize = 3;
 
 /// The zone of each process that is fit to take a seat, if it was given one.
 pub type Zones = BTreeMap<Slot, Option<String>>;
@@ -83,8 +86,9 @@ impl Seating {
     /// The seating of a new store, whose groups are still empty and can all change at once.
     pub fn for_new_store(layout: &Layout, zones: &Zones) -> Self {
         let mut seating = Self::default();
-        while let Some(change) =
-            seating.needed(layout, zones, &|_, _| zones.clone()).or_else(|| seating.evening(layout, zones))
+        while let Some(change) = seating
+            .needed(layout, zones, &[], &|_, _| zones.clone())
+            .or_else(|| seating.evening(layout, zones))
         {
             seating.pass(layout, change);
             seating.version = 1;
@@ -94,14 +98,20 @@ impl Seating {
 
     /// The next version, if a seat has to pass. `zones` has every process whose zone is known, and `fit` those
     /// that can take over a given seat now.
-    pub fn next(&self, layout: &Layout, zones: &Zones, fit: impl Fn(GroupId, Slot) -> Zones) -> Option<Self> {
+    pub fn next(
+        &self,
+        layout: &Layout,
+        zones: &Zones,
+        dead: &[Slot],
+        fit: impl Fn(GroupId, Slot) -> Zones,
+    ) -> Option<Self> {
         let change = match self.change {
-            // The newcomer is itself to go, perhaps because it died. Only its own seat may pass meanwhile.
-            Some(Change { group, to, .. }) if self.leaving.contains(&to) => {
+            // The newcomer is itself to go. Only its own seat may pass meanwhile.
+            Some(Change { group, to, .. }) if self.leaving.contains(&to) || dead.contains(&to) => {
                 self.successor(layout, zones, &fit(group, to), group, to)
             }
             Some(_) => None,
-            None => self.needed(layout, zones, &fit),
+            None => self.needed(layout, zones, dead, &fit).or_else(|| self.refilling(layout, zones, &fit)),
         }?;
         Some(self.then(|next| {
             next.pass(layout, change);
@@ -121,11 +131,39 @@ impl Seating {
         self.moved.insert(group, replicas.collect());
     }
 
-    fn needed(&self, layout: &Layout, zones: &Zones, fit: &dyn Fn(GroupId, Slot) -> Zones) -> Option<Change> {
+    fn needed(
+        &self,
+        layout: &Layout,
+        zones: &Zones,
+        dead: &[Slot],
+        fit: &dyn Fn(GroupId, Slot) -> Zones,
+    ) -> Option<Change> {
         layout.groups().find_map(|group| {
-            let leaving = self.replicas(layout, group).into_iter().filter(|slot| self.leaving.contains(slot));
+            let leaving = self
+                .replicas(layout, group)
+                .into_iter()
+                .filter(|slot| self.leaving.contains(slot) || dead.contains(slot));
             let mut seats = leaving.chain(self.crowded(layout, zones, group));
             seats.find_map(|from| self.successor(layout, zones, &fit(group, from), group, from))
+        })
+    }
+
+    /// A change that gives a seat to a process which has too few, as one has that was dead. Its own group comes first.
+    fn refilling(
+        &self,
+        layout: &Layout,
+        zones: &Zones,
+        fit: &dyn Fn(GroupId, Slot) -> Zones,
+    ) -> Option<Change> {
+        let is_short = |slot: &Slot| !self.leaving.contains(slot) && self.seats(layout, *slot) < USUAL_SEATS;
+        layout.slots().filter(is_short).find_map(|to| {
+            let groups = [GroupId::led_by(to)].into_iter().chain(layout.slots().map(GroupId::led_by));
+            let seats = groups
+                .flat_map(|group| self.replicas(layout, group).into_iter().map(move |from| (group, from)));
+            seats
+                .filter(|(_, from)| self.seats(layout, *from) > self.seats(layout, to) + 1)
+                .filter_map(|(group, from)| self.successor(layout, zones, &fit(group, from), group, from))
+                .find(|change| change.to == to)
         })
     }
 
@@ -180,9 +218,14 @@ mod tests {
         (Layout::parse(&peers.join(",")).unwrap().0, zones.collect())
     }
 
-    fn settle(mut seating: Seating, layout: &Layout, zones: &Zones) -> Seating {
-        while let Some(next) = seating.next(layout, zones, |_, _| zones.clone()) {
-            assert_eq!(next.next(layout, zones, |_, _| zones.clone()), None, "one change at a time");
+    fn settle(seating: Seating, layout: &Layout, zones: &Zones) -> Seating {
+        settle_without(&[], seating, layout, zones)
+    }
+
+    fn settle_without(dead: &[Slot], mut seating: Seating, layout: &Layout, zones: &Zones) -> Seating {
+        let living = |_, _| zones.clone().into_iter().filter(|(slot, _)| !dead.contains(slot)).collect();
+        while let Some(next) = seating.next(layout, zones, dead, living) {
+            assert_eq!(next.next(layout, zones, dead, living), None, "one change at a time");
             seating = next.then(|it| it.change = None);
         }
         seating
@@ -221,9 +264,30 @@ mod tests {
         let seating = Seating::default().then(|it| it.leaving = vec![Slot(0)]);
         let without_its_twin =
             |_, _| zones.clone().into_iter().filter(|(slot, _)| *slot != Slot(3)).collect();
-        assert_eq!(seating.next(&layout, &zones, without_its_twin), None);
+        assert_eq!(seating.next(&layout, &zones, &[], without_its_twin), None);
         let seating = settle(seating, &layout, &zones);
         assert!(seating.is_retired(&layout, Slot(0)));
         assert_eq!(seating.groups_on(&layout, Slot(3)).len(), layout.groups().count());
+    }
+
+    #[test]
+    fn a_dead_process_gives_up_the_seats_that_another_can_take_and_gets_them_back() {
+        for (order, dead, is_freed) in [
+            ("abcabc", &[0][..], true),
+            ("----", &[2], true),
+            ("abcabc", &[0, 3], false),
+            ("---", &[1], false),
+        ] {
+            let ((layout, zones), dead) = (store(order), Vec::from_iter(dead.iter().copied().map(Slot)));
+            let seating = settle_without(&dead, Seating::default(), &layout, &zones);
+            assert_eq!(
+                (seating.groups_on(&layout, dead[0]).is_empty(), seating.version > 0),
+                (is_freed, is_freed)
+            );
+            assert!(layout.groups().all(|group| seating.crowded(&layout, &zones, group).is_empty()));
+            let seating = settle(seating, &layout, &zones);
+            assert!(layout.slots().all(|slot| seating.seats(&layout, slot) == 3), "{order}");
+            assert_eq!(seating.replicas(&layout, GroupId::led_by(dead[0]))[0], dead[0], "{order}");
+        }
     }
 }

@@ -8,7 +8,7 @@ Trigger: Process 2 is killed. Process 1 is then killed, and started again on its
 Expected: Gets and puts go on with two processes of three.
 Got: Every put has 503 for as long as process 2 is away, and /ready says "waiting for" its address.
 Cause: crates/store/src/group/recovery.rs:116. After a crash a replica cannot tell its disk from an old copy, so it must hear both others.
-Note: Serving here would lose acknowledged puts in another history that looks the same: see journal/bugs/store-store_stops_with_two_of_three.md.
+Note: After a restart of the machine it must still wait: see journal/store-heals-itself.md.
 """
 
 import signal

@@ -1,4 +1,4 @@
-//! Keeps replicas in different zones, off processes that are leaving, and disks evenly full. The process that leads
+//! Keeps replicas in different zones, off processes that are leaving or dead, and disks evenly full. The process that leads
 //! the root group does this, one step at a time. Two that both think they lead can only waste each other's work.
 
 mod compare;
@@ -48,6 +48,9 @@ const REST_AFTER_SMALL_MOVE: Duration = Duration::from_secs(1);
 
 struct Balancer {
     router: Arc<Router>,
+    replace_after: Duration,
+    /// Since when this process has not reached each of those that are down.
+    down_since: BTreeMap<Slot, Instant>,
     count_at: Instant,
     reseat_at: Instant,
     merge_at: Instant,
@@ -59,9 +62,11 @@ struct Balancer {
     failed: Vec<(Instant, Part)>,
 }
 
-pub async fn run(router: Arc<Router>) -> anyhow::Result<()> {
+pub async fn run(router: Arc<Router>, replace_after: Duration) -> anyhow::Result<()> {
     let mut balancer = Balancer {
         router,
+        replace_after,
+        down_since: BTreeMap::new(),
         count_at: Instant::now(),
         reseat_at: Instant::now(),
         merge_at: Instant::now(),
@@ -84,6 +89,7 @@ pub async fn run(router: Arc<Router>) -> anyhow::Result<()> {
 impl Balancer {
     /// Returns whether there may be more to do at once.
     async fn step(&mut self) -> Result<bool, Refusal> {
+        self.note_who_is_down();
         let router = self.router.clone();
         let root = router.groups.get(GroupId::ROOT).filter(|root| root.leads() && router.peers.level() > 1);
         let Some(root) = root.filter(|_| !router.peers.is_stopping()) else { return Ok(false) };

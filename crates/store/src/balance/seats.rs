@@ -33,6 +33,20 @@ impl Balancer {
         Ok(is_done)
     }
 
+    pub(super) fn note_who_is_down(&mut self) {
+        let peers = &self.router.peers;
+        let since = |slot| (slot, self.down_since.get(&slot).copied().unwrap_or_else(Instant::now));
+        self.down_since = peers.roster().serving().filter(|slot| !peers.is_up(*slot)).map(since).collect();
+    }
+
+    fn dead(&self) -> Vec<Slot> {
+        self.down_since
+            .iter()
+            .filter(|(_, since)| since.elapsed() >= self.replace_after)
+            .map(|it| *it.0)
+            .collect()
+    }
+
     /// The profile of a process that is up, and has acted on this seating.
     fn current(&self, roster: &Roster, slot: Slot) -> Option<Profile> {
         let peers = &self.router.peers;
@@ -73,7 +87,7 @@ impl Balancer {
                 let can_change = staying.all(|slot| self.is_whole(roster, slot, group));
                 zones.clone().into_iter().filter(|(slot, _)| can_change && is_fit(*slot)).collect()
             };
-            let Some(next) = seating.next(layout, &zones, fit) else {
+            let Some(next) = seating.next(layout, &zones, &self.dead(), fit) else {
                 for (group, bytes) in bytes.iter().filter(|(_, bytes)| **bytes < u64::MAX) {
                     tracing::warn!(%group, "no process that may take a seat has room for its {bytes} bytes");
                     self.reseat_at = Instant::now() + COUNT_EVERY;

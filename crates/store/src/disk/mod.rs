@@ -17,6 +17,7 @@ pub mod chunks;
 pub mod extent;
 pub mod holes;
 pub mod mark;
+pub mod memo;
 pub mod record;
 pub mod replay;
 pub mod room;

@@ -5,12 +5,14 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 
 use super::extent::Extent;
+use super::memo::{MemoPad, Standing};
 use super::record::{self, Head};
 use super::stamp::Stamp;
 use super::{Appender, FileId, Position};
@@ -20,6 +22,7 @@ use crate::metrics::METRICS;
 struct Job {
     pieces: Vec<(FileId, Vec<Bytes>)>,
     end: Position,
+    standing: Standing,
 }
 
 /// The queue has no bound of its own: it holds what the log holds in memory anyway.
@@ -38,6 +41,7 @@ impl LogWriter {
         dir: &Path,
         stamp: Option<Stamp>,
         file: FileId,
+        memo: Arc<MemoPad>,
     ) -> io::Result<(Self, watch::Receiver<Position>)> {
         let tail = Position::start_of(file);
         let (jobs, queue) = mpsc::unbounded_channel();
@@ -45,7 +49,9 @@ impl LogWriter {
         let runtime = super::patiently(|| tokio::runtime::Builder::new_current_thread().enable_io().build())?;
         let (dir, thread) = (dir.to_owned(), runtime.handle().clone());
         std::thread::Builder::new().name("store-log".into()).spawn(move || {
-            if let Err(error) = runtime.block_on(work(Appender::waiting_for_room(&dir), queue, progress)) {
+            if let Err(error) =
+                runtime.block_on(work(Appender::waiting_for_room(&dir), queue, progress, &memo))
+            {
                 // After a failed write or sync nothing is known about the file's contents.
                 crate::halt(format_args!("cannot write the log in {}: {error}", dir.display()));
             }
@@ -94,9 +100,10 @@ impl LogWriter {
         self.tail
     }
 
-    pub fn submit(&mut self) {
+    /// `standing` is the replica's once these records are synced.
+    pub fn submit(&mut self, standing: Standing) {
         if !self.pending.is_empty() {
-            let job = Job { pieces: std::mem::take(&mut self.pending), end: self.tail };
+            let job = Job { pieces: std::mem::take(&mut self.pending), end: self.tail, standing };
             self.jobs.send(job).expect("the writer outlives its handle");
         }
     }
@@ -106,6 +113,7 @@ async fn work(
     mut files: Appender,
     mut queue: mpsc::UnboundedReceiver<Job>,
     synced: watch::Sender<Position>,
+    memo: &MemoPad,
 ) -> io::Result<()> {
     let mut jobs = Vec::new();
     while queue.recv_many(&mut jobs, usize::MAX).await > 0 {
@@ -114,7 +122,9 @@ async fn work(
         }
         files.sync()?;
         METRICS.syncs.inc();
-        synced.send_replace(jobs.last().expect("it has received one").end);
+        let last = jobs.last().expect("it has received one");
+        memo.note_sync(last.standing)?;
+        synced.send_replace(last.end);
         jobs.clear();
     }
     Ok(())

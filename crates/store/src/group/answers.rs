@@ -81,7 +81,7 @@ impl Group {
     async fn take_snapshot(&self, vote: Vote, mut state: State) -> Option<Reply> {
         let _one_at_a_time = self.installing.lock().await;
         self.storage.salvage(&state).await;
-        let (durable_at, is_needed) = loop {
+        let (mut durable_at, is_needed) = loop {
             let prepare = self.storage.applied.lock().prepare(state);
             // With millions of keys this takes seconds, in which the serving thread must go on answering greetings.
             let mut successor = blocking(prepare).await;
@@ -112,7 +112,10 @@ impl Group {
                     self.storage.dir.display()
                 ));
             }
-            self.storage.log.lock().takes_part = true;
+            let mut log = self.storage.log.lock();
+            log.takes_part = true;
+            // The memo follows the log's syncs.
+            durable_at = log.repeat_vote();
         }
         self.storage.synced(durable_at).await;
         self.storage.apply_committed();

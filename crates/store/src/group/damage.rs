@@ -148,7 +148,7 @@ impl Storage {
             log.repeat_vote();
             log.restart_from(state.applied);
             entries.into_iter().for_each(|entry| log.append(entry));
-            log.writer.submit();
+            log.submit();
             leftovers.had = ORIGIN;
             applied.replace_state(&mut applied.prepare(state)());
             log.writer.tail()

@@ -115,8 +115,13 @@ impl Log {
 
     pub fn repeat_vote(&mut self) -> Position {
         self.vote_end = self.writer.push(&Head::Vote(self.vote), &Body::default()).end();
-        self.writer.submit();
+        self.submit();
         self.vote_end
+    }
+
+    /// Has what was appended written.
+    pub fn submit(&mut self) {
+        self.writer.submit((self.vote.leader_id, self.last()));
     }
 
     /// Takes note of a ballot that another replica has voted for.
@@ -169,7 +174,7 @@ impl Log {
                 self.append(entry);
             }
         }
-        self.writer.submit();
+        self.submit();
         let index = |id: Option<LogId>| id.map_or(0, |id| id.index);
         self.commit(index(request.committed).min(index(matched)));
         Ok(matched)
@@ -229,7 +234,7 @@ impl Log {
             self.commit(log_id.index);
         }
         self.append(Entry { log_id, proposal });
-        self.writer.submit();
+        self.submit();
         Some(awaited)
     }
 

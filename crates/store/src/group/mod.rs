@@ -13,6 +13,7 @@ mod parting;
 #[cfg(test)]
 mod races;
 mod recovery;
+mod resuming;
 mod rivals;
 mod room;
 mod scrub;
@@ -122,6 +123,7 @@ impl Group {
             return tokio::select! {
                 result = self.run_raft() => result,
                 result = Space::new(&self).run() => result,
+                never = self.keep_memo() => never,
                 result = self.storage.scrub() => Ok(result?),
                 result = self.storage.keep_marking() => Ok(result?),
             };

@@ -46,7 +46,7 @@ impl Parting {
 
 impl Group {
     /// Where this replica stands, unless it has lost something or a seat is passing.
-    fn word(&self) -> Option<Word> {
+    pub(super) fn word(&self) -> Option<Word> {
         let (own, roster) = (self.own_account(), self.peers.roster());
         let is_sure = own.had == own.last && !own.forgetful && self.peers.change_of(self.id).is_none();
         is_sure.then(|| Word {
@@ -65,13 +65,9 @@ impl Group {
         }
         // Nothing lets it take part again without this lock.
         std::mem::forget(self.installing.lock().await);
-        let ask = |slot| async move {
-            let Reply::Ticket(ticket) = self.peers.ask(slot, self.id, Ask::Ticket).await? else {
-                return None;
-            };
-            Some((slot, ticket))
-        };
-        let keeper = join_all(self.others().map(ask)).await.into_iter().flatten().next();
+        // Whoever claims the word passes through one replica alone, so the other's ticket would still bear the memo out.
+        let keeper = self.tickets().await.into_iter().next();
+        let keeper = self.remove_memo().ok().and(keeper);
         let end = {
             let log = &mut *self.storage.log.lock();
             log.takes_part = false;
@@ -88,8 +84,6 @@ impl Group {
 
     /// The account of the replica that vouches for this disk, if one does. This must come before any survey.
     pub(super) async fn claim_word(&self) -> Option<Survey> {
-        self.others().next()?;
-        self.peers.until(|| self.others().any(|slot| self.peers.is_up(slot))).await;
         let word = self.word()?;
         let ask = |slot: Slot| async move {
             let Reply::Account(account) = self.peers.ask(slot, self.id, Ask::Vouch(word)).await? else {

@@ -13,8 +13,8 @@
 //! `--accept-loss`, and then begin a new *era* of terms. And if every log that reached the floor is damaged, `mending` must put one together first.
 //!
 //! Replicas answer while they are recovering themselves, so three that lost power together all start.
-//! `survey` has the rules for a group in which a seat passes, `parting` those after a clean stop, and `rivals` those for
-//! a disk that an accepted loss has given up.
+//! `survey` has the rules for a group in which a seat passes, `parting` those after a clean stop, `resuming` those after a
+//! crash, and `rivals` those for a disk that an accepted loss has given up.
 
 use std::time::{Duration, SystemTime};
 
@@ -80,12 +80,22 @@ impl Group {
         if self.own_account().forgetful {
             self.storage.change_mark(|mark| mark.forgetful = true).await?;
         }
-        let mut vouched = self.claim_word().await;
+        self.peers
+            .until(|| self.replicas().len() == 1 || self.others().any(|slot| self.peers.is_up(slot)))
+            .await;
+        // A memo that this run could not replace would vouch for a copy of today's disk later.
+        let mut vouched = match self.agrees_with_memo().await && self.remove_memo().is_ok() {
+            true => self.survey_of_one().await,
+            false => self.claim_word().await,
+        };
         while self.peers.waits_for_seats() || !self.has_current_seats() {
             tokio::time::sleep(ASK_EVERY).await;
         }
         let survey = loop {
             let Some(survey) = self.survey().await.or(vouched.take()) else {
+                if self.peers.is_disk_trusted() {
+                    vouched = self.survey_of_one().await;
+                }
                 tokio::time::sleep(ASK_EVERY).await;
                 continue;
             };
@@ -98,6 +108,7 @@ impl Group {
             tokio::time::sleep(RETRY_EVERY).await;
         };
         *self.trouble.lock() = None;
+        _ = self.remove_memo();
         let floor = self.floor_given(&survey);
         *self.floor.lock() = floor;
         let accounts = survey.accounts().chain(survey.witness).chain([self.own_account()]);

@@ -23,6 +23,7 @@ use crate::command::{ChunkId, Outcome, Proposal};
 use crate::disk::chunks::Chunks;
 use crate::disk::extent::Extent;
 use crate::disk::mark::Mark;
+use crate::disk::memo::MemoPad;
 use crate::disk::replay::{Checkpoint, Replayed, replay};
 use crate::disk::stamp::Stamp;
 use crate::disk::writer::LogWriter;
@@ -66,6 +67,7 @@ pub struct Storage {
     pub leftovers: Mutex<Leftovers>,
     /// As it is on the disk.
     pub mark: Mutex<Mark>,
+    pub(super) memo: Arc<MemoPad>,
     pub(super) marking: tokio::sync::Mutex<()>,
     recent_reads: Mutex<VecDeque<(ChunkId, Range<usize>, Bytes)>>,
     synced: watch::Receiver<Position>,
@@ -88,8 +90,9 @@ impl Storage {
         mark.write(&path, stamp, stored != Some(mark))
             .with_context(|| format!("cannot write {}", path.display()))?;
         let found_stamp = replayed.base.stamp();
+        let memo = Arc::new(MemoPad::new((replayed.base.vote.leader_id, replayed.last())));
         let Checkpoint { vote, replay_from, state, extents } = replayed.base;
-        let (writer, synced) = LogWriter::start(&dir, stamp, replayed.next_log)?;
+        let (writer, synced) = LogWriter::start(&dir, stamp, replayed.next_log, memo.clone())?;
         Ok(Arc::new(Self {
             dir,
             log: Mutex::new(Log::new(writer, vote, state.applied, replayed.entries)),
@@ -106,6 +109,7 @@ impl Storage {
             scrub_now: Notify::new(),
             leftovers: Mutex::new(Leftovers { strays: replayed.strays, had }),
             mark: Mutex::new(mark),
+            memo,
             marking: tokio::sync::Mutex::new(()),
             recent_reads: Mutex::default(),
             synced,

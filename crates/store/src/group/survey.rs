@@ -101,7 +101,7 @@ impl Group {
         is_enough.then_some(survey)
     }
 
-    async fn standing_of(&self, slot: Slot) -> Option<(Vote, LogId)> {
+    pub(super) async fn standing_of(&self, slot: Slot) -> Option<(Vote, LogId)> {
         match self.peers.call(slot, Request::Group(self.id, ToGroup::Survey)).await {
             Ok(Reply::Standing { vote, last }) => Some((vote, last)),
             _ => None,

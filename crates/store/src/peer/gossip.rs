@@ -121,6 +121,8 @@ impl Peers {
                 free: u64::MAX,
                 disk: Disk::Well,
                 stopping: false,
+                rests_until: Instant::now(),
+                is_disk_trusted: false,
             }),
             profiles: Mutex::new([(me, profile)].into()),
             short_secret,

@@ -30,6 +30,10 @@ pub struct Own {
     pub(super) free: u64,
     pub(super) disk: Disk,
     pub(super) stopping: bool,
+    /// Until when it has been told to leave leading to the others.
+    pub(super) rests_until: Instant,
+    /// The operator has said that this run's disk is no old copy.
+    pub(super) is_disk_trusted: bool,
 }
 
 impl Peers {
@@ -43,17 +47,30 @@ impl Peers {
         }
     }
 
-    /// To the others, a process with a bad disk is the same as one that is stopping: work is to go elsewhere.
+    /// To the others, a process that rests or has a bad disk is the same as one that is stopping: work is to go elsewhere.
     fn report_own(&self, change: impl FnOnce(&mut Own)) {
         let mut own = self.own.lock();
         change(&mut own);
-        let (draining, low) = (own.stopping || own.disk != Disk::Well, own.free < own.min_free);
+        let draining = own.stopping || own.disk != Disk::Well || Instant::now() < own.rests_until;
+        let low = own.free < own.min_free;
         drop(own);
         self.report(|health| (health.draining, health.low_on_space) = (draining, low));
     }
 
     pub fn report_stopping(&self) {
         self.report_own(|own| own.stopping = true);
+    }
+
+    pub fn rest_until(&self, end: Instant) {
+        self.report_own(|own| own.rests_until = end);
+    }
+
+    pub fn trust_disk(&self) {
+        self.own.lock().is_disk_trusted = true;
+    }
+
+    pub fn is_disk_trusted(&self) -> bool {
+        self.own.lock().is_disk_trusted
     }
 
     pub fn report_disk(&self, disk: Disk) {

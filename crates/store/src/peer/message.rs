@@ -43,7 +43,7 @@ pub struct Health {
     /// The highest level that its binary supports.
     pub level: u16,
     pub caught_up: bool,
-    /// It is stopping, or its disk is slow or hung.
+    /// It is stopping or resting, or its disk is slow or hung.
     pub draining: bool,
     pub low_on_space: bool,
     /// It holds a snapshot, whose chunks everyone should keep.

@@ -195,6 +195,22 @@ impl Cluster {
         assert_eq!(self.exited(at).await.code(), None, "process {at} had stopped by itself");
     }
 
+    /// The files that a process has open in shared memory.
+    pub fn memos(&self, at: usize) -> Vec<PathBuf> {
+        let open = fs::read_dir(format!("/proc/{}/fd", self.pid(at))).unwrap();
+        let files = open.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+        files.filter(|path| path.to_string_lossy().starts_with("/dev/shm/windlass-store-")).collect()
+    }
+
+    /// Kills a process, and empties its part of shared memory.
+    pub async fn cut_power(&mut self, at: usize) {
+        self.signal(at, Signal::SIGSTOP);
+        let stat = format!("/proc/{}/stat", self.pid(at));
+        eventually("it has stopped", async || fs::read_to_string(&stat).unwrap().contains(") T ")).await;
+        self.memos(at).iter().for_each(|path| _ = fs::remove_file(path));
+        self.kill(at).await;
+    }
+
     pub async fn kill_all(&mut self) {
         let running: Vec<usize> =
             (0..self.processes.len()).filter(|at| self.processes[*at].child.is_some()).collect();

@@ -8,6 +8,7 @@ mod damage;
 mod disks;
 #[cfg(target_os = "linux")]
 mod full;
+mod healing;
 mod in_turn;
 mod linearizability;
 mod lookups;

@@ -68,8 +68,8 @@ async fn a_dead_replica_is_replaced_at_a_new_address_and_cannot_come_back() {
     let bucket = cluster.bucket();
     put_samples(&bucket, 0..30).await;
     cluster.signal(0, Signal::SIGSTOP);
-    // A restart while another replica is gone stops the groups until that one is replaced.
-    cluster.kill(1).await;
+    // A machine's restart while another replica is gone stops the groups until that one is replaced.
+    cluster.cut_power(1).await;
     cluster.start(1);
     let waits = async || {
         cluster.page(1, "/ready").await == Some((503, format!("waiting for {}\n", cluster.address(0))))

@@ -1,0 +1,112 @@
+//! A store that goes on without a process: after a crash beside it, by a spare, and by order.
+
+use std::fs;
+
+use windlass_blob::s3::S3;
+use windlass_blob::{Backend, BackendError, Condition};
+use windlass_store::orders::{REST, STATUS, TRUST};
+
+use crate::cluster::{Cluster, bucket_at, copy_folder, eventually};
+use crate::{check_samples, put_samples};
+
+/// With process 2 dead, and samples 0 to 29.
+async fn two_of_three() -> Cluster {
+    let mut cluster = Cluster::running(3).await;
+    cluster.kill(2).await;
+    // Its tickets are then from after the last survey.
+    cluster.stop(0).await;
+    restart(&mut cluster).await;
+    put_samples(&cluster.bucket(), 0..30).await;
+    cluster
+}
+
+async fn restart(cluster: &mut Cluster) {
+    cluster.start(0);
+    cluster.ready(0).await;
+    eventually("each group has a memo", async || cluster.memos(0).len() == 4).await;
+}
+
+async fn start_in_vain(cluster: &mut Cluster) {
+    cluster.start(0);
+    let waiting = Some((503, format!("waiting for {}\n", cluster.address(2))));
+    eventually("it waits", async || cluster.page(0, "/ready").await == waiting).await;
+    let unsure = S3::new(&cluster.args([0])).unwrap().get("catalog/log/0", None).await;
+    assert!(matches!(unsure, Err(BackendError::Unavailable(_))), "it must not have a say");
+}
+
+async fn order(cluster: &Cluster, at: usize, key: &str) -> Result<(), BackendError> {
+    S3::new(&cluster.args([at])).unwrap().put(key, "".into(), Condition::Always).await.map(drop)
+}
+
+#[tokio::test]
+async fn two_of_three_serve_after_each_crash_but_not_with_an_old_copy() {
+    let mut cluster = two_of_three().await;
+    let (bucket, dir, old) =
+        (cluster.bucket(), cluster.processes[0].dir.clone(), cluster.root.path().join("old"));
+    cluster.kill(0).await;
+    copy_folder(&dir, &old);
+    for from in [30, 40] {
+        restart(&mut cluster).await;
+        put_samples(&bucket, from..from + 10).await;
+        cluster.kill(0).await;
+    }
+    fs::remove_dir_all(&dir).and_then(|()| fs::rename(old, &dir)).unwrap();
+    start_in_vain(&mut cluster).await;
+    let refusal = order(&cluster, 0, &format!("{TRUST}0")).await.unwrap_err().to_string();
+    assert!(refusal.contains("needs both of its peers"), "{refusal}");
+    cluster.start_all().await;
+    check_samples(&bucket, 0..50).await;
+}
+
+#[tokio::test]
+async fn after_a_power_cut_two_of_three_serve_on_the_operators_word() {
+    let mut cluster = two_of_three().await;
+    cluster.cut_power(0).await;
+    start_in_vain(&mut cluster).await;
+    assert!(order(&cluster, 1, &format!("{TRUST}0")).await.is_err());
+    order(&cluster, 0, &format!("{TRUST}0")).await.unwrap();
+    put_samples(&cluster.bucket(), 30..40).await;
+    check_samples(&cluster.bucket(), 0..40).await;
+}
+
+#[tokio::test]
+async fn a_dead_process_is_replaced_unasked_and_gets_seats_again_when_it_returns() {
+    let mut cluster = Cluster::new(4);
+    cluster.processes.iter_mut().for_each(|it| it.flags = vec!["--replace-after=2s".into()]);
+    cluster.start_all().await;
+    let bucket = bucket_at(&cluster.args([0]));
+    let until_holds = async |is_enough: fn(usize) -> bool| {
+        let is_so = async || {
+            let status = String::from_utf8(bucket.get(STATUS).await.unwrap().unwrap().body.into()).unwrap();
+            let groups = status.lines().nth(2).unwrap().split('\t').nth(5).unwrap().parse().unwrap();
+            is_enough(groups) && !status.contains("copying")
+        };
+        eventually("the seats of process 1 have passed", is_so).await;
+    };
+    put_samples(&bucket, 0..30).await;
+    cluster.kill(1).await;
+    until_holds(|groups| groups == 0).await;
+    cluster.kill(2).await;
+    put_samples(&bucket, 30..60).await;
+    check_samples(&bucket, 0..60).await;
+    cluster.start_all().await;
+    until_holds(|groups| groups >= 3).await;
+    cluster.kill(3).await;
+    check_samples(&bucket, 0..60).await;
+}
+
+#[tokio::test]
+async fn a_zone_that_is_told_to_rest_leads_nothing_for_a_while() {
+    let mut cluster = Cluster::new(3);
+    for (process, zone) in cluster.processes.iter_mut().zip(["a", "b", "c"]) {
+        process.flags = vec![format!("--zone={zone}")];
+    }
+    cluster.start_all().await;
+    let leads = async || cluster.metric(0, "leader").await == 2.0;
+    eventually("process 0 leads its groups", leads).await;
+    order(&cluster, 0, &format!("{REST}b")).await.unwrap();
+    eventually("it has handed over", async || order(&cluster, 0, &format!("{REST}a")).await.is_ok()).await;
+    assert_eq!(cluster.metric(0, "leader").await, 0.0);
+    put_samples(&cluster.bucket(), 0..12).await;
+    eventually("it leads again", leads).await;
+}
