@@ -7,7 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use windlass_blob::s3::lookup::wire;
 use windlass_blob::s3::{CHALLENGE_HEADER, Identity, S3};
-use windlass_blob::{Backend, BackendError, Condition};
+use windlass_blob::{Backend, BackendError};
 
 use crate::cluster::{ACCESS_KEY, Cluster, SECRET_KEY, bucket_at, eventually};
 use crate::{noise, relay};
