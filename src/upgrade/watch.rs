@@ -74,6 +74,7 @@ async fn watch(session: &Session, mut fleet: Fleet, seat: Seat) {
     let mut before =
         baseline_of_roll(&catalog, &seat.version).or_else(|| kept_baseline(&catalog)).unwrap_or_default();
     let (mut strikes, mut doubted_at) = (Strikes::default(), Instant::now());
+    let mut has_seen_release = false;
     let is_seated = || seat_of(session).as_ref() == Some(&seat);
     while is_seated() {
         if seat.is_witness && !Trial::of_members(&session.log.current()).is_mixed() {
@@ -96,6 +97,8 @@ async fn watch(session: &Session, mut fleet: Fleet, seat: Seat) {
         if on_trial.iter().all(|name| !window.nodes.contains_key(name)) {
             // A window that shows nothing of the release does not speak for it.
             doubted_at = Instant::now();
+        } else {
+            has_seen_release = true;
         }
         let old = window.nodes.iter().filter(|(name, _)| !on_trial.contains(name));
         if !is_measured(&before) && Figures::sum(old.map(|it| it.1)).test_queries.requests > 0 {
@@ -103,7 +106,7 @@ async fn watch(session: &Session, mut fleet: Fleet, seat: Seat) {
         }
         let catalog = session.log.current();
         if !seat.is_witness {
-            keep_baseline(session, &catalog, &before).await;
+            keep_baseline(session, &catalog, &before, has_seen_release).await;
         }
         if catalog.hold_named(Hold::FIGURES).is_some() {
             // A release may slow its own pings. They can spare it a hold, but not end one.
@@ -116,7 +119,9 @@ async fn watch(session: &Session, mut fleet: Fleet, seat: Seat) {
                 doubted_at = Instant::now();
                 // Once the last old node has gone, wrong answers no longer show. So that hold never ends by itself.
                 let name = if *fault == Fault::Answers { Hold::ANSWERS } else { Hold::FIGURES };
-                let is_news = catalog.hold_named(name).is_none();
+                // A roll takes a hold from before it for an earlier release's.
+                let began = catalog.hold_named(Hold::ROLL).map(|hold| hold.since);
+                let is_news = catalog.hold_named(name).is_none_or(|hold| Some(hold.since) <= began);
                 is_news.then(|| {
                     tracing::warn!(evidence, "the new release looks bad, so the feature level is held");
                     Hold::new(name, "", evidence, chrono::Utc::now().timestamp()).put()
@@ -149,8 +154,9 @@ fn is_measured(before: &Baseline) -> bool {
 }
 
 /// The figures outlive their judge, since the earlier release cannot be measured again once its last node has gone.
-async fn keep_baseline(session: &Session, catalog: &Catalog, before: &Baseline) {
-    let kept = KeptBaseline { level: catalog.level().0, before: before.clone() };
+async fn keep_baseline(session: &Session, catalog: &Catalog, before: &Baseline, has_seen_release: bool) {
+    let compared_by = has_seen_release.then_some(session.incarnation.0);
+    let kept = KeptBaseline { level: catalog.level().0, before: before.clone(), compared_by };
     let json = serde_json::to_vec(&kept).expect("figures are JSON");
     if is_measured(before)
         && catalog.baseline().is_none_or(|stored| *stored != json)

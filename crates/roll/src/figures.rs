@@ -176,6 +176,9 @@ pub struct KeptBaseline {
     /// The committed level when it was measured.
     pub level: u16,
     pub before: Baseline,
+    /// The judge's incarnation, once it has had figures of the new release to set against these.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub compared_by: Option<u64>,
 }
 
 /// A test query.

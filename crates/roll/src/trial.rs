@@ -2,6 +2,7 @@
 
 use windlass_catalog::{Catalog, Departure, Hold, RosterEntry};
 
+use crate::KeptBaseline;
 use crate::version::numbers;
 
 /// The nodes that run or have crashed, by release. Those that were stopped are left out.
@@ -48,6 +49,13 @@ impl<'a> Trial<'a> {
     /// The hold that a judge has begun, or the graver of two.
     pub fn doubt(&self) -> Option<Hold> {
         self.catalog.hold_named(Hold::ANSWERS).or_else(|| self.catalog.hold_named(Hold::FIGURES))
+    }
+
+    /// Whether a judge has been able to measure both releases.
+    pub fn is_compared(&self) -> bool {
+        let kept = self.catalog.baseline().and_then(|json| serde_json::from_slice::<KeptBaseline>(json).ok());
+        let judge = kept.and_then(|kept| kept.compared_by);
+        self.newest.iter().any(|node| Some(node.incarnation.0) == judge)
     }
 
     /// Those of the newest release that are down.

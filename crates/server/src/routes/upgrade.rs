@@ -196,7 +196,8 @@ fn describe_trial(catalog: &Catalog) -> Option<String> {
     let finding = match (trial.doubt(), trial.crashed()) {
         (Some(hold), _) => format!("the cluster has found fault with it: see the hold `{}`", hold.name),
         (None, crashed) if !crashed.is_empty() => format!("{} went down on it", names(&crashed)),
-        (None, _) => "the cluster has found no fault with it so far".into(),
+        (None, _) if trial.is_compared() => "the cluster has found no fault with it so far".into(),
+        (None, _) => "the cluster has yet to compare it with the earlier one".into(),
     };
     Some(format!(
         "Release {} is on trial at {}, and {finding}.",
