@@ -32,7 +32,7 @@ impl std::fmt::Display for Untouched {
 pub async fn roll_stores(stores: &[impl StoreProcess], watch: Duration) -> Result<Option<String>> {
     for (index, store) in stores.iter().enumerate() {
         let (tried, untried) = (&stores[..index], &stores[index + 1..]);
-        until_ready(untried).await?;
+        until_ready(&stores[index..]).await?;
         let trial = async {
             until_ready(tried).await?;
             store.restart(Release::New).await?;

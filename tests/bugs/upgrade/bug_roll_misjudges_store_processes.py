@@ -60,7 +60,12 @@ class Handler(BaseHTTPRequestHandler):
 
 def roll():
     urls = ",".join(f"http://127.0.0.1:{it.server_port}" for it in stores)
-    commands = ["--store-exec", f"curl -s --noproxy '*' $NODE_URL/{version}", "--store-undo-exec", f"curl -s --noproxy '*' $NODE_URL/{EARLIER}"]
+    commands = [
+        "--store-exec",
+        f"curl -so /dev/null --noproxy '*' $NODE_URL/{version}",
+        "--store-undo-exec",
+        f"curl -so /dev/null --noproxy '*' $NODE_URL/{EARLIER}",
+    ]
     ran = cluster.command("upgrade", "roll", "--to", version, "--exec", "false", "--window", "6s", "--store", urls, *commands)
     print(ran.stdout, ran.stderr)
     return ran.returncode == 0
