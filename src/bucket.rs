@@ -117,7 +117,7 @@ pub fn local_store(dir: &Path) -> Result<S3Args> {
 pub async fn cluster_in(bucket: &Bucket) -> Result<Option<(ClusterId, Level)>> {
     let root = read_root(bucket, SUPPORTED_LEVEL).await?;
     let from = root.as_ref().map_or(Sequence(1), |(root, _)| Sequence(root.catalog.sequence().0 + 1));
-    let checkpointed = root.map(|(root, _)| (root.catalog.cluster(), root.catalog.level()));
+    let checkpointed = root.map(|(root, _)| (root.catalog.cluster(), root.catalog.committed_level()));
     let entries = read_entries(bucket, from, ENTRIES_AT_ONCE);
     Ok(entries.try_fold(checkpointed, async |_, entry| Ok(Some((entry.cluster, entry.level)))).await?)
 }

@@ -102,7 +102,7 @@ async fn print_checkpoint(bucket: &Bucket, tables: bool, out: &mut impl Write) -
     let (root, _) =
         read_root(bucket, SUPPORTED_LEVEL).await?.context("no checkpoint has been written yet")?;
     let Root { catalog, generation, runs, .. } = &*root;
-    let (sequence, level, digest) = (catalog.sequence(), catalog.level(), catalog.digest());
+    let (sequence, level, digest) = (catalog.sequence(), catalog.committed_level(), catalog.digest());
     writeln!(out, "checkpoint {generation}  entry {sequence}  level {level}  digest {digest:016x}")?;
     let mut records = Vec::new();
     catalog.write_records(&mut records);
@@ -135,7 +135,7 @@ async fn verify(bucket: &Bucket, out: &mut impl Write) -> Result<()> {
         || audit.whole.parts.iter().filter(|(part, _)| part.table.is_some()).map(|(_, state)| state.clone());
     let columns: usize = tables().filter_map(PartState::into_table).map(|table| table.column_count()).sum();
     let (entries, records, bytes) = (catalog.sequence(), audit.records, ByteSize(audit.bytes));
-    writeln!(out, "cluster     {}, level {}", catalog.cluster(), catalog.level())?;
+    writeln!(out, "cluster     {}, level {}", catalog.cluster(), catalog.committed_level())?;
     writeln!(out, "log         {entries} entries, {records} records, {bytes}: every link holds")?;
     match audit.checkpoint {
         Some(sequence) => writeln!(out, "checkpoint  of entry {sequence}: equal to the replay")?,

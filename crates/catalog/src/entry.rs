@@ -178,8 +178,15 @@ impl Catalog {
                 return Err(DecodeError("a record names a table that does not exist"));
             }
         }
-        if ![CREATE_TABLE, ADD_COLUMNS, records::RAISE_FLOOR, records::FREE_SLOTS, records::PIN]
-            .contains(&record.id)
+        if ![
+            CREATE_TABLE,
+            ADD_COLUMNS,
+            records::RAISE_FLOOR,
+            records::FREE_SLOTS,
+            records::PIN,
+            records::DESCENT_REPORT,
+        ]
+        .contains(&record.id)
         {
             self.topology = self.sequence;
         }

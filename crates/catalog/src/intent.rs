@@ -136,10 +136,8 @@ pub enum Change {
         level: Level,
         despite_hold: bool,
     },
-    /// Lowers the committed level and holds it there, if nothing above it is left to undo.
-    Lower {
-        level: Level,
-    },
+    /// A step in lowering the level.
+    Descend(crate::DescentStep),
     /// Stops the level from rising automatically.
     Hold,
     /// Ends a hold.
@@ -340,6 +338,9 @@ pub struct Blocker {
 impl fmt::Display for Gate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { feature, required, committed, blockers, held } = self;
+        if required <= committed {
+            return write!(f, "{feature} needs feature level {required}, and the level is being lowered");
+        }
         write!(f, "{feature} needs feature level {required}, but the cluster is at level {committed}; ")?;
         if !blockers.is_empty() {
             write!(f, "held back by {}", Blockers(blockers))

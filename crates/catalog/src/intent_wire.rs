@@ -54,7 +54,7 @@ wire_enum!(Change {
     50 => Reshard { parents, forgotten, children },
     51 => Repartition { parents, forgotten, groups, children },
     66 => Rollup { database, change },
-    68 => Lower { level },
+    68 => Descend(step),
     74 => Asset { database, name, change },
 });
 
@@ -74,6 +74,17 @@ wire_enum!(Refusal {
 });
 
 impl Change {
+    /// Whether it is still granted while the level is being lowered below [its row](Self::gated_by). It must leave nothing
+    /// behind that the lowering would not wait for.
+    pub fn undoes(&self) -> bool {
+        match self {
+            Self::Descend(_) => true,
+            Self::Attach(record) => record.tombstone || crate::pin::is_renewal(record),
+            Self::Repartition { groups, .. } => groups.is_empty(),
+            _ => false,
+        }
+    }
+
     /// The record above the base level that this change needs, if any. There is no catch-all, so that a new change
     /// does not compile until somebody has decided.
     pub fn gated_by(&self) -> Option<RecordId> {
@@ -95,7 +106,7 @@ impl Change {
                 Some(crate::records::PARTITION)
             }
             Self::Attach(record) => (!record.skip_safe).then_some(record.id),
-            Self::Lower { .. } => Some(LOWER),
+            Self::Descend(_) => Some(DESCENT),
             Self::Asset { change: AssetChange::PutView { .. } | AssetChange::DropView { .. }, .. } => {
                 Some(VIEW)
             }

@@ -17,6 +17,7 @@ mod audit;
 pub mod checkpoint;
 mod creation;
 mod database;
+mod descent;
 mod draft;
 mod dropped;
 mod entry;
@@ -60,6 +61,7 @@ pub use asset::{
 pub use attachments::Attachments;
 pub use audit::{Deed, Fate, MAX_DEEDS, Receipt};
 pub use database::{Database, expiry_step};
+pub use descent::{Descent, DescentReport, DescentStep, Left};
 pub use draft::{Draft, Limits, Loaded, Verdict};
 pub use entry::{Author, Entry, ReplayError};
 pub use family::goes_with;

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use windlass_base::{DatabaseId, Level, Sequence, TableId};
 
-use crate::records::{ERASURE, LOWERED, REHEARSAL, SEGMENT_STORE};
+use crate::records::{ERASURE, LOWERED, SEGMENT_STORE};
 use crate::wire::{Reader, Wire};
 use crate::{Catalog, Change, Record, RowDelete, Scope, wire_struct};
 
@@ -55,15 +55,5 @@ impl Change {
     pub fn note_erasure(database: DatabaseId, table: TableId, delete: RowDelete) -> Self {
         let (scope, key) = (Scope::Database(database), (table, delete).encode().into());
         Self::Attach(Record { id: ERASURE, skip_safe: true, tombstone: true, scope, key, body: Bytes::new() })
-    }
-
-    /// Sets or clears a mark on a table that means nothing, but which no binary below its level can read.
-    ///
-    /// A lowering looks for settings without loading tables, so the table's database lists it too.
-    pub fn rehearse(database: DatabaseId, table: TableId, is_on: bool) -> [Self; 2] {
-        [Scope::Table(database, table), Scope::Database(database)].map(|scope| {
-            let (tombstone, key, body) = (!is_on, table.encode().into(), Bytes::new());
-            Self::Attach(Record { id: REHEARSAL, skip_safe: false, tombstone, scope, key, body })
-        })
     }
 }

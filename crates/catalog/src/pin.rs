@@ -100,6 +100,11 @@ impl Pin {
     }
 }
 
+/// Whether a record keeps the pin of a backup alive, which then goes on to its end.
+pub(crate) fn is_renewal(record: &Record) -> bool {
+    record.id == PIN && Pin::read(record).is_some_and(|it| matches!(it.kind, PinKind::Copy { renewals: 1.. }))
+}
+
 impl Catalog {
     /// Those with no holder come first.
     pub fn pins(&self) -> impl Iterator<Item = Pin> {

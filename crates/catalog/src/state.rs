@@ -93,8 +93,8 @@ impl Catalog {
         self.hash
     }
 
-    /// The committed level.
-    pub fn level(&self) -> Level {
+    /// The level that every member must understand. What may be written goes by [`Self::level`].
+    pub fn committed_level(&self) -> Level {
         self.level
     }
 
@@ -176,9 +176,9 @@ impl Catalog {
             .collect()
     }
 
-    /// Checks that the committed level allows a feature.
+    /// Checks that the level allows a feature.
     pub fn require(&self, feature: &str, required: Level) -> Result<(), Gate> {
-        if required <= self.level {
+        if required <= self.level() {
             return Ok(());
         }
         let blockers = self.blockers(required);

@@ -16,7 +16,9 @@ pub(crate) async fn run(chores: Arc<Chores>) {
         sleep(KEPT_FOR / PASSES_WHILE_KEPT).await;
         let catalog = chores.log.current();
         // The level may fall right after the last table's drop.
-        let highest = catalog.lowering().map_or(catalog.level(), |last| last.highest.max(catalog.level()));
+        let highest = catalog
+            .lowering()
+            .map_or(catalog.committed_level(), |last| last.highest.max(catalog.committed_level()));
         if highest >= ASSET_TABLE.level()
             && catalog.coordinator() == Some(chores.log.incarnation())
             && let Ok(catalog) = chores.log.fresh().await

@@ -47,7 +47,7 @@ pub enum Outlook {
 impl UpgradeStatus {
     /// The status of `catalog`, which `log` has given.
     pub fn of(log: &Log, catalog: &Catalog, soak: Duration) -> Self {
-        let committed = catalog.level();
+        let committed = catalog.committed_level();
         let levels = || catalog.members().map(|member| member.level);
         let (supported, newest) = (levels().min().unwrap_or(committed), levels().max().unwrap_or(committed));
         let absent = catalog.roster().filter(|node| node.departure.is_some() && node.level < supported);

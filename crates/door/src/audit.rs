@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL};
-use windlass_catalog::{Catalog, Change, Deed, Intent, Quota, RollupChange, Scope, Token};
+use windlass_catalog::{Catalog, Change, Deed, DescentStep, Intent, Quota, RollupChange, Scope, Token};
 use windlass_log::Log;
 
 use crate::Door;
@@ -196,7 +196,8 @@ fn describe(change: &Change, catalog: &Catalog) -> Described {
         Change::Hold => ("hold upgrade", Scope::Cluster, String::new()),
         Change::Resume => ("resume upgrade", Scope::Cluster, String::new()),
         Change::Raise { level, .. } => ("finalize upgrade", Scope::Cluster, format!("level {level}")),
-        Change::Lower { level } => ("lower level", Scope::Cluster, format!("level {level}")),
+        Change::Descend(DescentStep::Begin { to }) => ("lower level", Scope::Cluster, format!("level {to}")),
+        Change::Descend(DescentStep::Abandon { .. }) => ("abandon lowering", Scope::Cluster, String::new()),
         Change::Forget { ref name } => ("forget node", Scope::Cluster, name.clone()),
         _ => ("other", Scope::Cluster, format!("{change:?}")),
     };

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use windlass_base::{DatabaseId, Env, HashMap, Sequence, TableId};
 use windlass_catalog::records::FOLLOWERS;
 use windlass_catalog::{Catalog, Directory, Member, Shard, TableSchema};
-use windlass_log::Log;
+use windlass_log::{Log, Underway};
 use windlass_peer::Network;
 use windlass_scan::{Frame, Scan};
 
@@ -49,6 +49,8 @@ struct State {
     id: QueryId,
     reader: Reader,
     catalog: Arc<Catalog>,
+    /// Its scans keep the forms that `catalog` allows, whoever owns their shards by then.
+    underway: Underway,
     /// Each schema that the planner was given, and a sequence at which it was current.
     tables: Mutex<HashMap<TableId, (Arc<TableSchema>, Sequence)>>,
     /// It listed a database's tables or failed to find one, so any new table may change its answer.
@@ -86,7 +88,7 @@ impl Reader {
     /// Begins a query that sees every write acknowledged before this call.
     pub async fn begin(&self) -> Result<Query, Error> {
         let fresh = windlass_base::obeys("A query begins with a read of the tail");
-        Ok(self.query(if fresh { self.log.fresh().await? } else { self.log.current() }))
+        Ok(self.query(self.log.underway(), if fresh { self.log.fresh().await? } else { self.log.current() }))
     }
 
     /// Like [`Self::begin`] followed by `attempt`, in the time of the slower of the two.
@@ -99,7 +101,7 @@ impl Reader {
     where
         F: Future<Output = T>,
     {
-        let early = self.query(self.log.current());
+        let early = self.query(self.log.underway(), self.log.current());
         let mut result = pin!(MaybeDone::Future(attempt(early.clone())));
         let mut tail = pin!(self.log.fresh());
         let tail = tokio::select! {
@@ -114,14 +116,15 @@ impl Reader {
             }
         }
         result.set(MaybeDone::Gone);
-        Ok(attempt(self.query(tail)).await)
+        Ok(attempt(self.query(early.0.underway.clone(), tail)).await)
     }
 
-    fn query(&self, catalog: Arc<Catalog>) -> Query {
+    fn query(&self, underway: Underway, catalog: Arc<Catalog>) -> Query {
         Query(Arc::new(State {
             id: QueryId(self.env.random()),
             reader: self.clone(),
             catalog,
+            underway,
             tables: Mutex::default(),
             relied_on_absence: false.into(),
             overtaken: false.into(),

@@ -129,5 +129,5 @@ fn is_above_its_level(root: &Root, sections: &Sections) -> bool {
     let mut own = Vec::new();
     root.catalog.write_records(&mut own);
     let mut records = sections.0.values().chain([&own]).flat_map(|records| Records::new(records).flatten());
-    records.any(|record| !record.skip_safe && record.id.level() > root.catalog.level())
+    records.any(|record| !record.skip_safe && record.id.level() > root.catalog.committed_level())
 }

@@ -47,6 +47,7 @@ mod schemas;
 mod share;
 pub mod stored;
 mod tail;
+mod underway;
 mod wish;
 
 pub use audit::{Audit, audit, audit_as};
@@ -56,3 +57,4 @@ pub use error::{CommitError, Halt, LogError};
 pub use handle::Log;
 pub use message::News;
 pub use order::Order;
+pub use underway::Underway;

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 use windlass_base::metrics::Histogram;
-use windlass_base::{Env, HashMap, Sequence};
+use windlass_base::{Env, HashMap, Level, Sequence};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Database, Fate, Intent, Receipt, Refusal};
+use windlass_catalog::{Catalog, Change, Database, Fate, Intent, Receipt, Refusal};
 
 use crate::LogError;
 use crate::exchange::Hearing;
@@ -52,6 +52,8 @@ struct Call {
     asks: Vec<Ask>,
     /// Of the asks that are signed.
     receipts: Vec<Receipt>,
+    /// The highest level that an ask needs.
+    level: Level,
     /// The database that the asks name, if they must not reach or create another of that name.
     within: Option<Arc<Database>>,
     queued: Instant,
@@ -72,8 +74,12 @@ impl Call {
             return Some(Err(LogError::Unavailable("too many other changes have overtaken it".into())));
         }
         // A coordinator before release 0.6.0 would carry them out again.
-        let are_granted = fates.iter().filter(|&&fate| fate == Fate::Granted).count() == self.asks.len();
-        are_granted.then(|| Ok(vec![Outcome::Granted; self.asks.len()]))
+        if fates.iter().filter(|&&fate| fate == Fate::Granted).count() == self.asks.len() {
+            return Some(Ok(vec![Outcome::Granted; self.asks.len()]));
+        }
+        // The coordinator may by now be of a release that cannot read them.
+        (catalog.committed_level() < self.level)
+            .then(|| Err(LogError::Unavailable("the level has been lowered".into())))
     }
 }
 
@@ -157,21 +163,23 @@ impl Replica {
         let verdicts = |outcomes: Vec<Outcome>| outcomes.into_iter().map(Outcome::into_verdict).collect();
         let mut judged: Option<Vec<_>> = None;
         if let Some(wishes) = self.wishes_for(&intents) {
-            judged = verdicts(self.call(Lane::Wishes, wishes, Vec::new(), within.cloned()).await?);
+            judged = verdicts(self.call(Lane::Wishes, wishes, Vec::new(), Level(0), within.cloned()).await?);
         }
         if judged.is_none() {
             let order = |intent: &Intent| Ask { seen: Sequence(0), intent: intent.encode().into() };
             let catalog = self.chain.current();
             let receipts = intents.iter().filter_map(|intent| Receipt::of(intent, &catalog)).collect();
             let asks = intents.iter().map(order).collect();
-            judged = verdicts(self.call(lane, asks, receipts, within.cloned()).await?);
+            let rows = intents.iter().flat_map(|intent| &intent.changes).filter_map(Change::gated_by);
+            let level = rows.max().map_or(Level(0), |row| row.level());
+            judged = verdicts(self.call(lane, asks, receipts, level, within.cloned()).await?);
         }
         self.outbox.judging.observe(began.elapsed().as_secs_f64());
         Ok(judged.expect("only a wish can be outdated"))
     }
 
     pub async fn enqueue(&self, lane: Lane, asks: Vec<Ask>) -> Result<Vec<Outcome>, LogError> {
-        self.call(lane, asks, Vec::new(), None).await
+        self.call(lane, asks, Vec::new(), Level(0), None).await
     }
 
     async fn call(
@@ -179,12 +187,13 @@ impl Replica {
         lane: Lane,
         asks: Vec<Ask>,
         receipts: Vec<Receipt>,
+        level: Level,
         within: Option<Arc<Database>>,
     ) -> Result<Vec<Outcome>, LogError> {
         let ((answer, answered), queued) = (oneshot::channel(), Instant::now());
         self.patiently(async {
             // The call is dropped unanswered only if the log stops, which `patiently` reports.
-            let call = Call { asks, receipts, within, queued, answer };
+            let call = Call { asks, receipts, level, within, queued, answer };
             let _ = self.outbox.lanes[lane as usize].calls.send(call).await;
             let Ok(result) = answered.await else { return std::future::pending().await };
             result

@@ -18,6 +18,7 @@ use crate::outbox::Outbox;
 use crate::repair::Repairs;
 use crate::schemas::BLOCK_SHARE;
 use crate::tail::Tail;
+use crate::underway::Work;
 use crate::{LogConfig, LogError};
 
 /// How long a call keeps trying before it reports that the log is unavailable.
@@ -34,6 +35,7 @@ pub(crate) struct Replica {
     pub repairs: Repairs,
     pub outbox: Outbox,
     pub inbox: Inbox,
+    pub work: Work,
     /// The keys of the entries before this one may be freed.
     pub promised: AtomicU64,
 }
@@ -58,6 +60,7 @@ impl Replica {
             repairs: Repairs::new(env),
             outbox: Outbox::new(env),
             inbox: Inbox::new(env),
+            work: Work::default(),
             promised: AtomicU64::new(0),
             config,
         }

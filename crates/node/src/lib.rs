@@ -4,6 +4,7 @@
 //! from the store, so that nothing in flight outlives an eviction.
 
 mod config;
+mod descent;
 mod lifecycle;
 mod node;
 mod segment_store;

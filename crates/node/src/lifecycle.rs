@@ -133,7 +133,9 @@ impl Lifecycle {
             undo_window: self.config.cluster.undo_window,
         };
         tracing::info!(name, %incarnation, level = %log.current().level(), "joined the cluster");
-        self.set_phase(Phase::Member(Arc::new(session), membership));
+        let session = Arc::new(session);
+        scope.spawn(crate::descent::run(session.clone()));
+        self.set_phase(Phase::Member(session, membership));
         tokio::select! {
             biased;
             halt = log.stopped() => Err(halt.into()),

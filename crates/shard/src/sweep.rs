@@ -106,10 +106,13 @@ pub(crate) async fn outlast_unknown_scans(owner: &Owner, database: DatabaseId) {
 
 /// Waits out `extra` and, below the level of pins, the deletion delay. It then returns the moment by which a scan of a
 /// present snapshot has begun.
-async fn wait_for_snapshots(owner: &Owner, extra: Duration) -> Option<Instant> {
+async fn wait_for_snapshots(owner: &Owner, mut extra: Duration) -> Option<Instant> {
     if owner.log.current().level() >= PIN.level() {
-        sleep(extra).await;
-        return None;
+        sleep(std::mem::take(&mut extra)).await;
+        // A lowering may have begun meanwhile.
+        if owner.log.current().level() >= PIN.level() {
+            return None;
+        }
     }
     let begun_by = Instant::now() + owner.config.deletion_delay / 2;
     sleep(owner.config.deletion_delay + extra).await;

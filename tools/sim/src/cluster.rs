@@ -25,7 +25,7 @@ const NODE_MEMORY_BYTES: usize = 64 << 20;
 pub const OLD_LEVEL: Level = records::SEGMENT_STORE.level();
 /// That of the release to which it rolls. While this one adds no level, that is one which differs by a row that changes nothing.
 pub const NEW_LEVEL: Level =
-    if SUPPORTED_LEVEL.0 > OLD_LEVEL.0 { SUPPORTED_LEVEL } else { records::REHEARSAL.level() };
+    if SUPPORTED_LEVEL.0 > OLD_LEVEL.0 { SUPPORTED_LEVEL } else { records::DESCENT_REPORT.level() };
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One run's world, nodes and history. Clones share them.

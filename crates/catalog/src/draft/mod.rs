@@ -256,8 +256,10 @@ impl<'a> Draft<'a> {
             Change::Reshard { ref parents, ref forgotten, ref children } => {
                 self.reshard(parents, forgotten, children)
             }
-            Change::Raise { level, despite_hold } => self.raise(level, despite_hold),
-            Change::Lower { level } => self.lower(level),
+            Change::Raise { level, despite_hold } => {
+                self.check_no_descent().and_then(|()| self.raise(level, despite_hold))
+            }
+            Change::Descend(ref step) => self.descend(step),
             Change::Hold => self.set_hold(true),
             Change::Resume => self.set_hold(false),
             Change::Attach(ref record) => self.attach(&record.as_raw()),
@@ -354,9 +356,10 @@ impl<'a> Draft<'a> {
 }
 
 impl Intent {
-    /// Checks that the committed level allows every change.
+    /// Checks that the level allows every change.
     pub fn check_level(&self, catalog: &Catalog) -> Result<(), Refusal> {
-        self.changes.iter().filter_map(Change::gated_by).try_for_each(|id| {
+        let needed = |it: &Change| it.gated_by().filter(|&id| !(it.undoes() && catalog.is_undoing(id)));
+        self.changes.iter().filter_map(needed).try_for_each(|id| {
             let feature = record_type(id).map_or("a newer release's feature", |row| row.feature);
             catalog.require(feature, id.level()).map_err(Refusal::Gated)
         })

@@ -154,11 +154,10 @@ registry! {
     67 SEGMENT_STORE   Format                  "a segment store";
     // Release 0.5.0 ends here. The rows below are unfinished.
     //
-    // LOWER gains a way back after a raise. It is off since no row needs undoing yet, and only `Nothing` and `Clearing` are
-    // built. Finish it with the first row that follows it. See journal/lowering-the-level.md.
+    // Lowering, with row 76. It gains a way back after a raise, and is finished with the first row that needs one. See
+    // journal/lowering-under-load.md.
     68 LOWER           Event(Lower)            "lowering the level" => Undo::Nothing;
-    69 REHEARSAL       Setting                 "a mark that rehearses a new level"
-        => Undo::Clearing("POST /api/upgrade/rehearse with on=false");
+    69 DESCENT_REPORT  Setting                 "a lowering's progress" => Undo::Nothing;
 
     // Readers. Pins free replaced segments without a fixed wait, and let a backup of S3 finish however busy the catalog
     // is. Followers and query nodes let other nodes than its owner answer a shard's scans. They are off until the level
@@ -175,8 +174,8 @@ registry! {
     // with it. See journal/asset-tables.md and journal/views-and-other-databases.md.
     74 ASSET_TABLE     Setting                 "a table without time" => Undo::Clearing("DROP TABLE");
     75 VIEW            Setting                 "a view" => Undo::Clearing("DROP VIEW");
-    // Reserved: nothing writes it yet.
-    76 ROLLUP_FORMULA  Format                  "a rollup with a condition or a formula" => Undo::Waiting;
+
+    76 DESCENT         Setting                 "a lowering under load" => Undo::Nothing;
 
     // Series numbers. Narrow lines that come in order take half the bytes. Turn it on once a lowering waits for such
     // slots to pass. See journal/series-numbers.md.

@@ -6,8 +6,8 @@ use windlass_base::{ColumnKind, DatabaseId, Sequence, TableId};
 use windlass_catalog::records::VIEW;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{
-    AssetChange, AssetColumn, AssetFile, AssetSchema, AssetTable, AssetType, Change, LOWEST_LEVEL, Refusal,
-    Scope, StoredView, Turn,
+    AssetChange, AssetColumn, AssetFile, AssetSchema, AssetTable, AssetType, Change, DescentStep,
+    LOWEST_LEVEL, Refusal, Scope, StoredView, Turn,
 };
 
 use crate::model::{Model, ensure};
@@ -92,7 +92,8 @@ fn they_go_and_come_back_with_their_database() {
 fn the_level_falls_only_once_they_are_dropped() {
     let mut model = farm();
     model.commit(vec![table("t"), view("v")]).unwrap();
-    let (expected, lower) = (model.catalog.sequence(), Change::Lower { level: LOWEST_LEVEL });
+    let (expected, lower) =
+        (model.catalog.sequence(), Change::Descend(DescentStep::Begin { to: LOWEST_LEVEL }));
     let named = ["a table without time 't', which DROP TABLE", "a view 'v', which DROP VIEW"];
     let names = |model: &mut Model| {
         let why = model.commit(lower.clone()).err().map(|it| it.to_string()).unwrap_or_default();

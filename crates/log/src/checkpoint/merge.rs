@@ -99,7 +99,7 @@ impl Merge {
             .for_each(|(part, records)| sections.append(part, records));
         sections.drop_dead(&self.catalog);
         if self.from_start {
-            sections.fold(self.catalog.level())?;
+            sections.fold(self.catalog.committed_level())?;
         }
         let cluster = self.catalog.cluster();
         output.blocks.extend(encode_blocks(cluster, &sections, output.pack_number, &mut output.pack));

@@ -9,16 +9,19 @@ use bytes::Bytes;
 use tokio::time::sleep;
 use windlass_base::{Level, Seal, Sequence};
 use windlass_blob::{Backend, Condition};
-use windlass_catalog::records::REHEARSAL;
-use windlass_catalog::{Change, Departure, LOWEST_LEVEL, PastDeletes, Refusal, RowDelete, RowFilter};
+use windlass_catalog::records::DESCENT;
+use windlass_catalog::{
+    AssetChange, Change, Departure, DescentReport, DescentStep, LOWEST_LEVEL, PastDeletes, Refusal,
+    RowDelete, RowFilter, StoredView,
+};
 use windlass_log::stored::{BASE, BASE_KEY, PACK_DIRECTORY, ROOT_KEY, entry_key, read_entry, read_root};
 use windlass_log::{Audit, CommitError, Halt, LogConfig, LogError, audit_as};
 
 use crate::fixture::{Cluster, Node, column, table};
 
-const HIGH: Level = REHEARSAL.level();
+const HIGH: Level = DESCENT.level();
 const FAR: Level = Level(9000);
-const LOWER: Change = Change::Lower { level: LOWEST_LEVEL };
+const LOWER: Change = Change::Descend(DescentStep::Begin { to: LOWEST_LEVEL });
 const PINNED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/log/lowered.txt");
 
 fn at(level: Level) -> LogConfig {
@@ -29,9 +32,38 @@ fn raise(level: Level) -> Change {
     Change::Raise { level, despite_hold: true }
 }
 
-async fn rehearse(node: &Node, is_on: bool) {
-    let table = table(node, "t").await.unwrap();
-    node.commit(Vec::from(Change::rehearse(table.database, table.id, is_on))).await.unwrap();
+/// A view is a record that the lower level cannot hold.
+async fn set_view(node: &Node, is_on: bool) {
+    let database = node.current().database_named("db").unwrap().clone();
+    let change = match database.view("v") {
+        None if is_on => {
+            let view = StoredView { columns: Vec::new(), query: "SELECT 1".into() };
+            AssetChange::PutView { replaces: None, view }
+        }
+        Some((expected, _)) if !is_on => AssetChange::DropView { expected },
+        _ => return,
+    };
+    node.commit(change.of(database.id, "v")).await.unwrap();
+}
+
+/// A whole lowering in the next entry.
+fn every_step(node: &Node) -> Vec<Change> {
+    let (catalog, since) = (node.current(), node.current().sequence().next());
+    let me = node.incarnation();
+    let adoptions =
+        catalog.shards().map(|it| Change::Assign { shard: it.id, expected: it.epoch, owner: me, home: None });
+    let fences = catalog.streams().map(|it| {
+        let (stream, generation, handoffs) = (it.id, it.current().number, Vec::new());
+        Change::EndGeneration { stream, generation, end: 0, sealed: false, writer: me, handoffs }
+    });
+    let report = DescentReport { as_of: since, left: Vec::new() };
+    let reports = catalog.members().map(|it| DescentStep::Report {
+        since,
+        member: it.incarnation,
+        report: report.clone(),
+    });
+    let steps = reports.chain([DescentStep::Finish { since }]).map(Change::Descend);
+    [LOWER].into_iter().chain(adoptions).chain(fences).chain(steps).collect()
 }
 
 async fn add_columns(node: &Node, count: usize) {
@@ -52,15 +84,15 @@ async fn raised(cluster: &Cluster, level: Level) -> (Node, Node) {
     let new = cluster.join_with("new", at(level)).await;
     new.commit(Change::Evict { member: old.incarnation() }).await.unwrap();
     new.commit(raise(level)).await.unwrap();
-    rehearse(&new, true).await;
+    set_view(&new, true).await;
     add_columns(&new, 4).await;
     sleep(Duration::from_secs(2)).await;
     (new, old)
 }
 
 async fn lower(node: &Node) {
-    rehearse(node, false).await;
-    node.commit(LOWER).await.unwrap();
+    set_view(node, false).await;
+    node.commit(every_step(node)).await.unwrap();
     sleep(Duration::from_secs(3)).await;
     assert!(node.has_base().await.unwrap());
 }
@@ -210,8 +242,8 @@ async fn a_lowering_names_what_is_in_its_way_and_the_level_can_rise_and_fall_aga
         let too_old = LogError::Halted(Halt::TooOld { supported: LOWEST_LEVEL, committed: HIGH });
         assert_eq!(cluster.open("old", at(LOWEST_LEVEL)).await.err(), Some(too_old.clone()));
         assert_eq!(audit(&cluster, LOWEST_LEVEL).await.err(), Some(too_old));
-        assert!(new.commit(LOWER).await.unwrap_err().to_string().contains("'db' has a mark"));
-        assert!(new.commit(Change::Lower { level: Level(66) }).await.is_err());
+        assert!(new.commit(LOWER).await.unwrap_err().to_string().contains("'db' has a view 'v'"));
+        assert!(new.commit(DescentStep::Begin { to: Level(66) }).await.is_err());
         lower(&new).await;
         let by_itself = new.commit(Change::Raise { level: HIGH, despite_hold: false }).await;
         assert_eq!(by_itself.unwrap_err(), CommitError::Refused(Refusal::Held));
@@ -228,10 +260,11 @@ async fn a_lowering_names_what_is_in_its_way_and_the_level_can_rise_and_fall_aga
         );
 
         old.commit(Change::Leave { member: old.incarnation() }).await.unwrap();
-        let at_once = new.commit(vec![raise(HIGH), LOWER]).await;
-        assert!(at_once.is_err(), "one entry hid a raise from its header");
+        new.fresh().await.unwrap();
+        let at_once = new.commit([vec![raise(HIGH)], every_step(&new)].concat()).await.unwrap_err();
+        assert!(at_once.to_string().contains("only just changed"), "one entry hid a raise from its header");
         new.commit(raise(HIGH)).await.unwrap();
-        rehearse(&new, true).await;
+        set_view(&new, true).await;
     }
     assert_eq!(sleeper.fresh().await.unwrap_err(), LogError::Halted(Halt::Departed(Departure::Evicted)));
 }
@@ -242,8 +275,8 @@ async fn whenever_the_lowerer_dies_an_older_node_either_goes_on_or_says_who_must
     for millis in (0..900).step_by(30) {
         let cluster = Cluster::seeded(millis, at(HIGH));
         let (new, _) = raised(&cluster, HIGH).await;
-        rehearse(&new, false).await;
-        new.commit(LOWER).await.unwrap();
+        set_view(&new, false).await;
+        new.commit(every_step(&new)).await.unwrap();
         sleep(Duration::from_millis(millis)).await;
         new.env.cancel();
         let level = match cluster.open("probe", at(LOWEST_LEVEL)).await {

@@ -2,14 +2,14 @@ use std::time::Duration;
 
 use windlass_base::Level;
 use windlass_catalog::Change;
-use windlass_catalog::records::REHEARSAL;
+use windlass_catalog::records::DESCENT_REPORT;
 use windlass_cluster::{OLDEST_RELEASE, Outlook, UpgradeStatus};
 use windlass_node::NodeConfig;
 
 use crate::fleet::{Fleet, seconds};
 
 const OLD: Level = OLDEST_RELEASE.1;
-const NEW: Level = REHEARSAL.level();
+const NEW: Level = DESCENT_REPORT.level();
 
 fn old(config: &mut NodeConfig) {
     config.log.level = OLD;

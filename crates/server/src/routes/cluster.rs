@@ -74,7 +74,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
         sequence: catalog.sequence().0,
         digest: format!("{:016x}", catalog.digest()),
         stale: false,
-        committed_level: catalog.level().0,
+        committed_level: catalog.committed_level().0,
         lowered_at: catalog.lowering().map(|it| it.at.0),
         held: catalog.held(),
         coordinator: catalog.coordinator().and_then(|member| Some(catalog.member(member)?.name.clone())),

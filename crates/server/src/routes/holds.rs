@@ -124,7 +124,7 @@ pub(super) async fn save_roll(
         _ => {}
     }
     let is_news = stored.as_ref().is_none_or(|it| (it.phase, &it.driver) != (roll.phase, &roll.driver));
-    let mut newer = catalog.members().filter(|member| member.level > catalog.level());
+    let mut newer = catalog.members().filter(|member| member.level > catalog.committed_level());
     let is_replaced = !roll.holds_level()
         && numbers(&roll.to) <= numbers(&roll.from)
         && newer.all(|member| roll.restarting.contains(&member.name));

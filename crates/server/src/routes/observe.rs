@@ -72,7 +72,7 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
             "Former members that are expected back",
             catalog.roster().len() - catalog.members().len(),
         );
-        set("committed_level", "The cluster's feature level", catalog.level().0.into());
+        set("committed_level", "The cluster's feature level", catalog.committed_level().0.into());
         set(
             "supported_level",
             "The feature level of this binary",

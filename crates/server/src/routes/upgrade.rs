@@ -10,16 +10,14 @@ use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use windlass_base::Level;
 use windlass_base::metrics::{Gauge, Metrics};
-use windlass_catalog::{Catalog, Change, Hold, RosterEntry, SUPPORTED_LEVEL, records};
+use windlass_catalog::{Catalog, Change, DescentStep, Hold, RosterEntry, SUPPORTED_LEVEL, records};
 use windlass_cluster::{Outlook, UpgradeStatus};
 use windlass_door::{commit, patiently, timestamp};
 use windlass_node::Session;
 use windlass_roll::{Phase, Trial};
 
-use super::configure::find_table;
 use super::input::parameters;
 use super::{Shared, cluster, holds};
-use crate::Server;
 use crate::api::{ClusterView, UpgradeView};
 use crate::error::{ApiError, ApiResult};
 
@@ -41,13 +39,6 @@ struct Target {
     to: Option<String>,
 }
 
-#[derive(Deserialize)]
-struct Rehearsal {
-    db: String,
-    table: String,
-    on: Option<bool>,
-}
-
 /// Carries out an order, and answers with the cluster as it then is.
 pub(super) async fn act(
     State(server): Shared,
@@ -63,7 +54,6 @@ pub(super) async fn act(
             lower(&session, &catalog, parameters::<Target>(&uri)?.to).await?;
             return Ok(Json(cluster::describe(&server, &session, &session.log.current())));
         }
-        "rehearse" if CAN_LOWER => rehearse(&server, parameters(&uri)?).await?,
         "forget" => vec![forget(&catalog, parameters::<Named>(&uri)?.name)?],
         _ => return Err(ApiError::not_found("the actions are hold, resume, finalize and forget")),
     };
@@ -100,18 +90,18 @@ fn finalize(session: &Session, catalog: &Catalog, to: Option<String>) -> ApiResu
 async fn lower(session: &Session, catalog: &Catalog, to: Option<String>) -> ApiResult<()> {
     let to = to.ok_or_else(|| ApiError::invalid("name the release to go back to"))?;
     let level = level_meant(catalog, &to)?;
-    if level < catalog.level() || catalog.lowering().is_some() {
+    if level < catalog.committed_level() || catalog.lowering().is_some() {
         if to.parse::<u16>().is_err() && !windlass_roll::knows_bases(&to) {
             return Err(ApiError::conflict(format!(
                 "release {to} cannot join once the level has been lowered"
             )));
         }
-        if level < catalog.level() {
-            commit(session, Change::Lower { level }).await?;
+        if level < catalog.committed_level() {
+            commit(session, DescentStep::Begin { to: level }).await?;
         }
     }
     let stored = async {
-        while !patiently(session.log.has_base()).await? {
+        while session.log.current().descent().is_some() || !patiently(session.log.has_base()).await? {
             sleep(BASE_POLL).await;
         }
         Ok(())
@@ -119,11 +109,6 @@ async fn lower(session: &Session, catalog: &Catalog, to: Option<String>) -> ApiR
     let late =
         "the level is lowered, but the catalog's base is still being stored: ask again before you go back";
     timeout(BASE_PATIENCE, stored).await.unwrap_or_else(|_| Err(ApiError::unknown_outcome(late)))
-}
-
-async fn rehearse(server: &Server, Rehearsal { db, table, on }: Rehearsal) -> ApiResult<Vec<Change>> {
-    let (_, table) = find_table(server, &db, &table).await?;
-    Ok(Change::rehearse(table.database, table.id, on.unwrap_or(true)).into())
 }
 
 fn forget(catalog: &Catalog, name: String) -> ApiResult<Change> {

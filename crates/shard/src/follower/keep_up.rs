@@ -8,6 +8,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use windlass_base::obeys;
 use windlass_catalog::Catalog;
+use windlass_catalog::records::FOLLOWERS;
 use windlass_manifest::Manifest;
 
 use super::{Declined, Follower, State};
@@ -38,6 +39,7 @@ pub(super) async fn run(owner: Arc<Owner>, follower: Arc<Follower>) {
 }
 
 async fn follow(owner: &Arc<Owner>, follower: &Follower) -> Result<Infallible, Declined> {
+    let _underway = owner.log.underway();
     owner.log.commit(follower.pin.change()).await.map_err(failed)?;
     let keep_up = async {
         let mut requests = follower.requests.subscribe();
@@ -69,6 +71,8 @@ async fn unwanted(owner: &Owner, follower: &Follower) -> Declined {
         let (catalog, is_short) = (owner.log.current(), memory.used() > memory.limit() / 4 * 3);
         if catalog.shard(follower.shard.id).is_none_or(|shard| shard.owner == Some(owner.me)) {
             return Declined::Moved;
+        } else if catalog.level() < FOLLOWERS.level() {
+            return Declined::Lowered;
         } else if !catalog.has_pin(follower.pin.id) {
             return Declined::Unpinned(follower.pin.id);
         } else if used.elapsed() > if is_short { IDLE_WHEN_SHORT } else { IDLE } {

@@ -61,6 +61,8 @@ pub(crate) enum Declined {
     Moved,
     #[error("its follower is short of memory")]
     Full,
+    #[error("the level is being lowered")]
+    Lowered,
     #[error("{0} has been ended")]
     Unpinned(PinId),
     #[error("it cannot be followed: {0}")]

@@ -26,7 +26,7 @@ pub(crate) async fn outlast(owner: &Owner, own: ShardId, files: &[FileId], bytes
         true => insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await,
         false => owner.log.current(),
     };
-    if tail.level() < PIN.level() {
+    if tail.committed_level() < PIN.level() {
         return;
     }
     let writers = Vec::from_iter(files.iter().map(|file| file.shard).collect::<BTreeSet<_>>());

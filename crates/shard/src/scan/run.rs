@@ -327,7 +327,7 @@ impl Hold {
         let is_owner = shard
             .and_then(|it| catalog.shard(it))
             .is_some_and(|it| (it.owner, it.epoch.0) == (holder, number));
-        catalog.level() >= PIN.level() && !is_owner && !catalog.has_pin(self.pin)
+        catalog.committed_level() >= PIN.level() && !is_owner && !catalog.has_pin(self.pin)
     }
 }
 

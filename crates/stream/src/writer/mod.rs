@@ -127,7 +127,7 @@ impl Writer {
     async fn retire_when_due(&self) {
         let [mut topology, mut routes] = [(); 2].map(|()| self.node.log.subscribe_topology());
         let retirement = loop {
-            let awaited = async { routes.wait_for(|it| it.is_end_awaited(self.stream.id)).await.is_ok() };
+            let awaited = async { routes.wait_for(|it| self.must_end_in(it)).await.is_ok() };
             let has_homes = topology.borrow().home_plan().is_some();
             let policy = async { if has_homes { self.follow_owners().await } else { self.balance().await } };
             let outdated =
@@ -140,6 +140,11 @@ impl Writer {
             }
         };
         self.close_intake(Some(retirement));
+    }
+
+    fn must_end_in(&self, catalog: &Catalog) -> bool {
+        let (stream, generation) = self.id();
+        catalog.is_end_awaited(stream) || catalog.descent().is_some_and(|it| it.must_end(stream, generation))
     }
 
     fn heir(&self, catalog: &Catalog) -> Option<Incarnation> {

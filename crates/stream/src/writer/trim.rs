@@ -114,7 +114,8 @@ impl Writer {
         is_lost.then_some(lost)
     }
 
-    /// What may not be trimmed now. Has the shards flushed that hold too much, or a slot before `lost_before`.
+    /// What may not be trimmed now. Has the shards flushed that hold too much, a slot before `lost_before`, or one that
+    /// a lowering waits for.
     fn needed(&self, holes: &Holes, lost_before: u64) -> (Needed, Arc<Catalog>) {
         let feed = &mut *self.feed.lock();
         // Taken under the lock, so that it knows every shard that a settled slot has rows for.
@@ -122,6 +123,7 @@ impl Writer {
         let mut needed = Needed { from: *self.settled.borrow(), stuck: BTreeSet::new() };
         let [overdue_before, stuck_before] =
             [1, STUCK_AT].map(|times| feed.index.newest(self.node.config.kept_bytes * times).unwrap_or(0));
+        let newer_before = catalog.descent().and_then(|it| it.end_of_newer_slots(&self.stream)).unwrap_or(0);
         for shard in catalog.shards().filter(|_| obeys("The floor waits for flushes")) {
             let from = match feed.flushed.get(&shard.id) {
                 Some(flushed) if flushed.stream > stream => continue,
@@ -139,7 +141,7 @@ impl Writer {
             }
             if let Some(owner) = shard
                 .owner
-                .filter(|_| held < overdue_before.max(lost_before))
+                .filter(|_| held < overdue_before.max(lost_before).max(newer_before))
                 .and_then(|it| feed.owners.get_mut(&it))
                 && !owner.overdue.contains(&shard.id)
             {

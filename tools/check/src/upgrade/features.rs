@@ -34,9 +34,9 @@ async fn ask_for_gated(
     let pattern = format!("/api/v3/configure/field?db={database}&table=t&match=junk_*");
     let limit = json!({ "db": database, "columns": 100 });
     let rollup = json!({ "db": database, "name": "ten", "every": "10min" });
-    let rehearsal = format!("/api/upgrade/rehearse?db={database}&table=t");
+    let view = json!({ "db": database, "q": "CREATE OR REPLACE VIEW v AS SELECT kept FROM t" });
     let requests = [
-        (NEXT_LEVEL, "marking a table for a rehearsal", nodes.post(node, &rehearsal)),
+        (NEXT_LEVEL, "creating a view", nodes.post(node, "/api/v3/query_sql").json(&view)),
         (RELEASED_LEVEL, "creating a rollup", nodes.post(node, "/api/v3/configure/rollup").json(&rollup)),
         (RELEASED_LEVEL, "dropping fields by a pattern", nodes.request(node, Method::DELETE, &pattern)),
         (

@@ -1,0 +1,57 @@
+//! A member's part in [lowering the level](windlass_catalog::Descent): it reports what it has left, and as the coordinator
+//! lets the level fall when nobody has anything.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use windlass_catalog::{Catalog, Descent, DescentReport, DescentStep, Left};
+
+use crate::Session;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A report that only shows progress waits this long for each member, so a cluster of any size makes five a second at most.
+const PROGRESS_EVERY: Duration = Duration::from_millis(200);
+
+pub(crate) async fn run(session: Arc<Session>) {
+    let (log, mut topology) = (&session.log, session.log.subscribe_topology());
+    while topology.wait_for(|catalog| catalog.descent().is_some()).await.is_ok() {
+        let Some(Descent { to, since, .. }) = log.current().descent() else {
+            sleep(LOOK_EVERY).await;
+            continue;
+        };
+        log.set_work_apart();
+        tracing::info!(%to, "the feature level is being lowered; nothing above that is written any more");
+        let mut reported = Instant::now();
+        while let catalog = log.current()
+            && catalog.descent().is_some_and(|it| it.since == since)
+        {
+            let report =
+                DescentReport { as_of: catalog.sequence(), left: left_here(&session, &catalog).await };
+            let is_time = reported.elapsed() >= PROGRESS_EVERY * catalog.members().len() as u32;
+            if is_news(&session, &catalog, &report, is_time) {
+                let _ = log.commit(DescentStep::Report { since, member: session.incarnation, report }).await;
+                reported = Instant::now();
+            } else if catalog.coordinator() == Some(session.incarnation) && catalog.left_to_undo().is_empty()
+            {
+                match log.commit(DescentStep::Finish { since }).await {
+                    Ok(_) => tracing::info!(%to, "lowered the feature level"),
+                    Err(error) => tracing::info!(%error, "cannot lower the feature level yet"),
+                }
+            }
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+/// What this member has to finish, for all that it holds in `catalog`. What has once come to nothing must stay so.
+async fn left_here(session: &Session, _catalog: &Catalog) -> Vec<Left> {
+    let left = vec![Left::counted("requests that began earlier", session.log.earlier_work())];
+    Left::total(left)
+}
+
+fn is_news(session: &Session, catalog: &Catalog, report: &DescentReport, is_time: bool) -> bool {
+    let Some(last) = catalog.descent_report(session.incarnation) else { return true };
+    let has_other_shards = catalog.shards_of(session.incarnation).any(|shard| shard.epoch.0 > last.as_of.0);
+    (has_other_shards || report.left != last.left) && (is_time || report.left.is_empty())
+}
