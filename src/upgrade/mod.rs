@@ -8,6 +8,7 @@ mod fleet;
 mod ledger;
 mod levels;
 mod local;
+mod lower;
 mod observer;
 pub mod older_nodes;
 mod overwrites;
@@ -64,12 +65,15 @@ enum Command {
         #[arg(long, value_name = "VERSION")]
         to: Option<String>,
     },
-    /// Lower the feature level, so that an earlier release can join again
+    /// Undo the newer formats while the cluster serves, and lower the feature level, so that an earlier release can join again
     #[command(hide = SUPPORTED_LEVEL < LOWER.level())]
     Lower {
         /// That release, or its level
-        #[arg(long, value_name = "VERSION")]
-        to: String,
+        #[arg(long, value_name = "VERSION", required_unless_present = "abandon")]
+        to: Option<String>,
+        /// End a lowering that is under way, and write the newer formats again
+        #[arg(long, conflicts_with = "to")]
+        abandon: bool,
     },
     /// Stop expecting a retired node back
     Forget { name: String },
@@ -103,7 +107,8 @@ pub async fn run(args: Args) -> Result<()> {
             );
             order(&open()?, "finalize", &[("to", &to)]).await?
         }
-        Command::Lower { to } => order(&open()?, "lower", &[("to", &to)]).await?,
+        Command::Lower { to: Some(to), .. } => lower::run(open()?, &to).await?,
+        Command::Lower { to: None, .. } => order(&open()?, "abandon", &[]).await?,
         Command::Forget { name } => order(&open()?, "forget", &[("name", &name)]).await?,
     };
     print!("{}", status(&view)?);
@@ -149,6 +154,8 @@ fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
             if upgrade.unlocks.is_empty() { "nothing named".into() } else { upgrade.unlocks.join(", ") };
         writeln!(text, "Level {} unlocks: {unlocks}", upgrade.newest_level)?;
         writeln!(text, "Rollback: possible, to any release that supports level {committed}")?;
+    } else if committed > LOWEST_LEVEL.0 {
+        writeln!(text, "Rollback: to a release below level {committed}, after `windlass upgrade lower`")?;
     } else {
         writeln!(text, "Rollback: not possible to a release below level {committed}")?;
     }

@@ -59,7 +59,7 @@ impl UpgradeStatus {
             Outlook::Current
         } else if supported <= committed {
             Outlook::Mixed
-        } else if catalog.has_hold() {
+        } else if catalog.has_hold() || catalog.descent().is_some() {
             Outlook::Held
         } else if absent.len() >= catalog.members().len() {
             Outlook::AwaitingOperator { absent }

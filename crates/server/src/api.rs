@@ -71,7 +71,7 @@ pub struct UpgradeView {
     pub supported_level: u16,
     /// The highest level that any member supports.
     pub newest_level: u16,
-    /// `current`, `mixed`, `held`, `awaiting_operator` or `soaking`.
+    /// `current`, `mixed`, `held`, `awaiting_operator`, `soaking` or `lowering`.
     pub outlook: String,
     /// The outlook in a sentence or two.
     pub summary: String,
@@ -84,6 +84,28 @@ pub struct UpgradeView {
     pub holds: Vec<HoldView>,
     /// The latest roll.
     pub roll: Option<RollView>,
+    /// The lowering that is under way.
+    pub lowering: Option<LoweringView>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LoweringView {
+    pub to_level: u16,
+    /// The entry that began it.
+    pub since: u64,
+    pub left: Vec<LeftView>,
+    /// The members that have something left, or have not reported.
+    pub waiting_for: Vec<String>,
+    pub summary: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LeftView {
+    pub what: String,
+    pub count: u64,
+    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

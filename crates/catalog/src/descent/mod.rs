@@ -22,7 +22,7 @@ pub struct Descent {
     pub to: Level,
     /// The entry that began it.
     pub since: Sequence,
-    /// The generations that were open then, in the order of their streams. The writer of any later one has heard.
+    /// The last generation of each stream that may hold a newer form, in the order of the streams.
     pub generations: Vec<(StreamId, u64)>,
 }
 

@@ -1,6 +1,6 @@
 //! What the catalog shows of the rows that a lowering gives up.
 
-use windlass_base::{HashMap, Level, obeys};
+use windlass_base::{HashMap, Level};
 
 use super::{Descent, Left};
 use crate::asset::name_defined_by;
@@ -55,10 +55,9 @@ impl Catalog {
 
     /// Slots do not say in the catalog which form they have, so all from before the lowering must go.
     fn left_of_streams(&self, descent: &Descent) -> Left {
-        let holding = self.streams().filter(|stream| {
-            obeys("A lowering waits for the floors")
-                && descent.end_of_newer_slots(stream).is_none_or(|end| stream.floor < end)
-        });
+        let holding = self
+            .streams()
+            .filter(|stream| descent.end_of_newer_slots(stream).is_none_or(|end| stream.floor < end));
         Left::counted("streams with rows to flush", holding.count())
     }
 

@@ -45,8 +45,17 @@ impl Draft<'_> {
         }
         self.check_no_descent()?;
         refuse_any(to, self.catalog.obstacles(to))?;
+        self.fence_streams(to, self.catalog.sequence)
+    }
+
+    /// For a change before which slots still named something above the target, such as the ranges of a partition.
+    pub(super) fn fence_streams_anew(&mut self) -> Step {
+        self.catalog.descent().map_or(Ok(()), |it| self.fence_streams(it.to, it.since))
+    }
+
+    fn fence_streams(&mut self, to: Level, since: Sequence) -> Step {
         let generations = self.catalog.streams().map(|it| (it.id, it.current().number)).collect();
-        self.attach(&Descent { to, since: self.catalog.sequence, generations }.record().as_raw())
+        self.attach(&Descent { to, since, generations }.record().as_raw())
     }
 
     pub(super) fn check_no_descent(&self) -> Step {

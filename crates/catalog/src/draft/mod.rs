@@ -251,7 +251,8 @@ impl<'a> Draft<'a> {
             Change::Assign { shard, expected, owner, ref home } => self.assign(shard, expected, owner, home),
             Change::Split { shard, expected, at, owners } => self.split(shard, expected, at, owners),
             Change::Repartition { ref parents, ref forgotten, ref groups, ref children } => {
-                self.repartition(parents, forgotten, groups, children)
+                self.repartition(parents, forgotten, groups, children)?;
+                self.fence_streams_anew()
             }
             Change::Reshard { ref parents, ref forgotten, ref children } => {
                 self.reshard(parents, forgotten, children)

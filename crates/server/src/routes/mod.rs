@@ -10,6 +10,7 @@ mod holds;
 mod input;
 mod legacy;
 mod links;
+mod lowering;
 mod observe;
 mod order;
 mod queries;

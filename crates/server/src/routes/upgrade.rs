@@ -1,30 +1,24 @@
 //! Where an upgrade stands, and the operator's orders about it.
 
-use std::time::Duration;
-
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::Uri;
 use prometheus_client::metrics::family::Family;
 use serde::Deserialize;
-use tokio::time::{sleep, timeout};
 use windlass_base::Level;
 use windlass_base::metrics::{Gauge, Metrics};
-use windlass_catalog::{Catalog, Change, DescentStep, Hold, RosterEntry, SUPPORTED_LEVEL, records};
+use windlass_catalog::{Catalog, Change, Hold, RosterEntry, SUPPORTED_LEVEL, records};
 use windlass_cluster::{Outlook, UpgradeStatus};
-use windlass_door::{commit, patiently, timestamp};
+use windlass_door::{commit, timestamp};
 use windlass_node::Session;
 use windlass_roll::{Phase, Trial};
 
 use super::input::parameters;
-use super::{Shared, cluster, holds};
+use super::{Shared, cluster, holds, lowering};
 use crate::api::{ClusterView, UpgradeView};
 use crate::error::{ApiError, ApiResult};
 
 const MAX_NAMED: usize = 10;
-/// How long a lowering's answer waits for the base, which takes a rewrite and a copy of the checkpoint.
-const BASE_PATIENCE: Duration = Duration::from_secs(20);
-const BASE_POLL: Duration = Duration::from_millis(100);
 /// Lowering is unfinished, as the registry says of its row.
 const CAN_LOWER: bool = SUPPORTED_LEVEL.0 >= records::LOWER.0;
 
@@ -51,9 +45,10 @@ pub(super) async fn act(
         "resume" => holds::resume_unnamed(&catalog),
         "finalize" => vec![finalize(&session, &catalog, parameters::<Target>(&uri)?.to)?],
         "lower" if CAN_LOWER => {
-            lower(&session, &catalog, parameters::<Target>(&uri)?.to).await?;
-            return Ok(Json(cluster::describe(&server, &session, &session.log.current())));
+            let catalog = lowering::lower(&session, &catalog, parameters(&uri)?).await?;
+            return Ok(Json(cluster::describe(&server, &session, &catalog)));
         }
+        "abandon" if CAN_LOWER => vec![Change::Descend(lowering::abandon(&catalog)?)],
         "forget" => vec![forget(&catalog, parameters::<Named>(&uri)?.name)?],
         _ => return Err(ApiError::not_found("the actions are hold, resume, finalize and forget")),
     };
@@ -62,7 +57,7 @@ pub(super) async fn act(
 }
 
 /// The level that `to` is, or that the release of this version supports.
-fn level_meant(catalog: &Catalog, to: &str) -> ApiResult<Level> {
+pub(super) fn level_meant(catalog: &Catalog, to: &str) -> ApiResult<Level> {
     let running = || catalog.roster().filter(|node| node.version == to).map(|node| node.level).min();
     let level = to.parse().ok().or_else(|| windlass_roll::level_of(to)).map(Level).or_else(running);
     level
@@ -86,31 +81,6 @@ fn finalize(session: &Session, catalog: &Catalog, to: Option<String>) -> ApiResu
     }
 }
 
-/// Succeeds once that release can join again. It may be repeated until it does.
-async fn lower(session: &Session, catalog: &Catalog, to: Option<String>) -> ApiResult<()> {
-    let to = to.ok_or_else(|| ApiError::invalid("name the release to go back to"))?;
-    let level = level_meant(catalog, &to)?;
-    if level < catalog.committed_level() || catalog.lowering().is_some() {
-        if to.parse::<u16>().is_err() && !windlass_roll::knows_bases(&to) {
-            return Err(ApiError::conflict(format!(
-                "release {to} cannot join once the level has been lowered"
-            )));
-        }
-        if level < catalog.committed_level() {
-            commit(session, DescentStep::Begin { to: level }).await?;
-        }
-    }
-    let stored = async {
-        while session.log.current().descent().is_some() || !patiently(session.log.has_base()).await? {
-            sleep(BASE_POLL).await;
-        }
-        Ok(())
-    };
-    let late =
-        "the level is lowered, but the catalog's base is still being stored: ask again before you go back";
-    timeout(BASE_PATIENCE, stored).await.unwrap_or_else(|_| Err(ApiError::unknown_outcome(late)))
-}
-
 fn forget(catalog: &Catalog, name: String) -> ApiResult<Change> {
     match catalog.roster().find(|node| node.name == name) {
         None => Err(ApiError::not_found(format!("the cluster knows no node named {name}"))),
@@ -129,7 +99,9 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
     let rises_at = if let Outlook::RisesAt(time) = outlook { Some(timestamp(time)) } else { None };
     let trial = describe_trial(catalog);
     const FINALIZE: &str = "`windlass upgrade finalize` raises it now.";
+    let lowering = lowering::describe(catalog);
     let (outlook, summary) = match outlook {
+        _ if let Some(lowering) = &lowering => ("lowering", lowering.summary.clone()),
         Outlook::Current if trial.is_some() || catalog.hold_named(Hold::ROLL).is_some() => {
             ("current", "No node supports more than the committed level.".into())
         }
@@ -172,6 +144,7 @@ pub(super) fn describe(session: &Session, catalog: &Catalog) -> UpgradeView {
         unlocks: records::unlocked_between(committed, newest).map(|record| record.feature.into()).collect(),
         holds: holds::describe_holds(catalog),
         roll: holds::describe_roll(session, catalog),
+        lowering,
     }
 }
 
@@ -202,6 +175,7 @@ pub(super) fn publish_metrics(metrics: &Metrics, session: &Session, catalog: &Ca
         "Nodes that the latest roll has restarted",
         roll.as_ref().map_or(0, |it| it.restarted),
     );
+    lowering::publish_metrics(metrics, catalog);
     let phases = metrics.metric("roll", "1 for the phase of the latest roll", Family::<_, Gauge>::default);
     for (phase, name) in Phase::NAMED {
         phases
@@ -210,7 +184,7 @@ pub(super) fn publish_metrics(metrics: &Metrics, session: &Session, catalog: &Ca
     }
 }
 
-fn some_of(names: &[String]) -> String {
+pub(super) fn some_of(names: &[String]) -> String {
     match names.split_at_checked(MAX_NAMED) {
         Some((named, rest)) if !rest.is_empty() => format!("{} and {} more", named.join(", "), rest.len()),
         _ => names.join(", "),

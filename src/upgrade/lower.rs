@@ -1,0 +1,87 @@
+//! `windlass upgrade lower`. The cluster does the work, so this only gives the order and watches.
+
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use reqwest::Method;
+use tokio::time::{Instant, sleep, timeout};
+use windlass_server::api::ClusterView;
+
+use super::order;
+use crate::client::Client;
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const PRINT_EVERY: Duration = Duration::from_secs(2);
+/// A node that is silent for this long is passed over for another.
+const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
+/// How long no node at all may answer.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(120);
+
+/// Returns once the release `to` can join.
+pub(super) async fn run(client: Client, to: &str) -> Result<ClusterView> {
+    let view = order(&client, "lower", &[("to", to)]).await?;
+    let Some(level) = view.upgrade.lowering.as_ref().map(|it| it.to_level) else { return Ok(view) };
+    println!(
+        "The cluster goes on with this if the command is stopped. Run it again to watch, or with --abandon."
+    );
+    let (mut watch, mut printed) = (Watch { first: client.clone(), client, view }, None::<(String, Instant)>);
+    while let Some(lowering) = &watch.view.upgrade.lowering {
+        if printed.as_ref().is_none_or(|(last, at)| *last != lowering.summary && at.elapsed() >= PRINT_EVERY)
+        {
+            println!("{}", lowering.summary);
+            printed = Some((lowering.summary.clone(), Instant::now()));
+        }
+        watch.look_again().await?;
+    }
+    // Only an answer to the order vouches for the base.
+    for attempt in 0.. {
+        if watch.view.committed_level > level {
+            break;
+        }
+        match order(&watch.client, "lower", &[("to", to), ("begin", "false")]).await {
+            Ok(view) if view.committed_level <= level => return Ok(view),
+            Err(error) if attempt % 16 == 0 => println!("{error:#}"),
+            _ => {}
+        }
+        watch.look_again().await?;
+    }
+    bail!("the lowering has been abandoned, or the level raised again: it is {}", watch.view.committed_level)
+}
+
+struct Watch {
+    /// The address that was given, which may be a balancer's.
+    first: Client,
+    client: Client,
+    view: ClusterView,
+}
+
+impl Watch {
+    /// Gets a newer view from whichever node gives one.
+    async fn look_again(&mut self) -> Result<()> {
+        let began = Instant::now();
+        for turn in 0.. {
+            sleep(LOOK_EVERY).await;
+            let request = self.client.request(Method::GET, "/api/cluster");
+            if let Ok(Ok(view)) = timeout(ANSWER_PATIENCE, self.client.json::<ClusterView>(request)).await
+                && view.sequence >= self.view.sequence
+                && !view.stale
+            {
+                self.view = view;
+                break;
+            }
+            if began.elapsed() > OUTAGE_PATIENCE {
+                bail!(
+                    "no node answers. The lowering goes on once they run: give this command again to watch it"
+                );
+            }
+            self.client = self.first.clone();
+            if let Some(node) = self.view.nodes.get(turn % (self.view.nodes.len() + 1))
+                && self.first.may_tell(&node.url)
+                && self.first.at(&node.url).is_of(&self.view).await
+            {
+                self.client = self.first.at(&node.url);
+            }
+        }
+        Ok(())
+    }
+}
