@@ -28,6 +28,11 @@ impl Region {
         self.0.is_empty()
     }
 
+    /// Whether it is bounded in no order but that by hash.
+    pub fn is_by_hash(&self) -> bool {
+        self.0.iter().all(|it| it.0.id() == OrderId::HASH)
+    }
+
     pub fn ranges(&self) -> &[(Order, ShardRange)] {
         &self.0
     }

@@ -18,7 +18,7 @@
 //! ```
 //!
 //! Only a manifest that lists a volume, a rollup or a mark is stored in the third form. A reader passes over an extra that it does not know.
-//! Only one that names an order other than that by hash, or has rows ahead, is stored in the fourth.
+//! Only one that names an order other than that by hash, itself or in a volume, or has rows ahead, is stored in the fourth.
 //!
 //! All lie under one key. A node that slept through the raise of the level so loses its next compare-and-set,
 //! before it can delete anything.
@@ -38,6 +38,7 @@ use crate::{Manifest, Part, Rank, Slot, Tier, Unflushed, Volume};
 const VOLUME: u64 = 1;
 const ROLLUP: u64 = 2;
 const ROLLED: u64 = 3;
+const KEYED_VOLUME: u64 = 4;
 
 /// Why an object is not a shard's manifest.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -129,7 +130,7 @@ fn orders_of(region: &Region) -> impl Iterator<Item = &Order> {
 impl Manifest {
     /// In the first form unless it has a range.
     pub fn encode(&self, cluster: ClusterId) -> Vec<u8> {
-        let least = if self.ahead.is_empty() { Form::Second } else { Form::Fourth };
+        let least = if self.is_keyed() { Form::Fourth } else { Form::Second };
         let needed = self.parts.iter().map(Part::form).fold(least, Form::max);
         let regions = self.parts.iter().map(|it| &it.visible).chain(self.logs.iter().map(|it| &it.visible));
         let orders =
@@ -269,6 +270,7 @@ impl Part {
     /// The earliest that holds all of it.
     fn form(&self) -> Form {
         match (self.rank, self.visible.is_all(), self.summary.format, self.tier) {
+            _ if self.is_keyed() => Form::Fourth,
             _ if self.volume.is_some() || self.summary.rollup.is_some() || self.rolled.is_some() => {
                 Form::Third
             }
@@ -297,7 +299,8 @@ impl Part {
             let rolled = self.rolled.map(|Rolled { sequence, pending }| {
                 (ROLLED, (sequence, (!pending.is_empty()).then_some([pending.min, pending.max])).encode())
             });
-            let extras: Vec<_> = [volume, rollup, rolled].into_iter().flatten().collect();
+            let keyed = self.volume.as_ref().filter(|it| it.is_keyed).map(|_| (KEYED_VOLUME, Vec::new()));
+            let extras: Vec<_> = [volume, rollup, rolled, keyed].into_iter().flatten().collect();
             out.put_list(&extras, |out, (tag, body)| {
                 out.put_varint(*tag);
                 out.put_bytes(body);
@@ -311,9 +314,11 @@ impl Part {
             (part.rank, part.visible) = (Rank(input.varint()?), layout.take_region(input)?);
             (part.summary.format, part.tier) = (SegmentFormat(input.u8()?), Tier(input.u8()?));
         }
-        for (tag, body) in if form >= Form::Third { take_extras(input)? } else { Vec::new() } {
+        let extras = if form >= Form::Third { take_extras(input)? } else { Vec::new() };
+        let is_keyed = extras.iter().any(|&(tag, _)| tag == KEYED_VOLUME);
+        for (tag, body) in extras {
             match tag {
-                VOLUME => part.volume = Some(Volume::take(&mut Reader::new(body))?.into()),
+                VOLUME => part.volume = Some(Volume::take(&mut Reader::new(body), is_keyed)?.into()),
                 ROLLUP => part.summary.rollup = Some(Wire::decode(body)?),
                 ROLLED => {
                     let (sequence, pending): (_, Option<[i64; 2]>) = Wire::decode(body)?;

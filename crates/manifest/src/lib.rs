@@ -9,6 +9,7 @@
 
 mod edit;
 mod format;
+mod level;
 mod lineage;
 mod part;
 mod volume;

@@ -1,6 +1,6 @@
 //! What the shards that come of a split, a merge or a new order start from.
 
-use windlass_base::ShardId;
+use windlass_base::{HashMap, ShardId};
 use windlass_catalog::{Order, Position, Region, ShardRange};
 
 use crate::{Manifest, Part, Unflushed};
@@ -78,7 +78,7 @@ impl Inheritance {
         self.pieces.sort_by_key(|&(start, _)| start);
         let mut pieces = self.pieces.into_iter().map(|(_, piece)| piece);
         let first = pieces.next().filter(|_| self.wanted.is_empty())?;
-        pieces.try_fold(first, Manifest::union)
+        first.union_of_all(pieces)
     }
 }
 
@@ -108,28 +108,35 @@ impl Manifest {
         let further = self.streamed.iter().filter(|it| it.1 > least);
         self.ahead.extend(further.map(|&(range, place)| (Region::new(&self.order, range), place)));
         let streamed = Vec::from_iter((least > Default::default()).then_some((whole, least)));
+        self.parts.iter_mut().for_each(|part| unbound(part, &self.order));
         Self { range: Some(whole), order: order.clone(), streamed, ..self }
     }
 
     /// Joins the manifests of two adjoining ranges, of which this is the lower. `None` if they do not adjoin, or
     /// if either is of the first form and so does not know its range.
     pub fn union(self, upper: Self) -> Option<Self> {
-        let range = self.range?.join(upper.range?)?;
-        let (mut lower, upper) = (self.confined(), upper.confined());
-        let mut next = 0;
-        for part in upper.parts {
-            next = weave(&mut lower.parts, next, part, &lower.order) + 1;
+        self.union_of_all([upper])
+    }
+
+    fn union_of_all(self, uppers: impl IntoIterator<Item = Self>) -> Option<Self> {
+        let mut uppers = uppers.into_iter().map(Self::confined).peekable();
+        if uppers.peek().is_none() {
+            return Some(self);
         }
-        lower.logs.extend(upper.logs);
-        lower.logs.sort_by_key(|log| log.epoch);
-        lower.streamed.extend(upper.streamed);
-        lower.ahead.extend(upper.ahead);
-        Some(Self {
-            range: Some(range),
-            claimed: lower.claimed.max(upper.claimed),
-            claims_since_flush: lower.claims_since_flush.max(upper.claims_since_flush),
-            ..lower
-        })
+        let mut all = self.confined();
+        let mut lists = vec![std::mem::take(&mut all.parts)];
+        for upper in uppers {
+            all.range = Some(all.range?.join(upper.range?)?);
+            all.claimed = all.claimed.max(upper.claimed);
+            all.claims_since_flush = all.claims_since_flush.max(upper.claims_since_flush);
+            all.logs.extend(upper.logs);
+            all.streamed.extend(upper.streamed);
+            all.ahead.extend(upper.ahead);
+            lists.push(upper.parts);
+        }
+        all.logs.sort_by_key(|log| log.epoch);
+        all.parts = weave(&lists, &all.order);
+        Some(all)
     }
 
     /// Narrows every part and log to the manifest's range, which is about to widen.
@@ -144,22 +151,56 @@ impl Manifest {
     }
 }
 
-/// Adds a part of the upper range at `next` or later, and returns where. The parts from there on are all of the
-/// lower range, so it may pass them. Going by rank puts segments of like age together, where compaction finds them,
-/// and a segment that both ranges inherited becomes one part again.
-fn weave(parts: &mut Vec<Part>, next: usize, part: Part, order: &Order) -> usize {
-    let place = next + parts[next..].partition_point(|other| other.rank < part.rank);
-    let equals = parts[place..].iter_mut().take_while(|other| other.rank == part.rank);
-    for (index, other) in equals.enumerate() {
-        if (other.file(), other.tier) == (part.file(), part.tier)
-            && let Some(joined) = bridge(other, &part, order)
-        {
-            (other.visible, other.rolled) = (joined, Part::common_mark([&*other, &part].into_iter()));
-            return place + index;
+/// Drops a part's bounds in `order` if it has no rows outside them. A lowering would rewrite it only to be rid of those.
+fn unbound(part: &mut Part, order: &Order) {
+    let (own, visible) = part.visible.factor(order);
+    let whole = Part { visible, ..part.clone() };
+    if !ShardRange::whole(order.id()).without(own).any(|it| whole.may_reach(&Region::new(order, it))) {
+        *part = whole;
+    }
+}
+
+/// One list of the parts of adjoining ranges, in which each range's keep their order.
+///
+/// Going by rank puts segments of like age together, where compaction finds them. A segment that several ranges have
+/// inherited becomes one part again, so it waits until it is the next in all of them. Rank alone would not bring that about,
+/// since many parts have the same, and a volume moves in front of lower ones.
+fn weave(lists: &[Vec<Part>], order: &Order) -> Vec<Part> {
+    let name = |part: &Part| (part.file(), part.tier.0, part.visible.factor(order).1);
+    let mut places = HashMap::<_, Vec<_>>::default();
+    for (list, parts) in lists.iter().enumerate() {
+        parts
+            .iter()
+            .enumerate()
+            .for_each(|(at, part)| places.entry(name(part)).or_default().push((list, at)));
+    }
+    let (mut woven, mut next) = (Vec::<Part>::new(), vec![0; lists.len()]);
+    let turn = |list: usize, at: usize| lists[list].get(at).map(|part| (part.rank, part.file(), list));
+    while let Some((.., mut first)) = (0..lists.len()).filter_map(|list| turn(list, next[list])).min() {
+        let twins_of = |list: usize| &places[&name(&lists[list][next[list]])];
+        // This ends early unless two ranges have two segments in opposite orders. One of those then stays two parts.
+        for _ in lists {
+            let by_list = twins_of(first).chunk_by(|a, b| a.0 == b.0);
+            let mut due = by_list.filter_map(|twins| twins.iter().find(|&&(list, at)| at >= next[list]));
+            let Some(&(list, _)) = due.find(|&&(list, at)| at > next[list]) else { break };
+            first = list;
+        }
+        let start = woven.len();
+        for &(list, at) in twins_of(first) {
+            if at != next[list] {
+                continue;
+            }
+            next[list] += 1;
+            let part = &lists[list][at];
+            match woven[start..].last_mut().and_then(|last| Some((bridge(last, part, order)?, last))) {
+                Some((joined, last)) => {
+                    (last.visible, last.rolled) = (joined, Part::common_mark([&*last, part].into_iter()))
+                }
+                None => woven.push(part.clone()),
+            }
         }
     }
-    parts.insert(place, part);
-    place
+    woven
 }
 
 /// One region for two parts of a segment that differ only in `order`, unless it may have rows between them.

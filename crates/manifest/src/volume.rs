@@ -24,6 +24,8 @@ pub struct Volume {
     pub segments: BTreeMap<SegmentFormat, u64>,
     /// The shards in whose directories they lie.
     pub writers: BTreeSet<ShardId>,
+    /// Some listing names an order by a tag.
+    pub is_keyed: bool,
 }
 
 impl Volume {
@@ -36,10 +38,12 @@ impl Volume {
             all.stamp = all.stamp.max(part.newest_stamp());
             part.formats().for_each(|(format, count)| *all.segments.entry(format).or_default() += count);
             all.writers.extend(part.writers());
+            all.is_keyed |= part.is_keyed();
         }
         all
     }
 
+    /// Without `is_keyed`, which is an extra of its own.
     pub(crate) fn put(&self, out: &mut Vec<u8>) {
         out.put_u8(self.depth);
         [self.bytes, self.series, self.stamp.0].into_iter().for_each(|number| out.put_varint(number));
@@ -50,7 +54,7 @@ impl Volume {
         out.put_list(&self.writers, |out, &writer| out.put_varint(writer));
     }
 
-    pub(crate) fn take(input: &mut Reader<'_>) -> Result<Self, DecodeError> {
+    pub(crate) fn take(input: &mut Reader<'_>, is_keyed: bool) -> Result<Self, DecodeError> {
         Ok(Self {
             depth: input.u8()?,
             bytes: input.varint()?,
@@ -58,6 +62,7 @@ impl Volume {
             stamp: input.varint()?,
             segments: input.list(|it| Ok((SegmentFormat(it.u8()?), it.varint()?)))?.into_iter().collect(),
             writers: input.list(Reader::varint)?.into_iter().collect(),
+            is_keyed,
         })
     }
 }

@@ -1,11 +1,11 @@
 //! The bytes of the second and third forms. Those of the first are pinned beside the WAL's, in `windlass-shard`.
 
 use windlass_base::{
-    ClusterId, Epoch, Incarnation, Level, RollupId, SEAL_HEADER_BYTES, Seal, SealError, Sequence, ShardId,
-    StreamId, StreamPosition, TableId,
+    ClusterId, ColumnId, Epoch, Incarnation, Level, RollupId, SEAL_HEADER_BYTES, Seal, SealError, Sequence,
+    ShardId, StreamId, StreamPosition, TableId,
 };
-use windlass_catalog::records::{MANIFEST_V1, MANIFEST_V2, VOLUMES};
-use windlass_catalog::{Position, ShardRange};
+use windlass_catalog::records::{KEYED_MANIFEST, KEYED_SEGMENT, MANIFEST_V1, MANIFEST_V2, VOLUMES};
+use windlass_catalog::{Group, LOWEST_LEVEL, Order, OrderId, Position, Region, ShardRange};
 use windlass_manifest::{Manifest, Part, Rank, Slot, Tier, Unflushed, Volume};
 use windlass_scan::TimeRange;
 use windlass_segment::{Rolled, SegmentFormat, SegmentId, Summary};
@@ -98,6 +98,27 @@ fn the_third_form_is_pinned_and_closed_to_older_releases() {
     assert_eq!(Manifest::decode(CLUSTER, ShardId(5), &object), Ok(with_a_volume()));
     let (needed, supported) = (VOLUMES.level(), MANIFEST_V2.level());
     assert_eq!(seal(supported).open(&object), Err(SealError::TooNew { needed, supported }));
+}
+
+#[test]
+fn a_manifest_needs_the_level_of_all_that_its_volumes_list() {
+    let group = Group { tag: "s".into(), tables: vec![(TableId(3), ColumnId(4))] };
+    let order = Order::new(OrderId(2), vec![group]).unwrap();
+    let (half, _) = ShardRange::whole(order.id()).split(order.at(TableId(3), 1 << 63)).unwrap();
+    let old = manifest().parts.remove(0);
+    let placed =
+        Part { summary: Summary { format: SegmentFormat::THIRD, ..old.summary.clone() }, ..old.clone() };
+    let keyed = Part { visible: Region::new(&order, half), ..old.clone() };
+    let levels = [LOWEST_LEVEL, KEYED_SEGMENT.level(), KEYED_MANIFEST.level()];
+    for (mut listed, level) in [old, placed, keyed].into_iter().zip(levels) {
+        for _depth in 1..=2 {
+            let mut manifest = with_a_volume();
+            manifest.parts[0].volume = Some(Volume::of([&listed].into_iter()).into());
+            let mut read = Manifest::decode(CLUSTER, ShardId(5), &manifest.encode(CLUSTER)).unwrap();
+            assert_eq!((&read, read.level(), read.spent().is_keyed()), (&manifest, level, false));
+            listed = read.parts.remove(0);
+        }
+    }
 }
 
 /// A rollup's segment, a raw one that it has all of, and one with rows that it lacks.

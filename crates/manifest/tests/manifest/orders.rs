@@ -3,8 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use windlass_base::{ClusterId, ColumnId, Env, Epoch, Sequence, ShardId, StreamId, StreamPosition, TableId};
-use windlass_catalog::{Group, Order, OrderId, PlaceBy, Position, Region, ShardRange};
+use windlass_base::{
+    ClusterId, ColumnId, Env, Epoch, Seal, Sequence, ShardId, StreamId, StreamPosition, TableId,
+};
+use windlass_catalog::{Group, LOWEST_LEVEL, Order, OrderId, PlaceBy, Position, Region, ShardRange};
 use windlass_manifest::{Edit, FileId, Inheritance, Manifest, Part, Rank};
 use windlass_scan::TimeRange;
 use windlass_segment::{SegmentFormat, SegmentId, Summary};
@@ -12,6 +14,7 @@ use windlass_segment::{SegmentFormat, SegmentId, Summary};
 type Series = (TableId, Vec<u8>);
 type Rows = BTreeMap<Series, u64>;
 
+const OLD_SEAL: Seal = Seal { magic: *b"WLMA", level: LOWEST_LEVEL, cluster: ClusterId(1) };
 const TABLES: Range<u32> = 1..6;
 
 struct World {
@@ -187,6 +190,9 @@ impl World {
             shown.extend(Rows::from_iter(self.stored(manifest).into_iter().chain(self.unflushed(manifest))));
             let stored = manifest.encode(ClusterId(1));
             assert_eq!(Manifest::decode(ClusterId(1), manifest.shard, &stored).as_ref(), Ok(manifest));
+            let is_old = |object: &[u8]| OLD_SEAL.open(object).is_ok();
+            assert_eq!(is_old(&stored), manifest.level() == LOWEST_LEVEL);
+            assert!(is_old(&manifest.spent().encode(ClusterId(1))));
             assert_eq!(
                 Part::decode_all(&Part::encode_all(manifest.parts.iter())).as_ref(),
                 Ok(&manifest.parts)
@@ -206,6 +212,36 @@ fn no_history_of_orders_changes_what_a_series_holds() {
             world.step();
             world.check();
         }
+    }
+}
+
+/// So a lowering has only what was written under that order to rewrite.
+#[test]
+fn a_part_that_has_only_lived_through_an_order_by_a_tag_keeps_no_trace_of_it() {
+    for seed in 0..120 {
+        let mut world = World::new(seed);
+        let live_through = |world: &mut World, order: &Order, reshapes: usize| {
+            for _ in 0..reshapes {
+                world.replace(0..world.shards.len(), order, ShardRange::whole(order.id()));
+                (0..20).for_each(|_| world.write());
+                (0..world.shards.len()).for_each(|index| world.flush(index));
+            }
+        };
+        live_through(&mut world, &Order::HASH, 3);
+        // Shards that began together give out the same ranks, and volumes leave ranks out of order.
+        let shuffled = |rank: Rank| [rank, Rank(rank.0 / 16), Rank(rank.0 % 3)][seed as usize % 3];
+        let files = std::mem::take(&mut world.files).into_iter();
+        world.files =
+            files.map(|(file, rows)| (FileId { rank: shuffled(file.rank), ..file }, rows)).collect();
+        world.shards.iter_mut().flat_map(|it| &mut it.parts).for_each(|it| it.rank = shuffled(it.rank));
+        let (old, order) = (world.files.clone(), world.any_order());
+        // Where ranks tell nothing, two merges may put two segments in opposite orders.
+        live_through(&mut world, &order, if seed % 3 == 2 { 1 } else { 3 });
+        world.replace(0..world.shards.len(), &Order::HASH, ShardRange::ALL);
+        world.check();
+        let mut inherited =
+            world.shards.iter().flat_map(|it| &it.parts).filter(|it| old.contains_key(&it.file()));
+        assert!(inherited.all(|part| part.level() == LOWEST_LEVEL), "seed {seed}");
     }
 }
 
