@@ -27,7 +27,8 @@ from proxy import minio
 from rig import START, flush, folder, kill, main_bucket, need, new_bucket, said, shown, small, start_on_empty_folders, stop
 
 NEXT, EARLIER = (Path(os.environ[f"WINDLASS_{name}_BINARY"]) for name in ("NEXT", "0_6"))
-THIS, REHEARSE, ENTRIES = product(), "/api/upgrade/rehearse?db=plant&table=t&on=", 300
+THIS, ENTRIES = product(), 300
+CREATE, DROP = "CREATE VIEW newer AS SELECT v FROM t", "DROP VIEW newer"
 acknowledged, columns, ended = set(), itertools.count(), threading.Event()
 
 
@@ -44,6 +45,10 @@ def works(cluster: Cluster, *words: str | Path, binary: Path = THIS) -> str:
     done = run(cluster, binary, *words)
     expect(done.returncode == 0, f"windlass {' '.join(map(str, words))} succeeds")
     return said(done)
+
+
+def is_granted(cluster: Cluster, statement: str) -> bool:
+    return call(cluster, cluster.nodes[0], "POST", "/api/v3/query_sql", {"db": "plant", "q": statement})[0] == 200
 
 
 def keep_writing(cluster: Cluster) -> None:
@@ -73,18 +78,18 @@ def is_sound(cluster: Cluster, when: str) -> None:
 
 
 def raise_and_lower(cluster: Cluster, place: Path) -> None:
-    first, *_, sleeper = cluster.nodes
+    sleeper = cluster.nodes[-1]
     sleeper.send(signal.SIGSTOP)
     wait_for("the sleeper's eviction", lambda: len(cluster.status()["nodes"]) == 3)
     for node in cluster.nodes[:3]:
         node.restart(NEXT)
-    works(cluster, "upgrade", "finalize", "--to", "69", binary=NEXT)
-    need(call(cluster, first, "POST", REHEARSE + "true")[0] == 200, "the newer record")
+    works(cluster, "upgrade", "finalize", "--to", "83", binary=NEXT)
+    need(is_granted(cluster, CREATE), "the newer record")
     grow(cluster, ENTRIES)
     works(cluster, "backup", place, binary=NEXT)
-    expect("level 69" in said(run(cluster, product(), "catalog", "verify")), "this build is kept out above its level")
-    expect("'plant' has a mark" in said(run(cluster, NEXT, "upgrade", "lower", "--to", "0.7.0")), "a lowering names what is in its way")
-    need(call(cluster, first, "POST", REHEARSE + "false")[0] == 200, "the newer record's removal")
+    expect("level 83" in said(run(cluster, product(), "catalog", "verify")), "this build is kept out above its level")
+    expect("'plant' has a view 'newer'" in said(run(cluster, NEXT, "upgrade", "lower", "--to", "0.7.0")), "a lowering names what is in its way")
+    need(is_granted(cluster, DROP), "the newer record's removal")
     doomed = coordinator(cluster)
     asked = next(node for node in cluster.nodes if node is not doomed)
     with ThreadPoolExecutor(1) as pool:
@@ -162,7 +167,7 @@ with minio() as gateway, folder() as places:
         for node in cluster.nodes:
             node.restart(NEXT)
         works(cluster, "upgrade", "finalize", binary=NEXT)
-        expect(call(cluster, cluster.nodes[0], "POST", REHEARSE + "true")[0] == 200, "the level rises again")
+        expect(is_granted(cluster, CREATE), "the level rises again")
         works(cluster, "catalog", "verify", binary=NEXT)
         is_whole(cluster, acknowledged, "after the second raise")
 

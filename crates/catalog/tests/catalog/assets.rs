@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use windlass_base::{ColumnKind, DatabaseId, Sequence, TableId};
-use windlass_catalog::records::VIEW;
+use windlass_catalog::records::{DESCENT, VIEW};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{
     AssetChange, AssetColumn, AssetFile, AssetSchema, AssetTable, AssetType, Change, DescentStep,
@@ -15,7 +15,7 @@ use crate::model::{Model, ensure};
 const FARM: DatabaseId = DatabaseId(1);
 
 fn farm() -> Model {
-    let mut model = Model::new(VIEW.level(), &[("a", VIEW.level())]);
+    let mut model = Model::new(DESCENT.level(), &[("a", DESCENT.level())]);
     model.commit(line("kw")).unwrap();
     model
 }

@@ -6,6 +6,7 @@ mod data_rules;
 mod families;
 mod hints;
 mod history;
+mod lowering;
 mod model;
 mod mutation;
 mod orders;
