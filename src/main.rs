@@ -6,6 +6,7 @@ mod bucket;
 mod catalog;
 mod client;
 mod columns;
+mod cordon;
 mod daemon;
 mod flags;
 mod log_queue;
@@ -58,6 +59,10 @@ enum Command {
     Token(admin::Args<admin::token::Command>),
     /// Watch and steer a rolling upgrade
     Upgrade(upgrade::Args),
+    /// Take all work off a zone or a node, for maintenance
+    Cordon(cordon::Args),
+    /// Give a cordoned zone or node work again
+    Uncordon(cordon::Place),
     /// Print and verify the catalog log and its checkpoint
     Catalog(catalog::Args),
     /// Copy what is new in the bucket to a folder or to s3://, while the cluster runs
@@ -95,6 +100,8 @@ fn main() -> ExitCode {
         Command::Queries(args) => on_this_thread(args.run(admin::queries::run)),
         Command::Token(args) => on_this_thread(args.run(admin::token::run)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
+        Command::Cordon(args) => on_this_thread(cordon::cordon(args)),
+        Command::Uncordon(place) => on_this_thread(cordon::uncordon(place)),
         Command::Catalog(args) => on_this_thread(catalog::run(args)),
         Command::Backup(args) => on_this_thread(backup::backup(args)),
         Command::Restore(args) => on_this_thread(backup::restore(args)),

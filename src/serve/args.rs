@@ -172,6 +172,10 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_SPLIT_ABOVE", value_name = "POINTS")]
     split_above: Option<u64>,
 
+    /// A shard that takes this many points a second has a standing heir in another zone [default: 20000]
+    #[arg(long, env = "WINDLASS_HEIR_ABOVE", value_name = "POINTS")]
+    heir_above: Option<u64>,
+
     /// How often shards are split and moved to even out the load [default: 5s]
     #[arg(long, env = "WINDLASS_BALANCE_INTERVAL", value_parser = interval)]
     balance_interval: Option<Duration>,
@@ -220,6 +224,7 @@ impl Tuning {
         set(&mut config.cluster.undo_window, self.undo_window);
         set(&mut config.cluster.failure_timeout, self.failure_timeout);
         set(&mut config.cluster.split_above, self.split_above);
+        set(&mut config.cluster.heir_above, self.heir_above);
         set(&mut config.cluster.balance_interval, self.balance_interval);
         set(&mut config.shards.flush_interval, self.flush_interval);
         set(&mut config.shards.streams.linger, self.wal_linger);

@@ -89,8 +89,9 @@ impl Fleet {
 
     pub async fn is_ready(&self, node: &NodeView) -> bool {
         let client = self.at(node);
+        let path = if node.off_duty.as_deref() == Some("cordoned") { "/health" } else { "/ready" };
         node.state == "active"
-            && client.send(client.request(Method::GET, "/ready").timeout(PATIENCE)).await.is_ok()
+            && client.send(client.request(Method::GET, path).timeout(PATIENCE)).await.is_ok()
     }
 
     /// When the node's process began, which tells it from any other.

@@ -144,6 +144,11 @@ pub trait Backend: Send + Sync + 'static {
         false
     }
 
+    /// See [`crate::Bucket::spare_zone`].
+    async fn spare_zone(&self, _zone: &str) -> bool {
+        true
+    }
+
     /// Gives the backend somewhere to count the requests that it makes of its own accord.
     fn count_in(&self, _metrics: &Metrics) {}
 }

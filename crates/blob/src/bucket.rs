@@ -26,6 +26,8 @@ const DEFAULT_PATIENCE: Duration = Duration::from_secs(20);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A put or ranged get is allowed a further second for each this many bytes.
 const SLOWEST_BYTES_PER_SECOND: u64 = 2 << 20;
+/// More than an Ethernet frame holds.
+const LARGE_PUT_BYTES: usize = 1500;
 /// S3's limit.
 const KEYS_PER_DELETE: usize = 1000;
 /// For a store that takes one key a request.
@@ -76,6 +78,8 @@ struct Shared {
     backend: Arc<dyn Backend>,
     /// When the oldest request began that no answer, to it or to any other, has followed.
     unanswered_since: Mutex<Option<Instant>>,
+    /// The same for large puts alone.
+    large_unanswered_since: Mutex<Option<Instant>>,
     throttle: Throttle,
     distance: Distance,
     counters: Counters,
@@ -118,6 +122,7 @@ impl Bucket {
             env: env.clone(),
             backend,
             unanswered_since: Mutex::default(),
+            large_unanswered_since: Mutex::default(),
             throttle: Throttle::default(),
             distance: Distance::default(),
             counters,
@@ -153,6 +158,17 @@ impl Bucket {
     /// How long this node has been asking the store without getting any answer. A refusal is no answer.
     pub fn silence(&self) -> Duration {
         self.shared.unanswered_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// The same for puts that take more than one packet. A link that loses only large packets passes all else.
+    pub fn silence_of_large_puts(&self) -> Duration {
+        self.shared.large_unanswered_since.lock().map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// Has the bundled store's processes in a zone lead nothing for some seconds. Returns false if one still leads, or
+    /// none answers.
+    pub async fn spare_zone(&self, zone: &str) -> bool {
+        self.shared.backend.spare_zone(zone).await
     }
 
     /// What kind of store this is. It is cheap to ask, and is known once [`Self::test_conditions`] has passed.
@@ -333,7 +349,11 @@ impl Bucket {
             }
             outcome
         };
-        self.retry(Verb::Put, key, body.len() as u64, put).await
+        let unanswered = (body.len() > LARGE_PUT_BYTES).then_some(&self.shared.large_unanswered_since);
+        unanswered.inspect(|since| _ = since.lock().get_or_insert_with(Instant::now));
+        let version = self.retry(Verb::Put, key, body.len() as u64, put).await?;
+        unanswered.inspect(|since| *since.lock() = None);
+        Ok(version)
     }
 
     /// Repeats `attempt` until the store answers. `None` is a missing key or a failed condition.

@@ -120,6 +120,6 @@ impl Catalog {
     /// Whether a member may be given a shard, a stream or the coordinator's role. If none may, any of
     /// [`Self::workers`] has to do.
     pub fn takes_work(&self, member: &Member) -> bool {
-        member.state == MemberState::Active && !self.is_query_node(member)
+        self.is_on_duty(member) && !self.is_query_node(member)
     }
 }

@@ -8,7 +8,7 @@ use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Level, Sequ
 use crate::dropped::DroppedTables;
 use crate::freed::Freed;
 use crate::stream::Streams;
-use crate::{Attachments, Blocker, Database, Gate, Member, MemberState, RosterEntry, Scope, Shard};
+use crate::{Attachments, Blocker, Database, Gate, Member, RosterEntry, Scope, Shard};
 
 pub(crate) const NO_DATABASE: DecodeError = DecodeError("a record names a database that does not exist");
 pub(crate) const NO_SHARD: DecodeError = DecodeError("a record names a shard that does not exist");
@@ -161,11 +161,11 @@ impl Catalog {
         self.term
     }
 
-    /// The members in the order in which they would take over as coordinator: active ones first, and
+    /// The members in the order in which they would take over as coordinator: those on duty first, and
     /// the newest first, since a rolling restart has already passed it.
     pub fn successors(&self) -> impl Iterator<Item = &Arc<Member>> {
-        let newest_first = |state| self.workers().rev().filter(move |member| member.state == state);
-        newest_first(MemberState::Active).chain(newest_first(MemberState::Draining))
+        let rank = |it: &Member| u8::from(!self.is_on_duty(it)) + u8::from(self.is_sidelined(it.incarnation));
+        (0..3).flat_map(move |wanted| self.workers().rev().filter(move |it| rank(it) == wanted))
     }
 
     /// The members whose binaries do not support `level`.

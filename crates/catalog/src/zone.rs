@@ -4,8 +4,8 @@
 
 use bytes::Bytes;
 
-use crate::records::ZONE;
-use crate::{Catalog, Change, Record, Scope};
+use crate::records::{LIVENESS, ZONE};
+use crate::{Catalog, Change, Member, Record, Scope};
 
 fn note(name: &[u8], zone: Option<&str>) -> Change {
     let (key, body) = (Bytes::copy_from_slice(name), Bytes::copy_from_slice(zone.unwrap_or("").as_bytes()));
@@ -22,6 +22,16 @@ fn note(name: &[u8], zone: Option<&str>) -> Change {
 impl Catalog {
     pub fn zone_of(&self, name: &str) -> Option<&str> {
         str::from_utf8(self.attachments.get(ZONE, Scope::Cluster, name.as_bytes())?).ok()
+    }
+
+    pub fn is_zone(&self, name: &str) -> bool {
+        self.attachments.of_type(ZONE).any(|it| it.body == name)
+    }
+
+    /// Whether calls between two members are known to cross from one zone to another, at a level that goes by zones.
+    pub fn are_zones_apart(&self, one: &Member, other: &Member) -> bool {
+        self.level >= LIVENESS.level()
+            && self.zone_of(&one.name).zip(self.zone_of(&other.name)).is_some_and(|(one, other)| one != other)
     }
 
     /// The changes, if any are needed, that put a node in a zone and remove the notes of forgotten nodes.

@@ -16,6 +16,8 @@ pub struct ClusterConfig {
     pub undo_window: Duration,
     /// A shard that takes fewer points a second than this is never split.
     pub split_above: u64,
+    /// A shard that takes this many points a second has a standing follower in another zone.
+    pub heir_above: u64,
     /// There is a home for each so many stored bytes, which is what one can cache.
     pub home_bytes: u64,
     /// At least this many homes write a stream, if there are as many members.
@@ -32,6 +34,7 @@ impl Default for ClusterConfig {
             migrate: false,
             undo_window: Duration::from_secs(24 * 3600),
             split_above: 250_000,
+            heir_above: 20_000,
             home_bytes: 8 << 30,
             least_streams: 1,
             balance_interval: Duration::from_secs(5),
@@ -104,6 +107,11 @@ impl Timing {
 
     pub fn stand_in_patience(self) -> Duration {
         self.0 / 12
+    }
+
+    /// How long a judge and its witnesses wait before a member loses its work. Writes wait meanwhile, so it has a bound.
+    pub fn sideline_after(self) -> Duration {
+        self.stand_in_patience().min(Duration::from_millis(100))
     }
 
     /// How often one node may move the shards of another that is only silent.

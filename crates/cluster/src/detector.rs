@@ -27,6 +27,7 @@ use windlass_peer::Address;
 use crate::Membership;
 use crate::blind::Blind;
 use crate::heartbeat::Pulse;
+use crate::liveness::sidelined::are_left_to_steward;
 use crate::majority::show_life;
 use crate::probe::{Answer, Pong};
 use crate::watched::Detours;
@@ -43,7 +44,7 @@ const ASKED_OF_ONE: usize = 8;
 /// Calling everybody takes a connection to each, which may be what a struggling cluster cannot bear.
 const FIRST_ROLL: usize = 6;
 /// If more than this many are silent together, none is evicted without a second inquiry.
-const MANY_SILENT: usize = 12;
+pub(crate) const MANY_SILENT: usize = 12;
 /// How many members are asked whether the store is failing them too.
 const BLIND_SAMPLE: usize = 32;
 
@@ -140,12 +141,23 @@ impl Detector {
         earlier.chain(catalog.members().rev().filter(move |member| member.incarnation > me))
     }
 
+    fn leaves_to_steward(&self, member: &Member) -> bool {
+        let catalog = self.log.current();
+        catalog.is_sidelined(member.incarnation) && are_left_to_steward(&catalog)
+    }
+
+    /// Whether it has lately answered a ping after all, or completed a call.
+    fn shows_life(&self, member: &Member) -> bool {
+        self.node.prober.has_answered_late(member)
+            || self.node.network.has_worked_within(&member.peer_address, self.node.timing.suspect_after())
+    }
+
     /// A member without the store can evict nobody, so its own neighbours are watched in its place.
     fn neighbours(&self, catalog: &Catalog) -> Members {
         let mut sighted = 0;
         let is_near = |member: &&Arc<Member>| {
             let is_near = sighted < NEIGHBOURS;
-            sighted += usize::from(!self.blind.contains(member));
+            sighted += usize::from(!self.blind.contains(member) && !catalog.is_sidelined(member.incarnation));
             is_near
         };
         self.others(catalog).take_while(is_near).cloned().collect()
@@ -168,6 +180,7 @@ impl Detector {
             (BTreeSet::new(), Vec::new(), std::mem::take(&mut self.silent));
         for (member, answer, at) in join_all(probes).await {
             match answer {
+                Answer::Silent if self.leaves_to_steward(&member) => {}
                 Answer::Present(pong) => blind.extend(pong.blind.then_some((member, at))),
                 Answer::Silent if !neighbours.contains(&member) => {
                     // Its own watchers go first, so that a death does not have the whole cluster calling the roll.
@@ -226,6 +239,9 @@ impl Detector {
         for members in [&mut roll.present, &mut roll.silent, &mut roll.gone] {
             members.retain(|member| catalog.member(member.incarnation).is_some());
         }
+        // The links to the sidelined are nobody else's fault, and those that share a fault are no witnesses for each other.
+        roll.silent.retain(|member| !self.leaves_to_steward(member));
+        roll.present.retain(|member| !(catalog.is_sidelined(self.me) && self.leaves_to_steward(member)));
         self.evict(&roll.gone, "a later run answers at its address").await;
         if roll.is_majority() {
             self.judge_in_majority(roll, suspects, accused, hold).await;
@@ -304,8 +320,8 @@ impl Detector {
         if roll.silent.len() > MANY_SILENT && !dead.is_empty() {
             dead = self.confirm(dead, &roll.present).await;
         }
-        dead.retain(|member| !self.node.prober.has_answered_late(member));
-        alive.retain(|member| !self.node.prober.has_answered_late(member));
+        dead.retain(|member| !self.shows_life(member));
+        alive.retain(|member| !self.node.prober.has_answered_late(member) && !self.leaves_to_steward(member));
         // One that we call by a detour is a suspect in every round, so our own probe says nothing of how long it has been
         // silent. It gets its full probe through the witnesses.
         let mut missed: Members = dead.extract_if(.., |it| self.has_detour(it)).collect();

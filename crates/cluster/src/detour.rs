@@ -3,6 +3,7 @@
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use windlass_base::{Env, Reader, Writer};
 use windlass_peer::{Address, CallError, Network, Service};
 
@@ -35,6 +36,20 @@ fn unwrap(request: &Bytes) -> Option<(Address, Service, Bytes)> {
     let (to, code) = (reader.str().ok()?.into(), reader.u8().ok()?);
     let service = Service::ALL.into_iter().find(|it| *it as u8 == code && *it != Service::Detour)?;
     Some((to, service, request.slice_ref(reader.bytes().ok()?)))
+}
+
+/// Calls `to`, through `via` if there is one.
+pub(crate) fn call_by<'a>(
+    network: &'a dyn Network,
+    via: Option<&'a Address>,
+    to: &'a Address,
+    service: Service,
+    request: Bytes,
+) -> BoxFuture<'a, Result<Bytes, CallError>> {
+    match via {
+        Some(via) => Box::pin(call(network, [via, to], service, request)),
+        None => network.call(to, service, request),
+    }
 }
 
 /// Calls `to` through `via`.

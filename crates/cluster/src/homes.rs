@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
+use windlass_catalog::records::LIVENESS;
 use windlass_catalog::{Catalog, HomePlan};
 
 use crate::ClusterConfig;
@@ -115,11 +116,24 @@ impl Demand {
             true => (0, rank(it), Reverse(None)),
             false => (1 + u8::from(coordinator == Some(it)), rank(it), Reverse(shards.get(it.as_str()))),
         });
+        deal_by_zone(catalog, &mut names);
         names.truncate(homes);
         names.sort_by_key(
             |&it| if coordinator == Some(it) && !is_settled_in(it) { (1, 0) } else { (0, rank(it)) },
         );
+        deal_by_zone(catalog, &mut names);
         HomePlan { loggers: loggers.min(names.len()) as u32, names: names.into_iter().cloned().collect() }
+    }
+}
+
+/// Orders nodes so that the zones take turns, and so have even shares of any first few. A node joins before it notes its zone.
+fn deal_by_zone(catalog: &Catalog, names: &mut Vec<&String>) {
+    if catalog.level() >= LIVENESS.level() && names.iter().all(|it| catalog.zone_of(it).is_some()) {
+        let mut counts = BTreeMap::<_, usize>::new();
+        let turn = |name| *counts.entry(catalog.zone_of(name)).and_modify(|it| *it += 1).or_default();
+        let mut turns: Vec<_> = names.iter().map(|it| it.as_str()).map(turn).zip(names.clone()).collect();
+        turns.sort_by_key(|it| it.0);
+        *names = turns.into_iter().map(|it| it.1).collect();
     }
 }
 

@@ -23,10 +23,13 @@ pub(crate) async fn show_life(env: &Env, node: &Membership, log: &Log, me: Incar
     sleep(node.timing.suspect_after()).await;
     let catalog = log.current();
     let (steward, others): (Vec<_>, Vec<_>) = (
-        catalog.members().take(1).cloned().collect(),
+        catalog.steward().cloned().into_iter().collect(),
         catalog.members().filter(|it| it.incarnation != me).cloned().collect(),
     );
-    if missing(node, &steward).await > 0 && is_in_majority(env, node, others).await {
+    if !catalog.is_sidelined(me)
+        && missing(node, &steward).await > 0
+        && is_in_majority(env, node, others).await
+    {
         loop {
             futures::join!(node.heartbeat.beat(me, env.random()), sleep(node.timing.second_opinion()));
         }

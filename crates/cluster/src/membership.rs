@@ -11,6 +11,7 @@ use crate::admission::await_admission;
 use crate::config::Timing;
 use crate::detector::Detector;
 use crate::heartbeat::Heartbeat;
+use crate::liveness::Liveness;
 use crate::probe::{Prober, Standing};
 use crate::stand_in::StandIn;
 use crate::steward::Steward;
@@ -79,7 +80,8 @@ impl Membership {
         env.spawn(finalize_overdue(env.clone(), log.clone(), me, shards.clone()));
         let loads = Arc::default();
         let stand_in = StandIn::new(env.clone(), self.clone(), log.clone(), Arc::clone(&loads));
-        env.spawn(stand_in.clone().watch());
+        let streams = shards.streams().clone();
+        Liveness::start(env, self.clone(), log.clone(), streams, Arc::clone(&loads), stand_in.clone());
         let surges = survey::serve(env, &*self.network, shards.clone(), stand_in);
         env.spawn(survey::tell_of_surges(self.network.clone(), log.clone(), shards, self.config.split_above));
         env.spawn(Detector::new(env.clone(), self.clone(), log.clone(), me).run());
@@ -90,6 +92,7 @@ impl Membership {
     pub fn depart(&self) {
         self.prober.set_standing(Standing::Outside);
         self.network.set_detours(Detours::default());
+        self.network.set_judged(false);
     }
 
     /// Whether the store has been silent for so long that clients should try another node.

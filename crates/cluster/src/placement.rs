@@ -62,14 +62,16 @@ impl<'a> Planner<'a> {
         planner
     }
 
-    /// Owners for the shards that have none.
+    /// Owners for the shards that have none, or one that is sidelined.
     pub fn rescue(self) -> Vec<Change> {
-        self.lodge(|shard| shard.owner.is_none())
+        let catalog = self.catalog;
+        self.lodge(|shard| shard.owner.is_none_or(|owner| catalog.is_sidelined(owner)))
     }
 
     /// New owners for the shards of members that drain, or are homes no more.
     pub fn evacuation(self) -> Vec<Change> {
-        self.lodge(|shard| shard.owner.is_some())
+        let catalog = self.catalog;
+        self.lodge(|shard| shard.owner.is_some_and(|owner| !catalog.is_sidelined(owner)))
     }
 
     /// New owners for the shards of a member that is silent.
@@ -78,16 +80,20 @@ impl<'a> Planner<'a> {
         self.lodge(|shard| shard.owner == Some(silent))
     }
 
-    /// Gives those `wanted` of the shards without an active owner to their home, or else the lightest member.
+    /// Gives those `wanted` of the shards without an active owner to their home, an heir, or else the lightest member.
     fn lodge(mut self, wanted: impl Fn(&Shard) -> bool) -> Vec<Change> {
         let mut stranded: Vec<_> =
             self.catalog.shards().filter(|shard| !self.has_active_owner(shard) && wanted(shard)).collect();
         stranded.sort_by_key(|shard| Reverse(self.loads.weight(shard)));
-        let plan = self.catalog.home_plan();
+        let (plan, followed) = (self.catalog.home_plan(), self.catalog.followed());
         let place = |shard: &Arc<Shard>| {
             let owner = self
                 .home(shard)
                 .map(|home| home.incarnation)
+                .or_else(|| {
+                    let heirs = self.members.iter().filter(|it| followed.contains(&(*it.0, shard.id)));
+                    heirs.min_by_key(|it| it.1.strain(0)).map(|it| *it.0)
+                })
                 .or_else(|| self.best_for(self.loads.weight(shard)))?;
             let may_return = plan.as_ref().is_none_or(|plan| plan.names.contains(&shard.home));
             Some(if may_return { self.assign(shard, owner, None) } else { self.rehome(shard, owner) })

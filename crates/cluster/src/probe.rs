@@ -144,10 +144,7 @@ impl Prober {
     /// Whether `member` answers, within a whole failure timeout, a ping that `via` passes on.
     pub async fn reaches_through(&self, via: &str, member: &Member) -> bool {
         let [via, to] = [via, &member.peer_address].map(Address::from);
-        // It does not count as a caller there, since it shows nothing of the direct link.
-        let ping = Ping { from: Standing::Outside, ask: Vec::new(), hold: Duration::ZERO };
-        let call =
-            detour::call(&*self.network, [&via, &to], Service::Probe, padded(ping.hold, ping.encode()));
+        let call = detour::call(&*self.network, [&via, &to], Service::Probe, large_ping());
         let Ok(Ok(reply)) = timeout(self.timing.suspect_after(), call).await else { return false };
         Pong::decode(&reply).is_ok_and(|pong| pong.standing == Standing::Member(member.incarnation))
     }
@@ -244,6 +241,11 @@ impl Prober {
         let reached = join_all(attempts).await.iter().map(Option::is_some).collect();
         Pong { standing: *self.standing.lock(), blind: self.is_blind(), reached }
     }
+}
+
+/// It does not name its sender, which would count as a caller even if the ping had taken a detour.
+pub(crate) fn large_ping() -> Bytes {
+    padded(Duration::ZERO, Ping { from: Standing::Outside, ask: Vec::new(), hold: Duration::ZERO }.encode())
 }
 
 fn padded(hold: Duration, message: Bytes) -> Bytes {

@@ -1,4 +1,4 @@
-//! Moving the shards of an owner that has stopped answering, long before it is evicted.
+//! Moving the shards of an owner that has stopped answering, below the level of the [liveness service](crate::liveness).
 //!
 //! Writes do not wait for an owner, but queries do. An eviction is slow on purpose, since it throws all of a node's work
 //! away. A move is not: the shards keep their home, and go back to it once it answers. So a node whose scan is overdue pings
@@ -73,7 +73,7 @@ impl StandIn {
     }
 
     /// Looks into each owner whose reply to a scan is overdue.
-    pub async fn watch(self: Arc<Self>) {
+    pub async fn watch(&self) {
         loop {
             let overdue = self.node.network.overdue().await;
             let catalog = self.log.current();

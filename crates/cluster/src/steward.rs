@@ -1,9 +1,10 @@
-//! The duties of the oldest member: placing shards, raising the level and writing the heartbeat.
+//! The duties of the [steward](Catalog::steward): placing shards, raising the level and writing the heartbeat.
 //!
 //! The role needs no election, since it follows from the catalog. Two nodes that both believe they hold it
 //! do no harm: every move names the epoch it replaces, and the log refuses the second.
 
 mod partitions;
+mod zones;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,12 +16,14 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use windlass_base::{Env, HashSet, Incarnation, ShardId};
 use windlass_catalog::records::HOME;
-use windlass_catalog::{Catalog, Change, Member, MemberState};
+use windlass_catalog::{Catalog, Change, Member};
 use windlass_log::Log;
+use windlass_peer::{Network, Service};
 
 use crate::homes::{Demand, Machines};
 use crate::loads::{Load, Loads, SETTLING_ROUNDS};
 use crate::placement::Planner;
+use crate::probe::large_ping;
 use crate::stand_in::Rest;
 use crate::upgrade::raise_after_soak;
 use crate::waves::waves;
@@ -51,23 +54,32 @@ impl Steward {
         Self { env, node, me: log.incarnation(), log, loads, demand: Mutex::default() }
     }
 
-    /// Waits for the role and then keeps it, since nobody can become older than the oldest.
+    /// Acts whenever this node has the role.
     pub async fn run(self, surges: Arc<Notify>) {
         let mut catalogs = self.log.subscribe_topology();
-        let is_oldest =
-            |catalog: &Arc<Catalog>| catalog.members().next().is_some_and(|m| m.incarnation == self.me);
-        let succeeds_another = !is_oldest(&self.log.current());
-        if catalogs.wait_for(is_oldest).await.is_ok() {
-            futures::join!(
-                self.beat(),
-                self.poll(),
-                self.rescue(),
-                self.evacuate(),
-                self.choose_orders(),
-                self.tidy(succeeds_another, &surges),
-                raise_after_soak(&self.log, self.node.config.soak)
-            );
+        let mut succeeds_another = !self.log.current().is_steward(self.me);
+        while catalogs.wait_for(|it| it.is_steward(self.me)).await.is_ok() {
+            tokio::select! {
+                biased;
+                true = async { catalogs.wait_for(|it| !it.is_steward(self.me)).await.is_ok() } => {}
+                () = self.act(succeeds_another, &surges) => return,
+            }
+            succeeds_another = true;
         }
+    }
+
+    async fn act(&self, succeeds_another: bool, surges: &Notify) {
+        futures::join!(
+            self.beat(),
+            self.poll(),
+            self.rescue(),
+            self.evacuate(),
+            self.choose_orders(),
+            self.keep_heirs(),
+            self.spare_zones(),
+            self.tidy(succeeds_another, surges),
+            raise_after_soak(&self.log, self.node.config.soak)
+        );
     }
 
     async fn beat(&self) {
@@ -130,10 +142,12 @@ impl Steward {
         loop {
             let catalog = self.log.current();
             let mut homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
-            let is_resting = rest.hold_back(&catalog, &mut homecoming);
+            // One that was sidelined has had its rest by the time that it is reinstated.
+            let is_resting = !self.node.network.is_judged() && rest.hold_back(&catalog, &mut homecoming);
             self.move_in_waves(&catalog, homecoming, "taking shards home").await;
 
-            let now: Vec<_> = catalog.members().map(|member| member.incarnation).collect();
+            let present = catalog.members().filter(|it| !catalog.is_set_aside(it));
+            let now: Vec<_> = present.map(|member| member.incarnation).collect();
             if now != members {
                 // A node that comes back has its shards waiting, so only a newcomer is worth a survey.
                 let homes: HashSet<_> = catalog.shards().map(|shard| &shard.home).collect();
@@ -189,7 +203,8 @@ impl Steward {
     /// Asks members for their loads, from number `turn` on.
     async fn survey(&self, turn: &mut usize, is_round: bool) {
         let catalog = self.log.current();
-        let mut members: Vec<_> = catalog.members().collect();
+        let mut members: Vec<_> =
+            catalog.members().filter(|it| !catalog.is_sidelined(it.incarnation)).collect();
         let first = *turn % members.len().max(1);
         members.rotate_left(first);
         members.truncate(MAX_SURVEYED);
@@ -219,7 +234,7 @@ impl Steward {
 
     async fn even_out(&self, absences_are_lasting: bool) {
         let catalog = self.log.current();
-        let is_home = |name| catalog.member_named(name).is_some_and(|home| home.state == MemberState::Active);
+        let is_home = |name| catalog.member_named(name).is_some_and(|home| catalog.is_on_duty(home));
         if absences_are_lasting || catalog.shards().all(|shard| is_home(&shard.home)) {
             let merges = Planner::new(&catalog, &self.loads.lock()).merges(self.node.config.split_above);
             if !merges.is_empty()
@@ -247,7 +262,7 @@ impl Steward {
             }
             // The plan may be seconds old, and its new owners may have begun to drain.
             let now = self.log.current();
-            let is_active = |owner| now.member(owner).is_some_and(|it| it.state == MemberState::Active);
+            let is_active = |owner| now.member(owner).is_some_and(|it| now.is_on_duty(it));
             let outdated =
                 |change: &Change| matches!(*change, Change::Assign { owner, .. } if !is_active(owner));
             if wave.iter().any(outdated) || !self.commit(wave, purpose).await {
@@ -271,6 +286,11 @@ impl Steward {
     /// Pings a member by the way that calls to it take. If it is silent, the detector looks for another way.
     async fn answers(&self, member: &Arc<Member>) -> bool {
         let (node, address) = (&self.node, member.peer_address.as_str());
+        if node.network.is_judged() {
+            let to = address.into();
+            let probe = node.network.call(&to, Service::Probe, large_ping());
+            return matches!(timeout(node.timing.second_opinion(), probe).await, Ok(Ok(_)));
+        }
         if let Some(via) = node.network.detour_to(address) {
             return node.prober.reaches_through(&via, member).await;
         }

@@ -25,6 +25,8 @@ const REPORT: u8 = 2;
 const SURGE: u8 = 3;
 /// Names a silent owner. It may be appended to.
 const APPEAL: u8 = 10;
+/// Names shards whose heir the receiver is.
+const STAND_BY: u8 = 20;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -68,6 +70,7 @@ impl Answerer {
                 return Ok(encode_report(&Report { pressure, shards }));
             }
             APPEAL => self.stand_in.hear_appeal(reader.varint()?).await,
+            STAND_BY => self.shards.stand_by(&reader.list(Reader::varint)?),
             SURGE => self.surges.notify_one(),
             _ => return Err(DecodeError("unknown placement request")),
         }
@@ -101,7 +104,7 @@ pub(crate) async fn tell_of_surges(network: Arc<dyn Network>, log: Log, shards: 
     loop {
         shards.surge_above(floor as f64).await;
         let catalog = log.current();
-        if let Some(steward) = catalog.members().next() {
+        if let Some(steward) = catalog.steward() {
             call(&*network, steward, vec![SURGE], SHORT_PATIENCE).await;
         }
         sleep(BETWEEN_SURGES).await;
@@ -126,6 +129,13 @@ pub(crate) async fn flush(network: &dyn Network, member: &Member, shards: &[Shar
     let mut request = vec![FLUSH];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
     call(network, member, request, PATIENCE).await.is_some()
+}
+
+/// Has a member follow some shards for a while.
+pub(crate) async fn stand_by(network: &dyn Network, heir: &Member, shards: &[ShardId]) {
+    let mut request = vec![STAND_BY];
+    request.put_list(shards, |out, shard| out.put_varint(*shard));
+    call(network, heir, request, PATIENCE).await;
 }
 
 /// Asks a member to try an owner that does not answer here.

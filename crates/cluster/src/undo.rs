@@ -12,14 +12,13 @@ const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// The most that one entry makes final, since every node applies it at once.
 const MAX_AT_ONCE: usize = 256;
 
-/// Runs on every member, and acts on the oldest.
+/// Runs on every member, and acts on the steward.
 pub(crate) async fn finalize_overdue(env: Env, log: Log, me: Incarnation, shards: Shards) {
     loop {
         sleep(LOOK_EVERY).await;
         let (catalog, own_time) = (log.current(), env.wall_nanos());
-        let is_steward = catalog.members().next().is_some_and(|oldest| oldest.incarnation == me);
         // It cannot be taken back, so this node's clock alone does not decide it.
-        if is_steward
+        if catalog.is_steward(me)
             && catalog.overdue(own_time).next().is_some()
             && let Ok(settled) = shards.settled_time().await
         {

@@ -1,10 +1,10 @@
-//! Turns failed calls into tips for the failure detector, and sends calls by the detours that it finds.
+//! The way that every call takes: it is timed for the liveness service, and goes by any detour that has been found.
 //!
-//! A node probes only two neighbours. Without tips, a broken link between any other two nodes would fail
-//! their requests for good, and nobody would notice.
+//! A failed call is also a tip for the detector, which otherwise probes only two neighbours.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -16,6 +16,7 @@ use windlass_base::{ClusterId, Env, HashMap, Level};
 use windlass_peer::{Address, CallError, Handler, Network, Service};
 
 use crate::config::Timing;
+use crate::liveness::link::{LEAST_QUIET, Link, MOST_QUIET};
 use crate::{ClusterConfig, detour};
 
 /// A call that is abandoned after waiting this long counts as failed.
@@ -28,10 +29,13 @@ pub(crate) type Detours = HashMap<Address, Address>;
 pub struct Watched {
     inner: Arc<dyn Network>,
     tips: Mutex<BTreeSet<Address>>,
-    /// Where scans have gone unanswered for `scan_patience`.
+    /// Where calls are overdue.
     overdue: (Mutex<BTreeSet<Address>>, Notify),
     scan_patience: Duration,
+    /// The detector's. Calls take them only while they are not judged.
     detours: Mutex<Detours>,
+    is_judged: AtomicBool,
+    links: Mutex<HashMap<Address, Arc<Link>>>,
 }
 
 impl Watched {
@@ -43,10 +47,49 @@ impl Watched {
             overdue: Default::default(),
             scan_patience,
             detours: Mutex::default(),
+            is_judged: AtomicBool::new(false),
+            links: Mutex::default(),
         }
     }
 
-    /// Waits for a scan to be overdue, and returns where all those went that have been since the last call.
+    pub(crate) fn set_judged(&self, is_judged: bool) {
+        self.is_judged.store(is_judged, Relaxed);
+        self.links.lock().clear();
+    }
+
+    pub(crate) fn link(&self, to: &str) -> Arc<Link> {
+        let mut links = self.links.lock();
+        links.get(to).cloned().unwrap_or_else(|| links.entry(to.into()).or_default().clone())
+    }
+
+    /// Gives up the calls to a peer, and those that go through it. One that has left in order may still answer them.
+    pub(crate) fn abandon(&self, peer: &str, has_departed: bool) {
+        self.links.lock().retain(|to, link| {
+            let is_through_it = link.lock().via.as_deref() == Some(peer);
+            if is_through_it {
+                link.lock().reroute(None);
+            }
+            if is_through_it || **to == *peer && (!has_departed || link.lock().seems_silent(LEAST_QUIET)) {
+                link.give_up();
+            }
+            **to != *peer || !has_departed
+        });
+    }
+
+    pub(crate) fn has_worked_within(&self, peer: &str, time: Duration) -> bool {
+        self.links
+            .lock()
+            .get(peer)
+            .and_then(|it| it.lock().last_reply())
+            .is_some_and(|at| at.elapsed() < time)
+    }
+
+    pub(crate) fn suspect(&self, peer: &Address) {
+        self.overdue.0.lock().insert(peer.clone());
+        self.overdue.1.notify_one();
+    }
+
+    /// Waits for a call to be overdue, and returns where all those went that have been since the last call.
     pub(crate) async fn overdue(&self) -> BTreeSet<Address> {
         self.overdue.1.notified().await;
         std::mem::take(&mut self.overdue.0.lock())
@@ -108,26 +151,90 @@ impl Network for Watched {
     }
 
     async fn call(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError> {
+        self.send(to, service, request, false).await
+    }
+
+    async fn call_held(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError> {
+        self.send(to, service, request, true).await
+    }
+
+    fn is_judged(&self) -> bool {
+        self.is_judged.load(Relaxed)
+    }
+}
+
+impl Watched {
+    async fn send(
+        &self,
+        to: &Address,
+        service: Service,
+        request: Bytes,
+        is_held: bool,
+    ) -> Result<Bytes, CallError> {
         let mut pending = Pending { network: self, to, started: Instant::now(), failed: None };
-        let via = self.detour_to(to);
-        let mut call = match &via {
-            Some(via) => Box::pin(detour::call(&*self.inner, [via, to], service, request)),
-            None => self.inner.call(to, service, request),
-        };
-        let prompt = if service == Service::Scan {
-            timeout(self.scan_patience, &mut call).await
-        } else {
-            Ok((&mut call).await)
-        };
-        let outcome = match prompt {
-            Ok(outcome) => outcome,
-            Err(_) => {
-                self.overdue.0.lock().insert(to.clone());
-                self.overdue.1.notify_one();
-                call.await
-            }
+        let outcome = match self.is_judged() {
+            true if to == self.address() => self.inner.call(to, service, request).await,
+            true => self.send_judged(to, service, request, is_held).await,
+            false => self.send_unjudged(to, service, request).await,
         };
         pending.failed = Some(outcome.is_err());
         outcome
+    }
+
+    async fn send_judged(
+        &self,
+        to: &Address,
+        service: Service,
+        request: Bytes,
+        is_held: bool,
+    ) -> Result<Bytes, CallError> {
+        let (link, began) = (self.link(to), Instant::now());
+        let (via, attempt, quiet) = {
+            let evidence = link.lock();
+            (evidence.via.clone(), evidence.attempt, evidence.quiet(service))
+        };
+        let mut call = detour::call_by(&*self.inner, via.as_ref(), to, service, request);
+        let given_up = async {
+            loop {
+                let given_up = link.given_up.notified();
+                if link.lock().attempt > attempt {
+                    return Err(CallError::Lost(format!("{to} is silent")));
+                } else if is_held {
+                    given_up.await;
+                    continue;
+                } else if link.lock().is_stalled(service) {
+                    self.suspect(to);
+                }
+                let _ = timeout((began.elapsed() / 4).clamp(LEAST_QUIET / 2, MOST_QUIET), given_up).await;
+            }
+        };
+        let outcome = match if is_held { None } else { timeout(quiet, &mut call).await.ok() } {
+            Some(outcome) => outcome,
+            None => tokio::select! { biased; outcome = call => outcome, lost = given_up => lost },
+        };
+        match outcome {
+            Ok(_) if is_held => {}
+            Ok(_) => link.lock().note_reply(service, began.elapsed()),
+            Err(_) => self.suspect(to),
+        }
+        outcome
+    }
+
+    /// Only scans are timed here. The writers' callers and the log look after themselves.
+    async fn send_unjudged(
+        &self,
+        to: &Address,
+        service: Service,
+        request: Bytes,
+    ) -> Result<Bytes, CallError> {
+        let via = self.detour_to(to);
+        let mut call = detour::call_by(&*self.inner, via.as_ref(), to, service, request);
+        if service == Service::Scan {
+            match timeout(self.scan_patience, &mut call).await {
+                Ok(outcome) => return outcome,
+                Err(_) => self.suspect(to),
+            }
+        }
+        call.await
     }
 }

@@ -171,6 +171,10 @@ fn describe(change: &Change, catalog: &Catalog) -> Described {
             let action = if record.tombstone { "resume upgrade" } else { "hold upgrade" };
             (action, Scope::Cluster, String::from_utf8_lossy(&record.key).into())
         }
+        Change::Attach(ref record) if record.id == windlass_catalog::records::CORDON => {
+            let action = if record.tombstone { "uncordon" } else { "cordon" };
+            (action, Scope::Cluster, String::from_utf8_lossy(&record.key).into())
+        }
         Change::Attach(ref record) if record.id == ROLL => {
             let roll = serde_json::from_slice(&record.body).ok();
             ("roll", Scope::Cluster, roll.as_ref().map(windlass_roll::Roll::summary).unwrap_or_default())

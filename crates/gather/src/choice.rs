@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use windlass_base::{HashMap, Incarnation, Sequence, ShardId};
-use windlass_catalog::{Catalog, Member, MemberState, Shard};
+use windlass_catalog::{Catalog, Member, Shard};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::message::{Answerer, Terms};
@@ -92,13 +92,20 @@ impl Chooser {
     }
 
     /// Whom to give a heavy scan, unless only the owner is left.
-    pub fn for_heavy(&self, catalog: &Catalog, shard: &Shard) -> Option<(Arc<Member>, Load)> {
+    pub fn for_heavy(
+        &self,
+        catalog: &Catalog,
+        shard: &Shard,
+        me: Incarnation,
+    ) -> Option<(Arc<Member>, Load)> {
         let mut known = self.0.lock();
         let (demand, loads) = known.of(catalog, shard.id, Instant::now());
         let members =
             demand.answerers.get_or_insert_with(|| Answerers::of(catalog, shard)).for_heavy().iter();
         let members = members.filter(|it| demand.shunned.iter().all(|shunned| shunned.0 != it.incarnation));
-        let member = members.min_by_key(|it| (scans_at(loads, it), Some(it.incarnation) == shard.owner))?;
+        let is_far = |it: &Member| catalog.member(me).is_some_and(|me| catalog.are_zones_apart(me, it));
+        let member = members
+            .min_by_key(|it| (scans_at(loads, it), Some(it.incarnation) == shard.owner, is_far(it)))?;
         Some((member.clone(), loads.entry(member.incarnation).or_default().clone()))
     }
 
@@ -164,8 +171,7 @@ impl Demand {
 
 impl Answerers {
     fn of(catalog: &Catalog, shard: &Shard) -> Self {
-        let mut members: Vec<_> =
-            catalog.members().filter(|it| it.state == MemberState::Active).cloned().collect();
+        let mut members: Vec<_> = catalog.members().filter(|it| catalog.is_on_duty(it)).cloned().collect();
         // By name, so that a node that restarts gets the shards that its cache has.
         members.sort_by_cached_key(|it| {
             (Some(it.incarnation) != shard.owner, xxh3_64_with_seed(it.name.as_bytes(), shard.id.into()))

@@ -56,7 +56,11 @@ impl Offer<'_> {
         }
         let ends = starts[1..].iter().map(|next| next - 1).chain([scan.time.max]);
         let part = |(&min, max)| {
-            let (member, load) = self.reader.chooser.for_heavy(self.catalog, self.shard).unzip();
+            let (member, load) = self
+                .reader
+                .chooser
+                .for_heavy(self.catalog, self.shard, self.reader.log.incarnation())
+                .unzip();
             let scan = Scan { time: TimeRange { min, max }, ..scan.clone() };
             async move {
                 let (mut cursor, page) =
@@ -101,7 +105,9 @@ impl Offer<'_> {
             .catalog
             .pins()
             .filter(|pin| pin.kind == PinKind::Follower && pin.id.shard == Some(self.shard.id));
-        pins.filter_map(|pin| self.catalog.member(pin.id.holder?)).find(|member| Some(&***member) != tried)
+        let (mut holders, now) =
+            (pins.filter_map(|pin| self.catalog.member(pin.id.holder?)), self.reader.log.current());
+        holders.find(|member| Some(&***member) != tried && !now.is_sidelined(member.incarnation))
     }
 
     pub async fn make_to_owner(&self, scan: &Scan, terms: Option<Terms>) -> Result<(Cursor, Page), Setback> {

@@ -134,11 +134,18 @@ impl Process {
         let deadline = Instant::now() + patience;
         loop {
             let answer = client.get(format!("{}/ready", self.url)).timeout(PROBE_TIMEOUT).send().await;
+            let is_up = match answer {
+                // A cordoned node never gets further.
+                Ok(answer) => {
+                    answer.status() == 200 || answer.text().await.is_ok_and(|it| it.contains("cordoned"))
+                }
+                Err(_) => false,
+            };
             // Without the lock, the answer came from a stranger that has taken the port.
             let locked = || !self.env.contains_key(PID_FILE_VARIABLE) || self.running_pid().is_some();
             if exited() {
                 bail!("{} exited. {}", self.name, self.log_tail());
-            } else if answer.is_ok_and(|answer| answer.status() == 200) && locked() {
+            } else if is_up && locked() {
                 return Ok(());
             } else if Instant::now() > deadline {
                 bail!("{} was not ready within {patience:?}. {}", self.name, self.log_tail());

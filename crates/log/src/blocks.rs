@@ -20,7 +20,7 @@ use tokio::sync::OnceCell;
 use windlass_base::metrics::{Counter, Histogram};
 use windlass_base::{DecodeError, Env, Hasher, Reader, Writer};
 use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId};
-use windlass_catalog::{Catalog, MemberState, Part};
+use windlass_catalog::{Catalog, Part};
 use windlass_peer::{Address, Service};
 
 use crate::LogError;
@@ -165,7 +165,7 @@ impl Replica {
         if !self.has_cache_peers(&catalog) {
             return Vec::new();
         }
-        let active = catalog.members().filter(|member| member.state == MemberState::Active);
+        let active = catalog.members().filter(|member| catalog.is_on_duty(member));
         let mut scored: Vec<_> =
             active.map(|member| (Reverse(Hasher::default().hash_one((key, &member.name))), member)).collect();
         if scored.len() > CACHE_PEERS_ASKED {

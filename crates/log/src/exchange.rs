@@ -123,6 +123,10 @@ impl Replica {
 
     /// Waits until a member has neither replied to any batch nor said that it is there.
     async fn falls_silent(&self, route: &Route, member: &Member) {
+        if self.network.is_judged() {
+            // The call then fails, once its receiver is found silent.
+            return std::future::pending().await;
+        }
         let patience = if route.gathers { GATHERER_PATIENCE } else { COORDINATOR_PATIENCE };
         let (address, mut heard) = (member.peer_address.as_str().into(), Instant::now());
         loop {

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 use windlass_base::{Incarnation, Sequence};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Entry, Member, MemberState};
+use windlass_catalog::{Catalog, Entry, Member};
 use windlass_peer::Service;
 
 use crate::message::{Header, News, Request};
@@ -69,7 +69,9 @@ impl Replica {
             member.incarnation != entry.author.incarnation && !doubts.suspects.contains(&member.incarnation)
         };
         let members: Vec<_> = catalog.members_between(after, through).filter(wanted).collect();
-        stretches(&members).into_iter().for_each(|(first, through)| self.push_to(first, entry, through));
+        stretches(&catalog, &members)
+            .into_iter()
+            .for_each(|(first, through)| self.push_to(first, entry, through));
     }
 
     fn push_to(&self, member: &Member, entry: &Entry, through: Incarnation) {
@@ -104,11 +106,11 @@ fn cut<'a, 'm>(members: &'a [&'m Arc<Member>], bits: u32) -> impl Iterator<Item 
 }
 
 /// The first member and the last incarnation of each stretch.
-fn stretches<'a>(members: &[&'a Arc<Member>]) -> Vec<(&'a Member, Incarnation)> {
+fn stretches<'a>(catalog: &Catalog, members: &[&'a Arc<Member>]) -> Vec<(&'a Member, Incarnation)> {
     let mut stretches = Vec::new();
     for stretch in cut(members, stretch_bits(members, FAN_OUT)) {
-        // Nobody is made to depend on a member that is about to stop.
-        let leaving = stretch.iter().take_while(|member| member.state == MemberState::Draining).count();
+        // Nobody is made to depend on a member that is about to stop, or is sidelined.
+        let leaving = stretch.iter().take_while(|member| !catalog.is_on_duty(member)).count();
         let (leaving, rest) =
             stretch.split_at(if leaving < stretch.len().min(FAN_OUT) { leaving } else { 0 });
         stretches.extend(leaving.iter().map(|member| (&***member, member.incarnation)));

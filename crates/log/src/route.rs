@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use windlass_base::{Incarnation, Sequence};
-use windlass_catalog::{Catalog, Member, MemberState};
+use windlass_catalog::{Catalog, Member};
 
 use crate::message::Role;
 use crate::outbox::Lane;
@@ -150,7 +150,7 @@ impl Replica {
         let bits = stretch_bits(&all, members.isqrt() + 2);
         let doubts = self.chain.doubts.borrow();
         let is_free = |member: &&Arc<Member>| {
-            member.state == MemberState::Active
+            catalog.is_on_duty(member)
                 && Some(member.incarnation) != catalog.coordinator()
                 && !is_writer(member.incarnation)
                 && doubts.trusts_to_gather(member)

@@ -76,7 +76,8 @@ impl Node {
     /// Whether the node should get traffic.
     pub fn is_ready(&self) -> bool {
         let state = self.state.borrow();
-        !state.draining && matches!(&state.phase, Phase::Member(_, membership) if !membership.is_blind())
+        !state.draining
+            && matches!(&state.phase, Phase::Member(session, membership) if !membership.is_blind() && session.why_shunned().is_none())
     }
 
     /// The first half of a drain: turns readiness off and gives the shards to others. The node still takes

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use windlass_base::Incarnation;
-use windlass_catalog::{Catalog, Change, Member, MemberState};
+use windlass_catalog::{Ailment, Catalog, Change, Member, MemberState};
 use windlass_gather::Reader;
 use windlass_ingest::Receiver;
 use windlass_log::Log;
@@ -30,13 +30,22 @@ pub struct Session {
 }
 
 impl Session {
+    /// Why clients should go to another member, if they should. One that was merely silent passes requests on as well as any.
+    pub fn why_shunned(&self) -> Option<&'static str> {
+        let catalog = self.log.current();
+        match catalog.ailment(self.incarnation) {
+            Some(Ailment::Lossy) => Some("its links to other nodes lose packets"),
+            _ => catalog.is_cordoned(catalog.member(self.incarnation)?).then_some("cordoned"),
+        }
+    }
+
     /// Has the steward move the shards away, which asks for each to be flushed just before it goes.
     pub(crate) async fn hand_over(&self) {
         let me = self.incarnation;
         let catalog = self.log.current();
         let version = |member: &Arc<Member>| member.version.clone();
         // The steward of another release may move them all unflushed, and queries would wait for the replay.
-        if catalog.members().next().map(version) != catalog.member(me).map(version) {
+        if catalog.steward().map(version) != catalog.member(me).map(version) {
             let shards: Vec<_> = catalog.shards_of(me).map(|shard| shard.id).collect();
             let _ = timeout(DRAIN_STEP, self.shards.flush(&shards, FLUSH_SPREAD)).await;
         }

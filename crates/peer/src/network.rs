@@ -38,10 +38,12 @@ pub enum Service {
     Referral = 9,
     /// Calls to be passed on to a third node, round a broken link. Releases before 0.7.0 turn it away.
     Detour = 10,
+    /// Appeals to judges, and their questions to witnesses.
+    Liveness = 11,
 }
 
 impl Service {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Probe,
         Self::Placement,
         Self::Log,
@@ -53,6 +55,7 @@ impl Service {
         Self::Queries,
         Self::Referral,
         Self::Detour,
+        Self::Liveness,
     ];
 }
 
@@ -100,4 +103,15 @@ pub trait Network: Send + Sync + 'static {
     /// Sends a request and waits for the reply. A request to our own address skips the socket. Dropping the
     /// call does not stop the handler, and is like [`CallError::Lost`].
     async fn call(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError>;
+
+    /// The same for a request that the peer may rightly hold for long, so that its silence means nothing.
+    async fn call_held(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError> {
+        self.call(to, service, request).await
+    }
+
+    /// Whether a liveness service sees to overdue calls at present. It finds another way to the peer or has the peer's
+    /// roles moved, and then fails them. Otherwise callers must look into a silence themselves.
+    fn is_judged(&self) -> bool {
+        false
+    }
 }

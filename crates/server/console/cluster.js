@@ -67,6 +67,16 @@ function showCharts(now) {
 
 const byName = (a, b) => a.name.localeCompare(b.name, 'en', { numeric: true });
 
+const zoneOf = (node) => node.zone ?? '';
+
+function zoneRow(zone, nodes, { cordons = [] }) {
+  const working = nodes.filter((node) => node.state === 'active' && !node.off_duty).length;
+  const shards = nodes.reduce((sum, node) => sum + (node.shards ?? 0), 0);
+  return html('tr', { class: 'zone' }, html('th', { colspan: 9, scope: 'rowgroup' },
+    `${zone ? `Zone ${zone}` : 'No zone'}: ${working} of ${format.plural(nodes.length, 'node')} at work, ${format.plural(shards, 'shard')} `,
+    cordons.includes(zone) && html('span', { class: 'badge warn' }, 'cordoned')));
+}
+
 function showNodes(cluster, now) {
   const row = (node) => {
     const reports = node.url && traffic.nodes.get(node.name);
@@ -74,8 +84,8 @@ function showNodes(cluster, now) {
     const live = reports?.reachable;
     // Without the store, the catalog says only what was true.
     const doubt = traffic.hasFallenSilent(node.name) ? 'down' : cluster.stale && !live && 'unknown';
-    const state = (node.state === 'active' && doubt) || node.state;
-    const tone = { active: '', draining: 'warn', left: 'warn' }[state] ?? 'bad';
+    const state = (node.state === 'active' && (doubt || node.off_duty)) || node.state;
+    const tone = { active: '', draining: 'warn', cordoned: 'warn', left: 'warn' }[state] ?? 'bad';
     return html('tr', {},
       html('td', { title: node.url }, node.name, node.name === cluster.coordinator && html('span', { class: 'badge plain' }, 'coordinator')),
       html('td', {}, html('span', { class: `badge ${tone}` }, state)),
@@ -87,7 +97,12 @@ function showNodes(cluster, now) {
       cell(format.bytes(live ? reports.memory : NaN)),
       cell(format.duration(now - Date.parse(node.joined_at) / 1000)));
   };
-  $('nodes').replaceChildren(...[...cluster.nodes, ...cluster.absent].sort(byName).map(row));
+  const all = [...cluster.nodes, ...cluster.absent].sort(byName);
+  const zones = [...new Set(all.map(zoneOf))].sort();
+  $('nodes').replaceChildren(...zones.flatMap((zone) => {
+    const nodes = all.filter((node) => zoneOf(node) === zone);
+    return [...(zones.some(Boolean) ? [zoneRow(zone, nodes, cluster)] : []), ...nodes.map(row)];
+  }));
   const silent = cluster.nodes.filter((node) => !isSeen(node)).length;
   const { failures, refusals, refusedLines } = traffic.windows(now, MINUTE, 1)[0];
   const refused = `${format.plural(refusals, 'write')} refused${refusedLines ? ` (${format.plural(refusedLines, 'line')})` : ''}`;

@@ -24,6 +24,8 @@ pub struct ClusterView {
     /// The members that write streams, by stream.
     #[serde(default)]
     pub writers: Vec<String>,
+    /// The zones and nodes that an operator has cordoned.
+    pub cordons: Vec<String>,
     pub databases: usize,
     pub tables: u64,
     /// The current members.
@@ -47,10 +49,23 @@ pub struct NodeView {
     pub role: String,
     /// `active` or `draining`.
     pub state: String,
+    /// Why it is given no work: `cordoned`, `silent`, `lossy` or `storeless`.
+    pub off_duty: Option<String>,
     /// Higher for each later join of any node.
     pub incarnation: u64,
     pub shards: usize,
     pub joined_at: String,
+}
+
+/// The work that is still behind a cordon.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct CordonView {
+    pub nodes: Vec<String>,
+    pub shards: usize,
+    pub streams: usize,
+    /// A process of the bundled store may still lead there.
+    pub store_leads: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

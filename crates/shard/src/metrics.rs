@@ -13,6 +13,7 @@ pub(crate) struct ShardMetrics {
     pub shared_scans: Counter,
     pub follower_scans: Counter,
     pub follower_renewals: Counter,
+    pub inherited_bytes: Counter,
     pub ended_pins: Counter,
     pub followed_shards: Gauge,
     pub followed_bytes: Gauge,
@@ -41,6 +42,8 @@ impl ShardMetrics {
             shared_scans: metrics.counter("shared_scans", "Long scans that this node shared with others"),
             follower_scans: metrics.counter("follower_scans", "Scans that this node began as a follower"),
             follower_renewals: metrics.counter("follower_renewals", "Manifests that its followers read"),
+            inherited_bytes: metrics
+                .counter("inherited_bytes", "Bytes of rows that its followers handed to its tenures"),
             ended_pins: metrics.counter("ended_pins", "Pins of others that this node ended"),
             followed_shards: metrics.gauge("followed_shards", "Shards that this node follows"),
             followed_bytes: metrics

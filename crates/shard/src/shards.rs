@@ -100,6 +100,11 @@ impl Shards {
         }
     }
 
+    /// Follows these shards for some seconds more, as their heir.
+    pub fn stand_by(&self, shards: &[ShardId]) {
+        crate::follower::heir::stand_by(&self.0, shards);
+    }
+
     /// The clock by which their rows expire.
     pub fn clock(&self) -> Arc<windlass_clock::Clock> {
         self.0.clock.clone()

@@ -117,7 +117,9 @@ async fn claim(owner: Arc<Owner>, tenure: Arc<Tenure>, wals: Arc<Survey>) -> Res
     };
     tenure.mended();
     let earlier = stored.manifest.logs.iter().filter(|log| log.epoch != epoch).cloned().collect();
+    let places = stored.manifest.streamed.clone();
     tenure.claimed(&owner, stored).await;
+    crate::follower::heir::bequeath(&owner, &tenure, &places);
     Ok(Claimed { tenure, earlier })
 }
 

@@ -77,7 +77,7 @@ struct State {
     /// The catalog's topology that this reflects.
     as_of: Sequence,
     writers: BTreeMap<(StreamId, u64), Arc<Writer>>,
-    /// Each stream's open generation, and whether its writer is known to have departed.
+    /// Each stream's open generation, and whether its writer is known to have departed or been sidelined.
     seen: BTreeMap<StreamId, (u64, bool)>,
 }
 
@@ -126,6 +126,11 @@ impl Streams {
         env.spawn(plan::stay_connected(node.clone()));
         Self(node)
     }
+
+    /// Whether this node can promptly do with the store what a writer must.
+    pub async fn store_works(&self) -> bool {
+        self.0.store_works(StreamId(0)).await
+    }
 }
 
 impl Node {
@@ -164,7 +169,8 @@ impl Writers {
         let before = std::mem::take(&mut state.seen);
         for stream in catalog.streams() {
             let (open, seen) = (stream.current(), before.get(&stream.id));
-            let (id, departed) = ((stream.id, open.number), catalog.has_departed(open.writer));
+            let id = (stream.id, open.number);
+            let departed = catalog.has_departed(open.writer) || catalog.is_sidelined(open.writer);
             if open.writer == node.me {
                 state.writers.entry(id).or_insert_with(|| Writer::start(node, stream.clone()));
             } else if departed && seen != Some(&(open.number, true)) {

@@ -51,9 +51,9 @@ pub(crate) async fn ended(node: &Node, id: (StreamId, u64)) {
     }
 }
 
-/// Sees to it that a generation whose writer has left the cluster gets a successor.
+/// Sees to it that a generation whose writer has left the cluster, or is sidelined, gets a successor.
 pub(crate) async fn succeed_departed(node: Arc<Node>, id: (StreamId, u64)) {
-    let rank = node.log.current().possible_writers().iter().position(|member| member.incarnation == node.me);
+    let rank = node.log.current().successors_to(id.0).iter().position(|member| member.incarnation == node.me);
     let mut wait = TURN * rank.unwrap_or(MAX_TURNS).min(MAX_TURNS) as u32;
     while timeout(wait, ended(&node, id)).await.is_err() {
         take_over(&node, id, node.links.settled(id.0)).await;
@@ -87,9 +87,9 @@ pub(crate) async fn take_over(node: &Node, id: (StreamId, u64), settled: u64) {
     }
 }
 
-/// Whoever seals goes on with the stream, unless that is a query node.
+/// Whoever seals goes on with the stream, unless that is a query node or is sidelined.
 fn successor(catalog: &Catalog, stream: &Stream, sealer: Incarnation) -> Option<Incarnation> {
-    match catalog.member(sealer).is_some_and(|it| catalog.is_query_node(it)) {
+    match catalog.member(sealer).is_some_and(|it| catalog.is_query_node(it)) || catalog.is_sidelined(sealer) {
         true => catalog.possible_writers().iter().map(|it| it.incarnation).find(|&it| it != stream.writer()),
         false => Some(sealer),
     }

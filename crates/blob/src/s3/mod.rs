@@ -70,6 +70,10 @@ pub enum Unreadable {
 /// An object that every cluster keeps for good.
 const FIRST_ENTRY: &str = "catalog/log/00000000000000000001";
 
+/// A put to this and a zone's name is an order to the one process of `windlass store` that gets it.
+const REST: &str = ".store/rest/";
+const REST_PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// What a get has brought.
 enum Got {
     Object(Object),
@@ -320,6 +324,17 @@ impl Backend for S3 {
 
     fn is_bundled(&self) -> bool {
         self.endpoints.is_bundled()
+    }
+
+    async fn spare_zone(&self, zone: &str) -> bool {
+        if !self.endpoints.is_bundled() {
+            return true;
+        }
+        let key = format!("{REST}{zone}");
+        let request = &Request::put(&key, Bytes::new(), xxh3_128(&[]), &Condition::Always);
+        let ask = |at| tokio::time::timeout(REST_PATIENCE, self.sender.send(at, request));
+        let answers = futures::future::join_all((0..self.endpoints.count()).map(ask)).await;
+        answers.into_iter().flatten().flatten().map(|it| it.status.is_success()).min().unwrap_or(false)
     }
 
     fn count_in(&self, metrics: &Metrics) {

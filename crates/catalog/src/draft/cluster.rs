@@ -3,10 +3,11 @@
 use windlass_base::{Epoch, Incarnation, Level, ShardId};
 
 use super::{Draft, Step};
+use crate::duty::mark;
 use crate::member::query_role;
 use crate::names::check_length;
 use crate::records::{Assign, Child, Depart, Drain, Forget, Join, Raise, Reshard, SetHold, Split};
-use crate::{Departure, Member, MemberState, NodeInfo, Position, Refusal, Scope, Shard};
+use crate::{Change, Departure, Intent, Member, MemberState, NodeInfo, Position, Refusal, Scope, Shard};
 
 impl Draft<'_> {
     pub(super) fn member(&self, incarnation: Incarnation) -> Step<&Member> {
@@ -53,12 +54,24 @@ impl Draft<'_> {
         Ok(())
     }
 
+    /// When two sides of a partition sideline each other, the first verdict wins outright.
+    pub(super) fn check_verdict(&self, sender: Incarnation, intent: &Intent) -> Step {
+        for member in intent.changes.iter().filter_map(Change::sidelined) {
+            self.member(member)?;
+            if self.catalog.is_sidelined(sender) {
+                return Err(Refusal::Invalid("a sidelined member may sideline nobody".into()).into());
+            }
+        }
+        Ok(())
+    }
+
     /// Ends what lasts only as long as a member does.
     fn clear_marks_of(&mut self, incarnation: Incarnation) -> Step {
         let member = self.member(incarnation)?;
         let role = self.catalog.is_query_node(member).then(|| query_role(&member.name, false));
-        let ends: Vec<_> =
-            self.catalog.pins_of(incarnation).map(|pin| pin.id.tombstone()).chain(role).collect();
+        let sidelining = self.catalog.is_sidelined(incarnation).then(|| mark(incarnation, None));
+        let pins = self.catalog.pins_of(incarnation).map(|pin| pin.id.tombstone());
+        let ends: Vec<_> = pins.chain(role).chain(sidelining).collect();
         ends.iter().try_for_each(|record| self.attach(&record.as_raw()))
     }
 

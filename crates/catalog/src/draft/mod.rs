@@ -168,7 +168,7 @@ impl<'a> Draft<'a> {
 
     fn check_sender(&self, sender: Option<Incarnation>, intent: &Intent) -> Step {
         match sender {
-            Some(sender) => self.member(sender).map(drop),
+            Some(sender) => self.member(sender).and_then(|_| self.check_verdict(sender, intent)),
             None if matches!(intent.changes[..], [Change::Join { .. }]) => Ok(()),
             None if let [Change::Join { node, .. }, role] = &intent.changes[..]
                 && *role == Change::query_role(&node.name) =>

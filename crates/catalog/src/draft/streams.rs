@@ -8,12 +8,11 @@ use windlass_base::{Epoch, Incarnation, ShardId, StreamId, obeys};
 
 use super::{Draft, Step};
 use crate::records::{
-    CloseStream, FreeSlots, OpenGeneration, RaiseFloor, RouteShard, STREAM_PLAN, STREAM_V1,
+    CloseStream, FreeSlots, LIVENESS, OpenGeneration, RaiseFloor, RouteShard, STREAM_PLAN, STREAM_V1,
 };
 use crate::wire::Wire;
 use crate::{
-    Catalog, Destination, Generation, Handoff, Member, MemberState, Record, Refusal, Scope, Shard, Stream,
-    StreamPlan,
+    Catalog, Destination, Generation, Handoff, Member, Record, Refusal, Scope, Shard, Stream, StreamPlan,
 };
 
 impl Catalog {
@@ -30,8 +29,30 @@ impl Catalog {
             let streams = self.streams().filter(|stream| stream.writer() == id).count();
             let roles = (Some(id) == self.coordinator, streams, Some(id) == heir);
             let turn = reserves.iter().position(|&it| it == id).unwrap_or(usize::MAX);
-            (member.state != MemberState::Active, self.is_unfit_writer(id), roles, turn, Reverse(id))
+            (
+                self.is_sidelined(id),
+                !self.is_on_duty(member),
+                self.is_unfit_writer(id),
+                roles,
+                turn,
+                Reverse(id),
+            )
         });
+        members
+    }
+
+    /// The same for a stream whose writer has departed or is sidelined. First comes the home that should log for most of
+    /// its shards, so that their rows need not cross the network.
+    pub fn successors_to(&self, stream: StreamId) -> Vec<&Arc<Member>> {
+        let mut members = self.possible_writers();
+        if let Some(homes) = self.homes().filter(|_| self.level >= LIVENESS.level()) {
+            let loggers: Vec<_> =
+                self.shards_on(stream).filter_map(|it| homes.logger_for(it.owner?)).collect();
+            members.sort_by_cached_key(|member| {
+                let shards = loggers.iter().filter(|&&it| it == member.incarnation).count();
+                (Reverse(shards), !homes.loggers.contains(&member.incarnation))
+            });
+        }
         members
     }
 }

@@ -196,10 +196,12 @@ registry! {
     82 HOME            Format                  "a home for a partition" => Undo::Waiting;
     83 PASSED_BODIES   Format                  "bodies passed to their home" => Undo::Waiting;
 
-    // Zones.
-    84 LIVENESS        Format                  "one judge of liveness" => Undo::Waiting;
+    // Zones. One service takes the work off a silent or lossy node or zone within a third of a second, and an operator can
+    // empty either. They are off until they have been through a release check of their own; turn them on after that. See
+    // journal/liveness.md and journal/heirs.md.
+    84 LIVENESS        Setting                 "a sidelined member" => Undo::Waiting;
     85 HEIRS           Format                  "a standing heir" => Undo::Waiting;
-    86 CORDON          Format                  "a cordon" => Undo::Waiting;
+    86 CORDON          Setting                 "a cordon" => Undo::Clearing("windlass uncordon");
 
     // Cuts.
     87 CUTS            Format                  "a cut" => Undo::Waiting;

@@ -3,12 +3,14 @@
 //! All of this is policy. Nodes that disagree about it move shards or streams in vain, and do no other harm.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use windlass_base::{HashSet, Incarnation};
+use windlass_base::{HashSet, Incarnation, ShardId};
 
-use crate::records::HOME;
+use crate::records::{HEIRS, HOME};
 use crate::wire::Wire;
-use crate::{Catalog, Change, StreamPlan, wire_struct};
+use crate::{Catalog, Change, PinKind, Shard, StreamPlan, wire_struct};
 
 /// The plan's tag among [`StreamPlan::extras`].
 const TAG: u32 = 1;
@@ -66,14 +68,30 @@ impl Catalog {
         Some(Homes { loggers: fit.take(plan.loggers as usize).collect(), members })
     }
 
-    /// One that has begun to stand in goes on with it. Otherwise the newest is first, since a roll has passed it.
+    /// Each follower with its shard, at a level that prefers those as heirs.
+    pub fn followed(&self) -> BTreeSet<(Incarnation, ShardId)> {
+        let pins = self.pins().filter(|it| it.kind == PinKind::Follower && self.level >= HEIRS.level());
+        pins.filter_map(|it| it.id.holder.zip(it.id.shard)).collect()
+    }
+
+    /// One that has begun to stand in goes on with it. Next comes the heir of a stranded shard, and then the newest,
+    /// since a roll has passed it.
     fn spares(&self, places: &[Option<Incarnation>]) -> Vec<Incarnation> {
         let owners: HashSet<_> = self.shards().filter_map(|shard| shard.owner).collect();
         let writers: HashSet<_> = self.carrying_streams().map(|stream| stream.writer()).collect();
+        let is_stranded = |shard: &Arc<Shard>| shard.owner.is_none() || !places.contains(&shard.owner);
+        let heirs = self.followed().into_iter().filter(|it| self.shard(it.1).is_some_and(is_stranded));
+        let heirs: HashSet<_> = heirs.map(|it| it.0).collect();
         let able = self.members().filter(|it| self.takes_work(it)).map(|it| it.incarnation);
         let mut spares: Vec<_> = able.filter(|&it| !places.contains(&Some(it))).collect();
         spares.sort_by_key(|it| {
-            (!owners.contains(it), !writers.contains(it), self.coordinator == Some(*it), Reverse(*it))
+            (
+                !owners.contains(it),
+                !heirs.contains(it),
+                !writers.contains(it),
+                self.coordinator == Some(*it),
+                Reverse(*it),
+            )
         });
         spares
     }

@@ -12,7 +12,7 @@ use windlass_peer::Address;
 
 use super::READ_TIMEOUT;
 use super::read::Source;
-use super::relays::{Plan, is_active};
+use super::relays::Plan;
 use crate::LogError;
 use crate::replica::Replica;
 use crate::share::ReadPrice;
@@ -136,7 +136,7 @@ impl<'a> Pace<'a> {
         let (tail, catalog) = (&self.replica.tail, self.replica.chain.current());
         if tail.wanted.load(SeqCst) > *tail.done.borrow()
             && let Some(relay) = self.plan.relays.first()
-            && !catalog.members().any(|it| is_active(it) && *it.peer_address.as_str() == **relay)
+            && !catalog.members().any(|it| *it.peer_address.as_str() == **relay && catalog.is_on_duty(it))
         {
             tail.request();
         }

@@ -11,7 +11,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use windlass_base::Hasher;
-use windlass_catalog::{Catalog, Member, MemberState};
+use windlass_catalog::{Catalog, Member};
 use windlass_peer::Address;
 
 use crate::LogConfig;
@@ -40,6 +40,7 @@ impl Plan {
     pub fn new(replica: &Replica, catalog: &Catalog, nearby: bool) -> Self {
         let (me, config) = (replica.chain.me(), &replica.config);
         let (members, read_price) = (catalog.members().len(), ReadPrice::of_member(catalog, config));
+        let is_active = |member: &Member| catalog.is_on_duty(member);
         let alone = |read_price| Self { read_price, relays: Vec::new(), pulls: false };
         let Some(me) = me.and_then(|me| catalog.member(me)).filter(|_| read_price != ReadPrice::Free) else {
             return alone(ReadPrice::Free);
@@ -49,12 +50,13 @@ impl Plan {
             return alone(ReadPrice::of_relay(relays.len(), nearby));
         }
         if !relays.is_empty() {
-            // A writer is asked first, and the members are spread over the writers. One that drains is asked last,
+            // A writer is asked first, and the members are spread over the writers of their zone. One that drains is asked last,
             // since it may leave with the call unanswered.
             relays.sort_by_key(|relay| !is_active(relay));
             let writers =
                 relays.iter().take_while(|relay| is_active(relay) && is_writer(catalog, relay)).count();
             relays[..writers].rotate_left(me.incarnation.0 as usize % writers.max(1));
+            relays[..writers].sort_by_cached_key(|relay| catalog.are_zones_apart(me, relay));
             let relays = relays.iter().map(|relay| relay.peer_address.as_str().into()).collect();
             return Self { read_price, relays, pulls: true };
         }
@@ -102,7 +104,8 @@ fn stream_relays<'a>(catalog: &'a Catalog, config: &LogConfig) -> Vec<&'a Arc<Me
     relays.sort_by_key(|relay| relay.incarnation);
     relays.dedup_by_key(|relay| relay.incarnation);
     for _ in relays.len()..MIN_STREAM_RELAYS {
-        let others = catalog.members().filter(|member| is_active(member) && !relays.contains(member));
+        let others =
+            catalog.members().filter(|member| catalog.is_on_duty(member) && !relays.contains(member));
         relays.extend(others.min_by_key(|member| rank(member)));
     }
     relays
@@ -110,10 +113,6 @@ fn stream_relays<'a>(catalog: &'a Catalog, config: &LogConfig) -> Vec<&'a Arc<Me
 
 fn is_writer(catalog: &Catalog, member: &Member) -> bool {
     catalog.streams().any(|stream| stream.writer() == member.incarnation)
-}
-
-pub(super) fn is_active(member: &Member) -> bool {
-    member.state == MemberState::Active
 }
 
 /// Lower is better.

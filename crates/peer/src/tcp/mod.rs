@@ -56,7 +56,9 @@ enum Lane {
 impl From<Service> for Lane {
     fn from(service: Service) -> Self {
         match service {
-            Service::Probe | Service::Placement | Service::Log | Service::Tail => Self::Control,
+            Service::Probe | Service::Placement | Service::Log | Service::Tail | Service::Liveness => {
+                Self::Control
+            }
             Service::Write | Service::Stream | Service::Referral => Self::Write,
             Service::Scan | Service::Block | Service::Queries | Service::Detour => Self::Scan,
         }
@@ -141,6 +143,7 @@ fn calls_metric(service: Service) -> &'static str {
         Service::Referral => "peer_referral_calls",
         Service::Stream => "peer_stream_calls",
         Service::Detour => "peer_detour_calls",
+        Service::Liveness => "peer_liveness_calls",
     }
 }
 

@@ -61,7 +61,8 @@ impl Routes {
             }
             // Moves clients off their kept-alive connections while that is harmless. Closing an idle connection
             // later would race with its next request.
-            if (server.door.is_draining() || server.door.slots.are_scarce())
+            let is_shunned = server.door.node.session().is_some_and(|it| it.why_shunned().is_some());
+            if (server.door.is_draining() || is_shunned || server.door.slots.are_scarce())
                 && exchange.version < Version::HTTP_2
             {
                 response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));

@@ -4,6 +4,7 @@ mod assets;
 mod cluster;
 mod configure;
 mod console;
+mod cordon;
 mod flight;
 mod front;
 mod holds;
@@ -58,6 +59,7 @@ fn router(server: Arc<Server>) -> Router {
         .route_layer(from_fn_with_state(server.clone(), input::refuse_misplaced_keys))
         .route("/api/upgrade/{action}", post(upgrade::act))
         .route("/api/upgrade/holds", axum::routing::put(holds::put).delete(holds::end))
+        .route("/api/cordon", axum::routing::put(cordon::put).delete(cordon::end))
         .route("/api/upgrade/roll", get(holds::roll).put(holds::save_roll))
         .route_layer(from_fn_with_state(server.clone(), order::in_turn))
         .route("/api/console/activity", get(console::activity))

@@ -32,8 +32,8 @@ pub(super) async fn ready(State(server): Shared) -> ApiResult<&'static str> {
         Err(ApiError::unavailable("draining"))
     } else if server.door.node.is_ready() {
         Ok("OK")
-    } else if server.door.node.session().is_some() {
-        Err(ApiError::unavailable("the store is not answering"))
+    } else if let Some(session) = server.door.node.session() {
+        Err(ApiError::unavailable(session.why_shunned().unwrap_or("the store is not answering")))
     } else {
         Err(ApiError::unavailable("not a member of the cluster yet"))
     }
@@ -67,6 +67,7 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
         let own = catalog.member(session.incarnation);
         super::upgrade::publish_metrics(metrics, &session, &catalog);
         set("members", "Nodes in the cluster", catalog.members().len());
+        set("sidelined_nodes", "Members whose work their peers have taken away", catalog.sidelined().count());
         set(
             "absent_nodes",
             "Former members that are expected back",

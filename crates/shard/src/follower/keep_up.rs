@@ -21,6 +21,8 @@ const FETCH_EVERY: Duration = Duration::from_secs(1);
 /// It ends after this long without a scan, and sooner once followers have three quarters of their memory.
 const IDLE: Duration = Duration::from_secs(120);
 const IDLE_WHEN_SHORT: Duration = Duration::from_secs(5);
+/// An heir goes on for this long after it was last named, which outlasts a change of steward.
+const STANDS_FOR: Duration = Duration::from_secs(15);
 /// How long the shard's scans are declined after its follower has given up.
 const REST: Duration = Duration::from_secs(3);
 /// Each try at a shard that does not fit costs its writer a whole memtable.
@@ -62,11 +64,19 @@ async fn follow(owner: &Arc<Owner>, follower: &Follower) -> Result<Infallible, D
 }
 
 async fn unwanted(owner: &Owner, follower: &Follower) -> Declined {
-    let (mut used, memory) = (Instant::now(), &owner.followers.memory);
+    let (mut used, memory) = (None, &owner.followers.memory);
+    let mut named = None;
     loop {
         owner.env.doze(FETCH_EVERY).await;
         if follower.is_used.swap(false, Relaxed) {
-            used = Instant::now();
+            used = Some(Instant::now());
+        }
+        if follower.is_named.swap(false, Relaxed) {
+            named = Some(Instant::now());
+        }
+        let is_within = |at: Option<Instant>, time| at.is_some_and(|at| at.elapsed() <= time);
+        if is_within(named, STANDS_FOR) && super::heir::is_awaited(owner, follower) {
+            continue;
         }
         let (catalog, is_short) = (owner.log.current(), memory.used() > memory.limit() / 4 * 3);
         if catalog.shard(follower.shard.id).is_none_or(|shard| shard.owner == Some(owner.me)) {
@@ -75,7 +85,9 @@ async fn unwanted(owner: &Owner, follower: &Follower) -> Declined {
             return Declined::Lowered;
         } else if !catalog.has_pin(follower.pin.id) {
             return Declined::Unpinned(follower.pin.id);
-        } else if used.elapsed() > if is_short { IDLE_WHEN_SHORT } else { IDLE } {
+        } else if !is_within(named, STANDS_FOR)
+            && !is_within(used, if is_short { IDLE_WHEN_SHORT } else { IDLE })
+        {
             return Declined::Idle;
         }
     }

@@ -10,6 +10,7 @@
 //!
 //! In any doubt it gives up, and the scan goes to the owner.
 
+pub(crate) mod heir;
 mod keep_up;
 
 use std::collections::BTreeMap;
@@ -40,6 +41,8 @@ pub(crate) struct Follower {
     requests: watch::Sender<u64>,
     /// A scan has come since this was last cleared.
     is_used: AtomicBool,
+    /// The steward has named it as the heir since this was last cleared.
+    is_named: AtomicBool,
 }
 
 #[derive(Clone)]
@@ -86,6 +89,7 @@ impl Followers {
                 state: watch::Sender::new(State::Opening),
                 requests: watch::Sender::new(0),
                 is_used: AtomicBool::new(true),
+                is_named: AtomicBool::new(false),
             });
             owner.env.spawn(keep_up::run(owner.clone(), follower.clone()));
             follower

@@ -1,0 +1,180 @@
+//! What any member does about a peer whose replies are overdue: probe it, appeal to the judges, and take a detour.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use windlass_base::HashMap;
+use windlass_catalog::Member;
+use windlass_peer::Service;
+
+use super::link::MOST_QUIET;
+use super::message::Request;
+use super::{Liveness, Members, address, hearing, panel};
+use crate::probe;
+
+/// TCP sends a lost packet again after 200 ms at the earliest.
+const AS_IF_LOST: Duration = Duration::from_millis(150);
+/// How long calls go through a peer before the link itself is tried again.
+const DETOUR: Duration = Duration::from_secs(5);
+/// How often the judges of different zones probe each other, whether or not there are calls between them.
+const PATROL_EVERY: Duration = Duration::from_millis(100);
+/// How often a connection that a hearing needs is used, so that it is not closed as idle, and how many at once.
+const KEEP_ALIVE: Duration = Duration::from_secs(70);
+const KEPT_ALIVE_AT_ONCE: usize = 32;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+impl Liveness {
+    pub(super) async fn inquire_into_overdue(self: &Arc<Self>) {
+        loop {
+            let overdue = self.node.network.overdue().await;
+            let catalog = self.log.current();
+            for member in catalog.members().filter(|it| overdue.contains(it.peer_address.as_str())) {
+                let (this, member, link) = (self.clone(), member.clone(), self.link(member));
+                if member.incarnation != self.me
+                    && !std::mem::replace(&mut link.lock().is_under_inquiry, true)
+                {
+                    self.env.spawn(async move {
+                        this.inquire(&member).await;
+                        link.lock().is_under_inquiry = false;
+                    });
+                }
+            }
+        }
+    }
+
+    /// How long a probe is waited for before others are troubled.
+    pub(super) fn head_start(&self, member: &Member) -> Duration {
+        self.allowance(member) / 5
+    }
+
+    async fn inquire(self: &Arc<Self>, member: &Arc<Member>) {
+        let (began, link) = (Instant::now(), self.link(member));
+        if self.reaches(member, self.head_start(member)).await {
+            return self.report_if_late(member, began);
+        }
+        let (patience, judges) = (self.patience(), self.judges(&self.log.current(), member.incarnation));
+        let appeal = async |judge: Arc<Member>| {
+            let reaches = self.says_sound(&judge, Request::Appeal(member.incarnation), patience * 3).await;
+            (reaches && judge.incarnation != self.me).then_some(judge)
+        };
+        let mut appeals: FuturesUnordered<_> = judges.into_iter().map(appeal).collect();
+        let first_helper = async {
+            loop {
+                if let found @ Some(_) = appeals.next().await?.filter(|it| self.link(it).lock().via.is_none())
+                {
+                    return found;
+                }
+            }
+        };
+        let (helper, _) = futures::join!(first_helper, self.reaches(member, self.allowance(member)));
+        if link.lock().has_answered_since(began) {
+            return self.report_if_late(member, began);
+        }
+        let is_stalled = link.lock().stall() >= patience;
+        match helper.filter(|_| is_stalled) {
+            Some(helper) => {
+                self.take_detour(member, &helper);
+                self.report(member);
+            }
+            None if self.log.current().is_sidelined(member.incarnation) => sleep(MOST_QUIET).await,
+            None => sleep(patience / 5).await,
+        }
+    }
+
+    fn report_if_late(self: &Arc<Self>, member: &Member, asked: Instant) {
+        if asked.elapsed() >= AS_IF_LOST {
+            self.report(member);
+        }
+    }
+
+    /// Has the judges see whether a member loses packets.
+    fn report(self: &Arc<Self>, member: &Member) {
+        let (this, member) = (self.clone(), member.incarnation);
+        self.env.spawn(async move {
+            let (judges, patience) =
+                (this.judges(&this.log.current(), member), this.node.timing.dead_cluster_wait());
+            join_all(judges.iter().map(|it| this.says_sound(it, Request::Examine(member), patience))).await
+        });
+    }
+
+    fn take_detour(self: &Arc<Self>, member: &Arc<Member>, helper: &Member) {
+        let (this, member, link) = (self.clone(), member.clone(), self.link(member));
+        let had_one = link.lock().via.is_some();
+        link.lock().reroute(Some(address(helper)));
+        link.give_up();
+        if had_one {
+            return;
+        }
+        tracing::warn!(
+            to = member.name,
+            via = helper.name,
+            "a node does not answer this one; calls to it go through another"
+        );
+        self.env
+            .metrics()
+            .counter("detours", "Times that this node began to call a peer through another")
+            .inc();
+        self.env.spawn(async move {
+            let (network, to) = (this.node.network.unwatched(), address(&member));
+            while link.lock().via.is_some() {
+                sleep(DETOUR).await;
+                let probe = timeout(MOST_QUIET, network.call(&to, Service::Probe, probe::large_ping())).await;
+                if matches!(probe, Ok(Ok(_))) || this.log.current().has_departed(member.incarnation) {
+                    link.lock().reroute(None);
+                }
+            }
+        });
+    }
+
+    /// Gives up the calls that wait for a member, or go through one, as soon as it is sidelined or has departed.
+    pub(super) async fn heed_verdicts(&self) {
+        let (mut catalogs, mut trusted) = (self.log.subscribe_topology(), HashMap::default());
+        loop {
+            let catalog = catalogs.borrow_and_update().clone();
+            let mut now: HashMap<_, _> = catalog.members().map(|it| (it.incarnation, it.clone())).collect();
+            catalog.sidelined().for_each(|(member, _)| _ = now.remove(&member));
+            let before = std::mem::replace(&mut trusted, now);
+            for (id, member) in before.iter().filter(|(id, _)| !trusted.contains_key(*id)) {
+                self.node.network.abandon(&member.peer_address, catalog.has_departed(*id));
+            }
+            drop(catalog);
+            if catalogs.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Keeps open the connections that a hearing needs, and has the judges watch the links between the zones.
+    pub(super) async fn patrol(&self) {
+        loop {
+            let abroad: Members = {
+                let catalog = self.log.current();
+                let judges = panel(&catalog, |_| true);
+                let own_seat = judges.iter().find(|it| it.incarnation == self.me);
+                let wanted =
+                    if own_seat.is_some() { hearing::roll(&catalog, self.me) } else { judges.clone() };
+                let idle = wanted.iter().filter(|it| it.incarnation != self.me);
+                let idle = idle.filter(|it| self.link(it).lock().since_last_probe() > KEEP_ALIVE);
+                idle.take(KEPT_ALIVE_AT_ONCE).for_each(|it| drop(self.probe(it)));
+                let own = own_seat.and_then(|me| catalog.zone_of(&me.name));
+                judges
+                    .iter()
+                    .filter(|it| own.is_some() && catalog.zone_of(&it.name) != own)
+                    .cloned()
+                    .collect()
+            };
+            if abroad.is_empty() {
+                self.env.doze(LOOK_EVERY).await;
+                continue;
+            }
+            for _ in 0..LOOK_EVERY.div_duration_f64(PATROL_EVERY) as u32 {
+                abroad.iter().for_each(|it| self.node.network.suspect(&address(it)));
+                sleep(PATROL_EVERY).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! A member that the store fails asks to be sidelined, once a judge has shown that the store works for others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep_until};
+use windlass_catalog::{Ailment, Member};
+
+use super::Liveness;
+use super::message::Request;
+
+/// Trials are this far apart. One serves all who ask meanwhile, so that they add little to an overload of the store.
+const BETWEEN_TRIALS: Duration = Duration::from_secs(1);
+/// The store must fail this node alone in so many trials in a row, or in more after an outage. That may have ended
+/// for a judge a moment sooner.
+const TRIALS: u32 = 2;
+const TRIALS_AFTER_OUTAGE: u32 = 3;
+
+impl Liveness {
+    pub(super) async fn store_works(&self) -> bool {
+        let mut last = self.trying_store.lock().await;
+        if last.is_none_or(|(at, _)| at.elapsed() >= BETWEEN_TRIALS / 2) {
+            let works = self.streams.store_works().await;
+            *last = Some((Instant::now(), works));
+        }
+        last.is_some_and(|(_, works)| works)
+    }
+
+    pub(super) fn misses_store(&self) -> bool {
+        let (bucket, timing) = (&self.node.bucket, self.node.timing);
+        bucket.silence() > timing.blind_after() || bucket.silence_of_large_puts() > timing.suspect_after()
+    }
+
+    pub(super) async fn watch_own_store(&self) {
+        let mut trials_left = TRIALS;
+        loop {
+            if !self.misses_store() || self.log.current().is_sidelined(self.me) {
+                trials_left = TRIALS;
+                self.env.doze(BETWEEN_TRIALS / 2).await;
+                continue;
+            }
+            let (began, judges) = (Instant::now(), self.judges(&self.log.current(), self.me));
+            let trials = judges.iter().map(|it| self.says_sound(it, Request::TryStore, BETWEEN_TRIALS * 2));
+            let found = join_all(trials).await.into_iter().position(|works| works);
+            match found {
+                None => trials_left = TRIALS_AFTER_OUTAGE,
+                Some(_) if self.streams.store_works().await => trials_left = TRIALS,
+                Some(_) if trials_left > 1 => trials_left -= 1,
+                Some(at) if self.misses_store() => {
+                    self.says_sound(&judges[at], Request::Recuse(self.me), BETWEEN_TRIALS * 2).await;
+                }
+                Some(_) => {}
+            }
+            sleep_until(began + BETWEEN_TRIALS).await;
+        }
+    }
+
+    pub(super) async fn grant_recusal(&self, member: Arc<Member>) -> bool {
+        let is_due = !self.log.current().is_sidelined(member.incarnation);
+        let members = [member];
+        is_due && self.can_spare(&members) && self.sideline(&members, Ailment::Storeless).await
+    }
+}

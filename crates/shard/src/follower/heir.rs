@@ -1,0 +1,52 @@
+//! A follower that stands by to become the owner, and then hands its rows to the tenure.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use windlass_base::{ShardId, StreamPosition};
+use windlass_catalog::ShardRange;
+use windlass_catalog::records::HEIRS;
+
+use super::{Declined, Follower, State};
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+use crate::view::{Buffer, Phase};
+
+pub(crate) fn stand_by(owner: &Arc<Owner>, shards: &[ShardId]) {
+    let catalog = owner.log.current();
+    let shards = shards.iter().filter_map(|&id| catalog.shard(id));
+    for shard in shards.filter(|it| it.owner != Some(owner.me) && catalog.level() >= HEIRS.level()) {
+        let is_new = !owner.followers.by_shard.read().contains_key(&shard.id);
+        let follower = owner.followers.of(owner, shard);
+        follower.is_named.store(true, Relaxed);
+        follower.is_used.fetch_and(!is_new, Relaxed);
+    }
+}
+
+/// Whether this node is claiming the follower's shard, and will then want its rows.
+pub(super) fn is_awaited(owner: &Owner, follower: &Follower) -> bool {
+    owner.tenure_of(follower.shard.id).is_some_and(|tenure| tenure.phase() == Phase::Claiming)
+}
+
+/// Gives a tenure that has just claimed its manifest, which has flushed as far as `places`, the rows that this node holds
+/// as a follower. If the follower began at those very places, they are what the tenure would fetch and apply.
+pub(crate) fn bequeath(owner: &Owner, tenure: &Tenure, places: &[(ShardRange, StreamPosition)]) {
+    let Some(follower) = owner.followers.by_shard.read().get(&tenure.shard.id).cloned() else { return };
+    let Some(view) = follower.view().filter(|_| owner.log.current().level() >= HEIRS.level()) else { return };
+    let (mut held, mut contents) = (view.contents.lock(), tenure.contents.lock());
+    let began_there = held.progress.as_ref().is_some_and(|it| it.places == places);
+    // Rows that may have felled earlier owners are screened as they are fetched.
+    if !began_there || view.has_ended() || held.poison.is_some() || contents.is_on_probation {
+        return;
+    }
+    // A scan that finds the memtable gone must find the view ended.
+    follower.state.send_replace(State::Closed(Declined::Moved));
+    view.end();
+    if let Some(Buffer { memtable, memory, began }) = held.live.take() {
+        owner.metrics.inherited_bytes.inc_by(memory.bytes() as u64);
+        contents.live =
+            Some(Buffer { memtable, memory: tenure.memory.reserve_anyway(memory.bytes()), began });
+        tenure.written.notify_one();
+    }
+    (contents.places, contents.stamp) = (held.places.clone(), contents.stamp.max(held.stamp));
+}
