@@ -20,6 +20,8 @@ pub enum Loss {
     Everything,
     /// Requests arrive and are carried out, but the replies do not come back.
     Replies,
+    /// This percentage of the packets, each way.
+    Percent(u8),
 }
 
 /// Proof that this process has a network to itself, and mounts that end with it.
@@ -69,15 +71,14 @@ impl Network {
         // Dropped on the way in, as a drop on the way out would tell the sender.
         script += "}\nchain in {\ntype filter hook input priority 0\n";
         for &(process, port, loss) in cuts {
-            script += &format!("ct mark {} ", FIRST_GROUP + process);
-            if loss == Loss::Everything {
-                script += &format!(
-                    "tcp dport {port} drop\nct mark {} tcp sport {port} drop\n",
-                    FIRST_GROUP + process
-                );
-            } else {
-                script += &format!("tcp sport {port} tcp flags & psh == psh drop\n");
-            }
+            let of = format!("ct mark {}", FIRST_GROUP + process);
+            let both_ways =
+                |fate: &str| format!("{of} tcp dport {port} {fate}\n{of} tcp sport {port} {fate}\n");
+            script += &match loss {
+                Loss::Everything => both_ways("drop"),
+                Loss::Percent(percent) => both_ways(&format!("numgen random mod 100 < {percent} drop")),
+                Loss::Replies => format!("{of} tcp sport {port} tcp flags & psh == psh drop\n"),
+            };
         }
         run(Command::new("nft").args(["-f", "-"]), &(script + "}\n}\n"))
     }

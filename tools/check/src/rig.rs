@@ -87,6 +87,11 @@ impl Rig {
         self.minio.is_some()
     }
 
+    pub fn zone_of(&self, name: &str) -> Option<String> {
+        let process = self.cluster.process(name).ok()?;
+        process.env.get("WINDLASS_ZONE").or(process.env.get("WINDLASS_STORE_ZONE")).cloned()
+    }
+
     pub fn node_number(&self, name: &str) -> Option<usize> {
         self.nodes.iter().position(|node| node == name)
     }

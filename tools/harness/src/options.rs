@@ -35,6 +35,7 @@ pub struct Options {
     /// How many nodes will be added later, if more than a few, so that their ports are reserved too.
     pub later_nodes: u16,
     pub store_nodes: u16,
+    pub zones: Option<u8>,
     /// By default a temporary folder, deleted with the cluster unless the thread is panicking.
     pub dir: Option<PathBuf>,
     /// The first of 1,000 ports. By default free ones are found.
@@ -58,6 +59,7 @@ impl Options {
             query_nodes: 0,
             later_nodes: 0,
             store_nodes: 3,
+            zones: None,
             dir: None,
             port: None,
             store_latency: None,
@@ -87,6 +89,7 @@ impl Options {
         if self.query_nodes > 0 {
             up.set_flag("--query-nodes", self.query_nodes);
         }
+        self.zones.inspect(|zones| up.set_flag("--zones", zones));
         if let Some(s3) = &self.s3 {
             up.set_flag("--store", &s3.url);
             up.set_flag("--store-bucket", &s3.bucket);

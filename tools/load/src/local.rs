@@ -28,6 +28,9 @@ pub struct ClusterArgs {
     pub query_nodes: u16,
     #[arg(long, default_value_t = 3)]
     pub store_nodes: u16,
+    /// Deal the nodes and the store processes to this many zones
+    #[arg(long)]
+    pub zones: Option<u8>,
     /// Where data and logs are kept [default: a temporary folder that is deleted]
     #[arg(long)]
     pub dir: Option<PathBuf>,
@@ -54,6 +57,7 @@ impl ClusterArgs {
             nodes,
             query_nodes: 0,
             store_nodes: 3,
+            zones: None,
             dir: None,
             port: None,
             s3_like: false,
@@ -78,6 +82,7 @@ impl ClusterArgs {
             nodes: self.nodes,
             query_nodes: self.query_nodes,
             store_nodes: self.store_nodes,
+            zones: self.zones,
             dir: self.dir.clone(),
             port: self.port,
             store_latency: self.s3_like.then_some((50, 15)),

@@ -37,6 +37,7 @@ pub struct Sim {
     pub config: Arc<Mutex<NodeConfig>>,
     has_segment_store: Arc<AtomicBool>,
     has_query_nodes: Arc<AtomicBool>,
+    has_zones: Arc<AtomicBool>,
     catalogs: Arc<Catalogs>,
     newest_binary: Arc<Mutex<Level>>,
     /// Of every process that ever ran.
@@ -63,6 +64,7 @@ impl Sim {
             config: Arc::new(Mutex::new(config)),
             has_segment_store: Arc::default(),
             has_query_nodes: Arc::default(),
+            has_zones: Arc::default(),
             catalogs: Arc::default(),
             newest_binary: Arc::new(Mutex::new(SUPPORTED_LEVEL)),
             envs: Arc::default(),
@@ -89,6 +91,7 @@ impl Sim {
         (config.name, config.version, config.log.level) = (Self::name(id), format!("level-{level}"), level);
         let committed = self.catalogs.newest().map_or(level, |catalog| catalog.level());
         config.log.query_node = self.is_for_queries(id) && committed >= records::QUERY_ROLE.level();
+        config.zone = self.has_zones().then(|| Self::zone(id).into());
         let process = Process::new(&self.world, id);
         self.envs.lock().push(process.env.clone());
         let mut bucket = Bucket::new(&process.env, self.world.backend(Tier::Main, id));
@@ -111,6 +114,15 @@ impl Sim {
     /// From now on every third node starts as a query node, if the level allows.
     pub fn use_query_nodes(&self) {
         self.has_query_nodes.store(true, Relaxed);
+    }
+
+    /// From now on nodes start in [`Self::zone`].
+    pub fn use_zones(&self) {
+        self.has_zones.store(true, Relaxed);
+    }
+
+    pub(crate) fn has_zones(&self) -> bool {
+        self.has_zones.load(Relaxed)
     }
 
     pub(crate) fn is_for_queries(&self, id: NodeId) -> bool {

@@ -13,6 +13,7 @@ use windlass_peer::Service;
 
 use crate::workload::tables;
 use crate::world::{Moment, NodeId, Outage, Step, Tier, Trap};
+use crate::zones::{self, Trouble};
 use crate::{OLD_LEVEL, Sim};
 
 /// Past every time-out and every delay before a deletion.
@@ -82,6 +83,10 @@ pub(crate) enum Fault {
     Raise,
     /// A database is cut in another order. Only a cluster at that level has this.
     Repartition,
+    /// Only a cluster with zones has these three.
+    ZoneTrouble,
+    NodeTrouble,
+    Cordon,
 }
 
 impl Fault {
@@ -162,6 +167,11 @@ impl Fault {
                 let links = sim.writers().into_iter().flat_map(|writer| [(node, writer), (writer, node)]);
                 cut_for(&sim, links.collect(), lasts).await;
             }
+            Self::ZoneTrouble => {
+                zones::afflict(&sim, &sim.zone_around(node), world.pick(&Trouble::ALL), lasts).await
+            }
+            Self::NodeTrouble => zones::afflict(&sim, &[node], world.pick(&Trouble::ALL), lasts).await,
+            Self::Cordon => zones::cordon(&sim, node, lasts).await,
             Self::Depose => depose(&sim).await,
             Self::StoreOutage | Self::SegmentStoreOutage => {
                 let tier = if self == Self::StoreOutage { Tier::Main } else { Tier::Segments };

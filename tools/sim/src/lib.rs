@@ -20,14 +20,17 @@ mod scenario;
 mod trace;
 mod workload;
 pub mod world;
+mod zones;
 
 use std::time::Duration;
 
 pub use client::select;
 pub use cluster::{Instance, NEW_LEVEL, OLD_LEVEL, Sim};
 pub use faults::LONG_PAUSE;
+pub use scenario::FIRST_ZONED_SEED;
 pub use scenario::{FIRST_FOLLOWED_SEED, FIRST_HOMED_SEED, FIRST_PARTITIONED_SEED};
 use tokio::runtime::{Builder, RngSeed};
+pub use zones::Trouble;
 
 /// A script that has not ended by then is waiting for something that will never happen.
 const LONGEST_RUN: Duration = Duration::from_secs(1_200);

@@ -55,6 +55,9 @@ const FOLLOWED_SEEDS: std::ops::Range<u64> = FIRST_FOLLOWED_SEED..FIRST_FOLLOWED
 /// From this seed on, the newest binary has homes, and half of the clusters are large enough to pass bodies to them.
 pub const FIRST_HOMED_SEED: u64 = 83_000_000_000;
 
+/// From this seed on, the same with zones, heirs and cordons.
+pub const FIRST_ZONED_SEED: u64 = 86_000_000_000;
+
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
@@ -63,11 +66,17 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     if is_followed {
         sim.use_query_nodes();
     }
-    let is_homed = (FIRST_HOMED_SEED..FIRST_HOMED_SEED + FIRST_DENSE_SEED).contains(&seed);
+    let is_zoned = (FIRST_ZONED_SEED..FIRST_ZONED_SEED + FIRST_DENSE_SEED).contains(&seed);
+    if is_zoned {
+        sim.use_zones();
+        sim.config.lock().cluster.heir_above = world.pick(&[0, 0, u64::MAX]);
+    }
+    let is_homed = is_zoned || (FIRST_HOMED_SEED..FIRST_HOMED_SEED + FIRST_DENSE_SEED).contains(&seed);
     if is_homed {
         sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);
     }
     let later_level = is_followed.then_some(QUERY_ROLE.level()).or(is_homed.then_some(PASSED_BODIES.level()));
+    let later_level = is_zoned.then_some(windlass_catalog::records::CORDON.level()).or(later_level);
     let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || later_level.is_some() && seed % 8 == 7;
     let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && later_level.is_none();
     let shape = Shape {
@@ -88,6 +97,11 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
         0 => upgrade(&sim, shape).await,
         2 if seed % 16 == 2 => erasures(&sim, shape).await,
         2 => damage(&sim, shape).await,
+        6 if is_zoned => {
+            shape.start(&sim, world.pick(&[3, 6, 8]), shape.level).await;
+            recover(&sim).await;
+            crate::zones::lose_a_zone(&sim).await;
+        }
         4 => one_failure(&sim, shape).await,
         _ => storm(&sim, shape, false).await,
     }
@@ -214,6 +228,9 @@ async fn storm(sim: &Sim, shape: Shape, is_partitioned: bool) {
     let chosen = |fault: &Fault| world.chance(odds(*fault));
     let mut faults: Vec<_> = Fault::ALL.into_iter().filter(chosen).collect();
     faults.push(Fault::Move);
+    if sim.has_zones() {
+        faults.extend([Fault::ZoneTrouble, Fault::ZoneTrouble, Fault::NodeTrouble, Fault::Cordon]);
+    }
     if is_partitioned {
         faults.extend(vec![Fault::Repartition; 1 + faults.len() / 2]);
         faults.extend([Fault::Raise, Fault::Flush]);
@@ -427,6 +444,7 @@ async fn recover(sim: &Sim) {
                     .iter()
                     .filter(|&&node| sim.instance(node).process.is_dead())
                     .for_each(|&node| sim.start(node));
+                crate::zones::end_cordons(sim).await;
                 if sim.ready_nodes() == nodes {
                     let mut line = sim.line(table, Place { series: 0, time: 0 }, &["a"]);
                     line.place.time = NEVER_EXPIRED + line.id as i64;

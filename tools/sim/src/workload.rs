@@ -51,7 +51,7 @@ pub(crate) struct Workload {
     pub retention: bool,
     /// Whether requests go only to ready nodes, and must all succeed.
     pub strict: bool,
-    /// A node that gets no requests.
+    /// A node that gets no requests, and whose zone gets none.
     pub avoid: Option<NodeId>,
 }
 
@@ -62,6 +62,7 @@ impl Workload {
         while !until(Instant::now()) {
             let mut nodes = if self.strict || world.chance(0.8) { sim.ready_nodes() } else { sim.nodes() };
             nodes.retain(|&node| Some(node) != self.avoid);
+            nodes.retain(|&node| !sim.has_zones() || self.avoid.map(Sim::zone) != Some(Sim::zone(node)));
             if !nodes.is_empty() {
                 let node = world.pick(&nodes);
                 if let Some(failure) = self.request(&sim, node).await.filter(|_| self.strict) {

@@ -26,6 +26,10 @@ fn partition(side: &[String], other: &[String]) -> Vec<Harm> {
     [one_way(side, other, Loss::Everything), one_way(other, side, Loss::Everything)].concat()
 }
 
+fn lossy(side: &[String], other: &[String]) -> Vec<Harm> {
+    [one_way(side, other, Loss::Percent(10)), one_way(other, side, Loss::Percent(10))].concat()
+}
+
 fn one_way(from: &[String], to: &[String], loss: Loss) -> Vec<Harm> {
     from.iter().flat_map(|from| to.iter().map(move |to| Cut(from.clone(), to.clone(), loss))).collect()
 }
@@ -44,7 +48,15 @@ pub(super) fn aim(fault: Fault, rig: &Rig, nodes: &[String], rng: &mut Rng) -> O
         |victims: &[String], harms| Blow { harms, victims: victims.into(), survivable: true, lasts: None };
     let outage = |victims: &[String], harms| Blow { survivable: false, ..survivable(victims, harms) };
     let minute = |blow| Blow { lasts: Some(LONG_OUTAGE), ..blow };
+    let in_zone = |name: &String| rig.zone_of(name) == rig.zone_of(&one[0]);
+    let (zone, abroad): (Vec<_>, Vec<_>) = [nodes, &stores].concat().into_iter().partition(in_zone);
+    let of_zone = |harms| survivable(&Vec::from_iter(nodes.iter().filter(|it| in_zone(it)).cloned()), harms);
     Some(match fault {
+        Fault::IsolateZone => of_zone(partition(&zone, &abroad)),
+        Fault::OneWayZone if rng.chance(0.5) => of_zone(one_way(&zone, &abroad, Loss::Everything)),
+        Fault::OneWayZone => of_zone(one_way(&abroad, &zone, Loss::Everything)),
+        Fault::LossyZone => of_zone(lossy(&zone, &abroad)),
+        Fault::LossyNode => survivable(one, lossy(one, &[rest, &stores].concat())),
         Fault::Kill | Fault::KillCoordinator | Fault::KillWriter => {
             survivable(one, each(*rng.pick(&[Kill as fn(_) -> _, Destroy]), one))
         }

@@ -123,6 +123,16 @@ pub enum Fault {
     PauseSegmentStore,
     /// With --grow-store: a store process is told to give its groups away
     RetireStore,
+    /// With --zones 3: no packet passes between a zone and the others
+    IsolateZone,
+    /// With --zones 3: a zone cannot call the others, or they cannot call it
+    OneWayZone,
+    /// With --zones 3: a tenth of the packets between a zone and the others are lost
+    LossyZone,
+    /// With --zones 3: a tenth of one node's packets are lost
+    LossyNode,
+    /// With --zones 3: a zone is cordoned, and later uncordoned
+    CordonZone,
 }
 
 impl Fault {
@@ -151,6 +161,7 @@ impl Fault {
             );
         let suits_the_moves = match self {
             PauseSegmentStore => rig.segment_store.is_some(),
+            IsolateZone | OneWayZone | LossyZone | LossyNode | CordonZone => rig.args.zones == Some(3),
             RetireStore => rig.has_grown(),
             // These count on every group having its replicas on the processes that they pick.
             _ if self.spoils_replica() => !rig.has_grown(),
@@ -182,6 +193,7 @@ impl Fault {
         use Fault::*;
         let later = matches!(self, FullDisk | AllDisksFull | BlockedLog | BlockedStoreLog)
             || matches!(self, RotEverywhere | TwoEmptyReplicas | LostObjects | GarbledObjects)
+            || matches!(self, LossyZone | LossyNode | CordonZone)
             || self.floods()
             || self.fakes_clocks();
         !(self.is_long() || later || matches!(self, WrongBucket | EmptiedBucket | Backup))
@@ -192,7 +204,7 @@ impl Fault {
         matches!(
             self,
             Self::Restart | Self::RestartWriter | Self::RestartStore | Self::DamagedCache | Self::Backup
-        )
+        ) || self == Self::CordonZone
     }
 
     pub(super) fn floods(self) -> bool {

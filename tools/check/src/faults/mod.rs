@@ -146,6 +146,7 @@ impl Driver {
             Fault::AllDisksFull => self.fill_disks(&stores).await?,
             Fault::PauseSegmentStore => self.pause_segment_store().await?,
             Fault::RetireStore => self.retire_store(&stores[0]).await?,
+            Fault::CordonZone => self.cordon_zone_of(&nodes[0]).await?,
             Fault::DamagedCache => self.damage_caches().await?,
             Fault::Backup => self.backup_and_restore().await?,
             _ if fault.spoils_replica() => self.spoil_replica(fault, &stores).await?,
@@ -165,6 +166,17 @@ impl Driver {
         self.rig.cluster.drain(name).await?;
         work.await?;
         self.rig.cluster.launch(name).await
+    }
+
+    /// It is no fault either.
+    async fn cordon_zone_of(&self, node: &str) -> Result<()> {
+        let zone = self.rig.zone_of(node).context("it has no zone")?;
+        for command in ["cordon", "uncordon"] {
+            self.workload.history.note(format!("{command} {zone}"));
+            self.rig.command(node, &[command, &zone]).await?;
+            sleep(TAKEOVER).await;
+        }
+        Ok(())
     }
 
     /// Returns the victims.

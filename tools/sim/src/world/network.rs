@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use super::trap::Reply;
 use super::{Moment, NodeId, Step, World, delay};
 
 const LONGEST_DELAY_MILLIS: u64 = 15_000;
+const FIRST_RESEND: Duration = Duration::from_millis(200);
 
 type Answer = Result<Bytes, CallError>;
 
@@ -21,6 +23,7 @@ type Answer = Result<Bytes, CallError>;
 pub struct Wires {
     listeners: Mutex<BTreeMap<Address, (NodeId, Arc<Services>)>>,
     cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
+    losses: Mutex<BTreeMap<(NodeId, NodeId), f64>>,
 }
 
 impl Wires {
@@ -31,6 +34,11 @@ impl Wires {
 
     pub fn mend(&self, links: impl IntoIterator<Item = (NodeId, NodeId)>) {
         self.cuts.send_modify(|cuts| links.into_iter().for_each(|link| _ = cuts.remove(&link)));
+    }
+
+    /// Has links lose this share of their packets. As with TCP, those arrive late.
+    pub fn set_loss(&self, links: impl IntoIterator<Item = (NodeId, NodeId)>, share: f64) {
+        self.losses.lock().extend(links.into_iter().map(|link| (link, share)));
     }
 
     /// Forgets every handler, since they hold the world that holds them.
@@ -78,6 +86,11 @@ impl World {
     async fn cross(&self, link: (NodeId, NodeId)) -> bool {
         let latency = self.weather().network_latency.clone();
         delay(self.millis(latency)).await;
+        let (loss, mut resent_after) = (self.wires.losses.lock().get(&link).copied(), FIRST_RESEND);
+        while loss.is_some_and(|share| self.chance(share)) {
+            delay(resent_after).await;
+            resent_after *= 2;
+        }
         if !self.wires.cuts.borrow().contains(&link) {
             return true;
         }

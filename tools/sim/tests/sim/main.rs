@@ -15,6 +15,7 @@ mod stage;
 mod streams;
 mod terms;
 mod tiers;
+mod zones;
 
 use std::time::Duration;
 

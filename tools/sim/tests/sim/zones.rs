@@ -1,0 +1,144 @@
+//! Losing a zone, a link or the store; heirs; and cordons. The clock is simulated, so the times are exact.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+use windlass_catalog::records::CORDON;
+use windlass_catalog::{Ailment, Catalog, Change};
+use windlass_sim::history::{Place, Table};
+use windlass_sim::world::{Moment, Step};
+use windlass_sim::{FIRST_ZONED_SEED, Sim, run_seed};
+
+use crate::{SAVED, play};
+
+const DATABASES: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+async fn start(sim: &Sim, nodes: usize) {
+    sim.use_zones();
+    sim.config.lock().cluster.heir_above = 0;
+    for node in 0..nodes {
+        sim.start_at(node, CORDON.level());
+        sim.until(|| sim.ready_nodes().contains(&node)).await;
+    }
+    use_all(sim, 1, 0).await;
+    sleep(seconds(20)).await;
+    use_all(sim, 1, 1).await;
+}
+
+/// Writes and reads every database through a node, and returns how long that took.
+async fn use_all(sim: &Sim, node: usize, time: i64) -> Duration {
+    let began = Instant::now();
+    let use_one = async |database| {
+        let table = Table { database, name: "t" };
+        let line = sim.line(table, Place { series: 0, time }, &["kw"]);
+        assert_eq!(sim.write(node, vec![line], true).await, SAVED);
+        sim.read(node, table).await.unwrap();
+    };
+    join_all(DATABASES.map(use_one)).await;
+    began.elapsed()
+}
+
+/// The zones of all who own a shard, write a stream, coordinate or are the steward.
+fn working_zones(catalog: &Catalog) -> String {
+    let (owners, writers) =
+        (catalog.shards().filter_map(|it| it.owner), catalog.streams().map(|it| it.writer()));
+    let all =
+        owners.chain(writers).chain(catalog.coordinator()).chain(catalog.steward().map(|it| it.incarnation));
+    let zones: BTreeSet<_> = all.filter_map(|it| catalog.zone_of(&catalog.member(it)?.name)).collect();
+    zones.into_iter().collect()
+}
+
+fn owners(catalog: &Catalog) -> Vec<String> {
+    catalog.shards().map(|it| catalog.member(it.owner.unwrap()).unwrap().name.clone()).collect()
+}
+
+fn sidelined(sim: &Sim) -> Vec<(usize, Ailment)> {
+    let catalog = sim.catalog();
+    let ailment = |node| Some((node, catalog.ailment(catalog.member_named(&Sim::name(node))?.incarnation)?));
+    sim.nodes().into_iter().filter_map(ailment).collect()
+}
+
+#[test]
+fn a_broken_link_costs_nobody_its_work() {
+    play(async |sim| {
+        start(&sim, 6).await;
+        let before = sim.catalog();
+        for (asker, other) in (0..6).map(|it| (it, (it + 1) % 6)) {
+            sim.world.wires.cut([(asker, other), (other, asker)]);
+            assert!(use_all(&sim, asker, 2 + asker as i64).await < Duration::from_millis(500));
+            sim.world.wires.mend([(asker, other), (other, asker)]);
+            sleep(seconds(10)).await;
+        }
+        assert!(sim.count("detours") > 0 && sim.count("sidelinings") == 0);
+        assert!(sim.catalog().shards().eq(before.shards()));
+    });
+}
+
+#[test]
+fn an_owner_whose_puts_hang_loses_its_work_until_they_land() {
+    play(async |sim| {
+        start(&sim, 6).await;
+        let victim = (0..6).find(|it| !sim.writers().contains(it)).unwrap();
+        let traps =
+            ["shard/", "cluster/trial"].map(|key| sim.world.trap(victim, Moment::Before, Step::Put, key));
+        let bucket = sim.instance(victim).node.bucket().clone();
+        let _ = tokio::time::timeout(seconds(8), bucket.put("cluster/trial", vec![0; 4096].into())).await;
+        for time in [2, 3] {
+            assert_eq!(sidelined(&sim), [(victim, Ailment::Storeless)]);
+            use_all(&sim, victim, time).await;
+            sleep(seconds(15)).await;
+        }
+        drop(traps);
+        sleep(seconds(15)).await;
+        assert_eq!(sidelined(&sim), []);
+    });
+}
+
+#[test]
+fn a_cordon_empties_a_zone_outlasts_a_restart_and_lapses_while_nobody_else_is_left() {
+    play(async |sim| {
+        start(&sim, 3).await;
+        let before = owners(&sim.catalog());
+        sim.commit(1, Change::cordon("a", true)).await.unwrap();
+        sleep(seconds(3)).await;
+        sim.drain(0).await;
+        sim.start(0);
+        sleep(seconds(3)).await;
+        assert_eq!((working_zones(&sim.catalog()), sim.ready_nodes()), ("bc".into(), vec![1, 2]));
+        use_all(&sim, 0, 2).await;
+
+        [1, 2].into_iter().for_each(|node| sim.kill(node));
+        sim.until(|| sim.ready_nodes() == [0]).await;
+        use_all(&sim, 0, 3).await;
+        [1, 2].into_iter().for_each(|node| sim.start(node));
+        sleep(seconds(5)).await;
+        assert_eq!(working_zones(&sim.catalog()), "bc");
+        sim.commit(1, Change::cordon("a", false)).await.unwrap();
+        sleep(seconds(3)).await;
+        assert_eq!((owners(&sim.catalog()), sim.ready_nodes().len()), (before, 3));
+    });
+}
+
+#[test]
+fn the_oldest_member_is_no_steward_if_it_is_a_query_node() {
+    play(async |sim| {
+        sim.use_query_nodes();
+        start(&sim, 3).await;
+        sim.drain(0).await;
+        use_all(&sim, 1, 2).await;
+        assert_eq!(sim.catalog().steward().unwrap().name, Sim::name(2));
+    });
+}
+
+#[test]
+fn random_runs_with_zones_keep_every_promise() {
+    for seed in (FIRST_ZONED_SEED..).take(24) {
+        assert_eq!(run_seed(seed).violations, [""; 0], "seed {seed}");
+    }
+}
