@@ -12,6 +12,7 @@ use windlass_base::Env;
 use windlass_blob::Bucket;
 use windlass_blob::pairing::{self, Pairer};
 use windlass_blob::s3::S3Args;
+use windlass_catalog::LOWEST_LEVEL;
 use windlass_catalog::records::SEGMENT_STORE;
 use windlass_shard::audit::{self, Depth, Finding, Outcome, Repair, Report, Rows};
 
@@ -139,6 +140,9 @@ fn print_report(report: &Report) {
     println!(
         "checked the catalog, {shards} shards, {segments} segments of {bytes} and {wal_objects} WAL objects"
     );
+    if report.level > LOWEST_LEVEL {
+        println!("the shards need feature level {}", report.level);
+    }
     report.catalog_fault.iter().for_each(|why| println!("the catalog is damaged: {why}"));
     for finding in &report.findings {
         println!("{finding}");

@@ -9,8 +9,9 @@ use windlass_base::{DatabaseId, Level, Sequence, TableId};
 
 use crate::records::{ERASURE, LOWERED, SEGMENT_STORE};
 use crate::wire::{Reader, Wire};
-use crate::{Catalog, Change, Record, RowDelete, Scope, wire_struct};
+use crate::{Catalog, Change, Record, RecordId, RowDelete, Scope, wire_struct};
 
+const RISEN: RecordId = RecordId(32_791);
 /// The level never falls below this. Everything may rely on what came before.
 pub const LOWEST_LEVEL: Level = SEGMENT_STORE.level();
 
@@ -41,6 +42,28 @@ impl Catalog {
     /// Whether the level has fallen after this entry.
     pub fn is_lowered_since(&self, entry: Sequence) -> bool {
         self.lowering().is_some_and(|it| it.at > entry)
+    }
+
+    /// When the level rose to `row` after it last fell, in nanoseconds since 1970. The log has no times, so this is what the
+    /// first node that needed to know has noted. No promise depends on it.
+    pub fn time_of_rise(&self, row: RecordId) -> Option<i64> {
+        let body = self.attachments.get(RISEN, Scope::Cluster, &row.level().encode())?;
+        // A later release may add fields at the end.
+        let (seen, time): (Sequence, i64) = Wire::take(&mut Reader::new(body)).ok()?;
+        (!self.is_lowered_since(seen)).then_some(time)
+    }
+
+    /// The change that sets [`Self::time_of_rise`].
+    pub fn note_rise(&self, row: RecordId, time: i64) -> Change {
+        let (key, body) = (row.level().encode().into(), (self.sequence(), time).encode().into());
+        Change::Attach(Record {
+            id: RISEN,
+            skip_safe: true,
+            tombstone: false,
+            scope: Scope::Cluster,
+            key,
+            body,
+        })
     }
 
     /// Whether entries lie behind it that a binary of this level cannot apply.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use windlass_base::{ColumnId, DecodeError, TableId};
+use windlass_base::{ColumnId, DecodeError, ShardId, TableId};
 
 use crate::records::PARTITION_TAG;
 use crate::wire::{Reader, Wire};
@@ -17,6 +17,11 @@ impl OrderId {
     pub const HASH: Self = Self(0);
     /// For an order that is only being weighed.
     pub const TRIAL: Self = Self(u32::MAX);
+
+    /// Whether it is by a tag, and that shard was made before it.
+    pub fn is_later_than(self, shard: ShardId) -> bool {
+        shard.0 < self.0
+    }
 }
 
 /// Tables that are cut together by one tag, so that a value's series of all of them lie side by side.
@@ -106,6 +111,15 @@ impl Order {
     #[inline]
     pub fn position(&self, table: TableId, key: &[u8]) -> Position {
         self.at(table, self.place_by(table).place(key))
+    }
+
+    /// The position by hash that has about as many series before it, if a group's tables are of one size.
+    pub fn by_hash(&self, at: Position) -> Position {
+        let Some((group, _)) = self.group_of(at.table).filter(|it| it.0.tables[0].0 == at.table) else {
+            return Position::new(at.table, at.hash);
+        };
+        let spread = u128::from(at.hash) * group.tables.len() as u128;
+        Position::new(group.tables[(spread >> u64::BITS) as usize].0, spread as u64)
     }
 
     /// The series of a table that lie in a range of this order, if any do.

@@ -45,8 +45,9 @@ pub(crate) async fn run(session: Arc<Session>) {
 }
 
 /// What this member has to finish, for all that it holds in `catalog`. What has once come to nothing must stay so.
-async fn left_here(session: &Session, _catalog: &Catalog) -> Vec<Left> {
-    let left = vec![Left::counted("requests that began earlier", session.log.earlier_work())];
+async fn left_here(session: &Session, catalog: &Catalog) -> Vec<Left> {
+    let mut left = vec![Left::counted("requests that began earlier", session.log.earlier_work())];
+    left.extend(session.shards.left_to_undo(catalog));
     Left::total(left)
 }
 

@@ -1,5 +1,8 @@
 //! Running compactions. Which segments to merge is [`plan_compaction`]'s choice.
 
+pub(crate) mod revert;
+pub(crate) mod spare;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -7,12 +10,14 @@ use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
+use windlass_base::Level;
 use windlass_catalog::Catalog;
 use windlass_catalog::records::{KEYED_SEGMENT, SEGMENT_V2};
 use windlass_segment::{
     Effort, Plan, RangeReader, SegmentError, SegmentFormat, Summary, plan_compaction, plan_compaction_within,
 };
 
+use self::spare::Spared;
 use crate::cache::{StoredSegment, warm};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
@@ -35,11 +40,15 @@ const AFTER_TAKEOVER: Duration = Duration::from_secs(2);
 const MOVE_TIME: Duration = Duration::from_secs(5);
 /// Rewriting segments of an old format rests so many times as long as it works.
 const RENEWAL_REST: u32 = 4;
+/// The most that a merge holds of the series that it re-sorts, and about how much larger they are than when stored.
+const RESORTED_BYTES: u64 = 128 << 20;
+const RESORTED_GROWTH: u64 = 8;
 /// How long a failed compaction rests.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 /// Compacts a serving tenure after each flush, and harder when flushes stop.
 pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
+    tenure.env.spawn(revert::run(owner.clone(), tenure.clone()));
     let compact = async |effort, allowance| loop {
         match Box::pin(compact(&owner, &tenure, effort, allowance)).await {
             Ok(rewritten) => return rewritten,
@@ -80,7 +89,7 @@ pub(crate) fn format(catalog: &Catalog) -> SegmentFormat {
     }
 }
 
-/// The second format is never rewritten for its age alone, so a lowering has only newer data to write again.
+/// The second format is never rewritten for its age alone.
 pub(crate) fn is_outdated(segment: &StoredSegment) -> bool {
     segment.part.summary.format == SegmentFormat::FIRST
 }
@@ -132,11 +141,15 @@ impl Turns {
         self.merges.acquire().await
     }
 
-    /// A merge holds one segment of each input set, and about as much again of output as the largest.
-    async fn reserve(&self, inputs: &[Arc<StoredSegment>]) -> impl Sized {
+    /// A merge holds one segment of each input set, and about as much again of output as the largest. It re-sorts the
+    /// inputs that are not in the order of `format`.
+    async fn reserve(&self, inputs: &[Arc<StoredSegment>], format: SegmentFormat) -> impl Sized {
+        let is_placed = |format| format == SegmentFormat::THIRD;
+        let resorted = summaries(inputs).into_iter().filter(|it| is_placed(it.format) != is_placed(format));
+        let resorted = RESORTED_BYTES.min(resorted.map(|it| it.bytes * RESORTED_GROWTH).sum());
         let sets = inputs.chunk_by(|a, b| a.part.summary.id.set == b.part.summary.id.set);
         let held = sets.filter_map(|set| set.iter().map(|segment| segment.part.summary.bytes).max());
-        let bytes = held.clone().sum::<u64>() + held.max().unwrap_or(0);
+        let bytes = held.clone().sum::<u64>() + held.max().unwrap_or(0) + resorted;
         self.mebibytes.acquire_many((bytes >> 20).min(self.largest_charge.into()) as u32).await
     }
 }
@@ -168,9 +181,38 @@ pub(crate) fn runs(
     })
 }
 
-/// No merge takes a volume or a segment that is missing or damaged, or moves another past it.
-fn is_barrier(segment: &StoredSegment) -> bool {
-    segment.part.volume.is_some() || segment.damage().is_some()
+/// What a shard's merges and volumes leave out, beside what its segments themselves say.
+#[derive(Clone, Copy)]
+pub(crate) struct Bounds {
+    spared: Spared,
+    ceiling: Level,
+}
+
+impl Bounds {
+    pub fn of(owner: &Owner, tenure: &Tenure) -> Self {
+        Self { spared: Spared::of(owner, tenure), ceiling: revert::ceiling(&owner.log.current()) }
+    }
+
+    /// No merge or volume takes a segment that is missing or damaged, is left to [`revert`] or is left alone. None moves
+    /// another past it either.
+    pub fn is_barrier(self, segment: &StoredSegment) -> bool {
+        segment.damage().is_some()
+            || segment.part.level() > self.ceiling
+            || self.spared.leaves_alone(&segment.part)
+    }
+
+    /// The runs of a layer within which segments may be merged, each with the position of its first.
+    fn runs(self, layer: &[Arc<StoredSegment>]) -> impl Iterator<Item = (usize, &[Arc<StoredSegment>])> {
+        let is_old = move |segment: &StoredSegment| self.spared.keeps_format(&segment.part);
+        runs(layer, move |it| it.part.volume.is_some() || self.is_barrier(it)).flat_map(
+            move |(mut next, run)| {
+                run.chunk_by(move |a, b| is_old(a) == is_old(b)).map(move |alike| {
+                    next += alike.len();
+                    (next - alike.len(), alike)
+                })
+            },
+        )
+    }
 }
 
 /// The raw segments, and then those of each rollup, with their positions. The order of one layer's is no matter to another.
@@ -188,9 +230,9 @@ pub(crate) fn layers(
     })
 }
 
-fn plan(segments: &[Arc<StoredSegment>], effort: Effort, held_bytes: u64) -> Option<Plan> {
+fn plan(segments: &[Arc<StoredSegment>], bounds: Bounds, effort: Effort, held_bytes: u64) -> Option<Plan> {
     layers(segments).find_map(|(positions, layer)| {
-        runs(&layer, is_barrier).find_map(|(offset, run)| {
+        bounds.runs(&layer).find_map(|(offset, run)| {
             let Plan { inputs, anchor } = plan_compaction_within(&summaries(run), effort, held_bytes)?;
             Some(Plan {
                 inputs: inputs.into_iter().map(|index| positions[offset + index]).collect(),
@@ -206,10 +248,10 @@ fn summaries(segments: &[Arc<StoredSegment>]) -> Vec<&Summary> {
 
 /// The bytes of all the routine merges that are due. The next one alone is bounded, so it would stop growing
 /// however far compaction fell behind.
-pub(crate) fn backlog(segments: &[Arc<StoredSegment>]) -> u64 {
+pub(crate) fn backlog(segments: &[Arc<StoredSegment>], bounds: Bounds) -> u64 {
     let mut bytes = 0;
     let layers: Vec<_> = layers(segments).map(|(_, layer)| layer).collect();
-    for mut left in layers.iter().flat_map(|layer| runs(layer, is_barrier)).map(|(_, run)| summaries(run)) {
+    for mut left in layers.iter().flat_map(|layer| bounds.runs(layer)).map(|(_, run)| summaries(run)) {
         while let Some(due) = plan_compaction(&left, Effort::Routine) {
             bytes += due.inputs.iter().rev().map(|&index| left.remove(index).bytes).sum::<u64>();
         }
@@ -244,13 +286,12 @@ pub(crate) async fn merge_all_due(
 ) -> Result<u64, Error> {
     // A large merge runs alone, and may borrow the share of the scans, which are seldom all in use.
     let held_bytes = 2 * owner.config.working_bytes as u64;
-    if plan(&tenure.segments(), effort, held_bytes).is_some() {
+    let plan = |segments: &[_]| plan(segments, Bounds::of(owner, tenure), effort, held_bytes);
+    if plan(&tenure.segments()).is_some() {
         crate::rollup::before_merging(owner, tenure).await;
     }
     let renews = effort == Effort::Full;
-    let plan = |segments: &[_]| {
-        plan(segments, effort, held_bytes).or_else(|| plan_renewal(segments).filter(|_| renews))
-    };
+    let plan = |segments: &[_]| plan(segments).or_else(|| plan_renewal(segments).filter(|_| renews));
     let mut rewritten = 0;
     while let Some(read) = merge_next(owner, tenure, plan, allowance - rewritten).await? {
         rewritten += read;
@@ -291,10 +332,15 @@ pub(crate) async fn merge(
     inputs: &[Arc<StoredSegment>],
     rank: Rank,
 ) -> Result<Vec<Part>, Error> {
-    let _memory = owner.turns.compactions.reserve(inputs).await;
+    let spared = Spared::of(owner, tenure);
+    let format = match inputs.iter().all(|input| spared.keeps_format(&input.part)) {
+        true => SegmentFormat::SECOND,
+        false => format(&owner.log.current()),
+    };
+    let _memory = owner.turns.compactions.reserve(inputs, format).await;
     let segments = inputs.iter().map(StoredSegment::for_engine).collect();
     let (engine, keep) = tenure.rewriter(owner);
-    let mut compaction = engine.compact(segments, keep);
+    let mut compaction = engine.writing(format).compact(segments, keep);
     let mut outputs = Vec::new();
     loop {
         match compaction.next().await {

@@ -59,6 +59,7 @@ pub(crate) struct Owner {
     /// Sent when a shard is found damaged.
     pub set_aside: watch::Sender<()>,
     pub turns: Turns,
+    pub reverts: compact::revert::Reverts,
     pub tenures: RwLock<Tenures>,
 }
 
@@ -107,6 +108,7 @@ impl Owner {
                 rolling: Default::default(),
                 compactions: compact::Turns::new(config.working_bytes),
             },
+            reverts: Default::default(),
             tenures: RwLock::default(),
             bucket,
             log,
@@ -138,6 +140,7 @@ impl Owner {
     }
 
     pub async fn keep_gauges(self: Arc<Self>) {
+        self.env.spawn(compact::spare::note_rise(self.clone()));
         loop {
             self.env.doze(GAUGES_EVERY.min(self.config.flush_interval)).await;
             self.refresh_gauges();
@@ -154,7 +157,7 @@ impl Owner {
             old += segments.iter().filter(|segment| compact::is_outdated(segment)).count();
             bytes +=
                 segments.iter().map(|segment| segment.part.bytes_in(&tenure.shard.region())).sum::<u64>();
-            backlog += compact::backlog(&segments);
+            backlog += compact::backlog(&segments, compact::Bounds::of(self, tenure));
             damaged.extend(
                 segments
                     .iter()

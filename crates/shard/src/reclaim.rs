@@ -15,7 +15,7 @@ use crate::cache::StoredSegment;
 use crate::layout::FileId;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
-use crate::{Error, compact, sweep, volume};
+use crate::{Error, compact, volume};
 use windlass_manifest::Part;
 
 /// A segment is rewritten once one part in this many is waste, so freeing a byte costs at most three.
@@ -113,14 +113,11 @@ pub(crate) async fn reclaim(
             continue;
         }
         let Some((fate, plan)) = run else { break };
-        let inputs = compact::inputs(&segments, &plan);
+        let mut inputs = compact::inputs(&segments, &plan);
         let rank = compact::rank_at(&segments, plan.anchor);
         drop(segments);
         if fate == Fate::Open {
-            let parts = volume::contents(owner.cluster, &inputs[0], &tenure.shard.region()).await?;
-            let former = vec![Arc::downgrade(&inputs[0])];
-            compact::replace(owner, tenure, &plan, inputs, parts.clone()).await;
-            sweep::hand_over_scans(owner, tenure, former, &parts);
+            volume::open(owner, tenure, inputs.remove(0)).await?;
             has_opened = true;
             continue;
         }

@@ -14,7 +14,7 @@ use windlass_catalog::Region;
 use windlass_catalog::records::SEGMENT_V2;
 use windlass_manifest::{Edit, Part, Volume};
 use windlass_scan::TimeRange;
-use windlass_segment::{RangeReader, SegmentError, SegmentFormat, VolumePlan, listing_of, plan_volume};
+use windlass_segment::{Plan, RangeReader, SegmentError, SegmentFormat, VolumePlan, listing_of, plan_volume};
 
 use crate::cache::StoredSegment;
 use crate::owner::Owner;
@@ -28,9 +28,9 @@ const _: () = assert!(SegmentFormat::SECOND.level().0 == SEGMENT_V2.level().0);
 /// Makes the next volume, if one is due among the first `count` of the shard's parts. The caller holds
 /// [`Tenure::compacting`].
 pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result<Option<Part>, Error> {
-    let segments = tenure.segments();
+    let (segments, bounds) = (tenure.segments(), compact::Bounds::of(owner, tenure));
     // A segment of an old format is still to be rewritten.
-    let stays_out = |it: &StoredSegment| it.damage().is_some() || compact::is_outdated(it);
+    let stays_out = |it: &StoredSegment| bounds.is_barrier(it) || compact::is_outdated(it);
     let due = compact::layers(&segments[..count.min(segments.len())]).find_map(|(_, layer)| {
         let due = compact::runs(&layer, stays_out).find_map(|(start, run)| {
             let listed: Vec<_> = run.iter().map(|it| (&it.part.summary, it.part.depth())).collect();
@@ -62,6 +62,22 @@ pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result
         std::slice::from_ref(&volume),
     );
     Ok((is_listed == Ok(true)).then_some(volume))
+}
+
+/// Has the manifest list a volume's parts in its place. The caller holds [`Tenure::compacting`].
+pub(crate) async fn open(
+    owner: &Arc<Owner>,
+    tenure: &Arc<Tenure>,
+    volume: Arc<StoredSegment>,
+) -> Result<(), Error> {
+    let (former, inputs) = (vec![Arc::downgrade(&volume)], vec![volume]);
+    let parts = match contents(owner.cluster, &inputs[0], &tenure.shard.region()).await {
+        Ok(parts) => parts,
+        Err(error) => return Err(compact::explain(&inputs, error).await),
+    };
+    compact::replace(owner, tenure, &Plan { inputs: vec![0], anchor: 0 }, inputs, parts.clone()).await;
+    sweep::hand_over_scans(owner, tenure, former, &parts);
+    Ok(())
 }
 
 /// The parts that a volume lists and that may have rows in `region`.

@@ -39,6 +39,10 @@ impl Catalog {
                 let pins = self.pins().filter(|pin| pin.kind == PinKind::Follower);
                 vec![Left::counted("followers", pins.count())]
             }
+            (records::PARTITION, _) => {
+                let keyed = self.databases().filter(|database| !database.order().groups().is_empty());
+                vec![Left::counted("databases that are cut by a tag", keyed.count())]
+            }
             (_, Undo::Waiting | Undo::Rewriting) => {
                 let settings = self.settings().flat_map(|settings| settings.of_type(row));
                 vec![Left::of(row, settings.count() as u64, 0)]

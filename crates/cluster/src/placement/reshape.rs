@@ -1,6 +1,7 @@
 //! Splitting the shards that are too heavy to balance, merging those that have cooled, and cutting a database anew.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use windlass_base::{HashMap, Incarnation, ShardId};
@@ -207,9 +208,13 @@ impl Planner<'_> {
             (load.points_per_second.max(1), rows.map(|row| row.position(&order)).collect())
         };
         let samples = mix(&Vec::from_iter(shards.iter().filter_map(|it| self.loads.of(it)).map(positions)));
-        let cuts = samples.cuts(shards.len()).into_iter().map(|cut| cut.0);
-        let starts = [Position::first(order.id())].into_iter().chain(cuts);
-        let children = starts.zip(shards.iter().filter_map(|it| it.owner)).collect();
+        let mut starts = BTreeSet::from_iter(samples.cuts(shards.len()).into_iter().map(|cut| cut.0));
+        // An idle database has few samples. One owner would get all its history, which an older release never splits.
+        if groups.is_empty() && starts.len() + 1 < shards.len() {
+            starts = shards.iter().map(|shard| shard.order.by_hash(shard.range.start)).collect();
+        }
+        starts.insert(Position::first(order.id()));
+        let children = starts.into_iter().zip(shards.iter().filter_map(|it| it.owner)).collect();
         let parents = shards.iter().map(|it| (it.id, it.epoch)).collect();
         Some(Change::Repartition {
             parents,

@@ -26,8 +26,9 @@ mod unflushed;
 use std::collections::BTreeSet;
 use std::fmt;
 
-use windlass_base::{DatabaseId, Env, ShardId, TableId};
+use windlass_base::{DatabaseId, Env, Level, ShardId, TableId};
 use windlass_blob::Bucket;
+use windlass_catalog::LOWEST_LEVEL;
 use windlass_manifest::Part;
 use windlass_scan::TimeRange;
 pub use windlass_segment::Rival;
@@ -71,6 +72,8 @@ pub struct Report {
     pub segment_bytes: u64,
     /// WAL objects that may hold rows which are in no segment.
     pub wal_objects: usize,
+    /// The feature level that it takes to read the shards' manifests and all that they list.
+    pub level: Level,
     /// In key order.
     pub findings: Vec<Finding>,
     /// The keys of the segments, WAL objects and pages that are needed.
@@ -143,6 +146,7 @@ async fn verify_with(census: &mut Census, depth: Depth) -> Result<Report, Error>
 async fn check(census: &Census, depth: Depth, only: Option<&BTreeSet<String>>) -> Result<Report, Error> {
     let (catalog_fault, shards) = (census.catalog_fault.clone(), census.catalog.shards().len());
     let mut report = Report { catalog_fault, shards, findings: census.lost_manifests(), ..Report::default() };
+    report.level = census.sound().map(|(_, manifest)| manifest.level()).fold(LOWEST_LEVEL, Level::max);
     // The WAL first, since it is trimmed within a minute or so.
     logs::check(census, &mut report).await?;
     slots::check(census, only, &mut report).await?;

@@ -34,11 +34,11 @@ pub struct Profile {
 wire_struct!(Profile { series, stored, traffic });
 
 impl Profile {
-    /// `None` below the level of partitions. Sampling begins with the first call.
+    /// `None` below the level of partitions, unless the shard has yet to be cut by hash again. Sampling begins with the first call.
     pub(super) fn of(owner: &Owner, tenure: &Tenure, stored_bytes: u64, split_above: f64) -> Option<Self> {
         let (catalog, shard, segments) = (owner.log.current(), &tenure.shard, tenure.segments());
-        let shards =
-            catalog.database(shard.database).filter(|_| catalog.level() >= PARTITION.level())?.shards().len();
+        let is_wanted = catalog.level() >= PARTITION.level() || !shard.order.groups().is_empty();
+        let shards = catalog.database(shard.database).filter(|_| is_wanted)?.shards().len();
         let (raw, region) = (segments.iter().filter(|it| it.part.summary.rollup.is_none()), shard.region());
         let parts = Vec::from_iter(raw.map(|it| (&it.part, it.part.bytes_in(&region))));
         let series = series(&parts);

@@ -118,7 +118,7 @@ impl Node {
         let (env, link, network) = (env.child(), Arc::new(Link::new(store.clone())), hub.network(name));
         let bucket = Bucket::new(&env, link.clone());
         let log = join(&env, bucket.clone(), network.clone(), level, name).await;
-        if log.current().level() < level {
+        if log.current().committed_level() < level {
             let member = log.current().member_named("old").unwrap().incarnation;
             let raise = Change::Raise { level, despite_hold: true };
             log.commit(vec![Change::Evict { member }, raise]).await.unwrap();
@@ -165,7 +165,7 @@ impl Cluster {
             &self.env,
             &self.store,
             &self.hub,
-            (&self.config, self.client.log.current().level()),
+            (&self.config, self.client.log.supported_level()),
             name,
         )
         .await
@@ -179,7 +179,7 @@ impl Cluster {
             &Env::new(Arc::new(host)),
             &self.store,
             &self.hub,
-            (&self.config, self.client.log.current().level()),
+            (&self.config, self.client.log.supported_level()),
             name,
         )
         .await
@@ -187,7 +187,7 @@ impl Cluster {
 
     /// A log that never joins.
     pub async fn outsider(&self) -> Log {
-        let config = LogConfig { level: self.client.log.current().level(), ..LogConfig::default() };
+        let config = LogConfig { level: self.client.log.supported_level(), ..LogConfig::default() };
         let bucket = Bucket::new(&self.env, self.store.clone());
         Log::open(&self.env, bucket, MemoryHub::default().network("outsider"), config).await.unwrap()
     }

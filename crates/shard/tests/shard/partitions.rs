@@ -1,5 +1,7 @@
 //! A database is cut in another order.
 
+mod reverting;
+
 use windlass_base::{ColumnId, StreamId};
 use windlass_batch::{Cause, Verdict};
 use windlass_catalog::records::PARTITION;

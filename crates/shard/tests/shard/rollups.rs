@@ -23,11 +23,11 @@ const RETENTION: u64 = 1000;
 type Figures = BTreeMap<(u32, i64), (u64, i64)>;
 
 /// A table with a rollup, and every reading that it has taken.
-struct Plant {
-    cluster: Cluster,
-    table: Table,
+pub struct Plant {
+    pub cluster: Cluster,
+    pub table: Table,
     rollup: RollupId,
-    readings: BTreeMap<(u32, i64), i64>,
+    pub readings: BTreeMap<(u32, i64), i64>,
 }
 
 impl Plant {
@@ -35,7 +35,7 @@ impl Plant {
         Self::on(Cluster::with_config(config).await, retention).await
     }
 
-    async fn on(cluster: Cluster, retention: Option<Duration>) -> (Self, [Node; 2]) {
+    pub async fn on(cluster: Cluster, retention: Option<Duration>) -> (Self, [Node; 2]) {
         let nodes = [cluster.node("a").await, cluster.node("b").await];
         let table = cluster.table("db", &nodes[0]).await;
         let every = Duration::from_nanos(WIDTH as u64);
@@ -46,11 +46,11 @@ impl Plant {
         (Self { cluster, table, rollup, readings: BTreeMap::new() }, nodes)
     }
 
-    fn now(&self) -> i64 {
+    pub fn now(&self) -> i64 {
         self.cluster.env.wall_nanos() / SECOND * SECOND
     }
 
-    fn pick(&self, bound: u64) -> i64 {
+    pub fn pick(&self, bound: u64) -> i64 {
         (self.cluster.env.random() % bound) as i64
     }
 
@@ -60,7 +60,7 @@ impl Plant {
     }
 
     /// Of the last `seconds`, at times that are often taken already.
-    async fn write_some(&mut self, seconds: u64) {
+    pub async fn write_some(&mut self, seconds: u64) {
         let point = |_| {
             (
                 self.pick(8) as u32,
@@ -73,7 +73,7 @@ impl Plant {
     }
 
     /// It may be refused.
-    async fn delete(&mut self, device: u32, first: i64, last: i64) -> bool {
+    pub async fn delete(&mut self, device: u32, first: i64, last: i64) -> bool {
         let rows = RowFilter { first, last, tags: vec![(ColumnId(0), device.to_string())] };
         let (database, table, nonce) = (self.table.database, self.table.id, self.cluster.env.random());
         let is_done =
@@ -105,7 +105,7 @@ impl Plant {
         (0..frame.len()).map(row).collect()
     }
 
-    async fn check(&self) {
+    pub async fn check(&self) {
         let mut expected = Figures::new();
         for (&(device, time), reading) in &self.readings {
             let figures = expected.entry((device, time - time.rem_euclid(WIDTH))).or_default();
