@@ -149,6 +149,11 @@ pub trait Backend: Send + Sync + 'static {
         true
     }
 
+    /// About how many more bytes the store can take, as its last answer said. Only `windlass store` does.
+    fn room(&self) -> Option<u64> {
+        None
+    }
+
     /// Gives the backend somewhere to count the requests that it makes of its own accord.
     fn count_in(&self, _metrics: &Metrics) {}
 }

@@ -48,6 +48,13 @@ pub enum StoreError {
     Refused(String),
 }
 
+impl StoreError {
+    /// Whether the store answered with status 507, as `windlass store` and MinIO do when their disks are full.
+    pub fn is_full(&self) -> bool {
+        matches!(self, Self::Unavailable(why) if why.contains(": 507 "))
+    }
+}
+
 /// The settled outcome of [`Bucket::create`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Created {
@@ -282,12 +289,24 @@ impl Bucket {
 
     /// Whether there is any key under `directory`.
     pub async fn has_any(&self, directory: &str) -> Result<bool, StoreError> {
-        let mut page = self.list_page(directory, None, None).await?;
+        Ok(!self.list_some(directory, None).await?.is_empty())
+    }
+
+    /// Asks the store how many more bytes it can take. `None` if it does not say.
+    pub async fn room(&self) -> Option<u64> {
+        let backend = Some(&self.shared.backend).filter(|it| it.is_bundled())?;
+        // Any answer to an S3 request has it, and nothing is stored here.
+        self.has_any("past/room/").await.ok().and(backend.room())
+    }
+
+    /// The first keys of [`Self::list`], of which there is one if there is any.
+    pub async fn list_some(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, StoreError> {
+        let mut page = self.list_page(directory, after, None).await?;
         // Where a bucket keeps versions, a page may pass over nothing but deleted keys.
         while let Some(next) = page.next.filter(|_| page.listed.is_empty()) {
-            page = self.list_page(directory, None, Some(&next)).await?;
+            page = self.list_page(directory, after, Some(&next)).await?;
         }
-        Ok(!page.listed.is_empty())
+        Ok(page.listed)
     }
 
     async fn list_page(

@@ -184,6 +184,7 @@ impl Catalog {
             records::RAISE_FLOOR,
             records::FREE_SLOTS,
             records::PIN,
+            records::CUTS,
             records::DESCENT_REPORT,
         ]
         .contains(&record.id)

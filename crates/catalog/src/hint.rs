@@ -29,9 +29,11 @@ pub enum Hint {
     /// if a field that it drops or renames has lost its name, or if a table that it gives terms, drops or deletes from was
     /// dropped or brought back.
     ResolvedAt { sequence: Sequence },
+    /// No deletion of the whole intent can be taken back.
+    Final,
 }
 
-wire_enum!(Hint { 1 => Empties { table }, 2 => Undoable { until }, 3 => FirstDefault, 4 => ResolvedAt { sequence } });
+wire_enum!(Hint { 1 => Empties { table }, 2 => Undoable { until }, 3 => FirstDefault, 4 => ResolvedAt { sequence }, 5 => Final });
 
 impl Hint {
     pub fn on(self, database: DatabaseId) -> Change {

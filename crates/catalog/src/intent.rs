@@ -57,6 +57,7 @@ pub enum Change {
     EnsureDatabase {
         name: String,
     },
+    Past(Box<crate::PastChange>),
     /// Creates whichever of the database, the table and the columns are missing.
     EnsureTable {
         database: String,

@@ -56,6 +56,7 @@ wire_enum!(Change {
     66 => Rollup { database, change },
     68 => Descend(step),
     74 => Asset { database, name, change },
+    90 => Past(change),
 });
 
 wire_enum!(Refusal {
@@ -79,6 +80,7 @@ impl Change {
     pub fn undoes(&self) -> bool {
         match self {
             Self::Descend(_) => true,
+            Self::Past(change) => change.undoes(),
             Self::Attach(record) => record.tombstone || crate::pin::is_renewal(record),
             Self::Repartition { groups, .. } => groups.is_empty(),
             _ => false,
@@ -111,6 +113,7 @@ impl Change {
                 Some(VIEW)
             }
             Self::Asset { .. } => Some(ASSET_TABLE),
+            Self::Past(_) => Some(CUTS),
             Self::Split { .. } => Some(SPLIT),
             Self::SetRetention { .. } => Some(SET_RETENTION),
             Self::DropField { .. } => Some(DROP_FIELD),

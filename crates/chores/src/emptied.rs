@@ -25,8 +25,11 @@ pub(crate) async fn empty_dropped_databases(
     emptied: &mut Option<BTreeSet<DatabaseId>>,
 ) -> Result<bool, Error> {
     let known = |&id: &DatabaseId| catalog.database(id).is_some() || catalog.is_database_dropped(id);
-    let dropped: Vec<_> =
-        (1..).map(DatabaseId).take_while(known).filter(|&id| catalog.is_database_dropped(id)).collect();
+    let lenders: BTreeSet<_> =
+        catalog.databases().filter_map(|it| it.borrower()).flat_map(|it| it.lenders).collect();
+    // The past's janitor looks after a folder in which a restored database has segments.
+    let is_unwanted = |&id: &DatabaseId| catalog.is_database_dropped(id) && !lenders.contains(&id);
+    let dropped: Vec<_> = (1..).map(DatabaseId).take_while(known).filter(is_unwanted).collect();
     if dropped.is_empty() {
         return Ok(true);
     }

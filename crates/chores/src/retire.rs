@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use windlass_base::DatabaseId;
-use windlass_catalog::{Change, Database, MAX_DELETES_PER_TABLE, RollupChange};
+use windlass_catalog::{Change, Database, MAX_DELETES_PER_TABLE, PastChange, RollupChange};
 
 use crate::close::Closer;
 use crate::{Chores, Outcome};
@@ -38,7 +38,9 @@ pub(crate) async fn run(chores: Arc<Chores>) {
         }
         let catalog = chores.log.current();
         let enough = if look == LOOKS_PER_ROUND { 1 } else { URGENT_DELETES };
-        let is_due = |database: &&Arc<Database>| database.delete_count() >= enough || awaits_seal(database);
+        let is_due = |database: &&Arc<Database>| {
+            database.delete_count() >= enough || awaits_seal(database) || database.grafts().next().is_some()
+        };
         for database in catalog.databases().filter(is_due).map(|it| it.id).collect::<Vec<_>>() {
             let outcome = timeout(PATIENCE, retire(&chores, database)).await;
             if let Err(error) = outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
@@ -59,6 +61,9 @@ async fn retire(chores: &Chores, database: DatabaseId) -> Outcome {
         query.purge(database).await?;
     }
     let through = query.catalog().sequence();
+    if found.grafts().next().is_some() {
+        chores.log.commit(PastChange::EndGrafts { database, through }).await?;
+    }
     if awaits_seal(found) {
         chores.log.commit(RollupChange::Seal { through }.of(found)).await?;
     }

@@ -225,7 +225,7 @@ pub async fn read_blocks(
 }
 
 impl Shelf {
-    pub(crate) fn pack_key(self, run: RunId, pack: u32) -> String {
+    pub fn pack_key(self, run: RunId, pack: u32) -> String {
         format!("{}{:012}-{:016x}-{pack}", self.packs, run.generation, run.nonce)
     }
 
@@ -240,7 +240,7 @@ impl Shelf {
         Ok(Some((Arc::new(root), version)))
     }
 
-    pub(crate) async fn read_blocks(
+    pub async fn read_blocks(
         self,
         bucket: &Bucket,
         cluster: ClusterId,

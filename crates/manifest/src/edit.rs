@@ -1,6 +1,6 @@
 //! The changes that a shard's owner makes to its manifest.
 
-use windlass_base::{Epoch, HashMap, StreamPosition};
+use windlass_base::{Epoch, HashMap, HashSet, StreamPosition};
 use windlass_catalog::ShardRange;
 
 use crate::{Manifest, Part, Unflushed};
@@ -23,6 +23,8 @@ pub enum Edit {
     /// Puts `outputs` in the place of `inputs[anchor]`, and removes all of `inputs`, which are in order. The
     /// outputs get the mark that all inputs have.
     Replace { inputs: Vec<Part>, anchor: usize, outputs: Vec<Part> },
+    /// Adds parts that all the others overwrite.
+    Beneath { parts: Vec<Part> },
     /// Adds segments of rollups, and gives raw parts the marks that they have in `rolled`. They were computed from
     /// `inputs`, with the marks that those have there.
     RollUp { inputs: Vec<Part>, rolled: Vec<Part>, parts: Vec<Part> },
@@ -52,6 +54,10 @@ impl Manifest {
                 self.ahead.retain(|it| it.1 > least);
                 self.claims_since_flush = 0;
                 self.append(parts);
+            }
+            Edit::Beneath { parts } => {
+                let listed: HashSet<_> = self.parts.iter().map(Part::name).collect();
+                self.parts.splice(..0, parts.iter().filter(|it| !listed.contains(&it.name())).cloned());
             }
             Edit::Replace { inputs, anchor, outputs } => self.replace(inputs, *anchor, outputs)?,
             Edit::RollUp { inputs, rolled, parts } => {

@@ -1,4 +1,4 @@
-//! The four stored forms of a manifest. The level in the seal tells them apart.
+//! The five stored forms of a manifest. The level in the seal tells them apart.
 //!
 //! ```text
 //! first form    seal | shard | counter | sealed | logs | parts
@@ -15,30 +15,37 @@
 //!
 //! fourth form   seal | orders | as the third, after its seal | ahead
 //!   visible     a list of ranges, each of another order
+//!
+//! fifth form    seal | orders | renumberings | as the fourth, after its orders
 //! ```
 //!
 //! Only a manifest that lists a volume, a rollup or a mark is stored in the third form. A reader passes over an extra that it does not know.
 //! Only one that names an order other than that by hash, itself or in a volume, or has rows ahead, is stored in the fourth.
+//! Only one that lists another database's segments is stored in the fifth.
 //!
 //! All lie under one key. A node that slept through the raise of the level so loses its next compare-and-set,
 //! before it can delete anything.
 
 use std::collections::BTreeMap;
 
-use windlass_base::{ClusterId, DecodeError, Reader, Seal, SealError, ShardId, StreamPosition, Writer};
-use windlass_catalog::records::{KEYED_MANIFEST, MANIFEST_V1, MANIFEST_V2, VOLUMES};
+use windlass_base::{
+    ClusterId, DecodeError, Reader, Seal, SealError, ShardId, StreamPosition, TableId, Writer,
+};
+use windlass_catalog::records::{CUTS, KEYED_MANIFEST, MANIFEST_V1, MANIFEST_V2, VOLUMES};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Order, OrderId, Region, ShardRange};
 use windlass_scan::TimeRange;
-use windlass_segment::{Rolled, SegmentFormat, Summary};
+use windlass_segment::{Renumbering, Rolled, SegmentFormat, Summary};
 
-use crate::{Manifest, Part, Rank, Slot, Tier, Unflushed, Volume};
+use crate::{Loan, Manifest, Part, Rank, Slot, Tier, Unflushed, Volume};
 
 /// The tags of a part's extras.
 const VOLUME: u64 = 1;
 const ROLLUP: u64 = 2;
 const ROLLED: u64 = 3;
 const KEYED_VOLUME: u64 = 4;
+const LOANS: u64 = 5;
+const VOLUME_WITH_LOANS: u64 = 6;
 
 /// Why an object is not a shard's manifest.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,6 +62,7 @@ enum Form {
     Second,
     Third,
     Fourth,
+    Fifth,
 }
 
 impl Form {
@@ -64,6 +72,7 @@ impl Form {
             Self::Second => MANIFEST_V2,
             Self::Third => VOLUMES,
             Self::Fourth => KEYED_MANIFEST,
+            Self::Fifth => CUTS,
         };
         Seal { magic: *b"WLMA", level: record.level(), cluster }
     }
@@ -73,6 +82,8 @@ impl Form {
 struct Layout {
     form: Form,
     orders: BTreeMap<OrderId, Order>,
+    /// Those of its parts, by their first tables.
+    renumberings: BTreeMap<TableId, Renumbering>,
 }
 
 impl Layout {
@@ -80,18 +91,39 @@ impl Layout {
     fn new<'a>(form: Form, orders: impl Iterator<Item = &'a Order>) -> Self {
         let orders: BTreeMap<_, _> =
             orders.filter(|it| it.id() != OrderId::HASH).map(|it| (it.id(), it.clone())).collect();
-        Self { form: if orders.is_empty() { form } else { Form::Fourth }, orders }
+        let form = if orders.is_empty() { form } else { form.max(Form::Fourth) };
+        Self { form, orders, renumberings: BTreeMap::new() }
+    }
+
+    /// The earliest, from `form` on, that also holds `parts`.
+    fn with<'a>(
+        form: Form,
+        orders: impl Iterator<Item = &'a Order>,
+        parts: impl Iterator<Item = &'a Part> + Clone,
+    ) -> Self {
+        let regions = parts.clone().flat_map(|it| it.loans.iter().map(|it| &it.visible).chain([&it.visible]));
+        let renumberings =
+            parts.flat_map(|it| it.summary.renumbered.iter()).map(|it| (it.first(), it.clone()));
+        Self {
+            renumberings: renumberings.collect(),
+            ..Self::new(form, regions.flat_map(orders_of).chain(orders))
+        }
     }
 
     fn put(&self, out: &mut Vec<u8>) {
-        if self.form == Form::Fourth {
+        if self.form >= Form::Fourth {
             out.put_list(self.orders.values(), |out, order| order.put(out));
+        }
+        if self.form == Form::Fifth {
+            out.put_list(self.renumberings.values(), |out, it| it.put(out));
         }
     }
 
     fn take(form: Form, input: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let orders = if form == Form::Fourth { input.list(Order::take)? } else { Vec::new() };
-        Ok(Self::new(form, orders.iter()))
+        let orders = if form >= Form::Fourth { input.list(Order::take)? } else { Vec::new() };
+        let renumberings = if form == Form::Fifth { input.list(Renumbering::take)? } else { Vec::new() };
+        let renumberings = renumberings.into_iter().map(|it| (it.first(), it)).collect();
+        Ok(Self { renumberings, ..Self::new(form, orders.iter()) })
     }
 
     fn order_of(&self, range: ShardRange) -> Result<Order, DecodeError> {
@@ -106,7 +138,7 @@ impl Layout {
     fn put_region(&self, region: &Region, out: &mut Vec<u8>) {
         let mut ranges = region.ranges().iter().map(|it| it.1);
         match self.form {
-            Form::Fourth => out.put_list(ranges, |out, range| range.put(out)),
+            Form::Fourth | Form::Fifth => out.put_list(ranges, |out, range| range.put(out)),
             _ => ranges.next().put(out),
         }
     }
@@ -114,7 +146,7 @@ impl Layout {
     fn take_region(&self, input: &mut Reader<'_>) -> Result<Region, DecodeError> {
         let ranges = match self.form {
             Form::First => Vec::new(),
-            Form::Fourth => input.list(ShardRange::take)?,
+            Form::Fourth | Form::Fifth => input.list(ShardRange::take)?,
             _ => Vec::from_iter(input.option(ShardRange::take)?),
         };
         ranges.into_iter().try_fold(Region::ALL, |all, range| {
@@ -132,10 +164,11 @@ impl Manifest {
     pub fn encode(&self, cluster: ClusterId) -> Vec<u8> {
         let least = if self.is_keyed() { Form::Fourth } else { Form::Second };
         let needed = self.parts.iter().map(Part::form).fold(least, Form::max);
-        let regions = self.parts.iter().map(|it| &it.visible).chain(self.logs.iter().map(|it| &it.visible));
+        let regions = self.logs.iter().map(|it| &it.visible);
         let orders =
             regions.chain(self.ahead.iter().map(|it| &it.0)).flat_map(orders_of).chain([&self.order]);
-        let layout = &Layout::new(if self.range.is_some() { needed } else { Form::First }, orders);
+        let layout =
+            &Layout::with(if self.range.is_some() { needed } else { Form::First }, orders, self.parts.iter());
         let form = layout.form;
         assert!(form > Form::First || self.fits_first_form(), "a manifest would lose state when stored");
         form.seal(cluster).wrap(|out| {
@@ -158,7 +191,7 @@ impl Manifest {
             if form >= Form::Third {
                 out.put_count(0);
             }
-            if form == Form::Fourth {
+            if form >= Form::Fourth {
                 out.put_list(&self.ahead, |out, (region, place)| {
                     layout.put_region(region, out);
                     place.put(out);
@@ -169,8 +202,8 @@ impl Manifest {
 
     /// Reads the object under `shard`'s key.
     pub fn decode(cluster: ClusterId, shard: ShardId, object: &[u8]) -> Result<Self, FormatError> {
-        let (level, body) = Form::Fourth.seal(cluster).open(object)?;
-        let form = [Form::Fourth, Form::Third, Form::Second]
+        let (level, body) = Form::Fifth.seal(cluster).open(object)?;
+        let form = [Form::Fifth, Form::Fourth, Form::Third, Form::Second]
             .into_iter()
             .find(|form| form.seal(cluster).level <= level)
             .unwrap_or(Form::First);
@@ -205,7 +238,7 @@ impl Manifest {
         if form >= Form::Third {
             take_extras(input)?;
         }
-        if form == Form::Fourth {
+        if form >= Form::Fourth {
             manifest.ahead = input.list(|input| Ok((layout.take_region(input)?, Wire::take(input)?)))?;
         }
         input.finish().map(|()| manifest)
@@ -248,8 +281,9 @@ impl Part {
     /// of them fit, after an empty list for each earlier one.
     pub fn encode_all<'a>(parts: impl ExactSizeIterator<Item = &'a Self> + Clone) -> Vec<u8> {
         let form = parts.clone().map(Self::form).fold(Form::First, Form::max);
-        let layout = &Layout::new(form, parts.clone().flat_map(|it| orders_of(&it.visible)));
-        let mut out = vec![0; layout.form as usize];
+        let layout = &Layout::with(form, [].into_iter(), parts.clone());
+        // The fourth has two lists, of which the first may be empty.
+        let mut out = vec![0; layout.form as usize + usize::from(layout.form == Form::Fifth)];
         layout.put(&mut out);
         out.put_list(parts, |out, part| part.put(layout, out));
         out
@@ -257,6 +291,7 @@ impl Part {
 
     pub fn decode_all(bytes: &[u8]) -> Result<Vec<Self>, DecodeError> {
         let (form, mut input) = match bytes {
+            [0, 0, 0, 0, 0, rest @ ..] if !rest.is_empty() => (Form::Fifth, Reader::new(rest)),
             [0, 0, 0, rest @ ..] if !rest.is_empty() => (Form::Fourth, Reader::new(rest)),
             [0, 0, rest @ ..] if !rest.is_empty() => (Form::Third, Reader::new(rest)),
             [0, rest @ ..] if !rest.is_empty() => (Form::Second, Reader::new(rest)),
@@ -270,6 +305,7 @@ impl Part {
     /// The earliest that holds all of it.
     fn form(&self) -> Form {
         match (self.rank, self.visible.is_all(), self.summary.format, self.tier) {
+            _ if self.has_loans() => Form::Fifth,
             _ if self.is_keyed() => Form::Fourth,
             _ if self.volume.is_some() || self.summary.rollup.is_some() || self.rolled.is_some() => {
                 Form::Third
@@ -300,7 +336,21 @@ impl Part {
                 (ROLLED, (sequence, (!pending.is_empty()).then_some([pending.min, pending.max])).encode())
             });
             let keyed = self.volume.as_ref().filter(|it| it.is_keyed).map(|_| (KEYED_VOLUME, Vec::new()));
-            let extras: Vec<_> = [volume, rollup, rolled, keyed].into_iter().flatten().collect();
+            let loans = self.loans.first().map(|_| {
+                let mut body = Vec::new();
+                body.put_list(
+                    self.loans.iter().zip(self.summary.renumbered.iter()),
+                    |out, (loan, tables)| {
+                        (loan.lender, tables.first()).put(out);
+                        layout.put_region(&loan.visible, out);
+                    },
+                );
+                (LOANS, body)
+            });
+            let within =
+                self.volume.as_ref().filter(|it| it.has_loans).map(|_| (VOLUME_WITH_LOANS, Vec::new()));
+            let extras: Vec<_> =
+                [volume, rollup, rolled, keyed, loans, within].into_iter().flatten().collect();
             out.put_list(&extras, |out, (tag, body)| {
                 out.put_varint(*tag);
                 out.put_bytes(body);
@@ -319,6 +369,20 @@ impl Part {
         for (tag, body) in extras {
             match tag {
                 VOLUME => part.volume = Some(Volume::take(&mut Reader::new(body), is_keyed)?.into()),
+                VOLUME_WITH_LOANS => {
+                    part.volume.iter_mut().for_each(|it| std::sync::Arc::make_mut(it).has_loans = true)
+                }
+                LOANS => {
+                    let loans = Reader::new(body).list(|input| {
+                        let (lender, first) = Wire::take(input)?;
+                        let tables = layout
+                            .renumberings
+                            .get(&first)
+                            .ok_or(DecodeError("a loan has no renumbering"))?;
+                        Ok((Loan { lender, visible: layout.take_region(input)? }, tables.clone()))
+                    });
+                    (part.loans, part.summary.renumbered) = loans?.into_iter().unzip();
+                }
                 ROLLUP => part.summary.rollup = Some(Wire::decode(body)?),
                 ROLLED => {
                     let (sequence, pending): (_, Option<[i64; 2]>) = Wire::decode(body)?;

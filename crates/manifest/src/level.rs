@@ -1,7 +1,7 @@
 //! Which feature level a manifest needs, which is how a lowering tells from the store that it is done.
 
 use windlass_base::Level;
-use windlass_catalog::records::KEYED_MANIFEST;
+use windlass_catalog::records::{CUTS, KEYED_MANIFEST};
 use windlass_catalog::{LOWEST_LEVEL, OrderId, Region, ShardRange};
 
 use crate::{Manifest, Part, Volume};
@@ -14,7 +14,11 @@ impl Part {
 
     /// The level that it takes to read this and all that it lists, or [`LOWEST_LEVEL`] if that is enough.
     pub fn level(&self) -> Level {
-        self.formats().map(|(format, _)| format.level()).fold(level_if(self.is_keyed()), Level::max)
+        let loans = self.has_loans().then_some(CUTS.level());
+        self.formats()
+            .map(|(format, _)| format.level())
+            .chain(loans)
+            .fold(level_if(self.is_keyed()), Level::max)
     }
 }
 
@@ -40,10 +44,13 @@ impl Manifest {
     #[must_use]
     pub fn spent(&self) -> Self {
         let unkeyed = |part: &Part| {
-            let volume = part.volume.as_deref().map(|it| Volume { is_keyed: false, ..it.clone() }.into());
+            let volume = part
+                .volume
+                .as_deref()
+                .map(|it| Volume { is_keyed: false, has_loans: false, ..it.clone() }.into());
             Part { visible: Region::ALL, volume, ..part.clone() }
         };
-        let parts = self.parts.iter().map(unkeyed).collect();
+        let parts = self.parts.iter().filter(|part| part.loans.is_empty()).map(unkeyed).collect();
         Self { sealed: true, range: Some(ShardRange::ALL), parts, ..Self::empty(self.shard) }
     }
 }

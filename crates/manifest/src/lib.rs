@@ -11,12 +11,14 @@ mod edit;
 mod format;
 mod level;
 mod lineage;
+mod loan;
 mod part;
 mod volume;
 
 pub use edit::{Edit, Outdated};
 pub use format::FormatError;
 pub use lineage::Inheritance;
+pub use loan::Loan;
 pub use part::{FileId, Part, Rank, Tier};
 pub use volume::Volume;
 use windlass_base::{DatabaseId, Epoch, Incarnation, Sequence, ShardId, StreamPosition};

@@ -207,7 +207,7 @@ fn weave(lists: &[Vec<Part>], order: &Order) -> Vec<Part> {
 fn bridge(lower: &Part, upper: &Part, order: &Order) -> Option<Region> {
     let ((below, rest), (above, other_rest)) = (lower.visible.factor(order), upper.visible.factor(order));
     let within = |start, end| Region::new(order, ShardRange { start, end }).intersect(&rest);
-    let gap = below.end.filter(|_| rest == other_rest)?;
+    let gap = below.end.filter(|_| rest == other_rest && lower.loans == upper.loans)?;
     let whole = Part { visible: Region::ALL, ..lower.clone() };
     let has_rows_between = gap < above.start && whole.may_reach(&within(gap, Some(above.start))?);
     within(below.start, above.end).filter(|_| !has_rows_between)

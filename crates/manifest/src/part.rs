@@ -24,6 +24,8 @@ pub struct Part {
     pub volume: Option<Arc<Volume>>,
     /// How far its rows are in the shard's rollups. In a volume's listing this means nothing: the volume's counts.
     pub rolled: Option<Rolled>,
+    /// Oldest first. With any, the segment lies in the first lender's folder.
+    pub loans: Vec<crate::Loan>,
 }
 
 /// A segment's place in the write order. It is in the segment's key, so that a lost manifest can be rebuilt.
@@ -67,6 +69,7 @@ impl Part {
             tier: Tier::MAIN,
             volume: None,
             rolled: None,
+            loans: Vec::new(),
         }
     }
 
@@ -77,12 +80,15 @@ impl Part {
             segment: self.summary.id,
             rank: self.rank,
             rollup: self.summary.rollup,
+            lender: self.loans.first().map(|first| first.lender),
         }
     }
 
-    /// Tells a shard's parts apart.
+    /// Tells a shard's parts apart. It is no key.
     pub fn name(&self) -> (FileId, Region) {
-        (self.file(), self.visible.clone())
+        let mut file = self.file();
+        file.segment.set ^= self.loans_hash();
+        (file, self.visible.clone())
     }
 
     /// The times of its rows that a rollup created by the entry `since` may lack.
@@ -154,11 +160,14 @@ pub struct FileId {
     pub rank: Rank,
     /// In the key, so that a rebuilt manifest does not take a rollup's figures for rows.
     pub rollup: Option<RollupId>,
+    /// The database in whose folder it lies, if that is another.
+    pub lender: Option<DatabaseId>,
 }
 
 impl FileId {
     pub fn key(self, database: DatabaseId) -> String {
-        let Self { shard, epoch, segment: SegmentId { set, part }, rank, rollup } = self;
+        let Self { shard, epoch, segment: SegmentId { set, part }, rank, rollup, lender } = self;
+        let database = lender.unwrap_or(database);
         match rank {
             Rank(rank) if let Some(rollup) = rollup => {
                 format!(
@@ -182,6 +191,7 @@ impl FileId {
             segment: SegmentId { set: hex(words.next()?)?, part: words.next()?.parse().ok()? },
             rank: Rank(words.next().map_or(Some(0), hex)?),
             rollup: words.next().map_or(Some(None), |word| Some(Some(RollupId(hex(word)?))))?,
+            lender: None,
         };
         words.next().is_none().then_some(file)
     }

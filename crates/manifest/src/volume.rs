@@ -26,6 +26,8 @@ pub struct Volume {
     pub writers: BTreeSet<ShardId>,
     /// Some listing names an order by a tag.
     pub is_keyed: bool,
+    /// Some part lies in another database's folder.
+    pub has_loans: bool,
 }
 
 impl Volume {
@@ -39,6 +41,7 @@ impl Volume {
             part.formats().for_each(|(format, count)| *all.segments.entry(format).or_default() += count);
             all.writers.extend(part.writers());
             all.is_keyed |= part.is_keyed();
+            all.has_loans |= part.has_loans();
         }
         all
     }
@@ -63,6 +66,7 @@ impl Volume {
             segments: input.list(|it| Ok((SegmentFormat(it.u8()?), it.varint()?)))?.into_iter().collect(),
             writers: input.list(Reader::varint)?.into_iter().collect(),
             is_keyed,
+            has_loans: false,
         })
     }
 }
@@ -74,6 +78,7 @@ impl Part {
         if parts.iter().any(|part| part.depth() >= self.depth()) {
             return Err(DecodeError("a volume lists one that is as deep"));
         }
+        parts = parts.into_iter().filter_map(|part| self.lend_along(part)).collect();
         parts.retain_mut(|part| {
             part.visible.intersect(&self.visible).is_some_and(|visible| {
                 part.visible = visible;
@@ -115,8 +120,9 @@ impl Part {
         self.formats().fold(0, |all, (_, count)| all.saturating_add(count))
     }
 
-    /// The shards whose objects it needs.
+    /// The shards of its database whose objects it needs.
     pub fn writers(&self) -> impl Iterator<Item = ShardId> {
-        self.volume.iter().flat_map(|volume| &volume.writers).copied().chain([self.shard])
+        let all = self.volume.iter().flat_map(|volume| &volume.writers).copied().chain([self.shard]);
+        all.filter(|_| self.loans.is_empty())
     }
 }

@@ -105,7 +105,10 @@ impl Lifecycle {
             self.bucket.clone(),
             network.clone(),
             log.clone(),
-            self.config.shards.clone(),
+            windlass_shard::Config {
+                undo_window: self.config.cluster.undo_window,
+                ..self.config.shards.clone()
+            },
         );
         let reader = Reader::new(scope, network.clone(), log.clone());
         windlass_chores::start(

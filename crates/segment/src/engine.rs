@@ -268,7 +268,7 @@ impl Engine {
 
     /// All of a table's index, if it is decoded already.
     pub(crate) fn cached_index(&self, segment: &Segment, table: TableId) -> Option<Arc<TableIndex>> {
-        match self.cache.get(&(segment.summary.id, Some((table, None))))? {
+        match self.cache.get(&(segment.summary.decoded_id(), Some((table, None))))? {
             Decoded::Table(index) => Some(index),
             Decoded::Root(_) => unreachable!("a key with a table holds an index"),
         }
@@ -295,7 +295,8 @@ impl Engine {
         entry: &TableEntry,
         pieces: Option<Range<u32>>,
     ) -> Result<Arc<TableIndex>, SegmentError> {
-        let key = (segment.summary.id, Some((entry.table, pieces.as_ref().map(|it| (it.start, it.end)))));
+        let key =
+            (segment.summary.decoded_id(), Some((entry.table, pieces.as_ref().map(|it| (it.start, it.end)))));
         let load = async {
             Ok::<_, SegmentError>(Decoded::Table(Arc::new(self.read_index(segment, entry, pieces).await?)))
         };
@@ -312,7 +313,7 @@ impl Engine {
             let root = Root::decode(&bytes, self.cluster, &segment.summary);
             root.map(|root| Decoded::Root(Arc::new(root))).inspect_err(|_| segment.reader.suspect())
         };
-        match self.cache.get_or_insert_async(&(segment.summary.id, None), load).await? {
+        match self.cache.get_or_insert_async(&(segment.summary.decoded_id(), None), load).await? {
             Decoded::Root(root) => Ok(root),
             Decoded::Table(_) => unreachable!("a key without a table holds a root"),
         }

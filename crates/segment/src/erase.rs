@@ -34,6 +34,8 @@ pub struct Erasures {
     pub deletes: Vec<Delete>,
     /// Those that cover the table.
     pub rollups: Vec<RollupRules>,
+    /// With these, a compaction keeps only the rows that one of them names, whatever their stamps.
+    pub only: Option<Vec<Delete>>,
 }
 
 /// Removes the rows in `time` of the series that have all of `tags`, if stamped below `sequence`.
@@ -57,7 +59,13 @@ pub struct Waste {
 
 impl Default for Erasures {
     fn default() -> Self {
-        Self { keep_from: i64::MIN, dropped_columns: Vec::new(), deletes: Vec::new(), rollups: Vec::new() }
+        Self {
+            keep_from: i64::MIN,
+            dropped_columns: Vec::new(),
+            deletes: Vec::new(),
+            rollups: Vec::new(),
+            only: None,
+        }
     }
 }
 
@@ -94,8 +102,25 @@ impl Erasures {
         let names = |delete: &&Delete| {
             delete.tags.iter().all(|(tag, value)| SeriesKey::tag(key, *tag) == Some(value))
         };
-        Holes(self.deletes.iter().filter(names).map(|delete| (delete.sequence, delete.time)).collect())
+        let mut holes = Holes(self.deletes.iter().filter(names).map(|it| (it.sequence, it.time)).collect());
+        if let Some(only) = &self.only {
+            let mut windows =
+                Vec::from_iter(only.iter().filter(names).map(|it| it.time).filter(|it| !it.is_empty()));
+            coalesce(&mut windows);
+            holes.keep_only(&windows);
+        }
+        holes
     }
+}
+
+/// Sorts times, and joins those that overlap or adjoin.
+pub(crate) fn coalesce(ranges: &mut Vec<TimeRange>) {
+    ranges.sort_unstable_by_key(|range| range.min);
+    ranges.dedup_by(|next, held| {
+        let joins = next.min <= held.max.saturating_add(1);
+        held.max = if joins { held.max.max(next.max) } else { held.max };
+        joins
+    });
 }
 
 /// The deletes of one series, by rising start.

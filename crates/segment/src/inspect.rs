@@ -18,6 +18,7 @@ pub fn inspect(object: &[u8], cluster: ClusterId, id: SegmentId) -> Result<Summa
         root_bytes.zip(root_at).ok_or(DecodeError("it does not end in a directory"))?;
     let mut summary = Summary {
         rollup: None,
+        renumbered: Default::default(),
         id,
         format: SegmentFormat::FIRST,
         bytes: object.len() as u64,

@@ -205,7 +205,8 @@ impl Engine {
         guide: &Guide,
         sought: &Sought<'_>,
     ) -> Result<Vec<u32>, SegmentError> {
-        let lookup = guide.lookup(sought.table, sought.probes);
+        let Some(table) = segment.summary.stored_id(sought.table) else { return Ok(Vec::new()) };
+        let lookup = guide.lookup(table, sought.probes);
         let pages = segment.read(&lookup.pages).await?;
         let heavy = pages.iter().map(|page| page.len()).sum::<usize>() > INLINE_INDEX_BYTES;
         let places = self.run(heavy, move || lookup.places(&pages)).await;

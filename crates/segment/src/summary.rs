@@ -62,6 +62,8 @@ pub struct Summary {
     pub format: SegmentFormat,
     /// The rollup whose figures it holds, in place of raw rows. A manifest stores that apart too.
     pub rollup: Option<RollupId>,
+    /// How its tables came by the IDs that `tables` has, if it is lent. A manifest stores that apart too.
+    pub renumbered: crate::Renumberings,
     /// The size of the object.
     pub bytes: u64,
     /// The size of the directory of tables, which ends the object.
@@ -113,6 +115,7 @@ impl Summary {
             id: SegmentId { set: reader.u64()?, part: reader.varint()? },
             format: SegmentFormat::FIRST,
             rollup: None,
+            renumbered: Default::default(),
             bytes: reader.varint()?,
             root_bytes: reader.varint()?,
             tables: reader.varint()?..=reader.varint()?,

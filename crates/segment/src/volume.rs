@@ -199,7 +199,9 @@ impl Engine {
         for segment in segments {
             let root = self.root(segment).await?;
             if root.listing.is_some() {
-                let Some(guide) = root.guide.clone() else { return Ok(None) };
+                // A guide's hashes are of the table IDs that it was written with.
+                let guide = root.guide.clone().filter(|_| segment.summary.renumbered.is_empty());
+                let Some(guide) = guide else { return Ok(None) };
                 let bytes = segment.read_one(guide.range()).await?;
                 let add = move || all.add_stored(&guide, &bytes, 0).map(|()| all);
                 all = self.env.compute(add).await.inspect_err(|_| segment.reader.suspect())?;

@@ -33,6 +33,9 @@ pub struct Config {
     pub flush_bytes: usize,
     /// Bytes of this node's replaced segments that pins may keep in the store. Beyond them, it ends the pins in its way.
     pub pinned_bytes: usize,
+    /// How far back the past reaches, and the most bytes that it may take in the store.
+    pub undo_window: Duration,
+    pub past_bytes: u64,
     /// Below the level of pins, how long a replaced segment stays in the store for scans that run on a former owner.
     pub deletion_delay: Duration,
     /// A slow scan is shared with other nodes if the segments that it may read hold this many points.
@@ -60,6 +63,8 @@ impl Config {
             flush_interval: Duration::from_secs(60),
             flush_bytes: 512 << 20,
             pinned_bytes: 16 << 30,
+            undo_window: Duration::from_secs(24 * 3600),
+            past_bytes: u64::MAX,
             deletion_delay: Duration::from_secs(30),
             shared_scan_points: 1 << 30,
             binding: Default::default(),

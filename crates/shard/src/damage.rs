@@ -89,7 +89,8 @@ pub(crate) async fn watch(owner: Arc<Owner>) {
 /// Writes again, from memory and from the cache, a shard's manifest and those of its segments that are gone.
 pub(crate) async fn look_for_losses(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let segments = tenure.segments();
-    let mut writers: Vec<_> = segments.iter().map(|segment| segment.part.shard).collect();
+    let own = segments.iter().filter(|segment| segment.part.loans.is_empty());
+    let mut writers: Vec<_> = own.map(|segment| segment.part.shard).collect();
     writers.sort_unstable();
     writers.dedup();
     for writer in writers {

@@ -43,6 +43,7 @@ pub(crate) fn erasures(catalog: &Catalog, database: DatabaseId, now: i64) -> Era
             dropped_columns: rules.dropped_fields.clone(),
             deletes: rules.deletes.iter().map(delete).chain(expired).collect(),
             rollups: database.rollups_of(table).map(rules_of).collect(),
+            only: None,
         }
     };
     Erase { sequence: catalog.sequence(), of_table: Arc::new(of_table) }

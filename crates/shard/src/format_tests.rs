@@ -49,6 +49,7 @@ fn batches() -> [Logged; 2] {
 
 fn manifest() -> Manifest {
     let summary = Summary {
+        renumbered: Default::default(),
         rollup: None,
         format: windlass_segment::SegmentFormat::FIRST,
         id: SegmentId { set: 0xabcd, part: 1 },

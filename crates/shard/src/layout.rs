@@ -66,6 +66,7 @@ mod tests {
             segment: SegmentId { set: 0xab, part: 1 },
             rank: Rank::NONE,
             rollup: None,
+            lender: None,
         };
         assert_eq!(file.key(DatabaseId(2)), "shard/2/5/70-00000000000000ab-1");
         assert_eq!(FileId::parse(&file.key(DatabaseId(2))), Some(file));

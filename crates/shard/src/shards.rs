@@ -33,7 +33,7 @@ const FLUSH_OVERHEAD_BYTES: usize = 512 << 10;
 
 /// The shards of one incarnation. Clones share them.
 #[derive(Clone)]
-pub struct Shards(Arc<Owner>);
+pub struct Shards(pub(crate) Arc<Owner>);
 
 /// Why [`Shards::compact_all`] stopped short.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,6 +60,7 @@ impl Shards {
         env.spawn(damage::watch(owner.clone()));
         env.spawn(crate::tiers::run(owner.clone()));
         env.spawn(scan::expire(owner.clone()));
+        crate::past::start(&owner);
         if owner.log.supported_level() >= PIN.level() {
             env.spawn(crate::pins::end_spent(owner.clone()));
         }

@@ -10,6 +10,8 @@
 //! A manifest lists all that its volumes do. An unlisted segment still waits for this node's scans, and for the other
 //! readers that [`crate::pins`] name. Below the level of pins it waits a fixed time for those instead.
 //!
+//! While [the past](crate::past) is kept, a segment is only marked here, and its janitor deletes it.
+//!
 //! A deletion that is missed costs only space, and the next takeover's sweep makes up for it. That looks only in the
 //! folders of the shard and its ancestors, so none is forgotten while it is [`Unswept`]. [`crate::forgotten`] has the other folders.
 
@@ -24,8 +26,10 @@ use windlass_catalog::Shard;
 use windlass_catalog::records::PIN;
 
 use crate::cache::StoredSegment;
+use crate::claim::Stored;
 use crate::layout::{FileId, shard_directory};
 use crate::owner::Owner;
+use crate::past::keep;
 use crate::tenure::Tenure;
 use crate::volume::{Met, Volumes};
 use crate::{Error, damage, pins};
@@ -230,6 +234,10 @@ async fn released(
         }
         let stored = match owner.manifests(volumes.database).read(heir).await {
             Ok(None) | Err(Error::Damage(_)) => return Ok(None),
+            // What a repair puts in place of a lost ancestor's only fences, and its heirs may list anything.
+            Ok(Some(Stored { manifest: it, .. })) if it.sealed && it.counter <= 1 && it.parts.is_empty() => {
+                return Ok(None);
+            }
             Ok(Some(stored)) => stored,
             Err(error) => return Err(error),
         };
@@ -270,14 +278,17 @@ pub(crate) async fn present(
 
 async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {
     let listed = owner.bucket.segments().list(&shard_directory(database, shard)).await?;
-    Ok(listed.iter().filter_map(|listed| FileId::parse(&listed.key)).collect())
+    let marked = keep::marked(owner, database, Some(shard)).await?;
+    Ok(listed.iter().filter(|it| !marked.contains(&it.key)).filter_map(|it| FileId::parse(&it.key)).collect())
 }
 
 /// Deletes segments that a manifest may once have listed, and that no scan of this node's `shard` reads. Only the inputs
 /// of compactions can pile up, so only their `bytes` are given.
 pub(crate) async fn delete_unlisted(owner: &Owner, shard: &Shard, files: Vec<FileId>, bytes: u64) {
     Box::pin(pins::outlast(owner, shard.id, &files, bytes)).await;
-    delete_segments(owner, shard.database, files.into_iter()).await;
+    if !Box::pin(keep::segments(owner, shard.database, &files, bytes)).await {
+        delete_segments(owner, shard.database, files.into_iter()).await;
+    }
 }
 
 /// Deletes segments at once.

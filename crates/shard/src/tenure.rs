@@ -29,6 +29,8 @@ pub(crate) struct Tenure {
     pub flushing: tokio::sync::Mutex<()>,
     pub compacting: tokio::sync::Mutex<crate::reclaim::Cleared>,
     pub unswept: Unswept,
+    /// The grafts that it has carried out.
+    pub grafted: parking_lot::Mutex<Vec<u64>>,
     /// Its latest flush is for a planned move.
     pub leaving: AtomicBool,
     /// The bytes of segments that flushes have written. Each flush sends it.
@@ -51,6 +53,7 @@ impl Tenure {
             began: Instant::now(),
             manifest: Default::default(),
             flushing: Default::default(),
+            grafted: Default::default(),
             compacting: Default::default(),
             leaving: AtomicBool::new(false),
             flushed: watch::Sender::new(0),
@@ -150,6 +153,7 @@ impl Tenure {
             if next == stored.manifest {
                 break;
             }
+            Box::pin(crate::past::keep::version(owner, self, &stored.manifest)).await?;
             let write = || owner.manifests(self.shard.database).write(Some(&stored.version), next.clone());
             match insist(&self.env, "write a manifest", write).await {
                 Some(written) => break *stored = written,

@@ -160,7 +160,12 @@ async fn pass(owner: &Owner) -> Result<(), Error> {
 async fn in_main_bucket(owner: &Owner, tenure: &Tenure) -> Result<HashMap<FileId, i64>, StoreError> {
     let mut found = HashMap::default();
     for &writer in tenure.shard.ancestors.iter().chain([&tenure.shard.id]) {
-        let objects = owner.bucket.list(&shard_directory(tenure.shard.database, writer), None).await?;
+        let mut objects = owner.bucket.list(&shard_directory(tenure.shard.database, writer), None).await?;
+        // Besides the manifest there is seldom any.
+        if objects.len() > 1 {
+            let marked = crate::past::keep::marked(owner, tenure.shard.database, Some(writer)).await?;
+            objects.retain(|it| !marked.contains(&it.key));
+        }
         found.extend(objects.iter().filter_map(|it| Some((FileId::parse(&it.key)?, it.size as i64))));
     }
     Ok(found)

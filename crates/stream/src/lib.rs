@@ -20,6 +20,7 @@
 mod awaited;
 mod client;
 mod config;
+mod ends;
 mod fence;
 mod hedge;
 pub mod history;
@@ -40,6 +41,7 @@ mod writer;
 
 pub use client::{Batch, Content, Due, Sender};
 pub use config::{Config, PutBudget};
+pub use ends::{End, Ends};
 pub use message::{Report, Want};
 pub use push::Push;
 pub use read::{Fetched, Piece, Run, Setback, within};

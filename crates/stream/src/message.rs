@@ -56,6 +56,8 @@ pub enum Ask<'a> {
     Relieve { settled: u64 },
     /// Like [`Self::Fetch`], from a follower, so it says nothing of the owner's progress. Sent from the level of `FOLLOWERS` on.
     Follow { wants: Vec<Want> },
+    /// Where the slots end that are stamped below an entry. Answered with [`Reply::End`], from the level of `CUTS` on.
+    End { below: Sequence },
 }
 
 /// Rows of one database, saved all together or not at all.
@@ -103,15 +105,25 @@ pub enum Reply<'a> {
         congested: bool,
     },
     /// One answer for each want. Every write that was acknowledged before the request lies before `settled`.
-    Rows { settled: u64, news: News, answers: Vec<Answer<'a>> },
+    Rows {
+        settled: u64,
+        news: News,
+        answers: Vec<Answer<'a>>,
+    },
     /// Shards that have rows waiting, with how many bytes, and shards that should be flushed.
-    Due { waiting: Vec<(ShardId, u64)>, overdue: Vec<ShardId> },
+    Due {
+        waiting: Vec<(ShardId, u64)>,
+        overdue: Vec<ShardId>,
+    },
     /// With the stream's load. It is divided above 100.
-    Alive { load_percent: u64 },
+    Alive {
+        load_percent: u64,
+    },
     /// Any of them, each an encoded [`crate::slot::SlotIndex`].
     Indexes(Vec<&'a [u8]>),
     /// Those of the batches whose clients still wait.
     Awaited(Vec<u64>),
+    End(crate::End),
     /// There is no answer here, and the catalog at this sequence may say why.
     Elsewhere(Sequence),
 }
@@ -165,6 +177,7 @@ wire_enum!(Ask<'a> {
     30 => TryStore,
     31 => Relieve { settled },
     71 => Follow { wants },
+    90 => End { below },
 });
 wire_enum!(Reply<'a> {
     1 => Judged { verdict, sequence, settled, congested },
@@ -174,6 +187,7 @@ wire_enum!(Reply<'a> {
     5 => Elsewhere(sequence),
     20 => Indexes(indexes),
     21 => Awaited(ids),
+    90 => End(end),
 });
 
 /// Encodes a message that holds about `payload` bytes of rows, without growing its buffer.

@@ -19,8 +19,8 @@ use crate::slot::{Damage, Head, Part, SlotId};
 
 const GETS_AT_ONCE: usize = 32;
 /// How long a writer that answers pings may take over a fetch.
-const FETCH_PATIENCE: Duration = Duration::from_secs(3);
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
+pub(crate) const FETCH_PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct Fetched {
     /// Every write that this generation acknowledged before the fetch began lies before this slot.

@@ -41,6 +41,8 @@ pub(crate) struct Node {
     /// The catalog that each owner needed for the last scan that this node pushed it rows for.
     pub told: Mutex<BTreeMap<Incarnation, Sequence>>,
     pub metrics: Metrics,
+    /// See [`Streams::written`].
+    pub written: tokio::sync::watch::Sender<Sequence>,
     /// Memory for batches that have no verdict, and for settled slots.
     pub queued: Budget,
     pub cached: Budget,
@@ -55,6 +57,7 @@ pub(crate) struct Node {
 pub(crate) struct Metrics {
     pub puts: Counter,
     pub put_bytes: Counter,
+    pub reel_bytes: Counter,
     pub put_seconds: Histogram,
     pub refused: Counter,
     pub takeovers: Counter,
@@ -100,6 +103,7 @@ impl Streams {
             parser: OnceLock::new(),
             told: Mutex::default(),
             metrics: Metrics::new(env),
+            written: Default::default(),
             queued: Budget::new(config.queue_bytes),
             cached: Budget::new(config.cache_bytes),
             sealing: Default::default(),
@@ -211,6 +215,7 @@ impl Writers {
             }
             Ask::Follow { wants } => return self.find(id, sequence).await?.follow(&wants, sequence).await,
             Ask::Due { owner, report } => self.find(id, sequence).await?.due(owner, report).await?,
+            Ask::End { below } => Reply::End(self.find(id, sequence).await?.end_below(below).await?),
             Ask::Ping => Reply::Alive { load_percent: self.find(id, sequence).await?.load_percent() },
             Ask::Indexes => return self.state.lock().writers.get(&id).map(|writer| writer.indexes()),
             Ask::Awaited { receiver, ids } => node.awaited_of(receiver, ids),
@@ -281,6 +286,8 @@ impl Metrics {
         Self {
             puts: metrics.counter("wal_objects", "WAL objects put"),
             put_bytes: metrics.counter("wal_bytes", "Bytes of WAL objects put"),
+            reel_bytes: metrics
+                .counter("past_reel_bytes", "Bytes of trimmed slots' rows that were kept for the past"),
             put_seconds: metrics.seconds("wal_seconds", "Time to put a WAL object and read the catalog tail"),
             refused: metrics
                 .counter("stream_refused_batches", "Batches that this node refused as a stream's writer"),

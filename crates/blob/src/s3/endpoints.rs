@@ -25,7 +25,7 @@ use super::nameless::{Nameless, Strays};
 use super::routes::Routes;
 use super::store_name::{OwnStore, STORE_HEADER, StoreName};
 use super::way::{KEYED_HEADER, Tried, Way};
-use super::{LEADER_HEADER, S3Args, writes};
+use super::{LEADER_HEADER, ROOM_HEADER, S3Args, writes};
 use crate::BackendError;
 
 /// Requests in flight to one endpoint, in each lane. Each is a connection, and when the store slows down every
@@ -70,6 +70,7 @@ pub struct Endpoints {
     /// Counts the requests that no caller asked for.
     pub probes: OnceLock<Counter>,
     is_bundled: AtomicBool,
+    room: parking_lot::Mutex<Option<u64>>,
 }
 
 impl Endpoint {
@@ -164,6 +165,7 @@ impl Endpoints {
             strays: Strays::default(),
             probes: OnceLock::new(),
             is_bundled: AtomicBool::new(false),
+            room: Default::default(),
             all,
         })
     }
@@ -230,6 +232,10 @@ impl Endpoints {
 
     pub fn is_bundled(&self) -> bool {
         self.is_bundled.load(Ordering::Relaxed)
+    }
+
+    pub fn room(&self) -> Option<u64> {
+        *self.room.lock()
     }
 
     pub fn takes_writes(&self, at: usize) -> bool {
@@ -357,6 +363,9 @@ impl Endpoints {
         let offers = headers.contains_key(OFFER_HEADER);
         if offers || named.is_some() {
             self.is_bundled.store(offers, Ordering::Relaxed);
+        }
+        if let Some(room) = headers.get(ROOM_HEADER) {
+            *self.room.lock() = room.to_str().ok().and_then(|it| it.parse().ok());
         }
         if let Some(leader) = headers.get(LEADER_HEADER) {
             self.advise(key, leader.as_bytes());

@@ -53,6 +53,8 @@ use crate::{Backend, BackendError, Condition, Listed, Object, Page, StoreError, 
 
 /// In a response from `windlass store`: the HOST:PORT of the process that leads the key's group.
 pub const LEADER_HEADER: &str = "x-windlass-leader";
+/// In answers of `windlass store`: about how many more bytes it takes before it refuses puts.
+pub const ROOM_HEADER: &str = "x-windlass-room";
 
 /// Metadata that holds a body's XXH3-128 in hex. `windlass store` checks it, which spares both ends a SHA-256.
 pub const CHECKSUM_METADATA: &str = "xxh3";
@@ -335,6 +337,10 @@ impl Backend for S3 {
         let ask = |at| tokio::time::timeout(REST_PATIENCE, self.sender.send(at, request));
         let answers = futures::future::join_all((0..self.endpoints.count()).map(ask)).await;
         answers.into_iter().flatten().flatten().map(|it| it.status.is_success()).min().unwrap_or(false)
+    }
+
+    fn room(&self) -> Option<u64> {
+        self.endpoints.room()
     }
 
     fn count_in(&self, metrics: &Metrics) {

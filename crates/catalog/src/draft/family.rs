@@ -84,6 +84,7 @@ impl Draft<'_> {
         grants: &[(TokenHash, Grant)],
         name: &str,
     ) -> Step {
+        self.check_whole(id)?;
         let database = self.database(id)?;
         // One that was named `db/autogen` up to release 0.3.0 may be so again, also as `db` returns under a new name.
         let follows =

@@ -5,11 +5,13 @@
 
 mod assets;
 mod cluster;
+mod copies;
 mod expiries;
 mod family;
 mod hints;
 mod lowering;
 mod partition;
+mod past;
 mod pins;
 mod rollups;
 mod rules;
@@ -88,13 +90,15 @@ pub struct Draft<'a> {
     records: Vec<u8>,
     /// The parts as they were before the intent in hand changed them, if it might yet be refused.
     undo: Option<HashMap<Part, PartState>>,
+    /// Whether the intent in hand has [`Hint::Final`].
+    is_final: bool,
 }
 
 impl<'a> Draft<'a> {
     pub fn new(base: &Catalog, limits: Limits, loaded: Loaded<'a>) -> Self {
         let catalog = Catalog { sequence: base.sequence.next(), ..base.clone() };
         let (first_level, parts) = (base.level, HashMap::default());
-        Self { catalog, first_level, limits, loaded, parts, records: Vec::new(), undo: None }
+        Self { catalog, first_level, limits, loaded, parts, records: Vec::new(), undo: None, is_final: false }
     }
 
     /// The state with everything granted so far.
@@ -115,6 +119,7 @@ impl<'a> Draft<'a> {
         // A single change checks everything before it writes, so the common case copies nothing.
         let before = (intent.changes.len() > 1).then(|| (self.catalog.clone(), self.records.len()));
         self.undo = before.as_ref().map(|_| HashMap::default());
+        self.is_final = intent.changes.iter().any(|it| matches!(it.hint(), Some((_, Hint::Final))));
         let outcome = self.check_sender(sender, intent).and_then(|()| {
             intent.check_level(&self.catalog)?;
             self.pinning_for_former_owners(|draft| draft.changes(&intent.changes))
@@ -232,6 +237,10 @@ impl<'a> Draft<'a> {
 
     fn change(&mut self, change: &Change) -> Step {
         self.check_pins(change)?;
+        self.noting_erasure(change, |draft| draft.make(change))
+    }
+
+    fn make(&mut self, change: &Change) -> Step {
         match *change {
             Change::EnsureDatabase { ref name } => self.ensure_database(name).map(drop),
             Change::EnsureTable { ref database, ref table, ref columns } => {
@@ -261,6 +270,7 @@ impl<'a> Draft<'a> {
                 self.check_no_descent().and_then(|()| self.raise(level, despite_hold))
             }
             Change::Descend(ref step) => self.descend(step),
+            Change::Past(ref change) => self.change_past(change),
             Change::Hold => self.set_hold(true),
             Change::Resume => self.set_hold(false),
             Change::Attach(ref record) => self.attach(&record.as_raw()),

@@ -42,7 +42,7 @@ impl Draft<'_> {
             RollupChange::Seal { through } => {
                 let sequence = self.catalog.sequence;
                 self.edit_rollups(&database, |rollup| {
-                    if rollup.awaits_seal() && rollup.closed_at <= through {
+                    if rollup.awaits_seal() && rollup.closed_at <= through && database.is_whole_at(through) {
                         (rollup.sealed, rollup.sealed_at) = (rollup.closed.clone(), sequence);
                     }
                 })

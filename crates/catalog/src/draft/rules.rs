@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// How every release ends its refusal of a deletion for which there is no room yet.
-const BACKLOG: &str = "so try again in a minute";
+pub(super) const BACKLOG: &str = "so try again in a minute";
 
 impl Refusal {
     /// Whether the limit is only reached for the moment. A kind of its own could not be sent to an older node.
@@ -120,6 +120,9 @@ impl Draft<'_> {
             return Ok(());
         }
         Self::check_rollups_follow(&found, table, &rows)?;
+        if !self.is_final {
+            self.check_no_undelete(database, table)?;
+        }
         let covered = earlier.iter().filter(|delete| rows.covers(&delete.rows)).count();
         let what = |place: String| {
             format!(
@@ -134,11 +137,12 @@ impl Draft<'_> {
         // While these are held, each record would copy the schema and all earlier deletions.
         drop((schema, found));
         self.write(Scope::Table(database, table), &DeleteRows { rows, nonce });
-        Ok(())
+        self.note_delete(database, table, self.is_final)
     }
 
     pub(super) fn retire_deletes(&mut self, database: DatabaseId, through: Sequence) -> Step {
-        if self.database(database)?.tables_deleted_from(through).next().is_some() {
+        let found = self.database(database)?;
+        if found.is_whole_at(through) && found.tables_deleted_from(through).next().is_some() {
             self.write(Scope::Database(database), &RetireDeletes { through });
         }
         Ok(())

@@ -4,6 +4,7 @@
 //! level has reached its ID. A released row never changes, nor do its type's bytes or effect: new meaning
 //! gets a new row. `docs/adding-a-record.md` shows how.
 
+mod copies;
 mod databases;
 mod fields;
 mod level;
@@ -21,6 +22,7 @@ use std::fmt::Debug;
 
 use windlass_base::{DecodeError, Level};
 
+pub(crate) use self::copies::SetRules;
 pub(crate) use self::databases::{CreateDatabase, DropDatabase};
 pub use self::fields::ColumnSet;
 pub(crate) use self::fields::{DropFields, DroppedFields};
@@ -203,11 +205,13 @@ registry! {
     85 HEIRS           Format                  "a standing heir" => Undo::Waiting;
     86 CORDON          Setting                 "a cordon" => Undo::Clearing("windlass uncordon");
 
-    // Cuts.
-    87 CUTS            Format                  "a cut" => Undo::Waiting;
-    88 UNDOABLE_DELETE Format                  "a delete that can be taken back" => Undo::Waiting;
-    89 UNDELETE        Format                  "taking a delete back" => Undo::Waiting;
-    90 SHARED_SEGMENTS Format                  "a restore to a past time" => Undo::Waiting;
+    // The past. It gains `undelete`, a restore to any second, and what the feed and a standby build on. All four rows
+    // begin with the last. They are off until their formats have been through a release check; turn them on after that.
+    // See journal/cuts.md and journal/restoring-the-past.md.
+    87 SET_RULES       Event(SetRules)         "rules that are taken over" => Undo::Nothing;
+    88 GRAFT           Setting                 "a restore or an undelete" => Undo::Waiting;
+    89 BORROWER        Setting                 "a database that shares segments" => Undo::Rewriting;
+    90 CUTS            Setting                 "the past" => Undo::Waiting;
 
     // The feed.
     91 FEED            Format                  "the change feed" => Undo::Waiting;
@@ -244,6 +248,8 @@ pub const ERASURE: RecordId = RecordId(32_779);
 pub const ZONE: RecordId = RecordId(32_780);
 /// The ID of an operator's choice of the tag by which a database is cut.
 pub const PARTITION_TAG: RecordId = RecordId(32_781);
+/// The ID of a deletion that can be taken back.
+pub const UNDOABLE_DELETE: RecordId = RecordId(32_786);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -299,6 +305,12 @@ pub const NOTES: &[RecordType] = &[
         name: "PARTITION_TAG",
         class: Class::Note,
         feature: "the choice of a partition tag",
+    },
+    RecordType {
+        id: UNDOABLE_DELETE,
+        name: "UNDOABLE_DELETE",
+        class: Class::Note,
+        feature: "a deletion that can be taken back",
     },
 ];
 

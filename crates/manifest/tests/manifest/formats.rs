@@ -35,6 +35,7 @@ fn seal(level: Level) -> Seal {
 
 fn manifest() -> Manifest {
     let summary = Summary {
+        renumbered: Default::default(),
         rollup: None,
         format: SegmentFormat::SECOND,
         id: SegmentId { set: 0xabcd, part: 1 },

@@ -98,6 +98,7 @@ impl World {
         let store = |(rows, part): (&[(Position, u64)], u32)| {
             let hashes = rows.iter().map(|row| row.0.hash);
             let summary = Summary {
+                renumbered: Default::default(),
                 rollup: None,
                 format: windlass_segment::SegmentFormat::FIRST,
                 id: SegmentId { set, part },

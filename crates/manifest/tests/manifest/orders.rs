@@ -103,6 +103,7 @@ impl World {
                 (rows[0].0.0..=rows[rows.len() - 1].0.0, *hashes.first()?..=*hashes.last()?);
             let (bytes, root_bytes, series, points, rollup) = (1000, 1, 1, 1, None);
             let summary = Summary {
+                renumbered: Default::default(),
                 rollup,
                 format,
                 id,

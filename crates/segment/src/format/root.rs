@@ -180,7 +180,7 @@ impl Root {
     /// Also checks that this is the segment that `summary` describes.
     pub fn decode(bytes: &[u8], cluster: ClusterId, summary: &Summary) -> Result<Self, SegmentError> {
         match Self::decode_any(bytes, cluster, summary)? {
-            (root, format) if format == summary.format => Ok(root),
+            (root, format) if format == summary.format => Ok(root.renumbered(summary)),
             _ => Err(DecodeError("the object is not of the format that its manifest says").into()),
         }
     }

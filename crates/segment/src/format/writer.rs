@@ -228,6 +228,7 @@ impl SegmentWriter {
         self.out.extend_from_slice(&root);
 
         let summary = Summary {
+            renumbered: Default::default(),
             rollup: self.layout.rollup,
             id,
             format: self.layout.format,

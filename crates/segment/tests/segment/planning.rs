@@ -15,6 +15,7 @@ const MEGABYTE: u64 = 1 << 20;
 fn summary(set: u64, bytes: u64, time: TimeRange) -> Summary {
     let (id, tables, hashes) = (SegmentId { set, part: 0 }, TableId(1)..=TableId(1), 0..=u64::MAX);
     Summary {
+        renumbered: Default::default(),
         rollup: None,
         format: windlass_segment::SegmentFormat::SECOND,
         id,

@@ -187,8 +187,8 @@ impl StoredSegment {
     }
 
     pub fn for_engine(self: &Arc<Self>) -> Segment {
-        let region = Some(self.part.visible.clone()).filter(|region| !region.is_all());
-        let visible = region.map(|region| Arc::new(move |table| region.places(table)) as Keep);
+        let part = Some(&self.part).filter(|part| !part.is_whole()).cloned();
+        let visible = part.map(|part| Arc::new(move |table| part.places(table)) as Keep);
         Segment {
             summary: self.part.summary.clone(),
             reader: self.clone(),

@@ -38,7 +38,7 @@ pub(crate) async fn written(owner: &Owner, tenure: &Tenure, built: Built) {
 
 /// For the segments that a compaction has replaced.
 pub(crate) fn replaced(owner: &Owner, tenure: &Tenure, segments: &[Arc<StoredSegment>]) {
-    let ids: Vec<_> = segments.iter().map(|segment| segment.part.summary.id).collect();
+    let ids: Vec<_> = segments.iter().map(|segment| segment.part.summary.decoded_id()).collect();
     owner.engine.forget(&ids, &tables_of(tenure));
 }
 

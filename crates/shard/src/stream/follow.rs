@@ -29,7 +29,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// Between looks at a stream whose writer is about to end its generation. Each reply brings news of the catalog.
 const END_PAUSE: Duration = Duration::from_millis(3);
 /// Streamed rows rank above those of an earlier owner's WAL, and among themselves by the order in which they are applied.
-pub(super) const STREAMED: WriteOrder = WriteOrder { epoch: Epoch(1 << 62), slot: 0, position: 0 };
+pub(crate) const STREAMED: WriteOrder = WriteOrder { epoch: Epoch(1 << 62), slot: 0, position: 0 };
 
 /// One view's fetching.
 #[derive(Default)]

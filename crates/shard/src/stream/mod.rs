@@ -13,5 +13,5 @@ mod switch;
 
 pub(crate) use attend::attend_streams;
 pub(crate) use flushed::flushed_by_manifests;
-pub(crate) use follow::{Fetching, Goal, Stuck, catch_up, catch_up_from, run};
+pub(crate) use follow::{Fetching, Goal, STREAMED, Stuck, catch_up, catch_up_from, run};
 pub(crate) use places::Places;

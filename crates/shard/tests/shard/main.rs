@@ -16,6 +16,7 @@ mod partitions;
 mod past;
 mod pins;
 mod queries;
+mod restores;
 mod rollups;
 mod splits;
 mod standing;

@@ -77,9 +77,13 @@ impl Feed {
         }
     }
 
+    pub fn cached_slot(&self, slot: u64) -> Option<&Bytes> {
+        Some(&self.cached.get(slot.checked_sub(self.cached.front()?.slot)? as usize)?.object)
+    }
+
     fn bytes_of(&self, found: &Found) -> Option<Bytes> {
-        let cached = self.cached.get(found.slot.checked_sub(self.cached.front()?.slot)? as usize)?;
-        Some(cached.object.slice(found.offset as usize..found.offset as usize + found.part.length as usize))
+        let object = self.cached_slot(found.slot)?;
+        Some(object.slice(found.offset as usize..found.offset as usize + found.part.length as usize))
     }
 }
 
@@ -103,6 +107,8 @@ impl Writer {
             feed.index.kept_only = Some(now - oldest.since);
         }
         self.settled.send_replace(index.slot + 1);
+        let stamp = if index.parts.is_empty() { Sequence(0) } else { index.stamp };
+        self.node.written.send_if_modified(|newest| std::mem::replace(newest, stamp.max(*newest)) < stamp);
     }
 
     /// Why some ranges take no writes at present: an owner has set its shard aside, or is too far behind.
@@ -126,11 +132,32 @@ impl Writer {
             self.fence().await?;
         }
         if barrier && obeys("A purge waits for the slots in flight") {
-            self.node.log.catch_up(sequence).await.ok()?;
-            let cut = self.intake.lock().next_slot;
-            self.env.run(self.settled.subscribe().wait_for(|&settled| settled >= cut)).await?.ok()?;
+            self.settle_below(sequence).await?;
         }
         self.answer(wants, sequence, Way::Asked).await
+    }
+
+    /// Waits until every slot that is stamped below an entry has settled.
+    async fn settle_below(&self, sequence: Sequence) -> Option<()> {
+        self.node.log.catch_up(sequence).await.ok()?;
+        let cut = self.intake.lock().next_slot;
+        self.env.run(self.settled.subscribe().wait_for(|&settled| settled >= cut)).await?.ok().map(drop)
+    }
+
+    pub async fn end_below(&self, below: Sequence) -> Option<crate::End> {
+        self.settle_below(below).await?;
+        self.inherited().await?;
+        let feed = self.feed.lock();
+        let mut end = crate::End { slot: self.settled(), is_exact: false, has_later_rows: false };
+        for index in feed.index.encoded().map_while(|it| windlass_catalog::wire::Wire::decode(it).ok()) {
+            let SlotIndex { slot, stamp, parts, .. } = index;
+            if slot + 1 != end.slot || stamp < below {
+                end.is_exact = slot + 1 == end.slot;
+                break;
+            }
+            (end.slot, end.has_later_rows) = (slot, end.has_later_rows || !parts.is_empty());
+        }
+        Some(end)
     }
 
     /// The same for a follower. The rows still wait for their owner.

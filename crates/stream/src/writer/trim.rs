@@ -6,6 +6,7 @@
 //! A shard that cannot be flushed holds the floor, but only its own slots: the runs between and after them are *freed*,
 //! in the same way. Its slots stay under their keys, where its next owner, `verify` and `repair` look for them.
 
+mod pack;
 mod progress;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep};
 use windlass_base::{HashSet, obeys};
 use windlass_catalog::{Catalog, Change, Stream};
 
+use self::pack::Packer;
 use self::progress::Noted;
 use super::Writer;
 use crate::config::AFTERLIFE;
@@ -45,6 +47,7 @@ impl Writer {
         // The last writer may have failed between raising the floor and deleting.
         let (mut deleted, mut patrol_due) = (self.stream.clone(), Instant::now());
         let (mut checked, mut lost_before, mut noted) = (self.generation.first_slot, 0, Noted::default());
+        let mut packer = Packer::default();
         loop {
             sleep(self.env.jitter(node.config.trim_interval)).await;
             let Some(holes) = self.inherited().await else { return };
@@ -58,6 +61,11 @@ impl Writer {
             let (floor, runs) = (needed.floor(), needed.runs_to_free(known));
             let raise = (floor > known.floor).then_some(Change::RaiseFloor { stream, generation, floor });
             let until = runs.last().map_or(floor, |&(_, end)| end).max(known.trimmed_to());
+            if obeys("Slots are packed before they are trimmed")
+                && !packer.pack(self, known.floor, until).await
+            {
+                continue;
+            }
             let free = (!runs.is_empty()).then_some(Change::FreeSlots { stream, generation, runs });
             let (notes, then_noted) = self.progress_to_note(&noted).await;
             let mut changes: Vec<_> = raise.into_iter().chain(free).collect();
@@ -90,7 +98,10 @@ impl Writer {
                 && now.floor == self.intake.lock().next_slot;
             if (is_spent || patrol_due <= Instant::now()) && self.patrol(&now).await {
                 patrol_due = Instant::now() + PATROL_EVERY;
-                if is_spent && node.log.commit(Change::CloseStream { stream }).await.is_ok() {
+                if is_spent
+                    && Packer::close(self, now.floor).await
+                    && node.log.commit(Change::CloseStream { stream }).await.is_ok()
+                {
                     return tracing::info!(%stream, "closed a stream");
                 }
             }

@@ -89,12 +89,17 @@ impl Erasures {
             return Self { keep_from: i64::MAX, ..Self::default() };
         };
         let widened = |delete: &Delete| Delete { time: rules.outward(delete.time), ..delete.clone() };
+        // The others are rolled up again from the raw rows.
+        let sealed = TimeRange { min: i64::MIN, max: rules.follows_from.saturating_sub(1) };
+        let final_buckets =
+            |it: &Delete| Delete { time: rules.inward(it.time).intersect(sealed), ..it.clone() };
         let states = |&(field, sequence)| State::columns_of(field).map(move |column| (column, sequence));
         Self {
             keep_from: rules.kept_from,
             dropped_columns: self.dropped_columns.iter().flat_map(states).collect(),
             deletes: self.deletes.iter().map(widened).collect(),
             rollups: Vec::new(),
+            only: self.only.as_ref().map(|only| only.iter().map(final_buckets).collect()),
         }
     }
 }

@@ -11,6 +11,7 @@ use windlass_base::{DecodeError, HashMap};
 use windlass_scan::{Column, Comparison, Frame, Literal, Output, Predicate, Test, TimeRange};
 
 use super::{Role, Rolled, RollupRules, TableReader};
+use crate::erase::coalesce;
 use crate::scan::view::{StoredChunk, View};
 use crate::scan::walk::Sink;
 use crate::{Delete, Execution, Segment, SegmentError, Snapshot};
@@ -49,15 +50,6 @@ pub fn window_at(windows: &[TimeRange], time: i64) -> usize {
 #[inline]
 pub fn reaches(windows: &[TimeRange], time: TimeRange) -> bool {
     windows.get(window_at(windows, time.min)).is_some_and(|window| window.min <= time.max)
-}
-
-fn coalesce(ranges: &mut Vec<TimeRange>) {
-    ranges.sort_unstable_by_key(|range| range.min);
-    ranges.dedup_by(|next, held| {
-        let joins = next.min <= held.max.saturating_add(1);
-        held.max = if joins { held.max.max(next.max) } else { held.max };
-        joins
-    });
 }
 
 /// Where to look for rows that make their buckets stale.

@@ -1,10 +1,11 @@
-//! Replacing the sealed manifests that name an order by a tag.
+//! Replacing the sealed manifests that name an order by a tag, or another database's segments.
 //!
 //! They are kept for good, as fences. An older release's `verify` and `backup` read them, and so may the first claim of a
 //! merged shard on its way to its oldest parent.
 
 use windlass_base::DatabaseId;
-use windlass_catalog::records::KEYED_MANIFEST;
+use windlass_catalog::records::{CUTS, KEYED_MANIFEST};
+use windlass_manifest::{Manifest, Part};
 
 use super::is_stored_below_ceiling;
 use crate::Error;
@@ -15,7 +16,10 @@ use crate::owner::Owner;
 /// Returns whether none is left, and no living shard can leave another.
 pub(super) async fn replace(owner: &Owner, database: DatabaseId) -> Result<bool, Error> {
     let (catalog, manifests) = (owner.log.current(), owner.manifests(database));
-    let found = catalog.database(database).filter(|_| catalog.level() < KEYED_MANIFEST.level());
+    let found = catalog.database(database).filter(|_| catalog.level() < CUTS.level());
+    let is_too_new = |it: &Manifest| {
+        it.is_keyed() && catalog.level() < KEYED_MANIFEST.level() || it.parts.iter().any(Part::has_loans)
+    };
     let (Some(living), manifested) = (found.map(|it| it.shards()), catalog.manifested()) else {
         return Ok(true);
     };
@@ -33,7 +37,7 @@ pub(super) async fn replace(owner: &Owner, database: DatabaseId) -> Result<bool,
     let newest = living.iter().map(|shard| shard.id).max();
     for former in listed.iter().filter_map(|it| shard_of_manifest(&it.key)).filter(|&id| Some(id) < newest) {
         match manifests.read(former).await {
-            Ok(Some(Stored { manifest, version })) if manifest.is_keyed() => {
+            Ok(Some(Stored { manifest, version })) if is_too_new(&manifest) => {
                 if manifests.write(Some(&version), manifest.spent()).await?.is_none() {
                     return Ok(false);
                 }

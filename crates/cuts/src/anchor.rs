@@ -1,0 +1,154 @@
+//! The catalog as it was.
+//!
+//! The log is kept for ever, but only the newest checkpoint is. An *anchor* is a copy of one, which spares a replay
+//! from the beginning. Anchors share the packs that their checkpoints did.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use windlass_base::{DatabaseId, Level, Sequence, TableId};
+use windlass_catalog::checkpoint::Root;
+use windlass_catalog::records::TYPES;
+use windlass_catalog::{Catalog, Part, PartState, Scope, TableSchema};
+use windlass_log::stored::{BASE, NEWEST, Shelf, entry_key, read_entries};
+
+use crate::keys::{self, ANCHOR_PACKS, ANCHORS};
+use crate::{Past, PastError};
+
+/// Another anchor is worth its room once it spares a replay of this many entries.
+const ENTRIES_BETWEEN: u64 = 4096;
+const READS_AT_ONCE: usize = 32;
+/// Whoever asks has a later catalog, so it can read this one.
+const KNOWN: Level = TYPES[TYPES.len() - 1].id.level();
+const SHELF: Shelf = Shelf { root: ANCHORS, packs: ANCHOR_PACKS };
+
+impl Past<'_> {
+    /// The catalog at an entry, with the tables that `database` then listed, by rising ID.
+    pub async fn catalog_at(
+        self,
+        sequence: Sequence,
+        database: Option<DatabaseId>,
+    ) -> Result<(Arc<Catalog>, Vec<Arc<TableSchema>>), PastError> {
+        let (root, shelf) = self.root_before(sequence).await?;
+        let mut records = BTreeMap::<Part, Vec<u8>>::new();
+        let mut add = |part: Part, more: &[u8]| {
+            if Some(part.database) == database && part.table.is_some() {
+                records.entry(part).or_default().extend_from_slice(more);
+            }
+        };
+        for (run, database) in root.runs.iter().filter_map(|run| Some((run, database?))) {
+            let places =
+                run.blocks_between(Part::directory(database), Part::table(database, TableId(u32::MAX)));
+            let blocks = shelf.read_blocks(self.bucket, self.cluster, run.id, places).await?;
+            let blocks = blocks.ok_or_else(|| PastError::missing(&shelf.pack_key(run.id, places[0].pack)))?;
+            blocks.iter().flat_map(|block| block.iter()).for_each(|(part, more)| add(part, more));
+        }
+        let catalog = self.replay(root.catalog.clone(), sequence, add).await?;
+        let mut tables = Vec::new();
+        for (part, records) in records {
+            let is_listed = |table| catalog.hidden(Scope::Table(part.database, table)).is_none();
+            if part.may_exist_in(&catalog) && part.table.is_some_and(is_listed) {
+                let mut state = PartState::empty(part);
+                state.apply([&records[..]], sequence).map_err(|why| PastError::lost(shelf.root, why))?;
+                tables.extend(state.into_table());
+            }
+        }
+        Ok((catalog, tables))
+    }
+
+    /// The catalog at an entry, from an `earlier` one if that is near.
+    pub async fn catalog_after(
+        self,
+        earlier: Option<Arc<Catalog>>,
+        sequence: Sequence,
+    ) -> Result<Arc<Catalog>, PastError> {
+        match earlier
+            .filter(|it| sequence.0.checked_sub(it.sequence().0).is_some_and(|gap| gap < ENTRIES_BETWEEN))
+        {
+            Some(earlier) => self.replay(earlier, sequence, |_, _| {}).await,
+            None => Ok(self.catalog_at(sequence, None).await?.0),
+        }
+    }
+
+    /// Brings a catalog up to a later entry, and tells `each` of the changes to its parts.
+    pub async fn replay(
+        self,
+        mut catalog: Arc<Catalog>,
+        to: Sequence,
+        mut each: impl FnMut(Part, &[u8]),
+    ) -> Result<Arc<Catalog>, PastError> {
+        let window = READS_AT_ONCE.min(to.0.saturating_sub(catalog.sequence().0).max(1) as usize);
+        let mut entries = pin!(read_entries(self.bucket, catalog.sequence().next(), window));
+        while catalog.sequence() < to {
+            let key = || entry_key(catalog.sequence().next());
+            let entry = entries.try_next().await?.ok_or_else(|| PastError::missing(&key()))?;
+            let next = catalog.apply_and_list(&entry, KNOWN, |part, place| each(part, &entry.records[place]));
+            catalog = Arc::new(next.map_err(|why| PastError::lost(&key(), why))?);
+        }
+        Ok(catalog)
+    }
+
+    async fn root_before(self, sequence: Sequence) -> Result<(Arc<Root>, Shelf), PastError> {
+        for anchor in self.anchors().await?.into_iter().rev().filter(|&it| it <= sequence) {
+            match self.anchor(anchor).await {
+                Ok(root) => return Ok((root.into(), SHELF)),
+                Err(PastError::Lost { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        let base = BASE.read_root(self.bucket, KNOWN).await?.map(|(root, _)| root);
+        let first = || Root::unwritten(Catalog::empty(self.cluster)).into();
+        Ok((base.filter(|it| it.sequence() <= sequence).unwrap_or_else(first), BASE))
+    }
+
+    async fn anchors(self) -> Result<Vec<Sequence>, PastError> {
+        let listed = self.bucket.list(ANCHORS, None).await?;
+        Ok(listed.iter().filter_map(|it| it.key.strip_prefix(ANCHORS)?.parse().ok().map(Sequence)).collect())
+    }
+
+    async fn anchor(self, sequence: Sequence) -> Result<Root, PastError> {
+        let key = keys::anchor(sequence);
+        let object = self.bucket.get(&key).await?.ok_or_else(|| PastError::missing(&key))?;
+        Root::decode(&object.body, KNOWN).map_err(|why| PastError::lost(&key, why))
+    }
+
+    /// Copies the newest checkpoint if that is due by `catalog`, and deletes the anchors that no entry from `oldest_wanted` on needs.
+    pub async fn tend_anchors(self, catalog: &Catalog, oldest_wanted: Sequence) -> Result<(), PastError> {
+        let anchors = self.anchors().await?;
+        let due = anchors.last().map_or(0, |last| last.0) + ENTRIES_BETWEEN;
+        let spent = anchors.partition_point(|&it| it <= oldest_wanted).saturating_sub(1);
+        if spent == 0 && catalog.sequence().0 < due {
+            return Ok(());
+        }
+        let mut packs: BTreeSet<_> =
+            self.bucket.list(ANCHOR_PACKS, None).await?.into_iter().map(|it| it.key).collect();
+        let Some((newest, _)) = NEWEST.read_root(self.bucket, KNOWN).await? else { return Ok(()) };
+        let is_due = newest.sequence().0 >= due;
+        // The newest's packs stay in any case, since a rival may be copying it.
+        for (from, to) in packs_of(&newest).into_iter().filter(|(_, to)| !packs.remove(to) && is_due) {
+            // A newer checkpoint has replaced it, and is copied the next time.
+            let Some(pack) = self.bucket.get(&from).await? else { return Ok(()) };
+            self.bucket.put(&to, pack.body).await?;
+        }
+        if is_due {
+            self.bucket.put(&keys::anchor(newest.sequence()), newest.encode().into()).await?;
+        }
+        for &anchor in &anchors[spent..] {
+            match self.anchor(anchor).await {
+                Ok(root) => packs_of(&root).iter().for_each(|(_, key)| _ = packs.remove(key)),
+                Err(PastError::Lost { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        self.bucket.delete_all(&Vec::from_iter(anchors[..spent].iter().copied().map(keys::anchor))).await?;
+        Ok(self.bucket.delete_all(&Vec::from_iter(packs)).await?)
+    }
+}
+
+/// The key of each pack in the checkpoint, and in its anchor.
+fn packs_of(root: &Root) -> BTreeSet<(String, String)> {
+    let packs = root.runs.iter().flat_map(|run| run.blocks.iter().map(|block| (run.id, block.pack)));
+    packs.map(|(run, pack)| (NEWEST.pack_key(run, pack), SHELF.pack_key(run, pack))).collect()
+}

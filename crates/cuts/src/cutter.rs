@@ -1,0 +1,62 @@
+//! Making cuts.
+//!
+//! Whoever knows that the state has changed since the last cut asks for the next: a writer that has settled rows, or the
+//! coordinator after any other entry. So no member is asked anything, none is needed, and an idle cluster makes none.
+
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+use windlass_base::{Env, Sequence};
+use windlass_catalog::records::CUTS;
+use windlass_catalog::{Cut, PastChange};
+use windlass_log::{CommitError, Log};
+
+/// The least time between two cuts. With a commit's time, a write is then in one within a second.
+pub const CUT_EVERY: Duration = Duration::from_millis(750);
+/// Writers wait up to this much longer, so that most of them hear of the first one's cut and ask for none.
+const SPREAD: Duration = Duration::from_millis(120);
+
+/// Makes a cut that holds every write acknowledged before the call, at which the wall time is `now`.
+pub async fn make(log: &Log, now: i64) -> Result<Cut, CommitError> {
+    let catalog = log.commit(PastChange::Cut { time: now, after: Sequence(u64::MAX) }).await?;
+    Ok(catalog.last_cut().unwrap_or(Cut { sequence: catalog.sequence(), time: now }))
+}
+
+/// Runs on every member. `written` has the highest stamp among the slots with rows that this one has settled.
+pub async fn keep_cutting<F: Future<Output = i64>>(
+    env: Env,
+    log: Log,
+    mut written: watch::Receiver<Sequence>,
+    now: impl Fn() -> F,
+) {
+    let (mut entries, mut topology) = (log.subscribe(), log.subscribe_topology());
+    let mut seen = (None, Instant::now());
+    while topology.wait_for(|catalog| catalog.level() >= CUTS.level()).await.is_ok() {
+        let (catalog, written_at) = (entries.borrow_and_update().clone(), *written.borrow_and_update());
+        let last = catalog.last_cut().map(|cut| cut.sequence);
+        if seen.0 != last {
+            seen = (last, Instant::now() + CUT_EVERY + SPREAD.mul_f64(env.random() as f64 / u64::MAX as f64));
+        }
+        let me = log.incarnation();
+        let coordinates = catalog.coordinator() == Some(me);
+        let is_due =
+            last.is_some_and(|last| written_at >= last) || coordinates && Some(catalog.sequence()) > last;
+        // Most members of a large cluster need not wake for each entry.
+        let may_be_due = is_due || coordinates || catalog.streams().any(|it| it.writer() == me);
+        drop(catalog);
+        tokio::select! {
+            biased;
+            () = sleep_until(seen.1), if is_due => {
+                let cut = PastChange::Cut { time: now().await, after: last.unwrap_or_default() };
+                if let Err(error) = log.commit(cut).await {
+                    tracing::debug!(%error, "cannot make a cut yet");
+                    sleep(env.jitter(CUT_EVERY)).await;
+                }
+            }
+            Ok(()) = entries.changed(), if may_be_due => {}
+            Ok(()) = written.changed(), if !is_due => {}
+            _ = topology.changed() => {}
+        }
+    }
+}

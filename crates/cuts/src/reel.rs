@@ -1,0 +1,219 @@
+//! The rows of trimmed slots.
+//!
+//! ```text
+//! reel       seal | database | stream | first | end | unpacked size | LZ4 of the pieces
+//!   piece    slot less the one before | stamp less the one before | range | rows
+//! contents   seal | stream | first | end | the last stamp | for each reel: database | first | end | stamp
+//! ```
+//!
+//! A table of contents is put after its reels, and names all that hold rows of its slots. So a reader can tell a
+//! database that had no rows from a reel that is lost, and never skips.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use windlass_base::{ClusterId, DatabaseId, DecodeError, Reader, Sequence, StreamId, Writer};
+use windlass_batch::Packed;
+use windlass_blob::StoreError;
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{ShardRange, wire_struct};
+
+use crate::keys::{self, Kept};
+use crate::{FormatError, Past, PastError, seal};
+
+const REEL: &[u8; 4] = b"WLRE";
+const CONTENTS: &[u8; 4] = b"WLRC";
+/// LZ4 cannot pack tighter, so a larger size is damage.
+const MOST_GAIN: usize = 256;
+/// One call looks through this many tables of contents for a database's next reel.
+const CONTENTS_AT_ONCE: usize = 8;
+
+/// Names one of a database's reels.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReelId {
+    pub stream: StreamId,
+    /// It has all the database's rows from this slot until `end`.
+    pub first: u64,
+    pub end: u64,
+    /// That of the first.
+    pub stamp: Sequence,
+}
+
+/// What one slot held for one range.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Piece {
+    pub slot: u64,
+    pub stamp: Sequence,
+    pub range: ShardRange,
+    pub rows: Packed,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Reel {
+    pub database: DatabaseId,
+    pub id: ReelId,
+    /// In write order.
+    pub pieces: Vec<Piece>,
+}
+
+/// All of a database's rows from some slot until `through`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rows {
+    /// `u64::MAX` at the end of a stream that was closed.
+    pub through: u64,
+    /// No slot from `through` on has a lower stamp.
+    pub stamp: Sequence,
+    pub pieces: Vec<Piece>,
+}
+
+struct Contents {
+    stream: StreamId,
+    slots: [u64; 2],
+    stamp: Sequence,
+    reels: Vec<(DatabaseId, ReelId)>,
+}
+
+wire_struct!(ReelId { stream, first, end, stamp });
+wire_struct!(Contents { stream, slots, stamp, reels });
+
+impl Reel {
+    /// `None` if there are no pieces.
+    pub fn of(database: DatabaseId, stream: StreamId, pieces: Vec<Piece>) -> Option<Self> {
+        let (first, last) = pieces.first().zip(pieces.last())?;
+        let id = ReelId { stream, first: first.slot, end: last.slot + 1, stamp: first.stamp };
+        Some(Self { database, id, pieces })
+    }
+
+    pub fn key(&self) -> String {
+        Kept::Reel(self.id).key(self.database)
+    }
+
+    pub fn encode(&self, cluster: ClusterId) -> Bytes {
+        let mut plain = Vec::with_capacity(self.pieces.iter().map(|it| it.rows.as_bytes().len() + 32).sum());
+        let mut last = (self.id.first, self.id.stamp);
+        for piece in &self.pieces {
+            ((piece.slot - last.0, piece.stamp.0.wrapping_sub(last.1.0)), piece.range).put(&mut plain);
+            plain.put_bytes(piece.rows.as_bytes());
+            last = (piece.slot, piece.stamp);
+        }
+        let object = seal(REEL, cluster).wrap(|out| {
+            ((self.database, self.id), plain.len() as u64).put(out);
+            out.put_raw(&lz4_flex::block::compress(&plain));
+        });
+        object.into()
+    }
+
+    pub fn decode(
+        cluster: ClusterId,
+        database: DatabaseId,
+        id: ReelId,
+        object: &[u8],
+    ) -> Result<Self, FormatError> {
+        let input = &mut Reader::new(seal(REEL, cluster).open(object)?.1);
+        let (named, size): ((DatabaseId, ReelId), u64) = Wire::take(input)?;
+        if named != (database, id) || size > (input.rest().len() * MOST_GAIN) as u64 {
+            return Err(DecodeError("a reel is filed under another's key").into());
+        }
+        let plain = lz4_flex::block::decompress(input.rest(), size as usize);
+        let plain = Bytes::from(plain.map_err(|_| DecodeError("a reel cannot be unpacked"))?);
+        let (mut input, mut pieces, mut last) = (Reader::new(&plain), Vec::new(), (id.first, id.stamp));
+        while !input.is_empty() {
+            let ((slots, entries), range): ((u64, u64), _) = Wire::take(&mut input)?;
+            last = (last.0.saturating_add(slots), Sequence(last.1.0.wrapping_add(entries)));
+            let rows = Packed::reopen(plain.slice_ref(input.bytes()?))?;
+            pieces.push(Piece { slot: last.0, stamp: last.1, range, rows });
+        }
+        Ok(Self { database, id, pieces })
+    }
+}
+
+impl Contents {
+    fn read(
+        cluster: ClusterId,
+        stream: StreamId,
+        slots: &Range<u64>,
+        object: &[u8],
+    ) -> Result<Self, FormatError> {
+        let contents = Self::decode(seal(CONTENTS, cluster).open(object)?.1)?;
+        match (contents.stream, contents.slots) == (stream, [slots.start, slots.end]) {
+            true => Ok(contents),
+            false => Err(DecodeError("a table of contents is filed under another's key").into()),
+        }
+    }
+}
+
+impl Past<'_> {
+    /// Some of a database's rows in a stream, from a slot on that is trimmed, or whose stream is closed. It always gets further.
+    pub async fn rows(self, database: DatabaseId, stream: StreamId, from: u64) -> Result<Rows, PastError> {
+        let mut runs = self.packed_after(stream, from).await?;
+        // A stream that was about to be closed may have taken more rows after all. Only the caller knows that it was.
+        let is_end = runs.iter().all(|run| run.start <= from);
+        runs.retain(|run| run.end < u64::MAX || is_end && run.start == from);
+        let mut rows = Rows { through: from, stamp: Sequence(0), pieces: Vec::new() };
+        for _ in 0..CONTENTS_AT_ONCE {
+            let Some(slots) = runs.iter().find(|run| run.contains(&rows.through)) else { break };
+            let key = keys::contents(stream, slots);
+            let Some(object) = self.bucket.get(&key).await? else { break };
+            let Contents { stamp, reels, .. } = Contents::read(self.cluster, stream, slots, &object.body)
+                .map_err(|why| PastError::lost(&key, why))?;
+            let own = reels.into_iter().filter(|(of, id)| *of == database && id.end > rows.through);
+            if let Some((_, id)) = own.min_by_key(|(_, id)| id.first) {
+                let Some(Reel { mut pieces, .. }) = self.reel(database, id).await? else {
+                    // When they expire, the table of contents goes first.
+                    let is_lost = self.bucket.get(&key).await?.is_some();
+                    let reel = Kept::Reel(id).key(database);
+                    return Err(if is_lost { PastError::missing(&reel) } else { PastError::Gone });
+                };
+                let stamp = pieces.last().map_or(id.stamp, |last| last.stamp);
+                pieces.retain(|piece| piece.slot >= rows.through);
+                return Ok(Rows { through: id.end, stamp, pieces });
+            }
+            (rows.through, rows.stamp) = (slots.end, stamp);
+        }
+        if rows.through > from { Ok(rows) } else { Err(PastError::Gone) }
+    }
+
+    pub async fn reel(self, database: DatabaseId, id: ReelId) -> Result<Option<Reel>, PastError> {
+        let key = Kept::Reel(id).key(database);
+        let Some(object) = self.bucket.segments().get(&key).await? else { return Ok(None) };
+        Reel::decode(self.cluster, database, id, &object.body)
+            .map(Some)
+            .map_err(|why| PastError::lost(&key, why))
+    }
+
+    /// The first slot from `from` on that is in no table of contents.
+    pub async fn packed_to(self, stream: StreamId, from: u64) -> Result<u64, StoreError> {
+        let runs = self.packed_after(stream, from).await?;
+        let ended = runs.iter().filter(|run| run.end < u64::MAX);
+        Ok(ended.fold(from, |next, run| if run.contains(&next) { run.end } else { next }))
+    }
+
+    /// The first runs that end after a slot, by their ends. Those of rival writers may overlap.
+    async fn packed_after(self, stream: StreamId, slot: u64) -> Result<Vec<Range<u64>>, StoreError> {
+        let folder = keys::contents_of(stream);
+        let after = format!("{folder}{:020}", slot.saturating_add(1));
+        let listed = self.bucket.list_some(&folder, Some(&after)).await?;
+        Ok(listed.iter().filter_map(|it| Some(keys::parse_contents(&it.key)?.1)).collect())
+    }
+
+    /// Puts a new reel where segments go, or in the main bucket if that is slow.
+    pub async fn put_reel(self, key: &str, object: Bytes) -> Result<(), StoreError> {
+        match self.bucket.segments().offer(key, object.clone()).await {
+            true => Ok(()),
+            false => self.bucket.put(key, object).await,
+        }
+    }
+
+    /// Says that `reels` hold all the rows of `slots`, and that no later slot is stamped below `stamp`.
+    pub async fn put_contents(
+        self,
+        stream: StreamId,
+        slots: Range<u64>,
+        stamp: Sequence,
+        reels: Vec<(DatabaseId, ReelId)>,
+    ) -> Result<(), StoreError> {
+        let contents = Contents { stream, slots: [slots.start, slots.end], stamp, reels };
+        let object = seal(CONTENTS, self.cluster).wrap(|out| contents.put(out));
+        self.bucket.put(&keys::contents(stream, &slots), object.into()).await
+    }
+}

@@ -1,0 +1,475 @@
+//! The coordinator's care of the past: moving the horizon, and deleting what no cut from there on and no copy needs.
+//!
+//! The horizon is committed first, and a restore commits only if its cut is still within that. Two janitors at once do no harm.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use windlass_base::metrics::{Counter, Gauge};
+use windlass_base::{DatabaseId, Sequence, StreamId, obeys};
+use windlass_blob::Listed;
+use windlass_catalog::records::CUTS;
+use windlass_catalog::{Borrower, Catalog, Intent, MAX_DELETES_PER_DATABASE, PastChange};
+use windlass_cuts::keys::{self, Kept};
+
+use super::lists::StandIns;
+use super::loans;
+use super::scrub::Scrub;
+use crate::Error;
+use crate::owner::Owner;
+
+/// Reels stay this long whatever the window is, so that a feed's cursor lasts five minutes.
+const REELS_KEPT_FOR: Duration = Duration::from_secs(360);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The store is asked for its room at each look while the catalog grows, and otherwise this often.
+const IDLE_ROOM_EVERY: Duration = Duration::from_secs(30);
+/// The past so lasts up to a sixteenth longer than the window, and half an hour at most.
+const PASSES_PER_WINDOW: u32 = 16;
+const PASS_EVERY: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(1800)];
+/// A scrub looks several times in a flush interval, until it has found nothing for this many of those.
+const SCRUB_INTERVALS: u32 = 20;
+const SCRUBS_PER_INTERVAL: u32 = 8;
+
+/// For each database that has been scrubbed further, the segments that no list names.
+type Scrubbed = Mutex<BTreeMap<DatabaseId, BTreeSet<String>>>;
+
+pub(super) async fn run(owner: Arc<Owner>) {
+    let is_ours = |catalog: &Catalog| {
+        catalog.coordinator() == Some(owner.me) && catalog.committed_level() >= CUTS.level()
+    };
+    let mut topology = owner.log.subscribe_topology();
+    while topology.wait_for(|catalog| is_ours(catalog)).await.is_ok() {
+        let (scrubbed, mut janitor) = (Scrubbed::default(), Janitor::new(&owner));
+        tokio::select! {
+            biased;
+            () = async { drop(topology.wait_for(|catalog| !is_ours(catalog)).await) } => {}
+            () = Box::pin(janitor.work(&scrubbed)) => {}
+            () = Box::pin(keep_scrubbing(&owner, &scrubbed)) => {}
+        }
+        [janitor.metrics.bytes, janitor.metrics.seconds].iter().for_each(|gauge| _ = gauge.set(0));
+    }
+}
+
+/// How far back the past is to reach.
+fn window(owner: &Owner, _catalog: &Catalog) -> Duration {
+    owner.config.undo_window
+}
+
+fn pass_every(owner: &Owner, catalog: &Catalog) -> Duration {
+    let least = PASS_EVERY[0].max(owner.config.flush_interval / SCRUBS_PER_INTERVAL).min(PASS_EVERY[1]);
+    (window(owner, catalog) / PASSES_PER_WINDOW).clamp(least, PASS_EVERY[1])
+}
+
+/// Beside the janitor, since a scrub may take hours, and a disk that runs short cannot wait.
+async fn keep_scrubbing(owner: &Owner, scrubbed: &Scrubbed) {
+    let (interval, mut scrubs) =
+        (owner.config.flush_interval, BTreeMap::<DatabaseId, (Scrub, Instant)>::new());
+    loop {
+        owner.env.doze((interval / SCRUBS_PER_INTERVAL).min(5 * LOOK_EVERY)).await;
+        let catalog = owner.log.current();
+        // A reel may be older than the horizon, and then its finals are still on record.
+        let due = |id| {
+            let database = catalog.database(id).filter(|_| catalog.horizon().is_some())?;
+            database
+                .last_erasure()
+                .filter(|&entry| catalog.keeps(entry) || database.finals().next().is_some())
+        };
+        scrubs.retain(|&id, (scrub, _)| due(id) == Some(scrub.erasure));
+        for (database, erasure) in catalog.databases().filter_map(|it| Some((it, due(it.id)?))) {
+            let (scrub, again) =
+                scrubs.entry(database.id).or_insert_with(|| (Scrub::new(erasure), Instant::now()));
+            if scrub.busy_at.elapsed() > (interval * SCRUB_INTERVALS).max(REELS_KEPT_FOR)
+                && Instant::now() < *again
+            {
+                continue;
+            }
+            match scrub.go_on(owner, &catalog, database).await {
+                Ok(()) => _ = scrubbed.lock().insert(database.id, scrub.garbage.clone()),
+                Err(error) => {
+                    tracing::warn!(database = %database.id, %error, "cannot take erased rows out of the past yet")
+                }
+            }
+            *again = Instant::now() + pass_every(owner, &catalog);
+        }
+    }
+}
+
+struct Metrics {
+    bytes: Gauge,
+    seconds: Gauge,
+    shortenings: Counter,
+}
+
+struct Janitor<'a> {
+    owner: &'a Owner,
+    metrics: Metrics,
+    /// The catalog at the horizon, whose floors tell which reels are needed.
+    at_horizon: Option<Arc<Catalog>>,
+    /// Those of the last passes, for the reels of a short window.
+    recent: VecDeque<(Instant, Arc<Catalog>)>,
+    /// What the last whole pass left, and the store's room then.
+    left: Option<(Tally, Option<u64>)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    bytes: u64,
+    /// Those in the main bucket.
+    near_bytes: u64,
+    /// The last entry below which a state needs any of it.
+    until: Sequence,
+}
+
+/// What one pass goes by.
+struct Terms {
+    catalog: Arc<Catalog>,
+    /// Reels below its floors may go.
+    floors: Option<Arc<Catalog>>,
+    lent: BTreeSet<String>,
+    /// The lenders of a copy that could not tell what it needs.
+    unsure: BTreeSet<DatabaseId>,
+}
+
+impl<'a> Janitor<'a> {
+    fn new(owner: &'a Owner) -> Self {
+        let all = owner.env.metrics();
+        let metrics = Metrics {
+            bytes: all.gauge(
+                "past_bytes",
+                "What the store holds only for the past, by the coordinator's last count",
+            ),
+            seconds: all.gauge("past_seconds", "How far back a restore can reach, on the coordinator"),
+            shortenings: all
+                .counter("past_shortenings", "Times that the past was cut short for lack of room"),
+        };
+        Self { owner, metrics, at_horizon: None, recent: VecDeque::new(), left: None }
+    }
+
+    async fn work(&mut self, scrubbed: &Scrubbed) {
+        let owner = self.owner;
+        let (mut due, mut asked, mut room) = (Instant::now(), (Instant::now(), Sequence(0)), None);
+        let mut has_begun = false;
+        loop {
+            has_begun =
+                owner.log.current().level() >= CUTS.level() && (has_begun || self.begin().await.is_ok());
+            owner.env.doze(LOOK_EVERY).await;
+            let catalog = owner.log.current();
+            if asked.1 != catalog.sequence() || asked.0.elapsed() > IDLE_ROOM_EVERY {
+                (asked, room) = ((Instant::now(), catalog.sequence()), owner.bucket.room().await);
+            }
+            let reach = catalog
+                .horizon()
+                .map_or(0, |it| owner.clock.for_tokens().saturating_sub(it.time) / 1_000_000_000);
+            self.metrics
+                .seconds
+                .set(reach.min(owner.config.undo_window.as_secs().try_into().unwrap_or(i64::MAX)));
+            let garbage = std::mem::take(&mut *scrubbed.lock());
+            let is_whole = due <= Instant::now() || catalog.is_undoing(CUTS) || self.may_lack_room(room);
+            let outcome = match is_whole {
+                true => self.whole_pass(garbage, room).await,
+                false if garbage.is_empty() => Ok(()),
+                false => self.pass(garbage, false, false).await.map(drop),
+            };
+            if let Err(error) = &outcome {
+                tracing::warn!(%error, "cannot clean up the past yet");
+            }
+            if is_whole {
+                let rest = pass_every(owner, &catalog);
+                due = Instant::now() + if outcome.is_ok() { rest } else { rest.min(IDLE_ROOM_EVERY) };
+            }
+        }
+    }
+
+    /// Gives up a past that the catalog names and this bucket never had.
+    async fn begin(&self) -> Result<(), Error> {
+        let Owner { bucket, log, clock, .. } = self.owner;
+        if bucket.get(keys::BEGUN).await?.is_none() {
+            let cut = windlass_cuts::make(log, clock.for_tokens()).await?;
+            // A rival may have begun one that is long by now.
+            if bucket.get(keys::BEGUN).await?.is_none() {
+                log.commit(PastChange::Horizon { cut, now: None }).await?;
+                bucket.put(keys::BEGUN, Default::default()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// All that the store has lost of its room since the last count may have gone to the past.
+    fn may_lack_room(&self, room: Option<u64>) -> bool {
+        let (Some((tally, Some(before))), Some(room)) = (self.left, room) else { return false };
+        room < before && tally.near_bytes + (before - room) > room
+    }
+
+    /// The past takes no more than the store has left besides. So it is gone by the time that the store is full.
+    async fn whole_pass(
+        &mut self,
+        garbage: BTreeMap<DatabaseId, BTreeSet<String>>,
+        room: Option<u64>,
+    ) -> Result<(), Error> {
+        let owner = self.owner;
+        if owner.log.current().is_undoing(CUTS) {
+            return self.clear().await;
+        }
+        let has_finals = owner.log.current().databases().any(|it| it.finals().next().is_some());
+        if has_finals || self.left.is_none_or(|(tally, _)| tally.bytes > 0) {
+            owner.clock.catch_up().await?;
+            let now = owner.clock.settled_by_last_reading().min(owner.env.wall_nanos());
+            let window = window(owner, &owner.log.current()).as_nanos().try_into().unwrap_or(i64::MAX);
+            self.move_horizon(now.saturating_sub(window), Some(now)).await?;
+        }
+        let first = self.pass(garbage, true, false).await?;
+        let (mut tally, mut share) = (first, 2);
+        let room_with =
+            |tally: Tally| room.map(|room| room + first.near_bytes.saturating_sub(tally.near_bytes));
+        while let Some(why) = self.shortage(tally, room_with(tally))
+            && let (Some(horizon), now) = (owner.log.current().horizon(), owner.clock.for_tokens())
+            && share > 0
+        {
+            // Half of it first. If that is not enough, most of it is recent.
+            let kept = now.saturating_sub(horizon.time) / share;
+            share = if kept < LOOK_EVERY.as_nanos() as i64 { 0 } else { (share * 2).min(16) };
+            match share {
+                0 => _ = owner.log.commit(PastChange::Restart { time: now }).await?,
+                _ => self.move_horizon(now - kept, None).await?,
+            }
+            tally = self.pass(BTreeMap::new(), true, true).await?;
+            self.metrics.shortenings.inc();
+            tracing::warn!("{why}, so the past has been shortened to {} s", kept / 1_000_000_000);
+        }
+        self.left = Some((tally, room_with(tally)));
+        self.metrics.bytes.set(tally.bytes as i64);
+        let catalog = owner.log.current();
+        // What was replaced after the last cut expires only with a later one.
+        if catalog.last_cut().is_some_and(|cut| cut.sequence <= tally.until) {
+            windlass_cuts::make(&owner.log, owner.clock.for_tokens()).await?;
+        }
+        if let Some(horizon) = catalog.horizon() {
+            owner.past().tend_anchors(&catalog, horizon.sequence).await?;
+        }
+        Ok(())
+    }
+
+    fn shortage(&self, tally: Tally, room: Option<u64>) -> Option<&'static str> {
+        let has_too_many =
+            || self.owner.log.current().databases().any(|it| it.finals().count() > MAX_DELETES_PER_DATABASE);
+        match () {
+            () if room.is_some_and(|room| tally.near_bytes > room) => {
+                Some("the store is running short of disk")
+            }
+            () if tally.bytes > self.owner.config.past_bytes => Some("the past takes more than --undo-space"),
+            () => has_too_many().then_some("a database has had very many final deletions"),
+        }
+    }
+
+    /// With the present time, the grafts that are not overdue hold it back.
+    async fn move_horizon(&self, to: i64, now: Option<i64>) -> Result<(), Error> {
+        let (owner, catalog) = (self.owner, self.owner.log.fresh().await?);
+        let Some(cut) = owner.past().cut_at(&catalog, to).await? else { return Ok(()) };
+        if catalog.horizon() != Some(cut) {
+            owner.log.commit(PastChange::Horizon { cut, now }).await?;
+        }
+        Ok(())
+    }
+
+    /// For a lowering. It then waits for the last cut's record, which goes when all else has.
+    async fn clear(&mut self) -> Result<(), Error> {
+        let log = &self.owner.log;
+        if log.current().horizon().is_some() {
+            // Owners hear of this before the next look.
+            return Ok(log.commit(PastChange::Forget { is_cleared: false }).await.map(drop)?);
+        }
+        let had_copies = log.current().databases().any(|it| it.borrower().is_some());
+        self.pass(BTreeMap::new(), true, true).await?;
+        if !had_copies && log.current().last_cut().is_some() {
+            log.commit(PastChange::Forget { is_cleared: true }).await?;
+        }
+        Ok(())
+    }
+
+    /// Cleans all folders, or only those of the scrubbed databases and their lenders. Returns what is left in them.
+    async fn pass(
+        &mut self,
+        mut garbage: BTreeMap<DatabaseId, BTreeSet<String>>,
+        is_whole: bool,
+        is_pressed: bool,
+    ) -> Result<Tally, Error> {
+        let (owner, mut tally) = (self.owner, Tally::default());
+        let terms = self.terms(is_pressed).await?;
+        let copies = terms.catalog.databases().filter(|it| is_whole || garbage.contains_key(&it.id));
+        let mut databases: BTreeSet<_> =
+            copies.filter_map(|it| it.borrower()).flat_map(|it| it.lenders).collect();
+        databases.extend(garbage.keys());
+        // The tables of contents go before their reels.
+        for folder in if is_whole { owner.past().folders().await? } else { BTreeSet::new() } {
+            if let Some(database) = keys::database_of(&folder) {
+                databases.insert(database);
+                continue;
+            }
+            let listed = owner.bucket.list(&folder, None).await?;
+            let keeps_none = terms.keeps_none(owner).await?;
+            let is_spent = |it: &Listed| {
+                keys::parse_contents(&it.key).is_some_and(|(id, slots)| terms.is_behind(id, slots.end))
+            };
+            let (spent, kept): (Vec<_>, Vec<_>) =
+                listed.into_iter().partition(|it| keeps_none || is_spent(it));
+            // Anchors are as large as the catalog, however short the past is.
+            kept.iter()
+                .filter(|it| keys::parse_contents(&it.key).is_some())
+                .for_each(|it| tally.add(it.size, true, None));
+            owner.bucket.delete_all(&Vec::from_iter(spent.into_iter().map(|it| it.key))).await?;
+        }
+        for database in databases {
+            terms.clean(owner, database, &garbage.remove(&database).unwrap_or_default(), &mut tally).await?;
+        }
+        Ok(tally)
+    }
+
+    async fn terms(&mut self, is_pressed: bool) -> Result<Terms, Error> {
+        let (owner, catalog) = (self.owner, self.owner.log.fresh().await?);
+        let floors = self.floors(&catalog, is_pressed).await?;
+        let (mut lent, mut unsure) = (BTreeSet::new(), BTreeSet::new());
+        for (copy, borrower) in catalog.databases().filter_map(|it| Some((it, it.borrower()?))) {
+            match loans::needed(owner, &catalog, copy).await {
+                Ok(keys) if keys.is_empty() && borrower.whole_since.is_some() => {
+                    _ = owner.log.commit(Borrower::end(copy.id)).await;
+                }
+                Ok(keys) => {
+                    lent.extend(keys.into_iter().filter(|_| obeys("A segment stays while a copy needs it")))
+                }
+                Err(error) => {
+                    tracing::warn!(database = %copy.id, %error, "cannot tell which segments a restored database needs");
+                    unsure.extend(borrower.lenders);
+                }
+            }
+        }
+        Ok(Terms { catalog, floors, lent, unsure })
+    }
+
+    async fn floors(
+        &mut self,
+        catalog: &Arc<Catalog>,
+        is_pressed: bool,
+    ) -> Result<Option<Arc<Catalog>>, Error> {
+        let (past, Some(horizon)) = (self.owner.past(), catalog.horizon()) else { return Ok(None) };
+        if self.at_horizon.as_ref().is_none_or(|it| it.sequence() != horizon.sequence) {
+            self.at_horizon = Some(past.catalog_after(self.at_horizon.clone(), horizon.sequence).await?);
+        }
+        if is_pressed || window(self.owner, catalog) >= REELS_KEPT_FOR {
+            return Ok(self.at_horizon.clone());
+        }
+        if self.recent.back().is_none_or(|(at, _)| at.elapsed() > REELS_KEPT_FOR / PASSES_PER_WINDOW) {
+            self.recent.extend(self.at_horizon.clone().map(|it| (Instant::now(), it)));
+        }
+        let old = self.recent.iter().take_while(|(at, _)| at.elapsed() > REELS_KEPT_FOR).count();
+        self.recent.drain(..old.saturating_sub(1));
+        Ok(self.recent.front().filter(|_| old > 0).map(|it| it.1.clone()))
+    }
+}
+
+impl Tally {
+    fn add(&mut self, bytes: u64, is_near: bool, until: Option<Sequence>) {
+        self.bytes += bytes.max(1);
+        self.near_bytes += if is_near { bytes } else { 0 };
+        self.until = self.until.max(until.unwrap_or_default());
+    }
+}
+
+impl Terms {
+    /// Whether the slots before `end` are needed no more.
+    fn is_behind(&self, stream: StreamId, end: u64) -> bool {
+        self.floors.as_ref().is_some_and(|then| match then.stream(stream) {
+            Some(open) => end <= open.floor,
+            None => then.streams().any(|later| later.id > stream),
+        })
+    }
+
+    /// Call this after a listing. A lowering may have been abandoned, and a new past begun, since the catalog was read.
+    async fn keeps_none(&self, owner: &Owner) -> Result<bool, Error> {
+        Ok(self.catalog.horizon().is_none() && owner.log.fresh().await?.horizon().is_none())
+    }
+
+    /// Whether shards may be listing parts of a database's past that `lent` does not show. Those of a graft that begins after
+    /// the stand-ins were listed go by them.
+    async fn may_be_grafting(
+        &self,
+        owner: &Owner,
+        source: DatabaseId,
+        has_stand_ins: bool,
+    ) -> Result<bool, Error> {
+        let later = match has_stand_ins && obeys("A scrubbed segment waits for the grafts that began before")
+        {
+            true => &owner.log.fresh().await?,
+            false => &self.catalog,
+        };
+        let copies = |catalog: &Catalog| Vec::from_iter(catalog.borrowers_of(source).map(|it| it.borrower()));
+        let mut grafts = self.catalog.grafts().chain(later.grafts());
+        Ok(grafts.any(|(_, graft)| graft.source == source) || copies(later) != copies(&self.catalog))
+    }
+
+    async fn clean(
+        &self,
+        owner: &Owner,
+        id: DatabaseId,
+        garbage: &BTreeSet<String>,
+        tally: &mut Tally,
+    ) -> Result<(), Error> {
+        let (catalog, tiers) = (&self.catalog, owner.bucket.segments());
+        let listed = tiers.list(&keys::of_database(id)).await?;
+        let listed = Vec::from_iter(listed.into_iter().filter_map(|it| Some((Kept::parse(&it.key)?.1, it))));
+        let stand_ins = StandIns::among(listed.iter().map(|it| it.0.clone()));
+        let is_grafting = self.may_be_grafting(owner, id, !stand_ins.0.is_empty()).await?;
+        let is_over = catalog.is_database_dropped(id) && !is_grafting || self.keeps_none(owner).await?;
+        let is_scrubbed = |key: &String| {
+            !is_grafting
+                && (garbage.contains(key) || stand_ins.0.contains_key(&StandIns::name_of_own(key.as_bytes())))
+        };
+        // A backup may have read a copy's manifest before that let go.
+        let is_unsure = self.unsure.contains(&id)
+            || catalog.is_being_copied() && catalog.borrowers_of(id).next().is_some();
+        let is_lent = |key: &String| is_unsure || self.lent.contains(key);
+        let (mut segments, mut spent, mut oldest_reel) = (Vec::new(), Vec::new(), Sequence(u64::MAX));
+        for (kept, Listed { key, size, .. }) in listed {
+            let has_expired =
+                is_over || kept.until().zip(catalog.horizon()).is_some_and(|(until, it)| until < it.sequence);
+            match (&kept, keys::marked_segment(&key)) {
+                (_, Some(segment)) if is_lent(&segment) => {}
+                (_, Some(segment)) if has_expired || is_scrubbed(&segment) => {
+                    segments.push(segment);
+                    spent.push(key);
+                }
+                (&Kept::Marker { bytes, .. }, _) => tally.add(bytes, !tiers.are_tiered(), kept.until()),
+                (Kept::Reel(reel), _) if !has_expired && !self.is_behind(reel.stream, reel.end) => {
+                    oldest_reel = oldest_reel.min(reel.stamp);
+                    tally.add(size, !tiers.are_tiered(), None);
+                }
+                _ if has_expired || kept.until().is_none() => spent.push(key),
+                _ => tally.add(size, true, kept.until()),
+            }
+        }
+        // The coordinator's other chores leave a dropped lender's folder alone.
+        if is_over && catalog.is_database_dropped(id) && catalog.borrowers_of(id).next().is_some() {
+            segments.extend(owner.files().of_database(id).await?.into_iter().filter(|key| !is_lent(key)));
+        }
+        tiers.delete_all(&segments).await?;
+        tiers.delete_all(&spent).await?;
+        self.forget_finals(owner, id, oldest_reel).await
+    }
+
+    /// A final deletion is off the record once the horizon's catalog has retired it, and no reel is from before it.
+    async fn forget_finals(&self, owner: &Owner, id: DatabaseId, oldest_reel: Sequence) -> Result<(), Error> {
+        let Some((now, floors)) = self.catalog.database(id).zip(self.floors.as_ref()) else { return Ok(()) };
+        let Some(then) = floors.database(id) else { return Ok(()) };
+        let old = now.finals().take_while(|it| it.delete.sequence < floors.sequence().min(oldest_reel));
+        let retired = old.filter(|it| {
+            then.rules(it.table).deletes.first().is_none_or(|first| first.sequence > it.delete.sequence)
+        });
+        let intents: Vec<Intent> = retired.map(|it| it.forget(id).into()).collect();
+        if !intents.is_empty() {
+            owner.log.commit_all(intents).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,150 @@
+//! Segments that belong to no shard, and lists of parts that are no manifest.
+//!
+//! ```text
+//! list   seal | tables | deletions | parts
+//! ```
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use windlass_base::{ClusterId, DatabaseId, Epoch, Sequence, ShardId, TableId};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Region, RowDelete};
+use windlass_cuts::keys::{self, Kept};
+use windlass_cuts::{FormatError, PastError, seal};
+use windlass_manifest::{Manifest, Part, Rank};
+use windlass_segment::Built;
+
+use crate::owner::Owner;
+use crate::{Error, volume};
+
+const MAGIC: &[u8; 4] = b"WLPL";
+/// No shard has this ID.
+const NO_SHARD: ShardId = ShardId(0);
+
+#[derive(Debug, Default, PartialEq)]
+pub(super) struct List {
+    /// For a restore, those that it copies.
+    pub tables: Vec<TableId>,
+    /// For an undelete, the others that its rows are subject to, which the catalog may have forgotten.
+    pub deletes: Vec<RowDelete>,
+    pub parts: Vec<Part>,
+}
+
+impl List {
+    pub fn of(parts: Vec<Part>) -> Self {
+        Self { parts, ..Self::default() }
+    }
+
+    pub fn encode(&self, cluster: ClusterId) -> Bytes {
+        let parts = Part::encode_all(self.parts.iter());
+        seal(MAGIC, cluster)
+            .wrap(|out| ((self.tables.clone(), self.deletes.clone()), &parts[..]).put(out))
+            .into()
+    }
+
+    fn decode(cluster: ClusterId, object: &[u8]) -> Result<Self, FormatError> {
+        let ((tables, deletes), parts) = Wire::decode(seal(MAGIC, cluster).open(object)?.1)?;
+        Ok(Self { tables, deletes, parts: Part::decode_all(parts)? })
+    }
+
+    /// Also reads a kept manifest as one.
+    pub async fn read(owner: &Owner, database: DatabaseId, kept: &Kept) -> Result<Self, PastError> {
+        let key = kept.key(database);
+        let object = owner.bucket.get(&key).await?.ok_or_else(|| PastError::missing(&key))?.body;
+        match *kept {
+            Kept::Version { shard, .. } => Manifest::decode(owner.cluster, shard, &object)
+                .map(|manifest| Self::of(manifest.parts))
+                .map_err(|why| PastError::lost(&key, why)),
+            _ => Self::decode(owner.cluster, &object).map_err(|why| PastError::lost(&key, why)),
+        }
+    }
+
+    /// Its parts. One that has expired meanwhile, or is lost, has none that anybody could use.
+    pub async fn parts(owner: &Owner, database: DatabaseId, kept: &Kept) -> Result<Vec<Part>, PastError> {
+        match Self::read(owner, database, kept).await {
+            Err(PastError::Lost { .. }) => Ok(Vec::new()),
+            read => Ok(read?.parts),
+        }
+    }
+}
+
+/// Stores a segment that is marked from the start, so that it goes once neither the past nor a copy needs it.
+pub(super) async fn store(
+    owner: &Owner,
+    database: DatabaseId,
+    built: Built,
+    rank: Rank,
+) -> Result<Part, Error> {
+    let until = owner.log.fresh().await?.sequence();
+    let part = Part::new(NO_SHARD, Epoch(until.0), rank, built.summary);
+    let (key, list) =
+        (part.file().key(database), Kept::Parts { until, id: owner.env.random() }.key(database));
+    // From the list, a scrub learns how to read it.
+    owner.bucket.put(&list, List::of(vec![part.clone()]).encode(owner.cluster)).await?;
+    owner.past().mark(database, std::slice::from_ref(&key), until, part.summary.bytes).await?;
+    owner.bucket.segments().put(&key, built.bytes).await?;
+    Ok(part)
+}
+
+/// The lists that take the place of a database's scrubbed parts.
+#[derive(Default)]
+pub(super) struct StandIns(pub BTreeMap<u128, Sequence>);
+
+impl StandIns {
+    pub async fn of(owner: &Owner, database: DatabaseId) -> Result<Self, Error> {
+        let listed = owner.bucket.list(&keys::stand_ins(database), None).await?;
+        Ok(Self::among(listed.iter().filter_map(|it| Some(Kept::parse(&it.key)?.1))))
+    }
+
+    pub fn among(kept: impl Iterator<Item = Kept>) -> Self {
+        let named = kept
+            .filter_map(|it| if let Kept::Instead { name, until } = it { Some((name, until)) } else { None });
+        Self(named.collect())
+    }
+
+    /// It is the same for all the regions in which the database lists a segment.
+    pub fn name(database: DatabaseId, part: &Part) -> u128 {
+        Self::name_of_own(part.file().key(database).as_bytes()) ^ u128::from(part.loans_hash())
+    }
+
+    pub fn name_of_own(key: &[u8]) -> u128 {
+        xxhash_rust::xxh3::xxh3_128(key)
+    }
+
+    /// Puts them in the place of what they stand in for, and opens the volumes that list any of that.
+    pub async fn apply(
+        &self,
+        owner: &Owner,
+        database: DatabaseId,
+        parts: Vec<Part>,
+    ) -> Result<Vec<Part>, Error> {
+        if self.0.is_empty() {
+            return Ok(parts);
+        }
+        let mut all = Vec::new();
+        for part in parts {
+            let name = Self::name(database, &part);
+            let within = match self.0.get(&name) {
+                Some(&until) => {
+                    let instead = List::read(owner, database, &Kept::Instead { name, until }).await?.parts;
+                    instead.into_iter().map(|it| Part { visible: part.visible.clone(), ..it }).collect()
+                }
+                None if part.volume.is_some() => {
+                    volume::contents(owner.cluster, &owner.handle(database, part.clone()), &Region::ALL)
+                        .await?
+                }
+                None => {
+                    all.push(part);
+                    continue;
+                }
+            };
+            let applied = Box::pin(self.apply(owner, database, within.clone())).await?;
+            match part.volume.is_some() && applied == within {
+                true => all.push(part),
+                false => all.extend(applied.into_iter().map(|it| Part { rolled: part.rolled, ..it })),
+            }
+        }
+        Ok(all)
+    }
+}

@@ -1,0 +1,64 @@
+//! The shards' part in [the past](windlass_cuts).
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `keep` | An owner keeps the manifests and segments that it replaces |
+//! | `state` | A database's parts at a cut, with segments for the rows that were unflushed |
+//! | `restore`, `graft` | Those go beneath a copy's parts, or the rows of a deletion beneath their table's |
+//! | `janitor` | The coordinator moves the horizon, and deletes what lies behind it |
+//! | `scrub` | It takes final erasures out of what is kept |
+//! | `loans` | It finds out which segments the copies still need |
+
+pub(crate) mod graft;
+mod janitor;
+pub(crate) mod keep;
+mod lists;
+mod loans;
+pub(crate) mod restore;
+mod scrub;
+mod state;
+
+use std::sync::Arc;
+
+use windlass_base::DatabaseId;
+use windlass_catalog::records::CUTS;
+use windlass_cuts::Past;
+use windlass_manifest::Part;
+
+use crate::Files;
+use crate::cache::StoredSegment;
+use crate::owner::Owner;
+
+pub(crate) fn start(owner: &Arc<Owner>) {
+    if owner.log.supported_level() < CUTS.level() {
+        return;
+    }
+    let clock = owner.clock.clone();
+    let now = move || {
+        let clock = clock.clone();
+        async move {
+            clock.check_wall().await;
+            clock.for_tokens()
+        }
+    };
+    let (env, written) = (&owner.env, owner.streams.written());
+    env.spawn(windlass_cuts::keep_cutting(env.clone(), owner.log.clone(), written, now));
+    env.spawn(janitor::run(owner.clone()));
+}
+
+impl<'a> Files<'a> {
+    pub(crate) fn past(self) -> Past<'a> {
+        Past { bucket: self.bucket, cluster: self.cluster }
+    }
+}
+
+impl Owner {
+    pub fn past(&self) -> Past<'_> {
+        self.files().past()
+    }
+
+    /// For a part that no tenure lists.
+    fn handle(&self, database: DatabaseId, part: Part) -> Arc<StoredSegment> {
+        StoredSegment::new(self.cache.clone(), database, part).into()
+    }
+}

@@ -1,0 +1,192 @@
+//! Restoring a database to a past time, and taking a deletion back, on the node that is asked to.
+//!
+//! Both list the parts of a past state and commit a graft. From then on the coordinator sees it through, should this node fail.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use windlass_base::{DatabaseId, Sequence};
+use windlass_catalog::records::CUTS;
+use windlass_catalog::{
+    Catalog, Cut, Database, Graft, GraftKind, Original, PastChange, Refusal, RowDelete, Scope, TableSchema,
+};
+use windlass_cuts::PastError;
+use windlass_cuts::keys::{self, Kept};
+use windlass_log::CommitError;
+
+use super::lists::List;
+use super::state::State;
+use crate::owner::Owner;
+use crate::{Error, Shards};
+
+/// An unfinished restore is destroyed after this long, and an unfinished undelete no longer holds the past back.
+const PATIENCE: Duration = Duration::from_secs(3600);
+/// The asking node stops waiting once the shards have failed it for this long.
+const FAILING_FOR: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// Why nothing was restored or taken back.
+#[derive(Debug, thiserror::Error)]
+pub enum Unrestored {
+    /// With the earliest time that is kept.
+    #[error("the past does not reach back so far")]
+    TooEarly(i64),
+    #[error("{0}")]
+    NotFound(String),
+    #[error(transparent)]
+    Failed(Error),
+}
+
+impl<E: Into<Error>> From<E> for Unrestored {
+    fn from(error: E) -> Self {
+        Self::Failed(error.into())
+    }
+}
+
+/// A copy that lacks only its graft.
+pub struct Prepared {
+    pub database: DatabaseId,
+    pub graft: Graft,
+    pub cut: Cut,
+    pub original: Original,
+}
+
+impl Shards {
+    /// Makes a dropped database `name` with the schema that `source`, or its `table`, had at the wall time `time`.
+    pub async fn prepare_restore(
+        &self,
+        source: &str,
+        table: Option<&str>,
+        time: i64,
+        name: &str,
+    ) -> Result<Prepared, Unrestored> {
+        let owner = &*self.0;
+        let cut = cut_for(owner, time).await?;
+        let (then, _) = owner.past().catalog_at(cut.sequence, None).await?;
+        let missing =
+            |what: &str, name| Unrestored::NotFound(format!("there was no {what} {name} at that time"));
+        let database = then.database_meant(source).ok_or_else(|| missing("database", source))?.clone();
+        let (_, mut tables) = owner.past().catalog_at(cut.sequence, Some(database.id)).await?;
+        tables.retain(|it| table.is_none_or(|table| *it.name == *table));
+        let only = table
+            .map(|table| tables.first().map(|it| it.id).ok_or_else(|| missing("table", table)))
+            .transpose()?;
+        let now = owner.log.current();
+        tables.retain(|it| !now.is_table_dropped(database.id, it.id));
+        if now.is_destroyed(only.map_or(Scope::Database(database.id), |it| Scope::Table(database.id, it))) {
+            return Err(destroyed(table.unwrap_or(source)));
+        }
+        let state = State { owner, catalog: &then, database: database.id, table: only, below: cut.sequence };
+        let list = List { tables: tables.iter().map(|it| it.id).collect(), ..List::of(state.parts().await?) };
+        let graft = seed(&state, list, GraftKind::Restore).await?;
+        let original = Original { database, tables, sequence: cut.sequence, as_of: time };
+        let database = copy_schema(owner, &original, &graft, name).await?;
+        Ok(Prepared { database, graft, cut, original })
+    }
+
+    /// The graft that takes a table's last deletion back. It may have been committed already.
+    pub async fn prepare_undelete(&self, table: &TableSchema) -> Result<Graft, Unrestored> {
+        let (owner, database) = (&*self.0, table.database);
+        let catalog = keeping(owner).await?;
+        if let Some(graft) = catalog.database(database).and_then(|it| it.undeleting(table.id)) {
+            return Ok(graft);
+        }
+        let none = || {
+            Unrestored::NotFound(format!("table {} has no deletion that can still be taken back", table.name))
+        };
+        let last =
+            table.undoable_deletes().last().filter(|it| catalog.keeps(it.sequence)).ok_or_else(none)?;
+        let expired = owner.past().cut_at(&catalog, earliest(owner)).await?;
+        if expired.is_some_and(|cut| cut.sequence > last.sequence) {
+            return Err(none());
+        }
+        let of_entry = table.undoable_deletes().filter(|it| it.sequence == last.sequence);
+        let (deletes, mut others): (Vec<RowDelete>, Vec<_>) = of_entry.partition(|it| it.nonce == last.nonce);
+        let (then, _) = owner.past().catalog_at(Sequence(last.sequence.0 - 1), None).await?;
+        others.extend(then.database(database).into_iter().flat_map(|it| it.rules(table.id).deletes.clone()));
+        let state = State { owner, catalog: &then, database, table: Some(table.id), below: last.sequence };
+        let list = List { deletes: others, ..List::of(state.parts().await?) };
+        Ok(seed(&state, list, GraftKind::Undelete { table: table.id, deletes }).await?)
+    }
+
+    /// Has a database's shards carry out its grafts, and ends those. After an error the coordinator goes on trying.
+    pub async fn finish_grafts(&self, database: DatabaseId) -> Result<Arc<Catalog>, String> {
+        let (owner, mut failing_since) = (&*self.0, None);
+        let attempt = || async {
+            let query = owner.reader.begin().await.map_err(|error| error.to_string())?;
+            query.purge(database).await.map_err(|error| error.to_string())?;
+            let end = PastChange::EndGrafts { database, through: query.catalog().sequence() };
+            owner.log.commit(end).await.map_err(|error| error.to_string())
+        };
+        loop {
+            match attempt().await {
+                Err(_)
+                    if failing_since.get_or_insert_with(Instant::now).elapsed() < FAILING_FOR
+                        && owner.log.current().database(database).is_some() =>
+                {
+                    sleep(owner.env.jitter(RETRY_PAUSE)).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+fn destroyed(name: &str) -> Unrestored {
+    Unrestored::NotFound(format!("{name} has been dropped for good since then"))
+}
+
+async fn keeping(owner: &Owner) -> Result<Arc<Catalog>, Error> {
+    let has_begun = owner.bucket.get(keys::BEGUN).await?.is_some();
+    let catalog = owner.log.fresh().await?;
+    catalog.require("the past", CUTS.level()).map_err(|gate| CommitError::Refused(Refusal::Gated(gate)))?;
+    Ok(has_begun.then_some(catalog).ok_or(PastError::Gone)?)
+}
+
+/// The start of the undo window.
+fn earliest(owner: &Owner) -> i64 {
+    owner
+        .clock
+        .for_tokens()
+        .saturating_sub(owner.config.undo_window.as_nanos().try_into().unwrap_or(i64::MAX))
+}
+
+async fn cut_for(owner: &Owner, time: i64) -> Result<Cut, Unrestored> {
+    let catalog = keeping(owner).await?;
+    let first =
+        catalog.horizon().map_or(owner.clock.for_tokens(), |horizon| horizon.time.max(earliest(owner)));
+    owner.past().cut_at(&catalog, time).await?.filter(|_| time >= first).ok_or(Unrestored::TooEarly(first))
+}
+
+async fn seed(state: &State<'_>, list: List, kind: GraftKind) -> Result<Graft, PastError> {
+    let State { owner, database: source, below, .. } = *state;
+    let (id, until) =
+        (owner.env.random(), owner.clock.for_tokens().saturating_add(PATIENCE.as_nanos() as i64));
+    owner.bucket.put(&Kept::Parts { until: below, id }.key(source), list.encode(owner.cluster)).await?;
+    Ok(Graft { id, source, below, since: Sequence(0), until, kind })
+}
+
+async fn copy_schema(
+    owner: &Owner,
+    original: &Original,
+    graft: &Graft,
+    name: &str,
+) -> Result<DatabaseId, Unrestored> {
+    let Graft { id: nonce, source, until, .. } = *graft;
+    let tables = original.tables.iter().map(|it| it.name.to_string()).collect();
+    let catalog =
+        owner.log.commit(PastChange::BeginCopy { source, name: name.into(), nonce, until, tables }).await?;
+    let own = |it: &Arc<Database>| Some((it.clone(), it.borrower().filter(|it| it.nonce == nonce)?));
+    let (copy, borrower) = catalog.databases().find_map(own).ok_or_else(|| destroyed(name))?;
+    let source = catalog.database(source).ok_or_else(|| destroyed(&original.database.name))?;
+    let intents = original.fill(source, &copy, borrower.first_table, owner.clock.for_tokens());
+    owner
+        .log
+        .commit_all(intents)
+        .await?
+        .into_iter()
+        .collect::<Result<(), _>>()
+        .map_err(CommitError::Refused)?;
+    Ok(copy.id)
+}

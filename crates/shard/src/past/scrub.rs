@@ -1,0 +1,193 @@
+//! Taking what was destroyed at once out of the past, which stays whole otherwise. No answer depends on this: whoever
+//! reads the past applies the same erasures.
+//!
+//! A reel is written again under its key. A segment gets *stand-ins* with its stamp, and the janitor then deletes it.
+//! Only segments that their database has let go of are scrubbed. An owner rewrites the others, which so come here later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use windlass_base::{DatabaseId, HashSet, Sequence};
+use windlass_catalog::{Catalog, Database, Places, Region};
+use windlass_cuts::keys::{self, Kept};
+use windlass_cuts::{Erased, PastError, ReelId};
+use windlass_manifest::Part;
+use windlass_segment::{Engine, Erase, Keep, SegmentError};
+
+use super::lists::{self, List, StandIns};
+use super::loans;
+use crate::erase::{delete, erasures};
+use crate::owner::Owner;
+use crate::{Error, compact, volume};
+
+/// How far one database's past has been scrubbed for its last erasure. A new coordinator begins again.
+pub(super) struct Scrub {
+    pub erasure: Sequence,
+    /// When it began, or last found anything.
+    pub busy_at: Instant,
+    /// The keys of the reels and lists that it has read, and of the segments that those name.
+    seen: HashSet<String>,
+    /// The parts that it has judged, and those that their database may still list.
+    judged: HashSet<u128>,
+    waiting: BTreeMap<u128, Part>,
+    /// Marked segments that no list names. A listing is no snapshot, so they are garbage only if that is so twice.
+    unnamed: BTreeSet<String>,
+    pub garbage: BTreeSet<String>,
+}
+
+impl Scrub {
+    pub fn new(erasure: Sequence) -> Self {
+        let (seen, judged, waiting, unnamed, garbage) = Default::default();
+        Self { erasure, busy_at: Instant::now(), seen, judged, waiting, unnamed, garbage }
+    }
+
+    /// Scrubs what has joined the past since the last call.
+    pub async fn go_on(
+        &mut self,
+        owner: &Owner,
+        catalog: &Arc<Catalog>,
+        database: &Database,
+    ) -> Result<(), Error> {
+        let (id, mut marked) = (database.id, BTreeSet::new());
+        for listed in owner.bucket.segments().list(&keys::of_database(id)).await? {
+            let Some((_, kept)) = Kept::parse(&listed.key).filter(|_| !self.seen.contains(&listed.key))
+            else {
+                continue;
+            };
+            match kept {
+                Kept::Marker { .. } => {
+                    marked.extend(keys::marked_segment(&listed.key));
+                    continue;
+                }
+                Kept::Reel(reel) if reel.stamp < self.erasure => self.reel(owner, catalog, id, reel).await?,
+                Kept::Reel(_) => {}
+                Kept::Version { .. } | Kept::Parts { .. } | Kept::Instead { .. } => {
+                    self.judged.extend(StandIns::among([kept.clone()].into_iter()).0.into_keys());
+                    self.note(id, List::parts(owner, id, &kept).await?);
+                }
+            }
+            self.seen.insert(listed.key);
+        }
+        let borrowed = loans::listed(owner, catalog, database).await?;
+        let is_let_go = |part: &Part| match part.loans.is_empty() {
+            true => marked.contains(&part.file().key(id)),
+            false => !borrowed.contains(&part.file().key(id)),
+        };
+        let mut due = Vec::new();
+        loop {
+            if due.is_empty() {
+                due.extend(self.waiting.iter().filter(|it| is_let_go(it.1)).map(|it| (*it.0, it.1.clone())));
+            }
+            let Some((name, part)) = due.pop() else { break };
+            if !self.judged.contains(&name) {
+                match self.part(owner, catalog, id, name, part).await {
+                    Err(Error::Segment(
+                        SegmentError::Gone | SegmentError::Damaged(_) | SegmentError::Refused(_),
+                    )) => {}
+                    scrubbed => scrubbed?,
+                }
+            }
+            self.waiting.remove(&name);
+            self.judged.insert(name);
+        }
+        marked.retain(|key| !self.seen.contains(key));
+        self.garbage = &marked & &self.unnamed;
+        self.unnamed = marked;
+        Ok(())
+    }
+
+    fn note(&mut self, database: DatabaseId, parts: Vec<Part>) {
+        for part in parts {
+            self.seen.insert(part.file().key(database));
+            let name = StandIns::name(database, &part);
+            if part.summary.stamp < self.erasure && !self.judged.contains(&name) {
+                self.waiting.insert(name, Part { visible: Region::ALL, ..part });
+            }
+        }
+    }
+
+    async fn reel(
+        &mut self,
+        owner: &Owner,
+        catalog: &Arc<Catalog>,
+        database: DatabaseId,
+        id: ReelId,
+    ) -> Result<(), Error> {
+        let mut reel = match owner.past().reel(database, id).await {
+            Ok(Some(reel)) => reel,
+            Ok(None) | Err(PastError::Lost { .. }) => return Ok(()),
+            Err(error) => return Err(error.into()),
+        };
+        let (catalog, key, now) = (catalog.clone(), reel.key(), expiring_at(owner, catalog, database));
+        let scrub = move || {
+            let (erased, mut has_changed) = (Erased::new(&catalog, database).and_expired(now), false);
+            reel.pieces.retain_mut(|piece| {
+                let Some(left) = erased.remove_from(piece.stamp, &piece.rows) else { return true };
+                (piece.rows, has_changed) = (left, true);
+                !piece.rows.is_empty()
+            });
+            has_changed.then(|| reel.encode(catalog.cluster()))
+        };
+        if let Some(object) = owner.env.compute(scrub).await {
+            owner.bucket.segments().put(&key, object).await?;
+            self.busy_at = Instant::now();
+        }
+        Ok(())
+    }
+
+    async fn part(
+        &mut self,
+        owner: &Owner,
+        catalog: &Arc<Catalog>,
+        database: DatabaseId,
+        name: u128,
+        part: Part,
+    ) -> Result<(), Error> {
+        let (engine, keep) = scrubber(owner, catalog, database, part.summary.stamp);
+        let segment = owner.handle(database, part);
+        if segment.part.volume.is_some() {
+            self.note(database, volume::contents(owner.cluster, &segment, &Region::ALL).await?);
+            return Ok(());
+        }
+        let waste = engine.waste(&segment.for_engine(), &keep).await?;
+        if waste.masked || waste.expired_bytes > 0 {
+            let _turn = owner.turns.compactions.wait().await;
+            let (mut rewrite, mut instead) = (engine.compact(vec![segment.for_engine()], keep), Vec::new());
+            while let Some(built) = rewrite.next().await? {
+                instead.push(lists::store(owner, database, built, segment.part.rank).await?);
+            }
+            instead.sort_by_key(|part| part.summary.id);
+            // They keep its stamp, so nothing else would tell that they are clean.
+            self.judged.extend(instead.iter().map(|part| StandIns::name(database, part)));
+            let kept = Kept::Instead { name, until: owner.log.fresh().await?.sequence() };
+            owner.bucket.put(&kept.key(database), List::of(instead).encode(owner.cluster)).await?;
+            self.busy_at = Instant::now();
+        }
+        owner.cache.remove(&segment.key).await;
+        Ok(())
+    }
+}
+
+/// Rows leave the past for their age only if a retention has been shortened for good.
+fn expiring_at(owner: &Owner, catalog: &Catalog, database: DatabaseId) -> i64 {
+    let shortened = catalog.database(database).and_then(|it| it.last_final_shortening());
+    if shortened.is_some_and(|entry| catalog.keeps(entry)) { owner.clock.for_destroying() } else { i64::MIN }
+}
+
+/// An engine that applies only what is final, and whose segments get `stamp`.
+fn scrubber(owner: &Owner, catalog: &Arc<Catalog>, database: DatabaseId, stamp: Sequence) -> (Engine, Keep) {
+    let now = expiring_at(owner, catalog, database);
+    let (stored, known) = (erasures(catalog, database, now).of_table, catalog.clone());
+    let finals = Vec::from_iter(catalog.database(database).into_iter().flat_map(|it| it.finals()));
+    let of_table = move |table| {
+        let mut erasures = stored(table);
+        erasures.keep_from = erasures.keep_from.min(now);
+        erasures.deletes =
+            finals.iter().filter(|it| it.table == table).map(|it| delete(&it.delete)).collect();
+        erasures
+    };
+    let engine = owner.engine.erasing(Erase { sequence: stamp, of_table: Arc::new(of_table) });
+    let keep = move |table| (!known.is_table_dropped(database, table)).then_some(Places::ALL);
+    (engine.writing(compact::format(catalog)), Arc::new(keep))
+}
