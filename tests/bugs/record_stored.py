@@ -16,11 +16,12 @@ import subprocess
 import sys
 import tarfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
 
+import store_losses
 from cluster import Cluster, up, wait_for
 from network import call, read, save
 from rigs import rig_of
@@ -297,6 +298,39 @@ def empty_store() -> None:
         pack(processes.folder, *(process.dir.name for process in processes.all))
 
 
+def marked_table() -> None:
+    """Two joined files, each with a byte-order mark, made a second table with the mark in its name."""
+    with founded_by("0.5.0") as cluster:
+        for db, second in ("joined", "\ufeffmeter"), ("plain", "other"):
+            need(cluster.write(db, f"\ufeffmeter v=1 1000\n{second} v=2 1000\n") == 204, "the write")
+        backup.stop(cluster)
+        kill_and_pack(cluster)
+
+
+def rollup_named_like_policy() -> None:
+    with founded_by("0.5.0") as cluster:
+        for db, name in ("plant", "hourly"), ("plain", "hours"):
+            for policy in "", "/week", "/hourly":
+                save(cluster, cluster.nodes[0], db + policy, "turbine kw=1")
+            rollup = {"db": f"{db}/week", "name": name, "every": "1h"}
+            need(call(cluster, cluster.nodes[0], "POST", "/api/v3/configure/rollup", rollup)[0] == 200, "the rollup")
+        backup.must(cluster, "backup", cluster.folder / "backup")
+        backup.stop(cluster)
+        kill_and_pack(cluster, "backup")
+
+
+def store_after(story: Callable[..., dict[str, Any]]) -> None:
+    """Every disk that a story of store_losses.py leaves, and its notes."""
+    with store_losses.store() as processes:
+        notes = story(processes, binary)
+        for process in processes.all:
+            process.stop()
+        disks = sorted(filter(Path.is_dir, processes.folder.iterdir()))
+        for disk in disks:
+            (disk / "reserve").unlink(missing_ok=True)
+        pack(processes.folder, *(disk.name for disk in disks), **notes)
+
+
 RECIPES = {
     "held-at-32": partial(held, "0.3.0"),
     "held-at-55": partial(held, "0.4.0"),
@@ -305,6 +339,12 @@ RECIPES = {
     "0.3.0-tenants": tenants,
     "0.3.0-backed-up": backed_up,
     "0.3.0-empty-store": empty_store,
+    "0.5.0-marked-table": marked_table,
+    "0.5.0-rollup-named-like-policy": rollup_named_like_policy,
+    "0.5.0-store-gave-up-a-disk": partial(store_after, store_losses.gave_up_a_disk),
+    "0.5.0-store-forgot-directories": partial(store_after, store_losses.forgot_directories),
+    "0.5.0-store-forgot-its-growth": partial(store_after, store_losses.forgot_its_growth),
+    "0.5.0-store-went-back": partial(store_after, store_losses.went_back),
     "0.6.0-merged": partial(split_and_merged, False),
     "0.6.0-restarted-and-merged": partial(split_and_merged, True),
     "32-long-log": long_log,

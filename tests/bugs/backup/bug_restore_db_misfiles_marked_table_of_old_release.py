@@ -14,22 +14,16 @@ Cause: src/backup/lines.rs, `START`, guards only against a mark at the start of 
 Siblings: The `lp` format of queries.
 """
 
-import os
-from pathlib import Path
-
-from cluster import http, product, up
 from finding import CONTROL, conclude
 from rig import ask, command, folder, must, need
+from stored import starts, stored
 
-SECOND_TABLE = "other" if CONTROL else "\ufeffmeter"
+DB, SECOND_TABLE = ("plain", "other") if CONTROL else ("joined", "\ufeffmeter")
 
-with folder() as place, up("--nodes", "1", "--store-nodes", "1", "--", "--grace", "0s", binary=Path(os.environ["WINDLASS_0_5_BINARY"])) as cluster:
-    body = f"\ufeffmeter v=1 1000\n{SECOND_TABLE} v=2 1000\n".encode()
-    need(http(f"{cluster.nodes[0].url}/api/v3/write_lp?db=joined&precision=ns", cluster.token, body, 60)[0] == 204, "the write")
-    cluster.binary = product()
-    cluster.nodes[0].restart(product())
+with folder() as place, stored("0.5.0-marked-table") as (cluster, _):
+    need(starts(cluster.nodes[0]), "the node starts")
     must(cluster, "backup", place)
-    status = command(cluster, "restore", place, "--db", "joined", "--as", "copy").returncode
-    original, copy = ([ask(cluster, db, f'SELECT v FROM "{table}"', 60) for table in ("meter", SECOND_TABLE)] for db in ("joined", "copy"))
+    status = command(cluster, "restore", place, "--db", DB, "--as", "copy").returncode
+    original, copy = ([ask(cluster, db, f'SELECT v FROM "{table}"', 60) for table in ("meter", SECOND_TABLE)] for db in (DB, "copy"))
     need(original == [[{"v": 1}], [{"v": 2}]], "the two tables")
 conclude(copy != original and (status == 0 or copy[0] == [{"v": 2}]), f"the restore exited with {status}, and the copy has {copy} for {original}")

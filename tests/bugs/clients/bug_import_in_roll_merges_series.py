@@ -4,7 +4,7 @@ Kind: loss
 Promise: C14, B7, P1
 Takes: plain use
 Shows: always
-Trigger: loads a file for `influx -import`, with two paths that differ by a backslash, beside a node of 0.5.0. The control's token may also read.
+Trigger: loads a file for `influx -import`, with two paths that differ by a backslash, beside a node of 0.6.0. The control's token may also read.
 Expected: both readings, as that token gets once all nodes are new, and as the control's gets throughout.
 Got: one reading overwrites the other, with exit 0.
 Cause: src/client/write/send.rs:42 leaves the escapes to `/write`, where a token that may not read is sent. But
@@ -23,7 +23,7 @@ FILE = r"""# DML
 disk,path=\\nas\logs free=1 1740787200000000000
 disk,path=\nas\logs free=2 1740787200000000000
 """
-with up("--nodes", "2", "--store-nodes", "1", binary=Path(os.environ["WINDLASS_0_5_BINARY"])) as cluster:
+with up("--nodes", "2", "--store-nodes", "1", binary=Path(os.environ["WINDLASS_0_6_BINARY"])) as cluster:
     assert cluster.write("d", "other v=1") == 204
     made = cluster.command("token", "create", "agent", "--write", "d", *(["--read", "d"] if CONTROL else []))
     assert made.returncode == 0, made

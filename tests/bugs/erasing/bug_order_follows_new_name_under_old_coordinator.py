@@ -4,7 +4,7 @@ Kind: loss
 Promise: P1
 Takes: ordinary fault, while releases are mixed
 Shows: always
-Trigger: a node of 0.5.0 coordinates. The new node that is given the order is paused as its announcement is put, until that has been called off. Through another
+Trigger: a node of 0.6.0 coordinates. The new node that is given the order is paused as its announcement is put, until that has been called off. Through another
     node, the table is dropped and brought back under another name, and a row is written to that name. The control gives the order after those.
 Expected: that row stays, since no order had its name.
 Got: the order announces itself again and succeeds, and the row is gone for good.
@@ -22,7 +22,7 @@ from proxy import minio
 from rig import Rig, need
 from stall import stalled
 
-API, LAST, lost = "/api/v3/configure/", Path(os.environ["WINDLASS_0_5_BINARY"]), []
+API, LAST, lost = "/api/v3/configure/", Path(os.environ["WINDLASS_0_6_BINARY"]), []
 # For each database, a word of the order's deed, and the order.
 CASES = {
     "deleted": (b"delete rows", lambda it: it.call("POST", "/query", {"db": "deleted", "q": "DELETE FROM t WHERE host = 'a'"})),

@@ -18,7 +18,7 @@ from cluster import product, up, wait_for
 from finding import CONTROL, conclude
 from rig import Rig
 
-LAST, DROP, ROUNDS = Path(os.environ["WINDLASS_0_5_BINARY"]), "DROP SERIES FROM t", 100
+LAST, DROP, ROUNDS = Path(os.environ["WINDLASS_0_6_BINARY"]), "DROP SERIES FROM t", 100
 
 with up("--nodes", "2", "--store-nodes", "1", "--", "--grace", "0s", binary=LAST) as cluster, ThreadPoolExecutor(1 if CONTROL else 2) as pool:
     it, (new, old) = Rig(cluster), cluster.nodes

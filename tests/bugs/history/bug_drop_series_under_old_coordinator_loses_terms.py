@@ -4,7 +4,7 @@ Kind: loss
 Promise: E6, Q23, influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
 Takes: plain use, while releases are mixed
 Shows: always. A cluster of 0.5.0 alone does the same
-Trigger: a node of 0.5.0 coordinates. In a database of 9 days, a table is kept for 90 days and named by a rollup. A new node is sent `DROP SERIES`, and
+Trigger: a node of 0.6.0 coordinates. In a database of 9 days, a table is kept for 90 days and named by a rollup. A new node is sent `DROP SERIES`, and
     the table is written again. In the control both nodes are new.
 Expected: the table keeps its terms, or the statement is refused.
 Got: it succeeds. The table now keeps rows for 9 days, and the rollup does not cover it.
@@ -24,7 +24,7 @@ CONFIGURE, TABLE = "/api/v3/configure/", {"db": "plant", "table": "t"}
 rig = Rig(2, "--grace", "0s", stores=1)
 first, new = rig.nodes
 if not CONTROL:
-    first.argv[0] = os.environ["WINDLASS_0_5_BINARY"]
+    first.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
 
 with rig:
     assert new.call("POST", CONFIGURE + "database", {"db": "plant", "retention_period": "9d"})[0] == 200

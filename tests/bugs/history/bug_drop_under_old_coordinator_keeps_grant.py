@@ -1,11 +1,11 @@
-"""During a roll from 0.5.0, a drop through a new node leaves a token its grant on a policy that was not in use, and the token reads the next tenant's rows.
+"""During a roll from 0.6.0, a drop through a new node leaves a token its grant on a policy that was not in use, and the token reads the next tenant's rows.
 
 Kind: leak
 Promise: tokens.md (a drop takes the name of each policy "whether it was used or not" out of every token), CHANGELOG.md ("During a roll, a drop or
     undrop means what it does in the release of the node that takes it")
 Takes: plain use
 Shows: always
-Trigger: the coordinator runs 0.5.0, which WINDLASS_0_5_BINARY names. A token may read `plant` and `plant/week`, which does not exist. A new node
+Trigger: the coordinator runs 0.6.0. A token may read `plant` and `plant/week`, which does not exist. A new node
     drops `plant`, and the next tenant writes to `plant/week`. In the control both nodes run the new release.
 Expected: 403, or a refusal of the drop, as at the level of 0.3.0.
 Got: the drop succeeds, with the token under `tokens_kept`, and the token reads the next tenant's row.
@@ -25,7 +25,7 @@ CONFIGURE = "/api/v3/configure/"
 rig = Rig(2, stores=1)
 old, new = rig.nodes
 if not CONTROL:
-    old.argv[0] = os.environ["WINDLASS_0_5_BINARY"]
+    old.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
 with rig:
     new.save("plant", "t v=1i")
     assert rig.coordinator() is old

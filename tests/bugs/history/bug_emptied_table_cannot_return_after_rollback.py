@@ -4,7 +4,7 @@ Kind: wrong
 Promise: E4, U1, influxql.md ("`DROP SERIES` without `WHERE` can be undone like `DROP MEASUREMENT`")
 Takes: plain use, while releases are mixed
 Shows: always. A cluster of 0.5.0 or 0.6.0 alone holds
-Trigger: a table with a retention of its own is emptied with `DROP SERIES` under a new coordinator. That node restarts, and one of 0.5.0 takes over. The
+Trigger: a table with a retention of its own is emptied with `DROP SERIES` under a new coordinator. That node restarts, and one of 0.6.0 takes over. The
     table is undropped through a new node. In the control it has no retention of its own.
 Expected: 200, and the row is back.
 Got: 409, "another table 't' already exists". Freeing the name with `table drop --now` then destroys the row.
@@ -23,7 +23,7 @@ CONFIGURE, TABLE = "/api/v3/configure/", {"db": "plant", "table": "t"}
 
 rig = Rig(2, "--grace", "0s", stores=1)
 old, new = rig.nodes
-old.argv[0] = os.environ["WINDLASS_0_5_BINARY"]
+old.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
 
 
 def hand_over(node: Process) -> None:

@@ -4,7 +4,7 @@ Kind: loss
 Promise: E1, E6, influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
 Takes: two requests at once, while releases are mixed
 Shows: always, within a few rounds
-Trigger: a node of 0.5.0 coordinates. In a database of 9 days, a new node is sent `DROP SERIES` and a period of 90 days for the same table at once.
+Trigger: a node of 0.6.0 coordinates. In a database of 9 days, a new node is sent `DROP SERIES` and a period of 90 days for the same table at once.
     The table is then written again. In the control both nodes are new.
 Expected: the table has the period, or that was refused.
 Got: both succeed, and the table keeps rows for 9 days.
@@ -27,7 +27,7 @@ CONFIGURE, ROUNDS = "/api/v3/configure/", 200
 rig = Rig(2, "--grace", "0s", stores=1)
 first, new = rig.nodes
 if not CONTROL:
-    first.argv[0] = os.environ["WINDLASS_0_5_BINARY"]
+    first.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
 
 
 def send(method: str, path: str, body: Any = None) -> int:

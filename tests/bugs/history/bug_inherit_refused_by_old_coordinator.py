@@ -1,10 +1,10 @@
-"""During a roll from 0.5.0, `table retain ... inherit` gets 400 "try again" every time while its database's shorter period can be undone.
+"""During a roll from 0.6.0, `table retain ... inherit` gets 400 "try again" every time while its database's shorter period can be undone.
 
 Kind: other
 Promise: P7, B7, E6
 Takes: plain use
 Shows: always; a cluster of either release alone takes it
-Trigger: the coordinator runs 0.5.0, which WINDLASS_0_5_BINARY names. A table keeps its rows for ever, and its database has just been set to 7 days.
+Trigger: the coordinator runs 0.6.0. A table keeps its rows for ever, and its database has just been set to 7 days.
     A new node is asked to make the table inherit. In the control both nodes run the new release.
 Expected: 200.
 Got: 400, "the retention has just been changed; try again", for up to 24 hours.
@@ -23,7 +23,7 @@ CONFIGURE = "/api/v3/configure/"
 rig = Rig(2, stores=1)
 old, new = rig.nodes
 if not CONTROL:
-    old.argv[0] = os.environ["WINDLASS_0_5_BINARY"]
+    old.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
 with rig:
     new.save("plant", "t v=1i")
     assert rig.coordinator() is old

@@ -4,7 +4,7 @@ Kind: wrong
 Promise: influxql.md (a database is dropped "with every `db/…`, in one commit")
 Takes: two requests at once, while releases are mixed
 Shows: always, within a few rounds
-Trigger: a node of 0.5.0 coordinates. A new node is sent `CREATE RETENTION POLICY` and `DROP DATABASE` at once. In the control both nodes are new.
+Trigger: a node of 0.6.0 coordinates. A new node is sent `CREATE RETENTION POLICY` and `DROP DATABASE` at once. In the control both nodes are new.
 Expected: no policy is left, as in either order.
 Got: the policy is there, empty, and the next database of that name has it.
 Cause: crates/influxql/src/manage.rs, `apply`, and crates/catalog/src/family.rs, `drop_family`. Such a coordinator passes over `Hint::ResolvedAt`, and drops
@@ -25,7 +25,7 @@ ROUNDS = 100
 rig = Rig(2, "--grace", "0s", stores=1)
 first, new = rig.nodes
 if not CONTROL:
-    first.argv[0] = os.environ["WINDLASS_0_5_BINARY"]
+    first.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
 
 
 def send(statement: str) -> tuple[int, str]:

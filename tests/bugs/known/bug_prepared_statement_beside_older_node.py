@@ -4,7 +4,7 @@ Kind: wrong
 Promise: C2, C3
 Takes: an upgrade
 Shows: always
-Trigger: one of two nodes runs 0.5.0. Values are bound on one node and the run reaches the other, and then the reverse. In the control both
+Trigger: one of two nodes runs 0.6.0. Values are bound on one node and the run reaches the other, and then the reverse. In the control both
     nodes are new.
 Expected: the later values, or an error.
 Got: the earlier values, whichever node is asked.
@@ -20,7 +20,7 @@ from network import save
 from prepared import Spread
 from rig import need
 
-with up("--nodes", "2", "--store-nodes", "1", binary=product() if CONTROL else Path(os.environ["WINDLASS_0_5_BINARY"])) as cluster:
+with up("--nodes", "2", "--store-nodes", "1", binary=product() if CONTROL else Path(os.environ["WINDLASS_0_6_BINARY"])) as cluster:
     old, new = cluster.nodes
     save(cluster, old, "plant", "t v=1")
     if not CONTROL:

@@ -14,42 +14,16 @@ Cause: crates/store/src/peer/returning.rs, `hear`, takes an equal era to mean th
 Siblings: See bug_disk_returns_after_a_loss_at_level_one.py.
 """
 
-import os
 import signal
 
 from finding import CONTROL, conclude
-from rig import binary, need, soon, start_all, store, tally, unreadable, until_ready
+from rig import need, soon, start_all, store, tally, unreadable
+from stored import unpack
 
-new = binary()
 with store() as processes:
-    os.environ["WINDLASS_BINARY"] = os.environ["WINDLASS_0_5_BINARY"]
+    unpack("0.5.0-store-gave-up-a-disk", processes.folder)
     start_all(ring := processes.add("---"))
-    first, second, third = ring
-
-    def restart_each() -> None:
-        for process in ring:
-            process.stop(signal.SIGTERM)
-            process.start()
-            until_ready(ring)
-
-    first.save("catalog/deleted", b"body")
-    third.stop(signal.SIGTERM)
-    third.copy_disk(snapshot := processes.folder / "snapshot")
-    start_all([third])
-    goal = first.gauges("term")[0] + 8
-    need(soon(lambda: restart_each() or first.gauges("term")[0] >= goal, 120), "the term does not rise")
-    for process in ring:
-        process.stop()
-    disk = first.dir.rename(processes.folder / "volume")
-    second.wipe()
-    third.wipe()
-    snapshot.rename(third.dir)
-    for process in ring:
-        process.start(*["--accept-loss"] * (process is not third))
-    until_ready(ring)
-    os.environ["WINDLASS_BINARY"] = new
-    restart_each()
-
+    (first, second, _), disk = ring, processes.folder / "volume"
     objects = {f"catalog/new-{n}": b"new body %03d" % n for n in range(40)}
     for key, body in objects.items():
         first.save(key, body)

@@ -4,9 +4,9 @@ Kind: wrong
 Promise: U1, U11, U16
 Takes: an ordinary fault
 Shows: always
-Trigger: A held cluster of `up` with three store processes is rolled from 0.5.0 to this release, and then back with `--binary`. One store process
+Trigger: A held cluster of `up` with three store processes is rolled from 0.6.0 to this release, and then back with `--binary`. One store process
     is killed once the first node has gone back. The control kills none.
-Expected: "A roll to an earlier version is not judged." The nodes stay on 0.5.0, whether the command starts that process or stops and names it.
+Expected: "A roll to an earlier version is not judged." The nodes stay on 0.6.0, whether the command starts that process or stops and names it.
 Got: "the verdict is bad", all nodes are restarted into the release that the operator was leaving, and the command ends with "Every node runs the
     earlier release again".
 Cause: src/upgrade/local.rs, `restart_stores`, fails if another store process is down, though it was not touched. roll.rs, `finish`, makes that a
@@ -21,7 +21,7 @@ import signal
 from finding import CONTROL, conclude
 from rig import NEW, last_line, need, up, version_of
 
-LAST = os.environ["WINDLASS_0_5_BINARY"]
+LAST = os.environ["WINDLASS_0_6_BINARY"]
 
 with up(LAST, stores=3) as rig:
     need(rig.run("upgrade", "hold", binary=LAST).returncode == 0, "a hold")

@@ -4,7 +4,7 @@ Kind: outage
 Promise: W9, P5, B7
 Takes: plain use
 Shows: always
-Trigger: The coordinator runs 0.5.0 and another node the new release, which gets the statement. In the control it names one measurement.
+Trigger: The coordinator runs 0.6.0 and another node the new release, which gets the statement. In the control it names one measurement.
 Expected: The rows are erased, and the coordinator goes on answering.
 Got: It does not answer `/health` for many seconds.
 Cause: crates/influxql/src/erase/mod.rs sends all the tables in one intent, whose draft an older coordinator begins again for each of them.
@@ -14,14 +14,14 @@ import threading
 import time
 
 from finding import CONTROL, conclude
-from rig import NEW, OLDER, need, up, within
+from rig import NEW, OLD, need, up, within
 
 LONGEST_SILENCE = 3
 
-with up(OLDER, nodes=2) as rig:
-    need(rig.run("upgrade", "hold", binary=OLDER).returncode == 0, "no hold")
+with up(OLD, nodes=2) as rig:
+    need(rig.run("upgrade", "hold", binary=OLD).returncode == 0, "no hold")
     need(rig.write("node2", "plant", "\n".join(f"t{table},id=a kw=1 1" for table in range(3000))) == 204, "the rows were not saved")
-    rig.restart("node1", OLDER)
+    rig.restart("node1", OLD)
     rig.restart("node2", NEW)
     need(within(20, lambda: rig.view()["coordinator"] == "node1"), "node1 does not coordinate")
     done, waits = threading.Event(), [0.0]

@@ -14,23 +14,18 @@ Cause: crates/catalog/src/draft/rollups.rs and draft/family.rs (`clashes`) apply
     src/backup/one_database.rs stops at a rollup that it cannot create.
 """
 
-import json
-import os
-
 from finding import CONTROL, conclude
-from rig import NEW, need, up
+from network import call
+from rig import need
+from stored import starts, stored
 
-OLD = os.environ["WINDLASS_0_5_BINARY"]
+DB = "plain" if CONTROL else "plant"
 
-with up(OLD, nodes=1) as rig:
-    for db in "plant", "plant/week", "plant/hourly":
-        need(rig.write("node1", db, "turbine kw=1") == 204, "the rows were not saved")
-    rollup = {"db": "plant/week", "name": "hours" if CONTROL else "hourly", "every": "1h"}
-    need(rig.ask("node1", "/api/v3/configure/rollup", "POST", json.dumps(rollup).encode())[0] == 200, "no rollup")
-    need(rig.run("backup", "saved", binary=OLD).returncode == 0, "no backup")
-    rig.restart("node1", NEW)
-    restored = rig.run("restore", "saved", "--db", "plant", "--as", "copy").returncode
-    need(rig.ask("node1", "/api/v3/configure/database?db=plant/week", "DELETE")[0] == 200, "no drop")
-    status, body = rig.ask("node1", "/api/v3/configure/undrop", "POST", b'{"db": "plant/week"}')
+with stored("0.5.0-rollup-named-like-policy") as (cluster, _):
+    (node,) = cluster.nodes
+    need(starts(node), "the node does not start")
+    restored = cluster.command("restore", "backup", "--db", DB, "--as", "copy").returncode
+    need(call(cluster, node, "DELETE", f"/api/v3/configure/database?db={DB}/week")[0] == 200, "no drop")
+    status, body = call(cluster, node, "POST", "/api/v3/configure/undrop", {"db": f"{DB}/week"})
 
-conclude(restored or status != 200, f"the restore exited with {restored}, and the undrop got {status} {body.decode()}")
+conclude(restored or status != 200, f"the restore exited with {restored}, and the undrop got {status} {body}")

@@ -4,7 +4,7 @@ Kind: wrong
 Promise: U9, U11, S8
 Takes: plain use
 Shows: always
-Trigger: A cluster of `up` with four store processes is rolled from 0.5.0 with `--binary`. The fourth finishes retiring as it is started again.
+Trigger: A cluster of `up` with four store processes is rolled from 0.6.0 with `--binary`. The fourth finishes retiring as it is started again.
     In the control it has been retired before the roll.
 Expected: "Retired store processes are passed over", and the roll passes.
 Got: After --timeout "the verdict is bad: store4 was not ready". After as long again "turning back failed", so the nodes go back and the three
@@ -20,7 +20,7 @@ import os
 from finding import CONTROL, conclude
 from rig import NEW, need, up, within
 
-with up(os.environ["WINDLASS_0_5_BINARY"], nodes=1, stores=4) as rig:
+with up(os.environ["WINDLASS_0_6_BINARY"], nodes=1, stores=4) as rig:
     rig.fill()
     # This release, behind a script that holds the fourth store process at its start until it is retired.
     binary, reached, go = rig.folder / "windlass", rig.folder / "reached", rig.folder / "go"

@@ -4,7 +4,7 @@ Kind: outage
 Promise: U1, U16
 Takes: an ordinary fault, within about a second
 Shows: always
-Trigger: A held cluster of `up` with three store processes is rolled from 0.5.0 to this release, and then back with `--binary`. As the first store
+Trigger: A held cluster of `up` with three store processes is rolled from 0.6.0 to this release, and then back with `--binary`. As the first store
     process is started again, the third is killed. In the control it is started again at once.
 Expected: The roll starts the dead process, as it does one that is down when it begins. Or it stops, and names that process.
 Got: The restarted process waits for the dead one, so the store has no majority, and every node answers 503. The roll prints nothing until
@@ -20,7 +20,7 @@ import signal
 from finding import CONTROL, conclude
 from rig import NEW, need, up, within
 
-LAST = os.environ["WINDLASS_0_5_BINARY"]
+LAST = os.environ["WINDLASS_0_6_BINARY"]
 
 with up(LAST, stores=3) as rig:
     need(rig.run("upgrade", "hold", binary=LAST).returncode == 0, "a hold")

@@ -4,7 +4,7 @@ Kind: outage
 Promise: U1, U16
 Takes: an ordinary fault
 Shows: always
-Trigger: A cluster of `up` with one store process is rolled from 0.5.0 with `--binary`. That process is killed once the first node has been
+Trigger: A cluster of `up` with one store process is rolled from 0.6.0 with `--binary`. That process is killed once the first node has been
     restarted. The control kills it before the roll.
 Expected: "One that dies meanwhile is started again."
 Got: Every node answers 503. The roll is silent for twice its --timeout, which is ten minutes by default, and ends with "no node could save the
@@ -19,7 +19,7 @@ import signal
 from finding import CONTROL, conclude
 from rig import NEW, last_line, need, up
 
-with up(os.environ["WINDLASS_0_5_BINARY"], nodes=2) as rig:
+with up(os.environ["WINDLASS_0_6_BINARY"], nodes=2) as rig:
     rig.fill()
     checked = []
 

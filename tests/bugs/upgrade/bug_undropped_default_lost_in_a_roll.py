@@ -4,7 +4,7 @@ Kind: wrong
 Promise: E4, Q21, B7
 Takes: operator's slip
 Shows: always
-Trigger: The coordinator runs 0.5.0 and another node the new release. `raw` is the default policy of `plant`. Through that node,
+Trigger: The coordinator runs 0.6.0 and another node the new release. `raw` is the default policy of `plant`. Through that node,
     `database drop plant/raw`, and then `database undrop plant/raw`. In the control that node runs the earlier release too.
 Expected: `SELECT count(kw) FROM turbine` in `plant` gives 2 again, as it does on either release alone.
 Got: "brought back 1", and no rows. Later writes go to `autogen`, which has no retention.
@@ -18,9 +18,9 @@ import json
 import urllib.parse
 
 from finding import CONTROL, conclude
-from rig import NEW, OLDER, need, up, within
+from rig import NEW, OLD, need, up, within
 
-with up(OLDER, nodes=2) as rig:
+with up(OLD, nodes=2) as rig:
 
     def influxql(statement: str) -> dict:
         status, body = rig.ask("node2", "/query?" + urllib.parse.urlencode({"db": "plant", "q": statement}), "POST")
@@ -30,10 +30,10 @@ with up(OLDER, nodes=2) as rig:
     def count() -> int:
         return sum(series["values"][0][1] for series in influxql("SELECT count(kw) FROM turbine").get("series", []))
 
-    need(rig.run("upgrade", "hold", binary=OLDER).returncode == 0, "no hold")
+    need(rig.run("upgrade", "hold", binary=OLD).returncode == 0, "no hold")
     need("error" not in influxql("CREATE DATABASE plant WITH DURATION 30d NAME raw"), "no database")
     need(rig.ask("node2", "/write?db=plant", "POST", b"turbine,id=a kw=1\nturbine,id=b kw=2")[0] == 204, "the rows were not saved")
-    rig.restart("node2", OLDER if CONTROL else NEW)
+    rig.restart("node2", OLD if CONTROL else NEW)
     need(within(20, lambda: rig.view()["coordinator"] == "node1"), "node1 does not coordinate")
     need(count() == 2, "the rows are not in the default policy")
     need(rig.ask("node2", "/api/v3/configure/database?db=plant/raw", "DELETE")[0] == 200, "no drop")
