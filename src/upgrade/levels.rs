@@ -1,8 +1,8 @@
 //! Whether a release can still run in a cluster, found out before any process is stopped for it.
 
-use anyhow::{Result, ensure};
-use windlass_cluster::OLDEST_RELEASE;
-use windlass_roll::{knows_bases, level_of};
+use anyhow::{Result, anyhow, ensure};
+use windlass_cluster::{Membership, OLDEST_RELEASE};
+use windlass_roll::{knows_bases, level_of, numbers};
 use windlass_server::api::ClusterView;
 
 /// Fails if this command does not roll the cluster, or if a node of the release `to` could not join it.
@@ -13,10 +13,18 @@ pub fn check_release(view: &ClusterView, to: Option<&str>) -> Result<()> {
         "the cluster is at level {committed}, but this release rolls only from level {level}; nothing was restarted. \
          With the binary of release {oldest}, roll the cluster to that and run `windlass upgrade finalize` first"
     );
+    for node in &view.nodes {
+        Membership::check_neighbour(&node.name, &node.version)
+            .map_err(|why| anyhow!("{why}. Nothing was restarted"))?;
+    }
     let Some((to, supported)) = to.and_then(|to| Some((to, level_of(to)?))) else { return Ok(()) };
     ensure!(
         supported >= committed,
         "the cluster is at level {committed}, and release {to} has only level {supported}; nothing was restarted"
+    );
+    ensure!(
+        numbers(to) >= numbers(oldest),
+        "this release rolls back no further than to {oldest}; nothing was restarted"
     );
     view.lowered_at.map_or(Ok(()), |_| check_knows_bases(to))
 }
@@ -75,11 +83,14 @@ fn a_release_is_refused_if_the_level_or_a_lowering_keeps_it_out() {
         check_release(&ClusterView { committed_level, lowered_at, ..ClusterView::default() }, to).is_ok()
     };
     assert!(
-        passes(67, None, Some("0.5.0"))
+        passes(67, None, Some("0.6.0"))
             && passes(67, Some(9), Some("0.7.0"))
             && passes(99, None, Some("9.0.0"))
     );
     assert!(
-        !passes(67, None, Some("0.4.0")) && !passes(67, Some(9), Some("0.6.0")) && !passes(22, None, None)
+        !passes(67, None, Some("0.4.0"))
+            && !passes(67, None, Some("0.5.0"))
+            && !passes(67, Some(9), Some("0.6.0"))
+            && !passes(22, None, None)
     );
 }

@@ -18,14 +18,26 @@ use crate::Membership;
 use crate::heartbeat::Pulse;
 use crate::probe::Answer;
 
-/// The oldest release that this one rolls from, and its level.
-pub const OLDEST_RELEASE: (&str, Level) = ("0.5.0", SEGMENT_STORE.level());
-/// The newest release that runs below that level.
-const STEPPING_STONE: &str = "0.6.0";
+/// The oldest release that this one rolls from, and its level. It is also the newest that runs below that level.
+pub const OLDEST_RELEASE: (&str, Level) = ("0.6.0", SEGMENT_STORE.level());
 
-/// After a raise, the owners of those two releases switch their shards to streams one after another, this far apart.
+/// After a raise, the owners of that release switch their shards to streams one after another, this far apart.
 const SWITCH_GAP: Duration = Duration::from_millis(300);
 const SWITCH_SLACK: Duration = Duration::from_secs(5);
+
+impl Membership {
+    /// Fails for a node that this release cannot work beside, though no level keeps the two apart.
+    pub fn check_neighbour(name: &str, version: &str) -> Result<(), String> {
+        if !version.starts_with("0.5.") {
+            return Ok(());
+        }
+        let oldest = OLDEST_RELEASE.0;
+        Err(format!(
+            "{name} is running release {version}, but this release works only beside {oldest} or later. Roll the cluster \
+         to release {oldest} first, with that release's binary, or stop every node"
+        ))
+    }
+}
 
 /// Returns once the cluster is one that this node may join, with [`changes`] if need be. Nothing is written.
 pub(crate) async fn check(node: &Membership, log: &Log) -> Result<(), CommitError> {
@@ -38,16 +50,15 @@ pub(crate) async fn check(node: &Membership, log: &Log) -> Result<(), CommitErro
             Sign::Runs(member) => {
                 return refuse(format!(
                     " and {} is running release {}, but this release joins only from level {oldest}. Roll the cluster to \
-                     release {STEPPING_STONE} and run `windlass upgrade finalize` first, or stop every node and start \
+                     release {} and run `windlass upgrade finalize` first, or stop every node and start \
                      this release with --migrate",
-                    member.name, member.version
+                    member.name, member.version, OLDEST_RELEASE.0
                 ));
             }
             Sign::Stopped if !node.config.migrate => {
                 return refuse(format!(
                     ", but this release runs only from level {oldest}. Start it with --migrate (WINDLASS_MIGRATE=true) \
-                     to raise the level. No release before {} can open it after that, so take a backup first",
-                    OLDEST_RELEASE.0
+                     to raise the level. No release before 0.5.0 can open it after that, so take a backup first"
                 ));
             }
             Sign::Stopped => {
@@ -61,6 +72,11 @@ pub(crate) async fn check(node: &Membership, log: &Log) -> Result<(), CommitErro
                 catalog = log.fresh().await?;
             }
         }
+    }
+    let mut outdated: Vec<_> = catalog.members().cloned().collect();
+    outdated.retain(|member| Membership::check_neighbour(&member.name, &member.version).is_err());
+    for member in running(node, outdated).await {
+        Membership::check_neighbour(&member.name, &member.version).map_err(Refusal::Invalid)?;
     }
     await_switches(node, log).await;
     Ok(())
@@ -114,6 +130,12 @@ async fn survey(node: &Membership, catalog: &Catalog) -> Sign {
     }
 }
 
+async fn running(node: &Membership, mut members: Vec<Arc<Member>>) -> Vec<Arc<Member>> {
+    let mut answers = node.prober.roll_call(&members, &[], node.timing.witness_patience()).await.into_iter();
+    members.retain(|_| matches!(answers.next(), Some(Answer::Present(_))));
+    members
+}
+
 /// Waits while running owners have shards on no stream, since this node could not write to those. No promise rests on
 /// it, and a damaged shard is never switched, so it waits only for as long as switching takes.
 async fn await_switches(node: &Membership, log: &Log) {
@@ -121,9 +143,8 @@ async fn await_switches(node: &Membership, log: &Log) {
     let is_behind = |catalog: &Catalog, owner: &Member| {
         catalog.shards_of(owner.incarnation).any(|shard| catalog.route(shard).is_none())
     };
-    let mut owners: Vec<_> = catalog.members().filter(|it| is_behind(&catalog, it)).cloned().collect();
-    let mut answers = node.prober.roll_call(&owners, &[], node.timing.witness_patience()).await.into_iter();
-    owners.retain(|_| matches!(answers.next(), Some(Answer::Present(_))));
+    let owners =
+        running(node, catalog.members().filter(|it| is_behind(&catalog, it)).cloned().collect()).await;
     let switched = async {
         while owners.iter().any(|owner| is_behind(&log.current(), owner)) {
             sleep(node.timing.probe_interval()).await;

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use windlass_base::{HashMap, Incarnation, StreamId};
 use windlass_batch::Packed;
+use windlass_catalog::Catalog;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Member};
 use windlass_peer::CallError;
 
 use crate::config::{MAX_QUEUED, QUIET};
@@ -21,9 +21,6 @@ use crate::streams::Node;
 /// How long a receiver may take to say. Later slots wait meanwhile. A batch that is sent again gets longer, as its
 /// link may be slow.
 const LEAST_PATIENCE: Duration = Duration::from_millis(250);
-/// The release that does not know the question. Its batches count as awaited, since refusals would
-/// fail their racing overwrites during a roll.
-const CANNOT_SAY: &str = "0.5.";
 
 /// The IDs of the batches whose clients have had no answer, and have not been seen to go. One that goes to a writer
 /// on this node has its rows here until that takes them, and so need not check them.
@@ -72,9 +69,6 @@ impl Node {
         ids: Vec<u64>,
         waited: Duration,
     ) -> Vec<u64> {
-        if catalog.member(receiver).is_some_and(|member| cannot_say(member)) {
-            return ids;
-        }
         let request = |ask| bytes_of(&Request { stream, generation, sequence: catalog.sequence(), ask }, 0);
         let question = request(Ask::Awaited { receiver, ids });
         let direct = async { awaited_in(self.send_to(catalog, receiver, question.clone()).await) };
@@ -82,8 +76,8 @@ impl Node {
         let through_peers = async {
             sleep(QUIET).await;
             let relay = request(Ask::Relay { to: receiver, request: &question });
-            let peers = catalog.possible_writers().into_iter().filter(|peer| !cannot_say(peer));
-            let peers = peers.map(|peer| peer.incarnation).filter(|&it| it != self.me && it != receiver);
+            let peers = catalog.possible_writers().into_iter().map(|peer| peer.incarnation);
+            let peers = peers.filter(|&it| it != self.me && it != receiver);
             let mut replies: FuturesUnordered<_> =
                 peers.take(HELPERS).map(|peer| self.send_to(catalog, peer, relay.clone())).collect();
             while let Some(reply) = replies.next().await {
@@ -98,10 +92,6 @@ impl Node {
         };
         timeout((waited * 2).clamp(LEAST_PATIENCE, MAX_QUEUED), first_answer).await.unwrap_or_default()
     }
-}
-
-fn cannot_say(member: &Member) -> bool {
-    member.version.starts_with(CANNOT_SAY)
 }
 
 fn awaited_in(reply: Result<Bytes, CallError>) -> Option<Vec<u64>> {

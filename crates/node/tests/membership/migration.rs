@@ -36,7 +36,7 @@ impl Old {
         let (bucket, config) =
             (Bucket::new(&env, fleet.store.clone()), LogConfig { level, ..LogConfig::default() });
         let log = Log::open(&env, bucket.clone(), network.clone(), config).await.unwrap();
-        let me = log.join(name, "", "0.3.0").await.unwrap();
+        let me = log.join(name, "", if level == OLD_LEVEL { "0.3.0" } else { "0.5.0" }).await.unwrap();
         let (caller, number) = (network.clone(), me.0 as u8);
         // A ping's third byte counts the addresses to call back, and only a joining node names one: its own.
         let pong = move |ping: Bytes| {
@@ -102,6 +102,22 @@ async fn old_fleet() -> (Fleet, Vec<Old>) {
         members.push(Old::start(&fleet, name, level).await);
     }
     (fleet, members)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_of_0_5_0_is_joined_only_once_it_has_stopped() {
+    let mut fleet = Fleet::default();
+    let old = Old::start(&fleet, "0", OLDEST_RELEASE.1).await;
+    let refusal = fleet.start(7, |_| ()).fatal().await.to_string();
+    assert!(
+        refusal.contains("0 is running release 0.5.0") && refusal.contains("to release 0.6.0"),
+        "{refusal}"
+    );
+    assert_eq!(old.log.fresh().await.unwrap().members().len(), 1);
+    old.env.cancel();
+    let node = fleet.start(8, |_| ());
+    seconds(30.0).await;
+    assert!(node.is_ready());
 }
 
 #[tokio::test(start_paused = true)]
