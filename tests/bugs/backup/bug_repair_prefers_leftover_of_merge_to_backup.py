@@ -23,17 +23,17 @@ with small() as cluster, folder() as backup:
     bucket, (node,) = main_bucket(cluster), cluster.nodes
     put_rows(cluster, "plant", 0, 100)
     flush(cluster)
-    # Inputs of an earlier run are kept for the scans that it may have under way.
     node.restart()
     put_rows(cluster, "plant", 100, 100)
     flush(cluster)
-    inputs = set(bucket.segments())
+    inputs = bucket.copies(bucket.segments())
     need(call(cluster, node, "POST", "/api/node/compact", "", 60)[0] in (200, 204), "the compaction")
     if not CONTROL:
         must(cluster, "delete", "--db", "plant", "t", "--stop", "2020-01-01T00:00:00Z")
     kill(cluster)
-    (merged,) = set(bucket.segments()) - inputs
-    need(inputs < set(bucket.segments()), "the inputs are left")
+    (merged,) = set(bucket.segments()) - set(inputs)
+    need(len(inputs) == 2, "two inputs")
+    bucket.put_back(inputs)
     must(cluster, "backup", backup)
     bucket.delete(merged)
     if status := command(cluster, "repair", "--backup", backup).returncode:

@@ -19,7 +19,7 @@ from network import column, save
 from rig import START, ask, command, flush, folder, kill, main_bucket, must, need, put_noise, small
 
 with small("--grace", "0s") as cluster, folder() as place:
-    bucket = main_bucket(cluster)
+    bucket, seen = main_bucket(cluster), {}
     put_noise(cluster, "plant", "t", 5000)
     flush(cluster)
     (large,) = bucket.segments()
@@ -32,14 +32,15 @@ with small("--grace", "0s") as cluster, folder() as place:
     def has_leftovers() -> bool:
         save(cluster, cluster.nodes[0], "plant", f't text="late" {START + 7}')
         flush(cluster)
-        # Inputs of an earlier run are kept for the scans that it may have under way.
+        seen.update(bucket.copies(bucket.segments()))
         cluster.nodes[0].restart()
-        return len(bucket.segments()) > len(listed()) + 1
+        return len(set(seen) - listed()) > 1
 
     if not CONTROL:
         wait_for("a merge", has_leftovers)
     need(large in listed(), "the large segment is as it was")
     kill(cluster)
+    bucket.put_back(seen)
     bucket.delete(large)
     status = command(cluster, "repair", "--backup", place).returncode
 conclude(status != 0, f"the repair exited with {status}")

@@ -26,19 +26,19 @@ with minio() as gateway, folder() as backup:
         flags = [*near.flags(), *far.flags("segment-store")]
         put_rows(cluster, "plant", 0, 100)
         flush(cluster)
-        # Inputs of an earlier run are kept for the scans that it may have under way.
         node.restart()
         put_rows(cluster, "plant", 100, 100)
         flush(cluster)
         wait_for("the segments to be in the segment store", lambda: not near.segments())
-        inputs = set(far.segments())
+        inputs = far.copies(far.segments())
         need(call(cluster, node, "POST", "/api/node/compact", "", 60)[0] in (200, 204), "the compaction")
         wait_for("the merge to be in the segment store", lambda: not near.segments())
         if not CONTROL:
             must(cluster, "delete", "--db", "plant", "t", "--stop", "2020-01-01T00:00:00Z")
         kill(cluster)
-        (merged,) = set(far.segments()) - inputs
-        need(inputs < set(far.segments()), "the inputs are left")
+        (merged,) = set(far.segments()) - set(inputs)
+        need(len(inputs) == 2, "two inputs")
+        far.put_back(inputs)
         need(tool("backup", backup, *flags).returncode == 0, "the backup")
         far.delete(merged)
         if status := tool("repair", "--backup", backup, *flags).returncode:

@@ -34,6 +34,8 @@ with minio() as proxy, up("--nodes", "3", *proxy.flags) as cluster, ThreadPoolEx
         others = [node for node in cluster.nodes if node is not cluster.nodes[it.node]]
         paused = min(others, key=owners(cluster, "plant").__contains__)
         asked.node = cluster.nodes.index(paused)
+        # The last round's pause may have had it evicted.
+        wait_for("the node to serve", lambda old=old: asked.try_sql("plant", f"SELECT * FROM {old}")[0] == 200)
 
         def pause(request, paused=paused, is_announced=is_announced):
             if request.method == "PUT" and request.key.startswith("catalog/log/") and b"delete rows" in request.body and not is_announced.is_set():

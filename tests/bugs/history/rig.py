@@ -149,7 +149,7 @@ class Rig:
         for at in range(nodes):
             own = ["--name", f"node{at + 1}", "--peer-listen", f"127.0.0.1:{PORT + 400 + at}"]
             self.nodes.append(Process(self, f"node{at + 1}", PORT + at, PORT + 400 + at, ["serve", *bucket, *own, *threads, *flags]))
-        self.processes = self.stores + self.nodes
+        self.processes, self.is_settled = self.stores + self.nodes, False
 
     def __enter__(self) -> Rig:
         try:
@@ -203,6 +203,15 @@ class Rig:
         return self.named(self.status()["coordinator"])
 
     def writers(self) -> list[Process]:
+        """The first call waits for the end of the empty stream with which the founder began."""
+        founder, *others = self.nodes
+
+        def has_empty_stream() -> bool:
+            return bool(founder.metric("streams")) and not founder.metric("wal_objects_total") and any(it.metric("streams") for it in others)
+
+        if not self.is_settled:
+            wait_for("the first stream to close", lambda: not has_empty_stream())
+            self.is_settled = True
         return [node for node in self.nodes if node.metric("streams")]
 
     def owners(self, db: str, asked: Process | None = None) -> list[Process]:

@@ -4,7 +4,7 @@ Kind: outage
 Promise: P7
 Takes: plain use
 Shows: always
-Trigger: 15 nodes keep 15 streams. Three are stopped, so several members write two, and one is started again. The control keeps 3 streams.
+Trigger: At level 67, 15 nodes keep 15 streams. Three are stopped, so several members write two, and one is started again. The control keeps 3 streams.
 Expected: the node that came back takes one stream at most.
 Got: it takes one from each crowded member. On a large cluster the moves run to a thousand, and outlast the load.
 Cause: crates/stream/src/writer/balance.rs:58 has each writer choose its heir as if no other did.
@@ -13,10 +13,10 @@ Cause: crates/stream/src/writer/balance.rs:58 has each writer choose its heir as
 import re
 import time
 
-from cluster import up
+from cluster import held_at_67
 from finding import CONTROL, conclude
 
-with up("--nodes", "15", "--store-nodes", "1", "--", "--streams", "3" if CONTROL else "15", "--grace", "0s") as cluster:
+with held_at_67("--nodes", "15", "--store-nodes", "1", "--", "--streams", "3" if CONTROL else "15", "--grace", "0s") as cluster:
     assert cluster.write("plant", "t v=1 1") == 204
     for node in cluster.nodes[-3:]:
         node.stop()
