@@ -26,7 +26,7 @@ with held_at_67("--nodes", "15", "--store-nodes", "1", "--", "--streams", "3" if
     time.sleep(5)
     log = cluster.command("catalog", "log").stdout
     joins = re.findall(rf'Join .*?Incarnation\((\d+)\), name: "{returning.entry["name"]}"', log)
-    assert len(joins) == 2, joins
+    assert len(joins) == 3, joins
     taken = set(re.findall(rf"OpenGeneration . stream: StreamId\((\d+)\).*writer: Incarnation\({joins[-1]}\)", log))
     assert CONTROL or taken, "the idle node took no stream"
     conclude(len(taken) > 1, f"the node that came back was given {len(taken)} streams")
