@@ -31,12 +31,12 @@ struct Old {
 }
 
 impl Old {
-    async fn start(fleet: &Fleet, name: &str, level: Level) -> Self {
+    async fn start(fleet: &Fleet, name: &str, (version, level): (&str, Level)) -> Self {
         let (env, network) = (Env::seeded(1000 + name.parse::<u64>().unwrap()), fleet.hub.network(name));
         let (bucket, config) =
             (Bucket::new(&env, fleet.store.clone()), LogConfig { level, ..LogConfig::default() });
         let log = Log::open(&env, bucket.clone(), network.clone(), config).await.unwrap();
-        let me = log.join(name, "", if level == OLD_LEVEL { "0.3.0" } else { "0.5.0" }).await.unwrap();
+        let me = log.join(name, "", version).await.unwrap();
         let (caller, number) = (network.clone(), me.0 as u8);
         // A ping's third byte counts the addresses to call back, and only a joining node names one: its own.
         let pong = move |ping: Bytes| {
@@ -98,8 +98,9 @@ impl Old {
 /// Members 0 to 2, of which the last supports every level.
 async fn old_fleet() -> (Fleet, Vec<Old>) {
     let (fleet, mut members) = (Fleet::default(), Vec::new());
-    for (name, level) in [("0", OLD_LEVEL), ("1", OLD_LEVEL), ("2", OLDEST_RELEASE.1)] {
-        members.push(Old::start(&fleet, name, level).await);
+    let old = ("0.3.0", OLD_LEVEL);
+    for (name, release) in [("0", old), ("1", old), ("2", OLDEST_RELEASE)] {
+        members.push(Old::start(&fleet, name, release).await);
     }
     (fleet, members)
 }
@@ -107,7 +108,7 @@ async fn old_fleet() -> (Fleet, Vec<Old>) {
 #[tokio::test(start_paused = true)]
 async fn a_cluster_of_0_5_0_is_joined_only_once_it_has_stopped() {
     let mut fleet = Fleet::default();
-    let old = Old::start(&fleet, "0", OLDEST_RELEASE.1).await;
+    let old = Old::start(&fleet, "0", ("0.5.0", OLDEST_RELEASE.1)).await;
     let refusal = fleet.start(7, |_| ()).fatal().await.to_string();
     assert!(
         refusal.contains("0 is running release 0.5.0") && refusal.contains("to release 0.6.0"),

@@ -77,7 +77,7 @@ impl Driver {
         let after = self.view().await?;
         let bystanders = before.nodes.iter().filter(|member| !victims.contains(&member.name));
         for member in bystanders.filter(|member| self.timely && !after.nodes.contains(member)) {
-            self.workload.broken_unless_past(Promise::Bystanders, format!("{} was evicted", member.name));
+            self.workload.history.broken(Promise::Bystanders, format!("{} was evicted", member.name));
         }
         Ok(())
     }
@@ -259,7 +259,8 @@ impl Driver {
         match Rig::until(limit, serving).await {
             Some(took) => workload.history.note(format!("  the others serve after {took:.1?}")),
             None => workload
-                .broken_unless_past(Promise::Recovery, format!("the others do not serve within {limit:?}")),
+                .history
+                .broken(Promise::Recovery, format!("the others do not serve within {limit:?}")),
         }
     }
 

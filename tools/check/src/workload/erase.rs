@@ -5,7 +5,6 @@
 //! and failovers. A round in which any request has an unknown outcome is abandoned.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use reqwest::Method;
@@ -203,9 +202,6 @@ impl Workload {
         let holder = self.issue_token(round.operator, name, permissions).await?;
         let expect = |status: u16, outcome: Result<(), Failure>| match outcome {
             Err(failure) if !failure.is_final() => {}
-            // Up to release 0.5.0, a node that is behind can refuse a revoked token with the wrong status.
-            Err(Failure { status: Some(403), .. })
-                if status == 401 && self.only_past_releases.load(Relaxed) => {}
             outcome => self.record_comparison(
                 round,
                 status.into(),
