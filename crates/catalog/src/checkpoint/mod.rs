@@ -117,6 +117,9 @@ impl Root {
             }
             records::apply(&record, Target::Catalog(&mut catalog))?;
         }
+        if catalog.shards().any(|shard| shard.range.order() != shard.order.id()) {
+            return Err(DecodeError("a checkpoint lacks the order of a database's shards").into());
+        }
         Ok(Self { catalog: Arc::new(catalog), generation, nonce, runs })
     }
 }

@@ -119,13 +119,15 @@ fn mutated_blocks_are_refused_or_readable() {
 
 #[test]
 fn mutated_intents_are_refused_or_make_entries_that_apply() {
-    let (steps, histories) = (steps(), histories());
+    let (mut steps, histories) = (steps(), histories());
+    // Nothing is drafted before a cluster's first entry.
+    steps.retain(|(model, _)| model.catalog.sequence() > Sequence(0));
     let changes: Vec<_> = histories.iter().flat_map(|history| &history.changes).collect();
     let refusals: Vec<_> = histories.iter().flat_map(|history| &history.refusals).collect();
     mutate_many(|rng| {
         let refusal = refusals[rng.random_range(0..refusals.len())];
         let _ = Refusal::decode(&mutate(rng, &refusal.encode())).map(|why| why.to_string());
-        let mut model = steps[rng.random_range(1..steps.len())].0.clone();
+        let mut model = steps[rng.random_range(0..steps.len())].0.clone();
         let mut intents = Vec::new();
         for _ in 0..3 {
             let mut change = || {

@@ -229,7 +229,7 @@ async fn nobody_is_evicted_for_a_store_outage() {
     let fleet = Fleet::of(5, 10).await;
     let roles = || {
         let catalog = fleet.catalog();
-        let writers: Vec<_> = catalog.streams().map(|it| (it.id, *it.current())).collect();
+        let writers: Vec<_> = catalog.carrying_streams().map(|it| (it.id, *it.current())).collect();
         let (members, shards) = (catalog.members().cloned(), catalog.shards().cloned());
         (Vec::from_iter(members), Vec::from_iter(shards), writers, catalog.coordinator(), catalog.term())
     };

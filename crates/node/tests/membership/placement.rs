@@ -1,6 +1,7 @@
 use windlass_base::{DatabaseId, Env, TableId};
 use windlass_catalog::Part;
 use windlass_ingest::Outcome;
+use windlass_node::NodeConfig;
 
 use crate::fleet::{Fleet, seconds};
 
@@ -69,7 +70,11 @@ async fn uneven_traffic_is_spread_within_25_seconds() {
     const NODES: u64 = 30;
     let mut fleet = Fleet::default();
     for node in 0..NODES {
-        fleet.start(node, |config| config.cluster.split_above = 200).joined().await.unwrap();
+        let all_are_homes = |config: &mut NodeConfig| {
+            config.cluster.split_above = 200;
+            config.cluster.least_streams = NODES as usize;
+        };
+        fleet.start(node, all_are_homes).joined().await.unwrap();
     }
     // Wide rows give the meters enough samples to find a median.
     let fields: String = (0..50).map(|n| format!("f{n}=1,")).collect();
