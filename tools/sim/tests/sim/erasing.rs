@@ -88,7 +88,9 @@ fn a_scan_that_reaches_a_deaf_owner_late_hides_nothing_that_a_longer_retention_s
 fn a_scan_that_starts_again_shared_hides_nothing_that_a_longer_retention_saved() {
     play(async |sim| {
         sim.config.lock().shards.shared_scan_points = 1;
-        let it = Stage::manual(sim).await;
+        sim.config.lock().cluster.failure_timeout = Duration::from_secs(120);
+        // Above it, followers take the place of shared scans.
+        let it = Stage::new(sim, windlass_sim::OLD_LEVEL).await;
         it.save(RECEIVER, START_NANOS).await;
         it.flush(A).await;
         let slow = it.world.trap(B, Moment::Before, Step::Get, "-0");

@@ -19,6 +19,10 @@ use crate::{A, ADMIN, B, RECEIVER, SAVED, TABLE, WRITER, settle};
 /// The nodes that put each kind of object, and a part of its key.
 pub const SLEEPERS: [(NodeId, &str); 3] = [(WRITER, "wal/"), (A, "shard/"), (A, "manifest")];
 
+/// The highest level without homes. They would move the stream after its shard, where a script must decide who writes.
+/// Owner and writer are apart with homes too: in a small cluster, and after any move or seal.
+pub const SCRIPTED_LEVEL: Level = Level(windlass_catalog::records::HOME.0 - 1);
+
 /// Four nodes, and one shard with one point at time 0, on [`A`].
 #[derive(Clone)]
 pub struct Stage(Sim);
@@ -125,7 +129,7 @@ impl Stage {
     pub async fn streaming(sim: Sim) -> Self {
         sim.config.lock().cluster.failure_timeout = Duration::from_secs(120);
         sim.config.lock().shards.streams.trim_interval = Duration::from_millis(100);
-        let it = Self::of(sim, SUPPORTED_LEVEL, &[ADMIN, A, B, WRITER, RECEIVER]).await;
+        let it = Self::of(sim, SCRIPTED_LEVEL, &[ADMIN, A, B, WRITER, RECEIVER]).await;
         assert_eq!(it.writers(), [WRITER]);
         it
     }
@@ -184,6 +188,6 @@ impl Stage {
     /// Only the store is left to say how far the stream had come.
     pub async fn restart_all(&self) {
         self.nodes().into_iter().for_each(|node| self.kill(node));
-        self.start_cluster(self.nodes().len(), SUPPORTED_LEVEL).await;
+        self.start_cluster(self.nodes().len(), self.newest_binary()).await;
     }
 }
