@@ -3,8 +3,8 @@
 Kind: other
 Promise: sql.md ("`INSERT` needs the grant to write to its table's database")
 Takes: plain use
-Shows: always
-Trigger: such a token sends 30 `INSERT`s of 20,000 rows. In the control it may read too.
+Shows: in about one statement of ten
+Trigger: such a token sends 100 `INSERT`s of 20,000 rows. In the control it may read too.
 Expected: each gets 200.
 Got: 403, "the token job may not read the database farm".
 Cause: crates/sql/src/session.rs files each statement as a reader of its database, and crates/door/src/revocation.rs ends such readers every 250 ms.
@@ -23,6 +23,6 @@ with up("--nodes", "1", "--store-nodes", "1") as cluster:
     assert cluster.write("farm", "t v=1i 1") == 204
     token = cluster.command("token", "create", "job", "--write", "farm", *["--read", "farm"] * CONTROL).stdout.strip()
     body = json.dumps({"db": "farm", "q": INSERT}).encode()
-    statuses = Counter(http(f"{cluster.nodes[0].url}/api/v3/query_sql", token, body, 60)[0] for _ in range(30))
+    statuses = Counter(http(f"{cluster.nodes[0].url}/api/v3/query_sql", token, body, 60)[0] for _ in range(100))
     assert statuses[200] or statuses[403], statuses
 conclude(statuses[403] > 0, f"the statements got {dict(statuses)}")
