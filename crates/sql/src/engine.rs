@@ -252,7 +252,7 @@ impl Engine {
     }
 
     fn session(&self, admitted: &Arc<Admitted>, view: Box<dyn View>) -> Arc<Session> {
-        Arc::new(Session::new(&self.shared, self.route, admitted, view))
+        Arc::new(Session::new(&self.shared, self.route, admitted, view, true))
     }
 }
 

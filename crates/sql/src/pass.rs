@@ -41,7 +41,7 @@ impl Job {
         let may_read_own = self.admitted.origin.may_read(&view.catalog())(&self.admitted.request.database);
         // The direct route takes that grant as checked.
         let route = if may_read_own { Route::Best } else { Route::General };
-        Pass(Arc::new(Session { may_read_own, ..Session::new(&self.engine, route, &self.admitted, view) }))
+        Pass(Arc::new(Session::new(&self.engine, route, &self.admitted, view, may_read_own)))
     }
 }
 

@@ -29,8 +29,9 @@ const SHOWN_BYTES: usize = 2000;
 /// A database and a retention policy, as a query's text names them.
 pub type Named = (String, Option<String>);
 
-/// A database that a query reads.
+/// A database that a query reads, or on which a statement runs.
 struct Opened {
+    is_read: bool,
     id: DatabaseId,
     name: Arc<str>,
     tenant: Arc<Tenant>,
@@ -67,8 +68,16 @@ pub(crate) struct Entry {
 impl Entry {
     /// Files the query under a database that it reads, and counts it in that one's usage.
     pub fn opens(&self, database: &Database, tenants: &Tenants) {
+        self.file_under(database, tenants, true);
+    }
+
+    /// Unless it `is_read`, the query goes on without a grant to read that database.
+    pub fn file_under(&self, database: &Database, tenants: &Tenants, is_read: bool) {
         let mut opened = self.opened.lock();
-        if let Some(opened) = opened.as_mut().filter(|all| all.iter().all(|it| it.id != database.id)) {
+        let Some(opened) = opened.as_mut() else { return };
+        if let Some(known) = opened.iter_mut().find(|it| it.id == database.id) {
+            known.is_read |= is_read;
+        } else {
             let tenant = tenants.get(Account::of(database));
             tenant.usage(|usage| {
                 usage.running_queries += 1;
@@ -76,13 +85,13 @@ impl Entry {
                     usage.count_query();
                 }
             });
-            opened.push(Opened { id: database.id, name: database.name.clone(), tenant });
+            opened.push(Opened { is_read, id: database.id, name: database.name.clone(), tenant });
         }
     }
 
     /// The names of the databases that it reads.
     pub fn databases(&self) -> Vec<Arc<str>> {
-        self.opened.lock().iter().flatten().map(|it| it.name.clone()).collect()
+        self.opened.lock().iter().flatten().filter(|it| it.is_read).map(|it| it.name.clone()).collect()
     }
 
     pub fn reads(&self, database: DatabaseId) -> bool {
@@ -94,7 +103,7 @@ impl Entry {
         let (may_read, hash) =
             (viewer.may_read(catalog), |it: &Origin| it.token.as_ref().map(|token| token.hash));
         hash(&self.origin) == hash(viewer)
-            || self.databases().iter().all(|database| may_read(database))
+            || self.opened.lock().iter().flatten().all(|it| may_read(&it.name))
                 && databases_mentioned(&self.request.sql)
                     .all(|it| catalog.database_meant(&it).is_none() || may_read(&it))
                 && self.named.iter().all(|(name, policy)| may_read(&catalog.resolve(name, policy.as_deref())))

@@ -53,16 +53,22 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub fn new(engine: &Arc<Shared>, route: Route, admitted: &Arc<Admitted>, view: Box<dyn View>) -> Self {
+    pub fn new(
+        engine: &Arc<Shared>,
+        route: Route,
+        admitted: &Arc<Admitted>,
+        view: Box<dyn View>,
+        may_read_own: bool,
+    ) -> Self {
         if let Some(database) = view.catalog().database_meant(&admitted.request.database) {
-            admitted.opens(database, &engine.tenants);
+            admitted.file_under(database, &engine.tenants, may_read_own);
         }
         Self {
             engine: engine.clone(),
             route,
             admitted: admitted.clone(),
             view,
-            may_read_own: true,
+            may_read_own,
             runtime: Default::default(),
             was_overtaken: false.into(),
             met_new_tag: false.into(),
