@@ -24,7 +24,7 @@ with store("---+---") as processes:
     first, second, third, asked = processes.all[:4]
 
     def remove(key: str) -> None:
-        directories = first.gauges("directories")[0]
+        directories = processes.count("directories", 0)
         need(soon(lambda: first.s3("DELETE", key)[0] == 204, 20), f"{key} is not deleted")
         need(soon(lambda: first.gauges("directories")[0] < directories, 60), "the empty directory stays in the map")
         time.sleep(1)
@@ -34,9 +34,7 @@ with store("---+---") as processes:
 
     on_group_one = []
     for n in range(20):
-        before = first.gauges("objects")[1]
-        first.save(f"kind-{n}/data/old", b"old")
-        if soon(lambda: first.gauges("objects")[1] > before, 0.3):
+        if processes.lands_on(1, first, f"kind-{n}/data/old", b"old"):
             on_group_one.append(f"kind-{n}/data/")
     need(len(on_group_one) > 1, "too few directories went to group 1")
     folder = on_group_one[1]
@@ -48,9 +46,7 @@ with store("---+---") as processes:
     time.sleep(2)
     # Groups take new directories in turn, so the next goes to group 5.
     for n in range(20):
-        before = asked.gauges("objects")[4]
-        asked.save(f"filler-{n}/data/key", b"")
-        if soon(lambda: asked.gauges("objects")[4] > before, 1):
+        if processes.lands_on(4, asked, f"filler-{n}/data/key", b""):
             break
     before, objects = on_second_ring(), {f"{folder}new-{n}": b"new %d" % n for n in range(20)}
     for key, body in objects.items():

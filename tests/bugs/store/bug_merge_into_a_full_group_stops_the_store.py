@@ -22,23 +22,20 @@ with store("---+---") as processes:
     first, second, third, asked = processes.all[:4]
     other = {f"{processes.key_folder_on(4, asked)}first": b"first"}
     for n in range(20):
-        before, folder = first.gauges("objects")[1], f"kind-{n}/data/"
-        first.save(f"{folder}old-0", b"old")
-        if soon(lambda: first.gauges("objects")[1] > before, 0.3):
+        folder = f"kind-{n}/data/"
+        if processes.lands_on(1, first, f"{folder}old-0", b"old"):
             break
     for n in range(100):
         first.save(f"{folder}old-{n}", b"old")
     time.sleep(1)
     third.stop()
-    directories = first.gauges("directories")[0]
+    directories = processes.count("directories", 0)
     for n in range(100):
         need(soon(lambda: first.s3("DELETE", f"{folder}old-{n}")[0] == 204, 20), "a key is not deleted")
     need(soon(lambda: first.gauges("directories")[0] < directories, 60), "the empty directory stays in the map")
     # Groups take new directories in turn, so the next goes to group 5.
     for n in range(20):
-        before = asked.gauges("objects")[4]
-        asked.save(f"filler-{n}/data/key", b"")
-        if soon(lambda: asked.gauges("objects")[4] > before, 1):
+        if processes.lands_on(4, asked, f"filler-{n}/data/key", b""):
             break
     before = sum(asked.gauges("objects").values())
     for n in range(100):
