@@ -111,6 +111,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot start a group; its /ready says why"
 
+      - alert: WindlassStandbyLags
+        expr: windlass_standby_lag_seconds > 30
+        for: 1m
+        annotations:
+          summary: "The standby site is behind, as {{ $labels.instance }} sees it; `windlass standby status` there says why"
+
+      - alert: WindlassSiteSuperseded
+        expr: windlass_superseded > 0
+        annotations:
+          summary: "The standby of {{ $labels.instance }} has been promoted; run `windlass standby rejoin` within the undo window"
+
       - alert: WindlassCatalogDamaged
         expr: windlass_catalog_damaged > 0
         for: 5m

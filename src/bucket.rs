@@ -11,8 +11,10 @@ use windlass_base::{ClusterId, Env, Level, Sequence};
 use windlass_blob::Bucket;
 use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
 use windlass_catalog::SUPPORTED_LEVEL;
+use windlass_catalog::records::STANDBY;
 use windlass_local::{Cluster, Process, Role};
 use windlass_log::stored::{read_entries, read_root};
+use windlass_standby::Head;
 
 const ENTRIES_AT_ONCE: usize = 32;
 
@@ -111,6 +113,13 @@ pub fn local_store(dir: &Path) -> Result<S3Args> {
     let endpoints = flag("--store")?.split(',').map(String::from).collect();
     let store = S3Args::new(endpoints, key("WINDLASS_STORE_ACCESS_KEY")?, key("WINDLASS_STORE_SECRET_KEY")?);
     Ok(S3Args { bucket: flag("--store-bucket")?.into(), ..store })
+}
+
+/// A standby's bucket is not laid out as a cluster's until it takes over.
+pub async fn refuse_standby(bucket: &Bucket) -> Result<()> {
+    let is_standby = SUPPORTED_LEVEL >= STANDBY.level() && Head::is_standby(bucket).await?;
+    ensure!(!is_standby, "this is the bucket of a standby site; run the command at its primary");
+    Ok(())
 }
 
 /// The cluster in the bucket and its committed level, if there is one.

@@ -13,6 +13,7 @@ mod log_queue;
 mod logging;
 mod sandbox;
 mod serve;
+mod standby;
 mod stores;
 mod up;
 mod upgrade;
@@ -63,6 +64,8 @@ enum Command {
     Cordon(cordon::Args),
     /// Give a cordoned zone or node work again
     Uncordon(cordon::Place),
+    /// Watch a standby site, and have it take over
+    Standby(standby::Args),
     /// Print and verify the catalog log and its checkpoint
     Catalog(catalog::Args),
     /// Copy what is new in the bucket to a folder or to s3://, while the cluster runs
@@ -102,6 +105,7 @@ fn main() -> ExitCode {
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
         Command::Cordon(args) => on_this_thread(cordon::cordon(args)),
         Command::Uncordon(place) => on_this_thread(cordon::uncordon(place)),
+        Command::Standby(args) => on_this_thread(standby::run(args)),
         Command::Catalog(args) => on_this_thread(catalog::run(args)),
         Command::Backup(args) => on_this_thread(backup::backup(args)),
         Command::Restore(args) => on_this_thread(backup::restore(args)),

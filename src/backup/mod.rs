@@ -21,7 +21,7 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, RawRecord, RecordId};
 use windlass_shard::audit::{self, Kinship};
 
-use crate::bucket::{WhichBuckets, cluster_in};
+use crate::bucket::{WhichBuckets, cluster_in, refuse_standby};
 use crate::client::Connection;
 use crate::verify::backup::BackupBackend;
 
@@ -133,6 +133,7 @@ fn as_bucket(backup: Backup) -> Bucket {
 }
 
 async fn cluster_after(last: Option<Backup>, bucket: Bucket) -> Result<ClusterId> {
+    refuse_standby(&bucket).await?;
     let cluster =
         audit::cluster_of(&bucket).await?.context("the bucket holds no cluster, so nothing is backed up")?;
     let Some(last) = last else { return Ok(cluster) };

@@ -55,6 +55,10 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_MIGRATE")]
     pub migrate: bool,
 
+    /// Make an empty bucket a standby site of the cluster at these URLs. It needs that cluster's peer secret
+    #[arg(long, env = "WINDLASS_STANDBY_OF", value_name = "URLS", value_delimiter = ',', value_parser = crate::standby::discover::url)]
+    pub standby_of: Vec<String>,
+
     #[command(flatten)]
     pub store: S3Args,
 

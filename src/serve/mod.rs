@@ -84,14 +84,16 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     config.familiar = known.take();
     config.cluster.migrate = args.migrate;
     args.tuning.apply(&mut config);
-    let node = Node::start(&env, bucket, network.clone(), config);
-    if let Some(dir) = &args.dir {
-        env.spawn(last_entry::keep(node.clone(), dir.clone()));
-    }
     let trusted = [&args.tls.tls_cert, &args.tls.peer_ca].into_iter().flatten().cloned().collect();
     // While a token is being replaced, every node knows the last one.
     let token = args.token.last().cloned().unwrap_or_default();
     let access = Access { url, token, trusted };
+    config.site.standby_of = args.standby_of.clone();
+    config.site.discover = Some(crate::standby::discover::over_http(access.clone()));
+    let node = Node::start(&env, bucket, network.clone(), config);
+    if let Some(dir) = &args.dir {
+        env.spawn(last_entry::keep(node.clone(), dir.clone()));
+    }
     env.spawn(upgrade::watch::run(node.clone(), access.clone()));
     let stop = async {
         let grace = stop.await;

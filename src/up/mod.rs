@@ -50,6 +50,10 @@ pub struct Args {
     #[arg(long, value_name = "PUT_MS,GET_MS")]
     store_latency: Option<String>,
 
+    /// Start a standby site of the cluster that `up` runs in this folder. It needs feature level 94
+    #[arg(long, value_name = "DIR", conflicts_with = "demo")]
+    standby_of: Option<PathBuf>,
+
     /// Feed in a small simulated wind farm
     #[arg(long)]
     demo: bool,
@@ -123,7 +127,17 @@ pub async fn run(args: Args) -> Result<()> {
             _ = terminate.recv() => {}
         }
     };
-    let mut supervisor = Supervisor::new(&dir, layout.plan(earlier.as_ref()));
+    // A site that has run knows its role from its bucket, and its primary's folder may be lost.
+    let has_run =
+        earlier.iter().flat_map(|it| &it.processes).any(|it| identity::noted_cluster(&it.dir).is_some());
+    let plan = match args.standby_of.as_deref().map(Cluster::read) {
+        Some(Ok(primary)) => layout.plan_standby(earlier.as_ref(), &primary),
+        Some(Err(error)) if !has_run => {
+            return Err(error.context("--standby-of must name the folder of a cluster"));
+        }
+        _ => layout.plan(earlier.as_ref()),
+    };
+    let mut supervisor = Supervisor::new(&dir, plan);
     let outcome = tokio::select! {
         outcome = operate(&mut supervisor, &args) => outcome,
         () = stop_requested() => Ok(()),
@@ -145,6 +159,9 @@ async fn operate(supervisor: &mut Supervisor, args: &Args) -> Result<()> {
         false => None,
     };
     print!("{}", welcome(&cluster, &args.dir, &console_link(&cluster).await, args.demo));
+    if let Some(status) = crate::standby::unless_primary(&first_node(&cluster)).await {
+        print!("\nThis site is not the primary, and refuses writes:\n{status}");
+    }
     if let Some(farm) = farm {
         tokio::spawn(farm.run());
     }
@@ -190,10 +207,14 @@ impl Args {
     }
 }
 
+fn first_node(cluster: &Cluster) -> Client {
+    Client::local(&cluster.with_role(Role::Node).next().expect("a cluster has a node").url, &cluster.token)
+}
+
 /// Never with the token, which the browser's history would keep. Without a code, the page asks for it.
 async fn console_link(cluster: &Cluster) -> String {
     let url = &cluster.with_role(Role::Node).next().expect("a cluster has a node").url;
-    let node = Client::local(url, &cluster.token);
+    let node = first_node(cluster);
     let link = node.json::<serde_json::Value>(node.request(Method::POST, "/api/console/link")).await;
     let code = link.as_ref().ok().and_then(|link| link["code"].as_str());
     code.map_or(format!("{url}/"), |code| format!("{url}/#code={code}"))

@@ -140,16 +140,19 @@ async fn all_ready(processes: &[Process]) -> Result<()> {
     for process in processes {
         tokio::select! {
             ready = process.wait_ready(&client, START_PATIENCE, || false) => ready?,
-            () = until_retired(&client, process), if process.role == Role::Store => {}
+            () = until_retired(&client, process) => {}
         }
     }
     Ok(())
 }
 
-/// A store process that has been retired never gets ready, and nothing depends on it.
+/// A store process that has been retired never gets ready, and nothing depends on it. Nor does a superseded site's node.
 async fn until_retired(client: &reqwest::Client, store: &Process) {
     let reason = async || client.get(format!("{}/ready", store.url)).send().await?.text().await;
-    while !reason().await.is_ok_and(|text| text.starts_with(RETIRED)) {
+    while !reason()
+        .await
+        .is_ok_and(|text| text.starts_with(RETIRED) || text.contains(windlass_node::SUPERSEDED))
+    {
         sleep(POLL).await;
     }
 }

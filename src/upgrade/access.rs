@@ -16,7 +16,7 @@ pub struct Access {
 }
 
 impl Access {
-    pub(super) fn client(&self) -> anyhow::Result<Client> {
+    pub fn client(&self) -> anyhow::Result<Client> {
         self.client_with(|settings| settings)
     }
 

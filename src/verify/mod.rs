@@ -17,7 +17,7 @@ use windlass_catalog::records::SEGMENT_STORE;
 use windlass_shard::audit::{self, Depth, Finding, Outcome, Repair, Report, Rows};
 
 use self::backup::BackupBackend;
-use crate::bucket::{WhichBuckets, cluster_in};
+use crate::bucket::{WhichBuckets, cluster_in, refuse_standby};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -60,6 +60,7 @@ pub async fn verify(Args { backup, common }: Args) -> Result<()> {
     let env = Env::system();
     let Some(place) = backup else {
         let bucket = common.bucket.connect()?;
+        refuse_standby(&bucket).await?;
         pairing::attach(&bucket).await?;
         let report = audit::verify(&env, &bucket, depth(common.quick)).await?;
         print_report(&report);
@@ -95,6 +96,7 @@ pub async fn repair(RepairArgs { backup, mut accept_loss, set_aside, common }: R
         None => None,
     };
     let bucket = common.bucket.connect()?;
+    refuse_standby(&bucket).await?;
     if let Err(mismatch) = pairing::attach(&bucket).await {
         let Ok(Some((cluster, _))) = cluster_in(&bucket).await else { bail!(mismatch) };
         let pairer =

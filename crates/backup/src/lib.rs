@@ -164,7 +164,7 @@ fn connect(args: &S3Args) -> Result<Bucket, StoreError> {
 /// Keys that are about a bucket or a backup, and are no part of the cluster's data. A starting node leaves trials even in
 /// an emptied bucket that it then refuses, which must still count as empty. Consoles make keys for folders.
 fn is_left_out(key: &str) -> bool {
-    ["cluster/trial-", OUTDATED].iter().any(|start| key.starts_with(start))
+    ["cluster/trial-", "site/", OUTDATED].iter().any(|start| key.starts_with(start))
         || key.ends_with('/')
         || pairing::is_own(key)
         || [pairing::MARK, RESTORE_MARKER, RESTORED_KEY, INHERITED_KEY, rest::STILL_RUNNING].contains(&key)

@@ -267,6 +267,7 @@ pub enum Change {
         name: String,
         change: crate::AssetChange,
     },
+    Site(crate::SiteChange),
     /// Removes a stream that carries nothing.
     CloseStream {
         stream: StreamId,
@@ -315,6 +316,9 @@ pub enum Refusal {
     /// The name that it would give something is taken.
     #[error("{0} already exists")]
     Exists(String),
+    /// The site is not, or soon will not be, the primary.
+    #[error("{0}")]
+    Closed(String),
 }
 
 /// A feature that the committed level does not allow yet.

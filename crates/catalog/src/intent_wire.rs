@@ -57,6 +57,7 @@ wire_enum!(Change {
     68 => Descend(step),
     74 => Asset { database, name, change },
     90 => Past(change),
+    92 => Site(change),
 });
 
 wire_enum!(Refusal {
@@ -72,6 +73,7 @@ wire_enum!(Refusal {
     10 => Held,
     11 => Overtaken,
     12 => Exists(what),
+    92 => Closed(why),
 });
 
 impl Change {
@@ -115,6 +117,7 @@ impl Change {
             Self::Asset { .. } => Some(ASSET_TABLE),
             Self::Past(_) => Some(CUTS),
             Self::Split { .. } => Some(SPLIT),
+            Self::Site(_) => Some(CLOSURE),
             Self::SetRetention { .. } => Some(SET_RETENTION),
             Self::DropField { .. } => Some(DROP_FIELD),
             Self::RenameField { .. } => Some(RENAME_FIELD),

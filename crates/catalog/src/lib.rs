@@ -47,6 +47,7 @@ mod rollup;
 mod rules;
 mod schema;
 mod shard;
+mod site;
 mod state;
 mod stream;
 mod token;
@@ -92,6 +93,7 @@ pub use rules::{
 };
 pub use schema::{Column, TableSchema};
 pub use shard::{Manifested, Position, Shard, ShardRange};
+pub use site::{Closure, Promotion, Reach, SiteChange, SiteId, SiteNode, Standby};
 pub use state::Catalog;
 pub use stream::{Destination, Generation, Handoff, HomePlan, Homes, Route, Stream, StreamPlan};
 pub use token::{Grant, MAX_TOKENS, Terms, Token, TokenHash};

@@ -168,11 +168,12 @@ impl Catalog {
         (0..3).flat_map(move |wanted| self.workers().rev().filter(move |it| rank(it) == wanted))
     }
 
-    /// The members whose binaries do not support `level`.
+    /// The members, and the nodes of standbys, whose binaries do not support `level`.
     pub fn blockers(&self, level: Level) -> Vec<Blocker> {
         self.members()
-            .filter(|member| member.level < level)
             .map(|m| Blocker { name: m.name.clone(), version: m.version.clone(), level: m.level })
+            .chain(self.standby_binaries())
+            .filter(|binary| binary.level < level)
             .collect()
     }
 

@@ -148,6 +148,9 @@ impl Clock {
     /// Since when some member has been able to keep the count. This node has only since its first reading, which a
     /// pause may have put off until the record was old.
     fn first_join(&self, state: &State, catalog: &Catalog) -> i64 {
+        if self.log.is_mirror() {
+            return state.first_read.unwrap_or(i64::MIN);
+        }
         let since = |member: &Arc<Member>| match state.first_read {
             Some(read) if member.incarnation == self.log.incarnation() => read.max(member.joined_at),
             _ => member.joined_at,

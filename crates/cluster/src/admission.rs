@@ -14,6 +14,7 @@ use windlass_log::{Log, LogError};
 use windlass_peer::Network;
 use windlass_shard::Files;
 use windlass_stream::newest_stamp;
+use windlass_stream::slot::SlotId;
 
 use crate::Membership;
 use crate::heartbeat::Pulse;
@@ -60,6 +61,11 @@ pub(crate) async fn await_admission(
         let files = Files { env, bucket: &node.bucket, cluster: catalog.cluster() };
         let (by_slots, by_shards) =
             futures::try_join!(newest_stamp(&node.bucket, catalog.cluster()), files.newest_entry(&catalog))?;
+        // A copy that a standby had begun may land after its promotion.
+        let is_stray = |it: SlotId| {
+            catalog.site_term() > 0 && catalog.has_left_behind(it.stream, it.generation, it.slot)
+        };
+        let by_slots = by_slots.filter(|(_, key)| !SlotId::parse(key).is_some_and(is_stray));
         if let Some((entry, witness)) = by_slots.max(by_shards) {
             log.require(entry, &witness).await?;
         }

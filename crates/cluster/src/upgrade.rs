@@ -50,6 +50,8 @@ impl UpgradeStatus {
         let committed = catalog.committed_level();
         let levels = || catalog.members().map(|member| member.level);
         let (supported, newest) = (levels().min().unwrap_or(committed), levels().max().unwrap_or(committed));
+        let supported =
+            catalog.standby_binaries().map(|it| it.level.max(committed)).fold(supported, Ord::min);
         let absent = catalog.roster().filter(|node| node.departure.is_some() && node.level < supported);
         let absent: Vec<_> = absent.map(|node| node.name.clone()).collect();
         let evicted = catalog.roster().filter(|node| node.departure == Some(Departure::Evicted));

@@ -181,6 +181,21 @@ impl Past<'_> {
             .map_err(|why| PastError::lost(&key, why))
     }
 
+    /// The keys of a stream's last tables of contents, newest first, each with those of its reels.
+    pub async fn last_runs(self, stream: StreamId) -> Result<Vec<(String, Vec<String>)>, PastError> {
+        let (listed, mut runs) = (self.bucket.list(&keys::contents_of(stream), None).await?, Vec::new());
+        for key in listed.into_iter().rev().take(CONTENTS_AT_ONCE).map(|it| it.key) {
+            let Some(((_, slots), object)) = keys::parse_contents(&key).zip(self.bucket.get(&key).await?)
+            else {
+                break;
+            };
+            let contents = Contents::read(self.cluster, stream, &slots, &object.body);
+            let reels = contents.map_err(|why| PastError::lost(&key, why))?.reels;
+            runs.push((key, reels.into_iter().map(|(database, id)| Kept::Reel(id).key(database)).collect()));
+        }
+        Ok(runs)
+    }
+
     /// The first slot from `from` on that is in no table of contents.
     pub async fn packed_to(self, stream: StreamId, from: u64) -> Result<u64, StoreError> {
         let runs = self.packed_after(stream, from).await?;

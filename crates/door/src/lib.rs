@@ -135,6 +135,12 @@ impl Door {
         Ok((session, catalog))
     }
 
+    /// The session, if this site takes writes.
+    pub async fn open_session(&self) -> Result<Arc<Session>> {
+        let session = self.session().await?;
+        check_open(&session).map(|()| session)
+    }
+
     pub async fn session(&self) -> Result<Arc<Session>> {
         if let Some(session) = self.node.session() {
             return Ok(session);
@@ -144,6 +150,10 @@ impl Door {
             Err(_) => Err(Error::unavailable("this node is not a member of the cluster at the moment")),
         }
     }
+}
+
+fn check_open(session: &Session) -> Result<()> {
+    session.why_closed().map_or(Ok(()), |why| Err(Error::unavailable(why)))
 }
 
 /// Waits for a read of the catalog log.

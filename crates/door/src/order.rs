@@ -31,6 +31,7 @@ pub async fn commit_unsigned(session: &Session, intent: impl Into<Intent>) -> Re
 }
 
 async fn give(session: &Session, intent: Intent, what: String) -> Result<Arc<Catalog>> {
+    crate::check_open(session)?;
     let (patience, clock) = (PATIENCE.try_get().unwrap_or(CATALOG_PATIENCE), session.shards.clock());
     let author = audit::lapsing_author();
     let confirm = |catalog: &Catalog| author.iter().try_for_each(|it| it.confirm(session, catalog).map(drop));
@@ -64,7 +65,7 @@ async fn give(session: &Session, intent: Intent, what: String) -> Result<Arc<Cat
             _ if refusal.is_backlog() => Error::unavailable(refusal),
             Refusal::Invalid(_) | Refusal::Limit(_) => Error::invalid(refusal),
             Refusal::NotFound(_) => Error::not_found(refusal),
-            Refusal::NotMember(_) | Refusal::Gated(_) => Error::unavailable(refusal),
+            Refusal::NotMember(_) | Refusal::Gated(_) | Refusal::Closed(_) => Error::unavailable(refusal),
             _ => Error::conflict(refusal),
         },
         CommitError::Log(cause) => {

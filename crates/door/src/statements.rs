@@ -22,7 +22,7 @@ impl Reading {
 #[async_trait]
 impl Host for Reading {
     async fn begin(&self, database: &str) -> Result<Box<dyn View>> {
-        let session = self.door.session().await?;
+        let session = self.door.open_session().await?;
         let mut view = Source::open(&session.reader, database).await;
         if session.log.current().announcements().next().is_some() {
             patiently(session.log.after_orders()).await?;

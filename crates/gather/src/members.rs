@@ -19,8 +19,7 @@ pub type NodeReply = (String, Result<Bytes, String>);
 impl Reader {
     /// It goes by this node's catalog, so that it works while the store does not.
     pub async fn ask_every_node(&self, request: Bytes) -> Vec<NodeReply> {
-        let members = self.log.current().members().cloned().collect();
-        self.ask_members(members, request).await
+        self.ask_members(self.nodes(), request).await
     }
 
     pub async fn ask_members(&self, members: Vec<Arc<Member>>, request: Bytes) -> Vec<NodeReply> {

@@ -127,7 +127,7 @@ impl Offer<'_> {
         }
     }
 
-    async fn send(
+    pub async fn send(
         &self,
         to: &Member,
         scan: &Scan,

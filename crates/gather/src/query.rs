@@ -36,6 +36,7 @@ pub struct Reader {
     pub(crate) pusher: Option<Arc<Pusher>>,
     pub(crate) chooser: Arc<Chooser>,
     pub(crate) handover: Option<Handover>,
+    pub(crate) moments: Option<crate::Moments>,
 }
 
 /// Gives [`Open::pushed`] for a shard as a catalog has it, and an owner that will know a sequence.
@@ -61,7 +62,15 @@ struct State {
 
 impl Reader {
     pub fn new(env: &Env, network: Arc<dyn Network>, log: Log) -> Self {
-        Self { env: env.clone(), network, log, pusher: None, chooser: Arc::default(), handover: None }
+        Self {
+            env: env.clone(),
+            network,
+            log,
+            pusher: None,
+            chooser: Arc::default(),
+            handover: None,
+            moments: None,
+        }
     }
 
     #[must_use]
@@ -101,6 +110,9 @@ impl Reader {
     where
         F: Future<Output = T>,
     {
+        if self.moments.is_some() {
+            return Ok(attempt(self.begin().await?).await);
+        }
         let early = self.query(self.log.underway(), self.log.current());
         let mut result = pin!(MaybeDone::Future(attempt(early.clone())));
         let mut tail = pin!(self.log.fresh());
@@ -120,9 +132,11 @@ impl Reader {
     }
 
     fn query(&self, underway: Underway, catalog: Arc<Catalog>) -> Query {
+        let reader = self.fixed();
+        let catalog = reader.moment().map_or(catalog, |moment| moment.catalog().clone());
         Query(Arc::new(State {
             id: QueryId(self.env.random()),
-            reader: self.clone(),
+            reader,
             catalog,
             underway,
             tables: Mutex::default(),
@@ -249,9 +263,13 @@ impl Query {
         scan: &Scan,
         keep_above: Sequence,
     ) -> Result<Opened, Setback> {
-        let (State { id: query, reader, overtaken, .. }, sequence) =
-            (&*self.0, self.sequence_for(shard, scan.table)?);
+        let (State { id: query, reader, overtaken, .. }, moment) = (&*self.0, self.0.reader.moment());
+        let sequence =
+            if moment.is_some() { catalog.sequence() } else { self.sequence_for(shard, scan.table)? };
         let offer = Offer { reader, query: *query, catalog, shard, sequence, keep_above };
+        if let Some(moment) = moment {
+            return Box::pin(offer.make_as_of(&*moment, scan)).await;
+        }
         let has_followers = catalog.level() >= FOLLOWERS.level();
         // A query that plans again must come back to the snapshots that were kept for it.
         match has_followers && !overtaken.load(Relaxed) && !scan.time.is_empty() {
@@ -280,7 +298,8 @@ impl Query {
                     Err(Setback::Final(error)) => return Err(error),
                     Err(Setback::Passing(reason)) => reason,
                 };
-                catalog = failover.next_catalog(reader, &shard, &reason).await?;
+                let newer = failover.next_catalog(reader, &shard, &reason).await?;
+                catalog = if reader.moments.is_some() { catalog } else { newer };
                 match catalog.shard(shard.id) {
                     Some(current) => shard = current.clone(),
                     None if catalog.is_database_dropped(shard.database) => return Err(Error::Dropped),

@@ -51,6 +51,9 @@ impl Reader {
 impl Query {
     /// The segments of a database, by shard and oldest first. Like a scan, this follows moves, splits and merges.
     pub async fn segments(&self, database: DatabaseId) -> Result<Vec<SegmentInfo>, Error> {
+        if self.reader().moments.is_some() {
+            return Err(Error::Unavailable("a standby site does not list segments: ask the primary".into()));
+        }
         let (mut catalog, mut failover, mut listed) =
             (self.catalog().clone(), Failover::new(), HashMap::default());
         loop {

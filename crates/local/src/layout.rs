@@ -97,6 +97,19 @@ impl Layout {
         Cluster { token: token.1, processes }
     }
 
+    /// Describes a standby site of `primary`. It gets that one's token and peer secret, and a store of its own.
+    pub fn plan_standby(&self, earlier: Option<&Cluster>, primary: &Cluster) -> Cluster {
+        let (mut standby, others) = (self.plan(earlier), Vec::from_iter(primary.with_role(Role::Node)));
+        let urls: Vec<_> = others.iter().map(|node| node.url.as_str()).collect();
+        let variables = others.iter().take(1).flat_map(|node| node.env.clone());
+        let shared =
+            Vec::from_iter(variables.filter(|(name, _)| [TOKEN, PEER_SECRET].contains(&name.as_str())));
+        for node in standby.processes.iter_mut().filter(|it| it.role == Role::Node) {
+            node.env.extend(shared.iter().cloned().chain([("WINDLASS_STANDBY_OF".into(), urls.join(","))]));
+        }
+        Cluster { token: primary.token.clone(), ..standby }
+    }
+
     /// Node number `index`, counted from zero, with the other settings of `template`.
     pub fn node_like(template: &Process, dir: &Path, port: u16, index: u16) -> Process {
         let mut node = template.clone();

@@ -1,6 +1,6 @@
 //! One node's copy of the catalog: entries go in, in order, and snapshots come out. It does no I/O.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -53,6 +53,9 @@ pub(crate) struct Identity {
     pub has_joined: AtomicBool,
     /// Set before it asks to leave, after which no key is kept for it.
     pub is_leaving: AtomicBool,
+    /// Set once a log that is no mirror has been read to its tail.
+    pub may_commit: AtomicBool,
+    pub mirror: OnceLock<crate::mirror::Mirror>,
 }
 
 struct Applied {
@@ -122,6 +125,10 @@ impl Chain {
         let (after, applied) = TailEntry::apply(entry, &before, self.supported).map_err(damaged)?;
         let (after, entry) = (Arc::new(after), &applied.entry);
         self.follow_membership(&after);
+        // Even a node that has yet to join must add nothing to a log that has passed to another site.
+        if after.site_term() != before.site_term() && self.identity.may_commit.load(SeqCst) {
+            self.stop(Halt::Departed(Departure::Evicted));
+        }
         state.recent.push(entry.clone());
         let roll = |it: &Catalog| (it.members().len(), it.members().next_back().map(|last| last.incarnation));
         if after.topology_sequence() == after.sequence() && roll(&before) != roll(&after) {
@@ -165,7 +172,9 @@ impl Chain {
             (None, Some(member)) => drop(self.identity.me.set(member.incarnation)),
             (Some(me), None) => {
                 let last = catalog.roster().find(|entry| entry.incarnation == me);
-                let how = last.and_then(|entry| entry.departure).unwrap_or(Departure::Replaced);
+                let is_handed_over = catalog.site_term() != self.current.load().site_term();
+                let unlisted = if is_handed_over { Departure::Evicted } else { Departure::Replaced };
+                let how = last.and_then(|entry| entry.departure).unwrap_or(unlisted);
                 self.stop(Halt::Departed(how));
             }
             _ => {}
@@ -187,6 +196,7 @@ impl Chain {
 
     pub fn is_coordinator(&self) -> bool {
         self.me().is_some() && self.me() == self.current.load().coordinator()
+            || self.identity.mirror.get().is_some_and(|mirror| mirror.is_keeper())
     }
 
     /// What to tell a node whose last entry is `have`.

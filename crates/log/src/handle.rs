@@ -56,17 +56,13 @@ impl Log {
         config: LogConfig,
     ) -> Result<Self, LogError> {
         let replica = Arc::new(open::open(env, bucket, network, config).await?);
-        replica.spawn(tail::serve_readers(replica.clone()));
-        replica.spawn(tail::poll(replica.clone()));
+        replica.chain.identity.may_commit.store(true, SeqCst);
+        replica.follow();
         for lane in [Lane::Orders, Lane::Wishes, Lane::OwnRelease] {
             replica.spawn(outbox::send_batches(replica.clone(), lane));
         }
         replica.spawn(coordinator::commit_batches(replica.clone()));
-        replica.spawn(checkpoint::keep_tail_short(replica.clone()));
-        replica.spawn(repair::repair_checkpoints(replica.clone()));
-        replica.spawn(history::pack_old_entries(replica.clone()));
-        replica.spawn(repair::scrub(replica.clone()));
-        replica.spawn(base::keep_base(replica.clone()));
+        replica.tend();
         Ok(Self(replica))
     }
 
@@ -209,7 +205,8 @@ impl Log {
     /// # Panics
     /// If it has not joined.
     pub fn incarnation(&self) -> Incarnation {
-        self.0.chain.me().expect("the log has joined")
+        let of_mirror = || Some(self.0.chain.identity.mirror.get()?.me);
+        self.0.chain.me().or_else(of_mirror).expect("the log has joined")
     }
 
     /// The bucket that the log is in.
@@ -457,6 +454,19 @@ impl Log {
 }
 
 impl Replica {
+    pub(crate) fn follow(self: &Arc<Self>) {
+        self.spawn(tail::serve_readers(self.clone()));
+        self.spawn(tail::poll(self.clone()));
+    }
+
+    pub(crate) fn tend(self: &Arc<Self>) {
+        self.spawn(checkpoint::keep_tail_short(self.clone()));
+        self.spawn(repair::repair_checkpoints(self.clone()));
+        self.spawn(history::pack_old_entries(self.clone()));
+        self.spawn(repair::scrub(self.clone()));
+        self.spawn(base::keep_base(self.clone()));
+    }
+
     fn is_own_leave(&self, intent: &Intent) -> bool {
         intent
             .changes

@@ -138,6 +138,7 @@ impl Replica {
             return Ok(());
         }
         if obeys("Keys are freed only once every member has promised")
+            && self.chain.identity.mirror.get().is_none()
             && join_all(catalog.members().map(|member| self.get_promise(member, kept))).await.contains(&None)
         {
             return Err(LogError::Unavailable("a member has not promised to do without them".into()));

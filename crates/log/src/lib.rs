@@ -16,6 +16,7 @@
 //! | `schemas` | loads and caches tables on demand |
 //! | `checkpoint` | writes, merges and deletes checkpoints |
 //! | `base` | keeps the checkpoint from which replays start once the level has fallen |
+//! | `mirror` | follows a standby site's copy of the log |
 //! | `repair` | finds damage, and repairs it from a good copy |
 //!
 //! This crate knows no policy: whom to evict, where to place shards and when to raise the level are for
@@ -35,6 +36,7 @@ mod handle;
 mod history;
 mod inbox;
 mod message;
+mod mirror;
 mod open;
 mod order;
 mod outbox;
@@ -56,5 +58,6 @@ pub use config::LogConfig;
 pub use error::{CommitError, Halt, LogError};
 pub use handle::Log;
 pub use message::News;
+pub use mirror::Lead;
 pub use order::Order;
 pub use underway::Underway;

@@ -78,7 +78,7 @@ async fn from_root(
 }
 
 /// Begins at the root, or without one at entry 1.
-async fn start(
+pub(crate) async fn start(
     env: &Env,
     bucket: Bucket,
     network: Arc<dyn Network>,

@@ -20,6 +20,7 @@ pub struct NodeConfig {
     pub cluster: ClusterConfig,
     pub shards: windlass_shard::Config,
     pub receiver: ReceiverConfig,
+    pub site: windlass_standby::SiteConfig,
 }
 
 impl NodeConfig {
@@ -32,6 +33,7 @@ impl NodeConfig {
             version,
             zone: None,
             familiar: Vec::new(),
+            site: Default::default(),
             log: LogConfig { cache_bytes: eighth, ..LogConfig::default() },
             cluster: ClusterConfig::default(),
             shards: windlass_shard::Config::with_memory(5 * eighth),

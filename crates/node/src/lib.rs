@@ -12,4 +12,4 @@ mod session;
 
 pub use config::NodeConfig;
 pub use node::{Fatal, Node};
-pub use session::Session;
+pub use session::{SUPERSEDED, Session};

@@ -15,6 +15,7 @@ use windlass_ingest::{Neighbours, Receiver, TimeSource};
 use windlass_log::{CommitError, Halt, Log, LogError};
 use windlass_peer::Network;
 use windlass_shard::Shards;
+use windlass_standby::{Mirror, Site};
 
 use crate::node::{Phase, State};
 use crate::segment_store::SegmentStore;
@@ -33,6 +34,7 @@ pub(crate) struct Lifecycle {
     bucket: Bucket,
     network: Arc<Watched>,
     config: NodeConfig,
+    site: Site,
     state: watch::Sender<State>,
     /// There once the cluster's ID is known.
     membership: Option<Arc<Membership>>,
@@ -45,10 +47,11 @@ impl Lifecycle {
         bucket: Bucket,
         network: Arc<dyn Network>,
         config: NodeConfig,
+        site: Site,
         state: watch::Sender<State>,
     ) -> Self {
         let network = Arc::new(Watched::new(network, &config.cluster));
-        Self { env, bucket, network, config, state, membership: None, arrival: Arrival::Start }
+        Self { env, bucket, network, config, site, state, membership: None, arrival: Arrival::Start }
     }
 
     pub async fn run(mut self) {
@@ -67,6 +70,10 @@ impl Lifecycle {
                     self.arrival = Arrival::AfterEviction;
                 }
                 Ended::Left => return,
+                Ended::RoleChanged => {
+                    self.arrival = Arrival::Start;
+                    continue;
+                }
                 Ended::Fatal(reason) => return self.set_phase(Phase::Failed(Fatal(reason))),
             }
             sleep(self.env.jitter(REJOIN_PAUSE)).await;
@@ -75,6 +82,17 @@ impl Lifecycle {
 
     /// Runs one incarnation in `scope`, and returns why it ended or never began.
     async fn stay(&mut self, scope: &Env) -> Result<std::convert::Infallible, Ended> {
+        if let Some(mirror) = self.site.stand_by(scope, &self.config.log).await? {
+            return Err(Box::pin(self.stand_by(scope, mirror)).await);
+        }
+        match self.be_member(scope).await {
+            // It slept while its site became a standby, and has found the bucket changed.
+            Err(Ended::Fatal(_)) if self.site.is_standby().await => Err(Ended::RoleChanged),
+            ended => ended,
+        }
+    }
+
+    async fn be_member(&mut self, scope: &Env) -> Result<std::convert::Infallible, Ended> {
         let network: Arc<dyn Network> = self.network.clone();
         let open = Log::open(scope, self.bucket.clone(), network.clone(), self.config.log.clone());
         let (trial, log) = tokio::join!(biased; self.bucket.test_conditions(), open);
@@ -86,6 +104,9 @@ impl Lifecycle {
         let segment_store = SegmentStore::new(scope, &self.bucket, &log);
         segment_store.admit(false).await?;
         let membership = self.meet(&log);
+        if !self.site.may_join(&log).await? {
+            return Err(Ended::RoleChanged);
+        }
         let _ = timeout(WARM_UP, log.preload(std::mem::take(&mut self.config.familiar))).await;
         let NodeConfig { name, url, version, .. } = &self.config;
         let joined = tokio::select! {
@@ -93,6 +114,7 @@ impl Lifecycle {
             halt = log.stopped() => Err(LogError::Halted(halt).into()),
             joined = membership.join(scope, &log, [name, url, version], self.arrival) => joined,
         };
+        let term = log.current().site_term();
         let incarnation = joined.map_err(|error| match error {
             CommitError::Log(LogError::Halted(halt @ Halt::WrongBucket(_))) => {
                 Ended::Fatal(format!("{halt}. {REMEDY_FOR_A_COPY}"))
@@ -100,16 +122,7 @@ impl Lifecycle {
             error => error.into(),
         })?;
         segment_store.admit(true).await?;
-        let shards = Shards::start(
-            scope,
-            self.bucket.clone(),
-            network.clone(),
-            log.clone(),
-            windlass_shard::Config {
-                undo_window: self.config.cluster.undo_window,
-                ..self.config.shards.clone()
-            },
-        );
+        let shards = self.shards(scope, &log);
         let reader = Reader::new(scope, network.clone(), log.clone());
         windlass_chores::start(
             scope,
@@ -123,26 +136,73 @@ impl Lifecycle {
         if !moved.is_empty() {
             log.commit(moved).await?;
         }
-        let neighbours = Neighbours { streams: shards.streams().clone(), time: cluster_time(shards.clone()) };
-        let session = Session {
-            incarnation,
-            receiver: Receiver::new(scope, log.clone(), neighbours, self.config.receiver.clone()),
-            reader: Reader::new(scope, network, log.clone())
-                .pushing(shards.pusher())
-                .taking_from(shards.handover()),
-            log: log.clone(),
-            shards,
-            soak: self.config.cluster.soak,
-            undo_window: self.config.cluster.undo_window,
-        };
+        let session = self.session(scope, &log, shards);
+        self.site.lead(scope, log.clone(), session.shards.streams().clone()).await?;
         tracing::info!(name, %incarnation, level = %log.current().level(), "joined the cluster");
         let session = Arc::new(session);
         scope.spawn(crate::descent::run(session.clone()));
         self.set_phase(Phase::Member(session, membership));
         tokio::select! {
             biased;
-            halt = log.stopped() => Err(halt.into()),
+            halt = log.stopped() => Err(if log.current().site_term() > term { Ended::RoleChanged } else { halt.into() }),
+            () = self.site.rejoined() => Err(Ended::RoleChanged),
             why = segment_store.agree() => Err(Ended::Fatal(why)),
+        }
+    }
+
+    /// Answers queries as a standby's node in `scope`, and returns why that ended.
+    async fn stand_by(&mut self, scope: &Env, mirror: Arc<Mirror>) -> Ended {
+        self.config.log.cluster = Some(mirror.cluster());
+        let serve = async {
+            let log = loop {
+                match mirror.log().await.map_err(Ended::from) {
+                    Ok(log) => break log,
+                    Err(Ended::StoreAway(reason)) => {
+                        tracing::warn!(reason, "cannot read the standby's catalog yet")
+                    }
+                    Err(ended) => return ended,
+                }
+                sleep(REJOIN_PAUSE).await;
+            };
+            let session = self.session(scope, &log, self.shards(scope, &log));
+            let session = Session { reader: session.reader.clone().as_of(mirror.moments()), ..session };
+            tracing::info!(name = self.config.name, "answering queries at a standby site");
+            self.set_phase(Phase::Standby(Arc::new(session)));
+            // Unlike a member, it has no eviction to read first.
+            Ended::Fatal(log.stopped().await.to_string())
+        };
+        tokio::select! {
+            biased;
+            () = mirror.ended() => Ended::RoleChanged,
+            ended = serve => ended,
+        }
+    }
+
+    fn shards(&self, scope: &Env, log: &Log) -> Shards {
+        Shards::start(
+            scope,
+            self.bucket.clone(),
+            self.network.clone(),
+            log.clone(),
+            windlass_shard::Config {
+                undo_window: self.config.cluster.undo_window,
+                ..self.config.shards.clone()
+            },
+        )
+    }
+
+    fn session(&self, scope: &Env, log: &Log, shards: Shards) -> Session {
+        let neighbours = Neighbours { streams: shards.streams().clone(), time: cluster_time(shards.clone()) };
+        Session {
+            incarnation: log.incarnation(),
+            receiver: Receiver::new(scope, log.clone(), neighbours, self.config.receiver.clone()),
+            reader: Reader::new(scope, self.network.clone(), log.clone())
+                .pushing(shards.pusher())
+                .taking_from(shards.handover()),
+            log: log.clone(),
+            shards,
+            soak: self.config.cluster.soak,
+            undo_window: self.config.cluster.undo_window,
         }
     }
 
@@ -174,6 +234,8 @@ enum Ended {
     StoreAway(String),
     Evicted,
     Left,
+    /// Its site has become the primary, or a standby.
+    RoleChanged,
     Fatal(String),
 }
 
@@ -195,6 +257,16 @@ impl From<CommitError> for Ended {
             CommitError::Log(LogError::Unavailable(reason)) => Self::StoreAway(reason),
             CommitError::Log(LogError::Halted(halt)) => halt.into(),
             CommitError::Refused(refusal) => Self::Fatal(refusal.to_string()),
+        }
+    }
+}
+
+impl From<windlass_standby::Error> for Ended {
+    fn from(error: windlass_standby::Error) -> Self {
+        match error {
+            windlass_standby::Error::Unavailable(why)
+            | windlass_standby::Error::Log(LogError::Unavailable(why)) => Self::StoreAway(why),
+            error => Self::Fatal(error.to_string()),
         }
     }
 }

@@ -1,15 +1,21 @@
 //! The handle that a process holds.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::watch;
 use windlass_base::Env;
 use windlass_blob::Bucket;
+use windlass_catalog::{NodeInfo, SiteNode};
 use windlass_cluster::Membership;
 use windlass_peer::Network;
+use windlass_standby::Site;
 
 use crate::lifecycle::Lifecycle;
 use crate::{NodeConfig, Session};
+
+/// A standby's node is not ready once its store has been silent for this long.
+const STANDBY_BLIND_AFTER: Duration = Duration::from_millis(2400);
 
 /// Why a node cannot go on. The process should print it and exit.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -21,6 +27,7 @@ pub(crate) enum Phase {
     #[default]
     Outside,
     Member(Arc<Session>, Arc<Membership>),
+    Standby(Arc<Session>),
     Failed(Fatal),
 }
 
@@ -35,6 +42,7 @@ pub(crate) struct State {
 #[derive(Clone)]
 pub struct Node {
     bucket: Bucket,
+    site: Site,
     state: watch::Sender<State>,
 }
 
@@ -42,18 +50,28 @@ impl Node {
     /// Joins the cluster in the background, and again after each eviction, until `env` is cancelled.
     pub fn start(env: &Env, bucket: Bucket, network: Arc<dyn Network>, config: NodeConfig) -> Self {
         let state = watch::Sender::new(State::default());
-        env.spawn(Lifecycle::new(env.clone(), bucket.clone(), network, config, state.clone()).run());
-        Self { bucket, state }
+        let NodeConfig { name, url, version, site, .. } = config.clone();
+        let info = NodeInfo { name, url, peer_address: network.address().to_string(), version };
+        let site =
+            Site::new(env, bucket.clone(), network.clone(), SiteNode { info, level: config.log.level }, site);
+        env.spawn(
+            Lifecycle::new(env.clone(), bucket.clone(), network, config, site.clone(), state.clone()).run(),
+        );
+        Self { bucket, site, state }
     }
 
     pub fn bucket(&self) -> &Bucket {
         &self.bucket
     }
 
+    pub fn site(&self) -> &Site {
+        &self.site
+    }
+
     /// The current incarnation, unless the node is between two.
     pub fn session(&self) -> Option<Arc<Session>> {
         match &self.state.borrow().phase {
-            Phase::Member(session, _) => Some(session.clone()),
+            Phase::Member(session, _) | Phase::Standby(session) => Some(session.clone()),
             Phase::Outside | Phase::Failed(_) => None,
         }
     }
@@ -62,7 +80,7 @@ impl Node {
     pub async fn joined(&self) -> Result<Arc<Session>, Fatal> {
         self.phase(|phase| match phase {
             Phase::Outside => None,
-            Phase::Member(session, _) => Some(Ok(session.clone())),
+            Phase::Member(session, _) | Phase::Standby(session) => Some(Ok(session.clone())),
             Phase::Failed(fatal) => Some(Err(fatal.clone())),
         })
         .await
@@ -77,14 +95,21 @@ impl Node {
     pub fn is_ready(&self) -> bool {
         let state = self.state.borrow();
         !state.draining
-            && matches!(&state.phase, Phase::Member(session, membership) if !membership.is_blind() && session.why_shunned().is_none())
+            && match &state.phase {
+                Phase::Member(session, membership) => {
+                    !membership.is_blind() && session.why_shunned().is_none()
+                }
+                Phase::Standby(_) => self.bucket.silence() < STANDBY_BLIND_AFTER,
+                Phase::Outside | Phase::Failed(_) => false,
+            }
     }
 
     /// The first half of a drain: turns readiness off and gives the shards to others. The node still takes
     /// writes and queries.
     pub async fn hand_over(&self) {
         self.state.send_modify(|state| state.draining = true);
-        if let Some(session) = self.session() {
+        self.site.retire().await;
+        if let Some(session) = self.session().filter(|it| !it.log.is_mirror()) {
             session.hand_over().await;
         }
     }
@@ -99,7 +124,7 @@ impl Node {
     /// The second half of a drain, for when the last client has been answered.
     pub async fn leave(&self) {
         self.state.send_modify(|state| state.draining = true);
-        if let Some(session) = self.session() {
+        if let Some(session) = self.session().filter(|it| !it.log.is_mirror()) {
             session.leave().await;
         }
     }

@@ -16,6 +16,9 @@ const DRAIN_STEP: Duration = Duration::from_secs(10);
 /// When all shards are flushed before any moves, their flushes begin over this long at most.
 const FLUSH_SPREAD: Duration = Duration::from_millis(1500);
 
+/// Why no node of a site is ready whose standby has been promoted.
+pub const SUPERSEDED: &str = "this site is superseded";
+
 /// The working parts of one incarnation. They all stop when it is evicted.
 pub struct Session {
     pub incarnation: Incarnation,
@@ -34,8 +37,17 @@ impl Session {
     pub fn why_shunned(&self) -> Option<&'static str> {
         let catalog = self.log.current();
         match catalog.ailment(self.incarnation) {
+            _ if catalog.is_superseded() => Some(SUPERSEDED),
             Some(Ailment::Lossy) => Some("its links to other nodes lose packets"),
             _ => catalog.is_cordoned(catalog.member(self.incarnation)?).then_some("cordoned"),
+        }
+    }
+
+    /// Why this site takes no writes, as far as this node knows.
+    pub fn why_closed(&self) -> Option<String> {
+        match self.log.is_mirror() {
+            true => Some("this site is a standby: send writes and other changes to the primary".into()),
+            false => self.log.current().closure().map(|closure| closure.to_string()),
         }
     }
 

@@ -40,10 +40,14 @@ pub enum Service {
     Detour = 10,
     /// Appeals to judges, and their questions to witnesses.
     Liveness = 11,
+    /// Between a primary site and its standby, and among the standby's nodes.
+    Site = 12,
+    /// The objects that a standby copies.
+    SiteObjects = 13,
 }
 
 impl Service {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::Probe,
         Self::Placement,
         Self::Log,
@@ -56,6 +60,8 @@ impl Service {
         Self::Referral,
         Self::Detour,
         Self::Liveness,
+        Self::Site,
+        Self::SiteObjects,
     ];
 }
 

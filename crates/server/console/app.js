@@ -12,6 +12,7 @@ import * as traffic from './traffic.js';
 const PAGES = ['cluster', 'activity', 'explore'];
 const REASON_KEY = 'windlass-reason';
 const REFRESH_MS = 1000;
+const USUAL_LAG_SECONDS = 5;
 const TIMEOUT_MS = 3000;
 
 const page = () => PAGES.find((name) => location.hash === `#${name}`) ?? PAGES[0];
@@ -74,6 +75,15 @@ function showHealth({ nodes, absent, stale }) {
   else pulse(`${counted} active${through}${stores}`, active < all || stores ? 'warn' : '');
 }
 
+/** A cluster without a standby shows nothing. */
+function showSite({ role, lag_seconds: lag, standbys, problem }) {
+  const behind = lag === null ? 'has reported no lag' : `is ${lag.toFixed(1)} s behind`;
+  const texts = { primary: `The standby ${behind}`, standby: `This standby ${behind}`, superseded: 'This site is superseded' };
+  const tone = role === 'superseded' ? 'bad' : lag === null || lag > USUAL_LAG_SECONDS ? 'warn' : '';
+  const hidden = role === 'primary' && !standbys.length;
+  Object.assign($('site'), { textContent: texts[role], className: `badge ${tone}`, title: problem ?? '', hidden });
+}
+
 let refreshing = false;
 let known;
 
@@ -90,6 +100,7 @@ async function view() {
 async function refresh() {
   if (refreshing || token.get() === null) return;
   refreshing = true;
+  get('api/standby', {}, TIMEOUT_MS).then(showSite, () => ($('site').hidden = true));
   try {
     known = await view();
     clusterPage.follow(known);

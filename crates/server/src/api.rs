@@ -3,6 +3,8 @@
 //! The command line of one release reads it from nodes of another, so fields are added and never removed,
 //! and each has a default.
 
+pub mod sites;
+
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

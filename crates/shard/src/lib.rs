@@ -37,6 +37,7 @@ mod layout;
 
 mod meter;
 mod metrics;
+mod mirror;
 mod owner;
 mod past;
 mod pins;
@@ -62,6 +63,7 @@ pub use error::Error;
 pub use files::Files;
 pub use layout::{manifest_key, wal_key};
 pub use meter::Samples;
+pub use mirror::{AsOf, ManifestCopy};
 pub use past::restore::{Prepared, Unrestored};
 pub use shards::profile::{POINTS_PER_SCAN, Profile, SPLIT_BYTES, SPLIT_SERIES};
 pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};

@@ -52,6 +52,8 @@ pub(crate) struct Owner {
     pub scans: Scans,
     pub tickets: Tickets,
     pub followers: Followers,
+    /// At a standby site, in place of tenures and followers.
+    pub replicas: crate::mirror::Replicas,
     /// The bytes of replaced segments that wait for other readers.
     pub pinned: Budget,
     /// Some shard's load has risen steeply.
@@ -78,7 +80,8 @@ impl Owner {
         streams.trim_interval = streams.trim_interval.min(config.flush_interval / 2);
         let flushed = crate::stream::flushed_by_manifests(&bucket, &log);
         let catalog = log.current();
-        let only_follows = catalog.member(log.incarnation()).is_some_and(|me| catalog.is_query_node(me));
+        let only_follows =
+            log.is_mirror() || catalog.member(log.incarnation()).is_some_and(|me| catalog.is_query_node(me));
         Self {
             env: env.clone(),
             cluster,
@@ -96,6 +99,7 @@ impl Owner {
             replay_fetches: Fetches::new(config.unflushed_bytes),
             scans: Scans::new(&config),
             tickets: Tickets::default(),
+            replicas: Default::default(),
             followers: Followers::new(
                 config.unflushed_bytes / if only_follows { 1 } else { FOLLOWERS_SHARE },
             ),

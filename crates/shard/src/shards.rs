@@ -53,16 +53,20 @@ impl Shards {
     /// cancelled. The log must have joined.
     pub fn start(env: &Env, bucket: Bucket, network: Arc<dyn Network>, log: Log, config: Config) -> Self {
         let owner = Arc::new(Owner::new(env, bucket, network.clone(), log, config));
-        env.spawn(owner.clone().follow_log());
-        env.spawn(stream::attend_streams(owner.clone()));
         env.spawn(owner.clone().keep_gauges());
         env.spawn(crate::cache::tend::run(owner.clone()));
-        env.spawn(damage::watch(owner.clone()));
-        env.spawn(crate::tiers::run(owner.clone()));
         env.spawn(scan::expire(owner.clone()));
-        crate::past::start(&owner);
-        if owner.log.supported_level() >= PIN.level() {
-            env.spawn(crate::pins::end_spent(owner.clone()));
+        if owner.log.is_mirror() {
+            env.spawn(crate::mirror::tend(owner.clone()));
+        } else {
+            env.spawn(owner.clone().follow_log());
+            env.spawn(stream::attend_streams(owner.clone()));
+            env.spawn(damage::watch(owner.clone()));
+            env.spawn(crate::tiers::run(owner.clone()));
+            crate::past::start(&owner);
+            if owner.log.supported_level() >= PIN.level() {
+                env.spawn(crate::pins::end_spent(owner.clone()));
+            }
         }
         // The network outlives an incarnation, and must not keep its memtables alive.
         let for_scans = Arc::downgrade(&owner);

@@ -115,6 +115,9 @@ impl Streams {
             log,
             config,
         });
+        if node.log.is_mirror() {
+            return Self(node);
+        }
         let writers = Arc::new(Writers { node: node.clone(), state: Mutex::default() });
         // The network outlives an incarnation, and must not keep its slots in memory.
         let weak = node.writers.get_or_init(|| Arc::downgrade(&writers)).clone();

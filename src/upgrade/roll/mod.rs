@@ -67,6 +67,10 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
             (Restarter::Local(local.into()), client)
         }
     };
+    ensure!(
+        crate::standby::unless_primary(&client).await.is_none(),
+        "this site is not the primary, so no release can be judged here: restart its nodes one at a time"
+    );
     let mut fleet = Fleet::open(client).await?;
     fleet.check_tls()?;
     let (ledger, stored) = Ledger::open(&fleet).await;

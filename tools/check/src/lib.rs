@@ -15,6 +15,7 @@ pub mod observe;
 pub mod recover;
 pub mod rig;
 mod run;
+pub mod sites;
 mod stalls;
 pub mod upgrade;
 pub mod workload;

@@ -9,6 +9,7 @@ use windlass_check::judge::Judge;
 use windlass_check::network::{Network, enter_namespace};
 use windlass_check::observe::{ObserveArgs, observe};
 use windlass_check::recover::{self, RecoverArgs};
+use windlass_check::sites::{self, SitesArgs};
 use windlass_check::upgrade::{self, UpgradeArgs};
 use windlass_check::{CheckArgs, check, history};
 
@@ -28,6 +29,8 @@ enum Command {
     Recover(Box<RecoverArgs>),
     /// Upgrade from an earlier release's binary and roll back, amid faults
     Upgrade(Box<UpgradeArgs>),
+    /// Have a primary and its standby fail, switch and take over from each other
+    Sites(Box<SitesArgs>),
     /// Record and judge a running cluster, while somebody else inflicts the faults
     Observe(ObserveArgs),
     /// Judge a saved history again
@@ -62,6 +65,11 @@ fn main() -> Result<ExitCode> {
                 text += &format!("{story:?}:\n{verdict}\n");
             }
             (passed, text)
+        }
+        Some(Command::Sites(args)) => {
+            let network = network();
+            let verdict = runtime()?.block_on(sites::check(&args, network))?;
+            (verdict.violations.is_empty(), verdict.to_string())
         }
         Some(Command::Observe(args)) => {
             let findings = runtime()?.block_on(observe(&args))?;

@@ -44,6 +44,8 @@ pub struct Options {
     pub store_latency: Option<(u32, u32)>,
     /// Used in place of the bundled store.
     pub s3: Option<ExternalS3>,
+    /// The folder of the cluster whose standby site this is.
+    pub standby_of: Option<PathBuf>,
     /// Appended to every `windlass serve`, one word each.
     pub serve_flags: Vec<String>,
     /// Set for every process, restarted ones included.
@@ -64,6 +66,7 @@ impl Options {
             port: None,
             store_latency: None,
             s3: None,
+            standby_of: None,
             serve_flags: Vec::new(),
             env: BTreeMap::new(),
         }
@@ -90,6 +93,7 @@ impl Options {
             up.set_flag("--query-nodes", self.query_nodes);
         }
         self.zones.inspect(|zones| up.set_flag("--zones", zones));
+        self.standby_of.iter().for_each(|primary| up.set_flag("--standby-of", primary.display()));
         if let Some(s3) = &self.s3 {
             up.set_flag("--store", &s3.url);
             up.set_flag("--store-bucket", &s3.bucket);

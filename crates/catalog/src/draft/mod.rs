@@ -16,6 +16,7 @@ mod pins;
 mod rollups;
 mod rules;
 mod schema;
+mod sites;
 mod streams;
 mod undo;
 
@@ -236,6 +237,7 @@ impl<'a> Draft<'a> {
     }
 
     fn change(&mut self, change: &Change) -> Step {
+        self.check_closure(change)?;
         self.check_pins(change)?;
         self.noting_erasure(change, |draft| draft.make(change))
     }
@@ -312,6 +314,7 @@ impl<'a> Draft<'a> {
             Change::FreeSlots { stream, generation, ref runs } => self.free_slots(stream, generation, runs),
             Change::PlanStreams(ref plan) => self.plan_streams(plan),
             Change::CloseStream { stream } => self.close_stream(stream),
+            Change::Site(ref change) => self.change_site(change),
         }
     }
 

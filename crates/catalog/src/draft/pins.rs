@@ -15,7 +15,7 @@ pub(super) fn is_an_outsiders(intent: &Intent) -> bool {
 }
 
 /// Whether a change would be untrue beside a manifest from before it.
-fn relies_on_a_flush(change: &Change) -> bool {
+pub(super) fn relies_on_a_flush(change: &Change) -> bool {
     match change {
         Change::RaiseFloor { .. }
         | Change::FreeSlots { .. }

@@ -13,6 +13,7 @@ mod partition;
 mod placement;
 mod rollups;
 mod rules;
+mod sites;
 mod snapshot;
 mod streams;
 mod tables;
@@ -35,6 +36,7 @@ use self::rollups::RollupsState;
 pub(crate) use self::rollups::{DropRollup, PutRollup};
 use self::rules::DatabaseRules;
 pub(crate) use self::rules::{DeleteRows, DropField, RenameField, RetireDeletes, SetRetention};
+pub(crate) use self::sites::SkipIds;
 use self::snapshot::{ClusterState, DatabaseState, MemberEntry, RosterName};
 pub(crate) use self::streams::{CloseStream, FreeSlots, OpenGeneration, RaiseFloor, RouteShard};
 use self::streams::{FreedSlots, StreamsState};
@@ -216,10 +218,11 @@ registry! {
     // The feed.
     91 FEED            Format                  "the change feed" => Undo::Waiting;
 
-    // Sites.
-    92 STANDBY         Format                  "a standby site" => Undo::Waiting;
-    93 PROMOTION       Format                  "promoting a standby" => Undo::Waiting;
-    94 SWITCH          Format                  "a switch of sites" => Undo::Waiting;
+    // Sites. They gain a standby that can take over. They are off because they rest on cuts and the feed; turn them on
+    // with those, once an independent test has passed. See journal/standby-site.md and journal/failing-over.md.
+    92 STANDBY         Setting                 "a standby site" => Undo::Clearing("`windlass standby forget`");
+    93 SKIP_IDS        Event(SkipIds)          "promoting a standby" => Undo::Nothing;
+    94 CLOSURE         Setting                 "a site that has given way" => Undo::Clearing("`windlass standby rejoin`");
 }
 
 /// The ID of a named hold on the level.
@@ -250,6 +253,8 @@ pub const ZONE: RecordId = RecordId(32_780);
 pub const PARTITION_TAG: RecordId = RecordId(32_781);
 /// The ID of a deletion that can be taken back.
 pub const UNDOABLE_DELETE: RecordId = RecordId(32_786);
+/// The ID of a change of the primary site.
+pub const PROMOTION: RecordId = RecordId(32_788);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -311,6 +316,12 @@ pub const NOTES: &[RecordType] = &[
         name: "UNDOABLE_DELETE",
         class: Class::Note,
         feature: "a deletion that can be taken back",
+    },
+    RecordType {
+        id: PROMOTION,
+        name: "PROMOTION",
+        class: Class::Note,
+        feature: "a change of the primary site",
     },
 ];
 

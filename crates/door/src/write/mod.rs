@@ -119,7 +119,7 @@ impl Door {
         turn?;
         let gives_way = || bytes >= FLOOD_BYTES && self.env.is_giving_way();
         let _aside = if bytes >= LARGE_BYTES || gives_way() { Some(step_aside().await) } else { None };
-        let session = self.session().await?;
+        let session = self.open_session().await?;
         let permit = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
         // Its client may since have written a newer value through another node, which this one would replace.
         if sender.is_abandoned().await {
@@ -165,7 +165,7 @@ impl Reading {
         lines: Bytes,
     ) -> Result<Option<Refused>> {
         let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
-        let (session, leave) = (self.door.session().await?, WritePermit::new(&self.caller));
+        let (session, leave) = (self.door.open_session().await?, WritePermit::new(&self.caller));
         let is_granted = leave.in_session(&session).await?;
         let permit = &|catalog: &Catalog, database: &str| is_granted(catalog, database) && holds(catalog);
         let written = session.receiver.write_after(Duration::ZERO, target, permit, lines, options).await;

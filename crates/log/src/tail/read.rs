@@ -48,6 +48,9 @@ enum Stop {
 impl Replica {
     /// Returns the relay that answered, if one did.
     pub(super) async fn read(&self, source: Source<'_>) -> Result<Option<Address>, LogError> {
+        if let Some(mirror) = self.chain.identity.mirror.get() {
+            return mirror.read().await.map(|()| None);
+        }
         let began = Instant::now();
         self.read_from(source).await.inspect(|_| self.note_found(began))
     }

@@ -130,6 +130,11 @@ impl Fleet {
         fleet
     }
 
+    /// Another site on the same network.
+    pub fn beside(&self) -> Self {
+        Self { hub: self.hub.clone(), starts: self.starts + 100_000, ..Self::default() }
+    }
+
     pub fn start(&mut self, number: u64, adjust: impl FnOnce(&mut NodeConfig)) -> Node {
         self.starts += 1;
         let (env, name) = (Env::seeded(self.starts), number.to_string());

@@ -5,4 +5,5 @@ mod fleet;
 mod growth;
 mod migration;
 mod placement;
+mod sites;
 mod upgrades;

@@ -19,7 +19,7 @@ use windlass_base::{ClusterId, Reader, Writer};
 use windlass_tls::keyed::{self, Purpose};
 use windlass_tls::{MIN_SECRET_BYTES, Secrets, leaves_the_machine};
 
-use super::{Endpoint, Stream, TcpConfig, tune};
+use super::{Endpoint, Lane, Stream, TcpConfig, tune};
 
 const MAGIC: [u8; 4] = *b"WLPR";
 const CAN_ENCRYPT: u16 = 1 << 15;
@@ -108,10 +108,10 @@ fn mac(secret: &str, role: Role, first: &Greeting, second: &Greeting) -> Hmac<Sh
 }
 
 /// Fails with [`io::ErrorKind::PermissionDenied`] if one of the two nodes is misconfigured.
-pub(super) async fn connect(endpoint: &Endpoint, address: &str) -> io::Result<Box<dyn Stream>> {
+pub(super) async fn connect(endpoint: &Endpoint, address: &str, lane: Lane) -> io::Result<Box<dyn Stream>> {
     // A caller has one proof to give on each connection, so in a rotation it may have to call again.
     for secret in endpoint.keys.secrets.all() {
-        let (mut stream, greetings) = greet(endpoint, address).await?;
+        let (mut stream, greetings) = greet(endpoint, address, lane).await?;
         send(&mut *stream, &greetings.proof(secret, Role::Caller)).await?;
         if greetings.is_proved(secret, Role::Listener, &receive(&mut *stream).await?) {
             return Ok(stream);
@@ -120,7 +120,7 @@ pub(super) async fn connect(endpoint: &Endpoint, address: &str) -> io::Result<Bo
     Err(denied("its peer secret differs".into()))
 }
 
-async fn greet(endpoint: &Endpoint, address: &str) -> io::Result<(Box<dyn Stream>, Greetings)> {
+async fn greet(endpoint: &Endpoint, address: &str, lane: Lane) -> io::Result<(Box<dyn Stream>, Greetings)> {
     let dial = async || TcpStream::connect(address).await.and_then(|socket| tune(&socket).map(|()| socket));
     let Keys { keyed, certified, .. } = &endpoint.keys;
     if let Some(certified) = certified {
@@ -135,7 +135,8 @@ async fn greet(endpoint: &Endpoint, address: &str) -> io::Result<(Box<dyn Stream
         }
     }
     let mut socket = dial().await?;
-    let is_private = certified.is_none() && !leaves_the_machine(&socket)?;
+    let is_within_site = !matches!(lane, Lane::Site | Lane::SiteObjects);
+    let is_private = is_within_site && certified.is_none() && !leaves_the_machine(&socket)?;
     let greetings = Greetings::exchange(endpoint, &mut socket, is_private).await?;
     if !greetings.starts_tls {
         return Ok((Box::new(socket), greetings));

@@ -51,6 +51,9 @@ enum Lane {
     Control,
     Write,
     Scan,
+    /// These two are encrypted even on loopback, where a tunnel to the other site may begin.
+    Site,
+    SiteObjects,
 }
 
 impl From<Service> for Lane {
@@ -61,6 +64,8 @@ impl From<Service> for Lane {
             }
             Service::Write | Service::Stream | Service::Referral => Self::Write,
             Service::Scan | Service::Block | Service::Queries | Service::Detour => Self::Scan,
+            Service::Site => Self::Site,
+            Service::SiteObjects => Self::SiteObjects,
         }
     }
 }
@@ -143,6 +148,7 @@ fn calls_metric(service: Service) -> &'static str {
         Service::Referral => "peer_referral_calls",
         Service::Stream => "peer_stream_calls",
         Service::Detour => "peer_detour_calls",
+        Service::Site | Service::SiteObjects => "peer_site_calls",
         Service::Liveness => "peer_liveness_calls",
     }
 }

@@ -13,7 +13,7 @@ use windlass_base::HashMap;
 
 use super::frame::{Frame, QUEUE_FRAMES, READ_BYTES};
 use super::handshake::connect;
-use super::{CONNECT_TIMEOUT, Endpoint};
+use super::{CONNECT_TIMEOUT, Endpoint, Lane};
 use crate::{Address, CallError, Service};
 
 /// One lane to one peer. It closes when dropped.
@@ -54,10 +54,10 @@ impl Drop for Waiting<'_> {
 }
 
 impl Connection {
-    pub fn open(endpoint: &Arc<Endpoint>, address: Address) -> Arc<Self> {
+    pub fn open(endpoint: &Arc<Endpoint>, address: Address, lane: Lane) -> Arc<Self> {
         let (requests, queue) = mpsc::channel(QUEUE_FRAMES);
         let calls = Arc::new(Mutex::default());
-        endpoint.env.spawn(live(endpoint.clone(), address, calls.clone(), queue));
+        endpoint.env.spawn(live(endpoint.clone(), (address, lane), calls.clone(), queue));
         Arc::new(Self { requests, calls })
     }
 
@@ -85,11 +85,11 @@ impl Connection {
 
 async fn live(
     endpoint: Arc<Endpoint>,
-    address: Address,
+    (address, lane): (Address, Lane),
     calls: Arc<Mutex<Calls>>,
     queue: mpsc::Receiver<Frame>,
 ) {
-    let Err(error) = carry(&endpoint, &address, &calls, queue).await;
+    let Err(error) = carry(&endpoint, (&address, lane), &calls, queue).await;
     endpoint.complaints.note(&address, &error);
     let reason = format!("{address}: {error}");
     let mut calls = calls.lock();
@@ -102,11 +102,11 @@ async fn live(
 
 async fn carry(
     endpoint: &Endpoint,
-    address: &str,
+    (address, lane): (&str, Lane),
     calls: &Mutex<Calls>,
     mut queue: mpsc::Receiver<Frame>,
 ) -> io::Result<Infallible> {
-    let stream = timeout(CONNECT_TIMEOUT, connect(endpoint, address)).await??;
+    let stream = timeout(CONNECT_TIMEOUT, connect(endpoint, address, lane)).await??;
     let (reader, mut writer) = tokio::io::split(stream);
     let read = async {
         let mut reader = BufReader::with_capacity(READ_BYTES, reader);

@@ -41,7 +41,7 @@ impl Pool {
             kept.used_at = now;
             return kept.connection.clone();
         }
-        let connection = Connection::open(endpoint, address.clone());
+        let connection = Connection::open(endpoint, address.clone(), lane);
         pool.insert(key, Kept { connection: connection.clone(), used_at: now });
         if pool.len() > MAX_KEPT_CONNECTIONS {
             let idle = pool.iter().filter_map(|(key, kept)| Some((kept.idle_since()?, key.clone())));

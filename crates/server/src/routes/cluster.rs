@@ -41,7 +41,10 @@ pub(super) async fn view(
 }
 
 pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) -> ClusterView {
-    let members = catalog.members().map(|member| NodeView {
+    // A standby's catalog names the primary's nodes.
+    let is_standby = session.log.is_mirror();
+    let members = if is_standby { session.reader.nodes() } else { catalog.members().cloned().collect() };
+    let members = members.iter().map(|member| NodeView {
         name: member.name.clone(),
         url: member.url.clone(),
         version: member.version.clone(),
@@ -57,7 +60,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
     let mut nodes: Vec<_> = members.collect();
     // So that node10 follows node9.
     nodes.sort_by_key(|node| (node.name.len(), node.name.clone()));
-    let absent = catalog.roster().filter_map(|node| {
+    let absent = catalog.roster().filter(|_| !is_standby).filter_map(|node| {
         let state = if node.departure? == Departure::Evicted { "evicted" } else { "left" };
         Some(AbsentView {
             name: node.name.clone(),
@@ -78,8 +81,15 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
         committed_level: catalog.committed_level().0,
         lowered_at: catalog.lowering().map(|it| it.at.0),
         held: catalog.held(),
-        coordinator: catalog.coordinator().and_then(|member| Some(catalog.member(member)?.name.clone())),
-        writers: catalog.streams().filter_map(|it| Some(catalog.member(it.writer())?.name.clone())).collect(),
+        coordinator: catalog
+            .coordinator()
+            .filter(|_| !is_standby)
+            .and_then(|member| Some(catalog.member(member)?.name.clone())),
+        writers: catalog
+            .streams()
+            .filter(|_| !is_standby)
+            .filter_map(|it| Some(catalog.member(it.writer())?.name.clone()))
+            .collect(),
         cordons: catalog.cordons().map(String::from).collect(),
         databases: catalog.listed_databases().count(),
         tables: catalog.listed_databases().map(|database| u64::from(database.table_count)).sum(),

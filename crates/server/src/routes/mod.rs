@@ -16,6 +16,7 @@ mod observe;
 mod order;
 mod queries;
 mod query;
+mod standby;
 mod upgrade;
 mod write;
 
@@ -54,6 +55,7 @@ fn router(server: Arc<Server>) -> Router {
         .route("/api/console/query", post(console::query))
         .route("/api/traffic", get(observe::traffic))
         .route("/api/cluster", get(cluster::view))
+        .route("/api/standby", get(standby::view))
         .route("/metrics", get(observe::metrics));
     let for_the_operator = configure::changes()
         .route_layer(from_fn_with_state(server.clone(), input::refuse_misplaced_keys))
@@ -62,6 +64,7 @@ fn router(server: Arc<Server>) -> Router {
         .route("/api/cordon", axum::routing::put(cordon::put).delete(cordon::end))
         .route("/api/upgrade/roll", get(holds::roll).put(holds::save_roll))
         .route_layer(from_fn_with_state(server.clone(), order::in_turn))
+        .merge(standby::orders())
         .route("/api/console/activity", get(console::activity))
         .route("/api/console/link", post(links::make))
         .route("/api/console/store", get(console::store))
@@ -74,6 +77,7 @@ fn router(server: Arc<Server>) -> Router {
         .route("/health", get(observe::health))
         .route("/ready", get(observe::ready))
         .route("/ping", get(observe::ping).post(observe::ping))
+        .route("/api/standby/contact", get(standby::contact))
         .route("/api/console/sign-in", post(links::sign_in))
         // It checks the token itself, because it must word the refusal for gRPC.
         .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))

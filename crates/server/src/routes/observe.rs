@@ -34,6 +34,9 @@ pub(super) async fn ready(State(server): Shared) -> ApiResult<&'static str> {
         Ok("OK")
     } else if let Some(session) = server.door.node.session() {
         Err(ApiError::unavailable(session.why_shunned().unwrap_or("the store is not answering")))
+    } else if let Some(status) = server.door.node.site().status() {
+        let problem = status.problem.map(|it| format!(": {it}")).unwrap_or_default();
+        Err(ApiError::unavailable(format!("this standby has not finished its first copy{problem}")))
     } else {
         Err(ApiError::unavailable("not a member of the cluster yet"))
     }
@@ -60,6 +63,7 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
         .get_or_create(&build)
         .set(1);
     server.door.publish_metrics();
+    server.door.node.site().status().inspect(|status| super::standby::publish_metrics(metrics, status));
     let cpu = metrics.metric("cpu_seconds", "User and system time", Counter::<f64, AtomicU64>::default);
     cpu.inner().store(process::cpu_seconds().to_bits(), std::sync::atomic::Ordering::Relaxed);
     if let Some(session) = server.door.node.session() {
@@ -77,7 +81,7 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
         set(
             "supported_level",
             "The feature level of this binary",
-            own.map_or(0, |member| member.level.0.into()),
+            own.map_or(SUPPORTED_LEVEL, |member| member.level).0.into(),
         );
     }
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";

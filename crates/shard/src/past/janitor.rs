@@ -38,7 +38,9 @@ type Scrubbed = Mutex<BTreeMap<DatabaseId, BTreeSet<String>>>;
 
 pub(super) async fn run(owner: Arc<Owner>) {
     let is_ours = |catalog: &Catalog| {
-        catalog.coordinator() == Some(owner.me) && catalog.committed_level() >= CUTS.level()
+        catalog.coordinator() == Some(owner.me)
+            && catalog.closure().is_none()
+            && catalog.committed_level() >= CUTS.level()
     };
     let mut topology = owner.log.subscribe_topology();
     while topology.wait_for(|catalog| is_ours(catalog)).await.is_ok() {
@@ -354,6 +356,11 @@ impl<'a> Janitor<'a> {
         is_pressed: bool,
     ) -> Result<Option<Arc<Catalog>>, Error> {
         let (past, Some(horizon)) = (self.owner.past(), catalog.horizon()) else { return Ok(None) };
+        // A switch brings the last reels along, and no other past.
+        let recent = self.owner.env.wall_nanos() - REELS_KEPT_FOR.as_nanos() as i64;
+        if !is_pressed && catalog.promotions().any(|it| it.from.is_some() && it.as_of > recent) {
+            return Ok(None);
+        }
         if self.at_horizon.as_ref().is_none_or(|it| it.sequence() != horizon.sequence) {
             self.at_horizon = Some(past.catalog_after(self.at_horizon.clone(), horizon.sequence).await?);
         }

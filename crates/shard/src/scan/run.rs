@@ -64,7 +64,9 @@ struct Hold {
 pub(super) struct Pinned {
     pin: ShardSnapshot,
     purged_at: Sequence,
-    hold: Arc<Hold>,
+    hold: Option<Arc<Hold>>,
+    /// At a standby site, the catalog of its cut.
+    as_of: Option<Arc<Catalog>>,
 }
 
 pub(super) struct Running {
@@ -104,6 +106,10 @@ pub(super) async fn pin(owner: &Arc<Owner>, open: &Open, terms: Option<Terms>) -
         }
         catch_up(owner, open.sequence).await?;
     }
+    if owner.log.is_mirror() {
+        let (pin, catalog) = Box::pin(crate::mirror::snapshot(owner, open)).await?;
+        return Ok(Pinned { pin, purged_at: catalog.sequence(), hold: None, as_of: Some(catalog) });
+    }
     let kept = owner.scans.pins.lock().get(&super::pin_key(open)).map(|(pin, _)| pin.clone());
     if let Some(kept) = kept.filter(|kept| kept.suits(&owner.log.current(), open.scan.table)) {
         return Ok(kept);
@@ -132,7 +138,12 @@ async fn follow(owner: &Arc<Owner>, open: &Open, waits_to_open: bool) -> Result<
         Ok(Ok((pin, basis))) => {
             owner.metrics.follower_scans.inc();
             let purged_at = if must_be_purged { basis } else { purged_for() };
-            Ok(Pinned { pin, purged_at, hold: Arc::new(Hold { _ticket, pin: follower.pin.id }) })
+            Ok(Pinned {
+                pin,
+                purged_at,
+                hold: Some(Arc::new(Hold { _ticket, pin: follower.pin.id })),
+                as_of: None,
+            })
         }
         Ok(Err(declined)) => Err(Reply::Retry(declined.to_string())),
         Err(_) => Err(Reply::Retry("its follower has not caught up with its stream".into())),
@@ -339,7 +350,7 @@ impl Pinned {
             if owner.holds_in(&catalog, tenure.id()) { catalog.sequence() } else { open.sequence };
         owner.metrics.scans.inc();
         tenure.contents.lock().meter.sampler.iter_mut().for_each(|it| it.offer_scan(&owner.env, &open.scan));
-        Self { pin: tenure.snapshot(), purged_at, hold }
+        Self { pin: tenure.snapshot(), purged_at, hold: Some(hold), as_of: None }
     }
 
     /// Whether `catalog` is sure to have every deletion that the snapshot needs.
@@ -355,7 +366,7 @@ impl Run {
     fn of(owner: &Owner, scan: &Scan, pinned: Pinned) -> Result<(Self, Sequence), Reply> {
         scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
         // Asked after pinning: a flush or compaction that left out the table's rows knew of its drop.
-        let catalog = owner.log.current();
+        let catalog = pinned.as_of.clone().unwrap_or_else(|| owner.log.current());
         if !pinned.suits(&catalog, scan.table) {
             return Err(Reply::Retry("rows were erased from the table as the scan began".into()));
         }
@@ -378,16 +389,7 @@ impl Run {
         let stamp = stamp.max(invalidated(&catalog, shard.database, scan.table));
         let (scan, database) = (scan.clone(), shard.database);
         Ok((
-            Self {
-                scan,
-                catalog,
-                database,
-                places,
-                segments,
-                memtables,
-                now: i64::MIN,
-                hold: Some(pinned.hold),
-            },
+            Self { scan, catalog, database, places, segments, memtables, now: i64::MIN, hold: pinned.hold },
             stamp,
         ))
     }

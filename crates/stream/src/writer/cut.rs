@@ -62,9 +62,9 @@ impl Cutter {
     pub fn cut_blank(&mut self, writer: &Writer) -> Option<Slot> {
         let mut intake = writer.intake.lock();
         let (catalog, slot) = (writer.node.log.current(), intake.next_slot);
-        catalog
-            .stream(writer.stream.id)
-            .filter(|stream| stream.floor < slot && writer.is_open_in(&catalog))?;
+        catalog.stream(writer.stream.id).filter(|stream| {
+            stream.floor < slot && writer.is_open_in(&catalog) && catalog.closure().is_none()
+        })?;
         intake.next_slot += 1;
         drop(intake);
         Some(self.lay_out(writer, &catalog, slot, Vec::new()))
@@ -160,6 +160,7 @@ fn objection(writer: &Writer, catalog: &Catalog, batch: &Waiting) -> Option<Caus
     {
         Some(Cause::Stale)
     } else if !writer.is_open_in(catalog)
+        || catalog.closure().is_some()
         || obeys("A writer refuses a departed receiver's batch") && catalog.has_departed(batch.receiver)
         || !batch.parts.iter().all(is_mine)
         || is_overtaken_by_deletion(catalog, batch)

@@ -1,0 +1,139 @@
+//! The rules for [sites](crate::site).
+
+use super::pins::relies_on_a_flush;
+use super::{Draft, Step, Stop};
+use crate::records::{CLOSURE, OpenGeneration, PROMOTION, STANDBY, SkipIds};
+use crate::site::record;
+use crate::wire::Wire;
+use crate::{
+    Author, Catalog, Change, Closure, Departure, Entry, Generation, Limits, PastChange, Promotion, Reach,
+    Refusal, SiteChange, SiteId, SiteNode, Standby,
+};
+
+impl Draft<'_> {
+    /// A site that is closed changes only who runs it. So it acknowledges nothing, trims nothing, and its log goes quiet.
+    pub(super) fn check_closure(&self, change: &Change) -> Step {
+        let is_about_nodes = match change {
+            Change::Join { .. }
+                if self.catalog.promotions().any(|it| it.after.next() == self.catalog.sequence) =>
+            {
+                return Err(Refusal::Overtaken.into());
+            }
+            Change::Join { .. }
+            | Change::Drain { .. }
+            | Change::Leave { .. }
+            | Change::Evict { .. }
+            | Change::Assign { .. }
+            | Change::EndGeneration { .. }
+            | Change::Site(_) => true,
+            Change::Past(change) => matches!(**change, PastChange::Cut { .. }),
+            Change::Attach(_) => !relies_on_a_flush(change),
+            _ => false,
+        };
+        match self.catalog.closure().filter(|_| !is_about_nodes) {
+            Some(closure) => Err(Refusal::Closed(closure.to_string()).into()),
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn change_site(&mut self, change: &SiteChange) -> Step {
+        match (change, self.catalog.closure()) {
+            (SiteChange::Enrol(standby), _) => self.set_standby(standby.site, Some(standby)),
+            (SiteChange::Promote { promotion, reach }, _) => self.promote(promotion, reach),
+            (SiteChange::Detach, _) => self.detach(),
+            (&SiteChange::Reopen(ended), Some(Closure::Yielded { nonce, .. })) if nonce == ended => {
+                self.set_closure(None)
+            }
+            (SiteChange::Reopen(_), _) => Ok(()),
+            (SiteChange::Close(closure @ Closure::Superseded(_)), _) => self.set_closure(Some(closure)),
+            (SiteChange::Close(closure), Some(standing)) if *closure == standing => Ok(()),
+            (_, Some(standing)) => Err(Refusal::Closed(standing.to_string()).into()),
+            (SiteChange::Close(closure), None) => self.set_closure(Some(closure)),
+            (&SiteChange::Forget(site), None) => self.set_standby(site, None),
+        }
+    }
+
+    fn set_standby(&mut self, site: SiteId, standby: Option<&Standby>) -> Step {
+        match self.catalog.standby(site).as_ref() == standby {
+            true => Ok(()),
+            false => self.attach(&record(STANDBY, site.encode(), standby.map(Wire::encode)).as_raw()),
+        }
+    }
+
+    fn set_closure(&mut self, closure: Option<&Closure>) -> Step {
+        match self.catalog.closure().as_ref() == closure {
+            true => Ok(()),
+            false => self.attach(&record(CLOSURE, Vec::new(), closure.map(Wire::encode)).as_raw()),
+        }
+    }
+
+    fn detach(&mut self) -> Step {
+        let sites: Vec<_> = self.catalog.standbys().map(|it| it.site).collect();
+        sites.into_iter().try_for_each(|site| self.set_standby(site, None))?;
+        self.set_closure(None)
+    }
+
+    /// Leaves the catalog as after a crash of all nodes, of which none is expected back.
+    fn promote(&mut self, promotion: &Promotion, reach: &Reach) -> Step {
+        self.check_promotion(promotion)?;
+        let before = self.catalog.clone();
+        for (stream, end) in before.streams().zip(&promotion.ends) {
+            let open = *stream.current();
+            let reached = reach.generations.iter().find(|it| it.0 == stream.id).map_or(0, |it| it.1);
+            for ended in open.number..=open.number.max(reached) {
+                let generation =
+                    Generation { number: ended + 1, first_slot: end.slot, follows_seal: false, ..open };
+                self.write(crate::Scope::Cluster, &OpenGeneration { stream: stream.id, generation });
+            }
+        }
+        let &Reach { next_database, next_shard, last_stream, .. } = reach;
+        self.write(crate::Scope::Cluster, &SkipIds { next_database, next_shard, last_stream });
+        before.members().try_for_each(|member| self.depart(member.incarnation, Departure::Evicted))?;
+        before.roster().try_for_each(|node| self.forget(&node.name))?;
+        self.change_past(&PastChange::Restart { time: promotion.as_of })?;
+        self.detach()?;
+        if let Some(site) = promotion.from {
+            let nodes = before.members().map(|member| SiteNode::of(member)).collect();
+            self.set_standby(site, Some(&Standby { site, nodes }))?;
+        }
+        self.attach(
+            &record(PROMOTION, promotion.term.to_be_bytes().into(), Some(promotion.encode())).as_raw(),
+        )
+    }
+
+    fn check_promotion(&self, Promotion { term, site, from, after, ends, .. }: &Promotion) -> Step {
+        let catalog = &self.catalog;
+        let has_yielded = matches!(catalog.closure(), Some(Closure::Yielded { to, .. }) if to == *site);
+        let mut streams = catalog.streams().zip(ends);
+        let why = if after.next() != catalog.sequence
+            || self.record_bytes() > 0
+            || *term != catalog.site_term() + 1
+        {
+            "the catalog has moved on since the cut"
+        } else if from.is_some() && !has_yielded {
+            "this site takes writes again"
+        } else if ends.len() != catalog.streams().len()
+            || streams.any(|(it, end)| {
+                end.stream != it.id || end.slot < it.trimmed_to().max(it.current().first_slot)
+            })
+        {
+            "the cut does not fit the streams"
+        } else {
+            return Ok(());
+        };
+        Err(Refusal::Invalid(why.into()).into())
+    }
+}
+
+impl Catalog {
+    /// The entry by which a standby that has come this far takes over without the primary.
+    pub fn promoted(&self, promotion: &Promotion, reach: &Reach, author: Author) -> Result<Entry, Refusal> {
+        let mut no_tables = |_| None;
+        let mut draft = Draft::new(self, Limits::default(), &mut no_tables);
+        match draft.promote(promotion, reach) {
+            Ok(()) => Ok(draft.seal(author)),
+            Err(Stop::Refused(refusal)) => Err(refusal),
+            Err(Stop::Needs(_)) => unreachable!("a promotion looks at no table"),
+        }
+    }
+}

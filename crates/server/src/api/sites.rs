@@ -1,0 +1,52 @@
+//! The documents of `/api/standby`.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct SiteView {
+    /// `primary`, `standby` or `superseded`.
+    pub role: String,
+    /// Of this site if it is a standby, and else of its standby that is furthest behind. Null if none is known.
+    pub lag_seconds: Option<f64>,
+    /// That standby has every write that was acknowledged before this time.
+    pub as_of: Option<String>,
+    /// This site, or those that follow it.
+    pub standbys: Vec<FollowerView>,
+    /// The last, or the one that superseded this site.
+    pub promotion: Option<PromotionView>,
+    /// Empty at the primary.
+    pub primary_urls: Vec<String>,
+    /// Why a standby is not following.
+    pub problem: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct FollowerView {
+    pub site: String,
+    pub lag_seconds: Option<f64>,
+    pub as_of: Option<String>,
+    pub nodes: Vec<SiteNodeView>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SiteNodeView {
+    pub name: String,
+    pub url: String,
+    pub version: String,
+    pub level: u16,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct PromotionView {
+    pub term: u32,
+    /// It was a switch, and lost nothing.
+    pub planned: bool,
+    /// The new primary has every write that was acknowledged before this time.
+    pub as_of: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ContactView {
+    pub cluster_id: String,
+    pub peer_address: String,
+}

@@ -1,0 +1,261 @@
+//! What a standby's leader does: it brings over one cut after another, until it is told to take over.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep_until};
+use windlass_base::{HashSet, Sequence};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, Entry, Standby};
+use windlass_log::stored::entry_key;
+use windlass_stream::slot::SlotId;
+
+use super::{Mirror, Shown};
+use crate::cut::{Cut, put_all};
+use crate::head::{Head, Held, Order, Source, Stage};
+use crate::message::{Offer, Reply, Request, Wish, contents};
+use crate::{Result, unavailable};
+
+/// Where entries wait for their cut to be named.
+pub(super) const STAGED: &str = "site/entries/";
+/// From one question for a cut to the next, at least.
+const PACE: Duration = Duration::from_millis(500);
+/// A failure is shown to operators once no round has succeeded for this long.
+const TELL_AFTER: Duration = Duration::from_secs(2);
+
+/// What one leader remembers between rounds. A round and a sweep's deletions take turns at it.
+#[derive(Default)]
+pub(super) struct Progress {
+    /// The catalog with the entries that have come since the shown cut, and the keys under which those wait.
+    pub ahead: Option<(Catalog, Vec<String>)>,
+    /// Objects that have been copied since the shown cut.
+    pub copied: HashSet<String>,
+    /// All that rounds have wanted since the last sweep began.
+    pub spared: HashSet<String>,
+    /// The next cut is to have the newest manifests.
+    pub be_thorough: bool,
+    /// The switch for which reels have been copied, and their tables of contents.
+    pub has_reels_for: u64,
+    pub runs: HashSet<String>,
+}
+
+impl Mirror {
+    pub(super) async fn lead(self: &Arc<Self>) -> Infallible {
+        let progress = Mutex::default();
+        tokio::select! {
+            biased;
+            never = self.follow(&progress) => never,
+            never = self.keep_house(&progress) => never,
+        }
+    }
+
+    async fn follow(self: &Arc<Self>, progress: &Mutex<Progress>) -> Infallible {
+        let mut succeeded = Instant::now();
+        loop {
+            let (began, task) = (Instant::now(), self.standing(|it| (it.stage.clone(), it.order)));
+            let is_new = |head: &Head| {
+                head.standby.as_ref().is_some_and(|it| (&it.stage, it.order) != (&task.0, task.1))
+            };
+            let work = async {
+                let outcome = self.do_next(&mut *progress.lock().await, task.clone()).await;
+                succeeded = if outcome.is_ok() { Instant::now() } else { succeeded };
+                self.tell(
+                    outcome.err().filter(|_| succeeded.elapsed() > TELL_AFTER).map(|it| it.to_string()),
+                )
+                .await;
+                sleep_until(began + PACE).await;
+            };
+            tokio::select! {
+                biased;
+                () = self.wait_for(is_new) => {}
+                () = work => {}
+            }
+        }
+    }
+
+    /// This may be dropped at any time.
+    async fn do_next(self: &Arc<Self>, progress: &mut Progress, task: (Stage, Option<Order>)) -> Result<()> {
+        self.read_head().await?;
+        self.show_next().await?;
+        match task {
+            (Stage::Clearing, _) => self.clear().await,
+            (Stage::TakingOver(entry), _) => self.take_over(entry).await,
+            (Stage::Following, Some(Order::Promote)) => self.promote().await,
+            (Stage::Following, Some(Order::Switch { nonce })) => self.switch(progress, nonce).await,
+            (Stage::Following, None) => self.round(progress).await,
+        }
+    }
+
+    async fn tell(&self, problem: Option<String>) {
+        let told = self.standing(|it| it.problem.clone());
+        if told != problem && self.update_as_leader(|it| it.problem.clone_from(&problem)).await.is_ok() {
+            match (told, problem) {
+                (None, Some(problem)) => tracing::warn!(problem, "this standby is not following its primary"),
+                (_, None) => tracing::info!("this standby follows its primary again"),
+                _ => {}
+            }
+        }
+    }
+
+    /// Brings over one cut. What it has copied counts for the next round if it fails.
+    pub(super) async fn round(self: &Arc<Self>, progress: &mut Progress) -> Result<()> {
+        let base = match self.standing(|it| it.shown.is_some()) {
+            true => self.log().await.map(|_| self.shown())?,
+            false => None,
+        };
+        let is_ahead = |(catalog, _): &(Catalog, _)| {
+            base.as_ref().is_none_or(|it| it.catalog.sequence() < catalog.sequence())
+        };
+        let ahead = match (progress.ahead.take().filter(is_ahead), &base) {
+            (Some(ahead), _) => ahead,
+            (None, Some(base)) => (Catalog::clone(&base.catalog), Vec::new()),
+            (None, None) => (self.seed().await?, Vec::new()),
+        };
+        let ahead = progress.ahead.insert(ahead);
+        let wish = Wish {
+            standby: Standby {
+                site: self.id,
+                nodes: self.standing(|it| it.seats.iter().map(|it| it.node.clone()).collect()),
+            },
+            has: (ahead.0.sequence(), ahead.0.hash()),
+            base: base.as_ref().map(|it| it.held.cut.clone()),
+            is_thorough: progress.be_thorough,
+        };
+        let (asked, asked_at) = (Instant::now(), self.env.wall_nanos());
+        let Offer { cut, entries, manifests, nodes } = match self.ask_primary(&Request::Cut(wish)).await? {
+            Reply::HandedOver(entry) => return self.begin_to_take_over(entry).await,
+            reply => contents!(reply, Offer)?,
+        };
+        progress.spared.extend(cut.rows.manifests.iter().map(|it| it.key()));
+        let manifests = manifests
+            .into_iter()
+            .filter_map(|(shard, body)| Some((cut.rows.manifest_of(shard)?.key(), body)));
+        let manifests = put_all(&self.site.bucket, manifests.collect());
+        futures::try_join!(manifests, self.stage(ahead, entries, cut.rows.sequence))?;
+        let (catalog, staged) = ahead.clone();
+        self.prepare_for(&catalog, base.as_deref(), Source::of(&nodes)).await?;
+        self.bring_over(progress, &catalog, &cut, base.as_deref()).await?;
+
+        let (number, as_of) = (base.map_or(0, |it| it.held.number), cut.as_of.min(asked_at));
+        let next = (Held { number: number + 1, cut: Cut { as_of, ..cut }, asked_at }, staged);
+        self.update_as_leader(|it| {
+            if it.stage == Stage::Following && it.shown.as_ref().map_or(0, |it| it.number) == number {
+                it.next.get_or_insert_with(|| next.clone());
+            }
+        })
+        .await?;
+        if self.standing(|it| it.next.as_ref() != Some(&next)) {
+            *progress = Progress { spared: std::mem::take(&mut progress.spared), ..Progress::default() };
+            return Err(unavailable("another cut was named first"));
+        }
+        (progress.ahead, progress.copied) = (None, HashSet::default());
+        self.show_next().await?;
+        self.note_lag(asked, Duration::ZERO);
+        Ok(())
+    }
+
+    /// Applies the entries up to `last`, of which `entries` are the first, and stores them where they wait.
+    async fn stage(
+        &self,
+        (catalog, staged): &mut (Catalog, Vec<String>),
+        mut entries: Vec<Bytes>,
+        last: Sequence,
+    ) -> Result<()> {
+        while catalog.sequence() < last {
+            if entries.is_empty() {
+                entries = contents!(
+                    self.ask_primary(&Request::Entries { first: catalog.sequence().next(), last }).await?,
+                    Entries
+                )?;
+            }
+            let apply = |catalog: Catalog, entry: &Bytes| {
+                catalog.apply(&Entry::decode(entry.clone())?, self.config.level)
+            };
+            let later = entries.iter().try_fold(catalog.clone(), apply)?;
+            let key = format!("{STAGED}{:020}-{:016x}", later.sequence().0, self.env.random());
+            self.site.bucket.put(&key, std::mem::take(&mut entries).encode().into()).await?;
+            *catalog = later;
+            staged.push(key);
+        }
+        (catalog.sequence() == last)
+            .then_some(())
+            .ok_or_else(|| unavailable("the primary has offered an old cut"))
+    }
+
+    /// Records what must be known before anything of a new catalog is copied.
+    async fn prepare_for(&self, catalog: &Catalog, base: Option<&Shown>, source: Source) -> Result<()> {
+        let wider = |reach: &windlass_catalog::Reach| reach.with(base.map(|it| &*it.catalog), catalog);
+        if self.standing(|it| it.reach == wider(&it.reach) && it.source == source) {
+            return Ok(());
+        }
+        self.update_as_leader(|it| {
+            it.reach = wider(&it.reach);
+            if !source.addresses.is_empty() {
+                it.source = source.clone();
+            }
+        })
+        .await
+    }
+
+    async fn bring_over(
+        &self,
+        progress: &mut Progress,
+        catalog: &Catalog,
+        cut: &Cut,
+        base: Option<&Shown>,
+    ) -> Result<()> {
+        // Or a standby that never catches up would fill its store with slots for cuts that it has given up.
+        let is_outrun = |key: &String| {
+            SlotId::parse(key).is_some_and(|it| catalog.has_left_behind(it.stream, it.generation, it.slot))
+        };
+        let outrun: Vec<_> = progress.copied.extract_if(is_outrun).collect();
+        if !outrun.is_empty() {
+            // No other leader has named a cut that needs them, and any that it asks for from now on is later than this.
+            self.update_as_leader(|_| {}).await?;
+            let held = self
+                .standing(|it| it.next.as_ref().map(|it| &it.0).or(it.shown.as_ref()).map(|it| it.number));
+            if held == base.map(|it| it.held.number) {
+                self.site.bucket.delete_all(&outrun).await?;
+            }
+        }
+        loop {
+            let mut needs = self.needs(catalog, &cut.rows, base).await?;
+            progress.spared.extend(needs.objects.iter().map(|it| it.0.clone()));
+            progress.be_thorough &= needs.may_be_more;
+            needs.objects.retain(|(key, _)| !progress.copied.contains(key));
+            if needs.may_be_more && needs.objects.is_empty() {
+                return Err(unavailable("a volume cannot be read here"));
+            }
+            if let Some(key) =
+                self.copy(needs.objects, &mut |key| _ = progress.copied.insert(key)).await?.first()
+            {
+                return Err(unavailable(format!("the primary no longer has {key}")));
+            }
+            if !needs.may_be_more {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Puts the entries of the cut that is named next under their own keys, and shows it.
+    async fn show_next(&self) -> Result<()> {
+        let (bucket, Some((held, staged))) = (&self.site.bucket, self.standing(|it| it.next.clone())) else {
+            return Ok(());
+        };
+        for key in staged {
+            let object = bucket.get(&key).await?.ok_or_else(|| unavailable(format!("{key} is missing")))?;
+            let keyed = |body: Bytes| Ok((entry_key(Entry::decode(body.clone())?.sequence), body));
+            put_all(bucket, Vec::decode(&object.body)?.into_iter().map(keyed).collect::<Result<_>>()?)
+                .await?;
+        }
+        self.update_as_leader(|it| {
+            if it.next.take_if(|next| next.0 == held).is_some() {
+                it.shown = Some(held.clone());
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,118 @@
+//! Deleting what no cut needs any more, and fetching again what the store has lost.
+//!
+//! An object goes if it was listed, the cut shown before the listing does not name it, and no cut since has, up to one with the
+//! primary's newest manifests. The primary had let go of it by then. So it stays garbage however late the deletion lands.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep};
+use windlass_base::HashMap;
+use windlass_blob::Listed;
+use windlass_blob::pairing::SEGMENTS;
+use windlass_log::Log;
+use windlass_shard::ManifestCopy;
+use windlass_stream::slot::{SEAL_BYTES, SlotId};
+
+use super::Mirror;
+use super::follow::{Progress, STAGED};
+use crate::Result;
+
+const SWEEP_EVERY: Duration = Duration::from_secs(10);
+/// A large bucket is left alone for so many times as long as its listing took.
+const REST_FACTOR: u32 = 20;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const KEYS_PER_TURN: usize = 200;
+
+/// Has a log do its upkeep for as long as this lives.
+struct Keeper(Log);
+
+impl Drop for Keeper {
+    fn drop(&mut self) {
+        self.0.set_keeper(false);
+    }
+}
+
+impl Mirror {
+    pub(super) async fn keep_house(self: &Arc<Self>, progress: &Mutex<Progress>) -> Infallible {
+        let keeper = Keeper(windlass_base::insist(&self.env, "read the catalog", || self.log()).await);
+        keeper.0.set_keeper(true);
+        let mut rest = SWEEP_EVERY;
+        loop {
+            sleep(self.env.jitter(rest)).await;
+            match self.sweep(progress).await {
+                Ok(listing) => rest = SWEEP_EVERY.max(listing * REST_FACTOR),
+                Err(error) => tracing::warn!(%error, "cannot sweep the standby's bucket"),
+            }
+        }
+    }
+
+    /// Returns how long the listing took.
+    async fn sweep(self: &Arc<Self>, progress: &Mutex<Progress>) -> Result<Duration> {
+        let bucket = &self.site.bucket;
+        let shown = {
+            let mut progress = progress.lock().await;
+            self.log().await?;
+            progress.spared = progress.copied.clone();
+            let is_between_cuts = self.standing(|it| it.next.is_none() && it.order.is_none());
+            let Some(shown) = self.shown().filter(|_| is_between_cuts) else { return Ok(Duration::ZERO) };
+            shown
+        };
+        let (rows, number, began) = (&shown.held.cut.rows, shown.held.number, Instant::now());
+        let mut listed = bucket.segments().list(SEGMENTS).await?;
+        listed.extend(bucket.segments().list(windlass_cuts::keys::ROOT).await?.into_iter().rev());
+        for directory in ["wal/", windlass_assets::ROOT, ManifestCopy::DIRECTORY, STAGED] {
+            listed.extend(bucket.list(directory, None).await?);
+        }
+        let (listing, needs) = (began.elapsed(), self.needs(&shown.catalog, rows, None).await?);
+        let mut lacking: HashMap<_, _> =
+            needs.objects.into_iter().chain(rows.manifests.iter().map(|it| (it.key(), 0))).collect();
+        let waiting_from = format!("{STAGED}{:020}", rows.sequence.0 + 1);
+        listed.retain(|Listed { key, size, .. }| match SlotId::parse(key) {
+            _ if lacking.remove(key).is_some() => false,
+            // A seal stays, since a stalled writer could win its key.
+            Some(it) => {
+                *size != SEAL_BYTES && shown.catalog.has_left_behind(it.stream, it.generation, it.slot)
+            }
+            None => !key.starts_with(STAGED) || *key < waiting_from,
+        });
+        drop(shown);
+        if !lacking.is_empty() {
+            tracing::error!(
+                count = lacking.len(),
+                key = lacking.keys().next(),
+                "the standby's store has lost objects"
+            );
+            self.copy(lacking.into_iter().collect(), &mut drop).await?;
+        }
+        if !needs.may_be_more {
+            self.delete(progress, number, listed.into_iter().map(|it| it.key).collect()).await?;
+        }
+        Ok(listing)
+    }
+
+    /// Deletes those of some listed keys that no cut after `number` names either.
+    async fn delete(&self, progress: &Mutex<Progress>, number: u64, keys: Vec<String>) -> Result<()> {
+        let bucket = &self.site.bucket;
+        progress.lock().await.be_thorough = true;
+        while progress.lock().await.be_thorough || self.oldest_read_anywhere() < number {
+            sleep(LOOK_EVERY).await;
+        }
+        let (slots, others): (Vec<_>, Vec<_>) =
+            keys.into_iter().partition(|key| SlotId::parse(key).is_some());
+        bucket.delete_all(&slots).await?;
+        for keys in others.chunks(KEYS_PER_TURN) {
+            // A restore to a past time names old segments again.
+            let progress = progress.lock().await;
+            let keys: Vec<_> = keys.iter().filter(|key| !progress.spared.contains(*key)).cloned().collect();
+            self.update_as_leader(|_| {}).await?;
+            if self.standing(|it| it.order.is_some() || it.stage != crate::head::Stage::Following) {
+                return Ok(());
+            }
+            bucket.segments().delete_all(&keys).await?;
+        }
+        Ok(bucket.segments().catch_up().await?)
+    }
+}

@@ -1,0 +1,223 @@
+//! Becoming the primary. Each step can be made again by another leader, and does no harm if it lands late.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use windlass_base::HashSet;
+use windlass_blob::{Created, Swapped, Version};
+use windlass_catalog::{Author, Catalog, Closure, Entry, Promotion, Standby};
+use windlass_cuts::keys::{self, Kept};
+use windlass_log::stored::entry_key;
+use windlass_manifest::Manifest;
+use windlass_shard::{AsOf, manifest_key};
+use windlass_stream::slot::{SEAL_BYTES, SlotId, seal};
+
+use super::follow::Progress;
+use super::{Mirror, Shown};
+use crate::cut::{REQUESTS_AT_ONCE, put_all};
+use crate::head::{Head, Order, Stage};
+use crate::message::{Request, contents};
+use crate::{Result, unavailable};
+
+/// The primary is asked to yield once a round has taken no longer than this.
+const CAUGHT_UP: Duration = Duration::from_secs(3);
+/// A switch is called off if it has not got further in this time.
+const SWITCH_PATIENCE: Duration = Duration::from_secs(25);
+/// Before the primary yields, and after.
+const REELS_PATIENCE: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(1)];
+/// A guess.
+const REEL_BYTES: u64 = 256 << 10;
+
+impl Mirror {
+    /// Writes the entry by which this site takes over as of its cut.
+    pub(super) async fn promote(self: &Arc<Self>) -> Result<()> {
+        let shown = self.newest().await?;
+        let (Shown { held, catalog, .. }, wall_time) = (&*shown, self.env.wall_nanos());
+        let (reach, nodes) =
+            self.standing(|it| (it.reach.clone(), it.seats.iter().map(|it| it.node.clone()).collect()));
+        let promotion = Promotion {
+            term: catalog.site_term() + 1,
+            site: self.id,
+            from: None,
+            after: catalog.sequence(),
+            ends: held.cut.rows.ends.clone(),
+            as_of: held.cut.as_of,
+            urls: Standby { site: self.id, nodes }.some_urls(),
+        };
+        let author = Author { nonce: self.env.random(), wall_time, ..Author::default() };
+        self.begin_to_take_over(catalog.promoted(&promotion, &reach, author).map_err(unavailable)?.object)
+            .await
+    }
+
+    /// Has the primary hand over, or else ends the order and says why.
+    pub(super) async fn switch(self: &Arc<Self>, progress: &mut Progress, nonce: u64) -> Result<()> {
+        let mut failure = unavailable("it has not caught up");
+        let attempts = async {
+            while let Err(error) = self.try_to_switch(progress, nonce).await {
+                failure = error;
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let problem = match tokio::time::timeout(SWITCH_PATIENCE, attempts).await {
+            Ok(()) => "it did not catch up in time, and the primary takes writes again".to_owned(),
+            Err(_) => failure.to_string(),
+        };
+        self.update_as_leader(|it| {
+            if it.stage == Stage::Following && it.order.take_if(|it| *it == Order::Switch { nonce }).is_some()
+            {
+                it.problem = Some(problem.clone());
+            }
+        })
+        .await
+    }
+
+    /// Succeeds once the primary has decided, one way or the other.
+    async fn try_to_switch(self: &Arc<Self>, progress: &mut Progress, nonce: u64) -> Result<()> {
+        let has_yielded =
+            |shown: &Shown| shown.catalog.closure() == Some(Closure::Yielded { to: self.id, nonce });
+        loop {
+            let (began, had_yielded) = (Instant::now(), has_yielded(&*self.newest().await?));
+            self.round(progress).await?;
+            let shown = self.newest().await?;
+            if has_yielded(&shown) {
+                self.bring_reels(progress, &shown.catalog, REELS_PATIENCE[1]).await;
+                let AsOf { sequence: after, ends, .. } = shown.held.cut.rows.clone();
+                let reply = self.ask_primary(&Request::HandOver { to: self.id, after, ends }).await?;
+                return self.begin_to_take_over(contents!(reply, HandedOver)?).await;
+            } else if had_yielded {
+                return Ok(());
+            } else if began.elapsed() < CAUGHT_UP {
+                if std::mem::replace(&mut progress.has_reels_for, nonce) != nonce {
+                    progress.runs.clear();
+                    self.bring_reels(progress, &shown.catalog, REELS_PATIENCE[0]).await;
+                    continue;
+                }
+                self.ask_primary(&Request::Yield { to: self.id, nonce }).await?;
+            }
+        }
+    }
+
+    /// Copies as many of the last trimmed rows as there is time for, so that the cursors of feeds go on here. They notice a gap.
+    async fn bring_reels(&self, Progress { runs, .. }: &mut Progress, catalog: &Catalog, patience: Duration) {
+        let here = &Mutex::new(runs);
+        let of_stream = |stream| async move {
+            for (contents, reels) in contents!(self.ask_primary(&Request::Reels(stream)).await?, Reels)? {
+                let reels = reels.into_iter().map(|key| (key, REEL_BYTES)).collect();
+                let is_here = here.lock().contains(&contents);
+                if !is_here && self.copy(reels, &mut drop).await?.is_empty() {
+                    self.copy(vec![(contents.clone(), 0)], &mut drop).await?;
+                    here.lock().insert(contents);
+                }
+            }
+            Result::<()>::Ok(())
+        };
+        let copies: Vec<_> = catalog.streams().map(|it| of_stream(it.id)).collect();
+        let _ = tokio::time::timeout(patience, join_all(copies)).await;
+    }
+
+    pub(super) async fn begin_to_take_over(&self, entry: Bytes) -> Result<()> {
+        let sequence = Entry::decode(entry.clone())?.sequence;
+        self.update_as_leader(|it| {
+            let follows = it.shown.as_ref().is_some_and(|it| it.cut.rows.sequence.next() == sequence);
+            if it.stage == Stage::Following && it.next.is_none() && follows {
+                it.stage = Stage::TakingOver(entry.clone());
+            }
+        })
+        .await
+    }
+
+    /// Lays the shown cut out as a cluster's bucket, with `entry` as its last.
+    pub(super) async fn take_over(self: &Arc<Self>, entry: Bytes) -> Result<()> {
+        let (bucket, shown, stage) =
+            (&self.site.bucket, self.newest().await?, Stage::TakingOver(entry.clone()));
+        let catalog = shown.catalog.apply(&Entry::decode(entry.clone())?, self.config.level)?;
+        let key = entry_key(catalog.sequence());
+        let (manifests, slots, later, mut past) = futures::try_join!(
+            self.manifests_to_put(&catalog, &shown.held.cut.rows),
+            async { Ok(bucket.list("wal/", None).await?) },
+            async { Ok(bucket.list("catalog/log/", Some(&key)).await?) },
+            async { Ok(bucket.list(keys::ROOT, None).await?) },
+        )?;
+        // No node had joined when those were read.
+        self.update_as_leader(|_| {}).await?;
+        let rows = &shown.held.cut.rows;
+        let is_beyond = |it: SlotId| {
+            it.slot >= rows.end_of(it.stream) && catalog.has_left_behind(it.stream, it.generation, it.slot)
+        };
+        let beyond = slots
+            .into_iter()
+            .filter(|it| it.size != SEAL_BYTES && SlotId::parse(&it.key).is_some_and(is_beyond));
+        // What this site noted in an earlier term would have it delete segments that are in use again.
+        past.retain(|it| !holds_rows_of(rows, &it.key));
+        bucket.delete_all(&Vec::from_iter(beyond.chain(later).chain(past).map(|it| it.key))).await?;
+        let puts = manifests.into_iter().map(|(key, version, body)| self.put_over(key, version, body));
+        stream::iter(Vec::from_iter(puts)).buffer_unordered(2 * REQUESTS_AT_ONCE).try_collect::<()>().await?;
+        put_all(bucket, seals_in(&catalog)).await?;
+        bucket.put(&key, entry).await?;
+        let open = |head: &mut Head| {
+            head.standby.take_if(|it| it.stage == stage);
+            Ok(())
+        };
+        self.note(Head::update(&self.env, bucket, open).await?);
+        Ok(())
+    }
+
+    /// Each with its key, and the version that is there.
+    async fn manifests_to_put(
+        &self,
+        catalog: &Catalog,
+        rows: &AsOf,
+    ) -> Result<Vec<(String, Option<Version>, Bytes)>> {
+        let bucket = &self.site.bucket;
+        let ancestors: HashSet<_> =
+            catalog.shards().flat_map(|it| it.ancestors.iter().map(|&id| (it.database, id))).collect();
+        let all = ancestors.into_iter().chain(catalog.shards().map(|it| (it.database, it.id)));
+        let reads = all.map(|(database, shard)| async move {
+            let mut manifest = match rows.manifest_of(shard) {
+                Some(copy) => copy.read(bucket, self.cluster).await?,
+                // Every shard gets its own, so its ancestors' only have to be there.
+                None => Manifest { sealed: true, ..Manifest::empty(shard) },
+            };
+            manifest.counter += 1;
+            let key = manifest_key(database, shard);
+            let version = bucket.get(&key).await?.map(|it| it.version);
+            Ok((key, version, manifest.encode(self.cluster).into()))
+        });
+        stream::iter(Vec::from_iter(reads)).buffer_unordered(2 * REQUESTS_AT_ONCE).try_collect().await
+    }
+
+    async fn put_over(&self, key: String, version: Option<Version>, body: Bytes) -> Result<()> {
+        let has_won = match version {
+            Some(version) => matches!(self.site.bucket.swap(&key, &version, body).await?, Swapped::Won(_)),
+            None => matches!(self.site.bucket.create(&key, body).await?, Created::Won(_)),
+        };
+        has_won.then_some(()).ok_or_else(|| unavailable(format!("another node has changed {key}")))
+    }
+
+    pub(crate) async fn newest(self: &Arc<Self>) -> Result<Arc<Shown>> {
+        self.log().await?;
+        Ok(self.shown().expect("an open log has shown a cut"))
+    }
+}
+
+/// They fence nobody here, but `verify` expects them.
+fn seals_in(catalog: &Catalog) -> Vec<(String, Bytes)> {
+    let pairs = catalog.streams().flat_map(|it| it.generations.windows(2).map(|pair| (it.id, pair)));
+    let ids = pairs.filter(|(_, pair)| pair[1].follows_seal).map(|(stream, pair)| SlotId {
+        stream,
+        generation: pair[0].number,
+        slot: pair[1].first_slot,
+    });
+    ids.map(|id| (id.key(), seal(catalog.cluster()))).collect()
+}
+
+/// Whether an object of the past is about a cut's slots, and so is the same at both sites.
+fn holds_rows_of(cut: &AsOf, key: &str) -> bool {
+    keys::parse_contents(key).is_some_and(|(stream, slots)| slots.end <= cut.end_of(stream))
+        || matches!(Kept::parse(key), Some((_, Kept::Reel(_))))
+}
