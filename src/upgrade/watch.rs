@@ -54,8 +54,9 @@ fn seat_of(session: &Session) -> Option<Seat> {
     let (running, all) = (Trial::of_members(&catalog), Trial::of(&catalog));
     let is_witness = all.earlier.first().is_some_and(|it| it.incarnation == session.incarnation);
     let judge = running.newest.first().filter(|it| {
-        let is_open =
-            running.is_mixed() || it.level > catalog.level() || catalog.hold_named(Hold::FIGURES).is_some();
+        let is_open = running.is_mixed()
+            || it.level > catalog.committed_level()
+            || catalog.hold_named(Hold::FIGURES).is_some();
         it.incarnation == session.incarnation && is_open
     });
     let tried = judge.or(all.newest.first().filter(|_| is_witness))?;
@@ -156,7 +157,7 @@ fn is_measured(before: &Baseline) -> bool {
 /// The figures outlive their judge, since the earlier release cannot be measured again once its last node has gone.
 async fn keep_baseline(session: &Session, catalog: &Catalog, before: &Baseline, has_seen_release: bool) {
     let compared_by = has_seen_release.then_some(session.incarnation.0);
-    let kept = KeptBaseline { level: catalog.level().0, before: before.clone(), compared_by };
+    let kept = KeptBaseline { level: catalog.committed_level().0, before: before.clone(), compared_by };
     let json = serde_json::to_vec(&kept).expect("figures are JSON");
     if is_measured(before)
         && catalog.baseline().is_none_or(|stored| *stored != json)
@@ -172,5 +173,5 @@ fn kept_baseline(catalog: &Catalog) -> Option<Baseline> {
     let kept: KeptBaseline = serde_json::from_slice(catalog.baseline()?).ok()?;
     let can_measure = Trial::of_members(catalog).is_mixed();
     let is_needed = !can_measure || catalog.hold_named(Hold::FIGURES).is_some();
-    (is_needed && kept.level == catalog.level().0).then_some(kept.before)
+    (is_needed && kept.level == catalog.committed_level().0).then_some(kept.before)
 }

@@ -148,6 +148,13 @@ impl Streams {
                 return (Verdict::Unknown(Cause::Moved), catalog.sequence());
             };
             request.sequence = catalog.sequence();
+            // A later writer only looks for the ID, and may be of a release that cannot read the rest.
+            if let Ask::Append(append) = &mut request.ask
+                && now.current().number != request.generation
+                && catalog.is_lowered_since(append.stamp)
+            {
+                append.parts.clear();
+            }
             let reply = node.call(catalog, now, bytes_of(&request, payload)).await;
             let mut news = None;
             match reply.as_deref().map(Reply::decode) {
