@@ -57,6 +57,5 @@ gives the level plus 10,000, and they say "run a newer release". Without a root 
 
 ## What is built
 
-Rows 68 and 69 are unfinished. With them, `upgrade lower` undoes rows that leave nothing or that an operator clears, which is enough to test 0.7.0 against a true lowering:
-`tests/bugs/backup/bug_no_way_back_after_raise.py` on real processes, and `crates/log/tests/log/lowering.rs` on pinned bytes. A write level, the fencing of those who have not heard
-of it, and the rewriting of segments and manifests are left to the release that has such formats.
+In 0.7.0, rows 68 and 69 were unfinished. With them, `upgrade lower` undid rows that leave nothing or that an operator clears, which was enough to test that release against a true lowering:
+`tests/bugs/backup/bug_no_way_back_after_raise.py` on real processes, and `crates/log/tests/log/lowering.rs` on pinned bytes. [The rest came with the formats](lowering-under-load.md).

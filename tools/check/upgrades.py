@@ -125,7 +125,8 @@ def variable(name: str) -> str:
 
 def every_run() -> list[Run]:
     """The longest first."""
-    runs = [Run("lineage", (*window(), THIS, NEXT))]
+    runs = [Run(story, (THIS, NEXT)) for story in ("lower-amid-faults", "lower")]
+    runs += [Run("lineage", (*window(), THIS, NEXT))]
     runs += [Run("roll", (version, NEXT)) for version in window()]
     runs += [Run(story, (THIS, NEXT)) for story in ("stale", "race", "judged")]
     runs += [Run("same-level", (version, THIS)) for version in window()]

@@ -60,6 +60,10 @@ impl Kind {
 }
 
 impl Driver {
+    pub fn bucket(&self) -> Result<S3> {
+        connect(&self.rig.cluster.process(&self.rig.nodes[0])?)
+    }
+
     /// Spoils objects while all nodes are down, starts the nodes without their caches, and then puts the objects back.
     pub(super) async fn spoil_objects(&mut self, fault: Fault) -> Result<Vec<String>> {
         let nodes = self.rig.nodes.clone();

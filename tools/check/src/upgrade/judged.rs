@@ -18,11 +18,8 @@ impl Upgrade<'_> {
     /// No fault is inflicted, so no request may fail.
     pub(super) async fn judged_story(&mut self) -> Result<()> {
         let rig = &self.driver.rig;
-        let mut roll = Command::new(&self.new);
-        roll.args(["upgrade", "roll", "--exec", &format!("echo $NODE_NAME >> {ORDERS}")])
-            .current_dir(rig.cluster.dir())
-            .env("WINDLASS_URL", rig.cluster.process(&rig.nodes[0])?.url)
-            .env("WINDLASS_TOKEN", rig.cluster.token());
+        let mut roll =
+            self.new_command(&["upgrade", "roll", "--exec", &format!("echo $NODE_NAME >> {ORDERS}")])?;
         tokio::select! {
             verdict = run(&mut roll) => verdict.context("the roll did not pass")?,
             failure = self.obey() => failure?,
@@ -32,6 +29,18 @@ impl Upgrade<'_> {
         }
         self.level_must_rise().await?;
         features::use_all(self.driver, &rig.nodes).await
+    }
+
+    /// A command of the later binary to the first node.
+    pub(super) fn new_command(&self, arguments: &[&str]) -> Result<Command> {
+        let (rig, mut command) = (&self.driver.rig, Command::new(&self.new));
+        command
+            .args(arguments)
+            .current_dir(rig.cluster.dir())
+            .env("WINDLASS_URL", rig.cluster.process(&rig.nodes[0])?.url)
+            .env("WINDLASS_TOKEN", rig.cluster.token())
+            .kill_on_drop(true);
+        Ok(command)
     }
 
     async fn obey(&self) -> Result<()> {

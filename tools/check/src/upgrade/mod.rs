@@ -3,7 +3,9 @@
 //! The level rises only once in a cluster's life, so each way of raising it is a story of its own.
 
 mod features;
+mod formats;
 mod judged;
+mod lowering;
 
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
@@ -39,6 +41,10 @@ pub enum Story {
     Race,
     /// `windlass upgrade roll` restarts the nodes, and must find no fault
     Judged,
+    /// Forward, finalize, use every new format, lower the level, roll back and go forward again
+    Lower,
+    /// The same, with a kill and a pause at each step of a lowering, and a node that sleeps through one
+    LowerAmidFaults,
     /// One bucket is carried through each of --through in turn, and raised to each level
     Lineage,
     /// Forward and back amid faults, for two binaries of the same level
@@ -58,6 +64,9 @@ pub struct UpgradeArgs {
     /// [default: all that suit the two binaries' levels]
     #[arg(long, value_delimiter = ',')]
     pub stories: Vec<Story>,
+    /// How far the stories that lower the level raise it first [default: to the later binary's level]
+    #[arg(long, value_name = "LEVEL")]
+    pub raise_to: Option<String>,
     /// Random faults at each stage of the roll
     #[arg(long, default_value_t = 3)]
     pub faults_per_stage: usize,
@@ -91,11 +100,14 @@ async fn level_of(binary: &Path) -> Result<u64> {
     Ok(serde_json::from_slice::<View>(&view)?.committed_level)
 }
 
-async fn is_past_release(binary: &Path) -> Result<bool> {
+async fn version_of(binary: &Path) -> Result<String> {
     let output = Command::new(binary).arg("--version").output().await?;
     let text = String::from_utf8_lossy(&output.stdout);
-    let version = text.split_whitespace().nth(1).context("the binary gives no version")?;
-    Ok(version != env!("CARGO_PKG_VERSION"))
+    Ok(text.split_whitespace().nth(1).context("the binary gives no version")?.into())
+}
+
+async fn is_past_release(binary: &Path) -> Result<bool> {
+    Ok(version_of(binary).await? != env!("CARGO_PKG_VERSION"))
 }
 
 pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> Result<Verdict> {
@@ -103,18 +115,24 @@ pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> 
     let old = if story == Story::Rotate { new.clone() } else { old };
     let mut check = args.check.clone();
     check.cluster.binary = Some(old.clone());
+    if matches!(story, Story::Lower | Story::LowerAmidFaults) {
+        check.cluster.nodes = check.cluster.nodes.max(lowering::FEWEST_NODES);
+    }
     check.cluster.dir = check.cluster.dir.map(|dir| dir.join(format!("{story:?}").to_lowercase()));
     let flags = Some(&*check.cluster.serve_flags).filter(|flags| !flags.is_empty()).unwrap_or(RESTLESS_FLAGS);
     check.cluster.serve_flags = format!("{flags} --soak {}s", SOAK.as_secs());
     check_with(&check, network, async |driver| {
         driver.has_past_releases = is_past_release(&old).await?;
         let old_level = driver.view().await?.committed_level;
-        let mut upgrade = Upgrade { driver, args, old, new, old_level };
+        let old_version = version_of(&old).await?;
+        let mut upgrade = Upgrade { driver, args, old, new, old_level, old_version };
         match story {
             Story::Roll => upgrade.roll_story().await?,
             Story::Stale => upgrade.stale_story().await?,
             Story::Race => upgrade.race_story().await?,
             Story::Judged => upgrade.judged_story().await?,
+            Story::Lower => upgrade.lower_story().await?,
+            Story::LowerAmidFaults => upgrade.lower_amid_faults_story().await?,
             Story::Lineage => upgrade.lineage_story().await?,
             Story::SameLevel => return upgrade.same_level_story().await,
             Story::Rotate => return upgrade.rotate_story().await,
@@ -130,6 +148,7 @@ struct Upgrade<'a> {
     old: PathBuf,
     new: PathBuf,
     old_level: u64,
+    old_version: String,
 }
 
 impl Upgrade<'_> {
