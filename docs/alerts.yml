@@ -140,6 +140,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} still lacks data that it should hold"
 
+      - alert: WindlassPastShortened
+        expr: increase(windlass_past_shortenings_total[1h]) > 0
+        annotations:
+          summary: "The store lacks room for the past, so restores and undeletes reach back less far than --undo-window"
       - alert: WindlassSegmentStoreAway
         expr: windlass_segment_store_silence_seconds > 60
         for: 1m

@@ -110,6 +110,18 @@ impl Peers {
         self.own.lock().free
     }
 
+    /// About how many more bytes the store takes. Puts are refused once two disks of a group are down to `--min-free`.
+    pub fn room(&self) -> u64 {
+        let own = Some(self.own.lock()).map(|own| own.free.saturating_sub(own.min_free));
+        let others = self.up.borrow().keys().copied().filter(|&slot| slot != self.me).collect::<Vec<_>>();
+        let profiles = self.profiles.lock();
+        let others =
+            others.iter().filter_map(|slot| profiles.get(slot)).map(|it| it.free.saturating_sub(it.min_free));
+        let mut rooms: Vec<_> = others.chain(own).collect();
+        rooms.sort_unstable();
+        rooms[usize::from(rooms.len() > 2)].saturating_mul((rooms.len() as u64 / 3).max(1))
+    }
+
     /// Whether this process is down to half of `--min-free`. The first half is for the puts that leaders have
     /// already taken, and a replica that was behind can use up all of it.
     pub fn is_out_of_space(&self) -> bool {
