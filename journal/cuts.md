@@ -56,5 +56,7 @@ A threshold of free disk fits no two stores. The rule is that the past takes no 
 - A stream's writer first said "closed" in the past before it committed that. If the commit is refused and rows follow, a reader would have skipped them. Now only a reader that knows the stream to be closed believes it.
 - The janitor first judged scrubbed segments by a catalog from before it listed their stand-ins. A restore that began in between would have lost a segment.
 - A bucket that is restored from a backup has the catalog's horizon and none of the past. It would have taken the present manifest for an old one. An empty object now says that the past began in this bucket.
+- A restore went by its node's last catalog to tell which slots the writer still indexes. The writer had freed more, said nothing of those, and the copy lacked their rows. The simulation found that at its fifth seed.
+- A copy's volume took its summary from its first segment, renumbering included, so its tables were renumbered twice and vanished. The random story of the shard's tests found that, and a manifest's fifth form that could be taken for the fourth.
 
 `models/cuts.pml` has the rules for stamps, versions, reels and the horizon, each with a counterexample. It leaves out loans and scrubbing, which the tests' random stories cover.

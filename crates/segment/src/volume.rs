@@ -191,6 +191,10 @@ impl Engine {
                 tables.entry(table).and_modify(|all: &mut TimeRange| *all = all.union(time)).or_insert(time);
             }
         }
+        // Lent segments may have none of the borrower's tables, and a volume must name one.
+        if let Some(Segment { summary, .. }) = segments.first().filter(|_| tables.is_empty()) {
+            tables.insert(*summary.tables.start(), summary.time);
+        }
         Ok(tables.into_iter().collect())
     }
 
@@ -244,6 +248,6 @@ impl Summary {
             ..all
         });
         let (format, bytes, root_bytes) = (SegmentFormat::VOLUME, bytes as u64, root_bytes as u32);
-        Self { id, format, bytes, root_bytes, series: 0, ..all }
+        Self { id, format, bytes, root_bytes, series: 0, renumbered: Default::default(), ..all }
     }
 }

@@ -5,6 +5,7 @@
 //! a cluster's old segments get there. Once that backlog reaches its bound, flushes do wait. Memory then fills, and
 //! writes get 503.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use windlass_manifest::{FileId, Part};
 
 use crate::Error;
 use crate::cache::StoredSegment;
-use crate::layout::shard_directory;
+use crate::layout::{database_directory, shard_directory};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::view::Phase;
@@ -53,6 +54,11 @@ impl Backlog {
             silence: metrics
                 .gauge("segment_store_silence_seconds", "How long the segment store has given no answer"),
         }
+    }
+
+    /// The tenure may list more of the main bucket's segments now.
+    pub fn look_again(&self, tenure: &Tenure) {
+        self.looks.lock().remove(&tenure.id());
     }
 }
 
@@ -91,7 +97,7 @@ async fn put_in_main_bucket(
     owner.bucket.put(key, body).await?;
     if owner.bucket.segments().are_tiered() {
         owner.backlog.bytes.inc_by(bytes);
-        owner.backlog.looks.lock().remove(&tenure.id());
+        owner.backlog.look_again(tenure);
     }
     Ok(())
 }
@@ -134,7 +140,9 @@ async fn pass(owner: &Owner) -> Result<(), Error> {
     }
     let (counted, mut found) = (backlog.bytes.get(), Vec::new());
     for tenure in &tenures {
-        found.push(in_main_bucket(owner, tenure).await?);
+        let mut files = in_main_bucket(owner, tenure).await?;
+        files.extend(lent_in_main_bucket(owner, tenure).await?);
+        found.push(files);
     }
     let files: HashMap<_, _> = found.iter().flatten().collect();
     backlog.bytes.inc_by(files.into_values().sum::<i64>() - counted);
@@ -167,6 +175,21 @@ async fn in_main_bucket(owner: &Owner, tenure: &Tenure) -> Result<HashMap<FileId
             objects.retain(|it| !marked.contains(&it.key));
         }
         found.extend(objects.iter().filter_map(|it| Some((FileId::parse(&it.key)?, it.size as i64))));
+    }
+    Ok(found)
+}
+
+/// The same for those that a restored database shares. Their lender may no longer list them.
+async fn lent_in_main_bucket(owner: &Owner, tenure: &Tenure) -> Result<Vec<(FileId, i64)>, Error> {
+    let (database, mut lent, mut found) = (tenure.shard.database, HashMap::default(), Vec::new());
+    let parts = tenure.segments().iter().map(|it| &it.part).filter(|it| it.has_loans()).cloned().collect();
+    owner
+        .volumes(database)
+        .walk(parts, &mut |it, _| _ = lent.insert(it.file().key(database), it.file()))
+        .await?;
+    for lender in BTreeSet::from_iter(lent.values().filter_map(|file| file.lender)) {
+        let objects = owner.bucket.list(&database_directory(lender), None).await?;
+        found.extend(objects.iter().filter_map(|it| Some((*lent.get(&it.key)?, it.size as i64))));
     }
     Ok(found)
 }

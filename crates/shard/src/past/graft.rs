@@ -49,6 +49,7 @@ pub(crate) async fn carry_out(owner: &Owner, tenure: &Tenure) -> Result<(), Erro
         };
         if tenure.commit(owner, Edit::Beneath { parts }, |_| {}).await.is_ok() {
             tenure.grafted.lock().push(id);
+            owner.backlog.look_again(tenure);
             tenure.flushed.send_modify(|_| {});
         }
     }

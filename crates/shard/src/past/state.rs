@@ -202,14 +202,27 @@ impl State<'_> {
     /// From the reels or, if the slot is not trimmed yet, from the stream's writer.
     async fn rows(&self, stream: StreamId, from: u64) -> Result<Rows, PastError> {
         let (owner, database, range) = (self.owner, self.database, ShardRange::ALL);
+        // What had been freed above a stuck floor was in segments.
+        let mut freed = self.catalog.stream(stream).into_iter().flat_map(|it| &it.freed);
+        if let Some(&(_, through)) = freed.find(|(first, end)| (*first..*end).contains(&from)) {
+            return Ok(Rows { through, stamp: Sequence(0), pieces: Vec::new() });
+        }
         loop {
             let catalog = owner.log.current();
-            let Some(live) = catalog.stream(stream).filter(|it| it.trimmed_to() <= from) else {
+            let Some(live) = catalog.stream(stream).filter(|it| !it.is_trimmed(from)) else {
                 return owner.past().rows(database, stream, from).await;
             };
             let fetched = owner.streams.follow(&catalog, live, &[Want { database, range, from }]).await;
             match fetched.and_then(|mut it| it.runs.swap_remove(0)) {
-                Ok(run) => {
+                Ok(mut run) => {
+                    // The writer says nothing of freed slots, and may know of more than this node did.
+                    let catalog = owner.log.fresh().await?;
+                    let Some(live) = catalog.stream(stream).filter(|it| !it.is_trimmed(from)) else {
+                        continue;
+                    };
+                    let firsts = live.freed.iter().map(|&(first, _)| first).filter(|&first| first > from);
+                    run.through = firsts.fold(run.through, u64::min);
+                    run.pieces.retain(|piece| piece.slot < run.through);
                     let stamp = run.pieces.last().map_or(Sequence(0), |last| last.stamp);
                     let pieces = run.pieces.into_iter().map(|it| Piece {
                         slot: it.slot,
