@@ -54,6 +54,8 @@ enum Command {
     Rollup(admin::Args<admin::rollup::Command>),
     /// Delete rows by time and tags
     Delete(admin::rows::Args),
+    /// Take a table's last deletion back
+    Undelete(admin::past::UndeleteArgs),
     /// List the running queries of the whole cluster, and kill one
     Queries(admin::Args<admin::queries::Command>),
     /// Make and revoke tokens that are good for some databases only
@@ -69,7 +71,7 @@ enum Command {
     /// Print and verify the catalog log and its checkpoint
     Catalog(catalog::Args),
     /// Copy what is new in the bucket to a folder or to s3://, while the cluster runs
-    Backup(backup::Args),
+    Backup(backup::TakeArgs),
     /// Fill an empty bucket from a backup
     Restore(backup::RestoreArgs),
     /// Check every object that the cluster needs, in its bucket or in a backup, while it runs
@@ -100,6 +102,7 @@ fn main() -> ExitCode {
         Command::Field(args) => on_this_thread(args.run(admin::field::run)),
         Command::Rollup(args) => on_this_thread(args.run(admin::rollup::run)),
         Command::Delete(args) => on_this_thread(admin::rows::run(args)),
+        Command::Undelete(args) => on_this_thread(admin::past::undelete(args)),
         Command::Queries(args) => on_this_thread(args.run(admin::queries::run)),
         Command::Token(args) => on_this_thread(args.run(admin::token::run)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),

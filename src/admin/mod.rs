@@ -2,6 +2,7 @@
 
 pub mod database;
 pub mod field;
+pub mod past;
 pub mod queries;
 pub mod rollup;
 pub mod rows;

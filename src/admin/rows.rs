@@ -4,7 +4,8 @@ use anyhow::{Result, ensure};
 use reqwest::Method;
 use serde_json::{Map, json};
 
-use super::{InTable, change};
+use super::undo::{When, report};
+use super::{InTable, order};
 use crate::client::Connection;
 
 #[derive(clap::Args)]
@@ -25,6 +26,9 @@ pub struct Args {
     tags: Vec<(String, String)>,
 
     #[command(flatten)]
+    when: When,
+
+    #[command(flatten)]
     connection: Connection,
 }
 
@@ -33,7 +37,7 @@ fn tag(text: &str) -> Result<(String, String), &'static str> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { target: InTable { db, table }, start, stop, tags: given, connection } = args;
+    let Args { target: InTable { db, table }, start, stop, tags: given, when, connection } = args;
     let mut tags = Map::new();
     for (name, value) in given {
         ensure!(
@@ -41,6 +45,22 @@ pub async fn run(args: Args) -> Result<()> {
             "the tag {name} is given twice: delete one value at a time"
         );
     }
-    let keys = json!({"db": db, "table": table, "start": start, "stop": stop, "tags": tags});
-    change(&connection.open()?.best_informed().await?, Method::POST, "/api/v3/delete", keys).await
+    let client = connection.open()?.best_informed().await?;
+    let delete = |now: Option<bool>| {
+        let keys = json!({"db": db, "table": table, "start": start, "stop": stop, "tags": tags, "now": now});
+        order(&client, Method::POST, "/api/v3/delete", keys)
+    };
+    let answer = match delete(when.key()).await {
+        // Up to release 0.7.0 every deletion is final.
+        Err(refusal) if format!("{refusal:#}").contains("unknown field `now`") => delete(None).await?,
+        answer => answer?,
+    };
+    if when.key().is_some() {
+        println!(
+            "deleted the rows; this is final, but backups and databases that were restored earlier keep them"
+        );
+    } else if answer["undo_until"].is_string() {
+        report(&answer, "deleted the rows", &["undelete", "--db", &db, &table]);
+    }
+    Ok(())
 }

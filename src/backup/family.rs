@@ -11,7 +11,7 @@ use chrono::DateTime;
 use reqwest::Method;
 use reqwest::header::DATE;
 use serde_json::{Value, json};
-use windlass_backup::{Backup, Place};
+use windlass_backup::Backup;
 use windlass_base::Env;
 use windlass_blob::Bucket;
 use windlass_catalog::{AUTOGEN, Catalog, Change, Database, without_autogen};
@@ -32,14 +32,14 @@ const LONGEST_TABLE: Duration = Duration::from_secs(30 * 24 * 3600);
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(60);
 
 pub async fn restore(
-    place: &Place,
+    backup: Backup,
     database: &str,
     name: &str,
     client: Client,
     accept_loss: bool,
 ) -> Result<()> {
     let (env, started) = (Env::system(), Instant::now());
-    let session = open(&env, Backup::open(place).await?).await?;
+    let session = open(&env, backup).await?;
     let catalog = session.log.current();
     let (members, mut left_out) = match without_autogen(database) {
         Some(meant) if catalog.database_named(database).is_none() => {

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
+use chrono::{DateTime, FixedOffset};
 use windlass_backup::{Backup, BackupArgs, Contents, Copied, Needs, Place};
 use windlass_base::{ClusterId, Env, Incarnation, Level, Reader};
 use windlass_blob::Bucket;
@@ -30,6 +31,7 @@ const CONTENTS: Contents = Contents {
     stands_alone,
     pin: |bucket| Box::pin(pin::take(bucket)),
     is_segment: audit::is_segment,
+    marked_segment: audit::marked_segment,
     fault_in: audit::fault_in,
     needs: |backup| Box::pin(needs(backup)),
     pairing_of: |backup| Box::pin(pairing_of(backup)),
@@ -42,7 +44,8 @@ pub struct Args {
     ///
     /// That bucket is reached as AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY say or,
     /// without them, at --store with its keys
-    place: PathBuf,
+    #[arg(required = true)]
+    place: Option<PathBuf>,
     /// Finish even if some objects cannot be copied. The exit status is still not 0
     #[arg(long)]
     accept_loss: bool,
@@ -51,6 +54,7 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
+#[command(mut_arg("place", |place| place.required(false).required_unless_present("at")))]
 pub struct RestoreArgs {
     /// Leave the bucket closed to nodes, so that a later restore has only to add what is new
     #[arg(long)]
@@ -61,6 +65,12 @@ pub struct RestoreArgs {
     /// The name of the new database [default: the one it had]
     #[arg(long = "as", value_name = "NAME", requires = "db")]
     new_name: Option<String>,
+    /// A time such as 2025-03-01T12:00:00Z: in the cluster's own past, or with a backup the last one that it keeps up to then
+    #[arg(long, value_name = "TIME", value_parser = DateTime::parse_from_rfc3339)]
+    at: Option<DateTime<FixedOffset>>,
+    /// From the cluster's own past: only this table
+    #[arg(long, requires = "at", conflicts_with = "place")]
+    table: Option<String>,
     #[command(flatten)]
     ends: Args,
     #[command(flatten)]
@@ -68,21 +78,44 @@ pub struct RestoreArgs {
 }
 
 impl Args {
+    /// The cluster's store is needed only to find an s3:// backup beside it.
+    fn place_alone(&self) -> Result<Place> {
+        let own = self.bucket.main.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));
+        place(&self.place.clone().unwrap_or_default(), &own)
+    }
+
     fn resolve(self) -> Result<BackupArgs> {
         let (store, segment_store) = (self.bucket.main.store()?, self.bucket.segment_store()?);
-        let (place, accept_loss) = (place(&self.place, &store)?, self.accept_loss);
+        let (place, accept_loss) = (place(&self.place.unwrap_or_default(), &store)?, self.accept_loss);
         if let (Place::Bucket { store, .. }, Some(segments)) = (&place, segment_store.store()) {
             ensure!(
                 !is_same_bucket(store, &segments),
                 "a backup cannot be kept in the cluster's segment store"
             );
         }
-        Ok(BackupArgs { place, store, segment_store, accept_loss, contents: CONTENTS })
+        Ok(BackupArgs { place, store, segment_store, accept_loss, contents: CONTENTS, keep: None, at: None })
     }
 }
 
-pub async fn backup(args: Args) -> Result<()> {
-    windlass_backup::backup(&args.resolve()?).await.map(report)
+#[derive(clap::Args)]
+pub struct TakeArgs {
+    /// From now on, keep each earlier backup in this place for so long, such as 30d. They share their segments
+    #[arg(long, value_name = "PERIOD", value_parser = humantime::parse_duration)]
+    keep: Option<std::time::Duration>,
+    /// Only show the times of the backups that are kept so
+    #[arg(long, conflicts_with = "keep")]
+    list: bool,
+    #[command(flatten)]
+    ends: Args,
+}
+
+pub async fn backup(TakeArgs { keep, list, ends }: TakeArgs) -> Result<()> {
+    if list {
+        let dates = Backup::dates(&ends.place_alone()?).await?;
+        dates.into_iter().for_each(|date| println!("{}", humantime::format_rfc3339_seconds(date)));
+        return Ok(());
+    }
+    windlass_backup::backup(&BackupArgs { keep, ..ends.resolve()? }).await.map(report)
 }
 
 /// The records that say nothing of what has been flushed, purged or rolled up, of new shards and generations, or of
@@ -118,6 +151,8 @@ const STANDING_ALONE: &[RecordId] = {
         ROLL,
         BASELINE,
         PIN,
+        CUTS,
+        UNDOABLE_DELETE,
     ]
 };
 
@@ -173,13 +208,29 @@ async fn last_run(backup: Backup) -> Result<Option<(ClusterId, Incarnation)>> {
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
+    if let Some(at) = args.at.filter(|_| args.ends.place.is_none()) {
+        let (database, name) =
+            args.db.zip(args.new_name).context("without a backup, --at needs --db and --as")?;
+        return crate::admin::past::restore(
+            args.connection,
+            &database,
+            args.table.as_deref(),
+            &at.to_rfc3339(),
+            &name,
+        )
+        .await;
+    }
+    let at = args.at.map(Into::into);
     let Some(database) = args.db else {
-        return windlass_backup::restore(&args.ends.resolve()?, args.prepare).await.map(report);
+        return windlass_backup::restore(&BackupArgs { at, ..args.ends.resolve()? }, args.prepare)
+            .await
+            .map(report);
     };
-    // The cluster's store is needed only to find an s3:// backup beside it.
-    let own = args.ends.bucket.main.store().unwrap_or_else(|_| S3Args::new(Vec::new(), "", ""));
-    let (place, name) = (place(&args.ends.place, &own)?, args.new_name.unwrap_or_else(|| database.clone()));
-    family::restore(&place, &database, &name, args.connection.open()?, args.ends.accept_loss).await
+    let (backup, name) = (
+        Backup::open_at(&args.ends.place_alone()?, at).await?,
+        args.new_name.unwrap_or_else(|| database.clone()),
+    );
+    family::restore(backup, &database, &name, args.connection.open()?, args.ends.accept_loss).await
 }
 
 fn report(Copied { objects, bytes, unchanged, rescued }: Copied) {

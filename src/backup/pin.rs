@@ -9,7 +9,7 @@ use windlass_catalog::records::PIN;
 use windlass_catalog::{Pin, SUPPORTED_LEVEL};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::MemoryHub;
-use windlass_shard::audit::is_of_ended_generation;
+use windlass_shard::audit::is_after_cut;
 
 struct BackupPin {
     env: Env,
@@ -41,8 +41,8 @@ impl windlass_backup::Pin for BackupPin {
             let catalog = self.log.commit(pin.change()).await.context(LOST)?;
             ensure!(catalog.has_pin(pin.id), "{LOST}: {} has been ended", pin.id);
             let last_entry = catalog.sequence().0;
-            let has_ended = move |key: &str| is_of_ended_generation(&catalog, key);
-            Ok(Renewal { last_entry, has_ended: Box::new(has_ended) })
+            let is_later = move |key: &str, object: &[u8]| is_after_cut(&catalog, key, object);
+            Ok(Renewal { last_entry, is_later: Box::new(is_later) })
         })
     }
 

@@ -148,9 +148,13 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_SOAK", value_parser = parse_duration)]
     soak: Option<Duration>,
 
-    /// How long a drop or a shortened retention can be undone. 0s makes them final [default: 24h]
+    /// How far back a restore reaches, and how long a drop, a delete or a shortened retention can be undone [default: 24h]
     #[arg(long, env = "WINDLASS_UNDO_WINDOW", value_parser = parse_duration)]
     undo_window: Option<Duration>,
+
+    /// The most that the past may take in the store. Set it where the store does not tell its room, as MinIO does not
+    #[arg(long, env = "WINDLASS_UNDO_SPACE", value_name = "BYTES")]
+    undo_space: Option<ByteSize>,
 
     /// How long a node may be silent before it is suspected [default: 1200ms]
     #[arg(long, env = "WINDLASS_FAILURE_TIMEOUT", value_parser = interval)]
@@ -226,6 +230,7 @@ impl Tuning {
         }
         set(&mut config.cluster.soak, self.soak);
         set(&mut config.cluster.undo_window, self.undo_window);
+        set(&mut config.shards.past_bytes, self.undo_space.map(|it| it.as_u64()));
         set(&mut config.cluster.failure_timeout, self.failure_timeout);
         set(&mut config.cluster.split_above, self.split_above);
         set(&mut config.cluster.heir_above, self.heir_above);

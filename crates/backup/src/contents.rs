@@ -13,6 +13,7 @@ use windlass_blob::{Bucket, OUTDATED};
 use crate::index::{Entry, Index};
 use crate::look::{ASSETS, WAL};
 use crate::place::Files;
+use crate::source::{Listing, Source};
 use crate::take::{CATALOG_LOG, Run};
 use crate::{Backup, OBJECTS, read_copy};
 
@@ -35,6 +36,8 @@ pub struct Contents {
     /// Pins a bucket, unless its level is too low.
     pub pin: fn(Bucket) -> Later<Pinned>,
     pub is_segment: fn(&str) -> bool,
+    /// For the key of a marker, that of the segment which its database has replaced.
+    pub marked_segment: fn(&str) -> Option<String>,
     /// What an object's own checksums say against it.
     pub fault_in: fn(ClusterId, &str, &Bytes) -> Option<String>,
     pub needs: fn(Backup) -> Later<Needs>,
@@ -75,7 +78,7 @@ fn lasts_in_catalog(key: &str) -> bool {
 
 impl Run {
     /// Fills what `index` lacks from the copies that are held, and records the rest as gaps.
-    pub(crate) async fn complete(&mut self, mut index: Index) -> Result<Candidate> {
+    pub(crate) async fn complete(&mut self, live: &Source, mut index: Index) -> Result<Candidate> {
         // A page of a table without time is like a segment: it never changes, and its key has a random part.
         let is_segment = |key: &str| (self.contents.is_segment)(key) || key.starts_with(ASSETS);
         let holds_rows = |key: &str| is_segment(key) || key.starts_with(WAL);
@@ -108,6 +111,15 @@ impl Run {
                     index.0.insert(key.clone(), *entry);
                 }
             }
+            needs = (self.contents.needs)(self.view(&index)).await?;
+        }
+        // A restored database lists segments that their own has replaced. A volume among those may list more.
+        let mut aside = live.set_aside();
+        while let lent = Listing::from_iter(aside.extract_if(.., |key, _| needs.keys.contains(key)))
+            && !lent.is_empty()
+        {
+            self.copy(live, &lent).await?;
+            index.0.extend(lent.into_keys().map(|key| (key.clone(), self.held.get(&key))));
             needs = (self.contents.needs)(self.view(&index)).await?;
         }
         let Needs { keys, mut faults, catalog_fault, unknown, has_members } = needs;

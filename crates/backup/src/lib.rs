@@ -8,8 +8,10 @@
 //! | `index2.partial` | What an unfinished backup has copied so far |
 //! | `index2.suspects` | The keys whose copies a check has found damaged, and which the next run takes anew |
 //! | `incoming/KEY` | A newer form of an object that the last finished backup still needs |
+//! | `dated/` | The indexes of earlier backups, and their forms of the objects that change |
 
 mod contents;
+mod dated;
 mod fetch;
 mod index;
 mod look;
@@ -65,6 +67,10 @@ pub struct BackupArgs {
     pub contents: Contents,
     /// Finish even though some objects cannot be copied. It is still an error.
     pub accept_loss: bool,
+    /// For a backup: how long earlier ones are kept from now on.
+    pub keep: Option<Duration>,
+    /// For a restore: take the last dated backup up to this time.
+    pub at: Option<std::time::SystemTime>,
 }
 
 /// What a backup or restore did.
@@ -130,8 +136,8 @@ impl Backup {
 
 async fn read_copy(files: &Files, key: &str, entry: Entry) -> Result<Result<Bytes, String>> {
     let mut problem = "missing from";
-    for folder in [OBJECTS, INCOMING] {
-        match files.read(&format!("{folder}{key}")).await? {
+    for name in [format!("{OBJECTS}{key}"), format!("{INCOMING}{key}"), dated::version_name(entry)] {
+        match files.read(&name).await? {
             Some(body) if xxh3_128(&body) == entry.sum => return Ok(Ok(body)),
             Some(_) => problem = "damaged in",
             None => {}
@@ -167,6 +173,7 @@ fn is_left_out(key: &str) -> bool {
     ["cluster/trial-", "site/", OUTDATED].iter().any(|start| key.starts_with(start))
         || key.ends_with('/')
         || pairing::is_own(key)
+        || key.starts_with(source::PAST)
         || [pairing::MARK, RESTORE_MARKER, RESTORED_KEY, INHERITED_KEY, rest::STILL_RUNNING].contains(&key)
 }
 

@@ -2,6 +2,7 @@
 //!
 //! While a [`Pin`] stands, nothing that a manifest needs is deleted, and the catalog relies on no flush. So manifests
 //! from any moments during it go with the slots and the catalog of any later one. They are read in that order.
+//! The copy is a cut: the catalog through one entry, and the slots that are stamped below it.
 
 use std::time::Duration;
 
@@ -26,11 +27,13 @@ pub trait Pin {
     fn end(&self) -> LocalBoxFuture<'_, Result<()>>;
 }
 
+type IsLater = dyn Fn(&str, &[u8]) -> bool;
+
 /// A catalog from during [`Pin::renew`], up to which the pin has stood.
 pub struct Renewal {
     pub last_entry: u64,
-    /// Whether a key of the WAL is of a generation whose end that catalog has.
-    pub has_ended: Box<dyn Fn(&str) -> bool>,
+    /// Whether an object of the WAL lies outside the cut at that entry.
+    pub is_later: Box<IsLater>,
 }
 
 impl Run {
@@ -74,16 +77,16 @@ impl Run {
             return Ok(None);
         }
         let copied = state.keys().filter_map(|key| number_of(key)).max().unwrap_or(0);
-        state.extend(list_wal(source).await?);
-        let Renewal { last_entry, has_ended } = pin.renew().await?;
+        let Renewal { last_entry, is_later } = pin.renew().await?;
+        // A slot of the cut that has not landed yet is not acknowledged, so nothing in the cut was sent after it.
+        let wal = list_wal(source).await?;
 
         let mut rest = source.list("").await?;
         manifests.retain(|key, _| rest.contains_key(key));
         let is_added = |key: &str| number_of(key).is_some_and(|entry| copied < entry && entry <= last_entry);
         rest.retain(|key, _| match key {
             _ if key.starts_with(CATALOG) => is_added(key),
-            // Any other slot that is new may be stamped after that catalog.
-            _ if key.starts_with(WAL) => has_ended(key),
+            _ if key.starts_with(WAL) => false,
             // Segments with no manifest beside them would pass for a loss.
             _ if key.starts_with(SHARDS) => {
                 !is_manifest(key) && manifests.contains_key(&format!("{}/manifest", folder_of(key)))
@@ -96,8 +99,19 @@ impl Run {
         if entries.len() as u64 != last_entry - copied || self.copy(source, &entries).await?.is_none() {
             return Ok(None);
         }
-        state.extend(rest);
+        state.extend(rest.into_iter().chain(wal.clone()));
         self.copy(source, &state).await?;
+        // Stamps never fall within a generation, so only the last slots of each are looked at.
+        let (held, mut within) = (self.view(&self.held), "");
+        for key in wal.keys().rev() {
+            let generation = key.rsplit_once('-').map_or(folder_of(key), |(start, _)| start);
+            match generation != within && held.try_read(key).await?.is_ok_and(|object| is_later(key, &object))
+            {
+                true => _ = state.remove(key),
+                false if self.held.get(key).is_some_and(|it| !it.is_damaged) => within = generation,
+                false => {}
+            }
+        }
         let line = |key: String| match self.failures.contains_key(&key) {
             true => Some((key, None)),
             false => self.held.get(&key).map(|entry| (key, Some(entry))),

@@ -34,7 +34,7 @@ const PREPARED: &str = "prepared";
 /// is left unfinished, so that a later run has only to add what a later backup adds.
 pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     let (mut backup, bucket) = (
-        Backup::open(&args.place).await?,
+        Backup::open_at(&args.place, args.at).await?,
         args.segment_store.add_to(connect(&args.store)?, Unreadable::Error)?,
     );
     ensure!(backup.keys().any(|key| key.starts_with(CATALOG)), "the backup holds no cluster");

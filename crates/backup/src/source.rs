@@ -1,6 +1,8 @@
 //! The bucket that is backed up: a snapshot of it if it is a `windlass store`, and otherwise itself.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +24,9 @@ const TOUCH_EVERY: Duration = Duration::from_secs(10);
 /// Heartbeats and the like, of which any version will do.
 pub const HINTS: &str = "cluster/";
 
+/// What a cluster keeps of its past is no part of a backup.
+pub const PAST: &str = "past/";
+
 pub type Listing = BTreeMap<String, Listed>;
 
 #[derive(Clone)]
@@ -33,6 +38,9 @@ pub struct Source {
     bucket: Bucket,
     /// The folder of a snapshot, or nothing.
     root: String,
+    marked_segment: fn(&str) -> Option<String>,
+    /// The segments that their own databases have replaced, each as it was last listed.
+    replaced: Rc<RefCell<BTreeMap<String, Option<Listed>>>>,
 }
 
 pub fn is_hint(key: &str) -> bool {
@@ -46,7 +54,14 @@ impl Source {
         let whole =
             args.segment_store.add_to(Bucket::new(&Env::system(), client.clone()), Unreadable::Error)?;
         pairing::attach(&whole).await?;
-        Ok(Self { bucket: whole.clone(), whole, store: client.store_name(), root: String::new() })
+        Ok(Self {
+            bucket: whole.clone(),
+            whole,
+            store: client.store_name(),
+            root: String::new(),
+            marked_segment: args.contents.marked_segment,
+            replaced: Rc::default(),
+        })
     }
 
     pub fn segment_store(&self) -> Option<&Bucket> {
@@ -113,7 +128,37 @@ impl Source {
             false => self.bucket.list(&format!("{}{directory}", self.root), None).await?,
         };
         let named = listed.into_iter().map(|it| (it.key[self.root.len()..].to_owned(), it));
-        Ok(named.filter(|(key, _)| !is_left_out(key)).collect())
+        Ok(self.sift(named.collect()))
+    }
+
+    /// Those in the segment store.
+    pub async fn list_far(&self, far: &Bucket) -> Result<Listing, StoreError> {
+        self.list(PAST).await?;
+        Ok(self.sift(far.list(SEGMENTS, None).await?.into_iter().map(|it| (it.key.clone(), it)).collect()))
+    }
+
+    fn sift(&self, mut listing: Listing) -> Listing {
+        let mut replaced = self.replaced.borrow_mut();
+        for segment in listing.keys().filter_map(|key| (self.marked_segment)(key)) {
+            replaced.entry(segment).or_default();
+        }
+        listing.retain(|key, listed| match replaced.get_mut(key) {
+            Some(aside) => {
+                *aside = Some(listed.clone());
+                false
+            }
+            None => !is_left_out(key),
+        });
+        listing
+    }
+
+    /// The replaced segments that the listings have left out. A restored database may need some.
+    pub fn set_aside(&self) -> Listing {
+        self.replaced
+            .borrow()
+            .iter()
+            .filter_map(|(key, listed)| Some((key.clone(), listed.clone()?)))
+            .collect()
     }
 
     /// Does `work`, during which a snapshot does not lapse.

@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::contents::{Candidate, WHOLE_CATALOG};
 use crate::fetch::{Fetched, Fetcher};
 use crate::index::{Entry, Index, stamp};
+use crate::look::WAL;
 use crate::place::Files;
 use crate::rest::STILL_RUNNING;
 use crate::source::{Listing, Source, is_hint};
@@ -78,7 +79,7 @@ pub async fn backup(args: &BackupArgs) -> Result<Copied> {
         run.files.write(&format!("{OBJECTS}{STILL_RUNNING}"), Bytes::new()).await?;
         index.0.insert(STILL_RUNNING.into(), Some(Entry::of(&[], &Version("".into()))));
     }
-    run.finish(&index).await?;
+    run.finish(&index, args.keep).await?;
     ensure!(gaps.is_empty(), "{}The backup holds all the rest", describe_failures(&gaps));
     Ok(Copied { unchanged, rescued, ..run.copied })
 }
@@ -171,7 +172,7 @@ impl Run {
         let index = source.kept_during(self.catch_up(&source)).await;
         source.release().await;
         live.check_untiered().await?;
-        self.complete(index?).await
+        self.complete(live, index?).await
     }
 
     async fn note_progress(&self) -> Result<()> {
@@ -191,13 +192,14 @@ impl Run {
             if source.is_snapshot() {
                 return index.context("the store's snapshot changed while it was read");
             }
-            if let Some(index) = self.look(source, listing).await? {
-                return Ok(index);
+            let mut index = self.look(source, listing).await?;
+            // Streams that grow are listed at different moments, so only a pin gives a cut of them. The backup of a
+            // cluster that rests writes nothing to it.
+            let is_held = |key: &String| index.as_ref().is_some_and(|it| it.0.contains_key(key));
+            if round == 0 && (index.is_none() || !source.list(WAL).await?.keys().all(is_held)) {
+                index = self.copy_under_a_pin(source).await?.or(index);
             }
-            // Only now, so that the backup of a cluster that rests writes nothing to it.
-            if round == 0
-                && let Some(index) = self.copy_under_a_pin(source).await?
-            {
+            if let Some(index) = index {
                 return Ok(index);
             }
             tokio::time::sleep(BETWEEN_ROUNDS).await;
@@ -267,11 +269,13 @@ impl Run {
         Ok(wanted.map(line).collect::<Option<_>>().map(Index))
     }
 
-    async fn finish(&self, index: &Index) -> Result<()> {
+    async fn finish(&self, index: &Index, keep: Option<Duration>) -> Result<()> {
         self.files.commit(INDEX, index.encode()).await?;
         self.files.remove([OLD_INDEX.to_owned()]).await?;
         self.settle_incoming(index).await?;
-        let stale = self.files.list(OBJECTS).await?.into_keys().filter(|key| index.get(key).is_none());
+        let dated = crate::dated::add(&self.files, index, keep).await?;
+        let is_stale = |key: &String| index.get(key).is_none() && !dated.contains(key);
+        let stale = self.files.list(OBJECTS).await?.into_keys().filter(is_stale);
         self.files.remove(stale.map(|key| format!("{OBJECTS}{key}")).collect::<Vec<_>>()).await?;
         if let Some(text) = index.encode_old() {
             self.files.commit(OLD_INDEX, text).await?;

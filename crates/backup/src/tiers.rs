@@ -4,21 +4,16 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, bail};
-use windlass_blob::pairing::SEGMENTS;
-use windlass_blob::{Bucket, Listed};
+use windlass_blob::Bucket;
 
 use crate::BackupArgs;
 use crate::contents::Candidate;
 use crate::index::Index;
-use crate::source::{Listing, Source};
+use crate::source::Source;
 use crate::take::Run;
 
 /// How many snapshots are tried.
 const MAX_SNAPSHOTS: usize = 20;
-
-fn by_key(listed: Vec<Listed>) -> Listing {
-    listed.into_iter().map(|it| (it.key.clone(), it)).collect()
-}
 
 impl Run {
     /// A snapshot of the main bucket does not keep segments from being deleted in the other. So those are copied first,
@@ -29,17 +24,17 @@ impl Run {
         live: &Source,
         far: &Bucket,
     ) -> Result<Candidate> {
-        self.copy(live, &by_key(far.list(SEGMENTS, None).await?)).await?;
+        self.copy(live, &live.list_far(far).await?).await?;
         let mut missed_before = BTreeSet::new();
         for _ in 0..MAX_SNAPSHOTS {
             let source = live.snapshot(&args.store).await?;
             if !source.is_snapshot() {
                 let index = self.catch_up(live).await?;
-                return self.complete(index).await;
+                return self.complete(live, index).await;
             }
             let tried = source.kept_during(self.try_snapshot(&source, far)).await;
             source.release().await;
-            let candidate = self.complete(tried?).await?;
+            let candidate = self.complete(live, tried?).await?;
             let missed: BTreeSet<String> = candidate.gaps.keys().cloned().collect();
             // One that was gone before this snapshot was taken is lost, and waiting will not bring it.
             if missed.is_subset(&missed_before) {
@@ -53,7 +48,7 @@ impl Run {
     }
 
     async fn try_snapshot(&mut self, source: &Source, far: &Bucket) -> Result<Index> {
-        self.copy(source, &by_key(far.list(SEGMENTS, None).await?)).await?;
+        self.copy(source, &source.list_far(far).await?).await?;
         self.catch_up(source).await
     }
 }

@@ -10,6 +10,8 @@ use windlass_log::stored::{entry_key, read_entries};
 use crate::{Past, PastError};
 
 const READS_AT_ONCE: usize = 16;
+/// In nanoseconds. Any longer is taken for a fault of the coordinator's clock.
+const HELD_UP: std::ops::Range<i64> = 1_000_000_000..60_000_000_000;
 
 impl Past<'_> {
     /// The last cut of `catalog` that was made by the wall time `time`. `None` if that is before its horizon.
@@ -28,6 +30,16 @@ impl Past<'_> {
             }
         }
         Ok(Some(found))
+    }
+
+    /// The same, unless that cut was held up on its way until well after `time`, and may hold what was sent meanwhile.
+    pub async fn cut_before(self, catalog: &Catalog, time: i64) -> Result<Option<Cut>, PastError> {
+        let Some(cut) = self.cut_at(catalog, time).await? else { return Ok(None) };
+        let entry = pin!(read_entries(self.bucket, cut.sequence, READS_AT_ONCE)).try_next().await?;
+        match entry.is_some_and(|it| HELD_UP.contains(&it.author.wall_time.saturating_sub(time))) {
+            true => Ok(self.cut_at(catalog, cut.time - 1).await?.or(Some(cut))),
+            false => Ok(Some(cut)),
+        }
     }
 
     async fn first_cut(self, from: Sequence, before: Sequence) -> Result<Option<Cut>, PastError> {

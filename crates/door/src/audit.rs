@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL};
-use windlass_catalog::{Catalog, Change, Deed, DescentStep, Intent, Quota, RollupChange, Scope, Token};
+use windlass_catalog::{
+    Catalog, Change, Deed, DescentStep, GraftKind, Intent, PastChange, Quota, RollupChange, Scope, Token,
+};
 use windlass_log::Log;
 
 use crate::Door;
@@ -150,6 +152,21 @@ fn describe(change: &Change, catalog: &Catalog) -> Described {
             let tags = rows.tags.iter().map(|(_, value)| format!("tagged {value}"));
             let words: Vec<_> = from.into_iter().chain(to).chain(tags).collect();
             ("delete rows", Scope::Table(database, table), words.join(" "))
+        }
+        Change::Past(ref change) if let PastChange::Graft { database, ref graft } = **change => {
+            match graft.kind {
+                GraftKind::Undelete { table, .. } => {
+                    ("undelete rows", Scope::Table(database, table), String::new())
+                }
+                GraftKind::Restore => {
+                    let source = catalog.database(graft.source).map_or("", |it| it.name.trim());
+                    (
+                        "restore database",
+                        Scope::Database(database),
+                        format!("from {source} at entry {}", graft.below),
+                    )
+                }
+            }
         }
         Change::CreateToken(ref token) | Change::CreateTokenWithTerms { ref token, .. } => created(token),
         Change::RevokeToken { ref hash } => (

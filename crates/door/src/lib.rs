@@ -45,7 +45,7 @@ use crate::admission::Admission;
 pub use crate::audit::on_behalf_of;
 pub use crate::error::{Error, Result, StatusCode};
 pub use crate::meter::Meter;
-pub use crate::order::{MAX_PATIENCE, commit, commit_unsigned, with_patience};
+pub use crate::order::{MAX_PATIENCE, commit, commit_unsigned, uncommitted, with_patience};
 pub use crate::reading::Reading;
 use crate::referral::Referrals;
 pub use crate::revocation::end_revoked_queries;

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_catalog::{Catalog, Intent, Refusal};
+use windlass_catalog::records::CUTS;
+use windlass_catalog::{Catalog, Change, Hint, Intent, Refusal};
 use windlass_log::{CommitError, Order};
 use windlass_node::Session;
 
@@ -22,7 +23,13 @@ pub async fn with_patience<T>(patience: Duration, work: impl Future<Output = T>)
 }
 
 pub async fn commit(session: &Session, intent: impl Into<Intent>) -> Result<Arc<Catalog>> {
-    let (intent, what) = patiently(async { Ok(audit::sign(&session.log, intent.into()).await) }).await?;
+    let mut intent: Intent = intent.into();
+    if session.undo_window.is_zero() && session.log.supported_level() >= CUTS.level() {
+        let deleted_from =
+            |it: &Change| if let Change::DeleteRows { database, .. } = *it { Some(database) } else { None };
+        intent.changes.extend(intent.changes.iter().find_map(deleted_from).map(|it| Hint::Final.on(it)));
+    }
+    let (intent, what) = patiently(async { Ok(audit::sign(&session.log, intent).await) }).await?;
     give(session, intent, what).await
 }
 
@@ -60,8 +67,15 @@ async fn give(session: &Session, intent: Intent, what: String) -> Result<Arc<Cat
         }
     };
     outcome.map_err(|error| match error {
+        CommitError::Refused(_) if let Err(lapsed) = confirm(&session.log.current()) => lapsed,
+        error => uncommitted(error),
+    })
+}
+
+/// The answer to a request whose commit has failed.
+pub fn uncommitted(error: CommitError) -> Error {
+    match error {
         CommitError::Refused(refusal) => match refusal {
-            _ if let Err(lapsed) = confirm(&session.log.current()) => lapsed,
             _ if refusal.is_backlog() => Error::unavailable(refusal),
             Refusal::Invalid(_) | Refusal::Limit(_) => Error::invalid(refusal),
             Refusal::NotFound(_) => Error::not_found(refusal),
@@ -71,5 +85,5 @@ async fn give(session: &Session, intent: Intent, what: String) -> Result<Arc<Cat
         CommitError::Log(cause) => {
             Error::unknown_outcome(format!("the change may or may not have been made: {cause}"))
         }
-    })
+    }
 }

@@ -72,6 +72,10 @@ impl Draft<'_> {
 
     fn forget_past(&mut self, is_cleared: bool) -> Step {
         if self.catalog.horizon().is_some() {
+            let unfinished = self.catalog.databases().filter(|it| !it.is_whole_at(self.catalog.sequence));
+            Vec::from_iter(unfinished.map(|it| it.id))
+                .into_iter()
+                .try_for_each(|id| self.drop_database(id, true))?;
             return self.set_horizon(None);
         }
         let holders =

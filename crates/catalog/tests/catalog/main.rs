@@ -11,6 +11,7 @@ mod model;
 mod mutation;
 mod orders;
 mod partitions;
+mod past;
 mod pinned;
 mod readers;
 mod rollups;

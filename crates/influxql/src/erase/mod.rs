@@ -40,6 +40,8 @@ pub(crate) async fn changes(
     let tables = tables(erase, databases).await?;
     check_names(&tests, &tables)?;
     let (mut changes, mut searched) = (Vec::new(), Vec::new());
+    // By this, `undelete` takes all of the statement back.
+    let nonce = rand::random();
     for table in tables {
         let (database, id) = (table.schema.database, table.schema.id);
         if erase.whole_series && erase.condition.is_none() {
@@ -49,7 +51,7 @@ pub(crate) async fn changes(
         }
         searched.extend((!may_hide_rows(&table)).then_some((database, id)));
         let filters = row_filters(&table, &condition, &tests).await?;
-        let deletion = |rows| Change::DeleteRows { database, table: id, rows, nonce: rand::random() };
+        let deletion = |rows| Change::DeleteRows { database, table: id, rows, nonce };
         changes.extend(filters.into_iter().map(deletion));
         if changes.len() > MAX_DELETES_PER_DATABASE {
             return Err(invalid(format!(

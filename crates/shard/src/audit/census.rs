@@ -7,7 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use windlass_base::{DatabaseId, Env, Sequence, ShardId, TableId};
 use windlass_blob::pairing::{self, PairingError};
-use windlass_blob::{Bucket, StoreError};
+use windlass_blob::{Bucket, Listed, StoreError};
+use windlass_catalog::records::CUTS;
 use windlass_catalog::{
     Catalog, PartState, PastDeletes, Region, SUPPORTED_LEVEL, Shard, ShardRange, TableSchema,
 };
@@ -18,7 +19,7 @@ use windlass_manifest::{Inheritance, Manifest, Part};
 use super::{Finding, Object, Rows, history, strays};
 use crate::claim::Manifests;
 use crate::files::PATIENCE;
-use crate::layout::manifest_key;
+use crate::layout::{manifest_key, shard_directory};
 use crate::volume::Volumes;
 use crate::{Damage, Error, Files};
 
@@ -194,6 +195,16 @@ impl Census {
 
     pub fn files(&self) -> Files<'_> {
         Files { env: &self.env, bucket: &self.bucket, cluster: self.catalog.cluster() }
+    }
+
+    /// What the store has in a shard's folder, without the segments that are only kept for the past.
+    pub async fn stored_by(&self, database: DatabaseId, writer: ShardId) -> Result<Vec<Listed>, StoreError> {
+        let mut listed = self.bucket.segments().list(&shard_directory(database, writer)).await?;
+        if self.catalog.committed_level() >= CUTS.level() {
+            let marked = self.files().past().marked(database, Some(writer)).await?;
+            listed.retain(|it| !marked.contains(&it.key));
+        }
+        Ok(listed)
     }
 
     pub fn manifests(&self, database: DatabaseId) -> Manifests<'_> {

@@ -17,7 +17,7 @@ use super::rebuild::find_logs;
 use super::unflushed::Replays;
 use super::{Finding, Object, Unfinished, logs, segments, slots};
 use crate::Error;
-use crate::layout::{manifest_key, shard_directory};
+use crate::layout::manifest_key;
 use crate::volume::Volumes;
 
 pub(super) struct Copies<'a> {
@@ -203,7 +203,7 @@ impl<'a> Copies<'a> {
             })
             .await?;
         for &writer in shard.ancestors.iter().chain([&shard.id]) {
-            let objects = census.bucket.segments().list(&shard_directory(shard.database, writer)).await?;
+            let objects = census.stored_by(shard.database, writer).await?;
             stored.extend(objects.iter().filter_map(|it| FileId::parse(&it.key)));
         }
         let highest = listed.iter().map(|it| it.rank).max();

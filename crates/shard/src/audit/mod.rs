@@ -37,11 +37,12 @@ use windlass_stream::slot::SlotId;
 use self::census::Census;
 pub use self::history::{Kinship, cluster_of, kinship, last_run};
 pub(crate) use self::lost_end::misfiled_segment;
-pub use self::needs::{Needs, fault_in, is_of_ended_generation, needs};
+pub use self::needs::{Needs, fault_in, is_after_cut, needs};
 pub use self::recover::{Rivals, SetAside};
 pub use self::repair::{Outcome, Repair};
 use crate::wal::format::Identity;
 use crate::{Damage, Error};
+pub use windlass_cuts::keys::marked_segment;
 
 /// How closely segments are checked. Everything else is always read whole.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -66,10 +66,12 @@ pub async fn needs(env: &Env, bucket: &Bucket) -> Result<Needs, Unfinished> {
     Ok(needs)
 }
 
-/// Whether a key is of a slot or a seal of a generation whose end `catalog` has.
-pub fn is_of_ended_generation(catalog: &Catalog, key: &str) -> bool {
-    SlotId::parse(key).is_some_and(|slot| {
-        catalog.stream(slot.stream).is_some_and(|it| slot.generation < it.current().number)
+/// Whether an object is a slot that is not stamped below the last entry of `catalog`, or a seal that this does not know of.
+pub fn is_after_cut(catalog: &Catalog, key: &str, object: &[u8]) -> bool {
+    SlotId::parse(key).is_some_and(|id| match slot::Head::decode(catalog.cluster(), id, object) {
+        _ if catalog.stream(id.stream).is_some_and(|it| id.generation < it.current().number) => false,
+        Ok(head) => head.own.stamp >= catalog.sequence(),
+        Err(_) => *object == slot::seal(catalog.cluster()),
     })
 }
 

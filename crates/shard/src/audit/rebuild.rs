@@ -16,7 +16,7 @@ use super::backed_up::retired;
 use super::census::Census;
 use super::copies::Copies;
 use crate::Error;
-use crate::layout::{WAL_ROOT, parse_wal_key, shard_directory};
+use crate::layout::{WAL_ROOT, parse_wal_key};
 use crate::wal::format::{self, Identity};
 
 const MAY_LACK: &str = "segments that were lost together with it cannot be noticed, so rows may be missing";
@@ -50,6 +50,12 @@ pub(super) async fn rebuild(
     };
     known.retain(|part| part.volume.is_none());
     let (mut found, mut doubts) = find_parts(census, shard, &known, |_| true).await?;
+    if copies.is_none() && census.catalog.database(shard.database).is_some_and(|it| it.borrower().is_some()) {
+        doubts.push(
+            "it is of a restored database, and only a backup can tell which segments of its source it listed"
+                .into(),
+        );
+    }
     let (mut fetches, mut overtaken) = (Vec::new(), Vec::new());
     if let Some(copies) = copies.filter(|it| it.is_of_same_history()) {
         let stored: BTreeSet<_> = found.iter().map(|(part, _)| part.file()).collect();
@@ -135,7 +141,7 @@ async fn find_parts(
 ) -> Result<(Vec<(Part, i64)>, Vec<String>), Error> {
     let (cluster, mut parts, mut doubts) = (census.catalog.cluster(), Vec::new(), vec![MAY_LACK.to_owned()]);
     for &writer in shard.ancestors.iter().chain([&shard.id]) {
-        for listed in census.bucket.segments().list(&shard_directory(shard.database, writer)).await? {
+        for listed in census.stored_by(shard.database, writer).await? {
             let Some(file) = FileId::parse(&listed.key).filter(&is_wanted) else { continue };
             // If it is damaged, that is found once it is listed.
             if known.iter().any(|it| it.file() == file) {

@@ -48,8 +48,12 @@ pub(super) async fn check(
         report.needed.extend(parts.keys().cloned());
         parts.retain(|key, (_, met)| *met == Met::Unreadable || !census.intact.lock().contains(key));
         if depth == Depth::Listings {
-            let listed = census.bucket.segments().list(&database_directory(database)).await?;
-            let sizes: HashMap<_, _> = listed.into_iter().map(|it| (it.key, it.size)).collect();
+            let mut sizes = HashMap::default();
+            for folder in BTreeSet::from_iter(parts.values().map(|it| it.0.file().lender.unwrap_or(database)))
+            {
+                let listed = census.bucket.segments().list(&database_directory(folder)).await?;
+                sizes.extend(listed.into_iter().map(|it| (it.key, it.size)));
+            }
             parts.retain(|key, (part, met)| {
                 *met == Met::Unreadable || sizes.get(key) != Some(&part.summary.bytes)
             });

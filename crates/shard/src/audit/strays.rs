@@ -14,7 +14,6 @@ use windlass_segment::inspect;
 use super::census::Census;
 use super::reading::Read;
 use crate::Error;
-use crate::layout::shard_directory;
 
 /// Each is read whole.
 const SEGMENTS_AT_ONCE: usize = 4;
@@ -26,7 +25,7 @@ pub(super) async fn find(census: &Census, mut bytes: u64) -> Result<Vec<(Databas
         shard.ancestors.iter().chain([&shard.id]).map(|&writer| (writer, shard.database))
     });
     for (writer, database) in BTreeMap::from_iter(writers) {
-        let listed = census.bucket.segments().list(&shard_directory(database, writer)).await?;
+        let listed = census.stored_by(database, writer).await?;
         let raw = listed.iter().filter_map(|it| Some((FileId::parse(&it.key)?, it.size)));
         let mut raw: Vec<_> = raw.filter(|(file, _)| file.rollup.is_none()).collect();
         raw.sort_by_key(|(file, _)| Reverse((file.rank, file.epoch)));

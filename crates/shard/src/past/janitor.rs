@@ -388,7 +388,7 @@ impl Terms {
     /// Whether the slots before `end` are needed no more.
     fn is_behind(&self, stream: StreamId, end: u64) -> bool {
         self.floors.as_ref().is_some_and(|then| match then.stream(stream) {
-            Some(open) => end <= open.floor,
+            Some(open) => end <= open.trimmed_to(),
             None => then.streams().any(|later| later.id > stream),
         })
     }
@@ -406,8 +406,7 @@ impl Terms {
         source: DatabaseId,
         has_stand_ins: bool,
     ) -> Result<bool, Error> {
-        let later = match has_stand_ins && obeys("A scrubbed segment waits for the grafts that began before")
-        {
+        let later = match has_stand_ins {
             true => &owner.log.fresh().await?,
             false => &self.catalog,
         };

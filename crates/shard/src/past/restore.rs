@@ -156,7 +156,12 @@ async fn cut_for(owner: &Owner, time: i64) -> Result<Cut, Unrestored> {
     let catalog = keeping(owner).await?;
     let first =
         catalog.horizon().map_or(owner.clock.for_tokens(), |horizon| horizon.time.max(earliest(owner)));
-    owner.past().cut_at(&catalog, time).await?.filter(|_| time >= first).ok_or(Unrestored::TooEarly(first))
+    owner
+        .past()
+        .cut_before(&catalog, time)
+        .await?
+        .filter(|_| time >= first)
+        .ok_or(Unrestored::TooEarly(first))
 }
 
 async fn seed(state: &State<'_>, list: List, kind: GraftKind) -> Result<Graft, PastError> {

@@ -365,6 +365,26 @@ async fn the_coordinator_finishes_a_restore_whose_node_has_gone_and_the_past_wai
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_shard_that_holds_the_floor_keeps_no_reels_of_others_and_both_are_restored() {
+    let streams = windlass_stream::Config { kept_bytes: 1, ..Default::default() };
+    let (cluster, [_a, b], table) = scene(Config { streams, ..config() }).await;
+    let stuck = cluster.table("stuck", &b).await;
+    b.link.hold("put shard/");
+    cluster.write(stuck, &[(1, 1, 1)]).await;
+    let mut at = 0;
+    for reading in 0..60 {
+        cluster.write(table, &fleet(0, reading)).await;
+        at = cluster.moment().await;
+        pass(WINDOW / 20).await;
+    }
+    assert!(cluster.client.log.current().streams().any(|it| !it.freed.is_empty()));
+    assert!(cluster.keys(&format!("past/{}/rows/", table.database)).await.len() < 25);
+    b.link.release("put shard/");
+    assert_eq!(cluster.read(cluster.restore("db", None, at, "copy").await).await, fleet(0, 59));
+    assert_eq!(cluster.read(cluster.restore("stuck", None, at, "free").await).await, [(1, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_had_expired_stays_out_of_a_copy_and_nothing_expires_in_it() {
     let (cluster, _nodes, table) = scene(config()).await;
     let now = cluster.env.wall_nanos();

@@ -30,6 +30,28 @@ pub struct Plant {
     pub readings: BTreeMap<(u32, i64), i64>,
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_copy_and_an_undelete_have_the_figures_of_rows_that_had_expired() {
+    let cluster = Cluster::at(windlass_catalog::records::CUTS.level(), Config::default()).await;
+    let (mut plant, _nodes) = Plant::on(cluster, None).await;
+    plant.cluster.commit(retain(plant.table, Some(RETENTION), plant.now())).await;
+    plant.write_some(RETENTION / 2).await;
+    pass(2 * RETENTION).await;
+    plant.write_some(RETENTION / 4).await;
+    let (at, readings) = (plant.cluster.moment().await, plant.readings.clone());
+    assert!(plant.delete(3, i64::MIN, i64::MAX).await);
+    pass(300).await;
+    plant.check().await;
+    plant.cluster.undelete(plant.table).await.unwrap();
+    plant.readings = readings;
+    plant.check().await;
+    plant.table = plant.cluster.restore("db", None, at, "copy").await;
+    for seconds in [0, 2 * RETENTION] {
+        pass(seconds).await;
+        plant.check().await;
+    }
+}
+
 impl Plant {
     async fn new(config: Config, retention: Option<Duration>) -> (Self, [Node; 2]) {
         Self::on(Cluster::with_config(config).await, retention).await

@@ -20,6 +20,7 @@ const CONTENTS: Contents = Contents {
     pin: |_| Box::pin(async { Ok(None) }),
     cluster_after: |last, bucket| Box::pin(cluster_after(last, bucket)),
     stands_alone: |entry| entry == "a column",
+    marked_segment: |_| None,
     is_segment: |_| false,
     fault_in: |_, _, _| None,
     needs: |_| Box::pin(async { Ok(Default::default()) }),
@@ -40,7 +41,7 @@ async fn cluster_after(last: Option<Backup>, bucket: Bucket) -> anyhow::Result<C
 
 fn ends(folder: &Path, store: S3Args) -> BackupArgs {
     let (place, segment_store) = (Place::Folder(folder.to_owned()), Default::default());
-    BackupArgs { place, store, segment_store, accept_loss: false, contents: CONTENTS }
+    BackupArgs { place, store, segment_store, accept_loss: false, contents: CONTENTS, keep: None, at: None }
 }
 
 async fn contents(bucket: &Bucket) -> Vec<(String, bytes::Bytes)> {

@@ -7,6 +7,7 @@ mod columns;
 pub(super) mod create;
 pub(super) mod databases;
 mod partitions;
+mod past;
 pub(super) mod retention;
 mod rollups;
 mod rows;
@@ -54,6 +55,8 @@ pub(super) fn changes() -> Router<Arc<Server>> {
         .route(ROLLUP, post(rollups::create).delete(rollups::remove))
         .route("/api/v3/configure/undrop", get(undo::list).post(undo::undrop))
         .route("/api/v3/delete", post(rows::remove))
+        .route("/api/v3/undelete", post(past::undelete))
+        .route("/api/v3/restore", post(past::restore))
         .route("/api/v3/configure/token", get(tokens::list).post(tokens::create).delete(tokens::revoke))
         .route("/api/v3/enterprise/configure/token", post(tokens::create))
 }

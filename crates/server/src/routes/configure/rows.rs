@@ -1,12 +1,15 @@
 //! Deleting rows by time and tags.
 
+use axum::Json;
 use axum::extract::State;
 use chrono::DateTime;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use windlass_catalog::{Change, RowFilter};
+use serde_json::{Value, json};
+use windlass_catalog::{Change, Hint, RowFilter};
 use windlass_door::commit;
 
+use super::undo::Destroyed;
 use super::{column_named, find_table};
 use crate::error::{ApiError, ApiResult};
 use crate::routes::Shared;
@@ -23,6 +26,8 @@ pub(super) struct Deletion {
     stop: Option<String>,
     #[serde(default, deserialize_with = "pairs")]
     tags: Vec<(String, String)>,
+    #[serde(default)]
+    now: bool,
 }
 
 /// A map would keep only the last value of a tag that is given twice, which the catalog refuses.
@@ -42,7 +47,10 @@ fn pairs<'de, D: Deserializer<'de>>(object: D) -> Result<Vec<(String, String)>, 
     object.deserialize_map(Pairs)
 }
 
-pub(super) async fn remove(State(server): Shared, Document(order): Document<Deletion>) -> ApiResult<()> {
+pub(super) async fn remove(
+    State(server): Shared,
+    Document(order): Document<Deletion>,
+) -> ApiResult<Json<Value>> {
     if order.start.is_none() && order.stop.is_none() && order.tags.is_empty() {
         return Err(ApiError::invalid("give a start, a stop or tags; to delete every row, drop the table"));
     }
@@ -59,13 +67,17 @@ pub(super) async fn remove(State(server): Shared, Document(order): Document<Dele
     let tags = order.tags.into_iter().map(|(name, value)| Ok((column_named(&table, &name)?.id, value)));
     let rows = RowFilter { first, last, tags: tags.collect::<ApiResult<_>>()? };
     let nonce = server.door.env.random();
-    Ok(commit(&session, Change::DeleteRows { database: table.database, table: table.id, rows, nonce })
-        .await
-        .map(drop)?)
+    let mut changes = vec![Change::DeleteRows { database: table.database, table: table.id, rows, nonce }];
+    changes.extend(order.now.then(|| Hint::Final.on(table.database)));
+    let now = session.shards.clock().for_tokens();
+    let catalog = commit(&session, changes).await?;
+    let can_be_undone = !order.now && !session.undo_window.is_zero() && catalog.horizon().is_some();
+    let until = now.saturating_add(session.undo_window.as_nanos().try_into().unwrap_or(i64::MAX));
+    Ok(Destroyed { catalog, until: can_be_undone.then_some(until) }.answer(json!({})))
 }
 
-/// A deletion cannot be undone, so neither a unit nor a time zone is guessed.
-fn nanoseconds(text: &str) -> ApiResult<i64> {
+/// A deletion may be final, so neither a unit nor a time zone is guessed.
+pub(super) fn nanoseconds(text: &str) -> ApiResult<i64> {
     let time = DateTime::parse_from_rfc3339(text).map_err(|_| {
         ApiError::invalid(format!("{text:?} is not a time with a zone, such as 2025-03-01T00:00:00Z"))
     })?;

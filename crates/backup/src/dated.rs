@@ -1,0 +1,103 @@
+//! Earlier backups that a place keeps beside its last.
+//!
+//! Each is an index over the same objects. Segments and slots never change, so they only have to stay. The few objects
+//! that do change, such as manifests, are also kept under their checksums.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use windlass_base::Env;
+
+use crate::contents::is_manifest;
+use crate::index::{Entry, Index};
+use crate::place::Files;
+use crate::source::is_hint;
+use crate::{Backup, CONCURRENT_COPIES, Place, read_copy};
+
+/// The period in seconds.
+const KEEP: &str = "dated/keep";
+/// Each under the second since 1970 by which it had finished.
+const INDEXES: &str = "dated/indexes/";
+const VERSIONS: &str = "dated/versions/";
+
+pub(crate) fn version_name(entry: Entry) -> String {
+    format!("{VERSIONS}{:032x}", entry.sum)
+}
+
+fn may_change(key: &str) -> bool {
+    is_manifest(key) || is_hint(key) || key.ends_with("/root")
+}
+
+fn time_of(second: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(second)
+}
+
+async fn seconds(files: &Files) -> Result<BTreeSet<u64>> {
+    Ok(files.list(INDEXES).await?.keys().filter_map(|name| name.parse::<u32>().ok().map(u64::from)).collect())
+}
+
+async fn read(files: &Files, second: u64) -> Result<Index> {
+    let name = format!("{INDEXES}{second}");
+    Index::decode(&files.read(&name).await?.unwrap_or_default())
+        .with_context(|| format!("cannot use the backup's {name}"))
+}
+
+impl Backup {
+    /// When each dated backup was finished, oldest first.
+    pub async fn dates(place: &Place) -> Result<Vec<SystemTime>> {
+        Ok(seconds(&Files::new(place)?).await?.into_iter().map(time_of).collect())
+    }
+
+    /// The last dated one that was finished by `time`, or without that the last of all.
+    pub async fn open_at(place: &Place, time: Option<SystemTime>) -> Result<Self> {
+        let Some(time) = time else { return Self::open(place).await };
+        let files = Files::new(place)?;
+        let second = seconds(&files).await?.into_iter().rfind(|&it| time_of(it) <= time);
+        let hint = "`windlass backup --keep` makes those, and `--list` shows them";
+        let second = second
+            .with_context(|| format!("{place} has no dated backup from that time or before; {hint}"))?;
+        Ok(Self { index: read(&files, second).await?, files })
+    }
+}
+
+/// Adds a backup that has just been finished to the dated ones, and drops those that are too old. Without a `period`,
+/// the place's last one counts. Returns the keys that the rest need.
+pub(crate) async fn add(files: &Files, index: &Index, period: Option<Duration>) -> Result<BTreeSet<String>> {
+    let period = match (period, files.read(KEEP).await?) {
+        (Some(period), _) => {
+            files.commit(KEEP, period.as_secs().to_string().into()).await.map(|()| period.as_secs())?
+        }
+        (None, Some(text)) => {
+            String::from_utf8_lossy(&text).parse().context("give --keep: the backup's own is damaged")?
+        }
+        (None, None) => return Ok(BTreeSet::new()),
+    };
+    let now = Duration::from_nanos(Env::system().wall_nanos().max(0) as u64).as_secs();
+    if period > 0 {
+        let changing =
+            index.0.iter().filter_map(|(key, entry)| Some((key, (*entry)?))).filter(|it| may_change(it.0));
+        let keep = async |(key, entry): (&String, Entry)| match read_copy(files, key, entry).await? {
+            Ok(body) if files.read(&version_name(entry)).await?.as_ref() != Some(&body) => {
+                files.write(&version_name(entry), body).await
+            }
+            _ => Ok(()),
+        };
+        stream::iter(changing).map(Ok).try_for_each_concurrent(CONCURRENT_COPIES, keep).await?;
+        files.commit(&format!("{INDEXES}{now}"), index.encode()).await?;
+    }
+    let (mut keys, mut versions) = (BTreeSet::new(), files.list(VERSIONS).await?);
+    for second in seconds(files).await? {
+        if period == 0 || second.saturating_add(period) < now {
+            files.remove([format!("{INDEXES}{second}")]).await?;
+            continue;
+        }
+        for (key, entry) in read(files, second).await?.0 {
+            entry.iter().for_each(|&entry| _ = versions.remove(&version_name(entry)[VERSIONS.len()..]));
+            keys.extend((!may_change(&key)).then_some(key));
+        }
+    }
+    files.remove(versions.into_keys().map(|name| format!("{VERSIONS}{name}"))).await?;
+    Ok(keys)
+}

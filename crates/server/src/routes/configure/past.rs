@@ -1,0 +1,130 @@
+//! Restoring a database to a past time, and taking a deletion back.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use windlass_base::DatabaseId;
+use windlass_catalog::{Catalog, Change, GraftKind, Hint, PastChange, RowDelete, Scope, TableSchema};
+use windlass_door::{commit, timestamp};
+use windlass_node::Session;
+use windlass_shard::{Error, Prepared, Unrestored};
+
+use super::find_table;
+use super::rows::nanoseconds;
+use crate::error::{ApiError, ApiResult};
+use crate::routes::Shared;
+use crate::routes::input::Document;
+
+/// A client's clock may be this far ahead of the node's, in nanoseconds.
+const SKEW: i64 = 1_000_000_000;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Restore {
+    db: String,
+    table: Option<String>,
+    at: String,
+    r#as: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Undelete {
+    db: String,
+    table: String,
+}
+
+pub(super) async fn restore(
+    State(server): Shared,
+    Document(order): Document<Restore>,
+) -> ApiResult<Json<Value>> {
+    let (time, name) = (nanoseconds(&order.at)?, &order.r#as);
+    let (session, catalog) = server.door.fresh().await?;
+    if time > session.shards.clock().for_tokens().saturating_add(SKEW) {
+        return Err(ApiError::invalid(format!("{} is in the future", order.at)));
+    } else if catalog.database_meant(name).is_some() {
+        return Err(ApiError::conflict(format!("database {name} exists; a restore makes a new one")));
+    }
+    let prepared = session.shards.prepare_restore(&order.db, order.table.as_deref(), time, name).await;
+    let Prepared { database, graft, cut, original } = prepared.map_err(explain)?;
+    let until = graft.until;
+    if let Err(refusal) = commit(&session, PastChange::Graft { database, graft }).await {
+        let _ = session.log.commit(Change::Purge { scope: Scope::Database(database), until }).await;
+        return Err(refusal.into());
+    }
+    let catalog = finish(&session, database).await?;
+    match catalog.database(database).filter(|it| it.is_whole_at(catalog.sequence())) {
+        None => {
+            return Err(ApiError::conflict(
+                "the restore was called off: its past was given up, or it was dropped",
+            ));
+        }
+        Some(copy) if copy.is_hidden() => {
+            let remedy = "`windlass database undrop --as` gives the restored one another name";
+            return Err(ApiError::conflict(format!(
+                "another database {name} has been made meanwhile; {remedy}"
+            )));
+        }
+        Some(_) => {}
+    }
+    let then = &original.database;
+    let left_out = original.definitions().filter(|_| order.table.is_none());
+    Ok(Json(json!({
+        "as_of": timestamp(cut.time),
+        "tables": original.tables.len(),
+        "had_retention": then.shortest_retention().is_some() || then.shortenings().next().is_some(),
+        "left_out": Vec::from_iter(left_out),
+    })))
+}
+
+pub(super) async fn undelete(
+    State(server): Shared,
+    Document(order): Document<Undelete>,
+) -> ApiResult<Json<Value>> {
+    let (session, table) = find_table(&server, &order.db, &order.table).await?;
+    let (database, sequence) = (table.database, session.log.current().sequence());
+    let graft = session.shards.prepare_undelete(&table).await.map_err(explain)?;
+    let resolved = Hint::ResolvedAt { sequence }.on(database);
+    // One that has its entry was begun by an earlier request.
+    if graft.since.0 == 0 {
+        commit(&session, vec![resolved, PastChange::Graft { database, graft: graft.clone() }.into()]).await?;
+    }
+    let catalog = finish(&session, database).await?;
+    if catalog.database(database).is_some_and(|it| it.has_given_up(&graft)) {
+        return Err(ApiError::conflict(
+            "the past was given up meanwhile, so only some of the rows may be back",
+        ));
+    }
+    let GraftKind::Undelete { deletes, .. } = graft.kind else { unreachable!("an undelete was prepared") };
+    Ok(Json(json!({"undeleted": Vec::from_iter(deletes.iter().map(|it| describe(&table, it)))})))
+}
+
+async fn finish(session: &Session, database: DatabaseId) -> ApiResult<Arc<Catalog>> {
+    let unfinished = |why| format!("it has begun, and the cluster finishes it by itself once it can: {why}");
+    session.shards.finish_grafts(database).await.map_err(|why| ApiError::unknown_outcome(unfinished(why)))
+}
+
+/// In the words of a request to delete.
+fn describe(table: &TableSchema, RowDelete { rows, .. }: &RowDelete) -> Value {
+    let named = |(id, value): &(_, String)| Some((table.column_by_id(*id)?.name.to_owned(), json!(value)));
+    json!({
+        "start": (rows.first > i64::MIN).then(|| timestamp(rows.first)),
+        "stop": rows.last.checked_add(1).map(timestamp),
+        "tags": serde_json::Map::from_iter(rows.tags.iter().filter_map(named)),
+    })
+}
+
+fn explain(why: Unrestored) -> ApiError {
+    match why {
+        Unrestored::TooEarly(first) => {
+            ApiError::invalid(format!("the past reaches back only to {}", timestamp(first)))
+        }
+        Unrestored::NotFound(what) => ApiError::not_found(what),
+        Unrestored::Failed(Error::Commit(error)) => windlass_door::uncommitted(error).into(),
+        Unrestored::Failed(error) if error.is_lasting() => ApiError::conflict(error),
+        Unrestored::Failed(error) => ApiError::unavailable(error),
+    }
+}
