@@ -29,6 +29,8 @@ pub enum Promise {
     P6,
     /// No request to a ready node fails while nothing unplanned is going on.
     P7,
+    /// A restore to a past time shows a state that the cluster really had.
+    P8,
     /// One write takes effect once: what was shown and then replaced does not come back.
     Once,
     /// 400 lists exactly the bad lines, and they leave nothing behind.
@@ -118,6 +120,17 @@ pub struct Member {
     pub incarnation: u64,
 }
 
+/// What a restore showed of one client's numbered lines, each of which it sent after the last was acknowledged.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chain {
+    pub rows: usize,
+    pub first_missing: usize,
+    /// When that one was, if it has been.
+    pub acknowledged: Option<Time>,
+    /// When the last one that it showed was first sent.
+    pub last_sent: Option<Time>,
+}
+
 /// One node's answer to `GET /api/cluster`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
@@ -159,6 +172,11 @@ pub enum Event {
         call: Call,
         table: Table,
         outcome: Outcome,
+    },
+    /// What databases showed that were restored to one time of their cluster's past.
+    Rewound {
+        at: Time,
+        chains: Vec<Chain>,
     },
     Viewed {
         node: usize,

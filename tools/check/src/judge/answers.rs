@@ -52,6 +52,11 @@ impl Answers {
         self.silenced_until.values_mut().for_each(|until| *until = now.min(*until));
     }
 
+    /// Whether timing is judged, and all has been calm since two seconds before `time`.
+    pub fn was_timely_at(&self, time: Time) -> bool {
+        self.timely && self.calm_since.is_some_and(|since| since + 2_000_000 < time)
+    }
+
     /// Checks a write's answer and returns what it says of the request's good lines.
     pub fn write(
         &self,

@@ -6,6 +6,7 @@
 mod answers;
 mod catalog;
 mod points;
+mod restores;
 #[cfg(test)]
 mod tests;
 
@@ -150,6 +151,10 @@ impl Judge {
                 let shown = self.points.read(call, *table, table.slots(), outcome, &mut breaches);
                 self.count("rows checked in restored backups".into(), shown.len() as u64);
                 breaches.iter_mut().for_each(|(promise, _)| *promise = Promise::Backup);
+            }
+            Event::Rewound { at, chains } => {
+                self.count("restores of the past checked".into(), 1);
+                restores::check(*at, chains, self.answers.was_timely_at(*at), &mut breaches);
             }
             Event::Viewed { node, view } => {
                 let compared = self.catalog.viewed(*node, view, &mut breaches);

@@ -5,6 +5,7 @@ mod contest;
 mod coverage;
 mod derived;
 mod erase;
+mod restores;
 mod rollups;
 mod wire;
 
@@ -116,6 +117,7 @@ impl Workload {
             self.rename_under_writes(),
             self.check_derived_queries(),
             self.watch_coverage(),
+            self.restore_the_past(),
             every(period, &write),
             every(period * 2, &read),
             every(VIEW_INTERVAL, &view)
