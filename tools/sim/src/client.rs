@@ -156,7 +156,7 @@ impl Sim {
         answer.unwrap_or_else(|| Err(LogError::Unavailable("no answer".into()).into())).map(drop)
     }
 
-    fn tick(&self) -> Tick {
+    pub(crate) fn tick(&self) -> Tick {
         self.history.lock().tick(self.world.true_time())
     }
 }

@@ -117,6 +117,8 @@ pub struct Retention {
 pub struct History {
     pub writes: Vec<Write>,
     pub reads: Vec<Read>,
+    /// Tables of restored databases, each as a query of its source at the cut.
+    pub restored: Vec<Read>,
     pub removals: Vec<Removal>,
     pub retentions: Vec<Retention>,
     /// The true time of each tick, in nanoseconds since 1970.

@@ -16,6 +16,7 @@ mod columns;
 mod damage;
 mod faults;
 pub mod history;
+mod past;
 mod scenario;
 mod trace;
 mod workload;
@@ -27,6 +28,7 @@ use std::time::Duration;
 pub use client::select;
 pub use cluster::{Instance, NEW_LEVEL, OLD_LEVEL, Sim};
 pub use faults::LONG_PAUSE;
+pub use scenario::FIRST_REWOUND_SEED;
 pub use scenario::FIRST_ZONED_SEED;
 pub use scenario::{FIRST_FOLLOWED_SEED, FIRST_HOMED_SEED, FIRST_PARTITIONED_SEED};
 use tokio::runtime::{Builder, RngSeed};
@@ -59,6 +61,8 @@ pub struct Report {
     pub simulated: Duration,
     pub writes: usize,
     pub reads: usize,
+    /// Tables that were restored to a past time, and checked.
+    pub restored: usize,
     /// The scans that followers answered.
     pub followed: u64,
     /// The totals of [`COUNTERS`].
@@ -101,6 +105,7 @@ pub fn run(seed: u64, script: impl AsyncFnOnce(Sim)) -> Report {
             simulated,
             writes: history.writes.len(),
             reads: history.reads.len(),
+            restored: history.restored.len(),
             followed: sim.count("follower_scans"),
             counts: COUNTERS.map(|counter| sim.count(counter)),
         }

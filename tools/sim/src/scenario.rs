@@ -43,6 +43,9 @@ const NEVER_EXPIRED: i64 = START_NANOS + Duration::from_hours(3 * 365 * 24).as_n
 /// From this seed on, most runs have the costly [`Shape`]s.
 const FIRST_DENSE_SEED: u64 = 1_000_000_000;
 
+/// From this seed on, a cluster keeps its past, and a database is restored to earlier times.
+pub const FIRST_REWOUND_SEED: u64 = 90_000_000_000;
+
 /// From this seed on, a cluster is raised to the level of partitions, and its databases keep changing their orders.
 pub const FIRST_PARTITIONED_SEED: u64 = 81_000_000_000;
 const PARTITIONED_SEEDS: std::ops::Range<u64> =
@@ -75,8 +78,13 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     if is_homed {
         sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);
     }
-    let later_level = is_followed.then_some(QUERY_ROLE.level()).or(is_homed.then_some(PASSED_BODIES.level()));
+    let later_level = is_followed
+        .then_some(QUERY_ROLE.level().max(SUPPORTED_LEVEL))
+        .or(is_homed.then_some(PASSED_BODIES.level()));
     let later_level = is_zoned.then_some(windlass_catalog::records::CORDON.level()).or(later_level);
+    let is_rewound = (FIRST_REWOUND_SEED..FIRST_REWOUND_SEED + FIRST_DENSE_SEED).contains(&seed);
+    let later_level = is_rewound.then_some(windlass_catalog::records::CUTS.level()).or(later_level);
+    let restorer = is_rewound.then(|| crate::past::Restorer::start(sim.clone()));
     let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || later_level.is_some() && seed % 8 == 7;
     let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && later_level.is_none();
     let shape = Shape {
@@ -107,6 +115,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     }
     let granted = OptionFuture::from(columns.map(Columns::stop)).await.unwrap_or_default();
     recover(&sim).await;
+    let restores = OptionFuture::from(restorer.map(|it| it.stop(&sim))).await.unwrap_or_default();
     if sim.world.chance(0.25) {
         expect_streams_to_empty(&sim).await;
     }
@@ -118,6 +127,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
         keep_only_the_segment_store(&sim).await;
         recover(&sim).await;
     }
+    restores.read(&sim).await;
 }
 
 /// What may go with any scenario.
@@ -383,7 +393,7 @@ async fn repartitions(sim: &Sim, shape: Shape) {
     shape.start(sim, sim.world.range(2..=5), OLD_LEVEL).await;
     let (done, clients) = strict_clients(sim);
     reshape(sim, Fault::Split).await;
-    roll(sim, PARTITION.level(), 1.0).await;
+    roll(sim, PARTITION.level().max(shape.level), 1.0).await;
     Fault::Raise.decide(sim, 0).await;
     let mut was_cut_by_tag = false;
     for how in [Fault::Repartition, Fault::Repartition, Fault::Split, Fault::Reshard].repeat(4) {

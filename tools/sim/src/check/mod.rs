@@ -8,6 +8,7 @@
 //! | P2, P3 | `catalogs`, on every snapshot that any node holds; the simulated store |
 //! | P5 | `reads`, and the deadline in `client` |
 //! | P7 | the upgrade scenario, in which no request may fail |
+//! | P8 | `reads`, on each restored table alone |
 
 mod catalogs;
 mod expiry;
@@ -52,6 +53,10 @@ pub fn check(history: &History) -> Vec<String> {
         let mut reads: Vec<_> = history.reads.iter().filter(|read| read.table == table).collect();
         reads.sort_by_key(|read| read.span.end);
         let found = reads::check(&facts, &reads).into_iter().chain(refusals::check(&facts, &reads));
+        // A cut has writes that no query could see yet.
+        let restored = history.restored.iter().filter(|read| read.table == table);
+        let found = found
+            .chain(restored.flat_map(|read| reads::check(&facts, &[read])).map(|it| format!("P8: {it}")));
         violations.extend(found.map(|violation| format!("{violation} (table {table})")));
     }
     violations

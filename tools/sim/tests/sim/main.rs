@@ -8,6 +8,7 @@ mod late;
 mod moves;
 mod orders;
 mod packing;
+mod past;
 mod queries;
 mod raise;
 mod seeds;
