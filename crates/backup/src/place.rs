@@ -177,8 +177,10 @@ impl Files {
         self.write(DRAFT, body).await?;
         let (draft, root) = (folder.join(DRAFT), File::open(folder)?);
         let replace = move |path: &Path| {
+            let parent = path.parent().expect("it is in a folder");
+            create_folder(parent)?;
             rustix::fs::syncfs(&root)?;
-            fs::rename(draft, path).and_then(|()| root.sync_all())
+            fs::rename(draft, path).and_then(|()| File::open(parent)?.sync_all())
         };
         on_disk(folder, name, "write", replace).await
     }
