@@ -32,11 +32,12 @@ def moment() -> str:
 
 def expect(what: str, got: object, wanted: object) -> None:
     if got != wanted:
-        conclude(True, f"{kind}: {what} gives {got}, not {wanted}")
+        conclude(True, f"{what} gives {got}, not {wanted}")
 
 
 with minio() as gateway:
     for kind, stores in [("bundled", {}), ("two tiers", {"segment_store": new_bucket(gateway)}), ("MinIO", {"store": new_bucket(gateway)})]:
+        print(kind)
         with folder() as place:
             with small("--flush-interval", "4s", nodes=2, **stores) as cluster:
                 put_rows(cluster, "plant", 0, 100)
