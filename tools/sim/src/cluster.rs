@@ -232,7 +232,8 @@ impl Sim {
     /// P3 for formats: nothing was stored that a binary of the committed level could not read.
     pub(crate) fn check_formats(&self) {
         if let Some((catalog, (needed, key))) = self.catalogs.newest().zip(self.world.store.newest_format())
-            && needed > catalog.level()
+            && needed > catalog.committed_level()
+            && catalog.lowering().is_none_or(|it| needed > it.highest)
         {
             self.world.violate(format_args!("P3: {key} needs level {needed}, above the committed level"));
         }
@@ -290,8 +291,9 @@ impl Sim {
             self.until(|| instance.node.session().is_none_or(|next| !Arc::ptr_eq(&next, &session))).await;
         };
         tracing::info!(target: "sim", "node {id} exits: {fatal}");
-        let too_old =
-            instance.level < self.newest_binary() && fatal.contains(&format!("level {}", instance.level));
+        let too_old = instance.level < self.newest_binary()
+            && (fatal.contains(&format!("level {}", instance.level))
+                || fatal.contains("the release that lowered the level"));
         let lacks_store =
             !instance.node.bucket().segments().has_store() && fatal.contains("give --segment-store");
         if !too_old && !lacks_store {

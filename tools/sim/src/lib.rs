@@ -30,7 +30,7 @@ pub use cluster::{Instance, NEW_LEVEL, OLD_LEVEL, Sim};
 pub use faults::LONG_PAUSE;
 pub use scenario::FIRST_REWOUND_SEED;
 pub use scenario::FIRST_ZONED_SEED;
-pub use scenario::{FIRST_FOLLOWED_SEED, FIRST_HOMED_SEED, FIRST_PARTITIONED_SEED};
+pub use scenario::{FIRST_FOLLOWED_SEED, FIRST_HOMED_SEED, FIRST_LOWERED_SEED, FIRST_PARTITIONED_SEED};
 use tokio::runtime::{Builder, RngSeed};
 pub use zones::Trouble;
 

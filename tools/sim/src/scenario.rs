@@ -8,6 +8,8 @@
 //!
 //! Each of those may also have a crowd of nodes, a log that grows until it is packed, and a segment store.
 
+mod lowering;
+
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -61,6 +63,9 @@ pub const FIRST_HOMED_SEED: u64 = 83_000_000_000;
 /// From this seed on, the same with zones, heirs and cordons.
 pub const FIRST_ZONED_SEED: u64 = 86_000_000_000;
 
+/// From this seed on, the level is lowered from that of homes: in a storm, or with even seeds amid clients that may not notice.
+pub const FIRST_LOWERED_SEED: u64 = 68_000_000_000;
+
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
@@ -74,7 +79,9 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
         sim.use_zones();
         sim.config.lock().cluster.heir_above = world.pick(&[0, 0, u64::MAX]);
     }
-    let is_homed = is_zoned || (FIRST_HOMED_SEED..FIRST_HOMED_SEED + FIRST_DENSE_SEED).contains(&seed);
+    let is_lowered = (FIRST_LOWERED_SEED..FIRST_LOWERED_SEED + FIRST_DENSE_SEED).contains(&seed);
+    let is_homed =
+        is_zoned || is_lowered || (FIRST_HOMED_SEED..FIRST_HOMED_SEED + FIRST_DENSE_SEED).contains(&seed);
     if is_homed {
         sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);
     }
@@ -100,6 +107,8 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     tracing::info!(target: "sim", "{shape:?}");
     let columns = shape.packs.then(|| Columns::start(sim.clone()));
     match seed % 8 {
+        0 | 2 | 4 | 6 if is_lowered => lowering::there_and_back(&sim, shape).await,
+        _ if is_lowered => lowering::amid_a_storm(&sim, shape).await,
         0 | 4 if is_partitioned => repartitions(&sim, shape).await,
         _ if is_partitioned => storm(&sim, shape, true).await,
         0 => upgrade(&sim, shape).await,

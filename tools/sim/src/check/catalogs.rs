@@ -17,7 +17,7 @@ impl Catalogs {
     /// Checks a snapshot held by a node whose binary has `level`. Nodes get theirs by replay, from
     /// the coordinator and from checkpoints, so this also checks that the three agree.
     pub fn observe(&self, world: &World, node: NodeId, level: Level, catalog: &Arc<Catalog>) {
-        let (sequence, committed) = (catalog.sequence(), catalog.level());
+        let (sequence, committed) = (catalog.sequence(), catalog.committed_level());
         let mut seen = self.0.lock();
         let first = seen.entry(sequence).or_insert_with(|| catalog.clone());
         if first != catalog {
@@ -34,9 +34,16 @@ impl Catalogs {
                 member.name
             ));
         }
-        let before = seen.range(..sequence).next_back().map(|(_, before)| before.level());
-        if before > Some(committed) {
+        if let Some((&earlier, before)) = seen.range(..sequence).next_back()
+            && before.committed_level() > committed
+            && !catalog.is_lowered_since(earlier)
+        {
             world.violate(format_args!("P3: the level fell to {committed} at {sequence}"));
+        }
+        if let Some((_, newest)) = seen.last_key_value().filter(|(_, newest)| newest.lowering().is_some()) {
+            let mut let_in = world.store.let_in.lock();
+            let_in.insert(node, level);
+            let_in.retain(|_, &mut level| newest.needs_base(level) && level >= newest.committed_level());
         }
     }
 

@@ -22,6 +22,8 @@ use super::{Moment, NodeId, Step, World, delay};
 
 const LATEST_LANDING_MILLIS: u64 = 40_000;
 const LOG_DIRECTORY: &str = "catalog/log/";
+/// What a root's header adds to the level, once that has fallen.
+const FALLEN: u16 = 10_000;
 const FIRST_ENTRY: &str = "catalog/log/00000000000000000001";
 
 type Answer<T> = Result<T, BackendError>;
@@ -56,6 +58,8 @@ pub struct Store {
     pub(crate) freed: watch::Sender<BTreeSet<Sequence>>,
     outages: watch::Sender<BTreeMap<(Tier, NodeId), Outage>>,
     newest_format: Mutex<Option<(Level, String)>>,
+    /// The nodes that a lowering has let in, with the levels that they support, for as long as the level stays down.
+    pub(crate) let_in: Mutex<BTreeMap<NodeId, Level>>,
 }
 
 impl Store {
@@ -68,6 +72,7 @@ impl Store {
             freed: watch::Sender::default(),
             outages: watch::Sender::default(),
             newest_format: Mutex::default(),
+            let_in: Mutex::default(),
         }
     }
 
@@ -113,17 +118,32 @@ impl Store {
 
     /// Headers lie anywhere in an object, so they are found by their form: a magic, a level, and the
     /// cluster's ID as the log's first entry gives it.
-    async fn note_formats(&self, key: &str, object: &[u8]) {
-        let Ok(first) = self.objects.get(FIRST_ENTRY, None).await else { return };
+    async fn level_of(&self, object: &[u8]) -> Option<Level> {
+        let first = self.objects.get(FIRST_ENTRY, None).await.ok()?;
         let cluster = &first.body[6..22];
         let is_header =
             |bytes: &&[u8]| bytes[..4].iter().all(u8::is_ascii_uppercase) && bytes[6..] == *cluster;
-        for header in object.windows(22).filter(is_header) {
-            let (level, mut newest) =
-                (Level(u16::from_le_bytes([header[4], header[5]])), self.newest_format.lock());
-            if newest.as_ref().is_none_or(|newest| newest.0 < level) {
-                *newest = Some((level, key.to_owned()));
+        let level = |header: &[u8]| Level(u16::from_le_bytes([header[4], header[5]]) % FALLEN);
+        object.windows(22).filter(is_header).map(level).max()
+    }
+
+    async fn note_formats(&self, key: &str, object: &[u8]) {
+        if let Some(level) = self.level_of(object).await
+            && let mut newest = self.newest_format.lock()
+            && newest.as_ref().is_none_or(|newest| newest.0 < level)
+        {
+            *newest = Some((level, key.to_owned()));
+        }
+    }
+
+    /// An old node here is today's code, and would read a newer form without complaint. Only in the catalog does it look first.
+    async fn is_too_new_for(&self, node: NodeId, tier: Tier, key: &str) -> bool {
+        let supported = self.let_in.lock().get(&node).copied().filter(|_| !key.starts_with("catalog/"));
+        match supported {
+            Some(_) if let Ok(object) = self.tier(tier).get(key, None).await => {
+                self.level_of(&object.body).await > supported
             }
+            _ => false,
         }
     }
 
@@ -234,6 +254,9 @@ impl Backend for Connection {
         let tier = self.tier;
         if let Some(reply) = self.odd_reply().await {
             return Ok(reply.into_object(range.as_ref())?);
+        }
+        if self.world.store.is_too_new_for(self.node, tier, key).await {
+            self.world.violate(format_args!("P3: node {} reads {key}, which is above its level", self.node));
         }
         let get =
             |world: Arc<World>, key: String| async move { world.store.tier(tier).get(&key, range).await };

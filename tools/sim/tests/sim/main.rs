@@ -5,6 +5,7 @@ mod erasing;
 mod homes;
 mod known_bugs;
 mod late;
+mod lowering;
 mod moves;
 mod orders;
 mod packing;
