@@ -134,7 +134,7 @@ async fn expect_stored(driver: &Driver, formats: &[(&str, &[u8; 4], u16, &str)])
     Ok(())
 }
 
-/// A home writes the stream of its shards, and parses the bodies that the others pass to it.
+/// Without homes every member owns some of the shards. Writers parse the bodies that the others pass on.
 async fn expect_homes(driver: &Driver) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     loop {
@@ -151,9 +151,10 @@ async fn expect_homes(driver: &Driver) -> Result<()> {
         let status = ask(driver, driver.workload.nodes.get(0, "/api/cluster"), 200).await?;
         let status: serde_json::Value = serde_json::from_slice(&status)?;
         let members = status["nodes"].as_array().into_iter().flatten();
+        let workers = members.clone().filter(|it| it["role"] != "query").count();
         let owners =
             Vec::from_iter(members.filter(|it| it["shards"] != 0).filter_map(|it| it["name"].as_str()));
-        if view.writers.iter().all(|it| owners.contains(&&**it)) && parsed(true) > parsed(false) {
+        if owners.len() < workers && parsed(true) > parsed(false) {
             return Ok(());
         }
         if Instant::now() > deadline {
