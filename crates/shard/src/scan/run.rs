@@ -261,9 +261,11 @@ fn invalidated(catalog: &Catalog, database: DatabaseId, table: TableId) -> Seque
     catalog.database(database).map_or(Sequence(0), |database| database.rules(table).invalidated)
 }
 
-/// The last entry that may have relied on a purge: a retirement of deletions, or the sealing of a rollup.
+/// The last entry that may have relied on a purge: a retirement of deletions, the sealing of a rollup, or a graft's end.
 fn purged_for(catalog: &Catalog, database: DatabaseId, table: TableId) -> Sequence {
-    let sealed = catalog.database(database).map(|database| database.sealed_at(table));
+    let sealed = catalog.database(database).map(|database| {
+        database.sealed_at(table).max(database.borrower().and_then(|it| it.whole_since).unwrap_or_default())
+    });
     invalidated(catalog, database, table).max(sealed.unwrap_or_default())
 }
 

@@ -62,7 +62,7 @@ impl Writer {
             let raise = (floor > known.floor).then_some(Change::RaiseFloor { stream, generation, floor });
             let until = runs.last().map_or(floor, |&(_, end)| end).max(known.trimmed_to());
             if obeys("Slots are packed before they are trimmed")
-                && !packer.pack(self, known.floor, until).await
+                && !packer.pack(self, known.trimmed_to(), until).await
             {
                 continue;
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use windlass_base::{DatabaseId, Sequence};
 use windlass_blob::StoreError;
 use windlass_catalog::records::CUTS;
@@ -23,7 +23,8 @@ const HELD_BYTES: usize = 64 << 20;
 const PIECE_BYTES: usize = 160;
 const READS_AT_ONCE: usize = 8;
 const PUTS_AT_ONCE: usize = 4;
-/// The floor waits for so many rounds in a row that fail or take too long, and then goes on with a gap in the past.
+/// The floor waits for so many rounds in a row that fail or take this long, and for this long in all. Then it goes on,
+/// with a gap in the past.
 const PATIENCE: Duration = Duration::from_secs(60);
 const MAX_FAILURES: u32 = 3;
 
@@ -32,6 +33,7 @@ pub(super) struct Packer {
     /// The first slot that is not packed, once that is known.
     next: Option<u64>,
     failures: u32,
+    failing_since: Option<Instant>,
 }
 
 /// Consecutive slots, which get one table of contents.
@@ -47,7 +49,7 @@ struct Run {
 }
 
 impl Packer {
-    /// Returns whether the slots before `until` may be trimmed.
+    /// Returns whether the slots before `until` may be trimmed. None from `floor` on has been.
     pub async fn pack(&mut self, writer: &Writer, floor: u64, until: u64) -> bool {
         let node = &*writer.node;
         if node.log.current().level() < CUTS.level() {
@@ -60,15 +62,16 @@ impl Packer {
         if until <= known && (node.bucket.kind().is_billed() || cached.is_none_or(|first| first <= known)) {
             return true;
         }
+        let (began, mut is_full) = (Instant::now(), false);
         let why = match timeout(PATIENCE, Box::pin(self.pack_until(writer, floor, end))).await {
             Ok(Ok(())) => {
-                self.failures = 0;
+                (self.failures, self.failing_since) = (0, None);
                 return true;
             }
             Ok(Err(error)) => {
                 // In an outage the floor cannot rise either.
-                self.failures +=
-                    if error.is_full() { MAX_FAILURES } else { node.log.fresh().await.is_ok().into() };
+                self.failures += u32::from(node.log.fresh().await.is_ok());
+                is_full = error.is_full();
                 error.to_string()
             }
             Err(elapsed) => {
@@ -76,9 +79,11 @@ impl Packer {
                 elapsed.to_string()
             }
         };
-        if self.failures >= MAX_FAILURES && until > self.next.unwrap_or(floor) {
+        let has_waited =
+            self.failing_since.get_or_insert(began).elapsed() >= PATIENCE && self.failures >= MAX_FAILURES;
+        if (is_full || has_waited) && until > self.next.unwrap_or(floor) {
             tracing::warn!(stream = %writer.stream.id, why, "slots are trimmed without being kept, so the past has a gap");
-            *self = Self { next: Some(until), failures: 0 };
+            *self = Self { next: Some(until), ..Self::default() };
         }
         until <= self.next.unwrap_or(floor)
     }
