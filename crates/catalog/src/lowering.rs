@@ -7,11 +7,10 @@
 use bytes::Bytes;
 use windlass_base::{DatabaseId, Level, Sequence, TableId};
 
-use crate::records::{ERASURE, LOWERED, SEGMENT_STORE};
+use crate::records::{ERASURE, LOWERED, RISEN, SEGMENT_STORE};
 use crate::wire::{Reader, Wire};
 use crate::{Catalog, Change, Record, RecordId, RowDelete, Scope, wire_struct};
 
-const RISEN: RecordId = RecordId(32_791);
 /// The level never falls below this. Everything may rely on what came before.
 pub const LOWEST_LEVEL: Level = SEGMENT_STORE.level();
 

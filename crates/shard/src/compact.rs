@@ -48,7 +48,6 @@ pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(10);
 
 /// Compacts a serving tenure after each flush, and harder when flushes stop.
 pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
-    tenure.env.spawn(revert::run(owner.clone(), tenure.clone()));
     let compact = async |effort, allowance| loop {
         match Box::pin(compact(&owner, &tenure, effort, allowance)).await {
             Ok(rewritten) => return rewritten,

@@ -144,7 +144,6 @@ impl Owner {
     }
 
     pub async fn keep_gauges(self: Arc<Self>) {
-        self.env.spawn(compact::spare::note_rise(self.clone()));
         loop {
             self.env.doze(GAUGES_EVERY.min(self.config.flush_interval)).await;
             self.refresh_gauges();

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{Env, HashSet, ShardId};
 use windlass_blob::Bucket;
 use windlass_catalog::records::PIN;
+use windlass_catalog::{Catalog, Left};
 use windlass_gather::SegmentInfo;
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
@@ -61,6 +62,7 @@ impl Shards {
         } else {
             env.spawn(owner.clone().follow_log());
             env.spawn(stream::attend_streams(owner.clone()));
+            env.spawn(compact::spare::note_rise(owner.clone()));
             env.spawn(damage::watch(owner.clone()));
             env.spawn(crate::tiers::run(owner.clone()));
             crate::past::start(&owner);
@@ -165,6 +167,11 @@ impl Shards {
             })
         });
         join_all(compactions).await.into_iter().flatten().collect()
+    }
+
+    /// What the shards that this node has in `catalog` have yet to do for its lowering.
+    pub fn left_to_undo(&self, catalog: &Catalog) -> Vec<Left> {
+        compact::revert::left(&self.0, catalog)
     }
 
     /// Waits until no scan is running here. A scan goes on after its shard has moved, but not after the

@@ -168,6 +168,7 @@ fn serve(owner: &Arc<Owner>, Recovered { tenure, replay_size }: Recovered) {
     tenure.env.spawn(crate::stream::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(compact::renew(owner.clone(), tenure.clone()));
+    tenure.env.spawn(compact::revert::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(crate::rollup::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(crate::forgotten::run(owner.clone(), tenure.shard.clone()));

@@ -186,11 +186,11 @@ registry! {
     77 NUMBERED_ROWS   Format                  "rows under series numbers" => Undo::Waiting;
 
     // Segments. Millions of series take a third of the space and bounded memory, and a split shard reads only its own run.
-    // Turn it on once a lowering rewrites them. See journal/placed-segments.md.
+    // It is off only because it follows LOWER. See journal/placed-segments.md.
     78 KEYED_SEGMENT   Format                  "segments in the order of places" => Undo::Rewriting;
 
-    // Partitions. A query that names the tag is one scan, and a sender's body stays in one shard. Turn them on once a
-    // lowering can rewrite what they leave in manifests. See journal/partitions.md.
+    // Partitions. A query that names the tag is one scan, and a sender's body stays in one shard. Finish these four
+    // rows with LOWER. See journal/partitions.md and journal/way-back-of-segments.md.
     79 PARTITION_STATE Snapshot(OrderState)    "partitions in a checkpoint" => Undo::Rewriting;
     80 KEYED_MANIFEST  Format                  "manifests of partitions" => Undo::Rewriting;
     81 PARTITION       Event(Repartition)      "partitions by a tag" => Undo::Rewriting;
@@ -255,6 +255,8 @@ pub const PARTITION_TAG: RecordId = RecordId(32_781);
 pub const UNDOABLE_DELETE: RecordId = RecordId(32_786);
 /// The ID of a change of the primary site.
 pub const PROMOTION: RecordId = RecordId(32_788);
+/// The ID of the time at which the level rose to a row.
+pub const RISEN: RecordId = RecordId(32_791);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -323,6 +325,7 @@ pub const NOTES: &[RecordType] = &[
         class: Class::Note,
         feature: "a change of the primary site",
     },
+    RecordType { id: RISEN, name: "RISEN", class: Class::Note, feature: "when the level rose" },
 ];
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

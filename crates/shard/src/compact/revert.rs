@@ -164,7 +164,7 @@ fn plan(
     Some(Plan { anchor: *inputs.last()?, inputs })
 }
 
-/// What the shards that this node has in `catalog` have yet to do for its lowering.
+/// As [`crate::Shards::left_to_undo`].
 pub(crate) fn left(owner: &Owner, catalog: &Catalog) -> Vec<Left> {
     let Some(since) = lowering_since(catalog) else { return Vec::new() };
     let (mut segments, mut shards) = (Left::counted("segments to rewrite", 0), 0);

@@ -29,11 +29,6 @@ pub struct ShardLoad {
 }
 
 impl Shards {
-    /// What the shards that this node has in `catalog` have yet to do for its lowering.
-    pub fn left_to_undo(&self, catalog: &windlass_catalog::Catalog) -> Vec<windlass_catalog::Left> {
-        crate::compact::revert::left(&self.0, catalog)
-    }
-
     pub fn loads(&self) -> Vec<ShardLoad> {
         self.loads_sampled_above(0.0)
     }
