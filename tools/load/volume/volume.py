@@ -28,12 +28,12 @@ START_SECONDS = 1_767_225_600
 
 
 class Node:
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, number: int = 0) -> None:
         cluster = json.loads((folder / "cluster.json").read_text())
         self.token: str = cluster["token"]
-        self.entry: dict[str, Any] = next(
+        self.entry: dict[str, Any] = [
             it for it in cluster["processes"] if it["role"] == "node"
-        )
+        ][number]
 
     def call(self, path: str, body: dict[str, str] | None = None) -> str:
         data = None if body is None else json.dumps(body).encode()
@@ -86,11 +86,11 @@ class Node:
 
 
 @contextlib.contextmanager
-def cold_node(folder: Path, port: int) -> Iterator[Node]:
+def cold_node(folder: Path, port: int, nodes: int = 1) -> Iterator[Node]:
     argv = [
         sys.argv[1],
         "up",
-        "--nodes=1",
+        f"--nodes={nodes}",
         "--store-nodes=1",
         f"--dir={folder}",
         f"--port={port}",
@@ -109,6 +109,12 @@ def cold_node(folder: Path, port: int) -> Iterator[Node]:
             up.terminate()
             up.communicate()
     shutil.rmtree(Path(node.entry["dir"], "cache"), ignore_errors=True)
+
+
+def generator_in(folder: Path) -> Path:
+    source, built = Path(__file__).with_name("gen.rs"), folder / "gen"
+    subprocess.run(["rustc", "-O", "--edition=2021", source, "-o", built], check=True)
+    return built
 
 
 def meters(scratch: Path, series: int, readings: int) -> str:
@@ -171,17 +177,7 @@ def main() -> None:
     ]
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
         scratch = Path(folder)
-        subprocess.run(
-            [
-                "rustc",
-                "-O",
-                "--edition=2021",
-                Path(__file__).with_name("gen.rs"),
-                "-o",
-                scratch / "gen",
-            ],
-            check=True,
-        )
+        generator_in(scratch)
         for figures in [
             pool.submit(meters, scratch, series, readings),
             pool.submit(turbines, scratch, steps),
