@@ -63,11 +63,4 @@ queries and few writes was split far too finely. Both now count them. That has n
 
 ## The way back
 
-It is not built. A lowering must do this, and each step exists by itself:
-
-1. Give each database the order with no groups. That is the same record, and the tests take it often.
-2. Flush each shard, which empties its list of regions ahead. Rewrite each part whose region names another order, within volumes too. The manifest is then stored in an older form by itself.
-3. Have the ancestors of other orders forgotten, with their notes of progress, or replace their frozen manifests by empty ones.
-4. End each stream's generation, since a slot's trail repeats earlier ranges, and wait until the floors have passed those ends.
-
-The operator's choice is a note, which older releases pass over.
+It has [an entry of its own](way-back-of-segments.md).

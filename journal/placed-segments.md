@@ -62,5 +62,4 @@ Late rows are not absorbed into settled sets. Those are in volumes within hours,
 
 ## The way back
 
-A merge by an engine that writes format 2 re-sorts its inputs, so a lowering can rewrite each set of format 3 by itself, volumes' too, once it has made `compact::format` give the second.
-That takes a reading of the set for each 128 MiB of its unfolded series. The result is up to three times as large, and the older release holds all of its keys in a scan.
+It has [an entry of its own](way-back-of-segments.md).

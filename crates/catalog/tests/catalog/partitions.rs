@@ -5,8 +5,8 @@ use windlass_catalog::checkpoint::Root;
 use windlass_catalog::records::PARTITION;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{
-    Change, Database, Destination, Group, Handoff, LOWEST_LEVEL, Manifested, Order, Position, Records, Route,
-    ShardRange,
+    Change, Database, Destination, Group, Handoff, LOWEST_LEVEL, Manifested, Order, OrderId, Position,
+    Records, Route, ShardRange,
 };
 
 use crate::model::{Model, ensure};
@@ -121,4 +121,23 @@ fn shards_of_two_streams_read_both_until_their_generations_end() {
     assert_eq!([1, 2].map(|stream| model.catalog.is_end_awaited(StreamId(stream))), [false, true]);
     model.commit(end(2, 1, 0, Vec::new())).unwrap();
     expect(&model, &[8]);
+}
+
+#[test]
+fn the_cuts_of_a_group_are_spread_over_its_tables_on_the_way_back() {
+    let tables = [2, 4].map(|table| (TableId(table), ColumnId(0))).into();
+    let order = Order::new(OrderId(9), vec![Group { tag: "site".into(), tables }]).unwrap();
+    let [cuts, expected] = [[(2, 1), (2, 2), (2, 3), (3, 1)], [(2, 2), (4, 0), (4, 2), (3, 1)]];
+    assert_eq!(
+        cuts.map(|(table, quarters): (_, u64)| order.by_hash(order.at(TableId(table), quarters << 62))),
+        expected.map(|(table, quarters)| Position::new(TableId(table), quarters << 62))
+    );
+}
+
+#[test]
+fn the_note_of_a_rise_is_pinned() {
+    let catalog = &farm(PARTITION.level()).catalog;
+    let Change::Attach(note) = catalog.note_rise(PARTITION, 3) else { panic!("it is no note") };
+    let body = [catalog.sequence().0 as u8, 6];
+    assert_eq!((note.id.0, &note.key[..], &note.body[..]), (32_791, &[81][..], &body[..]));
 }
