@@ -146,10 +146,10 @@ impl Detector {
         catalog.is_sidelined(member.incarnation) && are_left_to_steward(&catalog)
     }
 
-    /// Whether it has lately answered a ping after all, or completed a call.
-    fn shows_life(&self, member: &Member) -> bool {
+    /// Whether it has lately answered a ping after all, or has completed a call since it was accused.
+    fn shows_life(&self, member: &Member, accused_at: Instant) -> bool {
         self.node.prober.has_answered_late(member)
-            || self.node.network.has_worked_within(&member.peer_address, self.node.timing.suspect_after())
+            || self.node.network.has_worked_since(&member.peer_address, accused_at)
     }
 
     /// A member without the store can evict nobody, so its own neighbours are watched in its place.
@@ -295,7 +295,7 @@ impl Detector {
         accused: &Since,
         hold: Duration,
     ) {
-        let timing = self.node.timing;
+        let (timing, began) = (self.node.timing, Instant::now());
         // Those who missed only the roll call get the rest of a full probe, while witnesses try them too.
         let is_suspect = |member: &Arc<Member>| suspects.contains(&member.incarnation);
         let (suspected, unsuspected) = roll.silent.iter().cloned().partition(is_suspect);
@@ -320,7 +320,7 @@ impl Detector {
         if roll.silent.len() > MANY_SILENT && !dead.is_empty() {
             dead = self.confirm(dead, &roll.present).await;
         }
-        dead.retain(|member| !self.shows_life(member));
+        dead.retain(|member| !self.shows_life(member, began));
         alive.retain(|member| !self.node.prober.has_answered_late(member) && !self.leaves_to_steward(member));
         // One that we call by a detour is a suspect in every round, so our own probe says nothing of how long it has been
         // silent. It gets its full probe through the witnesses.

@@ -76,12 +76,8 @@ impl Watched {
         });
     }
 
-    pub(crate) fn has_worked_within(&self, peer: &str, time: Duration) -> bool {
-        self.links
-            .lock()
-            .get(peer)
-            .and_then(|it| it.lock().last_reply())
-            .is_some_and(|at| at.elapsed() < time)
+    pub(crate) fn has_worked_since(&self, peer: &str, moment: Instant) -> bool {
+        self.links.lock().get(peer).and_then(|it| it.lock().last_reply()) > Some(moment)
     }
 
     pub(crate) fn suspect(&self, peer: &Address) {

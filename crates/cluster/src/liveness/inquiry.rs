@@ -24,7 +24,7 @@ const DETOUR: Duration = Duration::from_secs(5);
 const PATROL_EVERY: Duration = Duration::from_millis(100);
 /// How often a connection that a hearing needs is used, so that it is not closed as idle, and how many at once.
 const KEEP_ALIVE: Duration = Duration::from_secs(70);
-const KEPT_ALIVE_AT_ONCE: usize = 32;
+const KEPT_ALIVE_AT_ONCE: usize = 4;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 impl Liveness {

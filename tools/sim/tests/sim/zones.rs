@@ -9,7 +9,7 @@ use windlass_catalog::records::CORDON;
 use windlass_catalog::{Ailment, Catalog, Change};
 use windlass_sim::history::{Place, Table};
 use windlass_sim::world::{Moment, Step};
-use windlass_sim::{FIRST_ZONED_SEED, Sim, run_seed};
+use windlass_sim::{FIRST_ZONED_SEED, Sim, Trouble, run_seed};
 
 use crate::{SAVED, play};
 
@@ -62,6 +62,62 @@ fn sidelined(sim: &Sim) -> Vec<(usize, Ailment)> {
     let catalog = sim.catalog();
     let ailment = |node| Some((node, catalog.ailment(catalog.member_named(&Sim::name(node))?.incarnation)?));
     sim.nodes().into_iter().filter_map(ailment).collect()
+}
+
+#[test]
+fn a_silent_zone_loses_its_shards_in_one_entry_to_heirs_that_have_the_rows_and_gets_them_back() {
+    for nodes in [6, 12] {
+        play(async |sim| {
+            start(&sim, nodes).await;
+            sleep(seconds(2)).await;
+            let (before, zone) = (sim.catalog(), sim.zone_around(0));
+            assert_eq!(working_zones(&before), "abc");
+            sim.set_trouble(&zone, Trouble::Isolated, true);
+            let took = use_all(&sim, 1, 2).await;
+            assert!(took < Duration::from_millis(500), "{nodes}: {took:?}");
+
+            let after = sim.catalog();
+            assert_eq!(sidelined(&sim), Vec::from_iter(zone.iter().map(|&it| (it, Ailment::Silent))));
+            assert_eq!(working_zones(&after), "bc");
+            let moved: Vec<_> = after.shards().filter(|it| before.shard(it.id) != Some(it)).collect();
+            assert_eq!(moved.iter().map(|it| it.epoch).collect::<BTreeSet<_>>().len(), 1);
+            assert!(moved.iter().all(|it| before.followed().contains(&(it.owner.unwrap(), it.id))));
+
+            sleep(seconds(5)).await;
+            assert!(sim.count("inherited_bytes") > 0);
+            assert_eq!(sim.catalog().members().len(), nodes - zone.len());
+            sim.set_trouble(&zone, Trouble::Isolated, false);
+            let seals = sim.count("stream_takeovers");
+            sleep(seconds(15)).await;
+            assert_eq!((owners(&sim.catalog()), sim.count("stream_takeovers")), (owners(&before), seals));
+            use_all(&sim, 0, 3).await;
+        });
+    }
+}
+
+#[test]
+fn a_lossy_zone_or_node_has_no_work_for_as_long_as_that_lasts() {
+    for victims in [&[0, 3, 6][..], &[1]] {
+        play(async |sim| {
+            start(&sim, 9).await;
+            let before = sim.catalog();
+            sim.set_trouble(victims, Trouble::Lossy(0.1), true);
+            sleep(seconds(5)).await;
+            for time in 2..30 {
+                let catalog = sim.catalog();
+                let is_idle = |&node: &usize| {
+                    catalog.member_named(&Sim::name(node)).is_none_or(|it| !catalog.takes_work(it))
+                };
+                assert_eq!(Vec::from_iter(sim.nodes().into_iter().filter(is_idle)), victims);
+                assert!(use_all(&sim, 2, time).await < Duration::from_millis(200));
+                sleep(seconds(1)).await;
+            }
+            assert_eq!(sim.ready_nodes().len(), 9 - victims.len());
+            sim.set_trouble(victims, Trouble::Lossy(0.1), false);
+            sleep(seconds(20)).await;
+            assert_eq!((sim.ready_nodes().len(), working_zones(&sim.catalog())), (9, working_zones(&before)));
+        });
+    }
 }
 
 #[test]
