@@ -144,6 +144,9 @@ pub trait Backend: Send + Sync + 'static {
         false
     }
 
+    /// See [`crate::Bucket::leave_slow_endpoints`].
+    async fn leave_slow_endpoints(&self, _probes: usize) {}
+
     /// See [`crate::Bucket::spare_zone`].
     async fn spare_zone(&self, _zone: &str) -> bool {
         true

@@ -178,6 +178,12 @@ impl Bucket {
         self.shared.backend.spare_zone(zone).await
     }
 
+    /// Sends each of the store's endpoints some probes, and turns away from those that are far slower than most. Otherwise
+    /// the next request to one would have to find that out.
+    pub async fn leave_slow_endpoints(&self, probes: usize) {
+        self.shared.backend.leave_slow_endpoints(probes).await;
+    }
+
     /// What kind of store this is. It is cheap to ask, and is known once [`Self::test_conditions`] has passed.
     pub fn kind(&self) -> StoreKind {
         if self.shared.backend.is_bundled() { StoreKind::Bundled } else { self.shared.distance.kind() }

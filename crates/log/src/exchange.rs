@@ -123,8 +123,8 @@ impl Replica {
 
     /// Waits until a member has neither replied to any batch nor said that it is there.
     async fn falls_silent(&self, route: &Route, member: &Member) {
-        if self.network.is_judged() {
-            // The call then fails, once its receiver is found silent.
+        // The call then fails once its receiver is sidelined. That takes a commit, so no coordinator can be left to it.
+        if route.gathers && self.network.is_judged() {
             return std::future::pending().await;
         }
         let patience = if route.gathers { GATHERER_PATIENCE } else { COORDINATOR_PATIENCE };

@@ -46,6 +46,9 @@ pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long an endpoint is given to say which store it is of.
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// How far behind the others an endpoint may be in a trial of all.
+const STRAGGLING: Duration = Duration::from_millis(60);
+
 struct Endpoint {
     url: String,
     /// As [`LEADER_HEADER`] gives it.
@@ -309,6 +312,26 @@ impl Endpoints {
                 Err(_) => {}
             }
         }
+    }
+
+    /// Half of the endpoints must have answered all their probes before any is left.
+    pub async fn leave_the_slow(&self, probes: usize) {
+        if self.count() == 1 {
+            return;
+        }
+        let trial = |at| async move {
+            for _ in 0..probes {
+                self.probe(at).await?;
+            }
+            Some(at)
+        };
+        let mut passing = (0..self.count()).map(trial).collect::<FuturesUnordered<_>>().filter_map(ready);
+        let (mut slow, mut patience): (Vec<_>, _) = ((0..self.count()).collect(), POLL_TIMEOUT);
+        while let Ok(Some(passed)) = timeout(patience, passing.next()).await {
+            slow.retain(|&at| at != passed);
+            patience = if slow.len() * 2 <= self.count() { STRAGGLING } else { patience };
+        }
+        slow.into_iter().filter(|_| patience == STRAGGLING).for_each(|at| self.routes.lock().failed(at));
     }
 
     pub fn count_probe(&self) {

@@ -328,6 +328,10 @@ impl Backend for S3 {
         self.endpoints.is_bundled()
     }
 
+    async fn leave_slow_endpoints(&self, probes: usize) {
+        self.endpoints.leave_the_slow(probes).await;
+    }
+
     async fn spare_zone(&self, zone: &str) -> bool {
         if !self.endpoints.is_bundled() {
             return true;

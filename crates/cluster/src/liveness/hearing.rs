@@ -92,7 +92,7 @@ impl Liveness {
             .then(|| own.into_iter().enumerate().map(mildest).collect())
     }
 
-    async fn find_silent(&self, accused: Incarnation) -> Option<Members> {
+    async fn find_silent(self: &Arc<Self>, accused: Incarnation) -> Option<Members> {
         let (catalog, began, demand) = (self.log.current(), Instant::now(), self.env.cpu_demand());
         let mut others = roll(&catalog, accused);
         others.retain(|it| it.incarnation != self.me);
@@ -119,7 +119,12 @@ impl Liveness {
         if missing.is_empty() || witnesses.is_empty() && others.len() > 1 {
             return None;
         }
-        let findings = self.try_with(&witnesses, &missing, patience).await?;
+        let forewarning = async {
+            sleep(patience / 4).await;
+            self.forewarn(&catalog, missing.iter().filter(|it| !is_present(it)).cloned().collect());
+            std::future::pending().await
+        };
+        let findings = tokio::select! { biased; found = self.try_with(&witnesses, &missing, patience) => found?, never = forewarning => never };
         let is_pressed = self.env.cpu_demand().saturating_sub(demand) > began.elapsed().mul_f64(PRESSED);
         let finding = |member: &Arc<Member>| {
             missing
@@ -147,6 +152,24 @@ impl Liveness {
         let now = self.log.current();
         let open = now.members().filter(|it| !now.is_sidelined(it.incarnation));
         Some(open.filter(|it| is_lost_with_zone(it) || is_lost_alone(it)).cloned().collect())
+    }
+
+    /// If a whole zone is missing, has those who would take over find the store's living processes meanwhile.
+    fn forewarn(self: &Arc<Self>, catalog: &Catalog, missing: Members) {
+        let Some(zone) = missing.first().and_then(|it| catalog.zone_of(&it.name)) else { return };
+        if roll(catalog, self.me).iter().any(|it| catalog.is_in(&it.name, zone) && !missing.contains(it)) {
+            return;
+        }
+        let after = self.without(&missing);
+        let homes = after.homes().into_iter().flat_map(|it| it.members).filter_map(|it| after.member(it));
+        for member in
+            homes.chain(after.successors().next()).chain(after.coordinator().and_then(|it| after.member(it)))
+        {
+            let (this, member) = (self.clone(), member.clone());
+            self.env.spawn(async move {
+                this.says_sound(&member, Request::Prepare, this.node.timing.suspect_after()).await
+            });
+        }
     }
 
     /// Writes wait for a writer or the coordinator, so a long failure timeout spares only the others.

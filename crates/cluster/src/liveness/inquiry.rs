@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::HashMap;
-use windlass_catalog::Member;
+use windlass_catalog::{Ailment, Member};
 use windlass_peer::Service;
 
 use super::link::MOST_QUIET;
@@ -133,6 +133,7 @@ impl Liveness {
     /// Gives up the calls that wait for a member, or go through one, as soon as it is sidelined or has departed.
     pub(super) async fn heed_verdicts(&self) {
         let (mut catalogs, mut trusted) = (self.log.subscribe_topology(), HashMap::default());
+        let mut known_lossy = 0;
         loop {
             let catalog = catalogs.borrow_and_update().clone();
             let mut now: HashMap<_, _> = catalog.members().map(|it| (it.incarnation, it.clone())).collect();
@@ -140,6 +141,11 @@ impl Liveness {
             let before = std::mem::replace(&mut trusted, now);
             for (id, member) in before.iter().filter(|(id, _)| !trusted.contains_key(*id)) {
                 self.node.network.abandon(&member.peer_address, catalog.has_departed(*id));
+            }
+            let lossy = catalog.sidelined().filter(|it| it.1 == Ailment::Lossy).count();
+            if std::mem::replace(&mut known_lossy, lossy) < lossy {
+                let bucket = self.node.bucket.clone();
+                self.env.spawn(async move { bucket.leave_slow_endpoints(super::loss::PROBES).await });
             }
             drop(catalog);
             if catalogs.changed().await.is_err() {

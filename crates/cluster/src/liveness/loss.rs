@@ -21,7 +21,7 @@ const STEP: Duration = Duration::from_millis(30);
 /// How long two probes may both go unanswered.
 const LONGEST: Duration = Duration::from_millis(500);
 /// A link is lossy if one of this many probes is lost. That takes about 1% of its packets.
-const PROBES: usize = 40;
+pub(super) const PROBES: usize = 40;
 const TRIAL: Duration = Duration::from_millis(1200);
 /// How many members of a zone speak for it.
 const SAMPLE: usize = 5;

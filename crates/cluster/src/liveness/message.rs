@@ -23,6 +23,8 @@ pub(super) enum Request {
     Recuse(Incarnation),
     /// The sender is this sidelined member, and wants its work back.
     Plead(Incarnation),
+    /// A zone seems lost, and the receiver would get its work. Some of the store's processes may have gone with it.
+    Prepare,
 }
 
 /// A reply has one for each member that its request names, or one for the store. It has none if its sender cannot say.
@@ -42,6 +44,7 @@ wire_enum!(Request {
     5 => TryStore,
     6 => Recuse(member),
     7 => Plead(member),
+    8 => Prepare,
 });
 wire_enum!(Finding { 0 => Sound, 1 => Late, 2 => Faulty });
 
@@ -68,9 +71,10 @@ mod tests {
             Request::TryStore,
             Request::Recuse(member),
             Request::Plead(member),
+            Request::Prepare,
         ];
         let bytes = requests.encode();
-        assert_eq!(bytes, [7, 1, 9, 2, 9, 3, 1, 9, 2, 0, 4, 1, 9, 5, 6, 9, 7, 9]);
+        assert_eq!(bytes, [8, 1, 9, 2, 9, 3, 1, 9, 2, 0, 4, 1, 9, 5, 6, 9, 7, 9, 8]);
         assert_eq!(vec![Finding::Sound, Finding::Late, Finding::Faulty].encode(), [3, 0, 1, 2]);
         for (at, byte) in (0..bytes.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
             let changed = [&bytes[..at], &[byte], &bytes[at + 1..]].concat();

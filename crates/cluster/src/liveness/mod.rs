@@ -19,7 +19,7 @@ mod message;
 pub(crate) mod sidelined;
 mod store;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,6 +59,8 @@ pub(crate) struct Liveness {
     hearing: tokio::sync::Mutex<Option<Instant>>,
     examining: tokio::sync::Mutex<Option<Instant>>,
     trying_store: tokio::sync::Mutex<Option<(Instant, bool)>>,
+    /// When members have last asked to be sidelined.
+    recusals: Mutex<BTreeMap<Incarnation, Instant>>,
 }
 
 impl Liveness {
@@ -71,9 +73,10 @@ impl Liveness {
         loads: Arc<Mutex<Loads>>,
         stand_in: Arc<StandIn>,
     ) {
-        let (hearing, examining, trying_store) = Default::default();
+        let (hearing, examining, trying_store, recusals) = Default::default();
         let (env, me) = (env.clone(), log.incarnation());
-        let this = Arc::new(Self { env, node, log, me, streams, loads, hearing, examining, trying_store });
+        let this =
+            Arc::new(Self { env, node, log, me, streams, loads, hearing, examining, trying_store, recusals });
         // The network outlives an incarnation.
         let weak = Arc::downgrade(&this);
         let handler = move |request: Bytes| {
@@ -118,6 +121,10 @@ impl Liveness {
         let is_sound = match request {
             Request::Try { members, patience } => return Some(self.try_all(&all(members)?, patience).await),
             Request::TryForLoss(members) => return Some(self.try_all_for_loss(&all(members)?).await),
+            Request::Prepare => {
+                self.node.bucket.leave_slow_endpoints(1).await;
+                true
+            }
             Request::Appeal(id) => self.hear_appeal(&member(id)?).await,
             Request::Examine(id) => self.examine(&member(id)?).await.is_none(),
             Request::TryStore => self.store_works().await,
@@ -207,17 +214,22 @@ impl Liveness {
         panel(catalog, |it| it.incarnation != suspect && !self.link(it).lock().seems_silent(self.patience()))
     }
 
+    /// The catalog as it would be with these members sidelined.
+    fn without(&self, members: &[Arc<Member>]) -> Catalog {
+        let marks: Vec<_> =
+            members.iter().map(|it| Change::sideline(it.incarnation, Ailment::Silent)).collect();
+        let mut nothing = |_| None;
+        let mut draft = Draft::new(&self.log.current(), Limits::default(), &mut nothing);
+        draft.admit(Some(self.me), &marks.into());
+        draft.catalog().clone()
+    }
+
     /// Sidelines members, and moves their shards in the same entry. Returns whether that was committed.
     async fn sideline(&self, members: &[Arc<Member>], ailment: Ailment) -> bool {
         let names: Vec<_> = members.iter().map(|it| it.name.as_str()).collect();
         tracing::warn!(nodes = names.join(","), reason = ailment.as_str(), "taking all work off nodes");
         let marks: Vec<_> = members.iter().map(|it| Change::sideline(it.incarnation, ailment)).collect();
-        let moves = {
-            let mut nothing = |_| None;
-            let mut draft = Draft::new(&self.log.current(), Limits::default(), &mut nothing);
-            draft.admit(Some(self.me), &marks.clone().into());
-            Planner::new(draft.catalog(), &self.loads.lock()).rescue()
-        };
+        let moves = Planner::new(&self.without(members), &self.loads.lock()).rescue();
         let commit = async {
             match self.log.commit([&marks[..], &moves].concat()).await {
                 // Another judge was first, or a shard has moved. The steward sees to what is left.

@@ -7,8 +7,8 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
 use windlass_catalog::{Ailment, Member};
 
-use super::Liveness;
 use super::message::Request;
+use super::{Liveness, Members};
 
 /// Trials are this far apart. One serves all who ask meanwhile, so that they add little to an overload of the store.
 const BETWEEN_TRIALS: Duration = Duration::from_secs(1);
@@ -57,8 +57,13 @@ impl Liveness {
     }
 
     pub(super) async fn grant_recusal(&self, member: Arc<Member>) -> bool {
-        let is_due = !self.log.current().is_sidelined(member.incarnation);
-        let members = [member];
-        is_due && self.can_spare(&members) && self.sideline(&members, Ailment::Storeless).await
+        // Together with all who have just asked, since any of them may be next in line to coordinate.
+        let members: Members = {
+            let (mut asked, catalog) = (self.recusals.lock(), self.log.current());
+            asked.insert(member.incarnation, Instant::now());
+            asked.retain(|&it, at| at.elapsed() < BETWEEN_TRIALS * 4 && !catalog.is_sidelined(it));
+            asked.keys().filter_map(|&it| catalog.member(it)).cloned().collect()
+        };
+        !members.is_empty() && self.can_spare(&members) && self.sideline(&members, Ailment::Storeless).await
     }
 }
