@@ -115,7 +115,9 @@ impl Liveness {
         let testimony = testimony.filter(|_| between == Finding::Sound)?;
         let is_lossy = |at: &usize| own[*at].min(testimony[*at]) == Finding::Faulty;
         let lossy: Members = (0..sample.len()).filter(is_lossy).map(|at| sample[at].clone()).collect();
-        let lossy = if lossy.len() * 2 > sample.len() { suspects } else { lossy };
+        // Half a zone is the worst verdict, since its work would go to the other half.
+        let doubtful = (0..sample.len()).filter(|&at| own[at].max(testimony[at]) != Finding::Sound).count();
+        let lossy = if !lossy.is_empty() && doubtful * 2 > sample.len() { suspects } else { lossy };
         Some(lossy).filter(|it| !it.is_empty() && self.can_spare(it))
     }
 
