@@ -196,8 +196,11 @@ pub struct Page {
     pub stamp: Sequence,
     pub frame: Option<Frame>,
     pub last: bool,
+    /// The shard's scans are so much work there that followers would pay. It is said only to a [`Request::Offer`].
+    pub is_burdened: bool,
 }
 
+const BURDENED_PAGE: u8 = 71;
 const OPEN_WITH_ROWS: u8 = 7;
 /// The terms, and then a whole [`Request::Open`].
 const OFFER: u8 = 9;
@@ -329,7 +332,7 @@ impl Reply {
         let mut out = Vec::new();
         match self {
             Self::Page(page) => {
-                out.put_u8(1);
+                out.put_u8(if page.is_burdened { BURDENED_PAGE } else { 1 });
                 out.put_u64(page.run);
                 out.put_varint(page.stamp);
                 out.put_bool(page.last);
@@ -374,7 +377,8 @@ impl Reply {
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
         let input = &mut Reader::new(bytes);
         let reply = match input.u8()? {
-            1 => Self::Page(Page {
+            kind @ (1 | BURDENED_PAGE) => Self::Page(Page {
+                is_burdened: kind == BURDENED_PAGE,
                 run: input.u64()?,
                 stamp: input.varint()?,
                 last: input.bool()?,

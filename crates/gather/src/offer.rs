@@ -44,7 +44,10 @@ impl Offer<'_> {
             Err(Setback::Heavy(cuts)) => Box::pin(self.spread(scan, cuts)).await,
             opened => opened.map(|opened| vec![opened]),
         };
-        chooser.note_wait(self.shard.id, began.elapsed());
+        // Any other wait has a cause that followers would add to.
+        if opened.iter().flatten().any(|(_, page)| page.is_burdened) {
+            chooser.note_wait(self.shard.id, began.elapsed());
+        }
         opened
     }
 

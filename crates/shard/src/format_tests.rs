@@ -130,7 +130,7 @@ fn replies() -> [Reply; 9] {
         rollup: None,
     };
     [
-        Reply::Page(Page { run: 0x33, stamp: Sequence(200), frame, last: true }),
+        Reply::Page(Page { run: 0x33, stamp: Sequence(200), frame, last: true, is_burdened: false }),
         Reply::Working,
         Reply::Moved(Sequence(200)),
         Reply::Dropped,

@@ -54,25 +54,25 @@ pub(crate) struct Meter {
 }
 
 /// A moving average of events a second.
-struct Rate {
+pub(crate) struct Rate {
     sum: f64,
     as_of: Instant,
     since: Instant,
 }
 
 impl Rate {
-    fn new(now: Instant) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self { sum: 0.0, as_of: now, since: now }
     }
 
-    fn add(&mut self, now: Instant, events: usize) {
+    pub fn add(&mut self, now: Instant, events: usize) {
         self.sum = self.sum * kept_after(now - self.as_of) + events as f64 / RATE_MEMORY.as_secs_f64();
         self.as_of = now;
     }
 
     /// The time before it existed does not count as idle, or a shard that has just moved would look light for a
     /// minute and draw more load to its new owner.
-    fn at(&self, now: Instant) -> f64 {
+    pub fn at(&self, now: Instant) -> f64 {
         self.sum * kept_after(now - self.as_of) / (1.0 - kept_after(SHORTEST_WINDOW.max(now - self.since)))
     }
 

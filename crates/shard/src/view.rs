@@ -19,6 +19,7 @@ use crate::damage::Damage;
 use crate::error::Fenced;
 use crate::meter::Meter;
 use crate::owner::Owner;
+use crate::scan::burden::Burden;
 use crate::stream::{Fetching, Places, poison};
 
 /// How far a takeover has come.
@@ -42,6 +43,7 @@ pub(crate) struct View {
     damage: watch::Sender<Option<Damage>>,
     pub contents: Mutex<Contents>,
     pub fetching: Fetching,
+    burden: Arc<Burden>,
     /// What its memtables are charged to.
     pub memory: Budget,
     /// It is a [follower's](crate::follower).
@@ -90,6 +92,7 @@ pub(crate) struct ShardSnapshot {
     pub segments: Arc<[Arc<StoredSegment>]>,
     pub memtables: Vec<Snapshot>,
     pub stamp: Sequence,
+    pub burden: Arc<Burden>,
 }
 
 impl View {
@@ -113,6 +116,7 @@ impl View {
                 poison: None,
             }),
             fetching: Fetching::default(),
+            burden: Arc::new(Burden::new(false)),
             memory,
             follows: false,
             written: Notify::new(),
@@ -120,8 +124,9 @@ impl View {
         }
     }
 
-    pub fn for_follower(owner: &Owner, shard: Arc<Shard>) -> Self {
-        Self { follows: true, ..Self::new(&owner.env, shard, owner.followers.memory.clone()) }
+    pub fn for_follower(owner: &Owner, shard: Arc<Shard>, last: Option<&Self>) -> Self {
+        let burden = last.map_or_else(|| Arc::new(Burden::new(true)), |last| last.burden.clone());
+        Self { follows: true, burden, ..Self::new(&owner.env, shard, owner.followers.memory.clone()) }
     }
 
     /// Takes a manifest's segments, and its places as those from which to follow the stream.
@@ -214,6 +219,7 @@ impl View {
     ) {
         contents.stamp = contents.stamp.max(stamp);
         let live = contents.live.get_or_insert_with(|| self.new_buffer());
+        self.burden.note_rows(rows.plain_bytes());
         let mut points = 0;
         live.append(&self.memory, order, stamp, rows, |row| {
             points += if new { contents.meter.see(&owner.env, &self.shard.order, row) } else { 0 }
@@ -258,6 +264,7 @@ impl View {
             segments: contents.segments.clone(),
             memtables: contents.buffers().map(|buffer| buffer.memtable.snapshot()).collect(),
             stamp: contents.stamp,
+            burden: self.burden.clone(),
         }
     }
 }

@@ -181,6 +181,12 @@ impl Execution {
         })
     }
 
+    /// About how many values the round will decode that [`Self::size`] has planned. Bands are not planned yet, and are many.
+    pub fn planned_values(&self) -> usize {
+        let unplanned = if self.has_bands() { MAX_SLICES_IN_FLIGHT * SLICE_COST } else { 0 };
+        unplanned + self.slices.iter().map(|slice| slice.cost).sum::<usize>()
+    }
+
     /// The next partial result: a frame with rows, of a few megabytes.
     pub async fn next(&mut self) -> Result<Option<Frame>, SegmentError> {
         if let Some(failure) = &self.failure {

@@ -104,7 +104,7 @@ async fn renew(owner: &Owner, follower: &Follower) -> Result<Arc<View>, Declined
             view.contents.lock().progress.as_ref().is_some_and(|known| known.places == manifest.streamed)
         };
         let view = last.filter(has_its_places).unwrap_or_else(|| {
-            let view = View::for_follower(owner, follower.shard.clone());
+            let view = View::for_follower(owner, follower.shard.clone(), follower.view().as_deref());
             view.start_from(owner, &manifest);
             view.advance(Phase::Serving);
             Arc::new(view)

@@ -1,6 +1,7 @@
 //! The owner's half of a scan. The protocol is described in [`windlass_gather::message`].
 
 mod admission;
+pub(crate) mod burden;
 mod linger;
 mod run;
 mod share;

@@ -15,6 +15,7 @@ use windlass_scan::{Frame, Scan, TimeRange};
 use windlass_segment::{Execution, SegmentError, Size, Snapshot};
 
 use super::admission::Seat;
+use super::burden::Burden;
 use super::{Outlet, share};
 use crate::cache::StoredSegment;
 use crate::erase::erasures_for_queries;
@@ -96,6 +97,7 @@ struct Pager<'a> {
     outlet: &'a Outlet,
     run: u64,
     stamp: Sequence,
+    is_burdened: bool,
 }
 
 /// A snapshot that holds all that the query must see. This may be dropped and begun again.
@@ -162,18 +164,20 @@ pub(super) async fn open(
         Some(pinned) => pinned,
         None => Box::pin(pin(owner, &open, terms)).await?,
     };
+    let burden = pin.pin.burden.clone();
+    let is_burdened = terms.is_some() && burden.is_worth_sharing();
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
     run.learn_time(owner).await?;
-    let mut pager = Pager { owner, cursor: open.cursor, outlet, run: owner.env.random(), stamp };
+    let mut pager = Pager { owner, cursor: open.cursor, outlet, run: owner.env.random(), stamp, is_burdened };
     let mut running = run.clone().start(owner);
     let cuts = || share::cuts(owner, &run, terms.map_or(1, |terms| terms.parts.into()));
     let begin = async {
         if terms.is_none_or(|terms| terms.may_be_heavy) {
-            return running.begin(owner, open.query).await;
+            return running.begin(owner, open.query, &burden).await;
         }
         let begun = match running.size().await? {
-            Size::Small => Some(running.begin(owner, open.query).await),
-            Size::Merged => timeout(HEAVY_AFTER, running.begin(owner, open.query)).await.ok(),
+            Size::Small => Some(running.begin(owner, open.query, &burden).await),
+            Size::Merged => timeout(HEAVY_AFTER, running.begin(owner, open.query, &burden)).await.ok(),
             Size::Paged => None,
         };
         begun.unwrap_or_else(|| Err(Reply::Heavy { cuts: cuts() }))
@@ -243,7 +247,7 @@ pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(
     owner.clock.outdate();
     run.learn_time(owner).await?;
     let mut running = run.start(owner);
-    Pager { owner, cursor, outlet, run: owner.env.random(), stamp: Sequence(0) }
+    Pager { owner, cursor, outlet, run: owner.env.random(), stamp: Sequence(0), is_burdened: false }
         .finish(running.next().await?, running)
         .await
 }
@@ -372,7 +376,7 @@ impl Run {
         if !pinned.suits(&catalog, scan.table) {
             return Err(Reply::Retry("rows were erased from the table as the scan began".into()));
         }
-        let ShardSnapshot { shard, segments, memtables, stamp } = pinned.pin;
+        let ShardSnapshot { shard, segments, memtables, stamp, .. } = pinned.pin;
         let is_dropped = |id| catalog.database(shard.database).is_none_or(|it| it.rollup(id).is_none());
         if catalog.is_table_dropped(shard.database, scan.table) || scan.rollup.is_some_and(is_dropped) {
             return Err(Reply::Dropped);
@@ -452,8 +456,10 @@ impl Running {
         self.explain(size).await
     }
 
-    async fn begin(&mut self, owner: &Owner, query: QueryId) -> Result<Start, Reply> {
-        match self.size().await? {
+    async fn begin(&mut self, owner: &Owner, query: QueryId, burden: &Burden) -> Result<Start, Reply> {
+        let size = self.size().await?;
+        burden.note_scan(self.execution.planned_values());
+        match size {
             Size::Small => return Ok(Start::Going(self.next().await?)),
             Size::Paged => return Ok(Start::InLine),
             Size::Merged => {}
@@ -521,7 +527,13 @@ impl Pager<'_> {
         let leave = |frame| self.owner.scans.handover.leave(self.cursor, self.run, frame);
         let frame = frame.and_then(|frame| if is_large(&frame) { leave(frame) } else { Some(frame) });
         let is_large = frame.as_ref().is_some_and(is_large);
-        let page = Reply::Page(Page { run: self.run, stamp: self.stamp, frame, last });
+        let page = Reply::Page(Page {
+            run: self.run,
+            stamp: self.stamp,
+            frame,
+            last,
+            is_burdened: self.is_burdened,
+        });
         let page = if is_large { self.owner.env.compute(|| page.into()).await } else { page.into() };
         let _ = self.outlet.replies.send(page).await;
     }
