@@ -53,9 +53,11 @@ impl Writer {
         Some(verdict)
     }
 
+    /// A shard that has left this stream may have rows here that its new owner found in a segment, and so never fetches.
     fn is_behind_with(&self, database: DatabaseId) -> bool {
         let catalog = self.node.log.current();
         let ranges = catalog.database(database).into_iter().flat_map(|it| it.shards()).map(|it| it.range);
+        let ranges = ranges.filter(|&range| catalog.is_routed_to(database, range, self.stream.id));
         self.holds_back(database, ranges) == Some(Cause::Overloaded)
     }
 }
