@@ -61,6 +61,10 @@ pub trait Host: Send + Sync + 'static {
     fn cpu_demand(&self) -> Duration {
         Duration::ZERO
     }
+    /// The same for the one thread that serves every socket and timer.
+    fn loop_demand(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// A [`Host`] and a scope for tasks. Cancelling the scope drops its tasks and those of its children.
@@ -220,6 +224,11 @@ impl Env {
     /// See [`Host::cpu_demand`].
     pub fn cpu_demand(&self) -> Duration {
         self.0.host.cpu_demand()
+    }
+
+    /// See [`Host::loop_demand`].
+    pub fn loop_demand(&self) -> Duration {
+        self.0.host.loop_demand()
     }
 
     /// Nanoseconds since 1970. May jump either way; no promise may rest on it.

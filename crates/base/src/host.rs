@@ -137,6 +137,10 @@ impl Host for SystemHost {
     fn cpu_demand(&self) -> Duration {
         self.demand.lock().per_core()
     }
+
+    fn loop_demand(&self) -> Duration {
+        demand::of_loop()
+    }
 }
 
 impl Drop for SystemHost {
@@ -151,6 +155,7 @@ pub struct SeededHost {
     rng: Mutex<StdRng>,
     started: Instant,
     clock_error: AtomicI64,
+    loop_demand: Mutex<Duration>,
 }
 
 impl SeededHost {
@@ -158,12 +163,22 @@ impl SeededHost {
     pub const START_NANOS: i64 = 1_740_787_200_000_000_000;
 
     pub fn new(seed: u64) -> Self {
-        Self { rng: Mutex::new(StdRng::seed_from_u64(seed)), started: Instant::now(), clock_error: 0.into() }
+        Self {
+            rng: Mutex::new(StdRng::seed_from_u64(seed)),
+            started: Instant::now(),
+            clock_error: 0.into(),
+            loop_demand: Mutex::default(),
+        }
     }
 
     /// Makes the wall clock read this many nanoseconds more than it would have.
     pub fn set_clock_error(&self, nanos: i64) {
         self.clock_error.store(nanos, Relaxed);
+    }
+
+    /// Makes it as if the event loop had been busy for this much longer.
+    pub fn add_loop_demand(&self, time: Duration) {
+        *self.loop_demand.lock() += time;
     }
 }
 
@@ -182,5 +197,9 @@ impl Host for SeededHost {
 
     fn compute(&self, job: Job) {
         job();
+    }
+
+    fn loop_demand(&self) -> Duration {
+        *self.loop_demand.lock()
     }
 }

@@ -45,21 +45,26 @@ impl Machines {
     }
 }
 
-/// The cluster's load in the last rounds, the newest first, in points a second.
+/// The cluster's load in the last rounds, the newest first.
 #[derive(Default)]
 pub(crate) struct Demand {
+    /// In points a second.
     work: VecDeque<u64>,
+    /// In homes that it would fill, as measured. Points say nothing of small requests, new columns, SQL or a slow machine.
+    full_homes: VecDeque<f64>,
     stored_bytes: u64,
 }
 
 impl Demand {
-    pub fn note(&mut self, work: u64, stored_bytes: u64, is_round: bool) {
+    pub fn note(&mut self, work: u64, stored_bytes: u64, full_homes: f64, is_round: bool) {
         self.stored_bytes = stored_bytes;
         match self.work.front_mut().filter(|_| !is_round) {
             Some(newest) => *newest = work.max(*newest),
             None => {
                 self.work.truncate(ROUNDS - 1);
                 self.work.push_front(work);
+                self.full_homes.truncate(ROUNDS - 1);
+                self.full_homes.push_front(full_homes);
             }
         }
     }
@@ -75,7 +80,8 @@ impl Demand {
         };
         let caching = self.stored_bytes.div_ceil(config.home_bytes.max(1)) as usize;
         let homes = carrying((STEP * usual.max(LEAST_USUAL)).max(OVER_PEAK * peak)).max(caching);
-        let homes = steady(known.names.len(), homes.max(config.least_streams));
+        let measured = (OVER_PEAK * self.full_homes.iter().copied().fold(0.0, f64::max)).ceil() as usize;
+        let homes = steady(known.names.len(), homes.max(measured).max(config.least_streams));
         let loggers =
             steady(known.loggers as usize, carrying(BILLED_OVER_PEAK * peak).max(config.least_streams));
         (homes, if machines.is_store_billed { loggers } else { homes })
@@ -145,7 +151,7 @@ mod tests {
 
     fn counts(rounds: &[u64], now: usize, cores: f64, is_store_billed: bool) -> (usize, usize) {
         let mut demand = Demand::default();
-        rounds.iter().for_each(|millions| demand.note(millions * MILLION, 0, true));
+        rounds.iter().for_each(|millions| demand.note(millions * MILLION, 0, 0.0, true));
         let known = HomePlan { names: vec![String::new(); now], loggers: now as u32 };
         demand.counts(&known, &ClusterConfig::default(), Machines { cores, is_store_billed })
     }
@@ -168,7 +174,7 @@ mod tests {
     fn few_homes_log_where_puts_cost_money_and_stored_bytes_add_no_logger() {
         assert_eq!(counts(&[3; ROUNDS], 0, 1.0, true), (12, 4));
         let (mut demand, config) = (Demand::default(), ClusterConfig::default());
-        demand.note(0, 100 * config.home_bytes, true);
+        demand.note(0, 100 * config.home_bytes, 0.0, true);
         let machines = Machines { cores: 8.0, is_store_billed: true };
         assert_eq!(demand.counts(&HomePlan::default(), &config, machines), (100, 3));
     }

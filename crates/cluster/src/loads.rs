@@ -31,6 +31,15 @@ pub(crate) struct Report {
     /// In thousandths of its cores' time, since its last such report. `None` from a member that cannot say.
     pub pressure: Option<u64>,
     pub shards: Vec<(ShardId, Load)>,
+    /// As `pressure`, for its event loop alone.
+    pub loop_pressure: Option<u64>,
+}
+
+impl Report {
+    /// How full the member is, from 0 to 1. One with many cores, or on a crowded machine, runs out of its event loop first.
+    pub fn fullness(&self) -> Option<f64> {
+        Some((self.pressure.max(self.loop_pressure)? as f64 / 1e3).min(1.0))
+    }
 }
 
 /// What a shard's owner says of it.

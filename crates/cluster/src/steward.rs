@@ -21,7 +21,7 @@ use windlass_log::Log;
 use windlass_peer::{Network, Service};
 
 use crate::homes::{Demand, Machines};
-use crate::loads::{Load, Loads, SETTLING_ROUNDS};
+use crate::loads::{Load, Loads, Report, SETTLING_ROUNDS};
 use crate::placement::Planner;
 use crate::probe::large_ping;
 use crate::stand_in::Rest;
@@ -211,11 +211,22 @@ impl Steward {
         *turn = first + members.len();
         let (network, floor) = (&*self.node.network, self.node.config.split_above);
         let reports = join_all(members.iter().map(|it| survey::report(network, it, floor, is_round))).await;
+        let owners: HashSet<_> = catalog.shards().filter_map(|shard| shard.owner).collect();
+        let of_owners =
+            members.iter().zip(&reports).filter(|(it, _)| is_round && owners.contains(&it.incarnation));
+        // One that does not answer in time has no room either.
+        let full_homes =
+            of_owners.filter_map(|(_, it)| it.as_ref().map_or(Some(1.0), Report::fullness)).sum();
         let answered =
             members.iter().zip(reports).filter_map(|(member, report)| Some((member.incarnation, report?)));
         let mut loads = self.loads.lock();
         loads.absorb(&catalog, answered.collect(), is_round);
-        self.demand.lock().note(loads.total(Load::work), loads.total(|it| it.stored_bytes), is_round);
+        self.demand.lock().note(
+            loads.total(Load::work),
+            loads.total(|it| it.stored_bytes),
+            full_homes,
+            is_round,
+        );
     }
 
     /// Returns whether any shard was too hot. This does not wait for absent nodes: the shard may be the reason

@@ -37,20 +37,27 @@ const FLUSH_SPREAD: Duration = Duration::from_millis(400);
 /// An owner tells of surges at most this often.
 const BETWEEN_SURGES: Duration = Duration::from_millis(250);
 
+/// A time, and the demand for this machine's cores and for its event loop until then.
+type Demands = (Instant, [Duration; 2]);
+
+fn demands(env: &Env) -> Demands {
+    (Instant::now(), [env.cpu_demand(), env.loop_demand()])
+}
+
 /// An owner's side.
 struct Answerer {
     env: Env,
     shards: Shards,
     surges: Arc<Notify>,
     stand_in: Arc<StandIn>,
-    /// The demand for this machine's cores as of the last report that gave it.
-    demand: Mutex<(Instant, Duration)>,
+    /// As of the last report that gave the pressure.
+    demands: Mutex<Demands>,
 }
 
 /// Returns what is notified when some owner tells of a surge.
 pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards, stand_in: Arc<StandIn>) -> Arc<Notify> {
-    let (surges, demand) = (Arc::new(Notify::new()), Mutex::new((Instant::now(), env.cpu_demand())));
-    let answerer = Arc::new(Answerer { env: env.clone(), shards, surges: surges.clone(), stand_in, demand });
+    let (surges, demands) = (Arc::new(Notify::new()), Mutex::new(demands(env)));
+    let answerer = Arc::new(Answerer { env: env.clone(), shards, surges: surges.clone(), stand_in, demands });
     let handler = move |request: Bytes| {
         let answerer = answerer.clone();
         async move { answerer.answer(&request).await.unwrap_or_default().into() }
@@ -66,8 +73,8 @@ impl Answerer {
             FLUSH => self.shards.flush(&reader.list(Reader::varint)?, FLUSH_SPREAD).await,
             REPORT => {
                 let shards = self.loads(reader.varint()?);
-                let pressure = reader.bool()?.then(|| self.pressure());
-                return Ok(encode_report(&Report { pressure, shards }));
+                let (pressure, loop_pressure) = reader.bool()?.then(|| self.pressures()).unzip();
+                return Ok(encode_report(&Report { pressure, shards, loop_pressure }));
             }
             APPEAL => self.stand_in.hear_appeal(reader.varint()?).await,
             STAND_BY => self.shards.stand_by(&reader.list(Reader::varint)?),
@@ -92,10 +99,11 @@ impl Answerer {
         self.shards.loads_sampled_above(sampled_above as f64).into_iter().map(load).collect()
     }
 
-    fn pressure(&self) -> u64 {
-        let now = (Instant::now(), self.env.cpu_demand());
-        let before = std::mem::replace(&mut *self.demand.lock(), now);
-        (now.1.saturating_sub(before.1).div_duration_f64(now.0 - before.0) * 1e3) as u64
+    fn pressures(&self) -> (u64, u64) {
+        let now = demands(&self.env);
+        let before = std::mem::replace(&mut *self.demands.lock(), now);
+        let share = |of: usize| now.1[of].saturating_sub(before.1[of]).div_duration_f64(now.0 - before.0);
+        [0, 1].map(|of| (share(of) * 1e3) as u64).into()
     }
 }
 
@@ -178,6 +186,9 @@ fn encode_report(report: &Report) -> Vec<u8> {
         }
         out.put_bytes(&part);
     });
+    if report.loop_pressure.is_some() {
+        report.loop_pressure.put(&mut out);
+    }
     out
 }
 
@@ -197,7 +208,7 @@ fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
         };
         Ok((shard, load))
     })?;
-    Ok(Report { pressure, shards })
+    Ok(Report { pressure, shards, loop_pressure: Wire::take(reader).unwrap_or_default() })
 }
 
 #[cfg(test)]
@@ -216,9 +227,12 @@ mod tests {
             inherits_from: Some(vec![ShardId(2)]),
             profile: None,
         };
-        let report = Report { pressure: Some(99), shards: vec![(ShardId(3), load)] };
+        let report = Report { pressure: Some(99), shards: vec![(ShardId(3), load)], loop_pressure: None };
         let mut bytes = encode_report(&report);
         assert_eq!(bytes, [1, 99, 1, 17, 3, 4, 7, 9, 1, 5, 6, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2]);
+        let longer = Report { loop_pressure: Some(5), ..report.clone() };
+        assert_eq!(encode_report(&longer), [&bytes[..], &[1, 5]].concat());
+        assert_eq!(decode_report(&encode_report(&longer)), Ok(longer));
         bytes[3] += 1;
         bytes.extend([0xff, 0xff]);
         assert_eq!(decode_report(&bytes), Ok(report));

@@ -16,10 +16,8 @@ impl Demand {
     /// The sum so far, for each core. What a thread did between the last call and its end is left out.
     pub fn per_core(&mut self) -> Duration {
         let read = |thread: fs::DirEntry| {
-            let counts = fs::read_to_string(thread.path().join("schedstat")).ok()?;
-            let nanos =
-                counts.split_whitespace().take(2).map(|count| count.parse::<u64>().ok()).sum::<Option<u64>>();
-            Some((thread.file_name().to_str()?.parse().ok()?, nanos?))
+            let thread = thread.file_name().to_str()?.parse().ok()?;
+            Some((thread, nanos_of(thread)?))
         };
         let now = fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(read).collect();
         let before = std::mem::replace(&mut self.nanos_by_thread, now);
@@ -29,4 +27,14 @@ impl Demand {
         self.total += Duration::from_nanos(self.nanos_by_thread.iter().map(added).sum()) / cores;
         self.total
     }
+}
+
+/// That of the first thread, which runs the event loop.
+pub(super) fn of_loop() -> Duration {
+    Duration::from_nanos(nanos_of(std::process::id()).unwrap_or(0))
+}
+
+fn nanos_of(thread: u32) -> Option<u64> {
+    let counts = fs::read_to_string(format!("/proc/self/task/{thread}/schedstat")).ok()?;
+    counts.split_whitespace().take(2).map(|count| count.parse::<u64>().ok()).sum()
 }

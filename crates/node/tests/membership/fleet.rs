@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::watch;
-use windlass_base::Env;
+use windlass_base::{Env, SeededHost};
 use windlass_blob::*;
 use windlass_catalog::Catalog;
 use windlass_ingest::{Outcome, Precision, WriteOptions};
@@ -99,6 +99,7 @@ impl Network for Counted {
 pub struct Process {
     pub node: Node,
     pub calls: Arc<Counted>,
+    pub host: Arc<SeededHost>,
     env: Env,
     link: Arc<Link>,
 }
@@ -137,13 +138,14 @@ impl Fleet {
 
     pub fn start(&mut self, number: u64, adjust: impl FnOnce(&mut NodeConfig)) -> Node {
         self.starts += 1;
-        let (env, name) = (Env::seeded(self.starts), number.to_string());
+        let host = Arc::new(SeededHost::new(self.starts));
+        let (env, name) = (Env::new(host.clone()), number.to_string());
         let link = Link::new(self.store.clone());
         let mut config = NodeConfig::new(name.clone(), String::new(), "test".into(), 256 << 20);
         adjust(&mut config);
         let calls = Arc::new(Counted(self.hub.network(&name), Default::default(), Default::default()));
         let node = Node::start(&env, Bucket::new(&env, link.clone()), calls.clone(), config);
-        self.processes.insert(number, Process { node: node.clone(), calls, env, link });
+        self.processes.insert(number, Process { node: node.clone(), calls, host, env, link });
         node
     }
 

@@ -3,6 +3,7 @@
 mod failures;
 mod fleet;
 mod growth;
+mod homes;
 mod migration;
 mod placement;
 mod sites;
