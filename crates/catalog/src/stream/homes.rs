@@ -20,7 +20,7 @@ const TAG: u32 = 1;
 pub struct HomePlan {
     /// By name, so that a home keeps its place through a restart.
     pub names: Vec<String>,
-    /// The first so many write streams, and log for the rest. That is all of them, unless each put costs money.
+    /// So many of them write streams, and log for the rest.
     pub loggers: u32,
 }
 
@@ -31,6 +31,8 @@ wire_struct!(HomePlan { names, loggers });
 pub struct Homes {
     pub members: Vec<Incarnation>,
     pub loggers: Vec<Incarnation>,
+    /// The places of the other homes. One that is away leaves a gap, so that the rest keep their loggers.
+    guests: Vec<Option<Incarnation>>,
 }
 
 impl HomePlan {
@@ -43,8 +45,8 @@ impl HomePlan {
 impl Homes {
     /// The member whose stream should carry an owner's shards. `None` if that is no home, and is about to lose them.
     pub fn logger_for(&self, owner: Incarnation) -> Option<Incarnation> {
-        let rank = self.members.iter().position(|&it| it == owner)?;
-        let in_turn = || Some(self.loggers[rank.checked_rem(self.loggers.len())?]);
+        let rank = || self.guests.iter().position(|&it| it == Some(owner));
+        let in_turn = || Some(self.loggers[rank()?.checked_rem(self.loggers.len())?]);
         self.loggers.contains(&owner).then_some(owner).or_else(in_turn)
     }
 }
@@ -63,9 +65,27 @@ impl Catalog {
             |name: &String| Some(self.member_named(name).filter(|it| self.takes_work(it))?.incarnation);
         let places: Vec<_> = plan.names.iter().map(present).collect();
         let mut spares = if places.contains(&None) { self.spares(&places) } else { Vec::new() }.into_iter();
-        let members: Vec<_> = places.into_iter().filter_map(|it| it.or_else(|| spares.next())).collect();
-        let fit = members.iter().copied().filter(|&it| !self.is_unfit_writer(it));
-        Some(Homes { loggers: fit.take(plan.loggers as usize).collect(), members })
+        let mut guests: Vec<_> = places.into_iter().map(|it| it.or_else(|| spares.next())).collect();
+        let members: Vec<_> = guests.iter().flatten().copied().collect();
+        let loggers = self.loggers(&members, plan.loggers as usize);
+        guests.retain(|place| place.is_none_or(|it| !loggers.contains(&it)));
+        Some(Homes { members, loggers, guests })
+    }
+
+    /// Whoever logs goes on with it, since each change holds up all of a stream's writes.
+    fn loggers(&self, homes: &[Incarnation], count: usize) -> Vec<Incarnation> {
+        let mut fit: Vec<_> = homes.iter().copied().filter(|&it| !self.is_unfit_writer(it)).collect();
+        if fit.len() > count {
+            let writers: HashSet<_> = self.carrying_streams().map(|stream| stream.writer()).collect();
+            // The newest takes the place of one that leaves, since a roll has passed it.
+            let is_one_leaving = writers.iter().any(|it| !fit.contains(it));
+            let mut chosen = fit.clone();
+            chosen.sort_by_key(|&it| {
+                (!writers.contains(&it), self.coordinator == Some(it), is_one_leaving.then_some(Reverse(it)))
+            });
+            fit.retain(|it| chosen[..count].contains(it));
+        }
+        fit
     }
 
     /// Each follower with its shard, at a level that prefers those as heirs.

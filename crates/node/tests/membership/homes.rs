@@ -40,3 +40,16 @@ async fn homes_that_are_full_get_company_however_few_points_they_take() {
     assert_eq!(carry(4.3, 200).await, many, "they stay for as long as the load does");
     assert_eq!(carry(1.0, 100).await.len(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_roll_of_a_small_cluster_opens_no_stream() {
+    let mut fleet = with_homes(6, 12).await;
+    let streams = |fleet: &Fleet| Vec::from_iter(fleet.catalog().carrying_streams().map(|it| it.id));
+    let before = streams(&fleet);
+    for node in 0..6 {
+        fleet.stop(node).await;
+        fleet.start(node, |config| config.log.level = PASSED_BODIES.level()).joined().await.unwrap();
+        seconds(10.0).await;
+    }
+    assert_eq!((before.len(), streams(&fleet)), (1, before));
+}

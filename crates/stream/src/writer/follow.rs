@@ -82,7 +82,7 @@ pub(super) fn heir(catalog: &Catalog, writer: Incarnation) -> Option<Incarnation
     if catalog.member(writer).is_some_and(|it| catalog.takes_work(it)) {
         return None;
     }
-    let Homes { members, loggers } = catalog.homes()?;
+    let Homes { members, loggers, .. } = catalog.homes()?;
     let writers: Vec<_> = catalog.carrying_streams().map(|it| it.writer()).collect();
     members
         .into_iter()
