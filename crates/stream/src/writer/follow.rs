@@ -9,53 +9,86 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep_until};
-use windlass_base::{Incarnation, ShardId};
-use windlass_catalog::{Catalog, Destination, Handoff, Homes};
+use tokio::time::Instant;
+use windlass_base::{DatabaseId, HashSet, Incarnation, ShardId};
+use windlass_catalog::{Catalog, Destination, Handoff, Homes, ShardRange};
 
 use super::{Retirement, Writer};
 use crate::message::Ask;
 
 /// Shards move in waves, and each hand-over holds this stream's writes up for a put and a commit. So it waits for more.
 const GATHER_MOVES: Duration = Duration::from_millis(700);
+/// A few strays cost only their owners' fetches, and wait about this long. A generation must last some seconds to trim at all.
+const FEW_STRAYS_STAY: Duration = Duration::from_secs(7);
+const MANY_ONE_IN: usize = 3;
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A writer that was sealed may still own its shards, and is not offered their writes again for about this long.
 const AFTER_SEAL: Duration = Duration::from_secs(4);
 const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
+/// A stream's shards that belong in another, by that one's writer.
+type Strays = BTreeMap<Incarnation, Vec<ShardId>>;
+
 impl Writer {
     /// Returns when this generation should end.
     pub(super) async fn follow_owners(&self) -> Retirement {
-        let (mut topology, mut due) = (self.node.log.subscribe_topology(), None);
+        let (mut topology, mut strayed) = (self.node.log.subscribe_topology(), None);
+        let [least_wait, most_wait] =
+            [if self.generation.follows_seal { AFTER_SEAL } else { GATHER_MOVES }, FEW_STRAYS_STAY]
+                .map(|it| self.env.jitter(it));
+        let mut strays = None;
         loop {
             let catalog = self.node.log.current();
-            self.carrying_streams.store(catalog.carrying_streams().count(), Relaxed);
             if heir(&catalog, self.node.me).is_some() {
                 return Retirement { leaves: true, handoffs: Vec::new() };
             }
-            let strays = catalog.homes().map(|homes| self.strays(&catalog, &homes)).unwrap_or_default();
+            let known = strays.get_or_insert_with(|| {
+                self.carrying_streams.store(catalog.carrying_streams().count(), Relaxed);
+                catalog.homes().map(|homes| self.strays(&catalog, &homes)).unwrap_or_default()
+            });
+            let (loads, waiting) = {
+                let index = &mut self.feed.lock().index;
+                (index.take_loads(), index.waiting_bytes())
+            };
+            self.node.note_backlog(self.stream.id, waiting);
+            strayed = (!known.is_empty()).then(|| strayed.unwrap_or_else(Instant::now));
+            let is_due = |since: &mut Instant| {
+                since.elapsed() >= least_wait
+                    && (since.elapsed() >= most_wait || self.are_many(&catalog, known, &loads))
+            };
+            let is_due = strayed.take_if(is_due).is_some();
             drop(catalog);
-            let wait = if self.generation.follows_seal { AFTER_SEAL } else { GATHER_MOVES };
-            due = (!strays.is_empty()).then(|| due.unwrap_or_else(|| Instant::now() + self.env.jitter(wait)));
-            if due.take_if(|due| *due <= Instant::now()).is_some() {
-                let offers = strays.into_iter().map(|(logger, shards)| self.offer_shards(logger, shards));
-                let handoffs: Vec<_> = join_all(offers).await.into_iter().flatten().collect();
+            if is_due {
+                let offers = known.iter().map(|(&logger, shards)| self.offer_shards(logger, shards.clone()));
+                let handoffs: Vec<_> =
+                    join_all(offers.collect::<Vec<_>>()).await.into_iter().flatten().collect();
                 if !handoffs.is_empty() {
                     return Retirement { leaves: false, handoffs };
                 }
-                continue;
             }
             tokio::select! {
                 biased;
-                Ok(()) = topology.changed() => {}
-                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {}
-                else => std::future::pending().await,
+                Ok(()) = topology.changed() => strays = None,
+                () = self.env.doze(if strayed.is_some() { LOOK_EVERY / 2 } else { LOOK_EVERY }) => {}
             }
         }
     }
 
-    /// This stream's shards that belong in another, by that one's writer.
-    fn strays(&self, catalog: &Catalog, homes: &Homes) -> BTreeMap<Incarnation, Vec<ShardId>> {
-        let (me, mut strays) = (self.node.me, BTreeMap::<_, Vec<_>>::new());
+    /// Whether strays are a good part of this stream, by their number or by its latest bytes.
+    fn are_many(&self, catalog: &Catalog, strays: &Strays, loads: &[(DatabaseId, ShardRange, u64)]) -> bool {
+        let strays: HashSet<_> = strays.values().flatten().collect();
+        let is_stray = |&&(database, range, _): &&(_, _, u64)| {
+            catalog
+                .database(database)
+                .is_some_and(|it| it.shards_in(range).iter().any(|it| strays.contains(&it.id)))
+        };
+        let bytes = loads.iter().filter(is_stray).map(|it| it.2).sum::<u64>();
+        strays.len() * MANY_ONE_IN >= catalog.shards_on(self.stream.id).count()
+            || bytes * MANY_ONE_IN as u64 > loads.iter().map(|it| it.2).sum()
+    }
+
+    fn strays(&self, catalog: &Catalog, homes: &Homes) -> Strays {
+        let (me, mut strays) = (self.node.me, Strays::new());
         let has_newer = catalog.carrying_streams().any(|it| it.writer() == me && it.id > self.stream.id);
         for shard in catalog.shards_on(self.stream.id) {
             if let Some(logger) = shard.owner.and_then(|owner| homes.logger_for(owner))
