@@ -18,6 +18,7 @@
 //! This crate knows rows only as bytes with a place in a range. `models/stream.pml` checks its protocol.
 
 mod awaited;
+mod cache;
 mod client;
 mod config;
 mod ends;

@@ -14,6 +14,7 @@ use windlass_log::Log;
 use windlass_peer::{Network, Service};
 
 use crate::awaited::Awaited;
+use crate::cache::SlotCache;
 use crate::config::AFTERLIFE;
 use crate::link::Links;
 use crate::message::{Append, Ask, Reply, Request, bytes_of};
@@ -43,9 +44,10 @@ pub(crate) struct Node {
     pub metrics: Metrics,
     /// See [`Streams::written`].
     pub written: tokio::sync::watch::Sender<Sequence>,
-    /// Memory for batches that have no verdict, and for settled slots.
+    /// Memory for batches that have no verdict.
     pub queued: Budget,
-    pub cached: Budget,
+    /// Lock a writer's feed before this.
+    pub cached: Mutex<SlotCache>,
     /// Held while this node seals a generation.
     pub sealing: tokio::sync::Mutex<()>,
     /// Held while this node says that it is unfit to write.
@@ -105,7 +107,7 @@ impl Streams {
             metrics: Metrics::new(env),
             written: Default::default(),
             queued: Budget::new(config.queue_bytes),
-            cached: Budget::new(config.cache_bytes),
+            cached: Mutex::new(SlotCache::new(config.cache_bytes)),
             sealing: Default::default(),
             standing_back: Default::default(),
             backlogs: Mutex::default(),
@@ -169,7 +171,11 @@ impl Writers {
                 let writers = self.clone();
                 node.env.spawn(async move {
                     sleep(AFTERLIFE).await;
-                    writers.state.lock().writers.remove(&id);
+                    let mut state = writers.state.lock();
+                    state.writers.remove(&id);
+                    if state.writers.keys().all(|other| other.0 != id.0) {
+                        writers.node.cached.lock().forget(id.0);
+                    }
                 });
             }
         }

@@ -4,25 +4,21 @@
 //! learn how far the stream goes. And an owner that cannot keep up just stops fetching, which bounds its memory and
 //! shows here as a backlog.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
-use windlass_base::{
-    DatabaseId, HashMap, Incarnation, Reservation, Sequence, ShardId, StreamPosition, obeys,
-};
+use windlass_base::{DatabaseId, HashMap, Incarnation, Sequence, ShardId, StreamPosition, obeys};
 use windlass_batch::{Cause, Packed};
 use windlass_catalog::{Shard, ShardRange};
 
 use super::Writer;
 use super::receipts::Receipts;
-use crate::config::CACHED_FOR;
 use crate::index::{Found, Index, Room, Way};
 use crate::message::{Answer, Offer, Reply, Report, Source, Want, bytes_of};
 use crate::read::within;
-use crate::slot::SlotIndex;
+use crate::slot::{SlotId, SlotIndex};
 
 /// What one reply holds, give or take a slot. The owner applies it in some 10 ms.
 const REPLY_BYTES: usize = 2 << 20;
@@ -35,20 +31,11 @@ pub(super) struct Feed {
     pub receipts: Receipts,
     /// The index has no slot before this.
     pub floor: u64,
-    /// Consecutive slots up to the last settled one.
-    cached: VecDeque<Cached>,
     /// What owners have reported: every row of the shard before that place is in a segment.
     pub flushed: HashMap<ShardId, StreamPosition>,
     pub owners: HashMap<Incarnation, Owner>,
     /// The shards that their owners have set aside.
     pub halted: Vec<Arc<Shard>>,
-}
-
-struct Cached {
-    slot: u64,
-    object: Bytes,
-    since: Instant,
-    _memory: Reservation,
 }
 
 #[derive(Default)]
@@ -64,33 +51,14 @@ pub(super) struct Owner {
 impl Feed {
     pub fn new(floor: u64) -> Self {
         let (receipts, flushed, owners, halted) = Default::default();
-        Self { index: Index::default(), receipts, floor, cached: VecDeque::new(), flushed, owners, halted }
-    }
-
-    pub fn drop_old_slots(&mut self, now: Instant) {
-        while self
-            .cached
-            .pop_front_if(|oldest| now >= oldest.since + CACHED_FOR || oldest.slot < self.floor)
-            .is_some()
-        {
-            self.index.kept_only = None;
-        }
-    }
-
-    pub fn cached_slot(&self, slot: u64) -> Option<&Bytes> {
-        Some(&self.cached.get(slot.checked_sub(self.cached.front()?.slot)? as usize)?.object)
-    }
-
-    fn bytes_of(&self, found: &Found) -> Option<Bytes> {
-        let object = self.cached_slot(found.slot)?;
-        Some(object.slice(found.offset as usize..found.offset as usize + found.part.length as usize))
+        Self { index: Index::default(), receipts, floor, flushed, owners, halted }
     }
 }
 
 impl Writer {
     /// Lets owners see the next slot. This comes before its acknowledgements.
     pub(super) fn settle(&self, index: SlotIndex, plain_bytes: &[u32], object: Bytes) {
-        let (now, catalog, budget) = (Instant::now(), self.node.log.current(), &self.node.cached);
+        let (now, catalog, (stream, generation)) = (Instant::now(), self.node.log.current(), self.id());
         let feed = &mut *self.feed.lock();
         feed.receipts.add(&index);
         feed.index.settle(&index, plain_bytes, now, |part| {
@@ -98,14 +66,12 @@ impl Writer {
             let owners = shards.iter().filter_map(|shard| feed.owners.get(&shard.owner?));
             owners.for_each(|owner| owner.stirred.notify_one());
         });
-        feed.drop_old_slots(now);
-        let _memory = budget.reserve_anyway(object.len());
-        feed.cached.push_back(Cached { slot: index.slot, object, since: now, _memory });
-        while budget.used() > budget.limit()
-            && let Some(oldest) = feed.cached.pop_front()
-        {
-            feed.index.kept_only = Some(now - oldest.since);
-        }
+        feed.index.kept_only = {
+            let mut cached = self.node.cached.lock();
+            cached.drop_old(stream, feed.floor, now);
+            cached.add(SlotId { stream, generation, slot: index.slot }, object, now);
+            cached.kept_only
+        };
         self.settled.send_replace(index.slot + 1);
         let stamp = if index.parts.is_empty() { Sequence(0) } else { index.stamp };
         self.node.written.send_if_modified(|newest| std::mem::replace(newest, stamp.max(*newest)) < stamp);
@@ -213,7 +179,12 @@ impl Writer {
                     return Err(Answer::Hole { generation: self.stream.generation_of(slot).number, slot });
                 }
                 let (parts, through) = feed.index.fetch(want, settled, &mut room, way);
-                Ok((parts.into_iter().map(|part| (feed.bytes_of(&part), part)).collect::<Vec<_>>(), through))
+                let cached = self.node.cached.lock();
+                let bytes_of = |&Found { slot, offset, part, .. }: &Found| {
+                    let object = cached.get(SlotId::of(&self.stream, slot))?;
+                    Some(object.slice(offset as usize..offset as usize + part.length as usize))
+                };
+                Ok((parts.into_iter().map(|part| (bytes_of(&part), part)).collect::<Vec<_>>(), through))
             };
             (settled, wants.iter().map(find).collect::<Vec<_>>())
         };

@@ -171,7 +171,7 @@ impl Writer {
         feed.flushed.retain(|&shard, _| catalog.shard(shard).is_some() || Some(shard) > newest);
         feed.halted.retain(|halted| catalog.shard(halted.id) == Some(halted));
         feed.owners.retain(|&owner, _| !catalog.has_departed(owner));
-        feed.drop_old_slots(Instant::now());
+        self.node.cached.lock().drop_old(stream.id, stream.floor, Instant::now());
     }
 
     /// Deletes whatever is trimmed or never settled, but for seals: a stalled writer could win a key that was freed.

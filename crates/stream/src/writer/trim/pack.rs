@@ -184,7 +184,8 @@ impl Writer {
 
     /// `None` if the slot is missing or damaged.
     async fn read_settled(&self, slot: u64) -> Result<Option<Settled>, StoreError> {
-        let (id, cached) = (SlotId::of(&self.stream, slot), self.feed.lock().cached_slot(slot).cloned());
+        let id = SlotId::of(&self.stream, slot);
+        let cached = self.node.cached.lock().get(id).cloned();
         let object = match cached {
             Some(object) => object,
             None => self.node.bucket.get(&id.key()).await?.map(|it| it.body).unwrap_or_default(),
