@@ -69,6 +69,8 @@ struct Known {
     epoch: Epoch,
     /// How many rounds have found it under that epoch.
     rounds: u32,
+    /// Whether its owner was pressed in the last of them.
+    is_pressed: bool,
     /// Its work in the last rounds.
     history: VecDeque<u64>,
 }
@@ -104,6 +106,12 @@ impl Loads {
     pub fn recent_peak(&self, shard: &Shard) -> Option<u64> {
         let history = &self.shards.get(&shard.id)?.history;
         history.iter().copied().max().filter(|_| history.len() == COOLING_ROUNDS)
+    }
+
+    /// Whether its owner has had it for a while, and has time to spare.
+    pub fn is_calm(&self, shard: &Shard) -> bool {
+        let known = self.shards.get(&shard.id);
+        known.is_some_and(|it| it.epoch == shard.epoch && it.rounds >= SETTLING_ROUNDS && !it.is_pressed)
     }
 
     pub fn total_points_per_second(&self) -> u64 {
@@ -146,6 +154,7 @@ impl Loads {
             self.weigh_members(catalog, &reports);
         }
         for (owner, report) in reports {
+            let fullness = report.fullness();
             for (id, mut load) in report.shards {
                 let Some(shard) = catalog.shard(id).filter(|shard| shard.owner == Some(owner)) else {
                     continue;
@@ -163,6 +172,7 @@ impl Loads {
                     known.history.truncate(COOLING_ROUNDS - 1);
                     known.history.push_front(load.work());
                 }
+                known.is_pressed = fullness.map_or(known.is_pressed, |it| it > PRESSED);
                 known.load = load;
             }
         }

@@ -12,7 +12,8 @@ use windlass_shard::{POINTS_PER_SCAN, RowSample, ScanSample};
 
 use crate::loads::Loads;
 
-/// What passing a point on to another shard costs, where applying and flushing it costs 1.
+/// What passing a point on to another shard costs, where applying and flushing it costs 1. Where bodies are parsed by
+/// whichever node they come to, every point is passed on anyway.
 const STRAY_COST: f64 = 0.5;
 /// A database is judged as if it had at least this many shards, since a change is cheapest before it has any history.
 const MIN_SHARDS: usize = 4;
@@ -25,6 +26,11 @@ const MARGIN: f64 = 0.1;
 /// What a change costs, in points: for each shard, and for each stored byte, which wide scans then read once for each shard.
 const SHARD_PRICE: f64 = 1e6;
 const BYTE_PRICE: f64 = 0.5;
+/// Each new shard sifts all of the database's rows since the flush, and all series get a thin segment that must be sorted anew.
+/// For each shard, that measures as this many seconds of the database's writes.
+const SIFTED_SECONDS: f64 = 3.0;
+/// Work is this many times as dear while an owner is pressed, or is taking a shard over. A change then starts a queue that feeds itself.
+const UNREST_FACTOR: f64 = 10.0;
 /// Most queries are of recent rows, so history beyond this does not count.
 const PRICED_BYTES: u64 = 2 << 30;
 
@@ -37,6 +43,8 @@ pub(crate) struct Usage {
     scans: Vec<(f64, ScanSample)>,
     shards: usize,
     stored_bytes: u64,
+    bodies_are_passed: bool,
+    is_restless: bool,
 }
 
 /// Another order for a database.
@@ -64,8 +72,10 @@ fn tag_column(schema: &TableSchema, tag: &str) -> Option<ColumnId> {
 }
 
 impl Usage {
-    pub fn of(database: &Database, loads: &Loads) -> Self {
-        let mut usage = Self { shards: database.shards().len(), ..Self::default() };
+    pub fn of(database: &Database, loads: &Loads, bodies_are_passed: bool) -> Self {
+        let is_restless = !database.shards().iter().all(|shard| loads.is_calm(shard));
+        let mut usage =
+            Self { shards: database.shards().len(), bodies_are_passed, is_restless, ..Self::default() };
         for load in database.shards().iter().filter_map(|shard| loads.of(shard)) {
             let Some(traffic) = load.profile.as_ref().map(|it| &it.traffic) else { continue };
             usage.rows.extend(weighed(&traffic.rows, load.points_per_second));
@@ -104,7 +114,8 @@ impl Usage {
         *missed = (*missed + gain * time.as_secs_f64()).max(0.0);
         let price =
             SHARD_PRICE * self.shards as f64 + BYTE_PRICE * self.stored_bytes.min(PRICED_BYTES) as f64;
-        gain > 0.0 && *missed > price
+        let price = price + SIFTED_SECONDS * total(&self.rows) * self.pieces();
+        gain > 0.0 && *missed > price * if self.is_restless { UNREST_FACTOR } else { 1.0 }
     }
 
     /// Each table that may come to be cut, by the tag that most of its scans name.
@@ -157,7 +168,7 @@ impl Usage {
         // Of two tags that do as well, the one with more values leaves more room to grow.
         let crowding = by_value.values().map(|share| share * share).sum::<f64>();
         let scans = self.scans.iter().map(|(weight, scan)| weight * visits(scan)).sum::<f64>();
-        scans + points * STRAY_COST * (strays.max(0.0) + crowding)
+        scans + points * STRAY_COST * (if self.bodies_are_passed { strays.max(0.0) } else { 0.0 } + crowding)
     }
 
     /// The share of rows that have no tag in common with the next, and so probably end a sender's request.
@@ -219,7 +230,13 @@ mod tests {
         let scan =
             |_| ScanSample { table: table(), named: vec![(ColumnId(0), value(0, env.random() % 10_000))] };
         let scans = (0..64).map(scan).map(|it| (scans * 1e3 / 64.0, it)).collect();
-        let usage = Usage { rows: (0..256).map(row).collect(), scans, shards: 8, stored_bytes: 0 };
+        let usage = Usage {
+            rows: (0..256).map(row).collect(),
+            scans,
+            shards: 8,
+            bodies_are_passed: true,
+            ..Usage::default()
+        };
         let schema = |table| {
             let mut schema = TableSchema::new(DatabaseId(1), TableId(table), "t");
             TAGS.iter().for_each(|tag| _ = schema.push(tag, ColumnKind::Tag));
@@ -254,5 +271,16 @@ mod tests {
             (1..).find(|_| usage.has_paid(&mut missed, 1e5, Duration::from_secs(5))).unwrap()
         };
         assert_eq!([0, 1 << 30, 1 << 40].map(rounds), [3, 1076, 2150]);
+    }
+
+    #[test]
+    fn a_change_waits_longer_under_many_writes_and_far_longer_amid_unrest() {
+        let rounds = |(points, is_restless)| {
+            let row = RowSample { table: TableId(1), series: 0, tags: Vec::new(), next_table: TableId(1) };
+            let usage = Usage { rows: vec![(points, row)], shards: 4, is_restless, ..Usage::default() };
+            let mut missed = 0.0;
+            (1..).find(|_| usage.has_paid(&mut missed, 1e6, Duration::from_secs(5))).unwrap()
+        };
+        assert_eq!([(1e3, false), (3e6, false), (3e6, true)].map(rounds), [1, 9, 81]);
     }
 }

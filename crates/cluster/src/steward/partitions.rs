@@ -80,7 +80,8 @@ impl Steward {
         watch: &mut Watch,
         since: Duration,
     ) -> Result<Option<Vec<Group>>, LogError> {
-        let (usage, order) = (Usage::of(database, &self.loads.lock()), database.order());
+        let bodies_are_passed = self.log.refers(&self.log.current());
+        let (usage, order) = (Usage::of(database, &self.loads.lock(), bodies_are_passed), database.order());
         let mut tables = BTreeSet::from_iter(usage.tables());
         let written = self.schemas(database.id, &tables).await?;
         let wish = database.wanted_tag().map(String::from);
