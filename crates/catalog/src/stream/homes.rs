@@ -54,7 +54,7 @@ impl Homes {
 impl Catalog {
     /// `None` until the level allows homes and the steward has chosen some.
     pub fn home_plan(&self) -> Option<HomePlan> {
-        let plan = (self.level >= HOME.level()).then(|| self.stream_plan())?;
+        let plan = (self.level() >= HOME.level()).then(|| self.stream_plan())?;
         HomePlan::decode(&plan.extras.iter().find(|(tag, _)| *tag == TAG)?.1).ok()
     }
 
@@ -90,7 +90,7 @@ impl Catalog {
 
     /// Each follower with its shard, at a level that prefers those as heirs.
     pub fn followed(&self) -> BTreeSet<(Incarnation, ShardId)> {
-        let pins = self.pins().filter(|it| it.kind == PinKind::Follower && self.level >= HEIRS.level());
+        let pins = self.pins().filter(|it| it.kind == PinKind::Follower && self.level() >= HEIRS.level());
         pins.filter_map(|it| it.id.holder.zip(it.id.shard)).collect()
     }
 
