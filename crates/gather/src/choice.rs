@@ -21,7 +21,8 @@ use crate::message::{Answerer, Terms};
 
 /// A shard is answered by at most this many query nodes, and as many others.
 const MAX_ANSWERERS: usize = 8;
-/// A shard is hot once, in a window, this many scans have together waited for half of its length. It stays so for
+/// Only waits for a node that says it is burdened are counted. A shard is hot once,
+/// in a window, this many scans have together waited for half of its length. It stays so for
 /// [`COOLING`] after the last window in which they waited for a tenth.
 const WINDOW: Duration = Duration::from_secs(2);
 const HOT_SCANS: u32 = 8;
