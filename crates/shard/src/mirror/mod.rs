@@ -24,6 +24,7 @@ pub use self::as_of::{AsOf, ManifestCopy};
 use self::slots::{Found, Indexes};
 use crate::Error;
 use crate::owner::Owner;
+use crate::scan::burden::Burden;
 use crate::view::{ShardSnapshot, View};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -75,7 +76,16 @@ pub(crate) async fn snapshot(owner: &Owner, open: &Open) -> Result<(ShardSnapsho
     let before = replica.snapshots.partition_point(|&(stamp, _)| stamp < cut.sequence);
     let memtables = Vec::from_iter(replica.snapshots[..before].last().map(|(_, it)| it.clone()));
     let (shard, segments) = (shard.clone(), replica.view.segments());
-    Ok((ShardSnapshot { shard, segments, memtables, stamp: cut.sequence }, catalog))
+    Ok((
+        ShardSnapshot {
+            shard,
+            segments,
+            memtables,
+            stamp: cut.sequence,
+            burden: Arc::new(Burden::new(true)),
+        },
+        catalog,
+    ))
 }
 
 fn refusal(error: Error) -> Reply {
@@ -86,7 +96,7 @@ impl Replica {
     async fn open(owner: &Owner, shard: &Arc<Shard>, manifest: ManifestCopy) -> Result<Self, Error> {
         let manifest = manifest.read(&owner.bucket, owner.cluster).await?;
         owner.metrics.follower_renewals.inc();
-        let view = View::for_follower(owner, shard.clone());
+        let view = View::for_follower(owner, shard.clone(), None);
         view.start_from(owner, &manifest);
         let next = view.contents.lock().places.least();
         Ok(Self { view, next, snapshots: Vec::new() })

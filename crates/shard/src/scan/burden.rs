@@ -41,7 +41,7 @@ impl Burden {
     pub fn is_worth_sharing(&self) -> bool {
         let now = Instant::now();
         let [scans, rows] = self.rates.lock().each_ref().map(|rate| rate.at(now));
-        scans >= self.share * OVER_WRITES * rows
+        scans > self.share * OVER_WRITES * rows
     }
 }
 
