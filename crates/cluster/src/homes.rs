@@ -26,9 +26,11 @@ const BILLED_OVER_PEAK: f64 = 3.0;
 const LEAST_USUAL: f64 = 3e6;
 /// In a cluster of up to this many nodes all are homes, and the loggers can take between these multiples of the load.
 const SMALL_CLUSTER: usize = 8;
-const SMALL_OVER_LOAD: [f64; 2] = [1.25, 1.6];
+const SMALL_OVER_LOAD: [f64; 2] = [1.6, 2.2];
 /// With fewer, one failure would hold up most requests.
 const LEAST_HOMES: usize = 3;
+/// Homes that are this full on average have nothing to gain from each other.
+const ALL_FULL: f64 = 0.85;
 /// The usual load is the lowest in this many rounds.
 const ROUNDS: usize = 12;
 
@@ -67,6 +69,15 @@ impl Demand {
                 self.full_homes.push_front(full_homes);
             }
         }
+    }
+
+    /// Whether evening out would only add to the load. Among many loggers, each move also costs up to three hand-overs.
+    pub fn fills_all(&self, catalog: &Catalog) -> bool {
+        catalog.home_plan().zip(self.full_homes.front()).is_some_and(|(plan, &full)| {
+            plan.loggers as usize > SMALL_CLUSTER
+                && full > ALL_FULL * plan.names.len() as f64
+                && plan.names.iter().all(|name| catalog.shards().any(|shard| shard.home == *name))
+        })
     }
 
     /// How many homes there should be in place of those of `known`, and how many of them should log.

@@ -246,6 +246,9 @@ impl Steward {
     async fn even_out(&self, absences_are_lasting: bool) {
         let catalog = self.log.current();
         let is_home = |name| catalog.member_named(name).is_some_and(|home| catalog.is_on_duty(home));
+        if self.demand.lock().fills_all(&catalog) {
+            return;
+        }
         if absences_are_lasting || catalog.shards().all(|shard| is_home(&shard.home)) {
             let merges = Planner::new(&catalog, &self.loads.lock()).merges(self.node.config.split_above);
             if !merges.is_empty()

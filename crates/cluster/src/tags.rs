@@ -28,7 +28,7 @@ const SHARD_PRICE: f64 = 1e6;
 const BYTE_PRICE: f64 = 0.5;
 /// Each new shard sifts all of the database's rows since the flush, and all series get a thin segment that must be sorted anew.
 /// For each shard, that measures as this many seconds of the database's writes.
-const SIFTED_SECONDS: f64 = 3.0;
+const SIFTED_SECONDS: f64 = 30.0;
 /// Work is this many times as dear while an owner is pressed, or is taking a shard over. A change then starts a queue that feeds itself.
 const UNREST_FACTOR: f64 = 10.0;
 /// Most queries are of recent rows, so history beyond this does not count.
@@ -281,6 +281,6 @@ mod tests {
             let mut missed = 0.0;
             (1..).find(|_| usage.has_paid(&mut missed, 1e6, Duration::from_secs(5))).unwrap()
         };
-        assert_eq!([(1e3, false), (3e6, false), (3e6, true)].map(rounds), [1, 9, 81]);
+        assert_eq!([(1e3, false), (3e6, false), (3e6, true)].map(rounds), [1, 73, 729]);
     }
 }

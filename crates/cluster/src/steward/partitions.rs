@@ -126,7 +126,11 @@ impl Steward {
         let tags = BTreeSet::from_iter(groups.iter().map(|group| &group.tag));
         let purpose = format!("cutting database {} by the tags {tags:?}", database.name);
         let change = Vec::from_iter(Planner::new(&catalog, &self.loads.lock()).repartition(database, groups));
+        // Every new shard reads all that any old one has not flushed. The second flush takes what came during the first.
         self.flush(&catalog, &change).await;
+        if !self.flush(&catalog, &change).await && database.wanted_tag().is_none() {
+            return;
+        }
         self.commit(change, &purpose).await;
         self.loads.lock().inherit(&self.log.current());
     }
