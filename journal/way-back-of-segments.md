@@ -53,4 +53,13 @@ A cluster that began at the new level never writes that note.
 
 Release 0.7.0 was cut with these formats' readers in it, so its `verify` would pass a manifest that had been missed. Both checks therefore read the objects' seals.
 
+## Cost
+
+[The figures](../docs/partitions.md#the-way-back) are single runs. Long series are copied run by run, at about 80 MB for a second of CPU. Meters took 2 to 5 µs a point, where their merges under load take 0.35.
+The guess was that a step of 128 MiB needs about one pass. But a pass holds some 300 bytes for a series that is stored in 25, so a set of 2 million needs five or more. That cause is computed, and no
+profile was taken. Steps of one segment would need two passes, and routine merges would then write everything once more. That has not been tried.
+
+In that run the meters' nine shards were merged into one half way, since series no longer count below the level of partitions. The rest was then rewritten on one core. So no shards are merged during a lowering.
+That has not been measured again.
+
 An idle database has no samples of rows, and the steward would have cut it into one shard. It now takes the old cuts, spread over each group's tables.
