@@ -149,6 +149,10 @@ impl Planner<'_> {
 
     /// Merges adjoining shards that together have stayed under half of the limit for a while.
     pub fn merges(self, floor: u64) -> Vec<Change> {
+        // Their rewrite for a lowering would then be one node's work.
+        if self.catalog.descent().is_some() {
+            return Vec::new();
+        }
         let (catalog, manifested) = (self.catalog, self.catalog.manifested());
         let most_work = self.split_limit(floor) / 2;
         let size = |shard: &Shard| {
