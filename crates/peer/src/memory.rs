@@ -17,6 +17,7 @@ pub struct MemoryHub(Arc<Mutex<Wiring>>);
 struct Wiring {
     nodes: HashMap<Address, Arc<Services>>,
     cut: HashSet<(Address, Address)>,
+    cuts_lose_replies: bool,
 }
 
 impl MemoryHub {
@@ -30,6 +31,11 @@ impl MemoryHub {
     /// Makes calls from one address to another hang. The other direction is not affected.
     pub fn cut(&self, from: &str, to: &str) {
         self.0.lock().cut.insert((from.into(), to.into()));
+    }
+
+    /// From now on a cut also stops the reply to a call that was made before it.
+    pub fn lose_replies_at_cuts(&self) {
+        self.0.lock().cuts_lose_replies = true;
     }
 
     /// Undoes every [`Self::cut`], for calls made from now on.
@@ -55,12 +61,18 @@ impl Network for MemoryNetwork {
     }
 
     async fn call(&self, to: &Address, service: Service, request: Bytes) -> Result<Bytes, CallError> {
-        if self.hub.0.lock().cut.contains(&(self.address.clone(), to.clone())) {
+        let is_cut = || self.hub.0.lock().cut.contains(&(self.address.clone(), to.clone()));
+        if is_cut() {
             std::future::pending::<()>().await;
         }
         let peer = self.hub.0.lock().nodes.get(to).cloned();
-        peer.ok_or_else(|| CallError::NotSent(format!("nothing listens at {to}")))?
+        let reply = peer
+            .ok_or_else(|| CallError::NotSent(format!("nothing listens at {to}")))?
             .dispatch(service, request)
-            .await
+            .await;
+        if is_cut() && self.hub.0.lock().cuts_lose_replies {
+            std::future::pending::<()>().await;
+        }
+        reply
     }
 }

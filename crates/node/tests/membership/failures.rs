@@ -324,8 +324,10 @@ async fn ten_neighbours_cut_off_together_are_replaced_within_three_seconds() {
     for first in [0, 12, 30] {
         let fleet = Fleet::of(40, 80).await;
         let (lost, rest): (Vec<u64>, Vec<u64>) = (0..40).partition(|node| (first..first + 10).contains(node));
+        // Or a held probe would be answered for up to 0.4 s more, by when its node joined.
+        fleet.hub.lose_replies_at_cuts();
         fleet.partition(&lost, &rest);
-        seconds(2.9).await;
+        seconds(2.52).await;
         fleet.assert_settled(&rest).await;
     }
 }
