@@ -12,4 +12,4 @@ An owner frees a dropped table's rows only after the entry, and the log is liste
 
 **Cost.** None.
 
-[Trims, splits and joins](../open/backup-backup_of_minio_needs_a_gap.md) still spoil a look.
+[Trims, splits and joins](backup-backup_of_minio_needs_a_gap.md) still spoilt a look.

@@ -3,8 +3,6 @@
 use anyhow::Result;
 use reqwest::Method;
 use serde_json::{Value, json};
-use windlass_catalog::SUPPORTED_LEVEL;
-use windlass_catalog::records::PARTITION;
 
 use super::undo::{self, NewName, When, report, report_retention};
 use super::{change, order, print_rows};
@@ -45,7 +43,6 @@ pub enum Command {
         tables: Option<Value>,
     },
     /// Choose the tag by which a database is cut into shards. With neither option, Windlass picks it from the traffic again
-    #[command(hide = SUPPORTED_LEVEL < PARTITION.level())]
     Partition {
         name: String,
         /// Keep the series of each of this tag's values together, in every table that has it

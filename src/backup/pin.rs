@@ -5,8 +5,8 @@ use futures::future::LocalBoxFuture;
 use windlass_backup::Renewal;
 use windlass_base::Env;
 use windlass_blob::Bucket;
+use windlass_catalog::Pin;
 use windlass_catalog::records::PIN;
-use windlass_catalog::{Pin, SUPPORTED_LEVEL};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::MemoryHub;
 use windlass_shard::audit::is_after_cut;
@@ -19,9 +19,6 @@ struct BackupPin {
 }
 
 pub async fn take(bucket: Bucket) -> Result<Option<Box<dyn windlass_backup::Pin>>> {
-    if SUPPORTED_LEVEL < PIN.level() {
-        return Ok(None);
-    }
     let (env, config) = (Env::system(), LogConfig { create: false, ..LogConfig::default() });
     let log = Log::open(&env, bucket, MemoryHub::default().network("backup"), config).await?;
     let pin = BackupPin { number: env.random(), env, log, renewals: 0.into() };

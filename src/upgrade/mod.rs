@@ -23,8 +23,7 @@ use std::fmt::{Display, Write};
 
 use anyhow::{Result, ensure};
 use reqwest::Method;
-use windlass_catalog::records::LOWER;
-use windlass_catalog::{LOWEST_LEVEL, SUPPORTED_LEVEL};
+use windlass_catalog::LOWEST_LEVEL;
 use windlass_server::api::{ClusterView, HoldView};
 
 use crate::client::{Client, Connection};
@@ -66,7 +65,6 @@ enum Command {
         to: Option<String>,
     },
     /// Undo the newer formats while the cluster serves, and lower the feature level, so that an earlier release can join again
-    #[command(hide = SUPPORTED_LEVEL < LOWER.level())]
     Lower {
         /// That release, or its level
         #[arg(long, value_name = "VERSION", required_unless_present = "abandon")]

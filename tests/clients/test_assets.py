@@ -1,4 +1,4 @@
-"""Tables without time and views, on the binary of the next level."""
+"""Tables without time and views."""
 
 import contextlib
 import http.client
@@ -25,9 +25,7 @@ from adbc_driver_flightsql import DatabaseOptions, dbapi
 from assets_model import COLUMNS, TABLES, VIEWS, Statements
 from local_cluster import Cluster, Reply, started
 
-BINARY = os.environ.get("WINDLASS_NEXT_BINARY", "")
 SEEDS = int(os.environ.get("WINDLASS_SEEDS", "2"))
-pytestmark = pytest.mark.skipif(not BINARY, reason="WINDLASS_NEXT_BINARY is not set")
 
 EVERY_TYPE = (
     'CREATE TABLE "Every type" (id VARCHAR(3), day DATE, i INT NOT NULL, u BIGINT UNSIGNED, f FLOAT(53), '
@@ -42,7 +40,7 @@ ODD_ROWS = (
 
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[Cluster]:
-    with started("--grace", "0s", binary=BINARY) as running:
+    with started("--grace", "0s") as running:
         yield running
 
 
@@ -76,7 +74,7 @@ class Session:
         env = {**node["env"], "WINDLASS_URL": node["url"], "WINDLASS_TOKEN": self.token}
         flags = ["--store", store] if words[0] in ("backup", "verify", "repair") else []
         return subprocess.run(
-            [BINARY, *map(str, words), *flags],
+            [os.environ["WINDLASS_BINARY"], *map(str, words), *flags],
             env=env,
             capture_output=True,
             text=True,
@@ -470,7 +468,7 @@ def test_a_long_statement_is_not_starved_by_short_ones(sql: Session) -> None:
 def test_each_statement_counts_once_while_nodes_are_killed_and_paused() -> None:
     """Each appends its number to two rows on different pages, so the table shows the order of all that took effect."""
     with (
-        started("--grace", "0s", binary=BINARY) as cluster,
+        started("--grace", "0s") as cluster,
         contextlib.ExitStack() as restarted,
     ):
         cluster.write("db", "other v=1")

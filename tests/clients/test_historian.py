@@ -239,7 +239,7 @@ def test_courses_are_those_of_the_points(cluster: Cluster, db: str, seed: int) -
     through_every_stage(Farm(cluster, db, seed))
 
 
-@pytest.mark.parametrize("release", ["0_5", "0_6"])
+@pytest.mark.parametrize("release", ["0_6", "0_7"])
 def test_owners_of_a_past_release_give_the_same(release: str) -> None:
     binary = os.environ.get(f"WINDLASS_{release}_BINARY")
     if not binary:

@@ -1,6 +1,6 @@
 """Times tables without time, views and INSERT … SELECT, and checks each answer.
 
-WINDLASS_UNFINISHED_FORMATS=1 cargo build --release
+cargo build --release
 WINDLASS_BINARY=target/release/windlass python3 tests/clients/time_assets.py
 """
 

@@ -2,7 +2,7 @@
 
 WINDLASS_BINARY=target/release/windlass python tests/clients/time_partitions.py
 
-The database is first split by hash. In a build with unfinished formats it is then left to pick its tag.
+The database is first split by hash. From release 0.8.0 on it is then left to pick its tag.
 Releases up to 0.7.0 count no scans.
 """
 

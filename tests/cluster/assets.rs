@@ -4,8 +4,8 @@ use reqwest::Method;
 use serde_json::json;
 use windlass_harness::Options;
 
-use crate::repairing::{binary_on_store, bucket_of, segments_in};
-use crate::support::{Fixture, send};
+use crate::repairing::{bucket_of, segments_in, windlass};
+use crate::support::{BINARY, Fixture, send};
 
 #[tokio::test]
 async fn a_derived_signal_is_saved_like_any_write_or_not_at_all() {
@@ -65,42 +65,38 @@ async fn a_derived_signal_is_saved_like_any_write_or_not_at_all() {
 }
 
 #[tokio::test]
-async fn at_the_next_level_pages_are_verified_repaired_and_restored() {
-    let Ok(next) = std::env::var("WINDLASS_NEXT_BINARY") else {
-        return assert!(std::env::var_os("WINDLASS_NO_SKIPS").is_none(), "WINDLASS_NEXT_BINARY is not set");
-    };
+async fn pages_are_verified_repaired_and_restored() {
     let serve_flags = vec!["--grace".into(), "0s".into()];
-    let mut cluster = Fixture::with(Options { nodes: 1, serve_flags, ..Options::new(&next) }).await;
-    let on_store = async |cluster: &Fixture, words: &[&str]| binary_on_store(&next, cluster, words).await;
+    let mut cluster = Fixture::with(Options { nodes: 1, serve_flags, ..Options::new(BINARY) }).await;
     let (bucket, backup) = (bucket_of(&cluster), cluster.dir().join("backup").display().to_string());
     cluster.typed("database create db").await.ok();
     cluster.sql(0, "db", "CREATE TABLE a (id INT PRIMARY KEY)").await.expect(200);
     cluster.sql(0, "db", "INSERT INTO a SELECT * FROM generate_series(1, 100000)").await.expect(200);
-    on_store(&cluster, &["backup", &backup]).await.ok();
+    windlass(&cluster, &["backup", &backup]).await.ok();
 
     let keys = segments_in(&bucket, "asset/").await;
     assert!(keys.len() > 2);
     for key in &keys {
         bucket.put(key, "rot".into()).await.unwrap();
-        let found = on_store(&cluster, &["verify"]).await;
+        let found = windlass(&cluster, &["verify"]).await;
         assert!(
             !found.succeeded && found.stdout.contains(key) && found.stdout.contains("table \"a\""),
             "{found:?}"
         );
-        on_store(&cluster, &["backup", &backup]).await.ok();
-        on_store(&cluster, &["repair", "--backup", &backup]).await.ok();
+        windlass(&cluster, &["backup", &backup]).await.ok();
+        windlass(&cluster, &["repair", "--backup", &backup]).await.ok();
     }
     bucket.delete_all(&keys).await.unwrap();
     cluster.sql(0, "db", "SELECT count(*) FROM a").await.expect(500);
-    on_store(&cluster, &["verify", "--quick"]).await.failed();
-    assert!(on_store(&cluster, &["repair", "--accept-loss"]).await.stdout.contains("TRUNCATE"));
-    on_store(&cluster, &["backup", &backup]).await.ok();
+    windlass(&cluster, &["verify", "--quick"]).await.failed();
+    assert!(windlass(&cluster, &["repair", "--accept-loss"]).await.stdout.contains("TRUNCATE"));
+    windlass(&cluster, &["backup", &backup]).await.ok();
     cluster.sql(0, "db", "TRUNCATE a").await.expect(200);
-    on_store(&cluster, &["verify"]).await.ok();
+    windlass(&cluster, &["verify"]).await.ok();
 
     cluster.stop().await.unwrap();
     cluster.start_empty_store().await;
-    on_store(&cluster, &["restore", &backup]).await.ok();
+    windlass(&cluster, &["restore", &backup]).await.ok();
     cluster.wipe("node1").unwrap();
     cluster.launch("node1").await.unwrap();
     assert_eq!(cluster.count(0, "db", "a").await, 100_000);

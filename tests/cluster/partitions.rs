@@ -8,20 +8,17 @@ use tokio::time::{sleep, timeout};
 use windlass_harness::{Options, Role};
 
 use crate::repairing::{bucket_of, segments_in};
-use crate::support::{Fixture, run};
+use crate::support::{BINARY, Fixture, run};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
 #[tokio::test]
-async fn at_the_next_level_backups_and_repairs_work_across_a_change_of_order() {
-    let Ok(next) = std::env::var("WINDLASS_NEXT_BINARY") else {
-        return assert!(std::env::var_os("WINDLASS_NO_SKIPS").is_none(), "WINDLASS_NEXT_BINARY is not set");
-    };
+async fn backups_and_repairs_work_across_a_change_of_order() {
     let flags = ["--split-above=10", "--balance-interval=1s", "--grace=0s"];
-    let options = Options { nodes: 2, serve_flags: flags.map(String::from).into(), ..Options::new(&next) };
+    let options = Options { nodes: 2, serve_flags: flags.map(String::from).into(), ..Options::new(BINARY) };
     let cluster = Fixture::on(None, options).await;
     let windlass = async |line: &str| {
-        let (node, mut command) = (cluster.process("node1").unwrap(), Command::new(&next));
+        let (node, mut command) = (cluster.process("node1").unwrap(), Command::new(BINARY));
         command.args(line.replace("STORE", node.flag("--store").unwrap()).split(' ')).envs(&node.env);
         command.env("WINDLASS_URL", &cluster.urls()[0]).env("WINDLASS_TOKEN", cluster.token());
         run(command.current_dir(cluster.dir()), b"").await.ok()

@@ -15,13 +15,9 @@ use crate::support::{BINARY, Fixture, Ran, run};
 
 /// Runs a command that goes straight to the cluster's bucket.
 pub async fn windlass(cluster: &Fixture, words: &[&str]) -> Ran {
-    binary_on_store(BINARY, cluster, words).await
-}
-
-pub async fn binary_on_store(binary: &str, cluster: &Fixture, words: &[&str]) -> Ran {
     let node = cluster.process("node1").unwrap();
     let store = ["--store", node.flag("--store").unwrap()];
-    run(Command::new(binary).args(words).args(store).envs(&node.env), b"").await
+    run(Command::new(BINARY).args(words).args(store).envs(&node.env), b"").await
 }
 
 pub fn bucket_of(cluster: &Fixture) -> Bucket {

@@ -125,11 +125,11 @@ def variable(name: str) -> str:
 
 def every_run() -> list[Run]:
     """The longest first."""
-    runs = [Run(story, (THIS, NEXT)) for story in ("lower-amid-faults", "lower")]
-    runs += [Run("lineage", (*window(), THIS, NEXT))]
-    runs += [Run("roll", (version, NEXT)) for version in window()]
-    runs += [Run(story, (THIS, NEXT)) for story in ("stale", "race", "judged")]
-    runs += [Run("same-level", (version, THIS)) for version in window()]
+    last = (window()[-1], THIS)
+    runs = [Run(story, last) for story in ("lower-amid-faults", "lower")]
+    runs += [Run("lineage", (*window(), THIS))]
+    runs += [Run("roll", (version, THIS)) for version in window()]
+    runs += [Run(story, last) for story in ("stale", "race", "judged")]
     runs.append(Run("rotate", (THIS, THIS)))
     lines = Path(__file__).with_name("failed_seeds.txt").read_text().splitlines()
     again = []

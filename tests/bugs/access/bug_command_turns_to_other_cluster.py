@@ -25,7 +25,7 @@ with upgrade.up(upgrade.OLD, "--soak", "1h", nodes=2) as rig, second.up("--nodes
     other.token = other.nodes[0].entry["env"]["WINDLASS_TOKEN"] = rig.token
     other.nodes[0].restart()
     upgrade.need(rig.write(old, "plant", "t v=1 1") == other.write("plant", "t v=1 1") == 204, "the writes")
-    rig.restart(new, upgrade.NEXT, *([] if CONTROL else ["--advertise-url", other.nodes[0].url]))
+    rig.restart(new, upgrade.NEW, *([] if CONTROL else ["--advertise-url", other.nodes[0].url]))
     status = rig.run("database", "drop", "plant", "--now", "--url", rig.entries[old]["url"], "--token", rig.token).returncode
     meant, bystander = rig.query(old, "plant", "SELECT v FROM t")[0], other.query("plant", "SELECT v FROM t")[0]
     upgrade.need(not CONTROL or (status, meant) == (0, 404), "the drop works where the address is right")

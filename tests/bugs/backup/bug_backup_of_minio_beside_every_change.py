@@ -5,13 +5,12 @@ Promise: O1
 Takes: plain use
 Shows: always, since the proxy picks the moments
 Trigger: Before each listing of the shards, the WAL or the log, rows are written, flushed and compacted, and a database is made. Every fifth time
-    a node is restarted too. In the control rows are only written. It runs on the build with unfinished formats.
+    a node is restarted too. In the control rows are only written.
 Expected: "A backup is taken while the cluster runs. It holds every point that was acknowledged before it began."
 Got: Without a pin, no look counts.
 Cause: crates/backup/src/look.rs:101. A look counts only if the entries that came during it say nothing of what is flushed, gone or new.
 """
 
-import os
 import re
 import signal
 import threading
@@ -21,7 +20,6 @@ from finding import CONTROL, conclude
 from proxy import BUCKET, Request, minio
 from rig import Bucket, call, count, folder, need, new_bucket, put_rows, said, small, tool
 
-os.environ["WINDLASS_BINARY"] = os.environ["WINDLASS_NEXT_BINARY"]
 # After this many changes the backup is let finish, and has failed.
 MOST = 40
 

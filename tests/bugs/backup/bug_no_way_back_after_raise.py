@@ -4,8 +4,8 @@ Kind: other
 Promise: P3, P7
 Takes: an upgrade, and a way back from it
 Shows: always
-Trigger: beside a writer, the next build raises the level, writes a record of its own and lowers the level, and its coordinator is killed as it does. One node
-    sleeps throughout. This build then takes over, loses its checkpoint and its base in turn, and is backed up and restored. The next build raises again.
+Trigger: beside a writer, this build raises the level, writes a record of its own and lowers the level, and its coordinator is killed as it does. One node
+    sleeps throughout. 0.7.0 then takes over, loses its checkpoint and its base in turn, and is backed up and restored. This build raises again.
     In the control the level never rises.
 Expected: every step works, no acknowledged row is lost, and 0.6.0 stops without touching the bucket.
 Got: a replay stops at the raise.
@@ -26,8 +26,9 @@ from network import call, column, coordinator, read, save, write
 from proxy import minio
 from rig import START, flush, folder, kill, main_bucket, need, new_bucket, said, shown, small, start_on_empty_folders, stop
 
-NEXT, EARLIER = (Path(os.environ[f"WINDLASS_{name}_BINARY"]) for name in ("NEXT", "0_6"))
-THIS, ENTRIES = product(), 300
+LAST, EARLIER = (Path(os.environ[f"WINDLASS_{name}_BINARY"]) for name in ("0_7", "0_6"))
+NEW, ENTRIES = product(), 300
+os.environ["WINDLASS_BINARY"] = str(LAST)
 CREATE, DROP = "CREATE VIEW newer AS SELECT v FROM t", "DROP VIEW newer"
 acknowledged, columns, ended = set(), itertools.count(), threading.Event()
 
@@ -41,7 +42,7 @@ def run(cluster: Cluster, binary: Path, *words: str | Path) -> subprocess.Comple
     return shown(words, subprocess.run([binary, *words], cwd=cluster.folder, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=200))
 
 
-def works(cluster: Cluster, *words: str | Path, binary: Path = THIS) -> str:
+def works(cluster: Cluster, *words: str | Path, binary: Path = LAST) -> str:
     done = run(cluster, binary, *words)
     expect(done.returncode == 0, f"windlass {' '.join(map(str, words))} succeeds")
     return said(done)
@@ -82,13 +83,13 @@ def raise_and_lower(cluster: Cluster, place: Path) -> None:
     sleeper.send(signal.SIGSTOP)
     wait_for("the sleeper's eviction", lambda: len(cluster.status()["nodes"]) == 3)
     for node in cluster.nodes[:3]:
-        node.restart(NEXT)
-    works(cluster, "upgrade", "finalize", "--to", "83", binary=NEXT)
+        node.restart(NEW)
+    works(cluster, "upgrade", "finalize", "--to", "83", binary=NEW)
     need(is_granted(cluster, CREATE), "the newer record")
     grow(cluster, ENTRIES)
-    works(cluster, "backup", place, binary=NEXT)
-    expect("level 83" in said(run(cluster, product(), "catalog", "verify")), "this build is kept out above its level")
-    expect("'plant' has a view 'newer'" in said(run(cluster, NEXT, "upgrade", "lower", "--to", "0.7.0")), "a lowering names what is in its way")
+    works(cluster, "backup", place, binary=NEW)
+    expect("level 83" in said(run(cluster, LAST, "catalog", "verify")), "0.7.0 is kept out above its level")
+    expect("'plant' has a view 'newer'" in said(run(cluster, NEW, "upgrade", "lower", "--to", "0.7.0")), "a lowering names what is in its way")
     need(is_granted(cluster, DROP), "the newer record's removal")
     doomed = coordinator(cluster)
     asked = next(node for node in cluster.nodes if node is not doomed)
@@ -96,15 +97,15 @@ def raise_and_lower(cluster: Cluster, place: Path) -> None:
         pool.submit(call, cluster, asked, "POST", "/api/upgrade/lower?to=0.7.0", None, 40)
         wait_for("the lowering", lambda: '"committed_level":67' in call(cluster, asked, "GET", "/api/cluster")[1])
         doomed.stop(signal.SIGKILL)
-    doomed.start(NEXT)
+    doomed.start(NEW)
     wait_for("the killed node", doomed.ready)
-    works(cluster, "upgrade", "lower", "--to", "0.7.0", binary=NEXT)
-    expect("base        of entry" in works(cluster, "catalog", "verify", binary=NEXT), "the next build finds the base equal to the whole log")
+    works(cluster, "upgrade", "lower", "--to", "0.7.0", binary=NEW)
+    expect("base        of entry" in works(cluster, "catalog", "verify", binary=NEW), "this build finds the base equal to the whole log")
     sleeper.send(signal.SIGCONT)
     wait_for("the sleeper's return", lambda: len(cluster.status()["nodes"]) == 4 or not sleeper.alive())
     expect(sleeper.alive(), "a node that slept across the raise and the lowering joins again")
     for node in cluster.nodes[:3]:
-        node.restart(product())
+        node.restart(LAST)
 
 
 def keeps_earlier_release_out(cluster: Cluster, place: Path) -> None:
@@ -165,10 +166,10 @@ with minio() as gateway, folder() as places:
     with small("--grace", "0s", nodes=4, store=copy) as cluster:
         is_sound(cluster, "after a restore")
         for node in cluster.nodes:
-            node.restart(NEXT)
-        works(cluster, "upgrade", "finalize", binary=NEXT)
+            node.restart(NEW)
+        works(cluster, "upgrade", "finalize", binary=NEW)
         expect(is_granted(cluster, CREATE), "the level rises again")
-        works(cluster, "catalog", "verify", binary=NEXT)
+        works(cluster, "catalog", "verify", binary=NEW)
         is_whole(cluster, acknowledged, "after the second raise")
 
 conclude(False, f"every step worked, and all {len(acknowledged)} acknowledged rows are there")

@@ -14,33 +14,25 @@ Siblings: bug_no_way_back_after_raise.py
 """
 
 import itertools
-import os
-import subprocess
 from pathlib import Path
 
 from cluster import product, wait_for
 from finding import CONTROL, conclude
 from network import save
-from rig import START, command, count, folder, main_bucket, must, need, put_rows, shown, small, stop
+from rig import START, command, count, folder, main_bucket, must, put_rows, small, stop
 
-NEXT, ROOT, columns = Path(os.environ["WINDLASS_NEXT_BINARY"]), "catalog/checkpoint/root", itertools.count()
-
-
-def upgrade(*words: str) -> None:
-    done = subprocess.run([NEXT, "upgrade", *words], cwd=cluster.folder, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=100)
-    need(shown(words, done).returncode == 0, words[0])
+ROOT, columns = "catalog/checkpoint/root", itertools.count()
 
 
 def raise_and_lower() -> bytes:
     """Returns a root from in between."""
-    node.restart(NEXT)
-    upgrade("finalize", "--to", "69")
+    must(cluster, "upgrade", "finalize")
     for _ in range(2):
         before = bucket.get(ROOT) if ROOT in bucket.keys(ROOT) else None
         while ROOT not in bucket.keys(ROOT) or bucket.get(ROOT) == before:
             save(cluster, node, "plant", f"wide c{next(columns)}=1 {START}")
     root = bucket.get(ROOT)
-    upgrade("lower", "--to", "0.7.0")
+    must(cluster, "upgrade", "lower", "--to", "0.7.0")
     node.restart(product())
     return root
 

@@ -4,7 +4,7 @@ Kind: loss
 Promise: B1, P1, E1, E3
 Takes: ordinary fault
 Shows: always in a raise from the level of 0.3.0
-Trigger: a shard's owner hears nothing from its peers for a moment. Meanwhile the upgrade to the next level is made final, and a table or a database
+Trigger: a shard's owner hears nothing from its peers for a moment. Meanwhile the upgrade is made final, and a table or a database
     is dropped, with 200. After that the owner is sent a present point for it. The control drops with `now=true`.
 Expected: the write makes the table anew, and the point is read there, as it is after a drop that is final.
 Got: 204, but no query shows the point. It is in the dropped table, and is destroyed with that.
@@ -22,9 +22,8 @@ from rig import Rig, wait_for
 lost = []
 for dropped in "table?table=t&", "database?":
     rig = Rig(3, "--grace", "100ms")
-    founder, new = rig.nodes[0], os.environ["WINDLASS_NEXT_BINARY"]
-    for node in rig.nodes[1:]:
-        node.argv[0] = new
+    founder, new = rig.nodes[0], os.environ["WINDLASS_BINARY"]
+    founder.argv[0] = os.environ["WINDLASS_0_7_BINARY"]
     with rig:
         assert founder.call("POST", "/api/upgrade/hold")[0] == 200
         founder.stop(signal.SIGTERM)

@@ -14,12 +14,12 @@ Cause: src/upgrade/ledger.rs:56, after 0.5.0. The hold now ends only in the save
 import signal
 
 from finding import CONTROL, conclude
-from rig import NEXT, OLD, need, up, version_of, within
+from rig import NEW, OLD, need, up, version_of, within
 
 with up(OLD) as rig:
     level = rig.level()
     for name in rig.names:
-        rig.restart(name, NEXT)
+        rig.restart(name, NEW)
     back: list[str] = []
 
     def restart(name: str) -> None:
@@ -32,7 +32,7 @@ with up(OLD) as rig:
     roll = rig.roll("--to", version_of(OLD), "--exec", rig.command(restart))
     need(roll.wait() == 0 and rig.all_run(OLD), f"the roll back failed: {roll.said}")
     for name in rig.names:
-        rig.restart(name, NEXT, "--soak", "5s")
+        rig.restart(name, NEW, "--soak", "5s")
     rose = within(20, lambda: rig.level() > level)
     holds, summary = rig.holds(), rig.stored_roll().get("summary", "")
 

@@ -16,7 +16,7 @@ import signal
 import threading
 
 from finding import CONTROL, conclude
-from rig import NEXT, OLD, last_line, need, up, version_of, within
+from rig import NEW, OLD, last_line, need, up, version_of, within
 
 with up(OLD, "--soak", "5s", nodes=1) as rig:
     level, stopped, may_start = rig.level(), threading.Event(), threading.Event()
@@ -25,9 +25,9 @@ with up(OLD, "--soak", "5s", nodes=1) as rig:
         rig.stop(name)
         stopped.set()
         may_start.wait(60)
-        rig.start(name, NEXT)
+        rig.start(name, NEW)
 
-    roll = rig.roll("--to", version_of(NEXT), "--pause", "60s", "--exec", rig.command(restart), "--undo-exec", rig.into(OLD))
+    roll = rig.roll("--to", version_of(NEW), "--pause", "60s", "--exec", rig.command(restart), "--undo-exec", rig.into(OLD))
     need(stopped.wait(40), "the node was not stopped")
     if CONTROL:
         may_start.set()

@@ -14,15 +14,15 @@ Cause: src/upgrade/roll.rs:303 sets `was_compared` in the window before the firs
 """
 
 from finding import CONTROL, conclude
-from rig import NEXT, OLD, doubled, last_line, need, up, version_of, within
+from rig import NEW, OLD, doubled, last_line, need, up, version_of, within
 
 with up(OLD, "--soak", "8s") as rig:
     level = rig.level()
     rig.fill()
     for name in rig.names[:2]:
-        rig.restart(name, NEXT, *rig.faulty(name, doubled))
+        rig.restart(name, NEW, *rig.faulty(name, doubled))
         need(within(40, lambda: "answers" in rig.holds()), "the wrong answers were not noticed")
-    roll = rig.roll("--exec", rig.into(NEXT, doubled), *["--to", version_of(NEXT)] * CONTROL)
+    roll = rig.roll("--exec", rig.into(NEW, doubled), *["--to", version_of(NEW)] * CONTROL)
     roll.wait()
     within(16, lambda: rig.level() > level)
     after, holds, said = rig.level(), rig.holds(), last_line(roll.said)

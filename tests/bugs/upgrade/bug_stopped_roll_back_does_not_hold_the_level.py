@@ -15,13 +15,13 @@ Cause: src/upgrade/ledger.rs:55 ends the hold `roll` as soon as one old node is 
 import signal
 
 from finding import CONTROL, conclude
-from rig import NEXT, OLD, need, up, version_of, within
+from rig import NEW, OLD, need, up, version_of, within
 
 with up(OLD, "--soak", "10s") as rig:
     level = rig.level()
     need(rig.run("upgrade", "hold").returncode == 0, "the level was not held")
     for name in rig.names:
-        rig.restart(name, NEXT)
+        rig.restart(name, NEW)
     need(rig.run("upgrade", "resume").returncode == 0, "the hold did not end")
     back: list[str] = []
 

@@ -1,4 +1,4 @@
-"""Views and tables without time, which need the next level's binary as $WINDLASS_BINARY."""
+"""Views and tables without time."""
 
 import asyncio
 
@@ -12,13 +12,9 @@ from local_cluster import Cluster
 from psycopg import errors
 from test_psql import psql
 
-LEVEL = 76
-
 
 @pytest.fixture
 def assets(cluster: Cluster, farm: str) -> str:
-    if cluster.call("GET", "/api/cluster").json()["committed_level"] < LEVEL:
-        pytest.skip("this binary does not reach their level")
     assert (
         psql(
             cluster,
@@ -32,7 +28,7 @@ def assets(cluster: Cluster, farm: str) -> str:
     return farm
 
 
-def test_next_level_rows_are_changed(cluster: Cluster, assets: str) -> None:
+def test_rows_are_changed(cluster: Cluster, assets: str) -> None:
     async def change() -> list[str]:
         connection = await asyncpg.connect(uri(cluster, assets, node=0))
         await connection.executemany(
@@ -53,7 +49,7 @@ def test_next_level_rows_are_changed(cluster: Cluster, assets: str) -> None:
     ]
 
 
-def test_next_level_no_transaction_misleads(cluster: Cluster, assets: str) -> None:
+def test_no_transaction_misleads(cluster: Cluster, assets: str) -> None:
     with psycopg.connect(uri(cluster, assets)) as connection:
         assert (
             connection.execute("DELETE FROM asset WHERE id = %s", ["WT1"]).rowcount == 1
@@ -65,7 +61,7 @@ def test_next_level_no_transaction_misleads(cluster: Cluster, assets: str) -> No
             connection.execute("DELETE FROM asset")
 
 
-def test_next_level_tools_list_and_fill_them(cluster: Cluster, assets: str) -> None:
+def test_tools_list_and_fill_them(cluster: Cluster, assets: str) -> None:
     assert psql(cluster, assets, r"\dv") == ["public|share|view|windlass"]
     assert psql(cluster, assets, r"\d asset") == [
         "id|text||not null|",

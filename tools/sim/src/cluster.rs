@@ -23,9 +23,8 @@ use crate::world::{Moment, NodeId, Process, Step, Tier, Trap, World};
 const NODE_MEMORY_BYTES: usize = 64 << 20;
 /// That of the releases from which a cluster rolls.
 pub const OLD_LEVEL: Level = records::SEGMENT_STORE.level();
-/// That of the release to which it rolls. While this one adds no level, that is one which differs by a row that changes nothing.
-pub const NEW_LEVEL: Level =
-    if SUPPORTED_LEVEL.0 > OLD_LEVEL.0 { SUPPORTED_LEVEL } else { records::DESCENT_REPORT.level() };
+/// That of the release to which it rolls.
+pub const NEW_LEVEL: Level = SUPPORTED_LEVEL;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// One run's world, nodes and history. Clones share them.

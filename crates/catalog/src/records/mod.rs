@@ -156,49 +156,24 @@ registry! {
     65 STREAM_PLAN     Setting                 "streams that are opened ahead of the load";
     66 PACKED_ROWS     Format                  "packed rows in streams";
     67 SEGMENT_STORE   Format                  "a segment store";
-    // Release 0.5.0 ends here. The rows below are unfinished.
-    //
-    // Lowering, with row 76. It gains a way back after a raise, and is finished with the first row that needs one. See
-    // journal/lowering-under-load.md.
+    // Release 0.5.0 ends here.
     68 LOWER           Event(Lower)            "lowering the level" => Undo::Nothing;
     69 DESCENT_REPORT  Setting                 "a lowering's progress" => Undo::Nothing;
-
-    // Readers. Pins free replaced segments without a fixed wait, and let a backup of S3 finish however busy the catalog
-    // is. Followers and query nodes let other nodes than its owner answer a shard's scans. They are off until the level
-    // can fall below them; turn them on with that. See journal/pins.md and journal/followers.md.
     70 PIN             Setting                 "a pin" => Undo::Waiting;
     71 FOLLOWERS       Format                  "a follower" => Undo::Waiting;
     72 QUERY_ROLE      Setting                 "a query node" => Undo::Clearing("stopping that node");
-
-    // Queries. Owners group by fields and keep sets, sketches and pieces, which saves over half of their CPU and moves
-    // no rows. It is off until the level can fall below it; turn it on with that. See journal/pushed-scans.md.
     73 PUSHED_SCANS    Format                  "more work in a scan" => Undo::Waiting;
-
-    // Assets and views. They gain `CREATE TABLE` and `CREATE VIEW`, and are off only because they follow LOWER. Finish them
-    // with it. See journal/asset-tables.md and journal/views-and-other-databases.md.
     74 ASSET_TABLE     Setting                 "a table without time" => Undo::Clearing("DROP TABLE");
     75 VIEW            Setting                 "a view" => Undo::Clearing("DROP VIEW");
-
     76 DESCENT         Setting                 "a lowering under load" => Undo::Nothing;
-
-    // Series numbers. Narrow lines that come in order take half the bytes. Turn it on once a lowering waits for such
-    // slots to pass. See journal/series-numbers.md.
     77 NUMBERED_ROWS   Format                  "rows under series numbers" => Undo::Waiting;
-
-    // Segments. Millions of series take a third of the space and bounded memory, and a split shard reads only its own run.
-    // It is off only because it follows LOWER. See journal/placed-segments.md.
     78 KEYED_SEGMENT   Format                  "segments in the order of places" => Undo::Rewriting;
-
-    // Partitions. A query that names the tag is one scan, and a sender's body stays in one shard. Finish these four
-    // rows with LOWER. See journal/partitions.md and journal/way-back-of-segments.md.
     79 PARTITION_STATE Snapshot(OrderState)    "partitions in a checkpoint" => Undo::Rewriting;
     80 KEYED_MANIFEST  Format                  "manifests of partitions" => Undo::Rewriting;
     81 PARTITION       Event(Repartition)      "partitions by a tag" => Undo::Rewriting;
-
-    // Homes. They gain one planner, credit, and an eighth of the CPU on 150 nodes. They are off since a lowering does not yet
-    // wait for passed bodies, and goodput in overload was lower with them. Turn them on after both. See journal/homes.md.
     82 HOME            Format                  "a home for a partition" => Undo::Waiting;
     83 PASSED_BODIES   Format                  "bodies passed to their home" => Undo::Waiting;
+    // Release 0.8.0 ends here. The rows below are unfinished.
 
     // Zones. One service takes the work off a silent or lossy node or zone within a third of a second, and an operator can
     // empty either. They are off until they have been through a release check of their own; turn them on after that. See
@@ -332,7 +307,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = SEGMENT_STORE.level();
+const FINISHED_LEVEL: Level = PASSED_BODIES.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {

@@ -9,8 +9,9 @@ use windlass_base::{
 };
 use windlass_catalog::Manifested;
 use windlass_catalog::{
-    Blocker, Change, Deed, Destination, Gate, Grant, Handoff, NodeInfo, Note, Position, Quota, Record,
-    RecordId, Refusal, RowFilter, Scope, Shortening, Terms, Token,
+    AssetChange, AssetColumn, AssetFile, AssetSchema, AssetType, Blocker, Change, Deed, DescentReport,
+    DescentStep, Destination, Gate, Grant, Group, Handoff, Left, NodeInfo, Note, Pin, PinKind, Position,
+    Quota, Record, RecordId, Refusal, RowFilter, Scope, Shortening, StoredView, Terms, Token, Turn,
 };
 
 use crate::model::{Model, ensure};
@@ -25,7 +26,7 @@ pub struct History {
 
 /// Oldest first.
 pub fn histories() -> Vec<History> {
-    vec![release_0_1_0(), release_0_2_0(), release_0_3_0(), release_0_4_0(), release_0_5_0()]
+    vec![release_0_1_0(), release_0_2_0(), release_0_3_0(), release_0_4_0(), release_0_5_0(), release_0_8_0()]
 }
 
 /// A skip-safe record of a type that no release will know. An empty body deletes.
@@ -319,6 +320,78 @@ fn release_0_5_0() -> History {
     commit(&mut model, windlass_catalog::Hold::new("audit", "ann", "until Friday", 1_800_000_000).put());
     commit(&mut model, Change::set_roll(Some(br#"{"phase":"passed"}"#.into())));
     History { release: "0.5.0", level, model, changes, refusals: Vec::new() }
+}
+
+fn release_0_8_0() -> History {
+    let (old, level, [a, b]) = (Level(67), Level(83), [1, 2].map(Incarnation));
+    let mut model = Model::new(old, &[("a", level), ("b", level)]);
+    let mut changes = Vec::new();
+    let mut commit = |model: &mut Model, change: Change| {
+        model.commit(change.clone()).unwrap();
+        changes.push(change);
+    };
+    let raise = Change::Raise { level, despite_hold: true };
+    commit(&mut model, raise.clone());
+    for left in [vec![Left { what: "segments".into(), count: 2, bytes: 300 }], Vec::new()] {
+        commit(&mut model, Change::Descend(DescentStep::Begin { to: old }));
+        let since = model.catalog.sequence();
+        for member in [a, b] {
+            let report = DescentReport { as_of: model.catalog.sequence(), left: left.clone() };
+            commit(&mut model, Change::Descend(DescentStep::Report { since, member, report }));
+        }
+        let end =
+            if left.is_empty() { DescentStep::Finish { since } } else { DescentStep::Abandon { since } };
+        commit(&mut model, Change::Descend(end));
+    }
+    commit(&mut model, ensure("wind", "turbine", &[("site", ColumnKind::Tag), ("kw", ColumnKind::Float)]));
+    commit(&mut model, raise);
+
+    let wind = |model: &Model| model.catalog.database(DatabaseId(1)).unwrap().clone();
+    let shard = wind(&model).shards()[0].clone();
+    let follower = Pin::on(&shard, b, PinKind::Follower, 9);
+    commit(&mut model, follower.clone().change());
+    commit(&mut model, follower.id.end());
+    commit(&mut model, Change::Assign { shard: shard.id, expected: shard.epoch, owner: b, home: None });
+    let groups =
+        vec![Group { tag: "site".into(), tables: [(TableId(1), ColumnId(0))].into_iter().collect() }];
+    let children = vec![(Position::MIN, a), (Position::new(TableId(1), 9), b)];
+    let parents = vec![(shard.id, wind(&model).shards()[0].epoch)];
+    for change in [
+        Manifested::all_but(&model.catalog, Vec::new()).change(),
+        wind(&model).want_tag(Some("site")),
+        Change::Repartition { parents, forgotten: Vec::new(), groups, children },
+    ] {
+        commit(&mut model, change);
+    }
+    define_assets(&mut model, &mut commit);
+
+    let node = NodeInfo { name: "q".into(), ..NodeInfo::default() };
+    let join =
+        vec![Change::Join { node, follows: None, level, joined_at: 0, nonce: 99 }, Change::query_role("q")];
+    for intent in [join, vec![Pin::for_copy(9, 0).change()]] {
+        model.commit_as(None, vec![intent.clone().into()]).remove(0).unwrap();
+        changes.extend(intent);
+    }
+    History { release: "0.8.0", level, model, changes, refusals: Vec::new() }
+}
+
+fn define_assets(model: &mut Model, commit: &mut impl FnMut(&mut Model, Change)) {
+    let database = DatabaseId(1);
+    let id =
+        AssetColumn { name: "id".into(), kind: AssetType::Text { max_chars: Some(3) }, is_required: true };
+    for (number, table, name) in [(8, "dropped", "gone"), (9, "asset", "view")] {
+        let view = StoredView { columns: vec!["a".into()], query: "SELECT 1".into() };
+        commit(model, AssetChange::PutView { replaces: None, view }.of(database, name));
+        let schema = AssetSchema { id: number, columns: vec![id.clone()], key: vec![0] };
+        commit(model, AssetChange::CreateTable { schema }.of(database, table));
+    }
+    let [view, table, expected] = [3, 2, 0].map(|ago| Sequence(model.catalog.sequence().0 - ago));
+    let index = Some(AssetFile { base: expected, nonce: 7 });
+    let turn = Some(Turn { nonce: 6, lasts: Duration::from_secs(2) });
+    commit(model, AssetChange::DropView { expected: view }.of(database, "gone"));
+    commit(model, AssetChange::DropTable { expected: table }.of(database, "dropped"));
+    commit(model, AssetChange::SetRows { expected, index }.of(database, "asset"));
+    commit(model, AssetChange::SetTurn { expected: None, turn }.of(database, "asset"));
 }
 
 fn roll_up(model: &mut Model, commit: &mut impl FnMut(&mut Model, Change)) {

@@ -18,7 +18,7 @@ async fn lines_that_wait_for_schema_keep_their_order() {
         Outcome::Saved
     );
     // Packing puts the rows of a series together.
-    assert_eq!(it.times(), [0, 1, 2, 4, 6, 5, 3]);
+    assert_eq!(it.times(), [0, 1, 2, 4, 6, 3, 5]);
     assert_eq!(it.columns("m").await, ["a float", "b float", "t tag", "c unsigned"]);
 }
 

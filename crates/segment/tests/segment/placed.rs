@@ -162,7 +162,6 @@ fn fixture_rows() -> Rows {
     rows.finish()
 }
 
-/// While the format is unfinished, `PIN_SEGMENT=1` writes the file anew.
 #[tokio::test]
 async fn the_third_format_is_pinned() {
     let sizes = Sizes { piece_bytes: 1 << 10, ..Sizes::default() };
@@ -171,9 +170,6 @@ async fn the_third_format_is_pinned() {
     written.summary.encode(&mut file);
     file.extend(&written.reader.read(std::slice::from_ref(&(0..written.summary.bytes))).await.unwrap()[0]);
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/segment/fixtures/level-78.segment");
-    if std::env::var_os("PIN_SEGMENT").is_some() {
-        std::fs::write(path, &file).unwrap();
-    }
     assert!(std::fs::read(path).unwrap() == file);
 
     let mut reader = Reader::new(&file);

@@ -7,7 +7,7 @@ use prometheus_client::metrics::family::Family;
 use serde::Deserialize;
 use windlass_base::Level;
 use windlass_base::metrics::{Gauge, Metrics};
-use windlass_catalog::{Catalog, Change, Hold, RosterEntry, SUPPORTED_LEVEL, records};
+use windlass_catalog::{Catalog, Change, Hold, RosterEntry, records};
 use windlass_cluster::{Outlook, UpgradeStatus};
 use windlass_door::{commit, timestamp};
 use windlass_node::Session;
@@ -19,8 +19,6 @@ use crate::api::{ClusterView, UpgradeView};
 use crate::error::{ApiError, ApiResult};
 
 const MAX_NAMED: usize = 10;
-/// Lowering is unfinished, as the registry says of its row.
-const CAN_LOWER: bool = SUPPORTED_LEVEL.0 >= records::LOWER.0;
 
 #[derive(Deserialize)]
 struct Named {
@@ -44,11 +42,11 @@ pub(super) async fn act(
         "hold" => vec![Change::Hold],
         "resume" => holds::resume_unnamed(&catalog),
         "finalize" => vec![finalize(&session, &catalog, parameters::<Target>(&uri)?.to)?],
-        "lower" if CAN_LOWER => {
+        "lower" => {
             let catalog = lowering::lower(&session, &catalog, parameters(&uri)?).await?;
             return Ok(Json(cluster::describe(&server, &session, &catalog)));
         }
-        "abandon" if CAN_LOWER => vec![Change::Descend(lowering::abandon(&catalog)?)],
+        "abandon" => vec![Change::Descend(lowering::abandon(&catalog)?)],
         "forget" => vec![forget(&catalog, parameters::<Named>(&uri)?.name)?],
         _ => return Err(ApiError::not_found("the actions are hold, resume, finalize and forget")),
     };

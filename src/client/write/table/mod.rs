@@ -36,8 +36,7 @@ use encoding_rs::Encoding;
 use indicatif::ProgressBar;
 use tempfile::NamedTempFile;
 use windlass_base::ColumnKind;
-use windlass_catalog::records::ASSET_TABLE;
-use windlass_catalog::{AssetSchema, SUPPORTED_LEVEL};
+use windlass_catalog::AssetSchema;
 
 use self::columns::Survey;
 use self::convert::Converter;
@@ -65,7 +64,6 @@ pub struct Options {
 
     /// The primary key of a table without time, which is created if need be
     #[arg(long, value_name = "NAMES", value_delimiter = ',', requires = "table", conflicts_with_all = ["time", "tags"])]
-    #[arg(hide = SUPPORTED_LEVEL < ASSET_TABLE.level())]
     pub key: Vec<String>,
 
     /// Columns that are saved as integers. Numbers are floats unless the table has them as something else

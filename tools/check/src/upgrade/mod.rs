@@ -8,7 +8,6 @@ mod judged;
 mod lowering;
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -47,7 +46,7 @@ pub enum Story {
     LowerAmidFaults,
     /// One bucket is carried through each of --through in turn, and raised to each level
     Lineage,
-    /// Forward and back amid faults, for two binaries of the same level
+    /// Forward and back amid faults, with the level held
     SameLevel,
     /// The later binary alone, while every secret between its processes is replaced
     Rotate,
@@ -185,7 +184,6 @@ impl Upgrade<'_> {
         // The last release that a raise has left behind, and its level.
         let mut outgrown = (self.old.clone(), self.old_level);
         for binary in self.args.through.iter().chain([&self.new.clone()]) {
-            self.driver.workload.only_past_releases.store(is_past_release(binary).await?, Relaxed);
             let node = &self.driver.rig.nodes[0];
             (self.old, self.new) = (self.driver.rig.binary(node)?, binary.canonicalize()?);
             self.old_level = self.driver.view().await?.committed_level;
@@ -212,6 +210,7 @@ impl Upgrade<'_> {
     }
 
     async fn same_level_story(&mut self) -> Result<()> {
+        order(self.driver, "hold").await?;
         self.roll(&self.new.clone()).await?;
         self.roll(&self.old.clone()).await
     }

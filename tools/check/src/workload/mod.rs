@@ -10,7 +10,7 @@ mod rollups;
 mod wire;
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -24,7 +24,6 @@ use windlass_load::data::{Rng, hash};
 
 pub use self::erase::Erasure;
 use self::wire::{exchange, line_text, select};
-use crate::event::Promise;
 use crate::event::{Answer, Call, Event, Line, LineId, Outcome, Time, View};
 use crate::history::History;
 use crate::keys::{HOT_SLOTS, Table, database_name};
@@ -53,8 +52,6 @@ pub struct Workload {
     pub history: Arc<History>,
     /// The requests in flight.
     pub tasks: TaskTracker,
-    /// Whether no process has yet run the binary under test, in the story `lineage`.
-    pub only_past_releases: AtomicBool,
     /// The same nodes, reached with a scoped token.
     scoped: OnceLock<Nodes>,
     rng: Mutex<Rng>,
@@ -66,21 +63,12 @@ pub struct Workload {
 }
 
 impl Workload {
-    /// Reports a promise that releases up to 0.5.0 break by a known bug: a steward that is cut off can evict all the others.
-    pub fn broken_unless_past(&self, promise: Promise, what: String) {
-        match self.only_past_releases.load(Relaxed) {
-            true => self.history.note(format!("among past releases alone: {what}")),
-            false => self.history.broken(promise, what),
-        }
-    }
-
     pub fn new(nodes: Nodes, history: Arc<History>, seed: u64) -> Arc<Self> {
         let (rng, next_slot) = (Mutex::new(Rng::new(seed, 100)), std::array::from_fn(|_| HOT_SLOTS.into()));
         Arc::new(Self {
             nodes,
             history,
             tasks: TaskTracker::new(),
-            only_past_releases: false.into(),
             scoped: OnceLock::new(),
             rng,
             next_id: 1.into(),
