@@ -44,6 +44,8 @@ enum Command {
     Write(client::write::Args),
     /// Run SQL, given or at a prompt
     Query(client::query::Args),
+    /// Print a database's rows and other changes as they arrive, as JSON lines
+    Follow(client::follow::Args),
     /// List, create and drop databases, and set their retention
     Database(admin::Args<admin::database::Command>),
     /// List, create, describe and drop tables, and set their retention
@@ -97,6 +99,7 @@ fn main() -> ExitCode {
         Command::Stores(args) => on_this_thread(stores::run(args)),
         Command::Write(args) => on_this_thread(client::write::run(args)),
         Command::Query(args) => on_this_thread(client::query::run(args)),
+        Command::Follow(args) => on_this_thread(client::follow::run(args)),
         Command::Database(args) => on_this_thread(args.run(admin::database::run)),
         Command::Table(args) => on_this_thread(args.run(admin::table::run)),
         Command::Field(args) => on_this_thread(args.run(admin::field::run)),

@@ -1,5 +1,6 @@
 //! The commands that talk to a running cluster, and the HTTP client that they share.
 
+pub mod follow;
 pub mod query;
 mod shell;
 pub mod write;

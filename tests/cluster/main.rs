@@ -13,6 +13,7 @@ mod connections;
 mod damage_at_random;
 mod editing;
 mod erasing;
+mod feed;
 mod http;
 mod limits;
 mod loading;

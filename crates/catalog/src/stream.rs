@@ -208,6 +208,12 @@ impl Catalog {
         self.streams().filter(move |stream| carrying.contains(&stream.id))
     }
 
+    /// The streams to which a database's writes go, in ID order.
+    pub fn streams_of(&self, database: DatabaseId) -> impl Iterator<Item = &Arc<Stream>> {
+        let routes = self.streams.routes.get(&database).map_or(&[][..], |routes| routes);
+        self.streams().filter(|stream| routes.iter().flat_map(|it| &it.1).any(|it| it.stream == stream.id))
+    }
+
     /// The shards whose writes go to a stream, with neighbours side by side.
     pub fn shards_on(&self, stream: StreamId) -> impl Iterator<Item = &Arc<Shard>> {
         let all = self.databases().flat_map(|database| database.shards());

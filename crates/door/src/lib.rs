@@ -6,6 +6,7 @@
 //! | learn who is asking | [`Door::identify`] |
 //! | query | [`Reading::respond`], or the [`Engine`] with a [`Reading`] as its source |
 //! | change something with SQL | [`Reading::execute`] |
+//! | follow a database's changes | [`Reading::follow`] |
 //! | write | [`Door::write`] |
 //! | change the catalog | [`commit`], within [`on_behalf_of`] |
 //!
@@ -16,6 +17,7 @@ mod admission;
 mod audit;
 pub mod body;
 mod error;
+mod follow;
 mod meter;
 mod order;
 mod reading;
@@ -44,6 +46,7 @@ pub use crate::access::{Caller, Confirm, Rights, mint, token_time};
 use crate::admission::Admission;
 pub use crate::audit::on_behalf_of;
 pub use crate::error::{Error, Result, StatusCode};
+pub use crate::follow::Follow;
 pub use crate::meter::Meter;
 pub use crate::order::{MAX_PATIENCE, commit, commit_unsigned, uncommitted, with_patience};
 pub use crate::reading::Reading;
@@ -75,6 +78,7 @@ pub struct Door {
     pub bodies: body::Limits,
     pub slots: Slots,
     pub traffic: Traffic,
+    conditions: windlass_sql::Conditions,
     tokens: Tokens,
     admission: Admission,
     referrals: Referrals,
@@ -96,6 +100,7 @@ impl Door {
         let door = Arc::new(Self {
             env: env.clone(),
             node,
+            conditions: windlass_sql::Conditions::new(&engine),
             statements: Statements::new(engine.clone()),
             engine,
             bodies: body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) },

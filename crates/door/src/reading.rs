@@ -41,12 +41,12 @@ impl Reading {
         Ok(())
     }
 
-    fn check(&self, session: &Session, catalog: &Catalog, database: &str) -> Result<()> {
+    pub(crate) fn check(&self, session: &Session, catalog: &Catalog, database: &str) -> Result<()> {
         self.caller.confirm(session, catalog)?.check_read(database)
     }
 
     /// The session in which to read. Nobody is refused on the word of a catalog that may be old.
-    async fn let_in(&self, database: &str) -> Result<Arc<Session>> {
+    pub(crate) async fn let_in(&self, database: &str) -> Result<Arc<Session>> {
         let session = self.door.session().await?;
         if self.check(&session, &session.log.current(), database).is_ok() {
             return Ok(session);

@@ -10,6 +10,7 @@
 //! This crate does not check tokens: it is mounted behind the HTTP server's check.
 
 mod changes;
+mod feed;
 mod grafana;
 mod labels;
 mod metadata;
@@ -23,6 +24,7 @@ use std::sync::Arc;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 pub use changes::Changes;
+pub use feed::Feed;
 pub use older::OlderNodes;
 pub use service::Flight;
 use tonic::Status;
@@ -32,10 +34,11 @@ use windlass_sql::{Engine, Error, Source};
 pub fn service(
     engine: Engine,
     source: Arc<dyn Source>,
+    feed: Option<Feed>,
     changes: Option<Changes>,
     older: Option<Arc<dyn OlderNodes>>,
 ) -> FlightServiceServer<Flight> {
-    FlightServiceServer::new(Flight { engine, source, changes, older })
+    FlightServiceServer::new(Flight { engine, source, feed, changes, older })
 }
 
 fn status(error: Error) -> Status {

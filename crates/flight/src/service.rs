@@ -25,7 +25,7 @@ use windlass_sql::{Engine, Source, in_pieces};
 use crate::labels::labelled;
 use crate::prepared::schema_bytes;
 use crate::ticket::QueryTicket;
-use crate::{Changes, OlderNodes, grafana, malformed, metadata, status};
+use crate::{Changes, Feed, OlderNodes, feed, grafana, malformed, metadata, status};
 
 const PREPARE: &str = "CreatePreparedStatement";
 pub(crate) const CLOSE: &str = "ClosePreparedStatement";
@@ -39,6 +39,7 @@ type Many<T> = BoxStream<'static, Result<T, Status>>;
 pub struct Flight {
     pub(crate) engine: Engine,
     pub(crate) source: Arc<dyn Source>,
+    pub(crate) feed: Option<Feed>,
     pub(crate) changes: Option<Changes>,
     pub(crate) older: Option<Arc<dyn OlderNodes>>,
 }
@@ -94,6 +95,11 @@ impl FlightService for Flight {
         if let Ok(command) = command(&ticket) {
             let batch = self.metadata(command, &headers).await?;
             return Ok(Response::new(rows(batch.schema(), stream::iter([Ok(batch)]))));
+        }
+        if let Some((follow, parameters)) = self.feed.as_ref().zip(feed::parameters(&ticket)) {
+            let mut batches = feed::batches(follow(parameters).await?).peekable();
+            let schema = batches.peek().expect("the cursor has a row").schema();
+            return Ok(Response::new(rows(schema, stream::iter(batches).map(Ok))));
         }
         let mut answer = QueryTicket::decode(&ticket)?.run(self, &headers).await?;
         if grafana::is_asking(&headers) {

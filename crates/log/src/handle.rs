@@ -257,6 +257,11 @@ impl Log {
         self.0.chain.news_within(have, SIDE_NEWS_BYTES)
     }
 
+    /// An entry that this node has applied, if it is still in memory.
+    pub fn held_entry(&self, sequence: Sequence) -> Option<windlass_catalog::Entry> {
+        self.0.chain.copy_of(sequence)
+    }
+
     /// Applies the entries in some news, as far as they follow on from this node's.
     pub fn hear(&self, news: News) {
         let _ = self.0.hear(news);

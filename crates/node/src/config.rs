@@ -21,6 +21,8 @@ pub struct NodeConfig {
     pub shards: windlass_shard::Config,
     pub receiver: ReceiverConfig,
     pub site: windlass_standby::SiteConfig,
+    /// Memory for the rows that change feeds have fetched.
+    pub feed_bytes: usize,
 }
 
 impl NodeConfig {
@@ -37,6 +39,7 @@ impl NodeConfig {
             log: LogConfig { cache_bytes: eighth, ..LogConfig::default() },
             cluster: ClusterConfig::default(),
             shards: windlass_shard::Config::with_memory(5 * eighth),
+            feed_bytes: eighth / 2,
             receiver: ReceiverConfig {
                 layout_cache_bytes: eighth,
                 rows_bytes: eighth,

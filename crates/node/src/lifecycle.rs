@@ -199,6 +199,13 @@ impl Lifecycle {
             reader: Reader::new(scope, self.network.clone(), log.clone())
                 .pushing(shards.pusher())
                 .taking_from(shards.handover()),
+            feeds: windlass_feed::Feeds::new(
+                scope,
+                log.clone(),
+                shards.streams().clone(),
+                shards.clock(),
+                self.config.feed_bytes,
+            ),
             log: log.clone(),
             shards,
             soak: self.config.cluster.soak,

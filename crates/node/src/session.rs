@@ -26,6 +26,7 @@ pub struct Session {
     pub receiver: Receiver,
     pub reader: Reader,
     pub shards: Shards,
+    pub feeds: windlass_feed::Feeds,
     /// How long every member must run a new level before it rises by itself.
     pub soak: Duration,
     /// How long a drop can be undone.

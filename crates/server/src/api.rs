@@ -7,6 +7,9 @@ pub mod sites;
 
 use serde::{Deserialize, Serialize};
 
+/// The header of an answer of `GET /api/feed` that says whether its cursor is past all that was acknowledged before the request.
+pub const CAUGHT_UP: &str = "windlass-caught-up";
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ClusterView {

@@ -31,7 +31,7 @@ use crate::{
 
 /// A query up to this long, with its parameters, and this deep is parsed on the caller's thread, which has little time or stack.
 const INLINE_SQL_BYTES: usize = 16 << 10;
-const INLINE_DEPTH: usize = 200;
+pub(crate) const INLINE_DEPTH: usize = 200;
 /// The rows of tables without time are cached, up to the memory of all queries over this.
 const ASSET_CACHE_SHARE: usize = 2;
 

@@ -15,6 +15,7 @@ mod answer;
 mod assets;
 mod bindings;
 mod cluster;
+mod condition;
 mod courses;
 mod direct;
 mod encode;
@@ -48,6 +49,7 @@ mod table;
 mod tenants;
 
 pub use answer::{Answer, Begun, Body, in_pieces};
+pub use condition::{Condition, Conditions};
 pub use encode::{Encoder, Format, Lines};
 pub use engine::{Description, Engine, Request};
 pub use error::{Error, Result};

@@ -56,8 +56,20 @@ pub enum Ask<'a> {
     Relieve { settled: u64 },
     /// Like [`Self::Fetch`], from a follower, so it says nothing of the owner's progress. Sent from the level of `FOLLOWERS` on.
     Follow { wants: Vec<Want> },
+    /// All of a database's rows from a slot on. Answered with [`Reply::Watched`], and sent from the level of `FEED` on.
+    Watch { database: DatabaseId, from: u64, until: Until },
     /// Where the slots end that are stamped below an entry. Answered with [`Reply::End`], from the level of `CUTS` on.
     End { below: Sequence },
+}
+
+/// What the writer waits for before it answers an [`Ask::Watch`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Until {
+    Now,
+    /// The slots that are in flight.
+    Settled,
+    /// Some of the wanted rows, for a few seconds at most.
+    Rows,
 }
 
 /// Rows of one database, saved all together or not at all.
@@ -94,6 +106,12 @@ pub struct Want {
     pub from: u64,
 }
 
+impl Want {
+    pub(crate) fn all_of(database: DatabaseId, from: u64) -> Self {
+        Self { database, range: ShardRange::ALL, from }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Reply<'a> {
     /// `verdict` is a [`windlass_batch::Verdict`]'s code, and `sequence` a catalog that shows its cause.
@@ -124,6 +142,11 @@ pub enum Reply<'a> {
     /// Those of the batches whose clients still wait.
     Awaited(Vec<u64>),
     End(crate::End),
+    /// `rows` is a [`Self::Rows`]. No slot that had not settled by then is stamped below `horizon`.
+    Watched {
+        horizon: Sequence,
+        rows: &'a [u8],
+    },
     /// There is no answer here, and the catalog at this sequence may say why.
     Elsewhere(Sequence),
 }
@@ -161,6 +184,7 @@ wire_struct!(Append<'a> { receiver, id, low_water, not_before, waited, database,
 wire_struct!(Report { flushed, halted });
 wire_struct!(Want { database, range, from });
 wire_struct!(Offer<'a> { slot, stamp, fresh, source });
+wire_enum!(Until { 1 => Now, 2 => Settled, 3 => Rows });
 wire_enum!(Source<'a> { 1 => Inline(rows), 2 => Stored { generation, offset, part } });
 wire_enum!(Answer<'a> { 1 => Found { through, pieces }, 2 => Trimmed, 3 => Hole { generation, slot } });
 wire_enum!(Ask<'a> {
@@ -177,6 +201,7 @@ wire_enum!(Ask<'a> {
     30 => TryStore,
     31 => Relieve { settled },
     71 => Follow { wants },
+    91 => Watch { database, from, until },
     90 => End { below },
 });
 wire_enum!(Reply<'a> {
@@ -187,6 +212,7 @@ wire_enum!(Reply<'a> {
     5 => Elsewhere(sequence),
     20 => Indexes(indexes),
     21 => Awaited(ids),
+    91 => Watched { horizon, rows },
     90 => End(end),
 });
 

@@ -169,7 +169,8 @@ impl Streams {
             let node = &*self.0;
             node.metrics.stored_bytes.inc_by(gets.iter().map(|it| u64::from(it.2.length)).sum());
             let place = |&(id, offset, part, ..): &(SlotId, u64, Part, _, _)| {
-                (id.key(), offset..offset + u64::from(part.length))
+                // No store takes an empty range.
+                (id.key(), offset..offset + u64::from(part.length).max(1))
             };
             let gleaned = Box::pin(node.bucket.glean(&gets.iter().map(place).collect::<Vec<_>>())).await;
             let gets =
@@ -196,6 +197,9 @@ impl Streams {
     async fn get(&self, id: SlotId, offset: u64, part: Part) -> Result<Packed, Setback> {
         let node = &*self.0;
         let place = offset..offset + u64::from(part.length);
+        if place.is_empty() {
+            return Ok(Packed::default());
+        }
         let bytes = id.read(&node.bucket, place.clone()).await.map_err(passing)?;
         let damage = match bytes.ok_or(Damage::Missing).and_then(|bytes| part.rows(bytes)) {
             Ok(rows) => return Ok(rows),

@@ -73,7 +73,8 @@ pub struct Part {
 pub struct Head {
     pub stream: StreamId,
     pub generation: u64,
-    /// An operator has given up on what it lost. Its own index then overrules every other copy.
+    /// An operator has given up on what it lost. Its own index then overrules every other copy. From the level of `FEED`,
+    /// that has an empty part for each that may have been lost.
     pub salvaged: bool,
     pub earlier: Vec<SlotIndex>,
     pub own: SlotIndex,

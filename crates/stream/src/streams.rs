@@ -223,6 +223,9 @@ impl Writers {
                 return self.find(id, sequence).await?.fetch(&wants, barrier, sequence).await;
             }
             Ask::Follow { wants } => return self.find(id, sequence).await?.follow(&wants, sequence).await,
+            Ask::Watch { database, from, until } => {
+                return self.find(id, sequence).await?.watch(database, from, until, sequence).await;
+            }
             Ask::Due { owner, report } => self.find(id, sequence).await?.due(owner, report).await?,
             Ask::End { below } => Reply::End(self.find(id, sequence).await?.end_below(below).await?),
             Ask::Ping => Reply::Alive { load_percent: self.find(id, sequence).await?.load_percent() },

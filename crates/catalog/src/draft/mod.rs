@@ -13,6 +13,7 @@ mod lowering;
 mod partition;
 mod past;
 mod pins;
+mod remarks;
 mod rollups;
 mod rules;
 mod schema;
@@ -85,6 +86,7 @@ pub struct Draft<'a> {
     catalog: Catalog,
     /// The level before this entry.
     first_level: Level,
+    first_routes: imbl::OrdMap<DatabaseId, Arc<crate::stream::Routes>>,
     limits: Limits,
     loaded: Loaded<'a>,
     parts: HashMap<Part, PartState>,
@@ -99,7 +101,18 @@ impl<'a> Draft<'a> {
     pub fn new(base: &Catalog, limits: Limits, loaded: Loaded<'a>) -> Self {
         let catalog = Catalog { sequence: base.sequence.next(), ..base.clone() };
         let (first_level, parts) = (base.level, HashMap::default());
-        Self { catalog, first_level, limits, loaded, parts, records: Vec::new(), undo: None, is_final: false }
+        let first_routes = base.streams.routes.clone();
+        Self {
+            catalog,
+            first_level,
+            first_routes,
+            limits,
+            loaded,
+            parts,
+            records: Vec::new(),
+            undo: None,
+            is_final: false,
+        }
     }
 
     /// The state with everything granted so far.
@@ -168,7 +181,8 @@ impl<'a> Draft<'a> {
     }
 
     /// The entry to put.
-    pub fn seal(self, author: Author) -> Entry {
+    pub fn seal(mut self, author: Author) -> Entry {
+        self.remark_on_routes();
         Entry::seal(&self.catalog, author, &self.records)
     }
 

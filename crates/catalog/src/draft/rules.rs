@@ -68,6 +68,7 @@ impl Draft<'_> {
         let schema = self.existing_table(database, table)?;
         if !self.database(database)?.rules(table).is_field_dropped(column) {
             field(&schema, column, "dropped")?;
+            self.remark_on_drop(&schema, [column].into_iter());
             self.write(Scope::Column(database, table, column), &DropField {});
         }
         Ok(())
@@ -79,6 +80,7 @@ impl Draft<'_> {
         let is_dropped = |id| id < schema.next_column() && schema.column_by_id(id).is_none();
         let live = ids.filter(|&id| !is_dropped(id)).map(|id| field(&schema, id, "dropped").map(|it| it.id));
         let columns: ColumnSet = live.collect::<Result<_, _>>()?;
+        self.remark_on_drop(&schema, columns.ids().into_iter().flatten());
         // Letting go of the schema spares a copy of it.
         drop(schema);
         if !columns.is_empty() {
@@ -102,6 +104,7 @@ impl Draft<'_> {
         if schema.column(name).is_some() {
             return Err(Refusal::Exists(format!("column '{name}' of table '{}'", schema.name)).into());
         }
+        self.remark_on_rename(&schema, column, name);
         self.write(Scope::Column(database, table, column), &RenameField { name });
         Ok(())
     }

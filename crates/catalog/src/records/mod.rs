@@ -215,7 +215,8 @@ registry! {
     89 BORROWER        Setting                 "a database that shares segments" => Undo::Rewriting;
     90 CUTS            Setting                 "the past" => Undo::Waiting;
 
-    // The feed.
+    // The feed. Consumers follow a database's rows and other changes, and miss none. It is off because it reads the past that
+    // cuts keep; turn it on with them. See journal/change-feed.md.
     91 FEED            Format                  "the change feed" => Undo::Waiting;
 
     // Sites. They gain a standby that can take over. They are off because they rest on cuts and the feed; turn them on
@@ -255,6 +256,8 @@ pub const PARTITION_TAG: RecordId = RecordId(32_781);
 pub const UNDOABLE_DELETE: RecordId = RecordId(32_786);
 /// The ID of a change of the primary site.
 pub const PROMOTION: RecordId = RecordId(32_788);
+/// The ID of what the change feed needs to know of an entry, beyond its other records.
+pub const REMARK: RecordId = RecordId(32_790);
 /// The ID of the time at which the level rose to a row.
 pub const RISEN: RecordId = RecordId(32_791);
 
@@ -325,6 +328,7 @@ pub const NOTES: &[RecordType] = &[
         class: Class::Note,
         feature: "a change of the primary site",
     },
+    RecordType { id: REMARK, name: "REMARK", class: Class::Note, feature: "a remark for the change feed" },
     RecordType { id: RISEN, name: "RISEN", class: Class::Note, feature: "when the level rose" },
 ];
 

@@ -89,6 +89,15 @@ impl<'a> AddColumns<'a> {
         out
     }
 
+    pub fn ids(&self) -> Result<std::ops::Range<u32>, DecodeError> {
+        let mut ids = self.first.0..self.first.0;
+        self.for_each(|_, _| {
+            ids.end = ids.end.saturating_add(1);
+            Ok(())
+        })?;
+        Ok(ids)
+    }
+
     fn for_each(&self, mut each: impl FnMut(&'a str, ColumnKind) -> Effect) -> Effect {
         let mut reader = Reader::new(self.columns);
         while !reader.is_empty() {

@@ -35,6 +35,7 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     let service = windlass_flight::service(
         server.door.engine.clone(),
         reading.clone(),
+        Some(feed(reading.clone())),
         Some(windlass_flight::Changes { statements: server.door.statements.clone(), host: reading }),
         Some(server.older_nodes.clone()),
     );
@@ -54,6 +55,28 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
         server.door.traffic.answered(Kind::Query, status, started.elapsed());
     }
     response.map(Body::new)
+}
+
+fn feed(reading: Arc<Reading>) -> windlass_flight::Feed {
+    Box::new(move |parameters| {
+        let reading = reading.clone();
+        Box::pin(async move {
+            let follow = serde_json::from_value(parameters)
+                .map_err(|error| Status::invalid_argument(format!("bad parameters for the feed: {error}")))?;
+            reading.follow(&follow).await.map_err(|refusal| {
+                let code = match refusal.status {
+                    StatusCode::BAD_REQUEST => Code::InvalidArgument,
+                    StatusCode::UNAUTHORIZED => Code::Unauthenticated,
+                    StatusCode::FORBIDDEN => Code::PermissionDenied,
+                    StatusCode::NOT_FOUND => Code::NotFound,
+                    StatusCode::GONE => Code::OutOfRange,
+                    StatusCode::INTERNAL_SERVER_ERROR => Code::Internal,
+                    _ => Code::Unavailable,
+                };
+                Status::new(code, refusal.message)
+            })
+        })
+    })
 }
 
 /// Holds a call's messages to a size, and to the memory for requests. Unlike other bodies it is not read to its end

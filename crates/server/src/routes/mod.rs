@@ -5,6 +5,7 @@ mod cluster;
 mod configure;
 mod console;
 mod cordon;
+mod feed;
 mod flight;
 mod front;
 mod holds;
@@ -79,6 +80,8 @@ fn router(server: Arc<Server>) -> Router {
         .route("/ping", get(observe::ping).post(observe::ping))
         .route("/api/standby/contact", get(standby::contact))
         .route("/api/console/sign-in", post(links::sign_in))
+        // It checks the token itself, on the read of the log that it makes anyway.
+        .route("/api/feed", get(feed::follow))
         // It checks the token itself, because it must word the refusal for gRPC.
         .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
         .merge(for_any_token.route_layer(guard(Need::AnyToken)))

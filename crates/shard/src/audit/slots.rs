@@ -6,9 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ClusterId, StreamId, StreamPosition};
+use windlass_catalog::records::FEED;
 use windlass_catalog::{Shard, ShardRange, Stream};
 use windlass_stream::history::Holes;
-use windlass_stream::slot::{self, Head, SlotId, SlotIndex};
+use windlass_stream::slot::{self, Head, Part, SlotId, SlotIndex};
 
 use super::census::{Census, READS_AT_ONCE};
 use super::reading::Read;
@@ -98,6 +99,10 @@ pub(super) async fn salvage(
         }
     };
     let (mut parts, mut rows) = (Vec::new(), Vec::new());
+    // So that a change feed fails here, and does not pass over the lost rows.
+    let mark = |database, range| {
+        (census.catalog.level() >= FEED.level()).then_some(Part { database, range, length: 0, checksum: 0 })
+    };
     let mut lose = |shard: &Shard, range: ShardRange| {
         if let Some(region) = census
             .region(shard.database, range)
@@ -112,6 +117,7 @@ pub(super) async fn salvage(
             parts.push(*part);
             rows.push(intact);
         } else if let Some(database) = census.catalog.database(part.database) {
+            parts.extend(mark(part.database, part.range));
             database.shards_in(part.range).iter().for_each(|shard| lose(shard, part.range));
         }
     }
@@ -119,7 +125,10 @@ pub(super) async fn salvage(
         let end = known_end(census, stream).await?;
         let hole = Holes::trace(&census.bucket, cluster, stream, &[id.slot].into(), end).await?;
         let may_have_rows = |it: &&Arc<Shard>| hole.of(it.database, it.range, 0).next().is_some();
-        census.catalog.shards().filter(may_have_rows).for_each(|shard| lose(shard, ShardRange::ALL));
+        for shard in census.catalog.shards().filter(may_have_rows) {
+            parts.extend(mark(shard.database, shard.range));
+            lose(shard, ShardRange::ALL);
+        }
     }
     let own = SlotIndex { slot: id.slot, parts, ..index.unwrap_or_default() };
     let mut head =

@@ -66,7 +66,7 @@ fn check_overflow(frame: &Frame, pick: Pick, mut rows: Range<usize>) -> Result<(
     }
 }
 
-fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> Result<ArrayRef> {
+pub(crate) fn column(frame: &Frame, pick: Pick, rows: Range<usize>) -> Result<ArrayRef> {
     Ok(match pick {
         Pick::Time => Arc::new(TimestampNanosecondArray::from(frame.time[rows].to_vec())),
         Pick::Vector(index) | Pick::IntegerSum { sum: index, .. } => values(&frame.vectors[index], rows),

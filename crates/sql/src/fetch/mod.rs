@@ -13,7 +13,7 @@ use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::TableSchema;
 use windlass_scan::{Aggregate, Datum, Frame, Merger, Output, Scan, SortKey, Top};
 
-pub(crate) use self::arrays::{row_bytes, sum_over};
+pub(crate) use self::arrays::{column, row_bytes, sum_over};
 pub(crate) use self::courses::Followed;
 pub(crate) use self::ties::mixes_rows;
 use crate::answer::Batches;

@@ -58,7 +58,7 @@ pub(super) async fn explain(
     }
 }
 
-fn hint<'a>(missing: &str, known: impl Iterator<Item = &'a str>) -> String {
+pub(crate) fn hint<'a>(missing: &str, known: impl Iterator<Item = &'a str>) -> String {
     let lower = missing.to_lowercase();
     let near = known.filter(|name| name.len().abs_diff(missing.len()) <= MAX_TYPOS);
     match near.map(|name| (levenshtein(&name.to_lowercase(), &lower), name)).min() {

@@ -29,6 +29,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use datafusion::common::DataFusionError;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::datasource::empty::EmptyTable;
+use datafusion::datasource::provider_as_source;
 use datafusion::execution::context::SQLOptions;
 
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
@@ -36,6 +38,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::prelude::SessionConfig;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::Statement;
+pub(crate) use hints::hint;
 pub(crate) use names::Names;
 pub(crate) use physical::Physical;
 pub(crate) use plain::Plain;
@@ -110,6 +113,19 @@ pub(crate) async fn plan_view(
 ) -> Result<LogicalPlan> {
     let (plan, _) = Resolver::new(session).view(home, name, view).await?;
     analyse(plan, session)
+}
+
+/// Plans a query of one table that has only a name and columns. Gives the plan as it was written, and as it would run.
+pub(crate) fn plan_over(
+    parsed: &Parsed,
+    (name, columns): (&str, arrow::datatypes::SchemaRef),
+    session: &Arc<Session>,
+) -> Result<[LogicalPlan; 2]> {
+    guard::claim_for_planning(&parsed.statement)?;
+    let mut names = Names::new(session);
+    names.tables.insert(name.into(), Ok(provider_as_source(Arc::new(EmptyTable::new(columns)))));
+    let written = first_plan(&parsed.statement, &names)?;
+    Ok([written.clone(), complete(written, session, &Rollups::new())?])
 }
 
 /// Checks what the SQL planner has made, and settles its types.

@@ -22,7 +22,7 @@ use std::sync::Arc;
 pub use changes::is_change;
 pub use clauses::refuse_any;
 use datafusion::execution::SessionState;
-use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::ast::{Expr, Statement};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -111,6 +111,15 @@ impl<'p> Tokens<'p> {
         let mut statement = self.statement()?;
         rewrite(&mut statement, functions)?;
         Ok(statement)
+    }
+
+    /// Parses the one expression that the tokens must hold, as it is written.
+    pub fn expression(mut self) -> Result<Expr> {
+        position::as_calls(&mut self.tokens)?;
+        let parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING);
+        let mut parser = parser.with_tokens_with_locations(self.tokens);
+        let expr = parser.parse_expr()?;
+        Ok(parser.expect_token(&Token::EOF).map(|_| expr)?)
     }
 
     fn statement(self) -> Result<Statement> {

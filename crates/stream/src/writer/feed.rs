@@ -36,6 +36,8 @@ pub(super) struct Feed {
     pub owners: HashMap<Incarnation, Owner>,
     /// The shards that their owners have set aside.
     pub halted: Vec<Arc<Shard>>,
+    /// The databases whose next rows a change feed waits for. Each is dropped when they come.
+    pub watched: HashMap<DatabaseId, tokio::sync::watch::Sender<()>>,
 }
 
 #[derive(Default)]
@@ -50,8 +52,8 @@ pub(super) struct Owner {
 
 impl Feed {
     pub fn new(floor: u64) -> Self {
-        let (receipts, flushed, owners, halted) = Default::default();
-        Self { index: Index::default(), receipts, floor, flushed, owners, halted }
+        let (receipts, flushed, owners, halted, watched) = Default::default();
+        Self { index: Index::default(), receipts, floor, flushed, owners, halted, watched }
     }
 }
 
@@ -73,6 +75,7 @@ impl Writer {
             cached.kept_only
         };
         self.settled.send_replace(index.slot + 1);
+        index.parts.iter().for_each(|part| _ = feed.watched.remove(&part.database));
         let stamp = if index.parts.is_empty() { Sequence(0) } else { index.stamp };
         self.node.written.send_if_modified(|newest| std::mem::replace(newest, stamp.max(*newest)) < stamp);
     }

@@ -13,6 +13,7 @@ mod receipts;
 mod stuck;
 mod text;
 mod trim;
+mod watched;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -29,6 +30,7 @@ pub use self::cut::stale_rows;
 use self::feed::Feed;
 use self::inherit::Latest;
 pub use self::text::{Parsed, Parser};
+pub(crate) use self::watched::WATCH_HELD;
 use crate::config::PING_PATIENCE;
 use crate::history::Holes;
 use crate::streams::Node;

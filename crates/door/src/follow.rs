@@ -1,0 +1,141 @@
+//! Following a database's changes, with the rights of a query.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Deserialize;
+use windlass_base::ColumnKind;
+use windlass_catalog::{Catalog, TableSchema};
+use windlass_feed::{Consumer, Page, Request};
+use windlass_node::Session;
+use windlass_scan::Frame;
+use windlass_sql::Condition;
+
+use crate::{Caller, Error, Reading, Result, StatusCode, patiently};
+
+/// A longer wait is cut to this, which leaves a cursor most of its five minutes if the answer is lost.
+const MAX_WAIT: Duration = Duration::from_secs(60);
+/// How old a read of the log's tail may be and still vouch for a token that waits.
+const CONFIRMED_FOR: Duration = Duration::from_millis(250);
+
+/// A request for the change feed. An empty text counts as none, so that a client may always send every parameter.
+#[derive(Debug, Default, Deserialize)]
+pub struct Follow {
+    #[serde(alias = "database")]
+    pub db: String,
+    pub table: Option<String>,
+    #[serde(rename = "where")]
+    pub condition: Option<String>,
+    pub cursor: Option<String>,
+    /// In seconds, as a number or as its text.
+    #[serde(default)]
+    pub wait: serde_json::Value,
+}
+
+impl Follow {
+    fn wait(&self) -> Result<Duration> {
+        let seconds = match &self.wait {
+            wait if wait.is_null() || wait == "" => Some(0.0),
+            wait => wait.as_f64().or_else(|| wait.as_str()?.parse().ok()),
+        };
+        let seconds = seconds.filter(|seconds| *seconds >= 0.0);
+        let seconds = seconds
+            .ok_or_else(|| Error::invalid(format!("wait is {}, not a number of seconds", self.wait)))?;
+        Ok(Duration::from_secs_f64(seconds.min(MAX_WAIT.as_secs_f64())))
+    }
+}
+
+fn given(text: &Option<String>) -> Option<&str> {
+    text.as_deref().filter(|text| !text.is_empty())
+}
+
+impl Reading {
+    pub async fn follow(&self, follow: &Follow) -> Result<Page> {
+        let (session, database) = (self.door.session().await?, follow.db.as_str());
+        let request = Request {
+            database,
+            table: given(&follow.table),
+            cursor: given(&follow.cursor),
+            wait: follow.wait()?,
+        };
+        let condition = match given(&follow.condition) {
+            Some(text) => {
+                self.let_in(database).await?;
+                Some(self.door.conditions.parse((self, database), text).await?)
+            }
+            None => None,
+        };
+        session
+            .feeds
+            .read(
+                request,
+                &Follower {
+                    reading: self,
+                    session: &session,
+                    database,
+                    is_of_all_tables: request.table.is_none(),
+                    condition,
+                },
+            )
+            .await
+    }
+}
+
+struct Follower<'a> {
+    reading: &'a Reading,
+    session: &'a Session,
+    database: &'a str,
+    is_of_all_tables: bool,
+    condition: Option<Arc<Condition>>,
+}
+
+impl Consumer for Follower<'_> {
+    type Error = Error;
+
+    fn admit(&self, catalog: &Catalog) -> Result<()> {
+        self.reading.check(self.session, catalog, self.database)
+    }
+
+    async fn may_wait(&self) -> Result<bool> {
+        if let Caller::Scoped(token) = &self.reading.caller {
+            patiently(self.session.log.recent(CONFIRMED_FOR)).await?;
+            if token.terms.expires_at.is_some() {
+                self.session.shards.clock().check_wall().await;
+            }
+            self.admit(&self.session.log.current())?;
+        }
+        Ok(!self.reading.door.is_draining())
+    }
+
+    fn condition(&self) -> Option<(&str, &[String])> {
+        self.condition.as_ref().map(|it| (it.text.as_str(), &it.names[..]))
+    }
+
+    async fn vet(&self, table: Option<&TableSchema>) -> Result<()> {
+        let Some(condition) = &self.condition else { return Ok(()) };
+        Ok(self.reading.door.conditions.vet((self.reading, self.database), condition, table).await?)
+    }
+
+    async fn sift(&self, kinds: &[Option<ColumnKind>], rows: Frame) -> Result<Vec<bool>> {
+        let Some(condition) = &self.condition else { return Ok(vec![true; rows.len()]) };
+        let (conditions, asker) = (&self.reading.door.conditions, (self.reading as _, self.database));
+        // Among all of a database's tables, some may have a name for quite another thing.
+        if self.is_of_all_tables && !conditions.fits(asker, condition, kinds).await? {
+            return Ok(vec![false; rows.len()]);
+        }
+        Ok(conditions.test(asker, condition, kinds, rows).await?)
+    }
+}
+
+impl From<windlass_feed::Error> for Error {
+    fn from(error: windlass_feed::Error) -> Self {
+        let status = match error {
+            windlass_feed::Error::Invalid(_) => StatusCode::BAD_REQUEST,
+            windlass_feed::Error::NoDatabase(_) => StatusCode::NOT_FOUND,
+            windlass_feed::Error::Gone(_) => StatusCode::GONE,
+            windlass_feed::Error::Lost(_) => StatusCode::INTERNAL_SERVER_ERROR,
+            windlass_feed::Error::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        };
+        Self::new(status, error)
+    }
+}

@@ -1,0 +1,334 @@
+//! Moving a cursor on: over the rows that are stamped below the next entry, or else over that entry.
+//!
+//! A step may be dropped wherever it waits. It changes the page and the places together, and only after its last wait.
+
+use std::cell::LazyCell;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tokio::time::Instant;
+use windlass_base::{ColumnKind, Sequence, TableId};
+use windlass_batch::{Row, SeriesKey, Value};
+use windlass_catalog::{Catalog, Database, Happening};
+use windlass_cuts::Erased;
+use windlass_scan::{Column, Datum, Frame};
+use windlass_stream::message::Until;
+
+use crate::history::Ahead;
+use crate::leg::Leg;
+use crate::names::{self, Names, Table};
+use crate::page::Draft;
+use crate::source::{Piece, check_level};
+use crate::{Consumer, Cursor, Error, Node, Request, event};
+
+/// About how many plain bytes and rows one step looks at, before other tasks have their turn.
+const STEP_BYTES: usize = 1 << 20;
+const STEP_ROWS: u32 = 4096;
+
+/// One request on its way through the changes.
+pub(crate) struct Walk<'a, C> {
+    pub node: &'a Arc<Node>,
+    pub request: Request<'a>,
+    pub consumer: &'a C,
+    /// Its places are out of date. Those of `legs` count.
+    pub cursor: Cursor,
+    pub legs: Vec<Leg>,
+    pub names: Names,
+    pub page: Draft,
+    /// A moment after the request's read of the catalog's tail.
+    pub asked: Instant,
+    /// Why a stream could not be read in the last step.
+    pub setback: Option<Error>,
+}
+
+pub(crate) enum Stop<E> {
+    Feed(Error),
+    Consumer(E),
+}
+
+impl<E> From<Error> for Stop<E> {
+    fn from(error: Error) -> Self {
+        Self::Feed(error)
+    }
+}
+
+/// The present, and all that leads from the cursor to it.
+struct Outlook {
+    catalog: Arc<Catalog>,
+    database: Arc<Database>,
+    /// The time by which rows have expired for good.
+    now: i64,
+    ahead: Ahead,
+    /// The tables that may be the one that is followed.
+    bearers: Option<Vec<TableId>>,
+}
+
+/// Some rows of a piece of the leg with this number.
+struct Share {
+    leg: usize,
+    piece: Arc<Piece>,
+    rows: std::ops::Range<u32>,
+}
+
+impl Outlook {
+    fn may_follow(&self, table: TableId) -> bool {
+        self.bearers.as_ref().is_none_or(|bearers| bearers.contains(&table))
+    }
+
+    /// Whether schemas that were loaded meanwhile may have other names than those to which `ahead` leads.
+    fn is_outdated(&self, node: &Node) -> bool {
+        node.log.current().invalidated_since(self.database.id, self.catalog.sequence())
+    }
+
+    /// Whether it has expired for good, or all its fields are destroyed.
+    fn has_lapsed(&self, row: Row<'_>, stamp: Sequence, table: &Table) -> bool {
+        let (database, id, time) = (&self.database, row.table(), row.time());
+        time < database.kept_from(id, self.now)
+            || database.expiries(id).any(|(sequence, before)| stamp < sequence && time < before)
+            || row.fields().all(|(field, _)| table.schema.column_by_id(field).is_none())
+    }
+}
+
+impl<C: Consumer> Walk<'_, C> {
+    /// Returns whether another step may come further at once.
+    pub async fn step(&mut self) -> Result<bool, Stop<C::Error>> {
+        let outlook = self.look().await?;
+        let (node, database, asked) = (self.node, self.cursor.database, self.asked);
+        let fills = self.legs.iter_mut().map(|leg| async move {
+            let from = leg.place.slot;
+            leg.fill(node, database, asked).await.map(|()| leg.tap.is_none() && leg.place.slot > from)
+        });
+        let mut goes_on = false;
+        self.setback = None;
+        for filled in join_all(fills.collect::<Vec<_>>()).await {
+            match filled {
+                Err(error @ Error::Unavailable(_)) => self.setback = Some(error),
+                // The database may have been dropped meanwhile.
+                Err(_) if outlook.is_outdated(node) => goes_on = true,
+                filled => goes_on |= filled?,
+            }
+        }
+        let next = outlook.ahead.happened.first().map(|it| it.sequence);
+        if next.is_none() {
+            (self.cursor.sequence, self.cursor.hash) =
+                (outlook.catalog.sequence(), outlook.catalog.hash() as u32);
+        }
+        let shares = self.shares(next.unwrap_or(outlook.catalog.sequence().next())).await;
+        if !shares.is_empty() {
+            self.pass_rows(&outlook, &shares).await?;
+            goes_on |= self.legs.iter().any(|leg| leg.tap.is_none() || !leg.ahead.pieces.is_empty());
+        }
+        if let Some(next) = next.filter(|_| self.page.has_room()) {
+            let short: Vec<_> = self.legs.iter().filter(|leg| leg.horizon() < next).collect();
+            if short.is_empty() {
+                Box::pin(self.pass_entry(&outlook, next)).await?;
+                return Ok(true);
+            }
+            let waiting = short.into_iter().filter(|leg| leg.ahead.pieces.is_empty());
+            waiting.flat_map(|leg| &leg.tap).for_each(|tap| tap.urge(Until::Settled));
+        }
+        Ok(goes_on
+            || next.is_none()
+                && self.legs.iter().any(|leg| !leg.ahead.pieces.is_empty())
+                && self.setback.is_none())
+    }
+
+    async fn look(&mut self) -> Result<Outlook, Stop<C::Error>> {
+        let (Node { log, history, clock, .. }, cursor) = (&**self.node, &mut self.cursor);
+        if let Some(halt) = log.halt() {
+            return Err(Error::Unavailable(halt.to_string()).into());
+        }
+        let (now, catalog) = (clock.for_destroying(), log.current());
+        self.consumer.admit(&catalog).map_err(Stop::Consumer)?;
+        check_level(&catalog)?;
+        let database = database_of(cursor, self.request.database, &catalog)?.clone();
+        let ahead = history.between(database.id, cursor.sequence, catalog.sequence()).await?;
+        if ahead.hashes[0] != cursor.hash {
+            return Err(Error::forked().into());
+        }
+        let bearers = match self.request.table {
+            Some(name) => Some(names::bearers(log, database.id, name, &ahead.happened).await?),
+            None => None,
+        };
+        cursor.knows_of_drop = false;
+        self.names.renew((cursor.since, database.invalidated));
+        Ok(Outlook { catalog, database, now, ahead, bearers })
+    }
+
+    /// The next rows that are stamped below `end`, by their stamps.
+    async fn shares(&self, end: Sequence) -> Vec<Share> {
+        // A stream that has more to read keeps the others from running ahead of it.
+        let behind = self.legs.iter().filter(|leg| leg.ahead.current_at.is_none());
+        let end = behind.map(|leg| Sequence(leg.ahead.horizon.0.saturating_add(1))).fold(end, Ord::min);
+        let (mut shares, mut taken) = (Vec::new(), vec![0; self.legs.len()]);
+        let (mut bytes, mut room) = (0, STEP_ROWS);
+        while bytes < STEP_BYTES && room > 0 {
+            let next = |leg: usize| {
+                Some((leg, self.legs[leg].ahead.pieces.get(taken[leg]).filter(|it| it.stamp < end)?))
+            };
+            let Some((leg, piece)) = (0..self.legs.len()).filter_map(next).min_by_key(|it| it.1.stamp) else {
+                break;
+            };
+            piece.unpack(&self.node.env).await;
+            let (place, count) = (self.legs[leg].place, piece.plain().len());
+            let first = match place.rows {
+                _ if piece.stamp < self.cursor.since => count,
+                (passed, of) if place.slot == piece.slot && of == count => passed,
+                _ => 0,
+            };
+            let rows = first..count.min(first + room);
+            (bytes, room) = (bytes + piece.plain_bytes, room - rows.len() as u32);
+            taken[leg] += 1;
+            shares.push(Share { leg, piece: piece.clone(), rows });
+        }
+        shares
+    }
+
+    async fn pass_rows(&mut self, outlook: &Outlook, shares: &[Share]) -> Result<(), Stop<C::Error>> {
+        self.learn_names(outlook, shares).await?;
+        let mut found = Vec::new();
+        for (at, Share { piece, rows, .. }) in shares.iter().enumerate() {
+            let plain = piece.plain();
+            for (id, run) in plain.runs.iter().filter(|it| outlook.may_follow(it.0)) {
+                let Some(table) = self.names.get(*id) else { continue };
+                let numbers = run.start.max(rows.start)..run.end.min(rows.end);
+                found.extend(numbers.map(|number| Found { at, number, row: plain.row(number), table }));
+            }
+        }
+        if outlook.is_outdated(self.node) {
+            return Ok(());
+        } else if self.consumer.condition().is_some() && !found.is_empty() {
+            sift(self.consumer, &mut found).await.map_err(Stop::Consumer)?;
+        }
+        let erased = LazyCell::new(|| Erased::new(&outlook.catalog, outlook.database.id));
+        let mut found = found.into_iter().peekable();
+        for (at, Share { leg, piece, rows }) in shares.iter().enumerate() {
+            let (leg, count) = (&mut self.legs[*leg], piece.plain().len());
+            while let Some(Found { number, row, table, .. }) = found.next_if(|it| it.at == at) {
+                if !self.page.has_room() {
+                    leg.place.rows = (number, count);
+                    return Ok(());
+                }
+                let is_erased = outlook.database.invalidated > piece.stamp && erased.takes(piece.stamp, row);
+                if !is_erased && !outlook.has_lapsed(row, piece.stamp, table) {
+                    self.page.push_row(row, &table.schema);
+                }
+            }
+            if rows.end == count { leg.pass() } else { leg.place.rows = (rows.end, count) }
+        }
+        Ok(())
+    }
+
+    async fn learn_names(&mut self, outlook: &Outlook, shares: &[Share]) -> Result<(), Error> {
+        let (Outlook { catalog, database, ahead, .. }, log) = (outlook, &self.node.log);
+        let read = self.consumer.condition().map_or(&[][..], |it| it.1);
+        for share in shares {
+            for &(id, _) in &share.piece.plain().runs {
+                if outlook.may_follow(id) && !self.names.knows(id) {
+                    let schema =
+                        names::table_before(log, catalog, (database.id, id), &ahead.happened).await?;
+                    self.names.add(
+                        id,
+                        schema.filter(|it| self.request.table.is_none_or(|name| *name == *it.name)),
+                        read,
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Every row that is stamped below the entry has been passed.
+    async fn pass_entry(&mut self, outlook: &Outlook, entry: Sequence) -> Result<(), Error> {
+        let all = &outlook.ahead.happened;
+        let (own, mut events) = (&all[..all.partition_point(|it| it.sequence == entry)], Vec::new());
+        for (at, happened) in own.iter().enumerate() {
+            match happened.scope.table() {
+                None => events.extend(event::describe(happened, None, None)),
+                Some(table) if outlook.may_follow(table.1) => {
+                    let schema =
+                        names::table_before(&self.node.log, &outlook.catalog, table, &all[at + 1..]).await?;
+                    let dropped = names::dropped_tables(&all[at..]).find(|it| it.0 == table.1).map(|it| it.1);
+                    let name = dropped.or(schema.as_ref().map(|it| &it.name)).map(|it| &**it);
+                    if self.request.table.is_none() || self.request.table == name {
+                        events.extend(event::describe(happened, name, schema.as_deref()));
+                    }
+                }
+                Some(_) => {}
+            }
+        }
+        if outlook.is_outdated(self.node) {
+            return Ok(());
+        }
+        events.iter().for_each(|event| self.page.push_event(event));
+        for happened in own {
+            if let Happening::Carried(streams) = &happened.what {
+                let mut old = std::mem::take(&mut self.legs);
+                self.legs.extend(streams.iter().map(|&start| {
+                    let kept = old.iter().position(|leg| leg.place.stream == start.stream);
+                    kept.map_or_else(|| Leg::new(start.into()), |at| old.swap_remove(at))
+                }));
+            }
+        }
+        (self.cursor.sequence, self.cursor.hash, self.cursor.since) = (entry, outlook.ahead.hashes[1], entry);
+        Ok(())
+    }
+}
+
+/// A name can pass to another database, and the cursor does not go with it.
+fn database_of<'c>(cursor: &Cursor, name: &str, catalog: &'c Catalog) -> Result<&'c Arc<Database>, Error> {
+    let is_listed = catalog.database(cursor.database).is_some_and(|it| !it.is_hidden());
+    match catalog.database_meant(name) {
+        Some(named) if named.id == cursor.database => Ok(named),
+        _ if is_listed => Err(Error::Invalid(format!("the cursor is of another database than {name}"))),
+        Some(_) => Err(Error::Gone(format!("the cursor's database was dropped, and {name} is another"))),
+        None => Err(Error::NoDatabase(name.into())),
+    }
+}
+
+/// A row of a table that is followed, with the number of its share and its own.
+struct Found<'a> {
+    at: usize,
+    number: u32,
+    row: Row<'a>,
+    table: &'a Table,
+}
+
+/// Keeps the rows that pass the condition. All tables that have the same kinds for its names are tested together.
+async fn sift<C: Consumer>(consumer: &C, found: &mut Vec<Found<'_>>) -> Result<(), C::Error> {
+    let (mut frames, mut groups) = (Vec::<(&[_], Frame)>::new(), Vec::with_capacity(found.len()));
+    for rows in found.chunk_by(|a, b| std::ptr::eq(a.table, b.table)) {
+        let Table { kinds, tested, .. } = rows[0].table;
+        let group = frames.iter().position(|it| it.0 == kinds).unwrap_or_else(|| {
+            frames.push((kinds, Frame::new(tested.iter().map(|it| it.kind))));
+            frames.len() - 1
+        });
+        let frame = &mut frames[group].1;
+        frame.time.extend(rows.iter().map(|it| it.row.time()));
+        for (vector, &column) in frame.vectors.iter_mut().zip(tested) {
+            rows.iter().for_each(|it| vector.push(datum(it.row, column)));
+        }
+        groups.extend(std::iter::repeat_n(group, rows.len()));
+    }
+    let mut verdicts = Vec::new();
+    for (kinds, frame) in frames {
+        verdicts.push(consumer.sift(kinds, frame).await?.into_iter());
+    }
+    let mut groups = groups.into_iter();
+    found.retain(|_| groups.next().and_then(|group| verdicts[group].next()).expect("each row has a verdict"));
+    Ok(())
+}
+
+fn datum(row: Row<'_>, column: Column) -> Datum<'_> {
+    if column.kind == ColumnKind::Tag {
+        return SeriesKey::tag(row.key(), column.id).map_or(Datum::Null, Datum::Text);
+    }
+    match row.get(column.id) {
+        None => Datum::Null,
+        Some(Value::String(text)) => Datum::Text(text),
+        Some(Value::Integer(integer)) => Datum::Word(integer as u64),
+        Some(Value::Unsigned(unsigned)) => Datum::Word(unsigned),
+        Some(Value::Boolean(boolean)) => Datum::Word(boolean.into()),
+        Some(float) => float.as_f64().map_or(Datum::Null, |float| Datum::Word(float.to_bits())),
+    }
+}

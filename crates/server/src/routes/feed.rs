@@ -1,0 +1,51 @@
+//! `/api/feed`.
+
+use std::convert::Infallible;
+
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::response::IntoResponse;
+use windlass_door::{Confirm, Reading};
+use windlass_feed::Page;
+
+use super::Shared;
+use super::input::parameters;
+use crate::auth::identify;
+use crate::error::ApiResult;
+
+/// A longer answer is put into words as its client takes it.
+const CHUNK_BYTES: usize = 64 << 10;
+
+pub(super) async fn follow(State(server): Shared, request: Request) -> ApiResult {
+    let (head, _) = request.into_parts();
+    let caller = identify(&server.door, &head, Confirm::WhenReading).await?;
+    let reading = Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() };
+    let page: ApiResult<Page> = async { Ok(reading.follow(&parameters(&head.uri)?).await?) }.await;
+    if let Some(status) = page.as_ref().err().map(|refusal| refusal.status) {
+        reading.check_token_after(status).await?;
+    }
+    let (page, mut done) = (page?, 0);
+    let caught_up = if page.has_caught_up { "true" } else { "false" };
+    let first = chunk(&page, &mut done);
+    let left = page.lines(done).len();
+    let body = match left {
+        0 => Body::from(first.unwrap_or_default()),
+        _ => {
+            let chunks = first.into_iter().chain(std::iter::from_fn(move || chunk(&page, &mut done)));
+            Body::from_stream(futures::stream::iter(chunks.map(Ok::<_, Infallible>)))
+        }
+    };
+    Ok(([("content-type", "application/jsonl"), (crate::api::CAUGHT_UP, caught_up)], body).into_response())
+}
+
+/// Some of the lines after the first `done`.
+fn chunk(page: &Page, done: &mut usize) -> Option<Vec<u8>> {
+    let (mut out, mut lines) = (Vec::new(), page.lines(*done));
+    while out.len() < CHUNK_BYTES
+        && let Some(line) = lines.next()
+    {
+        line.write_json(&mut out);
+        *done += 1;
+    }
+    (!out.is_empty()).then_some(out)
+}
