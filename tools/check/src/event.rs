@@ -12,7 +12,7 @@ pub type Time = u64;
 pub type LineId = u64;
 pub type RequestId = u64;
 
-/// What is promised: P1 to P7, and the rules around them.
+/// What is promised: the numbered promises, and the rules around them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
     /// An acknowledged point is in every later query, once, where it was written.
@@ -31,6 +31,8 @@ pub enum Promise {
     P7,
     /// A restore to a past time shows a state that the cluster really had.
     P8,
+    /// A feed delivers every acknowledged row and no refused one, each series in the order in which it took effect.
+    P9,
     /// One write takes effect once: what was shown and then replaced does not come back.
     Once,
     /// 400 lists exactly the bad lines, and they leave nothing behind.
@@ -147,6 +149,19 @@ pub struct View {
     pub writers: Vec<String>,
 }
 
+/// One who follows a database's change feed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Consumer {
+    pub database: u8,
+    pub lags: bool,
+}
+
+impl std::fmt::Display for Consumer {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "the {} consumer of check_{}", if self.lags { "lagging" } else { "prompt" }, self.database)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Event {
     /// Recorded before the first byte leaves. A resend is a new request with the same lines.
@@ -177,6 +192,20 @@ pub enum Event {
     Rewound {
         at: Time,
         chains: Vec<Chain>,
+    },
+    /// An answer of the change feed. The first is to a request without a cursor.
+    Followed {
+        consumer: Consumer,
+        call: Call,
+        is_first: bool,
+        rows: Vec<Row>,
+        has_caught_up: bool,
+    },
+    /// With another status than 503.
+    FeedFailed {
+        consumer: Consumer,
+        code: u16,
+        text: String,
     },
     Viewed {
         node: usize,

@@ -55,5 +55,6 @@ pub async fn observe(args: &ObserveArgs) -> Result<Findings> {
             break;
         }
     }
+    workload.finish_feeds().await;
     history.findings()
 }

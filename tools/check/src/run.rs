@@ -272,6 +272,7 @@ async fn drive(
         reads.map(|read| read?).try_collect::<()>().await?;
         report.audits.push(mix.audit().await);
     }
+    workload.finish_feeds().await;
     let node = driver.rig.cluster.process(&driver.rig.nodes[0])?;
     if let Err(error) = driver.rig.bucket_command(&node, &["catalog", "verify"]).await {
         workload.history.broken(Promise::P2, format!("{error:#}"));

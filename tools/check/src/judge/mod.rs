@@ -1,10 +1,11 @@
 //! The promises as a pure function of the history.
 //!
-//! [`points`] judges what queries show, [`answers`] the statuses and their timing, and [`catalog`] what
+//! [`points`] judges what queries show, [`feeds`] what feeds deliver, [`answers`] the statuses and their timing, and [`catalog`] what
 //! nodes say of the log. The tests doctor a sound history in one way for each rule.
 
 mod answers;
 mod catalog;
+mod feeds;
 mod points;
 mod restores;
 #[cfg(test)]
@@ -15,6 +16,7 @@ use std::fmt;
 
 use self::answers::Answers;
 use self::catalog::Catalog;
+use self::feeds::Feeds;
 use self::points::{Fate, Points};
 use crate::event::{Call, Entry, Event, Line, Outcome, Promise, RequestId, Time};
 use crate::history::clock;
@@ -63,6 +65,7 @@ impl fmt::Display for Findings {
 
 struct Request {
     call: Call,
+    database: u8,
     lines: Vec<Line>,
     all_or_nothing: bool,
 }
@@ -70,6 +73,7 @@ struct Request {
 pub struct Judge {
     open: HashMap<RequestId, Request>,
     points: Points,
+    feeds: Feeds,
     answers: Answers,
     catalog: Catalog,
     findings: Findings,
@@ -82,6 +86,7 @@ impl Judge {
         Self {
             open: HashMap::new(),
             points: Points::default(),
+            feeds: Feeds::default(),
             answers: Answers::new(timely),
             catalog: Catalog::default(),
             findings: Findings::default(),
@@ -115,7 +120,12 @@ impl Judge {
                 lines.iter().for_each(|line| self.points.sent(*database, line, *request, call));
                 self.open.insert(
                     *request,
-                    Request { call: *call, lines: lines.clone(), all_or_nothing: *all_or_nothing },
+                    Request {
+                        call: *call,
+                        database: *database,
+                        lines: lines.clone(),
+                        all_or_nothing: *all_or_nothing,
+                    },
                 );
             }
             Event::Answered { request: id, answer } => {
@@ -131,6 +141,9 @@ impl Judge {
                 for line in &request.lines {
                     let fate = if line.bad { Fate::Refused(Promise::Status400) } else { fate };
                     self.points.answered(now, line.id, fate, &mut breaches);
+                    if fate == Fate::Saved {
+                        self.feeds.acknowledged(now, request.database, line, &request.call);
+                    }
                 }
             }
             Event::Read { call, table, slots, outcome } => {
@@ -144,6 +157,7 @@ impl Judge {
                 self.count("queries".into(), 1);
                 self.answers.read(call, outcome, &mut breaches);
                 let shown = self.points.read(call, *table, slots.clone(), outcome, &mut breaches);
+                self.feeds.compare(call, &shown, &self.points, &mut breaches);
                 self.points.learn(now, call, shown);
             }
             // Nothing is learnt from a copy: it may hold an unacknowledged write that the original fenced off.
@@ -155,6 +169,22 @@ impl Judge {
             Event::Rewound { at, chains } => {
                 self.count("restores of the past checked".into(), 1);
                 restores::check(*at, chains, self.answers.was_timely_at(*at), &mut breaches);
+            }
+            Event::Followed { consumer, call, is_first, rows, has_caught_up } => {
+                self.count("rows checked in feeds".into(), rows.len() as u64);
+                if *is_first {
+                    self.feeds.begin(now, *consumer, call);
+                }
+                rows.iter().for_each(|row| {
+                    self.feeds.delivered(now, *consumer, row, &mut self.points, &mut breaches)
+                });
+                if *has_caught_up {
+                    self.feeds.caught_up(*consumer, call, &mut breaches);
+                }
+            }
+            Event::FeedFailed { consumer, code, text } => {
+                self.count(format!("feeds failed with {code}"), 1);
+                self.feeds.failed(now, *consumer, *code, text, &mut breaches);
             }
             Event::Viewed { node, view } => {
                 let compared = self.catalog.viewed(*node, view, &mut breaches);
@@ -189,7 +219,10 @@ impl Judge {
                 self.answers.fault(silenced);
                 self.latest_step = what.clone();
             }
-            Event::Spoiled(keys) => self.answers.spoiled.clone_from(keys),
+            Event::Spoiled(keys) => {
+                self.feeds.was_damaged = true;
+                self.answers.spoiled.clone_from(keys);
+            }
             Event::Calm => self.answers.calm(now),
             Event::Stalled { who, millis, .. } => {
                 self.longest(

@@ -120,7 +120,7 @@ impl Points {
                 if let Some(promise) = line.impossible().filter(|_| line.certain.is_some()) {
                     breaches.push((
                         promise,
-                        format!("{} was refused, but a query had shown it", line.describe(id)),
+                        format!("{} was refused, but a query or a feed had shown it", line.describe(id)),
                     ));
                 }
             }
@@ -155,6 +155,27 @@ impl Points {
         for id in shown {
             self.establish(now, id, call.start.max(self.lines[&id].sent));
         }
+    }
+
+    /// Notes that a feed has delivered a row, which makes it certain. Returns its line, and when that was first sent.
+    pub fn delivered(&mut self, now: Time, table: Table, row: &Row) -> Result<(LineId, Time), String> {
+        let Row(slot, a, b, columns) = row;
+        let is_its = |&(id, line): &(LineId, &Written)| {
+            (line.table, line.slot, a) == (table, *slot, b)
+                && columns == line.new_column.then_some(id).as_slice()
+        };
+        let found = a.and_then(|id| Some((id, self.lines.get(&id)?))).filter(is_its);
+        let (id, line @ &Written { sent, .. }) =
+            found.ok_or_else(|| format!("a row that nobody wrote: {row:?}"))?;
+        if line.impossible().is_some() {
+            return Err(format!("{}, which was refused", line.describe(id)));
+        }
+        self.establish(now, id, sent);
+        Ok((id, sent))
+    }
+
+    pub fn is_repeatable(&self, id: LineId) -> bool {
+        self.lines[&id].repeatable
     }
 
     /// Checks a query's answer, and returns the lines that it rightly shows.

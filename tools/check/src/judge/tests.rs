@@ -6,6 +6,7 @@ use crate::event::*;
 use crate::keys::Table;
 
 const SLOT: u32 = 7;
+const CONSUMER: Consumer = Consumer { database: 0, lags: false };
 
 struct Script {
     judge: Judge,
@@ -92,6 +93,18 @@ impl Script {
         self.read_from(self.call(), outcome)
     }
 
+    /// An answer of the feed, with the lines of these IDs. It is the consumer's first if nothing has happened yet.
+    fn feed(&mut self, ids: &[LineId], has_caught_up: bool) -> &mut Self {
+        let rows = ids.iter().map(|&id| Row(SLOT, Some(id), Some(id), Vec::new())).collect();
+        self.event(Event::Followed {
+            consumer: CONSUMER,
+            call: self.call(),
+            is_first: self.now == 0,
+            rows,
+            has_caught_up,
+        })
+    }
+
     fn wait(&mut self, seconds: u64) -> &mut Self {
         self.now += seconds * 1_000_000;
         self
@@ -116,6 +129,22 @@ fn doctored(promise: Promise, script: impl Fn(&mut Script, bool) -> &mut Script)
 
 fn pick<T>(doctor: bool, sound: T, doctored: T) -> T {
     if doctor { doctored } else { sound }
+}
+
+#[test]
+fn a_feed_skips_nothing_invents_nothing_and_keeps_the_order() {
+    doctored(P9, |it, wrong| it.feed(&[], true).write(1, 204).feed(&[], wrong).feed(&[1, 1], true));
+    doctored(P9, |it, wrong| it.feed(&[], true).write(1, if wrong { 503 } else { 504 }).feed(&[1], true));
+    let both = |wrong| if wrong { [2, 1] } else { [1, 2] };
+    doctored(P9, |it, wrong| it.feed(&[], true).write(1, 204).write(2, 204).feed(&both(wrong), true));
+    doctored(P9, |it, wrong| it.feed(&[], true).send(1).send(2).feed(&both(wrong), true).read(shows(2)));
+    doctored(Durable, |it, wrong| {
+        it.feed(&[], true).send(1).feed(&[1], true).read(if wrong { nothing() } else { shows(1) })
+    });
+    doctored(P9, |it, wrong| {
+        let gone = Event::FeedFailed { consumer: CONSUMER, code: 410, text: String::new() };
+        it.feed(&[], true).wait(if wrong { 299 } else { 301 }).event(gone)
+    });
 }
 
 #[test]

@@ -5,10 +5,12 @@ mod contest;
 mod coverage;
 mod derived;
 mod erase;
+mod feeds;
 mod restores;
 mod rollups;
 mod wire;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -25,7 +27,7 @@ use windlass_load::data::{Rng, hash};
 pub use self::erase::Erasure;
 use self::wire::{exchange, line_text, select};
 use crate::event::Promise;
-use crate::event::{Answer, Call, Event, Line, LineId, Outcome, Time, View};
+use crate::event::{Answer, Call, Consumer, Event, Line, LineId, Outcome, Time, View};
 use crate::history::History;
 use crate::keys::{HOT_SLOTS, Table, database_name};
 
@@ -60,6 +62,7 @@ pub struct Workload {
     rng: Mutex<Rng>,
     next_id: AtomicU64,
     rounds: Mutex<erase::Rounds>,
+    cursors: Mutex<BTreeMap<Consumer, String>>,
     /// How many databases have been opened.
     databases: AtomicU8,
     next_slot: [AtomicU32; u8::MAX as usize],
@@ -85,6 +88,7 @@ impl Workload {
             rng,
             next_id: 1.into(),
             rounds: Mutex::default(),
+            cursors: Mutex::default(),
             databases: 0.into(),
             next_slot,
         })
@@ -118,6 +122,7 @@ impl Workload {
             self.check_derived_queries(),
             self.watch_coverage(),
             self.restore_the_past(),
+            self.follow_feeds(),
             every(period, &write),
             every(period * 2, &read),
             every(VIEW_INTERVAL, &view)

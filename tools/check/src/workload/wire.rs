@@ -64,21 +64,22 @@ pub(super) async fn select(nodes: &Nodes, node: usize, table: Table, slots: &Ran
     }
 }
 
-fn parse_rows(body: &[u8]) -> Result<Vec<Row>> {
-    let parse = |cells: &windlass_load::client::Row| {
-        let slot = slot_at(parse_time(cells.get("time")?)?)?;
-        let mut row = Row(slot, None, None, Vec::new());
-        for (name, cell) in cells.iter().filter(|(name, _)| !["time", "series"].contains(&name.as_str())) {
-            match (name.as_str(), cell.as_u64()?) {
-                ("a", id) => row.1 = Some(id),
-                ("b", id) => row.2 = Some(id),
-                (name, id) => row.3.push((name == format!("c{id}")).then_some(id)?),
-            }
+pub(super) fn parse_row(cells: &windlass_load::client::Row) -> Option<Row> {
+    let slot = slot_at(parse_time(cells.get("time")?)?)?;
+    let mut row = Row(slot, None, None, Vec::new());
+    for (name, cell) in cells.iter().filter(|(name, _)| !["time", "series"].contains(&name.as_str())) {
+        match (name.as_str(), cell.as_u64()?) {
+            ("a", id) => row.1 = Some(id),
+            ("b", id) => row.2 = Some(id),
+            (name, id) => row.3.push((name == format!("c{id}")).then_some(id)?),
         }
-        (*cells.get("series")? == series_of(slot)).then_some(row)
-    };
+    }
+    (*cells.get("series")? == series_of(slot)).then_some(row)
+}
+
+fn parse_rows(body: &[u8]) -> Result<Vec<Row>> {
     rows(body)?
         .into_iter()
-        .map(|cells| parse(&cells).with_context(|| Json::Object(cells).to_string()))
+        .map(|cells| parse_row(&cells).with_context(|| Json::Object(cells).to_string()))
         .collect()
 }
