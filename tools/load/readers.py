@@ -60,9 +60,9 @@ class Connection:
     reader: asyncio.StreamReader
     writer: asyncio.StreamWriter
 
-    async def post(self, path: str, body: str) -> bytes:
+    async def post(self, path: str, body: str, method: str = "POST") -> bytes:
         self.writer.write(
-            f"POST {path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {self.node.token}\r\n"
+            f"{method} {path} HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer {self.node.token}\r\n"
             f"Content-Length: {len(body)}\r\n\r\n{body}".encode()
         )
         head, reply = (await self.reader.readuntil(b"\r\n\r\n")).lower(), b""
