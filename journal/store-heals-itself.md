@@ -25,6 +25,9 @@ A sees the same in both, and B starts with the same bytes. Serving in the first 
 The memo alone does not show that no run on another machine came between. Peers already had tickets for parting words, which change whenever they are surveyed. The memo holds those, so there is no new message, nothing new on a disk,
 and no new level. The model showed why a clean stop must remove the memo: a run that claims the word passes through one peer only, and the other's ticket would still bear the old memo out.
 
+A second reader found that a trusted run passes through one peer too, so the other could bear out an old copy for ever. Such a run now surveys that peer when it returns. Until then it rests on
+the operator, as the runbook says. The model leaves trust out, and this has no test.
+
 A snapshot of a whole machine with its memory defeats the memo. It equally revives a running process, which no rule here survives.
 
 The memo costs one `pwrite` to memory for each sync, and two small calls for each group every 2 s. Neither was measured. A killed process leaves a page for each group in `/dev/shm` until its next run.

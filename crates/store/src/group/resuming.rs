@@ -75,7 +75,14 @@ impl Group {
 
     pub(super) async fn keep_memo(&self) -> ! {
         let (mut tickets, mut has_warned) = (BTreeMap::new(), false);
+        let mut unsurveyed = Vec::from_iter(self.others().filter(|_| self.peers.is_disk_trusted()));
         loop {
+            // Until it is surveyed, the replica that was away bears out an earlier run's word or memo.
+            for slot in std::mem::take(&mut unsurveyed) {
+                if self.standing_of(slot).await.is_none() {
+                    unsurveyed.push(slot);
+                }
+            }
             tickets.extend(self.tickets().await);
             tickets.retain(|slot, _| self.replicas().contains(slot));
             // A replica that stops holds this lock from before it removes its memo.
