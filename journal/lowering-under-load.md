@@ -11,7 +11,7 @@ leaves slots, segments, manifests, pins, followers and messages in the air. It c
 | A flag for each row | The same, once for each row |
 | **`level()` becomes the write level, and the few readers ask `committed_level()`** | Chosen. A mistake stops a feature early, and cannot strand the older release |
 
-No gate had to change. About fifteen readers did: the checkpoint, displays, and the deleter that must go on respecting pins.
+No gate outside the catalog's crate had to change. About fifteen readers did: the checkpoint, displays, and the deleter that must go on respecting pins.
 Intents go by the write level too, except those that only undo. As a last net, the entry that lowers is refused if the checkpoint's root would hold any record above the level.
 
 ## Who drives
@@ -46,3 +46,22 @@ Wrong guesses:
 
 `models/lowering.pml` follows the built protocol. With all its scenes at once it held over 35.7 million states, and did not finish once a lowering could be abandoned. Its cases now
 name their scenes. The 24 take 40 s together, and the largest has 384,210 states. Four rules are new, and each is needed: `NO_SETTLING`, `NO_OUTLASTING`, `NO_EPOCH` and `NO_SINCE`.
+
+## What the runs showed
+
+The simulation ran 324 seeds, half of them with clients of whose requests none may fail. One stopped, at an old node that started between the fall and the base and exited, as it is meant to.
+
+The stories ran on 12 nodes, from 0.7.0 to level 83, in debug builds with `--rate 30 --scale 0.002 --storm 20`. The machine was shared, and nodes' threads queued 5 to 14 times as long as they ran.
+
+| Run | Result |
+|---|---|
+| `lower` | Every step worked, with no wrong answer in 2.8 million rows. The lowering took 19 s, for 59 shards and 331 segments. **132 requests failed**; those that were looked at were time-outs of 4 s, at level 83 and in the lowering |
+| `lower`, with an optimised new binary | Stopped, since writes timed out already in the roll at level 67 |
+| `lower-amid-faults --untimed` | Eight of its nine lowerings ended, each with the old binary's checks, before the machine was needed. Once the survivors of a kill did not serve within 45 s: most writes had been timing out for 90 s by then, since two more clusters had started |
+
+They found these:
+
+- **The end needs a lull.** With the checker's restless steward, the last segment was rewritten about 15 s before the level fell. Each split, merge or move makes a tenure that takes seconds to be reported on.
+  Once no bytes are left, the steward now merges and balances nothing. It still splits, since a lowering may wait long for a backup.
+- **The field `level` is a trap inside the catalog's crate.** It is the committed level, and the gate of homes read it, so homes lasted until the fall.
+- **A stream's writer is no proof of homes.** On a slow machine streams are taken from their homes all the time. The story goes by how few members own shards.
