@@ -58,10 +58,14 @@ The stories ran on 12 nodes, from 0.7.0 to level 83, in debug builds with `--rat
 | `lower` | Every step worked, with no wrong answer in 2.8 million rows. The lowering took 19 s, for 59 shards and 331 segments. **132 requests failed**; those that were looked at were time-outs of 4 s, at level 83 and in the lowering |
 | `lower`, with an optimised new binary | Stopped, since writes timed out already in the roll at level 67 |
 | `lower-amid-faults --untimed` | Eight of its nine lowerings ended, each with the old binary's checks, before the machine was needed. Once the survivors of a kill did not serve within 45 s: most writes had been timing out for 90 s by then, since two more clusters had started |
+| `lower`, from 0.7.0 to 0.8.0 at the default load, begun on a quiet machine | No request failed in the roll, the raise, the abandoned lowering, the lowering of 12.7 s or the roll back. In the second roll forward, at level 67, builds filled the machine and writes timed out. It was stopped |
+| `lower-amid-faults`, timed, beside that | Two lowerings were clean. Its writes began to time out within 6 s of the other's, and it did not recover within 45 s from the third fault |
+
+So neither story has yet passed whole. The two failures to recover came after the same fault of the same seed, 590384119, which is the first thing to run on a quiet machine.
 
 They found these:
 
 - **The end needs a lull.** With the checker's restless steward, the last segment was rewritten about 15 s before the level fell. Each split, merge or move makes a tenure that takes seconds to be reported on.
-  Once no bytes are left, the steward now merges and balances nothing. It still splits, since a lowering may wait long for a backup.
+  No shards are merged during a lowering any more, so splits come to an end. Moves that even out load can still put the fall off.
 - **The field `level` is a trap inside the catalog's crate.** It is the committed level, and the gate of homes read it, so homes lasted until the fall.
-- **A stream's writer is no proof of homes.** On a slow machine streams are taken from their homes all the time. The story goes by how few members own shards.
+- **Placement is no proof of homes.** On a slow machine streams are taken from their homes all the time, and every member may become one. The story looks for their plan in the log.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use reqwest::{Method, RequestBuilder};
@@ -33,6 +33,8 @@ const STORED: [(&str, &[u8; 4], u16, &str); 4] = [
 ];
 /// What `windlass catalog log` prints for each record.
 const LOGGED: [&str; 5] = [": PIN ", ": QUERY_ROLE ", ": ASSET_TABLE ", ": VIEW ", ": Repartition "];
+/// And for a plan of streams whose one extra is the choice of homes. It outlasts a lowering, and may not need to change.
+const HOME_PLAN: &str = r#"STREAM_PLAN "" = "\x01\x00\x01\x01"#;
 
 /// Uses all of them, and returns the names of what only an operator can clear. The level was raised after entry `since`.
 pub(super) async fn use_all(driver: &Driver, since: u64) -> Result<[String; 3]> {
@@ -57,9 +59,10 @@ pub(super) async fn use_all(driver: &Driver, since: u64) -> Result<[String; 3]> 
     use_unasked(driver).await?;
 
     let node = driver.rig.cluster.process(&driver.rig.nodes[0])?;
-    let log =
-        driver.rig.on_bucket(&node, &["catalog", "log", "--from", &since.to_string()])?.output().await?;
+    let log = driver.rig.on_bucket(&node, &["catalog", "log"])?.output().await?;
     let log = String::from_utf8_lossy(&log.stdout);
+    ensure!(log.contains(HOME_PLAN), "no homes were ever chosen");
+    let (_, log) = log.split_once(&format!("entry {since}  ")).context("the log is not printed whole")?;
     let unused = Vec::from_iter(LOGGED.into_iter().filter(|record| !log.contains(record)));
     ensure!(unused.is_empty(), "the log has no record like {unused:?}");
     driver.workload.history.note("every new format is in use");
@@ -71,7 +74,7 @@ pub(super) async fn use_unasked(driver: &Driver) -> Result<()> {
     expect_stored(driver, &STORED[1..]).await?;
     let plan = sql(driver, 0, &format!("EXPLAIN ANALYZE {BY_FIELD}")).await?;
     ensure!(plan.contains("Key(state)"), "the owners do not group by a field: {plan}");
-    expect_homes(driver).await
+    expect_passed_bodies(driver).await
 }
 
 pub(super) async fn clear_the_way(driver: &Driver) -> Result<()> {
@@ -134,8 +137,8 @@ async fn expect_stored(driver: &Driver, formats: &[(&str, &[u8; 4], u16, &str)])
     Ok(())
 }
 
-/// Without homes every member owns some of the shards. Writers parse the bodies that the others pass on.
-async fn expect_homes(driver: &Driver) -> Result<()> {
+/// Writers parse the bodies that the others pass on.
+async fn expect_passed_bodies(driver: &Driver) -> Result<()> {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let before = counters(driver, "windlass_points_written_total").await;
@@ -148,23 +151,15 @@ async fn expect_homes(driver: &Driver) -> Result<()> {
                 .map(|(_, (after, before))| after - before)
                 .sum()
         };
-        let status = ask(driver, driver.workload.nodes.get(0, "/api/cluster"), 200).await?;
-        let status: serde_json::Value = serde_json::from_slice(&status)?;
-        let members = status["nodes"].as_array().into_iter().flatten();
-        let workers = members.clone().filter(|it| it["role"] != "query").count();
-        let owners =
-            Vec::from_iter(members.filter(|it| it["shards"] != 0).filter_map(|it| it["name"].as_str()));
-        if owners.len() < workers && parsed(true) > parsed(false) {
+        let (by_writers, by_others) = (parsed(true), parsed(false));
+        if by_writers > by_others {
             return Ok(());
         }
-        if Instant::now() > deadline {
-            bail!(
-                "{owners:?} own shards, and {:?} write streams and parse {} points to the others' {}",
-                view.writers,
-                parsed(true),
-                parsed(false)
-            );
-        }
+        ensure!(
+            Instant::now() < deadline,
+            "{:?} parse {by_writers} points, and the others {by_others}",
+            view.writers
+        );
     }
 }
 
