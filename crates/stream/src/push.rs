@@ -90,7 +90,7 @@ impl Streams {
 
     /// As [`Self::fetch`], from a push that serves `wants`.
     pub async fn take_push(&self, stream: &Stream, wants: &[Want], push: Push) -> Result<Fetched, Setback> {
-        let mut fetched = self.read_reply(stream, wants, push.reply).await?;
+        let mut fetched = self.read_reply(stream, wants, push.reply, &[]).await?;
         for (run, want) in fetched.runs.iter_mut().zip(wants) {
             run.iter_mut().for_each(|run| run.pieces.retain(|piece| piece.slot >= want.from));
         }

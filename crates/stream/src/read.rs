@@ -7,10 +7,10 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
-use windlass_base::{Sequence, StreamId, obeys};
+use windlass_base::{Sequence, StreamId, StreamPosition, obeys};
 use windlass_batch::Packed;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, OrderId, Position, Region, Stream};
+use windlass_catalog::{Catalog, OrderId, Position, Region, ShardRange, Stream};
 
 use crate::Streams;
 use crate::link::ask;
@@ -69,7 +69,20 @@ impl Streams {
         wants: &[Want],
         barrier: bool,
     ) -> Result<Fetched, Setback> {
-        self.ask_for_rows(catalog, stream, wants, Ask::Fetch { wants: wants.to_vec(), barrier }).await
+        self.fetch_unflushed(catalog, stream, wants, barrier, &[]).await
+    }
+
+    /// The same for wants of one database. Rows may be left out that lie in a `flushed` range, before its place.
+    pub async fn fetch_unflushed(
+        &self,
+        catalog: &Catalog,
+        stream: &Stream,
+        wants: &[Want],
+        barrier: bool,
+        flushed: &[(ShardRange, StreamPosition)],
+    ) -> Result<Fetched, Setback> {
+        self.ask_for_rows(catalog, stream, wants, Ask::Fetch { wants: wants.to_vec(), barrier }, flushed)
+            .await
     }
 
     /// [`Self::fetch`] for a follower, whose manifest must list every row that `catalog` has trimmed from its places on.
@@ -79,7 +92,7 @@ impl Streams {
         stream: &Stream,
         wants: &[Want],
     ) -> Result<Fetched, Setback> {
-        self.ask_for_rows(catalog, stream, wants, Ask::Follow { wants: wants.to_vec() }).await
+        self.ask_for_rows(catalog, stream, wants, Ask::Follow { wants: wants.to_vec() }, &[]).await
     }
 
     async fn ask_for_rows(
@@ -88,12 +101,13 @@ impl Streams {
         stream: &Stream,
         wants: &[Want],
         question: Ask<'_>,
+        flushed: &[(ShardRange, StreamPosition)],
     ) -> Result<Fetched, Setback> {
         let node = &self.0;
         node.metrics.fetches.inc();
         let request = ask(catalog, stream, question, 0);
         let reply = timeout(FETCH_PATIENCE, node.call(catalog, stream, request)).await;
-        self.read_reply(stream, wants, reply.ok().and_then(Result::ok).unwrap_or_default()).await
+        self.read_reply(stream, wants, reply.ok().and_then(Result::ok).unwrap_or_default(), flushed).await
     }
 
     pub(crate) async fn read_reply(
@@ -101,6 +115,7 @@ impl Streams {
         stream: &Stream,
         wants: &[Want],
         reply: Bytes,
+        flushed: &[(ShardRange, StreamPosition)],
     ) -> Result<Fetched, Setback> {
         let node = &self.0;
         let (settled, news, answers) = match Reply::decode(&reply) {
@@ -127,7 +142,7 @@ impl Streams {
             .map_or(u64::MAX, |now| Some(now).filter(has_changed).map_or(0, |it| it.trimmed_to()));
         let runs = wants.iter().zip(answers).map(|(want, answer)| {
             let is_outrun = want.from < unseen && obeys("Only a tenure that lasts passes over freed slots");
-            self.read(stream.id, want, if is_outrun { Answer::Trimmed } else { answer }, &reply)
+            self.read(stream.id, want, if is_outrun { Answer::Trimmed } else { answer }, &reply, flushed)
         });
         Ok(Fetched { settled, runs: join_all(runs).await })
     }
@@ -138,6 +153,7 @@ impl Streams {
         want: &Want,
         answer: Answer<'_>,
         reply: &Bytes,
+        flushed: &[(ShardRange, StreamPosition)],
     ) -> Result<Run, Setback> {
         let (through, offers) = match answer {
             Answer::Found { through, pieces } => (through, pieces),
@@ -154,12 +170,18 @@ impl Streams {
         let stored = offers.partition_point(|offer| matches!(offer.source, Source::Stored { .. }));
         let mut pieces = Vec::with_capacity(offers.len());
         let mut gets = Vec::new();
+        let is_flushed = |slot: u64, part: Part| {
+            flushed
+                .iter()
+                .any(|(range, place)| range.covers(&part.range) && *place > StreamPosition { stream, slot })
+        };
         for (at, Offer { slot, stamp, fresh, source }) in offers.into_iter().enumerate() {
             match source {
                 Source::Inline(rows) => pieces.push(Piece { slot, stamp, fresh, rows: inline(rows)? }),
                 Source::Stored { .. } if at >= stored => {
                     return Err(passing("a writer's reply is out of order"));
                 }
+                Source::Stored { part, .. } if is_flushed(slot, part) => {}
                 Source::Stored { generation, offset, part } => {
                     gets.push((SlotId { stream, generation, slot }, offset, part, stamp, fresh));
                 }

@@ -45,7 +45,7 @@ impl Streams {
             Ok(Reply::Watched { horizon, rows }) => (horizon, reply.slice_ref(rows)),
             _ => (Sequence(0), reply),
         };
-        let mut fetched = self.read_reply(stream, &[Want::all_of(database, from)], reply).await?;
+        let mut fetched = self.read_reply(stream, &[Want::all_of(database, from)], reply, &[]).await?;
         let mut run = fetched.runs.remove(0)?;
         // A writer says nothing of the slots that it has freed.
         if let Some(&(freed, _)) = stream.freed.iter().find(|&&(_, end)| end > from) {

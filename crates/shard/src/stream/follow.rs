@@ -156,7 +156,10 @@ pub(crate) async fn catch_up_from(
                 owner.streams.take_push(stream, &wants, push).await
             }
             None if view.follows => owner.streams.follow(&catalog, stream, &wants).await,
-            None => owner.streams.fetch(&catalog, stream, &wants, barrier).await,
+            None => {
+                let flushed = view.contents.lock().places.flushed_ahead();
+                owner.streams.fetch_unflushed(&catalog, stream, &wants, barrier, &flushed).await
+            }
         };
         let Ok(fetched) = fetched else { continue };
         has_rows = fetched.runs.iter().flatten().any(|run| !run.pieces.is_empty());

@@ -45,6 +45,14 @@ impl Places {
         }
     }
 
+    /// Ranges of an earlier order, each with the place before which [`Self::unflushed`] would leave none of its rows. After a
+    /// change of order, that may be all that a later stream still has.
+    pub fn flushed_ahead(&self) -> Vec<(ShardRange, StreamPosition)> {
+        let of_one_order = self.ahead.iter().filter(|it| it.0.ranges().len() == 1);
+        let is_obeyed = obeys("A new order passes over what the old had flushed");
+        of_one_order.filter(|_| is_obeyed).map(|it| (it.0.ranges()[0].1, it.1)).collect()
+    }
+
     pub fn applied(&self) -> &[(ShardRange, StreamPosition)] {
         &self.applied
     }

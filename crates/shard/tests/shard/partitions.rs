@@ -102,6 +102,24 @@ async fn rows_that_a_parent_had_flushed_are_not_applied_again() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rows_that_a_parent_had_flushed_are_not_read_from_the_store() {
+    let mut config = Config::default();
+    config.streams.cache_bytes = 0;
+    let (cluster, [a, b], table) = scene(config).await;
+    let bytes = |node: &Node| node.env.metrics().counter("stream_stored_read_bytes", "").get();
+    let before = bytes(&a) + bytes(&b);
+    for time in 1..20 {
+        cluster.write(table, &fleet(time, 2)).await;
+    }
+    let expected = cluster.read(table).await;
+    let (both_halves, before) = (bytes(&a) + bytes(&b) - before, bytes(&a));
+    a.shards.flush_all().await;
+    cluster.repartition(table, true, &[&a]).await;
+    assert_eq!(cluster.read(table).await, expected);
+    assert!((1..both_halves * 3 / 4).contains(&(bytes(&a) - before)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn shards_on_several_streams_change_their_order_with_rows_in_each() {
     let mut config = Config::default();
     config.streams.divide_above = 300;
