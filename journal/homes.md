@@ -91,7 +91,7 @@ and in other commits. The first suspect is that one logger now meets the step, a
 | 9 nodes, rolled from 0.6.0 and raised, seed 347185958 | No violation |
 | 10 nodes, `--split-above=500 --balance-interval=2s`, seed 342498582 | **Not every node served 45 s after a paused writer woke.** Nothing was lost or wrong in the history, but the run ended before its audit |
 
-In that run streams were sealed 23 times in 80 s while shards were split and moved, and the checker itself stood still for over a second. It looks like overload that feeds itself, but the cause is not established.
+In that run streams were sealed 23 times in 80 s while shards were split and moved, and the checker itself stood still for over a second. It looks like overload that feeds itself, and [so it was](bugs/cluster-three_homes_drown.md).
 
 ## The way back
 

@@ -25,4 +25,4 @@ windlass-load run --utility --scale 0.2 --analysts 0 --catch-up --cores 8 --warm
 
 The run cannot say which row costs what, nor whether the parts that need no level cost anything. An [earlier commit of homes](homes.md) took the same catch-up with no failure, before
 small clusters were given one logger and before the new segments, so those two come first among the suspects. The next step is the same commands with the level held at 67, 77, 78, 81 and 83.
-No row should be finished before that.
+No row should be finished before that. [That has since been done.](cost-of-the-redesign.md)

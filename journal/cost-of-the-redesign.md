@@ -1,0 +1,77 @@
+# What the redesign cost, row by row
+
+## The problem
+
+[As a whole](redesign-first-measured.md), rows 68 to 83 were slower than 0.6.0: half its rate in the catch-up, 50% of goodput for 84%, and a quarter less on TSBS's lines. Nobody knew which row was to blame.
+
+## Method
+
+`experiments/cost-of-rows` holds a new cluster at any level, and switches single policies off. Two or four variants ran side by side on an idle machine of 32 AMD EPYC cores, built without a profile.
+**Each figure in the first two rounds is one run.** Neighbours slow each other, so only figures of one line compare. Level 67 stands for 0.6.0. No run of a mix had a wrong answer; the step's count was not kept.
+
+## First round: which row
+
+Level 83 already had the three small changes at the end of this page.
+
+| Level | 67 | 77 | 78 | 81 | 83 | 83 with no change of order |
+|---|---|---|---|---|---|---|
+| Million points per CPU-second: one field | 1.17 | 1.39 | 1.46 | 1.40 | 1.41 | 1.46 |
+| Two fields | 2.16 | 2.65 | 2.60 | 1.82 | 2.64 | 2.74 |
+| TSBS | 5.40 | 5.14 | 5.13 | 4.28 | 3.92 | 4.73 |
+| 50 fields | 8.79 | 8.45 | 8.27 | 8.39 | 7.03 | 6.38 |
+| The mix through a roll, cores | 2.20 | 2.21 | 2.24 | | 2.32 | |
+| Catch-up, million points a second | 13.3 | | | 14.9 | 6.1 | 15.6, with three loggers |
+| The step at 0.14 cores a node, share saved | 91% | | | | 64% | 106%, with no evening out either |
+| Overload on 10 nodes, goodput in millions | 11.9 | | | | 6.5 | |
+
+**Two guesses were wrong.** With three loggers the catch-up took 6.2 million, so the single logger was not the cause. And with followers on any wait, as they had been, it took 5.8.
+The formats cost little: up to 6% on wide lines, and 2% on the mix. What did the harm was the automatic change of order, and most of all together with homes.
+
+## Why a change of order was so dear
+
+- **Its price had been a guess,** of a million points a shard. Any busy database paid that off in one round, so the change came just as the load did.
+- **The new shards read the old ones' rows again from the floor.** They go on from the least place that any parent has flushed. If the parents lie on two streams, as with homes they do, that is in the
+  older stream, and so before all that the newer one still keeps. Each new shard got a minute of the database's rows from the store, sifted them, and threw them away as flushed. This was found by reading, after the second round.
+- The change went ahead even if the flush before it had timed out.
+- In a cluster that passes no bodies on, keeping a request together was counted as a gain, and is none.
+
+Now the price has 30 s of the database's writes for each shard, and is ten times as high while an owner is pressed or new. The steward flushes twice, and gives up unless the second is in time or an operator asked.
+A part that a parent had flushed is not fetched. Having owners sift, in place of the writer, was only weighed. It needs a new message, and moves work that it does not save.
+
+## The cache of slots
+
+Each generation had its own list of recent slots, and all shared one budget. One that had ended kept its slots for 15 s, and a writer could evict only its own. So after a hand-over under load
+it cached nothing, and every owner read from the store. Release 0.6.0 has that too, but homes end far more generations. Now a node has one cache, and its oldest slot goes first.
+
+In the step at level 83, 22 MB a second were read back before, and none after. That is its only figure apart from the new price.
+
+## Second round
+
+This had the one cache, and a price with 3 s of writes. The host took CPU away during the catch-up.
+
+| | Level 67 | 83 | 83 and one switch |
+|---|---|---|---|
+| Catch-up: million points a second; failed attempts | 8.4; 65,641 | 10.3; 7,393 | Three loggers: 12.0; 200. The first price: 7.4; 66,190 |
+| Overload: capacity in millions; goodput | 17.1; 67% | 15.5; 70% | Receivers' budgets: 14.4; 72% |
+| The step | 99% | 78% | No evening out while all are full: 94%. Receivers' budgets: 94% |
+| The mix: cores; latest reading's p99 in calm, ms | 2.44; 8.1 | 2.49; 7.4 | Older segments: 2.47; 8.7 |
+| TSBS; 50 fields | 5.40; 8.88 | 5.10; 7.09 | One logger: 5.30; 6.97. Four times the cache: 4.96; 7.25 |
+| A fifth of the utility mix in calm: cores; latest row's p99 | 4.4; 12 | **9.8; 487** | |
+
+In the last line three changes of order fell into the measured 20 s, and took about 100 CPU-seconds. The price was then raised tenfold. **So most changes now fall after a short benchmark's end, and its figures leave out both their cost and their gain.**
+In the first round, where they came early, that scene's nodes took 4.06 cores against 4.38, and its store 0.97 against 0.67.
+
+From this round, evening out now stops while more than 8 loggers are 85% full on average. A small cluster has loggers for 1.6 times its load, where it had 1.25. The receivers' budgets were not taken back, since the first
+rule gained as much and they would keep a second policy alive. An eighth of the credit, and no passing of large bodies, each moved the loss from the goodput to the capacity in the first round, where changes of order hid all else.
+
+## Changes with no figure of their own
+
+| Change | Why |
+|---|---|
+| A wait makes a shard hot only if its scans are four times the work of its writes | On a starved machine, six nodes kept 35 followers, each of which applies all of its shard's rows. In the catch-up the difference was within the noise |
+| A logger keeps its stream | A restarted one got it back, which took a second hand-over and a fresh stream |
+| A few strays wait 7 s | See [the failed recovery](bugs/cluster-three_homes_drown.md) |
+
+## Not done
+
+Request code is as it was. A profile of the mix on a crowded machine is still flat: copies 4.6%, the allocator 7%, page faults 5%, parsing 5%, and nothing else of ours above 2%.
