@@ -11,7 +11,7 @@
 
 ## First round: which row
 
-Level 83 already had the three small changes at the end of this page.
+Level 83 already had the changes to followers, loggers and strays that are listed at the end.
 
 | Level | 67 | 77 | 78 | 81 | 83 | 83 with no change of order |
 |---|---|---|---|---|---|---|
@@ -70,6 +70,7 @@ rule gained as much and they would keep a second policy alive. An eighth of the 
 |---|---|
 | A wait makes a shard hot only if its scans are four times the work of its writes | On a starved machine, six nodes kept 35 followers, each of which applies all of its shard's rows. In the catch-up the difference was within the noise |
 | A logger keeps its stream | A restarted one got it back, which took a second hand-over and a fresh stream |
+| A gzipped body is dated by its first 2 KiB, if they hold a line. This came after both rounds | 24 KiB of each were inflated twice |
 | A few strays wait 7 s | See [the failed recovery](bugs/cluster-three_homes_drown.md) |
 
 ## Not done

@@ -13,16 +13,22 @@ use super::Sent;
 
 /// So much of a gzipped body is inflated. That holds a line of a thousand fields.
 const INFLATED_BYTES: usize = 24 << 10;
+/// Every body is dated, and one line is enough for that.
+const DATING_BYTES: usize = 2 << 10;
 
 impl<'a> Sent<'a> {
     /// All of its lines, or the first few if it is gzipped.
     pub(super) fn sample(self) -> Cow<'a, [u8]> {
+        self.lines_within(INFLATED_BYTES)
+    }
+
+    fn lines_within(self, inflated_bytes: usize) -> Cow<'a, [u8]> {
         if !self.is_gzipped {
             return self.bytes.into();
         }
-        let mut text = Vec::with_capacity(INFLATED_BYTES);
-        let read = GzDecoder::new(self.bytes).take(INFLATED_BYTES as u64).read_to_end(&mut text);
-        if !read.is_ok_and(|bytes| bytes < INFLATED_BYTES) {
+        let mut text = Vec::with_capacity(inflated_bytes);
+        let read = GzDecoder::new(self.bytes).take(inflated_bytes as u64).read_to_end(&mut text);
+        if !read.is_ok_and(|bytes| bytes < inflated_bytes) {
             text.truncate(memchr::memrchr(b'\n', &text).unwrap_or(0));
         }
         text.into()
@@ -30,7 +36,8 @@ impl<'a> Sent<'a> {
 
     /// How long before `now` one of its lines was stamped. Zero for a line without a time.
     pub fn age(self, precision: Precision, now: i64) -> Duration {
-        let text = self.sample();
+        let text = Some(self.lines_within(DATING_BYTES)).filter(|it| !it.is_empty());
+        let text = text.unwrap_or_else(|| self.sample());
         let text = text.trim_ascii_end();
         let digits = text.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
         let (fields, stamp) = text.split_at(text.len() - digits);
@@ -83,6 +90,10 @@ mod tests {
         let (text, mut zipped) = ("m f=1 900\n".repeat(INFLATED_BYTES) + "m f=1 1", Vec::new());
         GzEncoder::new(text.as_bytes(), Compression::fast()).read_to_end(&mut zipped).unwrap();
         assert_eq!([age(&zipped, true), age(b"no gzip", true)], [100, 0]);
+        let (wide, mut zipped) =
+            (format!("m {}f=1 800\n", "g=1,".repeat(DATING_BYTES)).repeat(9), Vec::new());
+        GzEncoder::new(wide.as_bytes(), Compression::fast()).read_to_end(&mut zipped).unwrap();
+        assert_eq!(age(&zipped, true), 200);
     }
 
     #[test]
