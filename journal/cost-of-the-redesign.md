@@ -76,3 +76,8 @@ rule gained as much and they would keep a second policy alive. An eighth of the 
 ## Not done
 
 Request code is as it was. A profile of the mix on a crowded machine is still flat: copies 4.6%, the allocator 7%, page faults 5%, parsing 5%, and nothing else of ours above 2%.
+
+## The build's profile
+
+Releases 0.6.0 and 0.7.0 were built without one, so it explains none of the gap. A function's name holds a hash of its crate's metadata, which Cargo derives from the version. `pgo/rustc` now gives our crates a fixed one.
+The new profile was recorded on a crowded machine, at a third of `pgo/train`'s scales, from a commit before the standby and the feed, with every row on. Its roll was cut short, so that part lacks the store's counts.
