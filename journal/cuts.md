@@ -47,6 +47,20 @@ A database without rows in a run of slots has no reel for it, so a lost reel wou
 Moving a replaced segment under `past/` would have left sweeps, repairs and backups as they were, and doubled the bytes that compaction writes. So it stays, and gets an empty
 marker whose key has its expiry and size. Everything that takes a listing for the truth now subtracts the markers: five places.
 
+## What a day costs
+
+The aim was under a quarter of a month's growth. The Brightwater mix ran at scale 0.1 on three nodes. Over six minutes and 108 million points, reels took 2.85 bytes a
+point and flushes 1.50. The rest is computed, since it takes days: each merge but the last leaves about 1.25 more, and a point ends at 1.22.
+
+| Shards | Merges of a point | Bytes a point | Share of 30 days' growth |
+|---|---|---|---|
+| Flushes of 2.4 MB or more | 2 | 5.6 | 15% |
+| The mix at scale 1, by its Zipf sizes and merges of six | 2.7 | 6.5 | 18% |
+| The steady week of `planning.rs` | 5.1 | 9.5 | 26% |
+
+So tiny shards just miss the aim. Data that segments compress far better than the log does, such as constants, misses it by more. Keeping only reels would
+halve the cost, and make a restore load up to a day of rows again.
+
 ## Room
 
 A threshold of free disk fits no two stores. The rule is that the past takes no more than the store has left besides. That has no scale, and reaches zero just as the store fills.
