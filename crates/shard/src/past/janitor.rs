@@ -99,7 +99,7 @@ async fn keep_scrubbing(owner: &Owner, scrubbed: &Scrubbed) {
     }
 }
 
-struct Metrics {
+pub(super) struct Metrics {
     bytes: Gauge,
     seconds: Gauge,
     shortenings: Counter,
@@ -135,10 +135,10 @@ struct Terms {
     unsure: BTreeSet<DatabaseId>,
 }
 
-impl<'a> Janitor<'a> {
-    fn new(owner: &'a Owner) -> Self {
+impl Metrics {
+    pub fn new(owner: &Owner) -> Self {
         let all = owner.env.metrics();
-        let metrics = Metrics {
+        Self {
             bytes: all.gauge(
                 "past_bytes",
                 "What the store holds only for the past, by the coordinator's last count",
@@ -146,8 +146,13 @@ impl<'a> Janitor<'a> {
             seconds: all.gauge("past_seconds", "How far back a restore can reach, on the coordinator"),
             shortenings: all
                 .counter("past_shortenings", "Times that the past was cut short for lack of room"),
-        };
-        Self { owner, metrics, at_horizon: None, recent: VecDeque::new(), left: None }
+        }
+    }
+}
+
+impl<'a> Janitor<'a> {
+    fn new(owner: &'a Owner) -> Self {
+        Self { owner, metrics: Metrics::new(owner), at_horizon: None, recent: VecDeque::new(), left: None }
     }
 
     async fn work(&mut self, scrubbed: &Scrubbed) {

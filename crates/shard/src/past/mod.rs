@@ -30,6 +30,8 @@ use crate::cache::StoredSegment;
 use crate::owner::Owner;
 
 pub(crate) fn start(owner: &Arc<Owner>) {
+    // Every node has the series, so that an alert sees the first rise.
+    janitor::Metrics::new(owner);
     if owner.log.supported_level() < CUTS.level() {
         return;
     }
