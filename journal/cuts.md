@@ -47,6 +47,20 @@ A database without rows in a run of slots has no reel for it, so a lost reel wou
 Moving a replaced segment under `past/` would have left sweeps, repairs and backups as they were, and doubled the bytes that compaction writes. So it stays, and gets an empty
 marker whose key has its expiry and size. Everything that takes a listing for the truth now subtracts the markers: five places.
 
+## What a day costs
+
+The aim was under a quarter of a month's growth. The Brightwater mix ran at scale 0.1 on three nodes. Over six minutes and 108 million points, reels took 2.85 bytes a
+point and flushes 1.50. The rest is computed, since it takes days: each merge but the last leaves about 1.25 more, and a point ends at 1.22.
+
+| Shards | Merges of a point | Bytes a point | Share of 30 days' growth |
+|---|---|---|---|
+| Flushes of 2.4 MB or more | 2 | 5.6 | 15% |
+| The mix at scale 1, by its Zipf sizes and merges of six | 2.7 | 6.5 | 18% |
+| The steady week of `planning.rs` | 5.1 | 9.5 | 26% |
+
+So tiny shards just miss the aim. Data that segments compress far better than the log does, such as constants, misses it by more. Keeping only reels would
+halve the cost, and make a restore load up to a day of rows again.
+
 ## Room
 
 A threshold of free disk fits no two stores. The rule is that the past takes no more than the store has left besides. That has no scale, and reaches zero just as the store fills.
@@ -58,5 +72,7 @@ A threshold of free disk fits no two stores. The rule is that the past takes no 
 - A bucket that is restored from a backup has the catalog's horizon and none of the past. It would have taken the present manifest for an old one. An empty object now says that the past began in this bucket.
 - A restore went by its node's last catalog to tell which slots the writer still indexes. The writer had freed more, said nothing of those, and the copy lacked their rows. The simulation found that at its fifth seed.
 - A copy's volume took its summary from its first segment, renumbering included, so its tables were renumbered twice and vanished. The random story of the shard's tests found that, and a manifest's fifth form that could be taken for the fourth.
+- An old copy of a manifest from before a rewrite used to be noticed by its missing segments. Now they stay, so it is believed. **This is not mended.** The two scripts
+  `backup/old_manifest_from_before_*` show it at level 90. A manifest that lists a marked segment of its own is an old one, so a claim and the audit could tell by one listing.
 
 `models/cuts.pml` has the rules for stamps, versions, reels and the horizon, each with a counterexample. It leaves out loans and scrubbing, which the tests' random stories cover.
