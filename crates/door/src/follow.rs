@@ -61,23 +61,12 @@ impl Reading {
         let condition = match given(&follow.condition) {
             Some(text) => {
                 self.let_in(database).await?;
-                Some(self.door.conditions.parse((self, database), text).await?)
+                Some(self.door.conditions.parse((self, database), text, request.table.is_none()).await?)
             }
             None => None,
         };
-        session
-            .feeds
-            .read(
-                request,
-                &Follower {
-                    reading: self,
-                    session: &session,
-                    database,
-                    is_of_all_tables: request.table.is_none(),
-                    condition,
-                },
-            )
-            .await
+        let follower = Follower { reading: self, session: &session, database, condition };
+        session.feeds.read(request, &follower).await
     }
 }
 
@@ -85,7 +74,6 @@ struct Follower<'a> {
     reading: &'a Reading,
     session: &'a Session,
     database: &'a str,
-    is_of_all_tables: bool,
     condition: Option<Arc<Condition>>,
 }
 
@@ -118,12 +106,7 @@ impl Consumer for Follower<'_> {
 
     async fn sift(&self, kinds: &[Option<ColumnKind>], rows: Frame) -> Result<Vec<bool>> {
         let Some(condition) = &self.condition else { return Ok(vec![true; rows.len()]) };
-        let (conditions, asker) = (&self.reading.door.conditions, (self.reading as _, self.database));
-        // Among all of a database's tables, some may have a name for quite another thing.
-        if self.is_of_all_tables && !conditions.fits(asker, condition, kinds).await? {
-            return Ok(vec![false; rows.len()]);
-        }
-        Ok(conditions.test(asker, condition, kinds, rows).await?)
+        Ok(self.reading.door.conditions.test((self.reading, self.database), condition, kinds, rows).await?)
     }
 }
 

@@ -12,8 +12,8 @@ use std::time::{Duration, Instant};
 use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Volatility};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Volatility};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use datafusion::sql::sqlparser::ast::{self, visit_expressions};
 use parking_lot::Mutex;
@@ -43,7 +43,7 @@ const NOW_LASTS: Duration = Duration::from_secs(1);
 /// The conditions that a node has lately been given.
 pub struct Conditions {
     engine: Engine,
-    known: Mutex<HashMap<String, Arc<Condition>>>,
+    known: Mutex<HashMap<(String, bool), Arc<Condition>>>,
     bytes: AtomicUsize,
 }
 
@@ -51,6 +51,9 @@ pub struct Condition {
     pub text: String,
     /// The tags and fields that it reads.
     pub names: Vec<String>,
+    /// It is for all of a database's tables, some of which may have one of its names for quite another thing. Then no row
+    /// passes if the kinds do not fit, and text that cannot be cast is NULL.
+    is_lenient: bool,
     plans: Mutex<HashMap<Vec<Option<ColumnKind>>, Fit>>,
 }
 
@@ -76,17 +79,18 @@ impl Conditions {
         Self { engine: engine.uncounted(), known: Mutex::default(), bytes: 0.into() }
     }
 
-    pub async fn parse(&self, asker: Asker<'_>, text: &str) -> Result<Arc<Condition>> {
-        if let Some(known) = self.known.lock().get(text) {
+    pub async fn parse(&self, asker: Asker<'_>, text: &str, is_lenient: bool) -> Result<Arc<Condition>> {
+        let key = (text.to_owned(), is_lenient);
+        if let Some(known) = self.known.lock().get(&key) {
             return Ok(known.clone());
         } else if text.len() > MAX_TEXT_BYTES {
             return Err(Error::Invalid(format!("a condition may be {MAX_TEXT_BYTES} bytes long")));
         }
         let owned = text.to_owned();
         let names = self.job(asker, text)?.run(async move { names_in(&owned) }).await?;
-        let condition = Arc::new(Condition { text: text.into(), names, plans: Mutex::default() });
+        let condition = Arc::new(Condition { text: text.into(), names, is_lenient, plans: Mutex::default() });
         self.make_room(PLAN_BYTES + 3 * text.len());
-        self.known.lock().insert(text.into(), condition.clone());
+        self.known.lock().insert(key, condition.clone());
         Ok(condition)
     }
 
@@ -111,16 +115,6 @@ impl Conditions {
         self.plan(asker, condition, &kinds).await?.map(drop)
     }
 
-    /// Whether the condition makes sense with these kinds for its names.
-    pub async fn fits(
-        &self,
-        asker: Asker<'_>,
-        condition: &Arc<Condition>,
-        kinds: &[Option<ColumnKind>],
-    ) -> Result<bool> {
-        Ok(self.plan(asker, condition, kinds).await?.is_ok())
-    }
-
     /// Which of `rows` pass. They have a vector for each name that has a kind, and the other names are NULL.
     pub async fn test(
         &self,
@@ -129,7 +123,10 @@ impl Conditions {
         kinds: &[Option<ColumnKind>],
         rows: Frame,
     ) -> Result<Vec<bool>> {
-        let plan = self.plan(asker, condition, kinds).await??;
+        let plan = match self.plan(asker, condition, kinds).await? {
+            Err(_) if condition.is_lenient => return Ok(vec![false; rows.len()]),
+            fit => fit?,
+        };
         match plan.is_light {
             true => plan.run(&rows),
             false => Box::pin(self.job(asker, &condition.text)?.run(async move { plan.run(&rows) })).await,
@@ -231,7 +228,11 @@ impl Plan {
                     Ok(TreeNodeRecursion::Continue)
                 })
             })?;
-            let compile = |expr| create_physical_expr(expr, input, &Default::default(), &Default::default());
+            let compile = |expr: &Expr| {
+                let expr =
+                    if condition.is_lenient { with_text_tried(expr.clone(), input)? } else { expr.clone() };
+                create_physical_expr(&expr, input, &Default::default(), &Default::default())
+            };
             let exprs = projection.expr.iter().map(compile).collect::<Result<_, _>>()?;
             stages.insert(0, (nullable(node.schema()), exprs));
             node = &projection.input;
@@ -274,6 +275,16 @@ impl Plan {
         }
         Ok(batch.column(0).as_boolean().iter().map(|verdict| verdict == Some(true)).collect())
     }
+}
+
+fn with_text_tried(expr: Expr, input: &DFSchema) -> datafusion::common::Result<Expr> {
+    let soften = |part: Expr| match part {
+        Expr::Cast(cast) if cast.expr.get_type(input).is_ok_and(|it| it.is_string()) => {
+            Ok(Transformed::yes(Expr::TryCast(TryCast::new(cast.expr, cast.field.data_type().clone()))))
+        }
+        other => Ok(Transformed::no(other)),
+    };
+    Ok(expr.transform_up(soften)?.data)
 }
 
 fn nullable(schema: &DFSchema) -> SchemaRef {
