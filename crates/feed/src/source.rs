@@ -92,6 +92,9 @@ pub(crate) async fn read(
         Some(stream) => {
             let Watched { run, settled, horizon } =
                 node.streams.watch(&catalog, stream, (database, from), until).await?;
+            if from > settled {
+                return Err(Error::forked());
+            }
             stretch.through = run.through;
             if run.through >= settled {
                 (stretch.horizon, stretch.current_at) = (horizon, Some(began));
