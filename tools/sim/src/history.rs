@@ -76,6 +76,23 @@ pub struct Read {
     pub contents: Contents,
 }
 
+/// All that one consumer got of a database's change feed. The first answer is to a request without a cursor.
+#[derive(Clone, Debug)]
+pub struct Feed {
+    pub database: &'static str,
+    pub deliveries: Vec<Delivery>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Delivery {
+    pub span: Span,
+    pub rows: Vec<FedRow>,
+    pub has_caught_up: bool,
+}
+
+/// A table's name, a place, and the fields' names and values.
+pub type FedRow = (String, Place, Vec<(String, u64)>);
+
 /// A drop or deletion that may have happened. Its span never ends unless it was acknowledged.
 #[derive(Clone, Debug)]
 pub struct Removal {
@@ -119,6 +136,7 @@ pub struct History {
     pub reads: Vec<Read>,
     /// Tables of restored databases, each as a query of its source at the cut.
     pub restored: Vec<Read>,
+    pub feeds: Vec<Feed>,
     pub removals: Vec<Removal>,
     pub retentions: Vec<Retention>,
     /// The true time of each tick, in nanoseconds since 1970.

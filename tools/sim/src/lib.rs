@@ -15,6 +15,7 @@ mod cluster;
 mod columns;
 mod damage;
 mod faults;
+mod feed;
 pub mod history;
 mod past;
 mod scenario;
@@ -30,7 +31,9 @@ pub use cluster::{Instance, NEW_LEVEL, OLD_LEVEL, Sim};
 pub use faults::LONG_PAUSE;
 pub use scenario::FIRST_REWOUND_SEED;
 pub use scenario::FIRST_ZONED_SEED;
-pub use scenario::{FIRST_FOLLOWED_SEED, FIRST_HOMED_SEED, FIRST_LOWERED_SEED, FIRST_PARTITIONED_SEED};
+pub use scenario::{
+    FIRST_FED_SEED, FIRST_FOLLOWED_SEED, FIRST_HOMED_SEED, FIRST_LOWERED_SEED, FIRST_PARTITIONED_SEED,
+};
 use tokio::runtime::{Builder, RngSeed};
 pub use zones::Trouble;
 
@@ -65,6 +68,8 @@ pub struct Report {
     pub restored: usize,
     /// The scans that followers answered.
     pub followed: u64,
+    /// The rows that feeds delivered.
+    pub fed: u64,
     /// The totals of [`COUNTERS`].
     pub counts: [u64; COUNTERS.len()],
 }
@@ -107,6 +112,7 @@ pub fn run(seed: u64, script: impl AsyncFnOnce(Sim)) -> Report {
             reads: history.reads.len(),
             restored: history.restored.len(),
             followed: sim.count("follower_scans"),
+            fed: sim.count("feed_rows"),
             counts: COUNTERS.map(|counter| sim.count(counter)),
         }
     })

@@ -20,13 +20,14 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
 use windlass_blob::Backend;
-use windlass_catalog::records::{PARTITION, PASSED_BODIES, QUERY_ROLE};
+use windlass_catalog::records::{FEED, PARTITION, PASSED_BODIES, QUERY_ROLE};
 use windlass_catalog::{Change, SUPPORTED_LEVEL};
 use windlass_ingest::Outcome;
 use windlass_stream::slot::SlotId;
 
 use crate::columns::{self, Columns};
 use crate::faults::{Fault, LONG_PAUSE};
+use crate::feed::Consumers;
 use crate::history::Place;
 use crate::workload::{Workload, tables};
 use crate::world::{Outage, START_NANOS, Tier, Weather};
@@ -65,6 +66,8 @@ pub const FIRST_ZONED_SEED: u64 = 86_000_000_000;
 
 /// From this seed on, the level is lowered from that of homes: in a storm, or with even seeds amid clients that may not notice.
 pub const FIRST_LOWERED_SEED: u64 = 68_000_000_000;
+/// From this seed on, the newest binary has the change feed, and consumers follow it.
+pub const FIRST_FED_SEED: u64 = 91_000_000_000;
 
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
@@ -92,6 +95,8 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     let is_rewound = (FIRST_REWOUND_SEED..FIRST_REWOUND_SEED + FIRST_DENSE_SEED).contains(&seed);
     let later_level = is_rewound.then_some(windlass_catalog::records::CUTS.level()).or(later_level);
     let restorer = is_rewound.then(|| crate::past::Restorer::start(sim.clone()));
+    let is_fed = (FIRST_FED_SEED..FIRST_FED_SEED + FIRST_DENSE_SEED).contains(&seed);
+    let later_level = later_level.or(is_fed.then_some(FEED.level()));
     let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || later_level.is_some() && seed % 8 == 7;
     let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && later_level.is_none();
     let shape = Shape {
@@ -106,6 +111,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     };
     tracing::info!(target: "sim", "{shape:?}");
     let columns = shape.packs.then(|| Columns::start(sim.clone()));
+    let consumers = is_fed.then(|| Consumers::start(&sim));
     match seed % 8 {
         0 | 2 | 4 | 6 if is_lowered => lowering::there_and_back(&sim, shape).await,
         _ if is_lowered => lowering::amid_a_storm(&sim, shape).await,
@@ -137,6 +143,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
         recover(&sim).await;
     }
     restores.read(&sim).await;
+    OptionFuture::from(consumers.map(|it| it.finish(&sim))).await;
 }
 
 /// What may go with any scenario.

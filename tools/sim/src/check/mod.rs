@@ -9,9 +9,11 @@
 //! | P5 | `reads`, and the deadline in `client` |
 //! | P7 | the upgrade scenario, in which no request may fail |
 //! | P8 | `reads`, on each restored table alone |
+//! | P9 | `feeds`, on the history |
 
 mod catalogs;
 mod expiry;
+mod feeds;
 mod reads;
 mod refusals;
 
@@ -57,6 +59,9 @@ pub fn check(history: &History) -> Vec<String> {
         let restored = history.restored.iter().filter(|read| read.table == table);
         let found = found
             .chain(restored.flat_map(|read| reads::check(&facts, &[read])).map(|it| format!("P8: {it}")));
+        let fed = history.feeds.iter().filter(|feed| feed.database == table.database);
+        let fed = fed.filter_map(|feed| feeds::check(table, &facts, feed, &reads).err());
+        let found = found.chain(fed.map(|what| format!("P9: {what}")));
         violations.extend(found.map(|violation| format!("{violation} (table {table})")));
     }
     violations

@@ -2,6 +2,7 @@
 
 mod copies;
 mod erasing;
+mod feed;
 mod homes;
 mod known_bugs;
 mod late;
