@@ -19,6 +19,8 @@ mod head;
 pub mod message;
 mod mirror;
 mod orders;
+#[cfg(test)]
+mod pinned;
 mod primary;
 mod site;
 mod status;
