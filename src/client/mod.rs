@@ -230,7 +230,7 @@ impl Client {
 }
 
 /// The message of a refusal, and its whole body if that is JSON.
-async fn reason(response: Response) -> (String, Value) {
+pub async fn reason(response: Response) -> (String, Value) {
     let status = response.status();
     let body: Value = response.json().await.unwrap_or_default();
     (body["error"].as_str().map_or_else(|| format!("the server answered {status}"), String::from), body)

@@ -1,6 +1,7 @@
 //! `windlass standby`.
 
 pub mod discover;
+mod rejoin;
 
 use anyhow::{Context, Result};
 use reqwest::Method;
@@ -26,6 +27,8 @@ enum Command {
     Promote,
     /// Make this standby the primary, and the primary its standby. Nothing is lost
     Switch,
+    /// Make this superseded site a standby, and hand over the rows that only it has
+    Rejoin(rejoin::Args),
     /// Have the primary do without a standby that has been stopped for good
     Forget {
         /// As `status` names it [default: all]
@@ -39,6 +42,7 @@ pub async fn run(Args { command, connection }: Args) -> Result<()> {
         Command::Status => print!("{}", describe(&client.get("/api/standby").await?)),
         Command::Promote => take_over(&client, "/api/standby/promote").await?,
         Command::Switch => take_over(&client, "/api/standby/switch").await?,
+        Command::Rejoin(args) => rejoin::run(&args, &client).await?,
         Command::Forget { site } => {
             let request = client.request(Method::POST, "/api/standby/forget").query(&[("site", site)]);
             print!("{}", describe(&client.json(request).await?));

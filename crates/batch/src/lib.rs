@@ -35,6 +35,7 @@ mod key;
 mod marks;
 mod packed;
 mod place;
+mod premise;
 mod row;
 mod verdict;
 
@@ -44,5 +45,6 @@ pub use key::{MAX_KEY_BYTES, SeriesKey, series_hash};
 pub use marks::{Mark, Marks};
 pub use packed::{Cursor, Form, Packed};
 pub use place::{PlaceBy, Places};
+pub use premise::Premise;
 pub use row::{Row, Rows, Run, run_columns};
 pub use verdict::{BatchId, Cause, Verdict};

@@ -10,8 +10,9 @@
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use windlass_base::{DatabaseId, Sequence, StreamId, StreamPosition};
+use windlass_batch::Premise;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, wire_struct};
+use windlass_catalog::{Catalog, Entry, wire_struct};
 
 use crate::Error;
 
@@ -57,6 +58,27 @@ impl From<StreamPosition> for Place {
 }
 
 impl Cursor {
+    /// Past an entry, and in each stream at its end in `ends`.
+    pub fn at_cut(catalog: &Catalog, database: DatabaseId, entry: &Entry, ends: &[StreamPosition]) -> Self {
+        Self {
+            cluster: catalog.cluster().0 as u64,
+            term: catalog.site_term(),
+            database,
+            sequence: entry.sequence,
+            hash: entry.hash() as u32,
+            since: entry.sequence,
+            places: ends.iter().copied().map(Place::from).collect(),
+            vetted: 0,
+            knows_of_drop: false,
+        }
+    }
+
+    /// For a write that must not replace anything which lies ahead.
+    pub fn premise(&self) -> Premise {
+        let places = self.places.iter().map(|&Place { stream, slot, .. }| StreamPosition { stream, slot });
+        Premise { sequence: self.sequence, places: places.collect() }
+    }
+
     pub fn encode(&self) -> String {
         let mut bytes = vec![VERSION];
         self.put(&mut bytes);

@@ -84,7 +84,8 @@ async fn deliver_slice(shared: &Shared, parcel: &Parcel, slice: Piece, progress:
         let (catalog, began) = (shared.log.current(), Instant::now());
         let left = round(shared, &catalog, parcel, pending, progress).await;
         stale.extend(left.stale);
-        if left.in_doubt {
+        let has_lost_premise = progress.premise.is_some() && !(left.refused.is_empty() && stale.is_empty());
+        if left.in_doubt || has_lost_premise {
             return Delivered::InDoubt;
         }
         if left.refused.is_empty() {
@@ -176,8 +177,13 @@ pub(crate) async fn send(
         return std::future::pending().await;
     }
     let ticket = shared.tickets.issue();
-    let sender =
-        Sender { turn, id: ticket.id, low_water: shared.tickets.low_water(), waited: progress.waited() };
+    let sender = Sender {
+        turn,
+        id: ticket.id,
+        low_water: shared.tickets.low_water(),
+        waited: progress.waited(),
+        premise: progress.premise.clone(),
+    };
     progress.note(Obstacle::WriterSilent);
     progress.expose(1);
     shared.streams.append(catalog, stream, batch, sender).await

@@ -5,7 +5,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use windlass_base::{Backoff, DatabaseId, Env, Sequence};
-use windlass_batch::Row;
+use windlass_batch::{Premise, Row};
 use windlass_catalog::Catalog;
 use windlass_log::{Log, LogError};
 use windlass_stream::stale_rows;
@@ -58,6 +58,7 @@ pub(crate) struct Progress {
     deadline: Instant,
     began: Instant,
     state: Mutex<State>,
+    pub premise: Option<Premise>,
 }
 
 struct State {
@@ -85,7 +86,7 @@ impl Progress {
         let now = Instant::now();
         let (deadline, began) =
             (now + patience.saturating_sub(waited), now.checked_sub(waited).unwrap_or(now));
-        Self { deadline, began, state: Mutex::new(state) }
+        Self { deadline, began, state: Mutex::new(state), premise: None }
     }
 
     pub fn deadline(&self) -> Instant {

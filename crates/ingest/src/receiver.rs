@@ -7,8 +7,9 @@ use bytes::Bytes;
 use tokio::time::{Instant, timeout_at};
 use windlass_base::metrics::Counter;
 use windlass_base::{Budget, DatabaseId, Env, Sequence};
+use windlass_batch::Premise;
 use windlass_catalog::{Catalog, check_database_name, family_of, policy_database};
-use windlass_line::{Clock, first_line, next_line, skip_line};
+use windlass_line::{Clock, Precision, first_line, next_line, skip_line};
 use windlass_log::Log;
 use windlass_stream::Streams;
 
@@ -213,6 +214,25 @@ impl Receiver {
         body: Bytes,
         options: WriteOptions,
     ) -> Outcome {
+        self.write_here(waited, target, permit, body, options, None).await
+    }
+
+    /// Saves lines in nanoseconds, each only if `premise` holds for it. The write ends with the first for which it does not.
+    pub async fn write_on_premise(&self, database: &str, body: Bytes, premise: Premise) -> Outcome {
+        let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
+        self.write_here(Duration::ZERO, Target::Database(database), ANYWHERE, body, options, Some(premise))
+            .await
+    }
+
+    async fn write_here(
+        &self,
+        waited: Duration,
+        target: Target<'_>,
+        permit: Permit<'_>,
+        body: Bytes,
+        options: WriteOptions,
+        premise: Option<Premise>,
+    ) -> Outcome {
         let shared = &*self.0;
         let database = target.name();
         if let Err(refusal) = check_database_name(database) {
@@ -226,7 +246,8 @@ impl Receiver {
             return Progress::new(shared.patience, waited).fail(Obstacle::ReceiverOverloaded);
         };
         let extra = Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64);
-        let progress = Progress::new(shared.patience + extra, waited);
+        let mut progress = Progress::new(shared.patience + extra, waited);
+        progress.premise = premise;
         let clock = Clock { precision: options.precision, now: shared.env.wall_nanos() };
         let (accept_partial, means_default) =
             (options.accept_partial, matches!(target, Target::DefaultOf(_)));

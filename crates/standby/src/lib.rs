@@ -24,6 +24,7 @@ mod pinned;
 mod primary;
 mod site;
 mod status;
+pub mod stranded;
 
 pub use head::{DIRECTORY, Head};
 pub use mirror::Mirror;

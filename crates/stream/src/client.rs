@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use windlass_base::{Backoff, DatabaseId, Sequence, ShardId, StreamId};
-use windlass_batch::{BatchId, Cause, Form, Packed, Rows, Verdict};
+use windlass_batch::{BatchId, Cause, Form, Packed, Premise, Rows, Verdict};
 use windlass_catalog::records::{NUMBERED_ROWS, PASSED_BODIES};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Member, ShardRange, Stream};
@@ -55,6 +55,15 @@ pub struct Sender {
     pub low_water: BatchId,
     /// How long the client has already waited.
     pub waited: Duration,
+    pub premise: Option<Premise>,
+}
+
+/// The slot and the catalog that a batch names, which makes it a late one. `None` if the stream's writer may not have seen all
+/// that came since.
+fn known_by(premise: &Premise, catalog: &Catalog, stream: &Stream) -> Option<(u64, Sequence)> {
+    let slot = premise.places.iter().find(|it| it.stream == stream.id)?.slot;
+    (slot >= stream.current().first_slot && premise.sequence >= catalog.topology_sequence())
+        .then_some((slot, premise.sequence))
 }
 
 /// What an owner should do about one stream.
@@ -114,20 +123,28 @@ impl Streams {
         let Some(first) = catalog.stream(stream) else {
             return (Verdict::Refused(Cause::Moved), catalog.sequence());
         };
+        let settled = node.links.settled(stream).max(first.trimmed_to()).max(first.current().first_slot);
+        let known = sender
+            .premise
+            .as_ref()
+            .map_or(Some((settled, catalog.sequence())), |it| known_by(it, catalog, first));
+        let Some((not_before, stamp)) = known else {
+            return (Verdict::Refused(Cause::Moved), catalog.sequence());
+        };
         let (parts, text) = match batch.content {
             Content::Rows(parts) => (pack(catalog, parts), None),
             Content::Text(text) => (Vec::new(), Some(text)),
         };
         let own = parts.iter().filter(|_| first.writer() == node.me).map(|(_, rows)| rows.clone());
-        let _wait = node.awaited.enter(sender.id.0, own.collect());
+        let _wait = sender.premise.is_none().then(|| node.awaited.enter(sender.id.0, own.collect()));
         let append = Append {
             receiver: node.me,
             id: sender.id.0,
             low_water: sender.low_water.0,
-            not_before: node.links.settled(stream).max(first.trimmed_to()).max(first.current().first_slot),
+            not_before,
             waited: sender.waited,
             database: batch.database,
-            stamp: catalog.sequence(),
+            stamp,
             parts: parts.iter().map(|(range, rows)| (*range, &rows.as_bytes()[..])).collect(),
         };
         let payload = append.parts.iter().map(|(_, rows)| PART_BYTES + rows.len()).sum::<usize>()

@@ -10,9 +10,13 @@ use super::{Args, Step, Steps};
 /// The policy whose data is in the database of the bare name.
 const AUTOGEN: &str = "autogen";
 
+/// Begins a file of this program's own. That has nanoseconds, the usual escapes, and each database by its full name.
+pub const OWN_HEADING: &str = "# WINDLASS EXPORT";
+
 pub enum Directive {
     /// The line with which `influx_inspect` begins.
     Heading,
+    OwnHeading,
     BeginDefinitions,
     Define {
         database: String,
@@ -26,6 +30,7 @@ pub enum Directive {
 #[derive(Default)]
 pub struct Export {
     has_heading: bool,
+    is_own: bool,
     /// The policies of each database, while they are being listed.
     definitions: Option<BTreeMap<String, Vec<String>>>,
     database: Option<String>,
@@ -33,14 +38,14 @@ pub struct Export {
 }
 
 impl Export {
-    /// Whether InfluxDB wrote it, and so in nanoseconds. A file for `influx -import` may be in any unit.
+    /// Whether a database wrote it, and so in nanoseconds. A file for `influx -import` may be in any unit.
     pub fn has_heading(&self) -> bool {
         self.has_heading
     }
 
     /// Whether it is by InfluxDB 1, or for its `influx -import`.
     pub fn is_influx1(&self) -> bool {
-        self.has_heading || self.database.is_some()
+        !self.is_own && (self.has_heading || self.database.is_some())
     }
 
     /// Whether lines are statements, and not points.
@@ -54,6 +59,7 @@ impl Export {
         Ok(match line.trim_end() {
             "# DDL" => Some(Directive::BeginDefinitions),
             "# DML" => Some(Directive::BeginData),
+            OWN_HEADING => Some(Directive::OwnHeading),
             "" => None,
             comment if comment.starts_with("# INFLUXDB EXPORT") => Some(Directive::Heading),
             comment if comment.starts_with('#') => after("# CONTEXT-DATABASE:")
@@ -68,6 +74,7 @@ impl Export {
     pub fn follow(&mut self, directive: Directive, args: &Args, steps: Steps) -> Result<()> {
         match directive {
             Directive::Heading => self.has_heading = true,
+            Directive::OwnHeading => (self.has_heading, self.is_own) = (true, true),
             Directive::BeginDefinitions => self.definitions = Some(BTreeMap::new()),
             Directive::Define { database, policy } => {
                 self.enter(database.clone(), args)?;
@@ -104,7 +111,10 @@ impl Export {
 
     /// Whether the next points are for the default policy of `database`: the file names a database, and nothing a policy.
     pub fn means_default(&self, database: &str) -> bool {
-        self.database.is_some() && !database.contains('/') && self.policy.as_deref().is_none_or(str::is_empty)
+        !self.is_own
+            && self.database.is_some()
+            && !database.contains('/')
+            && self.policy.as_deref().is_none_or(str::is_empty)
     }
 
     /// Where the next points go.

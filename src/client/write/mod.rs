@@ -22,6 +22,7 @@ use indicatif::ProgressBar;
 use tokio::sync::mpsc;
 use windlass_line::Precision;
 
+pub use self::export::OWN_HEADING;
 use self::rewrite::Stamps;
 pub use self::rows::{RowChunks, Rows};
 pub use self::send::Load;

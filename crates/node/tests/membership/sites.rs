@@ -9,6 +9,7 @@ use windlass_catalog::records::{CLOSURE, TYPES};
 use windlass_catalog::{Change, DescentStep, LOWEST_LEVEL, PastChange, RowFilter};
 use windlass_ingest::Outcome;
 use windlass_node::NodeConfig;
+use windlass_standby::stranded::{self, Merge};
 use windlass_standby::{Contact, Discover, Role, Site, SiteConfig};
 
 use crate::fleet::{Fleet, seconds};
@@ -244,6 +245,38 @@ async fn a_promoted_site_passes_over_copies_that_land_late_and_the_old_one_stops
     sites.settle(0, Role::Superseded).await;
     assert!(matches!(sites.fleets[0].write(0, 0, "t v1=1 1".into()).await, Outcome::Unavailable(_)));
     assert!(sites.site(1).meet("0").await.is_err() && !sites.fleets[0].processes[&0].node.is_ready());
+    // The first row is written anew, and the next two are deleted.
+    let [old, new] =
+        [0, 10].map(|node| sites.fleets[node as usize / 10].processes[&node].node.session().unwrap());
+    let database = new.log.current().database_named("db0").unwrap().id;
+    let (table, second) =
+        (new.log.table(database, "t").await.unwrap().unwrap().id, |row| row as i64 * 1_000_000_000);
+    let rows = RowFilter { first: second(shared + 2), last: second(shared + 3), tags: vec![] };
+    new.log.commit(Change::DeleteRows { database, table, rows, nonce: 1 }).await.unwrap();
+    let line = format!("t,s={} v{}=2 {}", shared % 5, shared % 150, shared + 1);
+    assert_eq!(sites.fleets[1].write(10, 0, line).await, Outcome::Saved);
+    let (mut text, mut cursor) = (Vec::new(), None);
+    while text.is_empty() || cursor.is_some() {
+        let lines = stranded::lines(&old.log, &old.feeds, "db0", cursor).await.unwrap();
+        assert!(lines.next.is_some() || text.len() + lines.text.len() > 0, "no row is stranded");
+        text.extend(lines.text);
+        cursor = lines.next;
+    }
+    let merge = Merge {
+        log: &new.log,
+        feeds: &new.feeds,
+        receiver: &new.receiver,
+        term: 1,
+        database: "db0",
+        shared: Some(database),
+    };
+    for written in [17, 0] {
+        assert_eq!(merge.lines(&text).await.unwrap().written, written);
+    }
+    assert_eq!(sites.fleets[1].count_rows(10, 0).await, shared + 217 + 1);
+    let rows = RowFilter { first: second(shared + 1), last: second(shared + 20), tags: vec![] };
+    new.log.commit(Change::DeleteRows { database, table, rows, nonce: 2 }).await.unwrap();
+
     sites.site(0).rejoin(sites.site(0).meet("10").await.unwrap()).await.unwrap();
     sites.catch_up(0).await;
     sites.assert_rows(0, shared + 200).await;

@@ -50,3 +50,35 @@ pub struct ContactView {
     pub cluster_id: String,
     pub peer_address: String,
 }
+
+/// What a superseded site has that the primary may lack.
+#[derive(Serialize, Deserialize)]
+pub struct StrandedView {
+    pub term: u32,
+    pub since: String,
+    pub databases: Vec<StrandedDatabase>,
+    /// For people. None is applied at the primary.
+    pub changes: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct StrandedDatabase {
+    pub name: String,
+    /// Null if it was made after the promotion.
+    pub shared_id: Option<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LinesView {
+    pub lines: String,
+    /// Null after the last.
+    pub cursor: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct MergedView {
+    pub written: usize,
+    /// The lines that could not be placed.
+    pub left: String,
+    pub reason: Option<String>,
+}

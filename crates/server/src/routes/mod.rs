@@ -17,6 +17,7 @@ mod observe;
 mod order;
 mod queries;
 mod query;
+mod rejoin;
 mod standby;
 mod upgrade;
 mod write;

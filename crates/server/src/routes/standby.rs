@@ -32,6 +32,7 @@ pub(super) fn orders() -> Router<Arc<Server>> {
         .route("/api/standby/promote", post(promote))
         .route("/api/standby/switch", post(switch))
         .route("/api/standby/forget", post(forget))
+        .merge(super::rejoin::routes())
 }
 
 pub(super) fn failed(error: Error) -> ApiError {

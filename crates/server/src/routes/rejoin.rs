@@ -1,0 +1,120 @@
+//! The steps of `windlass standby rejoin`: three at the site that returns, and one at the primary.
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use serde::Deserialize;
+use windlass_base::DatabaseId;
+use windlass_catalog::Deed;
+use windlass_door::timestamp;
+use windlass_standby::stranded::{self, Merge, Stranded};
+
+use super::Shared;
+use super::input::Parameters;
+use super::standby::failed;
+use crate::Server;
+use crate::api::sites::{LinesView, MergedView, StrandedDatabase, StrandedView};
+use crate::error::{ApiError, ApiResult};
+
+pub(super) fn routes() -> Router<Arc<Server>> {
+    Router::new()
+        .route("/api/standby/meet", post(meet))
+        .route("/api/standby/stranded", get(lines))
+        .route("/api/standby/merge", post(merge))
+        .route("/api/standby/rejoin", post(rejoin))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Of {
+    of: String,
+    /// The caller has dealt with what came after the fork.
+    #[serde(default)]
+    discard: bool,
+}
+
+/// Null if the histories have not parted.
+async fn meet(
+    State(server): Shared,
+    Parameters(Of { of, .. }): Parameters<Of>,
+) -> ApiResult<Json<Option<StrandedView>>> {
+    if server.door.node.site().meet(&of).await.map_err(failed)?.fork.is_none() {
+        return Ok(Json(None));
+    }
+    let Stranded { fork, databases, deeds, changed_assets } =
+        stranded::survey(&server.door.session().await?.log).await.map_err(failed)?;
+    let order = |Deed { time, token, action, database, table, detail, .. }| {
+        let words = [action, database, table, detail].into_iter().filter(|word| !word.is_empty());
+        format!("{} by {token}: {}", timestamp(time), Vec::from_iter(words).join(" "))
+    };
+    let assets = changed_assets.into_iter().map(|table| format!("rows of {table}, a table without time"));
+    Ok(Json(Some(StrandedView {
+        term: fork.term,
+        since: timestamp(fork.as_of),
+        databases: databases
+            .into_iter()
+            .map(|(name, id)| StrandedDatabase { name, shared_id: id.map(|it| it.0) })
+            .collect(),
+        changes: deeds.into_iter().map(order).chain(assets).collect(),
+    })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Since {
+    db: String,
+    cursor: Option<String>,
+}
+
+async fn lines(
+    State(server): Shared,
+    Parameters(Since { db, cursor }): Parameters<Since>,
+) -> ApiResult<Json<LinesView>> {
+    let session = server.door.session().await?;
+    let found = stranded::lines(&session.log, &session.feeds, &db, cursor).await.map_err(failed)?;
+    Ok(Json(LinesView { lines: String::from_utf8_lossy(&found.text).into(), cursor: found.next }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Target {
+    db: String,
+    term: u32,
+    shared_id: Option<u32>,
+}
+
+async fn merge(
+    State(server): Shared,
+    Parameters(into): Parameters<Target>,
+    request: Request,
+) -> ApiResult<Json<MergedView>> {
+    let (session, text) =
+        (server.door.open_session().await?, server.door.bodies.read(false, request.into_body()).await?);
+    let (log, feeds, receiver) = (&session.log, &session.feeds, &session.receiver);
+    let merge = Merge {
+        log,
+        feeds,
+        receiver,
+        term: into.term,
+        database: &into.db,
+        shared: into.shared_id.map(DatabaseId),
+    };
+    let merged = merge.lines(&text).await.map_err(failed)?;
+    Ok(Json(MergedView {
+        written: merged.written,
+        left: String::from_utf8_lossy(&merged.left).into(),
+        reason: merged.reason,
+    }))
+}
+
+async fn rejoin(State(server): Shared, Parameters(Of { of, discard }): Parameters<Of>) -> ApiResult<()> {
+    let meeting = server.door.node.site().meet(&of).await.map_err(failed)?;
+    if meeting.fork.is_some() && !discard {
+        return Err(ApiError::conflict(
+            "this site may have rows that the primary lacks: use `windlass standby rejoin`",
+        ));
+    }
+    server.door.node.site().rejoin(meeting).await.map_err(failed)
+}

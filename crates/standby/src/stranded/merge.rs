@@ -1,0 +1,163 @@
+//! Putting stranded rows where they belong at the new primary: above its promotion's cut, and below all that came since.
+//!
+//! A write always ranks last. But it has the same effect if no later change touches its points, and those that one does touch
+//! have none. So the site's own feed since the fork says which are left. They are written on the *premise* that nothing has touched
+//! them since the feed's cursor, which the streams' writers check as they do for a batch that comes late.
+
+use std::time::Duration;
+
+use serde_json::Value;
+use tokio::time::{Instant, sleep};
+use windlass_base::DatabaseId;
+use windlass_catalog::Change;
+use windlass_feed::{Cursor, Everything, Feeds, Line, Request};
+use windlass_ingest::{Outcome, Receiver};
+use windlass_log::Log;
+
+use super::pending::Pending;
+use super::{cursor_at, series_of};
+use crate::{Error, Result, refused, unavailable};
+
+const POINTS_PER_WRITE: usize = 20_000;
+/// For one write, if others keep touching its rows.
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+pub struct Merge<'a> {
+    pub log: &'a Log,
+    pub feeds: &'a Feeds,
+    pub receiver: &'a Receiver,
+    /// That of the promotion.
+    pub term: u32,
+    pub database: &'a str,
+    /// Its ID, if it was there before the promotion.
+    pub shared: Option<DatabaseId>,
+}
+
+#[derive(Debug, Default)]
+pub struct Merged {
+    /// The rows of which some point was written. The others are here already, or were overwritten or erased.
+    pub written: usize,
+    /// The lines that this site refuses, and its first reason.
+    pub left: Vec<u8>,
+    pub reason: Option<String>,
+}
+
+impl Merge<'_> {
+    /// It ranks these lines below those of earlier calls too. So the last lines go first, and any may be sent again.
+    pub async fn lines(&self, text: &[u8]) -> Result<Merged> {
+        let (mut rest, mut merged) = (Pending::parse(text)?, Merged::default());
+        let mut cursor = self.start().await?;
+        self.catch_up(&mut cursor, &mut [&mut rest]).await?;
+        loop {
+            let mut slice = rest.take_first(POINTS_PER_WRITE);
+            if slice.rows() == 0 {
+                return Ok(merged);
+            }
+            for apart in [false, true] {
+                self.write(&mut cursor, [&mut slice, &mut rest], apart, &mut merged).await?;
+            }
+            merged.left.extend(slice.lines(false));
+        }
+    }
+
+    async fn start(&self) -> Result<String> {
+        let mut catalog = self.log.fresh().await?;
+        let fork = catalog.promotions().find(|it| it.term == self.term);
+        let fork = fork.ok_or_else(|| refused(format!("this site has had no promotion {}", self.term)))?;
+        if self.shared.is_none() {
+            catalog = self.log.commit(Change::EnsureDatabase { name: self.database.into() }).await?;
+        }
+        let found =
+            catalog.database_named(self.database).filter(|it| self.shared.is_none_or(|id| id == it.id));
+        cursor_at(self.log, &fork, found.ok_or_else(|| refused("the primary has dropped that database"))?.id)
+            .await
+    }
+
+    /// Leaves in `slice` only what has been refused.
+    async fn write(
+        &self,
+        cursor: &mut String,
+        mut pending: [&mut Pending; 2],
+        apart: bool,
+        merged: &mut Merged,
+    ) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        while let rows @ 1.. = pending[0].rows() {
+            let premise = Cursor::parse(cursor)?.premise();
+            let outcome =
+                self.receiver.write_on_premise(self.database, pending[0].lines(apart).into(), premise).await;
+            if matches!(outcome, Outcome::Unavailable(_) | Outcome::Unknown(_)) {
+                sleep(RETRY_PAUSE).await;
+            }
+            // What was saved comes by like any other write.
+            self.catch_up(cursor, &mut pending).await?;
+            merged.written += rows - pending[0].rows();
+            let reason = match outcome {
+                Outcome::Unavailable(_) | Outcome::Unknown(_) if Instant::now() < deadline => continue,
+                Outcome::Unavailable(why) | Outcome::Unknown(why) => return Err(unavailable(why)),
+                Outcome::Saved => None,
+                Outcome::Refused { mut lines, .. } => Some(lines.remove(0).reason),
+                Outcome::Invalid(why) => Some(why),
+            };
+            merged.reason = merged.reason.take().or(reason);
+            break;
+        }
+        Ok(())
+    }
+
+    async fn catch_up(&self, cursor: &mut String, pending: &mut [&mut Pending]) -> Result<()> {
+        loop {
+            let request = Request { database: self.database, cursor: Some(cursor), ..Request::default() };
+            let page = self.feeds.read(request, &Everything).await?;
+            for pending in &mut *pending {
+                page.lines(0).try_for_each(|line| overtake(pending, line))?;
+            }
+            *cursor = page.cursor().into();
+            if page.has_caught_up {
+                return Ok(());
+            }
+        }
+    }
+}
+
+fn overtake(pending: &mut Pending, line: Line<'_>) -> Result<()> {
+    let event: Value = match line {
+        Line::Row(row) => {
+            let series = || series_of(&row).unwrap_or_default();
+            pending.overwrite(row.table(), row.time(), series, row.fields().map(|it| it.0));
+            return Ok(());
+        }
+        Line::Event(event) => serde_json::from_str(event).map_err(unavailable)?,
+        Line::Cursor(_) => return Ok(()),
+    };
+    let (text, unnamed) =
+        (|key| event[key].as_str(), || refused("the primary has dropped many fields at once"));
+    let table = text("table").unwrap_or_default();
+    match text("event").unwrap_or_default() {
+        "drop_table" => pending.drop_table(table),
+        "rename_field" => pending.rename_field(table, text("field").unwrap_or_default(), text("to")),
+        "drop_fields" => {
+            let fields =
+                event["fields"].as_array().filter(|it| event["count"] == it.len()).ok_or_else(unnamed)?;
+            fields
+                .iter()
+                .filter_map(Value::as_str)
+                .for_each(|field| pending.rename_field(table, field, None));
+        }
+        "delete" => {
+            let time = |key, open| text(key).map_or(Ok(open), nanoseconds);
+            let tags = event["tags"].as_object().into_iter().flatten();
+            let tags: Vec<_> =
+                tags.map(|(name, value)| (name.as_str(), value.as_str().unwrap_or_default())).collect();
+            pending.delete(table, time("first", i64::MIN)?..=time("last", i64::MAX)?, &tags);
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn nanoseconds(time: &str) -> Result<i64, Error> {
+    let parsed = time.parse::<chrono::NaiveDateTime>().ok().and_then(|it| it.and_utc().timestamp_nanos_opt());
+    parsed.ok_or_else(|| unavailable(format!("the feed gave {time} as a time")))
+}

@@ -1,0 +1,143 @@
+//! What a superseded site acknowledged after its fork. Its change feed has that, from a cursor at the fork.
+//!
+//! The two sites have given out IDs apart since then, so rows cross by their names, as line protocol.
+
+mod merge;
+mod pending;
+
+use std::collections::BTreeSet;
+use std::io::Write;
+
+use windlass_base::{DatabaseId, Sequence};
+use windlass_batch::Value;
+use windlass_catalog::records::{CREATE_DATABASE, DEED};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, Closure, Deed, Promotion, Records};
+use windlass_feed::{Cursor, Everything, Feeds, Line, NamedRow, Request};
+use windlass_line::spell::{self, Unspellable};
+use windlass_log::Log;
+
+pub use self::merge::{Merge, Merged};
+use crate::{Error, Result, refused, unavailable};
+
+/// A row may be wider than a line can be.
+const FIELDS_PER_LINE: usize = 1000;
+const ENTRY_BYTES_AT_ONCE: usize = 4 << 20;
+
+/// All that may differ from the fork.
+pub struct Stranded {
+    pub fork: Promotion,
+    /// Each with its ID if both sites had it.
+    pub databases: Vec<(String, Option<DatabaseId>)>,
+    /// The orders since then, oldest first.
+    pub deeds: Vec<Deed>,
+    /// The tables without time whose rows have changed, as `DATABASE.TABLE`.
+    pub changed_assets: Vec<String>,
+}
+
+/// Some of a database's stranded rows.
+pub struct Lines {
+    pub text: Vec<u8>,
+    /// From where to go on, unless these were the last.
+    pub next: Option<String>,
+}
+
+impl From<windlass_feed::Error> for Error {
+    fn from(error: windlass_feed::Error) -> Self {
+        if matches!(error, windlass_feed::Error::Unavailable(_)) {
+            unavailable(error)
+        } else {
+            refused(error)
+        }
+    }
+}
+
+fn fork_of(catalog: &Catalog) -> Result<Promotion> {
+    match catalog.closure() {
+        Some(Closure::Superseded(fork)) => Ok(fork),
+        _ => Err(refused("only a superseded primary can tell which rows are stranded")),
+    }
+}
+
+async fn cursor_at(log: &Log, fork: &Promotion, database: DatabaseId) -> Result<String> {
+    let entry = log.entries(fork.after..=fork.after, 0).await?.remove(0);
+    Ok(Cursor::at_cut(&log.current(), database, &entry, &fork.ends).encode())
+}
+
+pub async fn survey(log: &Log) -> Result<Stranded> {
+    let catalog = log.fresh().await?;
+    let (fork, mut deeds, mut created) = (fork_of(&catalog)?, Vec::new(), BTreeSet::new());
+    let mut next = fork.after.next();
+    while next <= catalog.sequence() {
+        let entries = log.entries(next..=catalog.sequence(), ENTRY_BYTES_AT_ONCE).await?;
+        next = Sequence(next.0 + entries.len() as u64);
+        for record in entries.iter().flat_map(|entry| Records::new(&entry.records).flatten()) {
+            match record.id {
+                DEED if !record.tombstone => deeds.push(Deed::decode(record.body)?),
+                CREATE_DATABASE => created.extend(record.scope.database()),
+                _ => {}
+            }
+        }
+    }
+    let listed = || catalog.listed_databases();
+    let databases =
+        listed().map(|it| (it.name.to_string(), Some(it.id).filter(|id| !created.contains(id)))).collect();
+    let assets = listed().flat_map(|database| database.asset_tables().map(move |table| (database, table)));
+    let changed = assets.filter(|(_, table)| table.rows.version > fork.after);
+    let changed_assets =
+        changed.map(|(database, table)| format!("{}.{}", database.name, table.name)).collect();
+    Ok(Stranded { fork, databases, deeds, changed_assets })
+}
+
+/// In the order in which they took effect, from `cursor` or else from the fork.
+pub async fn lines(log: &Log, feeds: &Feeds, database: &str, cursor: Option<String>) -> Result<Lines> {
+    let catalog = log.fresh().await?;
+    let (fork, found) = (fork_of(&catalog)?, catalog.database_named(database));
+    let found = found.ok_or_else(|| refused(format!("there is no database {database}")))?;
+    let cursor = if let Some(cursor) = cursor { cursor } else { cursor_at(log, &fork, found.id).await? };
+    let request = Request { database, cursor: Some(&cursor), ..Request::default() };
+    let (page, mut text) = (feeds.read(request, &Everything).await?, Vec::new());
+    for line in page.lines(0) {
+        if let Line::Row(row) = line {
+            write_row(&row, &mut text).map_err(refused)?;
+        }
+    }
+    Ok(Lines { text, next: (!page.has_caught_up).then(|| page.cursor().into()) })
+}
+
+/// The start of a row's line, which is the same at both sites.
+fn series_of(row: &NamedRow<'_>) -> Result<Vec<u8>, Unspellable> {
+    let (mut series, mut tags) = (Vec::new(), Vec::from_iter(row.tags()));
+    tags.sort_unstable();
+    spell::table(row.table(), &mut series)?;
+    tags.into_iter().try_for_each(|(name, value)| spell::tag(name, value, &mut series))?;
+    Ok(series)
+}
+
+fn write_row(row: &NamedRow<'_>, out: &mut Vec<u8>) -> Result<(), Unspellable> {
+    let series = series_of(row)?;
+    for fields in Vec::from_iter(row.fields()).chunks(FIELDS_PER_LINE) {
+        out.extend(&series);
+        for (at, &(name, value)) in fields.iter().enumerate() {
+            out.push(if at == 0 { b' ' } else { b',' });
+            spell::name(name, out)?;
+            out.push(b'=');
+            write_value(value, out);
+        }
+        _ = writeln!(out, " {}", row.time());
+    }
+    Ok(())
+}
+
+fn write_value(value: Value<'_>, out: &mut Vec<u8>) {
+    _ = match value {
+        // The shortest text that reads back as the same number.
+        Value::Decimal { .. } | Value::Float(_) => {
+            write!(out, "{:?}", value.as_f64().expect("it is a float"))
+        }
+        Value::Integer(integer) => write!(out, "{integer}i"),
+        Value::Unsigned(unsigned) => write!(out, "{unsigned}u"),
+        Value::Boolean(boolean) => write!(out, "{boolean}"),
+        Value::String(text) => return spell::string(text, out),
+    };
+}

@@ -1,0 +1,234 @@
+//! `windlass standby rejoin`.
+//!
+//! The stranded rows are first saved to a file, then merged into the primary, and only then given up. Each step can be made again.
+
+use std::fs::{File, OpenOptions};
+use std::io::Write;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, bail};
+use reqwest::{Method, RequestBuilder, StatusCode};
+use serde::de::DeserializeOwned;
+use windlass_server::api::sites::{LinesView, MergedView, SiteView, StrandedDatabase, StrandedView};
+
+use crate::client::write::OWN_HEADING;
+use crate::client::{Client, reason};
+
+/// The primary reads its feed since the promotion once for each so many bytes of lines.
+const CHUNK_BYTES: u64 = 16 << 20;
+/// For a site that does not answer.
+const PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Any node of the primary
+    #[arg(long, value_name = "URL", value_parser = super::discover::url)]
+    of: String,
+
+    /// The folder for the rows that only this site has
+    #[arg(long, default_value = ".")]
+    keep_in: PathBuf,
+
+    /// Only keep those rows in a file, and do not merge them into the primary
+    #[arg(long)]
+    no_merge: bool,
+
+    /// Go on even if this site can no longer tell which rows those are
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+/// A file that `windlass write` loads. It is made with its first rows.
+struct RowFile {
+    path: PathBuf,
+    file: Option<File>,
+    length: u64,
+}
+
+/// Some of one database's lines in such a file.
+type Chunk<'a> = (&'a StrandedDatabase, Range<u64>);
+
+pub async fn run(args: &Args, client: &Client) -> Result<()> {
+    let order = |path| client.request(Method::POST, path).query(&[("of", &args.of)]);
+    match ask::<Option<StrandedView>>(|| order("/api/standby/meet")).await? {
+        Ok(Some(stranded)) => hand_over(args, client, &stranded).await?,
+        Err(why) if !args.accept_loss => bail!(why),
+        _ => {}
+    }
+    client.send(order("/api/standby/rejoin").query(&[("discard", true)])).await?;
+    eprintln!("Copying from the primary. That goes on if this command is stopped.");
+    let (began, mut told) = (Instant::now(), None);
+    loop {
+        let view: SiteView =
+            ask(|| client.request(Method::GET, "/api/standby")).await?.map_err(anyhow::Error::msg)?;
+        let is_ready = async || client.send(client.request(Method::GET, "/ready")).await.is_ok();
+        if view.role == "standby"
+            && view.lag_seconds.is_some_and(|it| it < began.elapsed().as_secs_f64())
+            && is_ready().await
+        {
+            println!("This site is a standby of {} now.", args.of);
+            return Ok(());
+        }
+        view.problem
+            .iter()
+            .filter(|_| told != view.problem)
+            .for_each(|problem| eprintln!("waiting: {problem}"));
+        told = view.problem;
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+/// Sends a request until it is answered. The inner error is a refusal that another try would not change.
+async fn ask<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Result<Result<T, String>> {
+    let mut failing_since = None;
+    loop {
+        let failure = match request().send().await {
+            Ok(response) if response.status().is_success() => return Ok(Ok(response.json().await?)),
+            Ok(response) if response.status() == StatusCode::CONFLICT => {
+                return Ok(Err(reason(response).await.0));
+            }
+            Ok(response) if response.status().is_client_error() => bail!(reason(response).await.0),
+            Ok(response) => anyhow::Error::msg(reason(response).await.0),
+            Err(error) => error.into(),
+        };
+        if failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+            return Err(failure);
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
+}
+
+async fn hand_over(args: &Args, client: &Client, stranded: &StrandedView) -> Result<()> {
+    let name = format!("stranded-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
+    let file = |end| RowFile { path: args.keep_in.join(format!("{name}{end}")), file: None, length: 0 };
+    let (mut all, mut chunks) = (file(".lp"), Vec::new());
+    for database in &stranded.databases {
+        match save(client, database, &mut all, &mut chunks).await? {
+            Err(why) if args.accept_loss => {
+                eprintln!("warning: rows of {} are given up: {why}", database.name)
+            }
+            Err(why) => bail!(
+                "the rows of {} since {} cannot be read ({why}). Take a backup of this site, and pass --accept-loss",
+                database.name,
+                stranded.since
+            ),
+            Ok(()) => {}
+        }
+    }
+    match all.finish()? {
+        Some(path) => println!(
+            "The rows that only this site had, from {} on, are kept in {}.",
+            stranded.since,
+            path.display()
+        ),
+        None => println!("This site has no rows that the primary lacks."),
+    }
+    if !args.no_merge && !chunks.is_empty() {
+        merge(&client.at(&args.of), stranded.term, &all, chunks, file("-unplaced.lp")).await?;
+    }
+    if !stranded.changes.is_empty() {
+        println!("These changes were made only here, and are not applied at the primary:");
+        stranded.changes.iter().for_each(|change| println!("  {}", change.replace(char::is_control, " ")));
+    }
+    Ok(())
+}
+
+async fn save<'a>(
+    client: &Client,
+    database: &'a StrandedDatabase,
+    file: &mut RowFile,
+    chunks: &mut Vec<Chunk<'a>>,
+) -> Result<Result<(), String>> {
+    let mut from = None;
+    loop {
+        let keys = [("db", Some(&database.name)), ("cursor", from.as_ref())];
+        let LinesView { lines, cursor } =
+            match ask(|| client.request(Method::GET, "/api/standby/stranded").query(&keys)).await? {
+                Ok(found) => found,
+                Err(why) => return Ok(Err(why)),
+            };
+        let place = file.append(&database.name, &lines)?;
+        match chunks
+            .last_mut()
+            .filter(|(of, last)| of.name == database.name && place.end - last.start <= CHUNK_BYTES)
+        {
+            Some((_, last)) => last.end = place.end,
+            None => chunks.extend((!place.is_empty()).then_some((database, place))),
+        }
+        from = cursor;
+        if from.is_none() {
+            return Ok(Ok(()));
+        }
+    }
+}
+
+async fn merge(
+    primary: &Client,
+    term: u32,
+    all: &RowFile,
+    chunks: Vec<Chunk<'_>>,
+    mut unplaced: RowFile,
+) -> Result<()> {
+    let (mut written, mut first_reason) = (0, None);
+    // Each ranks below those that were sent before it.
+    for (StrandedDatabase { name, shared_id }, place) in chunks.into_iter().rev() {
+        let lines = all.read(place)?;
+        let request = || {
+            let request = primary.request(Method::POST, "/api/standby/merge").query(&[("db", name)]);
+            request.query(&[("term", Some(term)), ("shared_id", *shared_id)]).body(lines.clone())
+        };
+        let answer = ask(request).await.context("the primary did not take the rows; run this again")?;
+        let merged =
+            answer.unwrap_or_else(|why| MergedView { written: 0, left: lines.clone(), reason: Some(why) });
+        unplaced.append(name, &merged.left)?;
+        (written, first_reason) = (written + merged.written, first_reason.or(merged.reason));
+    }
+    println!(
+        "{written} rows were merged into the primary, beneath all that it has written or erased since its promotion."
+    );
+    if let Some(path) = unplaced.finish()? {
+        let (path, why) = (path.display(), first_reason.unwrap_or_default());
+        println!(
+            "Some could not be placed: {why}. They are in {path}, which `windlass write` loads over what is there."
+        );
+    }
+    Ok(())
+}
+
+impl RowFile {
+    /// Returns where the lines are, with the comment that names their database.
+    fn append(&mut self, database: &str, lines: &str) -> Result<Range<u64>> {
+        if lines.is_empty() {
+            return Ok(self.length..self.length);
+        }
+        let heading = if self.length == 0 { format!("{OWN_HEADING}\n") } else { String::new() };
+        let (text, start) = (format!("{heading}# CONTEXT-DATABASE: {database}\n{lines}"), self.length);
+        let mut write = || {
+            let open =
+                || OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(&self.path);
+            let file = self.file.take().map_or_else(open, Ok)?;
+            self.file.insert(file).write_all(text.as_bytes())
+        };
+        write().with_context(|| format!("cannot write {}", self.path.display()))?;
+        self.length += text.len() as u64;
+        Ok(start..self.length)
+    }
+
+    fn read(&self, place: Range<u64>) -> Result<String> {
+        let mut text = vec![0; (place.end - place.start) as usize];
+        self.file.as_ref().context("nothing was written")?.read_exact_at(&mut text, place.start)?;
+        Ok(String::from_utf8(text)?)
+    }
+
+    /// Makes it durable. `None` if it has no rows.
+    fn finish(&self) -> Result<Option<&Path>> {
+        let Some(file) = &self.file else { return Ok(None) };
+        file.sync_all()?;
+        File::open(self.path.parent().context("it is in no folder")?)?.sync_all()?;
+        Ok(Some(&self.path))
+    }
+}
