@@ -41,6 +41,7 @@ def wait_for(what: str, condition: Callable[[], object]) -> float:
 
 def carry(ends: list[int], delay: float) -> None:
     """Passes each packet to the other end, late."""
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     held: collections.deque[tuple[float, int, bytes]] = collections.deque()
     while True:
         pause = max(held[0][0] - time.monotonic(), 0) if held else 1
