@@ -114,12 +114,24 @@ pub fn violations(events: &[Event]) -> Vec<String> {
         if let Claimed { site, at, before, .. } = *it { Some((site, at, before as u64)) } else { None }
     });
     let closures: Vec<_> = events.iter().filter(|it| matches!(it, Closed { .. })).collect();
+    let is_closed = |own, first, last| {
+        closures.iter().any(
+            |it| matches!(**it, Closed { site, from, until } if site == own && from < first && last < until),
+        )
+    };
     let judge = |event: &Event| match *event {
         Read { chain, site, began, ended, seen } => {
             let (claim, Some(steps)) = (claimed(site, began) as Time, seen.steps()) else {
-                return Some(
-                    "it shows a write without one that was acknowledged before that was sent".to_owned(),
-                );
+                // A primary reads each shard at its own moment, but shows all that it had before.
+                let whole =
+                    seen.first_not_overwritten.map_or(2 * seen.rows, |row| (2 * row - 1).min(2 * seen.rows));
+                return (is_closed(site, began, ended)
+                    || whole
+                        < shown((chain, site), began)
+                            .max(acknowledged(chain, claimed(site, began) as Time)))
+                .then(|| {
+                    "it shows a write without one that was acknowledged before that was sent".to_owned()
+                });
             };
             let (earlier, promised) = (shown((chain, site), began), acknowledged(chain, claim));
             (steps > sent(chain, ended))
@@ -128,12 +140,9 @@ pub fn violations(events: &[Event]) -> Vec<String> {
                 .or((steps < promised)
                     .then(|| format!("this site was said to have all before {claim}: {promised} steps")))
         }
-        Acknowledged { site: own, sent, at, .. } => closures
-            .iter()
-            .any(
-                |it| matches!(**it, Closed { site, from, until } if site == own && from < sent && at < until),
-            )
-            .then(|| "this site was not the primary".to_owned()),
+        Acknowledged { site, sent, at, .. } => {
+            is_closed(site, sent, at).then(|| "this site was not the primary".to_owned())
+        }
         _ => None,
     };
     events.iter().filter_map(|event| Some(format!("{event:?}: {}", judge(event)?))).collect()
@@ -160,9 +169,11 @@ fn each_way_to_break_the_promise_is_found() {
         violations(&Vec::from_iter((1..=4).flat_map(step).chain(more.iter().cloned()))).len()
     };
     assert_eq!(count(&[read(50, 0, 0, None), claim(36), read(100, 2, 2, Some(2)), read(110, 2, 2, None)]), 0);
+    let standby = Event::Closed { site: 1, from: 0, until: 200 };
     for broken in [
-        vec![read(100, 1, 2, None)],
-        vec![read(100, 2, 2, Some(1))],
+        vec![standby.clone(), read(100, 1, 2, None)],
+        vec![standby, read(100, 2, 2, Some(1))],
+        vec![claim(46), read(100, 1, 2, None)],
         vec![read(100, 3, 3, Some(3))],
         vec![read(100, 2, 2, None), read(110, 2, 2, Some(2))],
         vec![claim(46), read(100, 2, 2, Some(2))],
