@@ -7,6 +7,7 @@ use windlass_base::{Env, Level};
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::records::{CLOSURE, TYPES};
 use windlass_catalog::{Change, DescentStep, LOWEST_LEVEL, PastChange, RowFilter};
+use windlass_feed::{Everything, Line, Request};
 use windlass_ingest::Outcome;
 use windlass_node::NodeConfig;
 use windlass_standby::stranded::{self, Merge};
@@ -199,6 +200,34 @@ async fn a_switch_loses_nothing_whoever_is_killed_during_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cursor_whose_slots_are_trimmed_goes_on_after_a_switch() {
+    let mut sites = Sites::new().await;
+    let read = async |fleet: &Fleet, cursor: Option<&str>| {
+        let session = fleet.processes.values().next().unwrap().node.session().unwrap();
+        session
+            .feeds
+            .read(Request { database: "db0", cursor, ..Request::default() }, &Everything)
+            .await
+            .unwrap()
+    };
+    // Until the primary has opened all its streams.
+    sites.write(0, 600).await;
+    let mut page = read(&sites.fleets[0], None).await;
+    sites.write(0, 200).await;
+    seconds(20.0).await;
+    sites.site(1).switch().await.unwrap();
+    sites.settle(1, Role::Primary).await;
+    sites.write(1, 10).await;
+    seconds(20.0).await;
+    let mut rows = 0;
+    for _ in 0..10 {
+        page = read(&sites.fleets[1], Some(page.cursor())).await;
+        rows += page.lines(0).filter(|line| matches!(line, Line::Row(_))).count();
+    }
+    assert_eq!(rows, 210);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_primary_takes_writes_again_if_its_standby_dies_in_a_switch() {
     let mut sites = Sites::new().await;
     let (standby, mut catalogs) =
@@ -270,6 +299,8 @@ async fn a_promoted_site_passes_over_copies_that_land_late_and_the_old_one_stops
         database: "db0",
         shared: Some(database),
     };
+    seconds(30.0).await;
+    new.shards.streams().fence(&[database]).await;
     for written in [17, 0] {
         assert_eq!(merge.lines(&text).await.unwrap().written, written);
     }

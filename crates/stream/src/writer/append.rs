@@ -302,7 +302,9 @@ impl Writer {
                         }
                     }
                     written.decide(&mut batches, slot);
-                    match cutter.cut(self, read, batches) {
+                    // Or the fence of an idle stream would contest a merge of stranded rows for ever.
+                    let is_fenced = written.fenced == Some(slot) && puts.is_empty() && catalog.site_term() > 0;
+                    match cutter.cut(self, read, batches).or_else(|| is_fenced.then(|| cutter.cut_blank(self, true))?) {
                         Some(slot) => puts.push_back(self.put(&hedge, slot)),
                         None => drop(in_flight.remove(puts.len())),
                     }
@@ -313,7 +315,7 @@ impl Writer {
                 () = sleep_until(wake.unwrap_or(now)), if wake.is_some() => {}
                 () = sleep_until(blank_due.unwrap_or(now)), if blank_due.is_some() && in_flight.is_empty() => {
                     blank_due = None;
-                    if let Some(slot) = cutter.cut_blank(self) {
+                    if let Some(slot) = cutter.cut_blank(self, false) {
                         in_flight.push_back((Instant::now(), 0));
                         puts.push_back(self.put(&hedge, slot));
                     }

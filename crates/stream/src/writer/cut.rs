@@ -59,11 +59,13 @@ impl Cutter {
     }
 
     /// A slot that only says that all before it have settled. `None` if those are trimmed, and need no witness.
-    pub fn cut_blank(&mut self, writer: &Writer) -> Option<Slot> {
+    pub fn cut_blank(&mut self, writer: &Writer, passes_fence: bool) -> Option<Slot> {
         let mut intake = writer.intake.lock();
         let (catalog, slot) = (writer.node.log.current(), intake.next_slot);
         catalog.stream(writer.stream.id).filter(|stream| {
-            stream.floor < slot && writer.is_open_in(&catalog) && catalog.closure().is_none()
+            (passes_fence || stream.floor < slot)
+                && writer.is_open_in(&catalog)
+                && catalog.closure().is_none()
         })?;
         intake.next_slot += 1;
         drop(intake);
