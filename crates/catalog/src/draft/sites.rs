@@ -48,6 +48,10 @@ impl Draft<'_> {
             (SiteChange::Close(closure @ Closure::Superseded(_)), _) => self.set_closure(Some(closure)),
             (SiteChange::Close(closure), Some(standing)) if *closure == standing => Ok(()),
             (_, Some(standing)) => Err(Refusal::Closed(standing.to_string()).into()),
+            // A promotion gives them up, however far they have come.
+            (SiteChange::Close(_), None) if self.catalog.grafts().next().is_some() => {
+                Err(Refusal::Invalid("a restore or an undelete is under way".into()).into())
+            }
             (SiteChange::Close(closure), None) => self.set_closure(Some(closure)),
             (&SiteChange::Forget(site), None) => self.set_standby(site, None),
         }
