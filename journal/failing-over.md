@@ -36,3 +36,10 @@ A write may still come between that reading and the merge. Streams' writers alre
 nobody waits for. The merge sends its rows as such a batch, dated at its cursor, and reads on if it is refused.
 
 Deletions, drops and revocations are only listed. Each would destroy something at the new primary that its author never saw.
+
+## Still open
+
+- `rejoin` is tested only within one process. Its command and routes have not run, nor have the checker's promotions, which end with it.
+- Markers of the past are not copied. After a promotion, the segments that a restore wrote may stay until their source is dropped.
+- A reel that a scrub has rewritten is not copied again if the standby still has it.
+- The simulation and the models have no second site.

@@ -31,3 +31,19 @@ shard that it is asked for, with a snapshot for each recent stamp, so a query th
 A cut is taken after it was asked for. So the standby has every write that was acknowledged before it asked, and it times the lag from there by its own
 monotonic clock. No clock of the primary can make the figure too low. That costs about a round trip of accuracy. A node that has just started has
 only wall clocks until it hears from a leader that has finished a round.
+
+## First figures
+
+One run of `tools/load/standby.py --nodes 3 --scale 0.1 --seconds 60 --away 20`, with a round trip of 40 ms. It used a debug build, on 24 cores at a load
+average of about 90. **That is a tenth of the Brightwater mix, and the full load has not been measured.**
+
+| | Measured | Target |
+|---|---|---|
+| Lag: median, highest | 1.4 s, 2.2 s | 5 s |
+| From starting a standby that was down for 20 s until its lag is under 3 s | 2.1 s | |
+| From the order to switch until a write is acknowledged. Writes are held for only the last part of that | 5.3 s | 10 s |
+| The same for a promotion, with the load stopped | 0.6 s | 60 s |
+| The primary's cores, with the standby and without | 0.58, 0.54 | |
+| The standby's cores, and the link | 0.13, 1.6 MB/s | |
+
+`windlass-check sites --acts 1` ran once on the bundled store with 16 faults, and once on MinIO with 12. No read at the standby broke P8.
