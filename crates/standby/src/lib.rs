@@ -19,9 +19,12 @@ mod head;
 pub mod message;
 mod mirror;
 mod orders;
+#[cfg(test)]
+mod pinned;
 mod primary;
 mod site;
 mod status;
+pub mod stranded;
 
 pub use head::{DIRECTORY, Head};
 pub use mirror::Mirror;

@@ -7,8 +7,10 @@ use windlass_base::{Env, Level};
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::records::{CLOSURE, TYPES};
 use windlass_catalog::{Change, DescentStep, LOWEST_LEVEL, PastChange, RowFilter};
+use windlass_feed::{Everything, Line, Request};
 use windlass_ingest::Outcome;
 use windlass_node::NodeConfig;
+use windlass_standby::stranded::{self, Merge};
 use windlass_standby::{Contact, Discover, Role, Site, SiteConfig};
 
 use crate::fleet::{Fleet, seconds};
@@ -198,6 +200,34 @@ async fn a_switch_loses_nothing_whoever_is_killed_during_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_cursor_whose_slots_are_trimmed_goes_on_after_a_switch() {
+    let mut sites = Sites::new().await;
+    let read = async |fleet: &Fleet, cursor: Option<&str>| {
+        let session = fleet.processes.values().next().unwrap().node.session().unwrap();
+        session
+            .feeds
+            .read(Request { database: "db0", cursor, ..Request::default() }, &Everything)
+            .await
+            .unwrap()
+    };
+    // Until the primary has opened all its streams.
+    sites.write(0, 600).await;
+    let mut page = read(&sites.fleets[0], None).await;
+    sites.write(0, 200).await;
+    seconds(20.0).await;
+    sites.site(1).switch().await.unwrap();
+    sites.settle(1, Role::Primary).await;
+    sites.write(1, 10).await;
+    seconds(20.0).await;
+    let mut rows = 0;
+    for _ in 0..10 {
+        page = read(&sites.fleets[1], Some(page.cursor())).await;
+        rows += page.lines(0).filter(|line| matches!(line, Line::Row(_))).count();
+    }
+    assert_eq!(rows, 210);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_primary_takes_writes_again_if_its_standby_dies_in_a_switch() {
     let mut sites = Sites::new().await;
     let (standby, mut catalogs) =
@@ -244,6 +274,40 @@ async fn a_promoted_site_passes_over_copies_that_land_late_and_the_old_one_stops
     sites.settle(0, Role::Superseded).await;
     assert!(matches!(sites.fleets[0].write(0, 0, "t v1=1 1".into()).await, Outcome::Unavailable(_)));
     assert!(sites.site(1).meet("0").await.is_err() && !sites.fleets[0].processes[&0].node.is_ready());
+    // The first row is written anew, and the next two are deleted.
+    let [old, new] =
+        [0, 10].map(|node| sites.fleets[node as usize / 10].processes[&node].node.session().unwrap());
+    let database = new.log.current().database_named("db0").unwrap().id;
+    let (table, second) =
+        (new.log.table(database, "t").await.unwrap().unwrap().id, |row| row as i64 * 1_000_000_000);
+    let rows = RowFilter { first: second(shared + 2), last: second(shared + 3), tags: vec![] };
+    new.log.commit(Change::DeleteRows { database, table, rows, nonce: 1 }).await.unwrap();
+    let line = format!("t,s={} v{}=2 {}", shared % 5, shared % 150, shared + 1);
+    assert_eq!(sites.fleets[1].write(10, 0, line).await, Outcome::Saved);
+    let (mut text, mut cursor) = (Vec::new(), None);
+    while text.is_empty() || cursor.is_some() {
+        let lines = stranded::lines(&old.log, &old.feeds, "db0", cursor).await.unwrap();
+        assert!(lines.next.is_some() || text.len() + lines.text.len() > 0, "no row is stranded");
+        text.extend(lines.text);
+        cursor = lines.next;
+    }
+    let merge = Merge {
+        log: &new.log,
+        feeds: &new.feeds,
+        receiver: &new.receiver,
+        term: 1,
+        database: "db0",
+        shared: Some(database),
+    };
+    seconds(30.0).await;
+    new.shards.streams().fence(&[database]).await;
+    for written in [17, 0] {
+        assert_eq!(merge.lines(&text).await.unwrap().written, written);
+    }
+    assert_eq!(sites.fleets[1].count_rows(10, 0).await, shared + 217 + 1);
+    let rows = RowFilter { first: second(shared + 1), last: second(shared + 20), tags: vec![] };
+    new.log.commit(Change::DeleteRows { database, table, rows, nonce: 2 }).await.unwrap();
+
     sites.site(0).rejoin(sites.site(0).meet("10").await.unwrap()).await.unwrap();
     sites.catch_up(0).await;
     sites.assert_rows(0, shared + 200).await;
