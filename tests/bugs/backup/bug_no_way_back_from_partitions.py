@@ -4,7 +4,7 @@ Kind: other
 Promise: P1, P6, P7
 Takes: an upgrade, and a way back from it
 Shows: always
-Trigger: clients overwrite, delete and read their rows while 0.7.0 is rolled to the next build, which cuts the databases by site. One lowering is abandoned, one
+Trigger: clients overwrite, delete and read their rows while 0.7.0 is rolled to this build, which cuts the databases by site. One lowering is abandoned, one
     is calm, and during a third each node is killed in turn. One database is idle by then, one is dropped, and one has a volume. In the control the level never rises.
 Expected: no answer is wrong, and no request fails before the kills. No manifest is left above level 67. 0.7.0 then has every row and every figure of the rollup,
     merges the shards, verifies, takes a backup, and deletes the newer segments that were left unlisted.
@@ -29,7 +29,7 @@ from finding import CONTROL, conclude
 from network import call, query_path, read, revive, write_path
 from rig import SECOND, START, count, fill_a_volume, folder, main_bucket, said, shown, start_on_empty_folders
 
-OLD, NEXT = (Path(os.environ[f"WINDLASS_{name}_BINARY"]) for name in ("0_7", "NEXT"))
+OLD, NEW = (Path(os.environ[name]).resolve() for name in ("WINDLASS_0_7_BINARY", "WINDLASS_BINARY"))
 FLAGS = ["--memory=2GiB", "--grace=0s", "--flush-interval=2s", "--balance-interval=1s", "--split-above=100"]
 LOWER, SITES, DEVICES, LEVEL = ("upgrade", "lower", "--to", "0.7.0"), 24, 20, 67
 
@@ -103,7 +103,7 @@ class Client:
                 self.may_fail = False
 
     def live_by_site(self) -> None:
-        works(self.cluster, NEXT, "database", "partition", self.db, "--by", "site")
+        works(self.cluster, NEW, "database", "partition", self.db, "--by", "site")
         wait_for(f"{self.db} to be cut by site", lambda: self.is_cut_by(["site"]))
         enough = self.requests + 200
         wait_for("writes under that order", lambda: self.requests >= enough)
@@ -131,7 +131,7 @@ def fill_unsplit_volume(cluster: Cluster) -> int:
     def split_above(points: int) -> None:
         for node in cluster.nodes:
             node.entry["argv"] = [f"--split-above={points}" if it.startswith("--split-above") else it for it in node.entry["argv"]]
-            node.restart(NEXT)
+            node.restart(NEW)
 
     split_above(10**7)
     rows, _ = fill_a_volume(cluster, "long", main_bucket(cluster))
@@ -142,34 +142,34 @@ def fill_unsplit_volume(cluster: Cluster) -> int:
 def raise_and_lower(cluster: Cluster, plant: Client, others: list[Client]) -> int:
     """Returns the rows of the database with a volume."""
     with plant.busy():
-        works(cluster, NEXT, "upgrade", "finalize")
+        works(cluster, NEW, "upgrade", "finalize")
         plant.live_by_site()
         expect(newer(cluster, True) and newer(cluster, False), "the newer forms are in use")
         begin_lowering(cluster)
         wait_for("the order by hash", lambda: plant.is_cut_by(None))
-        works(cluster, NEXT, "upgrade", "lower", "--abandon")
+        works(cluster, NEW, "upgrade", "lower", "--abandon")
         plant.live_by_site()
-        expect("the shards need feature level 80" in works(cluster, NEXT, "verify"), "verify tells of them")
-        works(cluster, NEXT, *LOWER)
+        expect("the shards need feature level 80" in works(cluster, NEW, "verify"), "verify tells of them")
+        works(cluster, NEW, *LOWER)
         expect(not newer(cluster, True), "a calm lowering leaves no newer manifest")
-    works(cluster, NEXT, "upgrade", "finalize")
+    works(cluster, NEW, "upgrade", "finalize")
     rows = fill_unsplit_volume(cluster)
     for other in others:
         with other.busy():
             other.live_by_site()
-    works(cluster, NEXT, "database", "drop", "dropped")
+    works(cluster, NEW, "database", "drop", "dropped")
     with plant.busy(may_fail=True):
         plant.live_by_site()
         begin_lowering(cluster)
         for node in cluster.nodes:
             time.sleep(random.random() / 2)
             node.stop(signal.SIGKILL)
-            node.start(NEXT)
+            node.start(NEW)
             revive(cluster)
-        works(cluster, NEXT, *LOWER)
+        works(cluster, NEW, *LOWER)
     expect(not newer(cluster, True), "no newer manifest is left")
-    expect("need feature level" not in works(cluster, NEXT, "verify"), "no newer segment is listed")
-    works(cluster, NEXT, "database", "undrop", "dropped")
+    expect("need feature level" not in works(cluster, NEW, "verify"), "no newer segment is listed")
+    works(cluster, NEW, "database", "undrop", "dropped")
     return rows
 
 
@@ -181,7 +181,7 @@ with folder() as place, up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS, b
     with plant.busy():
         wait_for("a split", lambda: plant.is_cut_by(None))
     for node in cluster.nodes:
-        node.restart(NEXT)
+        node.restart(NEW)
     rows = fill_unsplit_volume(cluster) if CONTROL else raise_and_lower(cluster, plant, others)
     print(f"{len(newer(cluster, False))} newer segments are unlisted")
     with plant.busy(may_fail=True):
