@@ -162,3 +162,16 @@ fn the_steps_and_the_order_keep_their_bytes() {
         &b"C\x05\x01\x01\x01"[..]
     );
 }
+
+#[test]
+fn no_entry_hides_a_raise_from_its_header() {
+    let mut model = Model::new(LOWEST_LEVEL, &[("a", HIGH)]);
+    let since = model.catalog.sequence().next();
+    let report =
+        DescentStep::Report { since, member: A, report: DescentReport { as_of: since, left: Vec::new() } };
+    let raise = Change::Raise { level: HIGH, despite_hold: true };
+    let intents = vec![raise.into(), BEGIN.into(), report.into(), DescentStep::Finish { since }.into()];
+    let refusal = model.commit_as(Some(A), intents).remove(3).unwrap_err();
+    assert!(refusal.to_string().contains("only just changed"), "{refusal}");
+    assert_eq!(model.catalog.committed_level(), HIGH);
+}

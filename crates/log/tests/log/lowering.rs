@@ -261,9 +261,8 @@ async fn a_lowering_names_what_is_in_its_way_and_the_level_can_rise_and_fall_aga
 
         old.commit(Change::Leave { member: old.incarnation() }).await.unwrap();
         new.fresh().await.unwrap();
-        let intents = vec![raise(HIGH).into(), every_step(&new).into()];
-        let at_once = new.commit_all(intents).await.unwrap().remove(1).unwrap_err();
-        assert!(at_once.to_string().contains("only just changed"), "one entry hid a raise from its header");
+        let at_once = new.commit([vec![raise(HIGH)], every_step(&new)].concat()).await.unwrap_err();
+        assert!(matches!(at_once, CommitError::Refused(Refusal::Gated(_))), "{at_once}");
         new.commit(raise(HIGH)).await.unwrap();
         set_view(&new, true).await;
     }

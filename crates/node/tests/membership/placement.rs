@@ -64,17 +64,26 @@ async fn a_hot_shard_splits_while_its_home_is_away() {
     assert!(fleet.owners().len() > 1);
 }
 
-/// Each second, database `n` of 60 gets 1,500/n lines.
 #[tokio::test(start_paused = true)]
-async fn uneven_traffic_is_spread_within_25_seconds() {
+async fn uneven_traffic_is_spread_over_the_homes_within_25_seconds() {
+    spread_uneven_traffic(1, 3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn uneven_traffic_is_spread_over_thirty_homes_within_25_seconds() {
+    spread_uneven_traffic(30, 30).await;
+}
+
+/// Each second, database `n` of 60 gets 1,500/n lines.
+async fn spread_uneven_traffic(least_streams: usize, least_homes: usize) {
     const NODES: u64 = 30;
     let mut fleet = Fleet::default();
     for node in 0..NODES {
-        let all_are_homes = |config: &mut NodeConfig| {
+        let adjust = |config: &mut NodeConfig| {
             config.cluster.split_above = 200;
-            config.cluster.least_streams = NODES as usize;
+            config.cluster.least_streams = least_streams;
         };
-        fleet.start(node, all_are_homes).joined().await.unwrap();
+        fleet.start(node, adjust).joined().await.unwrap();
     }
     // Wide rows give the meters enough samples to find a median.
     let fields: String = (0..50).map(|n| format!("f{n}=1,")).collect();
@@ -92,7 +101,8 @@ async fn uneven_traffic_is_spread_within_25_seconds() {
     }
     let late: Vec<u64> = saved[1].iter().zip(&saved[0]).map(|(after, before)| after - before).collect();
     let (most, all) = (late.iter().max().unwrap(), late.iter().sum::<u64>());
-    assert!(most * NODES * 10 < all * 13, "a node has over 1.3 times its share: {late:?}");
+    let homes = fleet.catalog().homes().unwrap().members.len().max(least_homes) as u64;
+    assert!(most * homes * 10 < all * 13, "a node has over 1.3 times its share: {late:?}");
 }
 
 /// Each tenth of a second, `lines` lines of 50 points.

@@ -172,8 +172,11 @@ fn a_split_seals_the_parent() {
         };
         let ((), deaf) = tokio::join!(compact(&it, A), overtake);
         sleep(Duration::from_secs(30)).await;
+        // It deletes nothing before it has read the tail for pins.
+        drop(deaf);
+        sleep(Duration::from_secs(30)).await;
         it.kill(B);
-        drop((deaf, compactions));
+        drop(compactions);
         it.restart(B).await;
         it.look().await;
     });
