@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use windlass_base::{Env, Sequence, ShardId};
 use windlass_blob::{Bucket, Created, OUTDATED, UNCHECKED};
-use windlass_catalog::{Entry, Shard};
+use windlass_catalog::{Entry, SUPPORTED_LEVEL, Shard};
 use windlass_log::stored::{BASE_KEY, DIRECTORY, PACK_DIRECTORY, ROOT_KEY, entry_key};
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{FileId, Inheritance, Manifest, Part, Rank};
@@ -30,16 +30,18 @@ pub(super) struct Copies<'a> {
 
 impl<'a> Copies<'a> {
     pub async fn open(bucket: &Bucket, backup: &'a Bucket) -> Result<Self, Unfinished> {
+        let newest = history::newest(backup).await?;
+        if let Some(level) = newest.as_ref().map(|entry| entry.level).filter(|level| *level > SUPPORTED_LEVEL)
+        {
+            return Err(Unfinished(format!(
+                "the backup is at feature level {level}, and this binary supports {SUPPORTED_LEVEL}; run a newer release"
+            )));
+        }
         match history::kinship(bucket, backup).await? {
             Kinship::Stranger => Err(Unfinished(
                 "the backup is of another cluster: it shares no entry or checkpoint with the bucket".into(),
             )),
-            kinship => Ok(Self {
-                backup,
-                kinship,
-                newest: history::newest(backup).await?,
-                replays: Replays::default(),
-            }),
+            kinship => Ok(Self { backup, kinship, newest, replays: Replays::default() }),
         }
     }
 
