@@ -149,7 +149,9 @@ impl Table {
         self.rollup.iter().try_for_each(|rollup| check_exact(&scan, rollup, self.now))?;
         let mut frames = self.start(scan).await?;
         while let Some(frame) = frames.try_next().await? {
-            claim(frame.bytes() * GROWTH)?;
+            let words = frame.len() * (frame.vectors.len() + 1) * size_of::<u64>();
+            // Texts are only copied.
+            claim(words * GROWTH + 2 * frame.bytes())?;
             take(&frame)?;
             tokio::task::coop::consume_budget().await;
         }
