@@ -248,6 +248,11 @@ pub(crate) fn large_ping() -> Bytes {
     padded(Duration::ZERO, Ping { from: Standing::Outside, ask: Vec::new(), hold: Duration::ZERO }.encode())
 }
 
+/// Whether the answer to a ping says that the store has stopped answering its sender.
+pub(crate) fn says_blind(answer: &[u8]) -> bool {
+    Pong::decode(answer).is_ok_and(|pong| pong.blind)
+}
+
 fn padded(hold: Duration, message: Bytes) -> Bytes {
     let mut out = Vec::from(message);
     if hold.is_zero() {

@@ -37,6 +37,8 @@ pub(crate) struct Evidence {
     /// Calls that began under a lower number are given up.
     pub attempt: u64,
     pub is_under_inquiry: bool,
+    /// By its last answer, the store has stopped answering it.
+    pub is_blind: bool,
     /// For each service, the last reply and a moving average of the time to one.
     replies: [(Option<Instant>, Duration); Service::ALL.len()],
     last_probe: Option<Instant>,

@@ -109,6 +109,7 @@ impl Liveness {
             self.patrol(),
             self.heed_verdicts(),
             self.watch_own_store(),
+            self.watch_the_blind(),
             self.plead_when_sidelined(),
             self.evict_the_silent(),
         );
@@ -169,7 +170,10 @@ impl Liveness {
             self.env.spawn(async move {
                 let call = detour::call_by(&*network, via.as_ref(), &to, Service::Probe, probe::large_ping());
                 let echo = match timeout(longest, call).await {
-                    Ok(Ok(_)) => Echo::Answered,
+                    Ok(Ok(answer)) => {
+                        link.lock().is_blind = probe::says_blind(&answer);
+                        Echo::Answered
+                    }
                     Ok(Err(CallError::NotSent(_))) => Echo::Refused,
                     _ => Echo::Lost,
                 };

@@ -1,14 +1,17 @@
 //! A member that the store fails asks to be sidelined, once a judge has shown that the store works for others.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until};
+use windlass_base::Incarnation;
 use windlass_catalog::{Ailment, Member};
 
+use super::hearing::roll;
 use super::message::Request;
-use super::{Liveness, Members};
+use super::{Liveness, Members, panel};
 
 /// Trials are this far apart. One serves all who ask meanwhile, so that they add little to an overload of the store.
 const BETWEEN_TRIALS: Duration = Duration::from_secs(1);
@@ -53,6 +56,33 @@ impl Liveness {
                 Some(_) => {}
             }
             sleep_until(began + BETWEEN_TRIALS).await;
+        }
+    }
+
+    /// A judge's duty towards members that can call neither the store nor a judge, and so cannot ask.
+    pub(super) async fn watch_the_blind(&self) {
+        let mut strikes = BTreeMap::<Incarnation, u32>::new();
+        loop {
+            self.env.doze(BETWEEN_TRIALS).await;
+            let (catalog, earlier) = (self.log.current(), std::mem::take(&mut strikes));
+            if panel(&catalog, |_| true).iter().all(|it| it.incarnation != self.me) {
+                continue;
+            }
+            let mut members = roll(&catalog, self.me);
+            members.retain(|it| it.incarnation != self.me);
+            let is_any_blind = members.iter().any(|it| self.link(it).lock().is_blind);
+            if !is_any_blind || !self.store_works().await {
+                continue;
+            }
+            self.try_all(&members, self.node.timing.second_opinion()).await;
+            members.retain(|it| self.link(it).lock().is_blind);
+            for member in &members {
+                strikes.insert(member.incarnation, earlier.get(&member.incarnation).map_or(1, |it| it + 1));
+            }
+            let is_due = strikes.values().any(|&it| it > TRIALS_AFTER_OUTAGE);
+            if is_due && self.can_spare(&members) {
+                self.sideline(&members, Ailment::Storeless).await;
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep};
 use windlass_catalog::records::CORDON;
 use windlass_catalog::{Ailment, Catalog, Change};
 use windlass_sim::history::{Place, Table};
-use windlass_sim::world::{Moment, Step};
+use windlass_sim::world::{Moment, Outage, Step, Tier};
 use windlass_sim::{FIRST_ZONED_SEED, Sim, Trouble, run_seed};
 
 use crate::{SAVED, play};
@@ -153,6 +153,19 @@ fn an_owner_whose_puts_hang_loses_its_work_until_they_land() {
         drop(traps);
         sleep(seconds(15)).await;
         assert_eq!(sidelined(&sim), []);
+    });
+}
+
+#[test]
+fn a_zone_that_can_call_neither_the_store_nor_a_judge_loses_its_work() {
+    play(async |sim| {
+        start(&sim, 6).await;
+        let appeal = Step::Call(windlass_peer::Service::Liveness);
+        let _mute = [0, 3].map(|node: usize| sim.world.trap(node, Moment::Before, appeal, ""));
+        sim.world.store.set_outage(Tier::Main, vec![0, 3], Some(Outage::Silent));
+        sleep(seconds(12)).await;
+        assert_eq!(working_zones(&sim.catalog()), "bc");
+        use_all(&sim, 1, 2).await;
     });
 }
 
