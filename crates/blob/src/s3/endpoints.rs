@@ -56,6 +56,8 @@ struct Endpoint {
     lanes: [Semaphore; LANES],
     /// As of its latest response. The processes of one store differ while it is upgraded or rolled back.
     takes_writes: AtomicBool,
+    /// It was left after the last trial of many probes.
+    is_lossy: AtomicBool,
     way: Way,
     /// The same port, for keyed TLS.
     keyed_url: String,
@@ -86,6 +88,7 @@ impl Endpoint {
             .ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
         let lane = |lane| Semaphore::new(if lane == MANIFEST_LANE { SOLE_LANE_WIDTH } else { width });
         Ok(Self {
+            is_lossy: AtomicBool::new(false),
             way: Way::default(),
             keyed_url: format!("https://{address}"),
             url,
@@ -331,7 +334,15 @@ impl Endpoints {
             slow.retain(|&at| at != passed);
             patience = if slow.len() * 2 <= self.count() { STRAGGLING } else { patience };
         }
-        slow.into_iter().filter(|_| patience == STRAGGLING).for_each(|at| self.routes.lock().failed(at));
+        slow.retain(|_| patience == STRAGGLING);
+        for (at, endpoint) in self.all.iter().enumerate().filter(|_| probes > 1) {
+            endpoint.is_lossy.store(slow.contains(&at), Ordering::Relaxed);
+        }
+        slow.into_iter().for_each(|at| self.routes.lock().failed(at));
+    }
+
+    pub fn is_lossy(&self, at: usize) -> bool {
+        self.all[at].is_lossy.load(Ordering::Relaxed)
     }
 
     pub fn count_probe(&self) {

@@ -143,9 +143,12 @@ impl Liveness {
                 self.node.network.abandon(&member.peer_address, catalog.has_departed(*id));
             }
             let lossy = catalog.sidelined().filter(|it| it.1 == Ailment::Lossy).count();
-            if std::mem::replace(&mut known_lossy, lossy) < lossy {
-                let bucket = self.node.bucket.clone();
-                self.env.spawn(async move { bucket.leave_slow_endpoints(super::loss::PROBES).await });
+            let is_about_loss = std::mem::replace(&mut known_lossy, lossy) != lossy;
+            // Some of the store's processes may share their fault.
+            if is_about_loss || catalog.sidelined().filter(|it| before.contains_key(&it.0)).count() > 1 {
+                let (bucket, probes) =
+                    (self.node.bucket.clone(), if is_about_loss { super::loss::PROBES } else { 1 });
+                self.env.spawn(async move { bucket.leave_slow_endpoints(probes).await });
             }
             drop(catalog);
             if catalogs.changed().await.is_err() {

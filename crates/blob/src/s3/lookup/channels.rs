@@ -150,6 +150,10 @@ impl Channels {
         }
     }
 
+    pub fn is_lossy(&self, channel: &Channel) -> bool {
+        self.dialer.endpoints.is_lossy(channel.endpoint)
+    }
+
     /// Closes the silent channels, and turns S3 requests away from their endpoints too.
     pub fn close_silent(&mut self) {
         let newest = self.open.iter().filter(|it| it.standing.leads()).map(|it| it.standing.ballot).max();

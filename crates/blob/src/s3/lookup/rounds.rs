@@ -134,8 +134,9 @@ impl Rounds {
             return Some((leader, None));
         }
         let confirmers = open().filter(|(_, it)| standing.is_confirmed_by(&it.standing));
-        let (confirmer, _) =
-            confirmers.min_by_key(|(_, it)| (it.owed.len(), self.taste.hash_one(it.endpoint)))?;
+        let (confirmer, _) = confirmers.min_by_key(|(_, it)| {
+            (self.channels.is_lossy(it), it.owed.len(), self.taste.hash_one(it.endpoint))
+        })?;
         Some((leader, Some(confirmer)))
     }
 
