@@ -56,10 +56,10 @@ Its column is from earlier runs on six cores. No answer was stale and no row los
   holds no replica of a group and forwards to its dead leader. That is not confirmed.
 - **The three failures on 150 nodes are unexplained.** They were quick, and the last came 9.2 s after the cut. Their texts were not kept. A healthy node may have been evicted.
 - From 5 s after packets began to be lost, the p99 of writes was 22 ms against 7 to 8 in calm, and that of queries 23 to 26 against 5 to 6. The difference matches the 15 ms for which a lookup waits on a confirmer in
-  the lossy zone.
+  the lossy zone. Nodes now choose another, and all leave a silent zone's store processes at the verdict. Neither change has been timed.
 
 ## The history checker
 
 It ran twice with the new faults, on 9 nodes, at a load average of 80 to 136. The first run, of 12 faults, found no violation. The second found that the others did not serve within 45 s of a one-way cut, and was stopped before its audit.
 Queries were slow on all nodes then, also between faults, so the machine may be why. But an earlier cut of that run showed a real gap. A zone that could be called, and could call neither a judge nor the store, kept its
-work until its eviction after 24 s, since a node has to ask to be sidelined. That is open.
+work until its eviction after 24 s, since a node had to ask to be sidelined. A judge now also goes by the answers to its probes, which say whether the store is silent.

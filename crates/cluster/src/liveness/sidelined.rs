@@ -56,6 +56,10 @@ impl Liveness {
         let probation = async {
             for _ in 0..PROBES {
                 let (passage, ()) = futures::join!(self.send_small_probe(member), sleep(BETWEEN_PROBES));
+                if passage == Passage::Overtaken {
+                    // Lost packets may have passed for silence, and then clients are still sent there.
+                    self.examine(member).await;
+                }
                 if passage != Passage::Answered || !self.log.current().is_sidelined(member.incarnation) {
                     return false;
                 }
