@@ -60,8 +60,9 @@ The stories ran on 12 nodes, from 0.7.0 to level 83, in debug builds with `--rat
 | `lower-amid-faults --untimed` | Eight of its nine lowerings ended, each with the old binary's checks, before the machine was needed. Once the survivors of a kill did not serve within 45 s: most writes had been timing out for 90 s by then, since two more clusters had started |
 | `lower`, from 0.7.0 to 0.8.0 at the default load, begun on a quiet machine | No request failed in the roll, the raise, the abandoned lowering, the lowering of 12.7 s or the roll back. In the second roll forward, at level 67, builds filled the machine and writes timed out. It was stopped |
 | `lower-amid-faults`, timed, beside that | Two lowerings were clean. Its writes began to time out within 6 s of the other's, and it did not recover within 45 s from the third fault |
+| The same seed, `--untimed`, as the machine fell quiet | All nine lowerings, the roll back and the cold start had no violation, and every node served within 2.5 s of each healing. The machine was needed before the last roll forward and the final audit |
 
-So neither story has yet passed whole. The two failures to recover came after the same fault of the same seed, 590384119, which is the first thing to run on a quiet machine.
+So neither story has yet passed whole. Both failures to recover came after the third fault of seed 590384119, which took 0.9 s in the last run.
 
 They found these:
 
