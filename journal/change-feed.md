@@ -31,6 +31,24 @@ Only the option in bold was built.
 
 A first design read trimmed slots under their own keys, which needed each slot's generation and a get for each part. The reels of [the past](../docs/past.md) replaced it before it was built.
 
+## First figures
+
+`tools/load/feed.py --repeats 1 --seconds 30 --warm-up 45`, three times, on an idle machine of 32 cores: the whole mix on 6 nodes, with 100 filtered consumers in every other window.
+Each run draws its own consumers. Each window with them had about 1,200 probe rows, and all of those came once and in order.
+
+| Consumers | Cores without | With | Added | Answers a second | Delivery p50 / p99 / slowest, ms |
+|---|---|---|---|---|---|
+| Spread by traffic | 2.11; 1.95; 2.23 | 2.58; 2.54; 3.14 | 22%; 31%; 41% | 468; 591; 528 | 12 to 14 / 31 to 32 / 48 |
+| All in the busiest database | 1.96; 2.06; 1.99 | 3.00; 2.60; 2.69 | 53%; 26%; 35% | 874; 871; 1,170 | 11 to 14 / 33 to 35 / 52 |
+
+**The target of 100 ms is met, and that of a fifth of the CPU is missed.** The estimate beforehand was under 0.4 cores. No profile was taken, so these causes are guesses, and none was tried:
+
+- The pace of 30 ms leaves two thirds of the time unused. At 65 ms there would be about half the fetches and wake-ups. A node's lanes should then share a beat, or a database on two streams can wait twice.
+- Each consumer of a whole database looks up every table's schema again, in each request and after each barrier. A slot's rows could carry those for all.
+- Every new column is an event, and so an answer, for each consumer of its whole database.
+
+A condition on all of a database's tables first failed for good if any of them had text under a number's name, which the mix has. Such text is now NULL.
+
 ## The way back
 
 Row 91 is one message, the notes, and the empty parts. Requests are refused as soon as a lowering begins, older releases pass over the notes, and a lowering waits for all slots to be trimmed.
