@@ -234,7 +234,12 @@ def main() -> None:
         )
         print("from the order to switch until a write is acknowledged:", took, "s")
         first.kill("load")
-        second.spawn("load", *f"{mix} --skip-preload --duration 1h".replace(first.address, second.address).split())
+        second.spawn(
+            "load",
+            *f"{mix} --skip-preload --duration 1h".replace(
+                first.address, second.address
+            ).split(),
+        )
         time.sleep(15)
         print("lag when the site is lost:", first.lag(), "s")
         second.kill()
@@ -245,10 +250,15 @@ def main() -> None:
         print("from the order to promote until a write is acknowledged:", took, "s")
         second.start_stores()
         second.start_nodes(args.nodes, args.serve_flags)
-        wait_for("the old primary to find out", lambda: second.ask("/api/standby")["role"] == "superseded")
+        wait_for(
+            "the old primary to find out",
+            lambda: second.ask("/api/standby")["role"] == "superseded",
+        )
         flags = f"--url {second.url} --of {first.url} --keep-in {second.folder}"
         second.spawn("rejoin", str(args.binary), "standby", "rejoin", *flags.split())
-        took = wait_for("it to rejoin", lambda: second.children["rejoin"].poll() is not None)
+        took = wait_for(
+            "it to rejoin", lambda: second.children["rejoin"].poll() is not None
+        )
         print(f"{(second.folder / 'rejoin.log').read_text()}rejoining: {took} s")
 
 
