@@ -69,7 +69,7 @@ async fn at_the_next_level_a_feed_delivers_rows_and_events_to_those_who_may_read
 
 async fn events(it: &Consumer<'_>) {
     let (start, typed) = (it.begin("plant").await, async |line| it.cluster.typed(line).await.ok());
-    it.write("plant", "t,id=a v=1.5,s=\"x\\\"\",n=-2i,u=3u,on=\"text\" 1").await;
+    it.write("plant", "t,id=a v=1.5,s=\"x\\\"\",n=-2i,u=3u,on=true 1").await;
     assert_eq!(it.cluster.write(0, "plant", "t,id=a v=true 9\nt,id=b v=2 2").await.status, 400);
     typed("field rename --db plant t v kw").await;
     it.write("plant", "t,id=a v=3i,kw=3 3").await;
