@@ -81,3 +81,16 @@ Request code is as it was. A profile of the mix on a crowded machine is still fl
 
 Releases 0.6.0 and 0.7.0 were built without one, so it explains none of the gap. A function's name holds a hash of its crate's metadata, which Cargo derives from the version. `pgo/rustc` now gives our crates a fixed one.
 The new profile was recorded on a crowded machine, at a third of `pgo/train`'s scales, from a commit before the standby and the feed, with every row on. Its roll was cut short, so that part lacks the store's counts.
+
+## Against 0.6.0
+
+[The three runs](../docs/performance.md#080) had all of the above. The catch-up and the step are mended. Three scenes are still worse than 0.6.0, and none of these leads has been tested.
+
+| Scene | Loss | Lead |
+|---|---|---|
+| The utility mix in calm | 7.3 to 9.5 cores for 4.2 to 5.5 | Each run had one change of order, and a run with three took 10.0. So **the 100 CPU-seconds above were probably not the changes' own cost.** In the first round, where four came early, it took 5.0, as level 67 did. Either a database that is still cut by hash is dear at this level, and the higher price does harm here, or one database's late change is. Followers also lost a floor of 300 scans a second after that round. Profile this first |
+| The Brightwater mix | 9 to 15%, despite the profile | It made 339 to 442 puts a second for 311, and 313 in both rounds. So loggers for 1.6 times the load were probably a mistake, and 1.25 should come back |
+| 50 fields | 16 to 18% | Each run had two rounds of splits for 0.6.0's one, and each flushes thin segments that are then merged |
+
+Not fetching what a parent had flushed was tried once with the first price, in the catch-up: 12.7 million points a second and 4,924 failures, where the second round had 7.4 and 66,190 on a slower host. That includes the second flush.
+The profile's names match the release build's, which has 2.5 MB of hot code. Its own gain was not measured.
