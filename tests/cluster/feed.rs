@@ -8,7 +8,6 @@ use futures::TryStreamExt;
 use reqwest::Method;
 use serde_json::{Value, json};
 use tonic::transport::Endpoint;
-use windlass_harness::Options;
 
 use crate::support::{Answer, Fixture, send};
 
@@ -56,13 +55,8 @@ impl Consumer<'_> {
 }
 
 #[tokio::test]
-async fn at_the_next_level_a_feed_delivers_rows_and_events_to_those_who_may_read() {
-    let Ok(next) = std::env::var("WINDLASS_NEXT_BINARY") else {
-        return assert!(std::env::var_os("WINDLASS_NO_SKIPS").is_none(), "WINDLASS_NEXT_BINARY is not set");
-    };
-    let cluster =
-        &Fixture::with(Options { nodes: 2, serve_flags: vec!["--grace=0s".into()], ..Options::new(&next) })
-            .await;
+async fn a_feed_delivers_rows_and_events_to_those_who_may_read() {
+    let cluster = &Fixture::start(2, &["--grace=0s"]).await;
     let it = &Consumer { cluster, token: cluster.token().into(), sent: 0.into() };
     tokio::join!(events(it), conditions(it), rights(it), clients(it));
 }

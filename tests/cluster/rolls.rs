@@ -23,13 +23,9 @@ const PATIENCE: Duration = Duration::from_secs(120);
 const ROLL: &str = "upgrade roll --dir . --window 2s";
 
 fn release(cluster: &Fixture, name: &str) -> PathBuf {
-    release_of(BINARY, cluster, name)
-}
-
-fn release_of(binary: &str, cluster: &Fixture, name: &str) -> PathBuf {
     let crash = if name == "crashing" { "[ $1 = serve ] && (sleep 4; kill -9 $$) &" } else { "" };
     let path = cluster.dir().join(name);
-    std::fs::write(&path, format!("#!/bin/sh\n{crash}\nexec {binary} \"$@\"\n")).unwrap();
+    std::fs::write(&path, format!("#!/bin/sh\n{crash}\nexec {BINARY} \"$@\"\n")).unwrap();
     std::fs::set_permissions(&path, std::fs::Permissions::from_mode(0o755)).unwrap();
     path
 }
@@ -169,19 +165,26 @@ async fn a_wrong_a_crashing_and_a_disowned_release_are_turned_back() {
     assert_eq!((&view["held"], &view["upgrade"]["roll"]), (&false.into(), &Value::Null));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn without_a_roll_the_next_level_waits_until_the_release_has_stopped_failing() {
-    let Ok(next) = std::env::var("WINDLASS_NEXT_BINARY") else {
-        return assert!(std::env::var_os("WINDLASS_NO_SKIPS").is_none(), "WINDLASS_NEXT_BINARY is not set");
+/// Two nodes of the release before this one, whose level is lower.
+async fn on_the_last_release(flags: &[&str]) -> Option<Fixture> {
+    let Ok(last) = std::env::var("WINDLASS_0_7_BINARY") else {
+        assert!(std::env::var_os("WINDLASS_NO_SKIPS").is_none(), "WINDLASS_0_7_BINARY is not set");
+        return None;
     };
-    let cluster = behind_proxies(Fixture::start(2, &[]).await).await;
+    let serve_flags = flags.iter().map(|&flag| flag.into()).collect();
+    Some(behind_proxies(Fixture::with(Options { nodes: 2, serve_flags, ..Options::new(&last) }).await).await)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn without_a_roll_the_last_releases_level_stays_until_this_one_has_stopped_failing() {
+    let Some(cluster) = on_the_last_release(&[]).await else { return };
     let readings = (0..100).map(|second| format!("turbine,id=a kw={second} {second}\n"));
     cluster.write(0, "plant", readings.collect::<String>()).await.expect(204);
     let level = view(&cluster).await["committed_level"].clone();
     cluster.typed("upgrade hold").await.ok();
     for (node, name) in [("node2", "sound"), ("node1", "failing")] {
         cluster.edit(node, |node| node.set_flag("--soak", "2s")).unwrap();
-        cluster.restart_with(node, &release_of(&next, &cluster, name)).await.unwrap();
+        cluster.restart_with(node, &release(&cluster, name)).await.unwrap();
     }
     let until = async |is_so: &dyn Fn(Value) -> bool| {
         while !is_so(view(&cluster).await) {
@@ -194,7 +197,7 @@ async fn without_a_roll_the_next_level_waits_until_the_release_has_stopped_faili
     sleep(Duration::from_secs(4)).await;
     assert_eq!(view(&cluster).await["committed_level"], level);
 
-    cluster.restart_with("node1", &release_of(&next, &cluster, "sound")).await.unwrap();
+    cluster.restart_with("node1", &release(&cluster, "sound")).await.unwrap();
     timeout(PATIENCE, until(&|view| view["committed_level"] != level)).await.unwrap();
 }
 
@@ -323,12 +326,9 @@ async fn the_same_command_rolls_the_store() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_canary_of_the_next_level_is_judged_after_its_roll_has_ended() {
-    let Ok(next) = std::env::var("WINDLASS_NEXT_BINARY") else {
-        return assert!(std::env::var_os("WINDLASS_NO_SKIPS").is_none(), "WINDLASS_NEXT_BINARY is not set");
-    };
-    let cluster = behind_proxies(Fixture::start(2, &["--grace", "0s", "--soak", "16s"]).await).await;
-    let binary = release_of(&next, &cluster, "failing");
+async fn a_canary_beside_the_last_release_is_judged_after_its_roll_has_ended() {
+    let Some(cluster) = on_the_last_release(&["--grace", "0s", "--soak", "16s"]).await else { return };
+    let binary = release(&cluster, "failing");
     let roll = format!("{ROLL} --binary {}", binary.display());
     cluster.typed(&format!("{roll} --no-judge --canary node2 --stop-after canary")).await.ok();
     let doubted = async {

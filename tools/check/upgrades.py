@@ -3,13 +3,12 @@
 
     upgrades.py BINARY_FOLDER [FLAGS]          every story, with a new seed and with those of failed_seeds.txt
     upgrades.py --quick BINARY_FOLDER [FLAGS]  one roll from the last release and back, with a fixed seed and no faults
-    upgrades.py --build                        builds the two releases before this checkout's, and the next level
+    upgrades.py --build                        builds the two releases before this checkout's
     upgrades.py --env                          builds them, and prints the shell's lines that name them to the tests
     upgrades.py --binary VERSION               builds any release, and prints its path
 
 BINARY_FOLDER holds this checkout's windlass and windlass-check. FLAGS go to `windlass-check upgrade`.
 A release is built once from its commit, and kept as target/releases/COMMIT/windlass.
-The next level is this checkout with its unfinished formats, in target/next.
 """
 
 import os
@@ -30,7 +29,7 @@ RELEASES = TARGET / "releases"
 CORES_PER_STORY = 4
 # How many releases a roll may start from.
 WINDOW = 2
-THIS, NEXT = "this build", "the next level"
+THIS = "this build"
 
 
 @dataclass(frozen=True)
@@ -82,20 +81,17 @@ def link_or_copy(source: str, copy: str) -> None:
         shutil.copy2(source, copy)
 
 
-def cargo_build(source: Path, target: Path, **variables: str) -> Path:
+def cargo_build(source: Path, target: Path) -> Path:
     if not (target / "debug").exists():
         share_dependencies(target)
     # Naming an example gives the dependencies the features that they have in a build of the tests.
     selection = ["--workspace", "--bin", "windlass", "--example", "parse_speed"]
     command = ["cargo", "build", "--locked", "--quiet", "--target-dir", str(target)]
-    env = os.environ | variables
-    subprocess.run([*command, *selection], cwd=source, env=env, check=True)
+    subprocess.run([*command, *selection], cwd=source, check=True)
     return target / "debug" / "windlass"
 
 
 def build(name: str) -> Path:
-    if name == NEXT:
-        return cargo_build(ROOT, TARGET / "next", WINDLASS_UNFINISHED_FORMATS="1")
     commit = commits()[name]
     binary = RELEASES / commit / "windlass"
     if binary.exists():
@@ -119,7 +115,7 @@ def build_all(names: list[str]) -> dict[str, Path]:
 
 def variable(name: str) -> str:
     """Such as WINDLASS_0_6_BINARY."""
-    middle = "NEXT" if name == NEXT else "_".join(name.split(".")[:2])
+    middle = "_".join(name.split(".")[:2])
     return f"WINDLASS_{middle}_BINARY"
 
 
@@ -171,9 +167,9 @@ def tell_all(runs: list[Run], folder: str, flags: list[str]) -> bool:
 def main(arguments: list[str]) -> int:
     match arguments:
         case ["--build"]:
-            build_all([*window(), NEXT])
+            build_all(window())
         case ["--env"]:
-            for name, binary in build_all([*window(), NEXT]).items():
+            for name, binary in build_all(window()).items():
                 print(f"export {variable(name)}={shlex.quote(str(binary))}")
         case ["--binary", version] if version in commits():
             print(build(version))

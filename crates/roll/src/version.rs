@@ -9,7 +9,7 @@ const LEVELS: [(&str, u16, u16); 8] = [
     ("0.5.0", 67, 2),
     ("0.6.0", 67, 2),
     ("0.7.0", 67, 3),
-    ("0.8.0", 83, 3),
+    ("0.8.0", 94, 3),
 ];
 
 /// The feature level of a release, unless it is later than this one.

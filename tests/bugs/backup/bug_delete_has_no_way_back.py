@@ -4,14 +4,12 @@ Kind: outage
 Promise: P8
 Takes: plain use
 Shows: always
-Trigger: Rows are deleted, and the next backup is taken. In the control nothing is deleted or brought back. It runs on the build with
-    unfinished formats.
+Trigger: Rows are deleted, and the next backup is taken. In the control nothing is deleted or brought back.
 Expected: `undelete`, `restore --at` and the earlier backup each have the rows. The copy outlives its source, also in a backup.
 Got: The rows were gone for good, and the next backup took them out of that too.
 Cause: Slots, manifests and segments were destroyed within a minute, and a backup had one index.
 """
 
-import os
 import time
 from datetime import UTC, datetime
 
@@ -19,7 +17,6 @@ from finding import CONTROL, conclude
 from proxy import minio
 from rig import call, command, count, flush, folder, must, need, new_bucket, put_rows, small, tool
 
-os.environ["WINDLASS_BINARY"] = os.environ["WINDLASS_NEXT_BINARY"]
 EVERYTHING = ["--db", "plant", "t", "--start", "1990-01-01T00:00:00Z"]
 
 

@@ -4,8 +4,7 @@ Kind: outage
 Promise: "The past never takes more than the bundled store has left besides"
 Takes: a small disk
 Shows: always
-Trigger: The same rows are overwritten until one and a half times the store's disk has been written. In the control a tenth of it is. It runs on the
-    build with unfinished formats.
+Trigger: The same rows are overwritten until one and a half times the store's disk has been written. In the control a tenth of it is.
 Expected: Every write is saved, and the coordinator logs that the past has been shortened.
 Got: Without the store's word on its room, a day of the past fills the disk.
 Cause: A guard against a fault that no release had.
@@ -21,7 +20,6 @@ from pathlib import Path
 from finding import CONTROL, conclude
 from rig import folder, small
 
-os.environ["WINDLASS_BINARY"] = os.environ["WINDLASS_NEXT_BINARY"]
 os.environ["WINDLASS_STORE_MIN_FREE"] = "32MiB"
 DISK_MIB = 320
 

@@ -173,32 +173,18 @@ registry! {
     81 PARTITION       Event(Repartition)      "partitions by a tag" => Undo::Rewriting;
     82 HOME            Format                  "a home for a partition" => Undo::Waiting;
     83 PASSED_BODIES   Format                  "bodies passed to their home" => Undo::Waiting;
-    // Release 0.8.0 ends here. The rows below are unfinished.
-
-    // Zones. One service takes the work off a silent or lossy node or zone within a third of a second, and an operator can
-    // empty either. They are off until they have been through a release check of their own; turn them on after that. See
-    // journal/liveness.md and journal/heirs.md.
     84 LIVENESS        Setting                 "a sidelined member" => Undo::Waiting;
     85 HEIRS           Format                  "a standing heir" => Undo::Waiting;
     86 CORDON          Setting                 "a cordon" => Undo::Clearing("windlass uncordon");
-
-    // The past. It gains `undelete`, a restore to any second, and what the feed and a standby build on. All four rows
-    // begin with the last. They are off until their formats have been through a release check; turn them on after that.
-    // See journal/cuts.md and journal/restoring-the-past.md.
     87 SET_RULES       Event(SetRules)         "rules that are taken over" => Undo::Nothing;
     88 GRAFT           Setting                 "a restore or an undelete" => Undo::Waiting;
     89 BORROWER        Setting                 "a database that shares segments" => Undo::Rewriting;
     90 CUTS            Setting                 "the past" => Undo::Waiting;
-
-    // The feed. Consumers follow a database's rows and other changes, and miss none. It is off because it reads the past that
-    // cuts keep; turn it on with them. See journal/change-feed.md.
     91 FEED            Format                  "the change feed" => Undo::Waiting;
-
-    // Sites. They gain a standby that can take over. They are off because they rest on cuts and the feed; turn them on
-    // with those, once an independent test has passed. See journal/standby-site.md and journal/failing-over.md.
     92 STANDBY         Setting                 "a standby site" => Undo::Clearing("`windlass standby forget`");
     93 SKIP_IDS        Event(SkipIds)          "promoting a standby" => Undo::Nothing;
     94 CLOSURE         Setting                 "a site that has given way" => Undo::Clearing("`windlass standby rejoin`");
+    // Release 0.8.0 ends here.
 }
 
 /// The ID of a named hold on the level.
@@ -311,7 +297,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = PASSED_BODIES.level();
+const FINISHED_LEVEL: Level = CLOSURE.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {
