@@ -5,13 +5,15 @@
 use std::time::Duration;
 
 use windlass_base::{
-    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, StreamId, TableId,
+    ColumnId, ColumnKind, DatabaseId, Epoch, Incarnation, Level, Sequence, ShardId, StreamId, StreamPosition,
+    TableId,
 };
-use windlass_catalog::Manifested;
 use windlass_catalog::{
-    AssetChange, AssetColumn, AssetFile, AssetSchema, AssetType, Blocker, Change, Deed, DescentReport,
-    DescentStep, Destination, Gate, Grant, Group, Handoff, Left, NodeInfo, Note, Pin, PinKind, Position,
-    Quota, Record, RecordId, Refusal, RowFilter, Scope, Shortening, StoredView, Terms, Token, Turn,
+    Ailment, AssetChange, AssetColumn, AssetFile, AssetSchema, AssetType, Blocker, Change, Closure, Deed,
+    DescentReport, DescentStep, Destination, Gate, Graft, GraftKind, Grant, Group, Handoff, Left, Manifested,
+    NodeInfo, Note, Original, Part, PastChange, Pin, PinKind, Position, Promotion, Quota, Reach, Record,
+    RecordId, Refusal, RowFilter, Scope, Shortening, SiteChange, SiteId, SiteNode, Standby, StoredView,
+    Terms, Token, Turn,
 };
 
 use crate::model::{Model, ensure};
@@ -26,7 +28,15 @@ pub struct History {
 
 /// Oldest first.
 pub fn histories() -> Vec<History> {
-    vec![release_0_1_0(), release_0_2_0(), release_0_3_0(), release_0_4_0(), release_0_5_0(), release_0_8_0()]
+    vec![
+        release_0_1_0(),
+        release_0_2_0(),
+        release_0_3_0(),
+        release_0_4_0(),
+        release_0_5_0(),
+        release_0_8_0(),
+        sites_of_0_8_0(),
+    ]
 }
 
 /// A skip-safe record of a type that no release will know. An empty body deletes.
@@ -373,6 +383,54 @@ fn release_0_8_0() -> History {
         changes.extend(intent);
     }
     History { release: "0.8.0", level, model, changes, refusals: Vec::new() }
+}
+
+/// Zones, the past and a second site.
+fn sites_of_0_8_0() -> History {
+    let (level, b, source, site) = (Level(94), Incarnation(2), DatabaseId(1), SiteId(7));
+    let mut model = Model::new(level, &[("a", level), ("b", level)]);
+    let mut changes = Vec::new();
+    let mut commit = |model: &mut Model, change: Change| {
+        model.commit(change.clone()).unwrap();
+        changes.push(change);
+    };
+    let rows = RowFilter { first: 1, last: 2, tags: Vec::new() };
+    let (name, tables) = ("copy".into(), vec!["turbine".into()]);
+    for change in [
+        Change::sideline(b, Ailment::Lossy),
+        Change::reinstate(b),
+        Change::cordon("b", true),
+        Change::cordon("b", false),
+        ensure("wind", "turbine", &[("kw", ColumnKind::Float)]),
+        PastChange::Cut { time: 5, after: Sequence(0) }.into(),
+        Change::DeleteRows { database: source, table: TableId(1), rows, nonce: 3 },
+        PastChange::BeginCopy { source, name, nonce: 6, until: 9, tables }.into(),
+    ] {
+        commit(&mut model, change);
+    }
+    let [database, copy] = [1, 2].map(|id| model.catalog.database(DatabaseId(id)).unwrap().clone());
+    let tables = Vec::from_iter(model.parts[&Part::table(source, TableId(1))].clone().into_table());
+    let sequence = model.catalog.sequence();
+    let original = Original { database: database.clone(), tables, sequence, as_of: 6 };
+    for change in original.fill(&database, &copy, TableId(2), 7).into_iter().flat_map(|it| it.changes) {
+        commit(&mut model, change);
+    }
+    let graft = Graft { id: 8, source, below: sequence, since: sequence, until: 9, kind: GraftKind::Restore };
+    commit(&mut model, PastChange::Graft { database: copy.id, graft }.into());
+    let nodes = Vec::from_iter(model.catalog.members().map(|member| SiteNode::of(member)));
+    for change in [
+        PastChange::EndGrafts { database: copy.id, through: model.catalog.sequence() }.into(),
+        Change::Site(SiteChange::Enrol(Standby { site, nodes })),
+        Change::Site(SiteChange::Close(Closure::Yielded { to: site, nonce: 4 })),
+    ] {
+        commit(&mut model, change);
+    }
+    let (after, from, urls) = (model.catalog.sequence(), Some(SiteId(1)), vec!["http://c".into()]);
+    let ends = Vec::from_iter(model.catalog.streams().map(|it| StreamPosition { stream: it.id, slot: 3 }));
+    let promotion = Promotion { term: 1, site, from, after, ends, as_of: 10, urls };
+    let reach = Reach::default().with(None, &model.catalog);
+    commit(&mut model, Change::Site(SiteChange::Promote { promotion, reach }));
+    History { release: "0.8.0-sites", level, model, changes, refusals: Vec::new() }
 }
 
 fn define_assets(model: &mut Model, commit: &mut impl FnMut(&mut Model, Change)) {
