@@ -10,6 +10,8 @@ use crate::{Baseline, Figures, Latencies, Tally, Window};
 
 /// Windows with the same fault that make a verdict. As many clean ones in a row wipe the slate.
 const STRIKES: u32 = 3;
+/// Windows in a row in which the machines must have been slower, before that excuses a release.
+const LASTING: u32 = 8;
 const LEAST_FAILURES: u64 = 3;
 const MOST_NAMED: usize = 5;
 
@@ -49,6 +51,8 @@ pub enum Fault {
     Answers,
     Latency,
     Cpu,
+    /// Requests are too slow, but the machines have slowed as much. That shows neither a bad release nor a sound one.
+    Stalls,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -74,6 +78,28 @@ const KINDS: [Kind; 4] = [
 
 /// What `window` shows against the release that the nodes `on_trial` run.
 pub fn judge(window: &Window, on_trial: &[String], before: &Baseline) -> Vec<Finding> {
+    // A release may slow its own pings, so those of the others are taken while there are any.
+    let pings = [false, true].into_iter().find_map(|is_tried| {
+        let nodes = window.nodes.iter().filter(|(name, _)| on_trial.contains(name) == is_tried);
+        Figures::sum(nodes.map(|node| node.1)).pings.quantile(0.75)
+    });
+    let findings = faults(window, on_trial, before, growth(pings, before.fleet.pings.quantile(0.75)));
+    if !findings.is_empty() {
+        return findings;
+    }
+    let excused = faults(window, on_trial, before, 1.0).into_iter().take(1);
+    Vec::from_iter(excused.map(|it| Finding {
+        fault: Fault::Stalls,
+        evidence: format!("{}, but the machines are slower too", it.evidence),
+    }))
+}
+
+fn growth(now: Option<f64>, then: Option<f64>) -> f64 {
+    now.zip(then).map_or(1.0, |(now, then)| (now / then).max(1.0))
+}
+
+/// What is amiss even on machines that have become `slower` times as slow.
+fn faults(window: &Window, on_trial: &[String], before: &Baseline, slower: f64) -> Vec<Finding> {
     let (tried, others): (Vec<_>, Vec<_>) =
         window.nodes.iter().partition(|(name, _)| on_trial.contains(name));
     let busiest_other = highest(others.iter().map(|(_, figures)| figures.cores()));
@@ -82,14 +108,10 @@ pub fn judge(window: &Window, on_trial: &[String], before: &Baseline) -> Vec<Fin
         [&tried, &others].map(|nodes| Figures::sum(nodes.iter().filter_map(|node| before.nodes.get(node.0))));
     let [trial, others] = [tried, others].map(|nodes| Figures::sum(nodes.into_iter().map(|node| node.1)));
     let fleet = Figures::sum([&trial, &others]);
-    let growth =
-        |now: Option<f64>, then: Option<f64>| now.zip(then).map_or(1.0, |(now, then)| (now / then).max(1.0));
     // One more request a second, so that a trickle where there was nothing is no great growth.
     let [rate, rate_before] = [&fleet, &before.fleet].map(|it| it.rate().map(|rate| rate + 1.0));
     let load = growth(rate, rate_before);
-    // A release may slow its own pings, so those of the others are taken while there are any.
-    let pings = others.pings.quantile(0.75).or(trial.pings.quantile(0.75));
-    let drift = load * growth(pings, before.fleet.pings.quantile(0.75));
+    let drift = load * slower;
 
     let who = some_of(on_trial);
     let mut findings = Vec::new();
@@ -191,11 +213,18 @@ pub(crate) fn some_of(names: &[String]) -> String {
 pub struct Strikes {
     counts: BTreeMap<Fault, u32>,
     clean: u32,
+    stalled: u32,
 }
 
 impl Strikes {
     /// Takes in one window's findings, and returns those that now make a verdict.
     pub fn count(&mut self, findings: &[Finding]) -> Vec<Finding> {
+        let stalls = matches!(findings, [Finding { fault: Fault::Stalls, .. }]);
+        self.stalled = if stalls { self.stalled.saturating_add(1) } else { 0 };
+        if (1..LASTING).contains(&self.stalled) {
+            return Vec::new();
+        }
+        let findings = if stalls { &[] } else { findings };
         self.clean = if findings.is_empty() { self.clean.saturating_add(1) } else { 0 };
         if self.clean >= STRIKES {
             self.counts.clear();

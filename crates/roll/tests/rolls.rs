@@ -146,6 +146,16 @@ fn noise_is_not_held_against_a_release() {
 }
 
 #[test]
+fn stalls_of_the_machines_do_not_pass_a_slow_release() {
+    let (roll, _) = run(3, &JUDGED, |number, _, window| {
+        set(window, Health(0.1, 0, 0.5), |_| number > 0);
+        let pings = window.nodes.values_mut().filter(|_| number % 6 != 0).map(|it| &mut it.pings);
+        pings.for_each(|pings| (0..1000).for_each(|_| pings.record(0.04)));
+    });
+    assert_eq!(roll.phase, Phase::TurnedBack);
+}
+
+#[test]
 fn what_is_down_starts_first_and_an_earlier_release_is_not_judged() {
     let nodes = |versions: [&str; 3], down| {
         let node = |(n, version): (usize, &&str)| Node {
