@@ -61,25 +61,28 @@ impl Liveness {
 
     /// A judge's duty towards members that can call neither the store nor a judge, and so cannot ask.
     pub(super) async fn watch_the_blind(&self) {
-        let mut strikes = BTreeMap::<Incarnation, u32>::new();
+        let mut trials_left = BTreeMap::<Incarnation, u32>::new();
         loop {
             self.env.doze(BETWEEN_TRIALS).await;
-            let (catalog, earlier) = (self.log.current(), std::mem::take(&mut strikes));
+            let (catalog, earlier) = (self.log.current(), std::mem::take(&mut trials_left));
             if panel(&catalog, |_| true).iter().all(|it| it.incarnation != self.me) {
                 continue;
             }
             let mut members = roll(&catalog, self.me);
             members.retain(|it| it.incarnation != self.me);
-            let is_any_blind = members.iter().any(|it| self.link(it).lock().is_blind);
-            if !is_any_blind || !self.store_works().await {
+            if !members.iter().any(|it| self.link(it).lock().is_blind) {
                 continue;
             }
+            let works = self.store_works().await;
             self.try_all(&members, self.node.timing.second_opinion()).await;
             members.retain(|it| self.link(it).lock().is_blind);
             for member in &members {
-                strikes.insert(member.incarnation, earlier.get(&member.incarnation).map_or(1, |it| it + 1));
+                let left = earlier.get(&member.incarnation).map_or(TRIALS, |&it| it);
+                // A failure does not undo all the others. Whatever has cut the members off may shake the store too.
+                let left = if works { left.saturating_sub(1) } else { TRIALS_AFTER_OUTAGE.min(left + 1) };
+                trials_left.insert(member.incarnation, left);
             }
-            let is_due = strikes.values().any(|&it| it > TRIALS_AFTER_OUTAGE);
+            let is_due = trials_left.values().any(|&it| it == 0);
             if is_due && self.can_spare(&members) {
                 self.sideline(&members, Ailment::Storeless).await;
             }

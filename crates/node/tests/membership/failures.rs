@@ -313,10 +313,11 @@ async fn a_writer_without_the_store_loses_its_stream_before_it_is_evicted_but_no
     let stuck = fleet.catalog().member_named(&writer.to_string()).unwrap().incarnation;
     seconds(1.0).await;
     assert_eq!(fleet.catalog().possible_writers().last().unwrap().incarnation, stuck);
-    assert!(fleet.catalog().is_unfit_writer(stuck));
+    assert_eq!(fleet.catalog().ailment(stuck), Some(windlass_catalog::Ailment::Storeless));
     [writer, other].into_iter().for_each(|node| fleet.set_store(node, true));
     seconds(30.0).await;
     assert!(fleet.catalog().member(stuck).is_some() && !fleet.catalog().is_unfit_writer(stuck));
+    assert_eq!(fleet.catalog().ailment(stuck), None);
 }
 
 #[tokio::test(start_paused = true)]

@@ -61,7 +61,8 @@ impl Group {
     fn successor(&self) -> Option<Slot> {
         let leaving = self.peers.health(self.peers.me).is_some_and(|health| health.draining);
         let fit = |slot: &Slot| self.peers.can_lead(*slot) || (leaving && self.peers.is_ready(*slot));
-        self.others().filter(fit).max_by_key(|slot| (self.peers.can_lead(*slot), self.matched(*slot)))
+        let merit = |&slot: &Slot| (self.peers.calls_us(slot), self.peers.can_lead(slot), self.matched(slot));
+        self.others().filter(fit).max_by_key(merit)
     }
 
     /// Stops leading, if any other replica can take over. It tries for as long as it is polled.
@@ -99,7 +100,8 @@ impl Group {
 
     /// Whether this replica leads, and `follower` is fit to and soon has all that is committed now.
     async fn keeps_up(&self, follower: Slot) -> bool {
-        let is_fit = self.peers.can_lead(follower) && self.peers.is_ready(follower);
+        let is_fit =
+            self.peers.can_lead(follower) && self.peers.is_ready(follower) && self.peers.calls_us(follower);
         if follower == self.peers.me || !is_fit || self.leading().is_err() {
             return false;
         }

@@ -195,6 +195,12 @@ impl Peers {
         self.up.send_if_modified(|up| up.remove(&slot).is_some());
     }
 
+    /// Whether a process's own calls arrive here. One that can only be called follows well, but cannot lead.
+    pub fn calls_us(&self, slot: Slot) -> bool {
+        let greeted = self.pools.lock().get(&slot).and_then(|pool| pool.greeted);
+        greeted.is_some_and(|at| at.elapsed() < GREET_EVERY * 5 / 2)
+    }
+
     fn note(&self, slot: Slot, health: anyhow::Result<Health>, last_problem: &mut Option<String>) {
         let problem = health.as_ref().err().map(|error| format!("{error:#}"));
         if problem != *last_problem {
@@ -251,6 +257,7 @@ impl Peers {
     ) -> Reply {
         // If the rosters disagree, the greeter finds that out from our reply and reports it.
         if self.learn(from, generation, roster).is_ok() {
+            self.pools.lock().entry(from).or_default().greeted = Some(Instant::now());
             // A retired process is not greeted, but can still hold a snapshot.
             self.note_snapshots(from, health);
             if self.health(from) != Some(health) {

@@ -48,6 +48,8 @@ struct Pool {
     idle: Vec<(Option<GroupId>, Link)>,
     /// When it last replied to anything.
     heard: Option<Instant>,
+    /// When it last greeted this process.
+    greeted: Option<Instant>,
     forwards: Arc<Semaphore>,
     fetches: Arc<Semaphore>,
 }
@@ -55,7 +57,14 @@ struct Pool {
 impl Default for Pool {
     fn default() -> Self {
         let lane = || Arc::new(Semaphore::new(MAX_BULK_CALLS));
-        Self { address: String::new(), idle: Vec::new(), heard: None, forwards: lane(), fetches: lane() }
+        Self {
+            address: String::new(),
+            idle: Vec::new(),
+            heard: None,
+            greeted: None,
+            forwards: lane(),
+            fetches: lane(),
+        }
     }
 }
 
