@@ -36,7 +36,8 @@ impl Reader {
     pub async fn outlast_scans(&self, database: DatabaseId, moment: Instant) {
         let outlast = async |address: Address| loop {
             let request = Request::Reading { database, millis: moment.elapsed().as_millis() as u64 };
-            match timeout(REPLY_PATIENCE, self.network.call(&address, Service::Scan, request.encode())).await
+            match timeout(REPLY_PATIENCE, self.call_past_verdict(&address, Service::Scan, request.encode()))
+                .await
             {
                 Ok(Ok(reply)) if Reply::decode(&reply) == Ok(Reply::Busy) => sleep(HEARTBEAT).await,
                 _ => return,
