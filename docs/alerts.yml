@@ -57,6 +57,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps pausing or losing its network"
 
+      - alert: WindlassNodeSidelined
+        expr: max(windlass_sidelined_nodes) > 0
+        for: 5m
+        annotations:
+          summary: A node is silent, loses packets or lacks the store, and the others have its work; see off_duty in /api/cluster
+
       - alert: WindlassCompactionBehind
         expr: windlass_compaction_backlog > 0 and deriv(windlass_compaction_backlog[1h]) > 0
         for: 2h

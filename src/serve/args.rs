@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_NAME")]
     pub name: Option<String>,
 
-    /// The zone or rack that this node is in, for `upgrade roll --by-zone`
+    /// The zone or rack that this node is in. Work is spread over the zones, and one is failed over, cordoned or rolled as a whole
     #[arg(long, env = "WINDLASS_ZONE", value_parser = windlass_store::parse_zone)]
     pub zone: Option<String>,
 

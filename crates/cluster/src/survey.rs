@@ -141,9 +141,13 @@ pub(crate) async fn flush(network: &dyn Network, member: &Member, shards: &[Shar
 
 /// Has a member follow some shards for a while.
 pub(crate) async fn stand_by(network: &dyn Network, heir: &Member, shards: &[ShardId]) {
+    call(network, heir, naming_of_heir(shards), PATIENCE).await;
+}
+
+fn naming_of_heir(shards: &[ShardId]) -> Vec<u8> {
     let mut request = vec![STAND_BY];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
-    call(network, heir, request, PATIENCE).await;
+    request
 }
 
 /// Asks a member to try an owner that does not answer here.
@@ -216,6 +220,11 @@ mod tests {
     use super::*;
 
     const AT: Position = Position::new(TableId(5), 6);
+
+    #[test]
+    fn the_naming_of_an_heir_is_pinned() {
+        assert_eq!(naming_of_heir(&[ShardId(2), ShardId(300)]), [20, 2, 2, 172, 2]);
+    }
 
     #[test]
     fn a_report_is_pinned_and_may_grow() {

@@ -68,6 +68,8 @@ spec:
             - {name: NAMESPACE, valueFrom: {fieldRef: {fieldPath: metadata.namespace}}}
             - {name: WINDLASS_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: WINDLASS_HOST, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
+            - name: WINDLASS_ZONE
+              valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}
             - {name: WINDLASS_LISTEN, value: "[::]:8181"}
             - {name: WINDLASS_DIR, value: /cache}
             - {name: WINDLASS_MEMORY, value: 2GiB}
