@@ -58,6 +58,13 @@ impl Past<'_> {
             .await
     }
 
+    /// Takes the markers off those of a database's segments that a repair is about to list again.
+    pub async fn unmark(self, database: DatabaseId, segments: &BTreeSet<String>) -> Result<(), StoreError> {
+        let markers = self.bucket.list(&keys::markers(database), None).await?.into_iter().map(|it| it.key);
+        let is_due = |key: &String| keys::marked_segment(key).is_some_and(|it| segments.contains(&it));
+        self.bucket.delete_all(&Vec::from_iter(markers.filter(is_due))).await
+    }
+
     /// The keys of the marked segments of a database, or of those that one shard wrote.
     pub async fn marked(
         self,

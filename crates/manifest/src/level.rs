@@ -31,6 +31,11 @@ impl Manifest {
             || self.parts.iter().any(Part::is_keyed)
     }
 
+    /// The level that it takes to read it, without its segments.
+    pub fn form_level(&self) -> Level {
+        if self.parts.iter().any(Part::has_loans) { CUTS.level() } else { level_if(self.is_keyed()) }
+    }
+
     /// As [`Part::level`].
     pub fn level(&self) -> Level {
         self.parts.iter().map(Part::level).fold(level_if(self.is_keyed()), Level::max)

@@ -5,10 +5,15 @@
 //! of a shard that comes of a split or a merge *seals* its parents' manifests, to the same effect, and starts
 //! from what they hold of its range.
 
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
 use windlass_base::{ClusterId, DatabaseId, ShardId, obeys};
 use windlass_blob::{Bucket, Created, StoreError, Swapped, Version};
+use windlass_catalog::records::CUTS;
 use windlass_catalog::{Catalog, Shard};
-use windlass_manifest::{Edit, FileId, Inheritance, Manifest};
+use windlass_cuts::Past;
+use windlass_manifest::{Edit, FileId, Inheritance, Manifest, Part};
 
 use crate::Error;
 use crate::damage::Damage;
@@ -49,6 +54,42 @@ impl Manifests<'_> {
                 Err(Damage::unreadable(manifest_key(self.database, shard), why).into())
             }
             stored => Ok(stored),
+        }
+    }
+
+    /// As [`Self::read_newest`], and a copy from before a merge or a purge is damage too. Those change no place in a stream.
+    /// Without the past such a copy shows by the segments that it lacks, but the past keeps them, each with a marker.
+    ///
+    /// This lists a day's markers, so it is for those who begin to rely on a manifest.
+    pub async fn read_trusted(self, shard: ShardId, catalog: &Catalog) -> Result<Option<Stored>, Error> {
+        if catalog.committed_level() < CUTS.level()
+            || !obeys("A manifest that lists a replaced segment is an old copy")
+        {
+            return self.read_newest(shard, catalog).await;
+        }
+        let past = Past { bucket: self.bucket, cluster: self.cluster };
+        let marked_by = |writer| past.marked(self.database, Some(writer));
+        let mut suspect = None;
+        loop {
+            let (stored, own) = futures::join!(self.read_newest(shard, catalog), marked_by(shard));
+            // A sealed one is the last, and its heirs replace what it lists.
+            let stored = match stored? {
+                Some(stored) if !stored.manifest.sealed => stored,
+                other => return Ok(other),
+            };
+            let files = stored.manifest.parts.iter().map(Part::file).filter(|file| file.lender.is_none());
+            let files = Vec::from_iter(files);
+            let others = BTreeSet::from_iter(files.iter().map(|file| file.shard).filter(|&it| it != shard));
+            let mut marked = own?;
+            marked.extend(try_join_all(others.into_iter().map(marked_by)).await?.into_iter().flatten());
+            if !files.iter().any(|file| marked.contains(&file.key(self.database))) {
+                return Ok(Some(stored));
+            }
+            // Its owner may have changed it between the read and the listing.
+            if suspect.replace(stored.version.clone()) == Some(stored.version) {
+                let why = "it is an old copy, and its shard has rewritten segments since";
+                return Err(Damage::unreadable(manifest_key(self.database, shard), why).into());
+            }
         }
     }
 
@@ -101,7 +142,7 @@ impl Manifests<'_> {
         wals: &Survey,
     ) -> Result<Result<Stored, Fenced>, Error> {
         loop {
-            let (mut next, base) = match self.read_newest(shard.id, catalog).await? {
+            let (mut next, base) = match self.read_trusted(shard.id, catalog).await? {
                 Some(Stored { manifest, version }) => (manifest, Some(version)),
                 None => (self.inherit(shard, catalog).await?, None),
             };
@@ -148,7 +189,7 @@ impl Manifests<'_> {
     /// parent's, or its owner could still make one that the children know nothing of.
     async fn seal(self, shard: ShardId, ancestors: &[ShardId], catalog: &Catalog) -> Result<Manifest, Error> {
         loop {
-            let (manifest, base) = match (self.read_newest(shard, catalog).await?, ancestors.split_last()) {
+            let (manifest, base) = match (self.read_trusted(shard, catalog).await?, ancestors.split_last()) {
                 (Some(Stored { manifest, version }), _) => (manifest, Some(version)),
                 (None, None) => (Manifest::empty(shard), None),
                 (None, Some((&parent, earlier))) => {

@@ -180,7 +180,11 @@ impl Census {
             if !inheritance.wants(id) {
                 continue;
             }
-            let stored = match manifests.read_newest(id, &self.catalog).await {
+            let read = match self.is_for_start {
+                true => manifests.read_newest(id, &self.catalog).await,
+                false => manifests.read_trusted(id, &self.catalog).await,
+            };
+            let stored = match read {
                 Err(Error::Damage(damage)) => return Ok((shard, Err(damage))),
                 Err(error) if self.is_for_start => {
                     let damage = Damage::unreadable(manifest_key(shard.database, id), error);

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use windlass_base::{Env, Sequence, ShardId};
 use windlass_blob::{Bucket, Created, OUTDATED, UNCHECKED};
-use windlass_catalog::{Entry, SUPPORTED_LEVEL, Shard};
+use windlass_catalog::{Entry, LOWEST_LEVEL, SUPPORTED_LEVEL, Shard};
 use windlass_log::stored::{BASE_KEY, DIRECTORY, PACK_DIRECTORY, ROOT_KEY, entry_key};
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{FileId, Inheritance, Manifest, Part, Rank};
@@ -88,8 +88,11 @@ impl<'a> Copies<'a> {
                     && parents.any(|&id| Manifest::decode(cluster, id, &copy).is_ok_and(|it| it.sealed))
             }),
             Object::Ancestor(id) => {
+                // A lowering has replaced one that needs a higher level.
+                let level = census.catalog.committed_level();
                 self.kinship != Kinship::Forked
-                    && Manifest::decode(cluster, *id, &copy).is_ok_and(|it| it.sealed)
+                    && Manifest::decode(cluster, *id, &copy)
+                        .is_ok_and(|it| it.sealed && it.form_level() <= level.max(LOWEST_LEVEL))
             }
             Object::Seal => false,
             // Its key has a random part, and it names that key.

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use windlass_base::{DatabaseId, Sequence, ShardId, TableId};
-use windlass_catalog::Shard;
+use windlass_blob::Version;
+use windlass_catalog::records::CUTS;
+use windlass_catalog::{LOWEST_LEVEL, Shard};
 use windlass_manifest::{Edit, Manifest, Part};
 use windlass_scan::TimeRange;
 use windlass_segment::{Built, Delete, Engine, Erase, Keep};
@@ -125,11 +127,59 @@ pub(super) async fn unlist(
                     void_rollups(census, &shard, &mut next, Some(rows)).await?;
                 }
             }
-            census.check_pairing().await?;
-            census.manifests(database).write(Some(&stored.version), next).await?;
+            put_manifest(census, database, Some(stored.version), next).await?;
         }
         census.refresh().await?;
     }
+}
+
+/// Puts a manifest that may list segments which its shard had let go of, unless a rival has replaced the one at `base`.
+pub(super) async fn put_manifest(
+    census: &Census,
+    database: DatabaseId,
+    base: Option<Version>,
+    mut manifest: Manifest,
+) -> Result<(), Error> {
+    rewrite_above_level(census, database, &mut manifest).await?;
+    if census.catalog.committed_level() >= CUTS.level() {
+        let mut listed = BTreeSet::new();
+        let mut note = |part: Part, _| _ = listed.insert(part.file().key(database));
+        census.volumes(database).walk(manifest.parts.clone(), &mut note).await?;
+        // Otherwise they would go with the past.
+        census.files().past().unmark(database, &listed).await?;
+    }
+    census.check_pairing().await?;
+    census.manifests(database).write(base.as_ref(), manifest).await?;
+    Ok(())
+}
+
+/// Rewrites the segments from before a lowering, since the shard's next owner may be of a release that cannot read them.
+async fn rewrite_above_level(
+    census: &Census,
+    database: DatabaseId,
+    manifest: &mut Manifest,
+) -> Result<(), Error> {
+    let is_above = |part: &Part| part.level() > census.catalog.committed_level().max(LOWEST_LEVEL);
+    if manifest.parts.iter().any(is_above) {
+        manifest.parts = census.volumes(database).flatten(manifest.parts.clone()).await?;
+    }
+    for part in manifest.parts.clone().iter().filter(|part| is_above(part) && part.volume.is_none()) {
+        let Some(object) = intact(census, database, part).await? else { continue };
+        let same_stamp = Erase { sequence: part.summary.stamp, of_table: Arc::new(|_| Default::default()) };
+        let (engine, listed) = (engine(census).erasing(same_stamp), part.clone());
+        let keep = Arc::new(move |table| listed.places(table));
+        let outputs = rewrite(census, database, manifest, &engine, (part, object), keep).await?;
+        replace(manifest, part, outputs);
+    }
+    Ok(())
+}
+
+/// A part's segment. One that is lost or damaged is a finding of its own.
+async fn intact(census: &Census, database: DatabaseId, part: &Part) -> Result<Option<Bytes>, Error> {
+    let Some(object) = census.bucket.segments().get(&part.file().key(database)).await? else {
+        return Ok(None);
+    };
+    Ok(segments::fault_of(census, part, object.body.clone()).await.is_none().then_some(object.body))
 }
 
 /// Stores each table of a part from the first of `copies` in which it is intact.
@@ -173,13 +223,7 @@ pub(super) async fn void_rollups(
         if !buckets.overlaps(part.summary.time) {
             continue;
         }
-        // One that is lost or damaged is a finding of its own.
-        let Some(object) = census.bucket.segments().get(&part.file().key(shard.database)).await? else {
-            continue;
-        };
-        if segments::fault_of(census, part, object.body.clone()).await.is_some() {
-            continue;
-        }
+        let Some(object) = intact(census, shard.database, part).await? else { continue };
         let (Erase { sequence, of_table }, tables) =
             (crate::erase::erasures(&census.catalog, shard.database, i64::MIN), tables.clone());
         let of_table = move |table| {
@@ -192,7 +236,7 @@ pub(super) async fn void_rollups(
         let (engine, visible) =
             (engine(census).erasing(Erase { sequence, of_table: Arc::new(of_table) }), part.visible.clone());
         let keep = Arc::new(move |table| visible.places(table));
-        let outputs = rewrite(census, shard.database, manifest, &engine, (part, object.body), keep).await?;
+        let outputs = rewrite(census, shard.database, manifest, &engine, (part, object), keep).await?;
         replace(manifest, part, outputs);
     }
     Ok(())

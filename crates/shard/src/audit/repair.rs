@@ -239,11 +239,11 @@ impl Repair<'_> {
             return Ok(Outcome::Unknown("its shard has just changed".into()));
         };
         let found = self.bucket.get(&manifest_key(shard.database, id)).await?;
-        let decode = |body: &Bytes| Manifest::decode(census.catalog.cluster(), id, body);
-        let is_current = |manifest: Manifest| !manifest.is_outdated(&census.catalog, shard.database);
-        if found.as_ref().is_some_and(|it| decode(&it.body).is_ok_and(is_current)) {
+        match census.manifests(shard.database).read_trusted(id, &census.catalog).await {
             // Its owner has written it again from memory.
-            return Ok(Outcome::Derived);
+            Ok(Some(_)) => return Ok(Outcome::Derived),
+            Ok(None) | Err(Error::Damage(_)) => {}
+            Err(error) => return Err(error),
         }
         let current = match copies {
             Some(copies) => copies.current_manifest(census, shard).await?,
@@ -272,9 +272,8 @@ impl Repair<'_> {
                 (manifest, Outcome::GivenUp(doubts))
             }
         };
-        census.check_pairing().await?;
         // If a rival comes first, it is an owner that has the manifest in memory.
-        census.manifests(shard.database).write(found.map(|it| it.version).as_ref(), manifest).await?;
+        give_up::put_manifest(census, shard.database, found.map(|it| it.version), manifest).await?;
         Ok(outcome)
     }
 }

@@ -126,7 +126,18 @@ async fn read_manifest(owner: &Owner, follower: &Follower, basis: &Catalog) -> R
     // Otherwise the floor may have risen on an heir's flush.
     let shard = basis.shard(follower.shard.id).ok_or(Declined::Moved)?;
     owner.metrics.follower_renewals.inc();
-    let stored = owner.manifests(shard.database).read_newest(shard.id, basis).await.map_err(failed)?;
+    let manifests = owner.manifests(shard.database);
+    // One that is no earlier than a trusted one needs no listing.
+    let stored = match follower.trusted.load(Relaxed) {
+        0 => None,
+        trusted => (manifests.read_newest(shard.id, basis).await.map_err(failed)?)
+            .filter(|it| it.manifest.counter >= trusted),
+    };
+    let stored = match stored {
+        None => manifests.read_trusted(shard.id, basis).await.map_err(failed)?,
+        later => later,
+    };
+    follower.trusted.store(stored.as_ref().map_or(0, |it| it.manifest.counter), Relaxed);
     // Only an owner makes a new shard's manifest, or replays an old WAL.
     let is_whole = |it: &Manifest| it.claimed.is_some() && it.logs.is_empty() && basis.route(shard).is_some();
     let manifest = stored.map(|stored| stored.manifest).filter(is_whole).ok_or(Declined::NotReady)?;

@@ -15,7 +15,7 @@ mod keep_up;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 use tokio::sync::watch;
@@ -43,6 +43,8 @@ pub(crate) struct Follower {
     is_used: AtomicBool,
     /// The steward has named it as the heir since this was last cleared.
     is_named: AtomicBool,
+    /// The counter of the manifest that it last read, or 0.
+    trusted: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -90,6 +92,7 @@ impl Followers {
                 requests: watch::Sender::new(0),
                 is_used: AtomicBool::new(true),
                 is_named: AtomicBool::new(false),
+                trusted: AtomicU64::new(0),
             });
             owner.env.spawn(keep_up::run(owner.clone(), follower.clone()));
             follower

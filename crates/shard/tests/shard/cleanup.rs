@@ -71,7 +71,7 @@ async fn a_dropped_database_leaves_nothing_and_takes_nothing_else() {
 
 #[tokio::test(start_paused = true)]
 async fn compaction_keeps_up_and_keeps_the_last_write() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::without_past().await;
     let (a, b) = (cluster.node("a").await, cluster.node("b").await);
     let table = cluster.table("db", &a).await;
     for round in 0..200 {

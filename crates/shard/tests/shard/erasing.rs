@@ -92,7 +92,7 @@ async fn a_flush_that_began_before_a_delete_is_rewritten_after_it() {
 
 #[tokio::test(start_paused = true)]
 async fn an_idle_shard_frees_rows_as_they_expire() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::without_past().await;
     let a = cluster.node("a").await;
     let table = cluster.table("db", &a).await;
     let now = a.env.wall_nanos();
@@ -231,7 +231,7 @@ async fn a_snapshot_that_was_kept_for_a_replan_is_not_scanned_after_a_retirement
 
 #[tokio::test(start_paused = true)]
 async fn deleting_a_device_rewrites_only_the_segments_that_hold_it() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::without_past().await;
     let a = cluster.node("a").await;
     let table = cluster.table("db", &a).await;
     for first in [0, 10] {

@@ -10,6 +10,7 @@ use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Incarnation, Level, S
 use windlass_batch::{BatchId, Cause, Rows, RowsBuilder, SeriesKey, Value, Verdict};
 use windlass_blob::{Backend, Bucket, MemoryBackend};
 use windlass_catalog::{Catalog, Change, Position, SUPPORTED_LEVEL, Shard};
+use windlass_cuts::keys::marked_segment;
 use windlass_gather::{Error, Frames, Query, Reader};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{MemoryHub, Network, Service};
@@ -141,6 +142,11 @@ impl Node {
 impl Cluster {
     pub async fn new() -> Self {
         Self::with_config(Config::default()).await
+    }
+
+    /// One that deletes a replaced segment as soon as it can.
+    pub async fn without_past() -> Self {
+        Self::with_config(Config { undo_window: Duration::ZERO, ..Config::default() }).await
     }
 
     pub async fn with_config(config: Config) -> Self {
@@ -338,6 +344,12 @@ impl Cluster {
 
     pub async fn segment_keys(&self) -> Vec<String> {
         self.keys("shard/").await.into_iter().filter(|key| !key.ends_with("manifest")).collect()
+    }
+
+    /// Without those that only the past holds.
+    pub async fn present_segment_keys(&self) -> Vec<String> {
+        let marked = Vec::from_iter(self.keys("past/").await.iter().filter_map(|key| marked_segment(key)));
+        self.segment_keys().await.into_iter().filter(|key| !marked.contains(key)).collect()
     }
 }
 

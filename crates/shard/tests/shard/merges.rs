@@ -9,7 +9,7 @@ use crate::harness::{Cluster, Node, Table, fleet, pass, points, scan, settle};
 
 #[tokio::test(start_paused = true)]
 async fn a_merge_shows_nothing_that_one_parent_had_overwritten_or_deleted() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::without_past().await;
     let (a, b) = (cluster.node("a").await, cluster.node("b").await);
     let table = cluster.table("db", &a).await;
     cluster.write(table, &fleet(1, 1)).await;
@@ -107,7 +107,7 @@ async fn forget(cluster: &Cluster, table: Table, ancestor: ShardId, owner: &Node
 
 #[tokio::test(start_paused = true)]
 async fn the_segments_of_a_forgotten_shard_go_once_every_manifest_shows_that_they_may() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::without_past().await;
     let (a, b) = (cluster.node("a").await, cluster.node("b").await);
     let (table, ancestor) = split_after_a_flush(&cluster, &a).await;
     let left = cluster.segment_keys().await.remove(0);

@@ -453,3 +453,50 @@ async fn a_lowering_copies_shared_segments_out_and_clears_the_past() {
     cluster.hand(copy, if cluster.shard(copy).owner == Some(a.id()) { &b } else { &a }).await;
     assert_eq!(cluster.read(copy).await, fleet(0, 1));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_from_before_a_purge_is_damage_though_the_past_keeps_its_segments() {
+    let (cluster, [a, b], table) = scene(config()).await;
+    cluster.write(table, &fleet(0, 1)).await;
+    pass(200).await;
+    let (bucket, key) =
+        (cluster.bucket(), format!("shard/{}/{}/manifest", table.database, cluster.shard(table).id));
+    let old = bucket.get(&key).await.unwrap().unwrap().body;
+    cluster.commit(delete_device(table, 7)).await;
+    pass(600).await;
+    cluster.kill(&a).await;
+    bucket.put(&key, old).await.unwrap();
+    cluster.assign_all(&b).await;
+    pass(600).await;
+    assert!(cluster.try_read(table).await.unwrap().is_err());
+    assert_eq!(Vec::from_iter(cluster.verify().await.findings.into_iter().map(|it| it.damage.key)), [key]);
+    assert!(cluster.repair(None, true).await.1.is_sound());
+    pass(2 * WINDOW).await;
+    cluster.hand(table, &cluster.node("c").await).await;
+    assert_eq!(cluster.read(table).await, without(7, fleet(0, 1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replaced_segment_that_a_repair_lists_again_outlasts_the_past() {
+    let (cluster, [a, b], table) = scene(config()).await;
+    for time in 0..2 {
+        cluster.write(table, &[(1, time, 1)]).await;
+        a.shards.flush_all().await;
+    }
+    pass(100).await;
+    let backup = cluster.back_up().await;
+    a.shards.compact_all().await.unwrap();
+    pass(100).await;
+    cluster.kill(&a).await;
+    let manifest = format!("shard/{}/{}/manifest", table.database, cluster.shard(table).id);
+    cluster
+        .bucket()
+        .delete_all(&[cluster.present_segment_keys().await, vec![manifest]].concat())
+        .await
+        .unwrap();
+    assert!(cluster.repair(Some(&backup), true).await.1.is_sound());
+    cluster.assign_all(&b).await;
+    pass(2 * WINDOW).await;
+    cluster.hand(table, &cluster.node("c").await).await;
+    assert_eq!(cluster.read(table).await, [(1, 0, 1), (1, 1, 1)]);
+}

@@ -46,7 +46,7 @@ async fn a_child_that_was_never_claimed_can_be_split_again() {
 
 #[tokio::test(start_paused = true)]
 async fn an_inherited_segment_goes_when_the_last_heir_lets_go() {
-    let cluster = Cluster::new().await;
+    let cluster = Cluster::without_past().await;
     let (a, b, c) = (cluster.node("a").await, cluster.node("b").await, cluster.node("c").await);
     let table = cluster.table("db", &a).await;
     for reading in 1..=2 {

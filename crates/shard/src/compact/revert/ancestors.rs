@@ -4,10 +4,9 @@
 //! merged shard on its way to its oldest parent.
 
 use windlass_base::DatabaseId;
-use windlass_catalog::records::{CUTS, KEYED_MANIFEST};
-use windlass_manifest::{Manifest, Part};
+use windlass_catalog::records::CUTS;
 
-use super::is_stored_below_ceiling;
+use super::{ceiling, is_stored_below_ceiling};
 use crate::Error;
 use crate::claim::Stored;
 use crate::layout::{database_directory, shard_directory, shard_of_manifest};
@@ -17,9 +16,6 @@ use crate::owner::Owner;
 pub(super) async fn replace(owner: &Owner, database: DatabaseId) -> Result<bool, Error> {
     let (catalog, manifests) = (owner.log.current(), owner.manifests(database));
     let found = catalog.database(database).filter(|_| catalog.level() < CUTS.level());
-    let is_too_new = |it: &Manifest| {
-        it.is_keyed() && catalog.level() < KEYED_MANIFEST.level() || it.parts.iter().any(Part::has_loans)
-    };
     let (Some(living), manifested) = (found.map(|it| it.shards()), catalog.manifested()) else {
         return Ok(true);
     };
@@ -37,7 +33,7 @@ pub(super) async fn replace(owner: &Owner, database: DatabaseId) -> Result<bool,
     let newest = living.iter().map(|shard| shard.id).max();
     for former in listed.iter().filter_map(|it| shard_of_manifest(&it.key)).filter(|&id| Some(id) < newest) {
         match manifests.read(former).await {
-            Ok(Some(Stored { manifest, version })) if is_too_new(&manifest) => {
+            Ok(Some(Stored { manifest, version })) if manifest.form_level() > ceiling(&catalog) => {
                 if manifests.write(Some(&version), manifest.spent()).await?.is_none() {
                     return Ok(false);
                 }
