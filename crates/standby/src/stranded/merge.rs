@@ -14,7 +14,7 @@ use windlass_feed::{Cursor, Everything, Feeds, Line, Request};
 use windlass_ingest::{Outcome, Receiver};
 use windlass_log::Log;
 
-use super::pending::Pending;
+use super::pending::{Erasure, Pending};
 use super::{cursor_at, series_of};
 use crate::{Error, Result, refused, unavailable};
 
@@ -92,7 +92,7 @@ impl Merge<'_> {
             }
             // What was saved comes by like any other write.
             self.catch_up(cursor, &mut pending).await?;
-            merged.written += rows - pending[0].rows();
+            merged.written += rows.saturating_sub(pending[0].rows());
             let reason = match outcome {
                 Outcome::Unavailable(_) | Outcome::Unknown(_) if Instant::now() < deadline => continue,
                 Outcome::Unavailable(why) | Outcome::Unknown(why) => return Err(unavailable(why)),
@@ -134,24 +134,31 @@ fn overtake(pending: &mut Pending, line: Line<'_>) -> Result<()> {
     let (text, unnamed) =
         (|key| event[key].as_str(), || refused("the primary has dropped many fields at once"));
     let table = text("table").unwrap_or_default();
+    let (field, is_final) = (text("field").unwrap_or_default(), event["final"] == true);
+    let rows = || {
+        let time = |key, open| text(key).map_or(Ok(open), nanoseconds);
+        let tags = event["tags"].as_object().into_iter().flatten();
+        let tags = tags.map(|(name, value)| (name.as_str(), value.as_str().unwrap_or_default()));
+        Result::<_>::Ok(Erasure::of_rows(time("first", i64::MIN)?..=time("last", i64::MAX)?, tags))
+    };
     match text("event").unwrap_or_default() {
-        "drop_table" => pending.drop_table(table),
-        "rename_field" => pending.rename_field(table, text("field").unwrap_or_default(), text("to")),
+        "drop_table" if is_final => pending.drop_table(table),
+        "drop_table" => pending.erase(table, Erasure::Table),
+        "undrop_table" => pending.take_back(table, &Erasure::Table),
+        "rename_field" => pending.rename_field(table, field, text("to")),
         "drop_fields" => {
             let fields =
                 event["fields"].as_array().filter(|it| event["count"] == it.len()).ok_or_else(unnamed)?;
-            fields
-                .iter()
-                .filter_map(Value::as_str)
-                .for_each(|field| pending.rename_field(table, field, None));
+            for field in fields.iter().filter_map(Value::as_str) {
+                match is_final {
+                    true => pending.rename_field(table, field, None),
+                    false => pending.erase(table, Erasure::Field(field.into())),
+                }
+            }
         }
-        "delete" => {
-            let time = |key, open| text(key).map_or(Ok(open), nanoseconds);
-            let tags = event["tags"].as_object().into_iter().flatten();
-            let tags: Vec<_> =
-                tags.map(|(name, value)| (name.as_str(), value.as_str().unwrap_or_default())).collect();
-            pending.delete(table, time("first", i64::MIN)?..=time("last", i64::MAX)?, &tags);
-        }
+        "undrop_field" => pending.take_back(table, &Erasure::Field(field.into())),
+        "delete" => pending.erase(table, rows()?),
+        "undelete" => pending.take_back(table, &rows()?),
         _ => {}
     }
     Ok(())

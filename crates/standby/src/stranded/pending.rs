@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use windlass_base::ColumnKind;
 use windlass_line::{Clock, Line, Precision, first_line, next_line, spell};
@@ -18,8 +20,41 @@ type Table = BTreeMap<i64, BTreeMap<Vec<u8>, Row>>;
 struct Row {
     /// By name, each as `,name=value`.
     tags: BTreeMap<String, Vec<u8>>,
-    /// By name, each as a line has its value.
-    fields: BTreeMap<String, Vec<u8>>,
+    fields: BTreeMap<String, Point>,
+}
+
+struct Point {
+    /// As a line has it.
+    value: Vec<u8>,
+    /// Those that cover it, and have not been taken back.
+    erasures: Vec<Arc<Erasure>>,
+}
+
+/// What a delete or a drop covers of its table.
+#[derive(PartialEq)]
+pub(super) enum Erasure {
+    Table,
+    Field(String),
+    /// Each tag is spelt as in [`Row::tags`], or must be absent.
+    Rows(RangeInclusive<i64>, Vec<(String, Option<Vec<u8>>)>),
+}
+
+impl Erasure {
+    /// An empty value stands for a tag that is absent.
+    pub fn of_rows<'a>(times: RangeInclusive<i64>, tags: impl Iterator<Item = (&'a str, &'a str)>) -> Self {
+        let wanted = |(name, value): (&str, &str)| {
+            let mut tag = Vec::new();
+            (name.to_owned(), spell::tag(name, value, &mut tag).ok().map(|()| tag))
+        };
+        Self::Rows(times, tags.map(wanted).collect())
+    }
+}
+
+impl Row {
+    /// The names and values of those that are not erased.
+    fn points(&self) -> impl Iterator<Item = (&String, &[u8])> {
+        self.fields.iter().filter(|it| it.1.erasures.is_empty()).map(|(name, it)| (name, &it.value[..]))
+    }
 }
 
 fn spelt(spell: fn(&str, &mut Vec<u8>) -> Result<(), spell::Unspellable>, name: &str) -> Vec<u8> {
@@ -44,9 +79,13 @@ impl Pending {
                 let (whole, value) =
                     whole.zip(value).ok_or_else(|| refused("a line is not as `standby rejoin` spells it"))?;
                 match column.kind {
-                    ColumnKind::Tag => row.tags.insert(column.name.into(), whole.into()),
-                    _ => row.fields.insert(column.name.into(), value.into()),
-                };
+                    ColumnKind::Tag => _ = row.tags.insert(column.name.into(), whole.into()),
+                    _ => {
+                        _ = row
+                            .fields
+                            .insert(column.name.into(), Point { value: value.into(), erasures: vec![] })
+                    }
+                }
                 at = column.end;
             }
             series.extend(row.tags.values().flatten());
@@ -63,7 +102,7 @@ impl Pending {
             .values()
             .flat_map(|table| table.values())
             .flat_map(|it| it.values())
-            .filter(|it| !it.fields.is_empty())
+            .filter(|it| it.points().next().is_some())
             .count()
     }
 
@@ -80,16 +119,28 @@ impl Pending {
         }
     }
 
-    /// An empty value stands for a tag that is absent.
-    pub fn delete(&mut self, table: &str, times: std::ops::RangeInclusive<i64>, tags: &[(&str, &str)]) {
-        let wanted = |&(name, value): &(&str, &str)| {
-            let mut tag = Vec::new();
-            (name.to_owned(), spell::tag(name, value, &mut tag).ok().map(|()| tag))
-        };
-        let tags: Vec<_> = tags.iter().map(wanted).collect();
-        for (_, rows) in self.0.get_mut(table).into_iter().flatten().filter(|(time, _)| times.contains(time))
-        {
-            rows.retain(|_, row| tags.iter().any(|(name, tag)| row.tags.get(name) != tag.as_ref()));
+    /// Hides points until the same erasure is taken back.
+    pub fn erase(&mut self, table: &str, erasure: Erasure) {
+        let erasure = Arc::new(erasure);
+        self.each_covered(table, &erasure, |point| point.erasures.push(erasure.clone()));
+    }
+
+    pub fn take_back(&mut self, table: &str, erasure: &Erasure) {
+        self.each_covered(table, erasure, |Point { erasures, .. }| {
+            erasures.extract_if(.., |it| **it == *erasure).next();
+        });
+    }
+
+    fn each_covered(&mut self, table: &str, erasure: &Erasure, mut change: impl FnMut(&mut Point)) {
+        for (time, rows) in self.0.get_mut(table).into_iter().flatten() {
+            for Row { tags, fields } in rows.values_mut() {
+                match erasure {
+                    Erasure::Field(name) => fields.get_mut(name).into_iter().for_each(&mut change),
+                    Erasure::Rows(times, _) if !times.contains(time) => break,
+                    Erasure::Rows(_, wanted) if wanted.iter().any(|it| tags.get(&it.0) != it.1.as_ref()) => {}
+                    _ => fields.values_mut().for_each(&mut change),
+                }
+            }
         }
     }
 
@@ -118,7 +169,7 @@ impl Pending {
                     rows.remove();
                     continue;
                 };
-                count += row.fields.len();
+                count += row.points().count();
                 taken.0.entry(name.clone()).or_default().entry(*rows.key()).or_default().insert(series, row);
             }
         }
@@ -131,7 +182,7 @@ impl Pending {
         for (time, rows) in self.0.values().flatten() {
             for (series, row) in rows {
                 for fields in
-                    Vec::from_iter(&row.fields).chunks(if apart { 1 } else { super::FIELDS_PER_LINE })
+                    Vec::from_iter(row.points()).chunks(if apart { 1 } else { super::FIELDS_PER_LINE })
                 {
                     out.extend(series);
                     for (at, (name, value)) in fields.iter().enumerate() {
