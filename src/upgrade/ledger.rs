@@ -1,6 +1,8 @@
 //! Keeps a roll's state in the catalog, and with it the hold `roll`.
 //!
 //! The unnamed hold is one bit, and setting it twice leaves no trace. So it is the operator's, and a roll never ends it.
+//!
+//! A standby's catalog is its primary's, so a roll there is not kept.
 
 use anyhow::Result;
 use windlass_catalog::Hold;
@@ -18,7 +20,7 @@ pub struct Ledger {
 impl Ledger {
     /// Also returns the stored roll.
     pub async fn open(fleet: &Fleet) -> (Self, Option<Roll>) {
-        let stored = fleet.read_roll().await;
+        let stored = fleet.read_roll().await.filter(|_| !fleet.view.standby);
         let follows = stored.as_ref().map(driver_of);
         (Self { follows, saved: None }, stored.flatten())
     }
@@ -32,7 +34,7 @@ impl Ledger {
     pub async fn save(&mut self, fleet: &Fleet, roll: &Roll) -> Result<bool> {
         let view = &fleet.view;
         let is_going_back = roll.phase == Phase::RollingBack;
-        if view.nodes.is_empty() {
+        if view.nodes.is_empty() || view.standby {
             return Ok(true);
         }
         let is_doubted =

@@ -1,7 +1,7 @@
 //! Restarting nodes, in either of two ways, and waiting until they are back.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,7 +99,9 @@ impl Restarter {
     ) -> Vec<Restart> {
         let began = Instant::now();
         // A command may return while the old run is still serving, so only a new join counts.
-        let newest = fleet.view.nodes.iter().map(|node| node.incarnation).max().unwrap_or(0);
+        let runs: BTreeSet<_> = fleet.view.nodes.iter().map(|node| node.incarnation).collect();
+        let newest = runs.last().filter(|_| !fleet.view.standby);
+        let is_old = |run| runs.contains(&run) || Some(&run) <= newest;
         let was_up: Vec<_> = names.iter().map(|name| fleet.member(name).is_some()).collect();
         // A run that was evicted joins anew too.
         let starts =
@@ -120,7 +122,7 @@ impl Restarter {
                 for (index, name) in names.iter().enumerate() {
                     let Some(order) = ordered.get(name).filter(|_| fared[index].is_none()) else { continue };
                     let mut member = fleet.member(name).filter(|_| is_seen);
-                    let mut old_run = member.filter(|node| node.incarnation <= newest);
+                    let mut old_run = member.filter(|node| is_old(node.incarnation));
                     if let (None, Some(node), Some(start)) = (old_run, member, starts[index]) {
                         match fleet.start_of(node).await {
                             Ok(now) => old_run = member.filter(|_| now == Some(start)),

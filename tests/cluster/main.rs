@@ -28,6 +28,7 @@ mod restarts;
 mod rolls;
 mod rollups;
 mod settings;
+mod sites;
 mod support;
 mod tenants;
 mod tiers;

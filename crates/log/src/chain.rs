@@ -61,7 +61,7 @@ pub(crate) struct Identity {
 struct Applied {
     /// They end at the current entry.
     recent: Recent,
-    /// When a member last joined or departed, by this node's own monotonic and wall clocks.
+    /// When a member last joined or departed, or a standby's nodes changed, by this node's own monotonic and wall clocks.
     members_changed_at: (Instant, i64),
     /// No member was evicted or replaced after this entry.
     last_member_lost_at: Sequence,
@@ -130,6 +130,9 @@ impl Chain {
             self.stop(Halt::Departed(Departure::Evicted));
         }
         state.recent.push(entry.clone());
+        if after.topology_sequence() == after.sequence() && before.standbys().ne(after.standbys()) {
+            state.members_changed_at = (Instant::now(), self.env.wall_nanos());
+        }
         let roll = |it: &Catalog| (it.members().len(), it.members().next_back().map(|last| last.incarnation));
         if after.topology_sequence() == after.sequence() && roll(&before) != roll(&after) {
             state.members_changed_at = (Instant::now(), self.env.wall_nanos());

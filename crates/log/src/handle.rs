@@ -279,7 +279,7 @@ impl Log {
         catalog.members().len() > self.0.config.direct_readers && catalog.level() >= PEER_V3.level()
     }
 
-    /// When this node last saw a member join or depart, by its monotonic clock and by its wall clock.
+    /// When this node last saw a member join or depart, or a standby's nodes change, by its monotonic and wall clocks.
     pub fn members_changed_at(&self) -> (Instant, i64) {
         self.0.chain.members_changed_at()
     }

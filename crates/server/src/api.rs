@@ -20,6 +20,8 @@ pub struct ClusterView {
     pub digest: String,
     /// The store did not answer, so there may be newer entries.
     pub stale: bool,
+    /// This site is a standby. `nodes` and `absent` are its own, and their incarnations are in no order.
+    pub standby: bool,
     pub committed_level: u16,
     /// Whether the unnamed hold is set. `upgrade.holds` lists the others.
     pub held: bool,

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use windlass_roll::{Action, Node, Observation, Outcome, Phase, Roll, due, goes_back, judge, step};
 
 pub use self::args::Args;
-use self::obstacles::{check_order, check_soak};
+use self::obstacles::{check_order, check_site, check_soak};
 use super::fleet::Fleet;
 use super::ledger::Ledger;
 use super::levels::check_release;
@@ -67,11 +67,8 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
             (Restarter::Local(local.into()), client)
         }
     };
-    ensure!(
-        crate::standby::unless_primary(&client).await.is_none(),
-        "this site is not the primary, so no release can be judged here: restart its nodes one at a time"
-    );
     let mut fleet = Fleet::open(client).await?;
+    check_site(&args, &fleet).await?;
     fleet.check_tls()?;
     let (ledger, stored) = Ledger::open(&fleet).await;
     if args.exec.is_some() {
@@ -496,7 +493,7 @@ impl Driver<'_> {
     }
 
     async fn conclude(&mut self) -> Result<()> {
-        let way_back = match self.fleet.read_roll().await.flatten() {
+        let way_back = match Ledger::open(&self.fleet).await.1 {
             Some(roll) if roll.phase == Phase::Rejected => {
                 "this command again with --resume --undo-exec".into()
             }
@@ -504,10 +501,17 @@ impl Driver<'_> {
         };
         let held = match self.ledger.holds_level() {
             true => "The level is held until a roll passes, or until `windlass upgrade resume roll`.",
+            false if self.fleet.view.standby => {
+                "`windlass upgrade hold` at the primary keeps the level down."
+            }
             false => "No node could store a hold. `windlass upgrade hold` keeps the level down.",
         };
         match self.roll.phase {
             Phase::Passed => {}
+            _ if self.roll.is_waiting && self.fleet.view.standby => {
+                println!("stopped as asked. A standby keeps no roll, so carry on with --to {}", self.roll.to);
+                return Ok(());
+            }
             _ if self.roll.is_waiting => {
                 println!(
                     "stopped as asked, with {} of {} nodes restarted. The cluster goes on judging them, and `windlass \

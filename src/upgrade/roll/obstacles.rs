@@ -4,6 +4,25 @@ use anyhow::{Result, bail, ensure};
 use windlass_catalog::Hold;
 use windlass_roll::{Node, Plan};
 use windlass_server::api::ClusterView;
+use windlass_server::api::sites::SiteView;
+
+use super::Args;
+use crate::upgrade::fleet::Fleet;
+
+/// Fails if the site's role does not allow this roll.
+pub async fn check_site(args: &Args, fleet: &Fleet) -> Result<()> {
+    // Earlier releases have no sites.
+    let site = fleet.client.get::<SiteView>("/api/standby").await.ok();
+    ensure!(
+        site.is_none_or(|it| it.role != "superseded"),
+        "this site is superseded: run `windlass standby rejoin` first"
+    );
+    if fleet.view.standby {
+        ensure!(!args.by_zone, "a standby does not know its nodes' zones: leave out --by-zone");
+        ensure!(args.resume.flatten().is_none(), "a standby has no marks: pass --to in place of one");
+    }
+    Ok(())
+}
 
 /// Fails if the next step could not keep to the operator's order.
 pub fn check_order(restarted: &[String], plan: &Plan, nodes: &[Node]) -> Result<()> {

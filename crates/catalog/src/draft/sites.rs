@@ -2,7 +2,7 @@
 
 use super::pins::relies_on_a_flush;
 use super::{Draft, Step, Stop};
-use crate::records::{CLOSURE, OpenGeneration, PROMOTION, STANDBY, SkipIds};
+use crate::records::{CLOSURE, CORDON, OpenGeneration, PROMOTION, STANDBY, SkipIds};
 use crate::site::record;
 use crate::wire::Wire;
 use crate::{
@@ -94,6 +94,10 @@ impl Draft<'_> {
         self.write(crate::Scope::Cluster, &SkipIds { next_database, next_shard, last_stream });
         before.members().try_for_each(|member| self.depart(member.incarnation, Departure::Evicted))?;
         before.roster().try_for_each(|node| self.forget(&node.name))?;
+        // This site's zones and nodes may have the same names.
+        for place in before.cordons() {
+            self.attach(&record(CORDON, place.into(), None).as_raw())?;
+        }
         self.change_past(&PastChange::Restart { time: promotion.as_of })?;
         self.detach()?;
         if let Some(site) = promotion.from {

@@ -49,10 +49,10 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
         url: member.url.clone(),
         version: member.version.clone(),
         level: member.level.0,
-        zone: catalog.zone_of(&member.name).map(String::from),
+        zone: catalog.zone_of(&member.name).filter(|_| !is_standby).map(String::from),
         role: catalog.role_of(member).into(),
         state: member.state.as_str().into(),
-        off_duty: catalog.why_set_aside(member).map(String::from),
+        off_duty: catalog.why_set_aside(member).filter(|_| !is_standby).map(String::from),
         incarnation: member.incarnation.0,
         shards: catalog.shards_of(member.incarnation).count(),
         joined_at: timestamp(member.joined_at),
@@ -70,6 +70,17 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
             state: state.into(),
         })
     });
+    let site = server.door.node.site().status().filter(|_| is_standby);
+    let seats = site.into_iter().flat_map(|it| it.followers).flat_map(|it| it.nodes);
+    let unseated =
+        seats.filter(|it| nodes.iter().all(|node| node.name != it.info.name)).map(|it| AbsentView {
+            name: it.info.name,
+            version: it.info.version,
+            level: it.level.0,
+            zone: None,
+            state: "left".into(),
+        });
+    let absent = absent.chain(unseated).collect();
     // This run is not inherited. If the mark says so, the log has lost its end, and the numbers are used again.
     let last = server.last_inherited.get().copied().flatten().filter(|last| *last < session.incarnation);
     let inherited = catalog.roster().filter(|node| Some(node.incarnation) <= last);
@@ -78,6 +89,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
         sequence: catalog.sequence().0,
         digest: format!("{:016x}", catalog.digest()),
         stale: false,
+        standby: is_standby,
         committed_level: catalog.committed_level().0,
         lowered_at: catalog.lowering().map(|it| it.at.0),
         held: catalog.held(),
@@ -90,11 +102,11 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
             .filter(|_| !is_standby)
             .filter_map(|it| Some(catalog.member(it.writer())?.name.clone()))
             .collect(),
-        cordons: catalog.cordons().map(String::from).collect(),
+        cordons: catalog.cordons().filter(|_| !is_standby).map(String::from).collect(),
         databases: catalog.listed_databases().count(),
         tables: catalog.listed_databases().map(|database| u64::from(database.table_count)).sum(),
         nodes,
-        absent: absent.collect(),
+        absent,
         inherited: inherited.map(|node| node.name.clone()).collect(),
         upgrade: upgrade::describe(session, catalog),
     }
