@@ -58,7 +58,7 @@ def forgot_directories(processes: Any, binary: Binaries) -> dict[str, Any]:
     time.sleep(1)
     third.stop()
     time.sleep(2)
-    was_on = {folder: processes.goes_to(f"{folder}key", b"old") for folder in (f"kind-{n}/data/" for n in range(18))}
+    was_on = {folder: processes.lands_on(range(7), asked, f"{folder}key", b"old")[0] for folder in (f"kind-{n}/data/" for n in range(18))}
     for folder in was_on:
         for n in range(60):
             asked.save(f"{folder}old-{n}", b"old")

@@ -34,7 +34,7 @@ with store("---+---") as processes:
 
     on_group_one = []
     for n in range(20):
-        if processes.lands_on(1, first, f"kind-{n}/data/old", b"old"):
+        if processes.lands_on([1], first, f"kind-{n}/data/old", b"old"):
             on_group_one.append(f"kind-{n}/data/")
     need(len(on_group_one) > 1, "too few directories went to group 1")
     folder = on_group_one[1]
@@ -46,7 +46,7 @@ with store("---+---") as processes:
     time.sleep(2)
     # Groups take new directories in turn, so the next goes to group 5.
     for n in range(20):
-        if processes.lands_on(4, asked, f"filler-{n}/data/key", b""):
+        if processes.lands_on([4], asked, f"filler-{n}/data/key", b""):
             break
     before, objects = on_second_ring(), {f"{folder}new-{n}": b"new %d" % n for n in range(20)}
     for key, body in objects.items():

@@ -23,7 +23,7 @@ with store("---+---") as processes:
     other = {f"{processes.key_folder_on(4, asked)}first": b"first"}
     for n in range(20):
         folder = f"kind-{n}/data/"
-        if processes.lands_on(1, first, f"{folder}old-0", b"old"):
+        if processes.lands_on([1], first, f"{folder}old-0", b"old"):
             break
     for n in range(100):
         first.save(f"{folder}old-{n}", b"old")
@@ -35,7 +35,7 @@ with store("---+---") as processes:
     need(soon(lambda: first.gauges("directories")[0] < directories, 60), "the empty directory stays in the map")
     # Groups take new directories in turn, so the next goes to group 5.
     for n in range(20):
-        if processes.lands_on(4, asked, f"filler-{n}/data/key", b""):
+        if processes.lands_on([4], asked, f"filler-{n}/data/key", b""):
             break
     before = sum(asked.gauges("objects").values())
     for n in range(100):

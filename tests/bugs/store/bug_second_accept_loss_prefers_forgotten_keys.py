@@ -26,7 +26,7 @@ with store() as processes:
     first, second, _, asked = processes.all[:4]
     objects = {}
     for folder in reversed(folders):
-        now_on = processes.goes_to(f"{folder}key", b"new")
+        [now_on] = processes.lands_on(range(7), asked, f"{folder}key", b"new") or [0]
         if CONTROL or was_on[folder] > 3 >= now_on:
             print(folder, "was on group", was_on.get(folder), "and is on", now_on)
             objects |= {f"{folder}{name}": b"new" for name in ["key", *(f"new-{n}" for n in range(20))]}
