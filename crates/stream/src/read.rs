@@ -166,8 +166,6 @@ impl Streams {
             }
         };
         let inline = |rows| Packed::reopen(reply.slice_ref(rows)).map_err(passing);
-        // The writer has the newest slots, so those in the store come first.
-        let stored = offers.partition_point(|offer| matches!(offer.source, Source::Stored { .. }));
         let mut pieces = Vec::with_capacity(offers.len());
         let mut gets = Vec::new();
         let is_flushed = |slot: u64, part: Part| {
@@ -175,12 +173,9 @@ impl Streams {
                 .iter()
                 .any(|(range, place)| range.covers(&part.range) && *place > StreamPosition { stream, slot })
         };
-        for (at, Offer { slot, stamp, fresh, source }) in offers.into_iter().enumerate() {
+        for Offer { slot, stamp, fresh, source } in offers {
             match source {
                 Source::Inline(rows) => pieces.push(Piece { slot, stamp, fresh, rows: inline(rows)? }),
-                Source::Stored { .. } if at >= stored => {
-                    return Err(passing("a writer's reply is out of order"));
-                }
                 Source::Stored { part, .. } if is_flushed(slot, part) => {}
                 Source::Stored { generation, offset, part } => {
                     gets.push((SlotId { stream, generation, slot }, offset, part, stamp, fresh));
@@ -211,6 +206,8 @@ impl Streams {
                 });
             let gets = stream::iter(gets.collect::<Vec<_>>()).buffered(GETS_AT_ONCE);
             pieces.splice(..0, Box::pin(gets.try_collect::<Vec<_>>()).await?);
+            // A writer of 0.7.0 or earlier may send rows from between stored slots.
+            pieces.sort_by_key(|piece| piece.slot);
         }
         Ok(Run { through, pieces })
     }

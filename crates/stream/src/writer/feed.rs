@@ -187,7 +187,12 @@ impl Writer {
                     let object = cached.get(SlotId::of(&self.stream, slot))?;
                     Some(object.slice(offset as usize..offset as usize + part.length as usize))
                 };
-                Ok((parts.into_iter().map(|part| (bytes_of(&part), part)).collect::<Vec<_>>(), through))
+                let mut parts: Vec<_> = parts.into_iter().map(|part| (bytes_of(&part), part)).collect();
+                // A node that gets a stream back has its own earlier slots, and not those in between. An owner of 0.7.0
+                // or earlier would apply the stored ones first.
+                let last_stored = parts.iter().rposition(|(bytes, _)| bytes.is_none()).unwrap_or(0);
+                parts[..last_stored].iter_mut().for_each(|(bytes, _)| *bytes = None);
+                Ok((parts, through))
             };
             (settled, wants.iter().map(find).collect::<Vec<_>>())
         };
