@@ -20,7 +20,7 @@ The primary *yields* by an entry, after which no slot is cut. The standby copies
 itself, a primary that heard nothing could never safely take writes again. So the primary commits the promotion, or else any member ends the yield
 after 7 s, and the log puts those two in order. Both sites then have the same log, and the old primary is a standby without copying anything.
 
-The standby also fetches the last reels, for a few seconds at most. So a feed's cursor goes on there.
+The standby also fetches the last six minutes' reels, most of them before the yield. So a feed's cursor goes on there.
 
 ## Stranded rows
 
@@ -39,7 +39,6 @@ Deletions, drops and revocations are only listed. Each would destroy something a
 
 ## Still open
 
-- `rejoin` is tested only within one process. Its command and routes have not run, nor have the checker's promotions, which end with it.
 - Markers of the past are not copied. After a promotion, the segments that a restore wrote may stay until their source is dropped.
 - A reel that a scrub has rewritten is not copied again if the standby still has it.
 - The simulation and the models have no second site.

@@ -219,7 +219,11 @@ impl Catalog {
     pub fn has_left_behind(&self, stream: StreamId, generation: u64, slot: u64) -> bool {
         match self.stream(stream) {
             Some(open) => open.is_trimmed(slot) || generation < open.generation_of(slot).number,
-            None => stream <= self.streams.last,
+            None => self.has_closed(stream),
         }
+    }
+
+    pub fn has_closed(&self, stream: StreamId) -> bool {
+        stream <= self.streams.last && self.stream(stream).is_none()
     }
 }

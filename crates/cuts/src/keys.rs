@@ -19,6 +19,8 @@ use crate::ReelId;
 pub const ROOT: &str = "past/";
 /// Empty. A bucket without it was made from a backup or by a standby, and lacks the past that its catalog names.
 pub const BEGUN: &str = "past/catalog/begun";
+/// All keys of the past after this are tables of contents.
+pub(crate) const BEFORE_CONTENTS: &str = "past/s";
 pub(crate) const ANCHORS: &str = "past/catalog/root/";
 pub(crate) const ANCHOR_PACKS: &str = "past/catalog/packs/";
 

@@ -9,14 +9,16 @@
 //! A table of contents is put after its reels, and names all that hold rows of its slots. So a reader can tell a
 //! database that had no rows from a reel that is lost, and never skips.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ClusterId, DatabaseId, DecodeError, Reader, Sequence, StreamId, Writer};
 use windlass_batch::Packed;
 use windlass_blob::StoreError;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{ShardRange, wire_struct};
+use windlass_catalog::{Catalog, ShardRange, wire_struct};
 
 use crate::keys::{self, Kept};
 use crate::{FormatError, Past, PastError, seal};
@@ -27,6 +29,9 @@ const CONTENTS: &[u8; 4] = b"WLRC";
 const MOST_GAIN: usize = 256;
 /// One call looks through this many tables of contents for a database's next reel.
 const CONTENTS_AT_ONCE: usize = 8;
+const STREAMS_AT_ONCE: usize = 32;
+
+type Runs = Vec<(String, Vec<String>)>;
 
 /// Names one of a database's reels.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -181,17 +186,36 @@ impl Past<'_> {
             .map_err(|why| PastError::lost(&key, why))
     }
 
-    /// The keys of a stream's last tables of contents, newest first, each with those of its reels.
-    pub async fn last_runs(self, stream: StreamId) -> Result<Vec<(String, Vec<String>)>, PastError> {
-        let (listed, mut runs) = (self.bucket.list(&keys::contents_of(stream), None).await?, Vec::new());
-        for key in listed.into_iter().rev().take(CONTENTS_AT_ONCE).map(|it| it.key) {
-            let Some(((_, slots), object)) = keys::parse_contents(&key).zip(self.bucket.get(&key).await?)
-            else {
-                break;
-            };
-            let contents = Contents::read(self.cluster, stream, &slots, &object.body);
-            let reels = contents.map_err(|why| PastError::lost(&key, why))?.reels;
+    /// For each stream, the keys of the tables of contents that reach back to an entry, newest first, each with those of its reels.
+    pub async fn runs_since(self, catalog: &Catalog, since: Sequence) -> Result<Vec<Runs>, PastError> {
+        let listed = self.bucket.list(keys::ROOT, Some(keys::BEFORE_CONTENTS)).await?;
+        let mut all = Vec::from_iter(listed.iter().filter_map(|it| keys::parse_contents(&it.key)));
+        all.sort_by_key(|(stream, slots)| Reverse((*stream, slots.end, slots.start)));
+        // Only the last end of a stream that did close is true.
+        all.dedup_by_key(|(stream, slots)| {
+            (*stream, slots.end, (slots.end < u64::MAX).then_some(slots.start))
+        });
+        all.retain(|(stream, slots)| slots.end < u64::MAX || catalog.has_closed(*stream));
+        let reads =
+            Vec::from_iter(all.chunk_by(|a, b| a.0 == b.0).map(|runs| self.read_back_to(runs, since)));
+        stream::iter(reads).buffered(STREAMS_AT_ONCE).try_collect().await
+    }
+
+    async fn read_back_to(
+        self,
+        listed: &[(StreamId, Range<u64>)],
+        since: Sequence,
+    ) -> Result<Runs, PastError> {
+        let mut runs = Vec::new();
+        for (stream, slots) in listed {
+            let key = keys::contents(*stream, slots);
+            let Some(object) = self.bucket.get(&key).await? else { break };
+            let Contents { stamp, reels, .. } = Contents::read(self.cluster, *stream, slots, &object.body)
+                .map_err(|why| PastError::lost(&key, why))?;
             runs.push((key, reels.into_iter().map(|(database, id)| Kept::Reel(id).key(database)).collect()));
+            if stamp < since && slots.end < u64::MAX {
+                break;
+            }
         }
         Ok(runs)
     }

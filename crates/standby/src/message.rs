@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use windlass_base::{Sequence, ShardId, StreamId, StreamPosition};
+use windlass_base::{Sequence, ShardId, StreamPosition};
 use windlass_catalog::{Promotion, SiteId, SiteNode, Standby, wire_enum, wire_struct};
 
 pub use crate::cut::Cut;
@@ -21,7 +21,7 @@ pub enum Request {
     /// Answered with [`Reply::Listing`].
     List(String),
     /// Answered with [`Reply::Reels`].
-    Reels(StreamId),
+    Reels(Sequence),
     /// Take no more writes for a moment.
     Yield { to: SiteId, nonce: u64 },
     /// From a standby that has the whole of a site that has yielded. Answered with [`Reply::HandedOver`].
@@ -74,8 +74,8 @@ pub enum Reply {
     Objects(Vec<Option<Bytes>>),
     /// Keys and sizes.
     Listing(Vec<(String, u64)>),
-    /// As [`windlass_cuts::Past::last_runs`] gives them.
-    Reels(Vec<(String, Vec<String>)>),
+    /// As [`windlass_cuts::Past::runs_since`] gives them.
+    Reels(Vec<Vec<(String, Vec<String>)>>),
     /// The keys that the primary no longer has.
     Gone(Vec<String>),
     Unavailable(String),
@@ -95,7 +95,7 @@ wire_enum!(Request {
     7 => HandOver { to, after, ends },
     8 => Copy { from, keys },
     9 => Beat { run, oldest },
-    10 => Reels(stream),
+    10 => Reels(since),
 });
 wire_enum!(Reply {
     1 => Done,

@@ -84,7 +84,7 @@ fn requests() {
         Request::Entries { first: Sequence(1), last: Sequence(2) },
         Request::Objects(vec!["k".into()]),
         Request::List("d".into()),
-        Request::Reels(StreamId(1)),
+        Request::Reels(Sequence(1)),
         Request::Yield { to: SITE, nonce: 3 },
         Request::HandOver { to: SITE, after: Sequence(9), ends: vec![END] },
         Request::Copy { from: "p".into(), keys: vec!["k".into()] },
@@ -108,7 +108,7 @@ fn replies() {
         Reply::Entries(vec!["e".into()]),
         Reply::Objects(vec![Some("o".into()), None]),
         Reply::Listing(vec![("k".into(), 1)]),
-        Reply::Reels(vec![("c".into(), vec!["r".into()])]),
+        Reply::Reels(vec![vec![("c".into(), vec!["r".into()])]]),
         Reply::Gone(vec!["k".into()]),
         Reply::Unavailable("w".into()),
         Reply::Refused("w".into()),
@@ -116,7 +116,7 @@ fn replies() {
     assert_bytes(
         replies,
         "0b010201070101070106090101080a0101750101000a03090101080102030401010a0101650103016d01016e01750170\
-         01765e04016505010165060201016f000701016b010b0101630101720801016b0901770a0177",
+         01765e04016505010165060201016f000701016b010b010101630101720801016b0901770a0177",
     );
 }
 

@@ -213,7 +213,10 @@ async fn a_cursor_whose_slots_are_trimmed_goes_on_after_a_switch() {
     // Until the primary has opened all its streams.
     sites.write(0, 600).await;
     let mut page = read(&sites.fleets[0], None).await;
-    sites.write(0, 200).await;
+    for _ in 0..20 {
+        sites.write(0, 10).await;
+        seconds(12.0).await;
+    }
     seconds(20.0).await;
     sites.site(1).switch().await.unwrap();
     sites.settle(1, Role::Primary).await;

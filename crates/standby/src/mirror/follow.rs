@@ -1,6 +1,7 @@
 //! What a standby's leader does: it brings over one cut after another, until it is told to take over.
 
 use std::convert::Infallible;
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use windlass_catalog::{Catalog, Entry, Standby};
 use windlass_log::stored::entry_key;
 use windlass_stream::slot::SlotId;
 
+use super::reels::Reels;
 use super::{Mirror, Shown};
 use crate::cut::{Cut, put_all};
 use crate::head::{Head, Held, Order, Source, Stage};
@@ -22,7 +24,7 @@ use crate::{Result, unavailable};
 /// Where entries wait for their cut to be named.
 pub(super) const STAGED: &str = "site/entries/";
 /// From one question for a cut to the next, at least.
-const PACE: Duration = Duration::from_millis(500);
+pub(super) const PACE: Duration = Duration::from_millis(500);
 /// A failure is shown to operators once no round has succeeded for this long.
 const TELL_AFTER: Duration = Duration::from_secs(2);
 
@@ -37,9 +39,7 @@ pub(super) struct Progress {
     pub spared: HashSet<String>,
     /// The next cut is to have the newest manifests.
     pub be_thorough: bool,
-    /// The switch for which reels have been copied, and their tables of contents.
-    pub has_reels_for: u64,
-    pub runs: HashSet<String>,
+    pub reels: Reels,
 }
 
 impl Mirror {
@@ -82,7 +82,7 @@ impl Mirror {
         self.show_next().await?;
         match task {
             (Stage::Clearing, _) => self.clear().await,
-            (Stage::TakingOver(entry), _) => self.take_over(entry).await,
+            (Stage::TakingOver(entry), _) => self.take_over(entry, &progress.reels).await,
             (Stage::Following, Some(Order::Promote)) => self.promote().await,
             (Stage::Following, Some(Order::Switch { nonce })) => self.switch(progress, nonce).await,
             (Stage::Following, None) => self.round(progress).await,
@@ -148,7 +148,11 @@ impl Mirror {
         })
         .await?;
         if self.standing(|it| it.next.as_ref() != Some(&next)) {
-            *progress = Progress { spared: std::mem::take(&mut progress.spared), ..Progress::default() };
+            *progress = Progress {
+                spared: take(&mut progress.spared),
+                reels: take(&mut progress.reels),
+                ..Progress::default()
+            };
             return Err(unavailable("another cut was named first"));
         }
         (progress.ahead, progress.copied) = (None, HashSet::default());
@@ -176,7 +180,7 @@ impl Mirror {
             };
             let later = entries.iter().try_fold(catalog.clone(), apply)?;
             let key = format!("{STAGED}{:020}-{:016x}", later.sequence().0, self.env.random());
-            self.site.bucket.put(&key, std::mem::take(&mut entries).encode().into()).await?;
+            self.site.bucket.put(&key, take(&mut entries).encode().into()).await?;
             *catalog = later;
             staged.push(key);
         }

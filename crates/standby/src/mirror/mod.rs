@@ -4,6 +4,7 @@ mod copy;
 mod follow;
 mod link;
 mod needs;
+mod reels;
 mod seats;
 mod seed;
 mod sweep;

@@ -4,20 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 use windlass_base::HashSet;
 use windlass_blob::{Created, Swapped, Version};
 use windlass_catalog::{Author, Catalog, Closure, Entry, Promotion, Standby};
-use windlass_cuts::keys::{self, Kept};
+use windlass_cuts::keys;
 use windlass_log::stored::entry_key;
 use windlass_manifest::Manifest;
 use windlass_shard::{AsOf, manifest_key};
 use windlass_stream::slot::{SEAL_BYTES, SlotId, seal};
 
 use super::follow::Progress;
+use super::reels::Reels;
 use super::{Mirror, Shown};
 use crate::cut::{REQUESTS_AT_ONCE, put_all};
 use crate::head::{Head, Order, Stage};
@@ -28,10 +27,8 @@ use crate::{Result, unavailable};
 const CAUGHT_UP: Duration = Duration::from_secs(3);
 /// A switch is called off if it has not got further in this time.
 const SWITCH_PATIENCE: Duration = Duration::from_secs(25);
-/// Before the primary yields, and after.
-const REELS_PATIENCE: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(1)];
-/// A guess.
-const REEL_BYTES: u64 = 256 << 10;
+/// For the reels that were made just before the primary yielded.
+const LAST_REELS_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Mirror {
     /// Writes the entry by which this site takes over as of its cut.
@@ -56,6 +53,7 @@ impl Mirror {
 
     /// Has the primary hand over, or else ends the order and says why.
     pub(super) async fn switch(self: &Arc<Self>, progress: &mut Progress, nonce: u64) -> Result<()> {
+        self.bring_reels_ahead(progress).await;
         let mut failure = unavailable("it has not caught up");
         let attempts = async {
             while let Err(error) = self.try_to_switch(progress, nonce).await {
@@ -85,39 +83,16 @@ impl Mirror {
             self.round(progress).await?;
             let shown = self.newest().await?;
             if has_yielded(&shown) {
-                self.bring_reels(progress, &shown.catalog, REELS_PATIENCE[1]).await;
+                _ = tokio::time::timeout(LAST_REELS_PATIENCE, self.bring_reels(&mut progress.reels)).await;
                 let AsOf { sequence: after, ends, .. } = shown.held.cut.rows.clone();
                 let reply = self.ask_primary(&Request::HandOver { to: self.id, after, ends }).await?;
                 return self.begin_to_take_over(contents!(reply, HandedOver)?).await;
             } else if had_yielded {
                 return Ok(());
             } else if began.elapsed() < CAUGHT_UP {
-                if std::mem::replace(&mut progress.has_reels_for, nonce) != nonce {
-                    progress.runs.clear();
-                    self.bring_reels(progress, &shown.catalog, REELS_PATIENCE[0]).await;
-                    continue;
-                }
                 self.ask_primary(&Request::Yield { to: self.id, nonce }).await?;
             }
         }
-    }
-
-    /// Copies as many of the last trimmed rows as there is time for, so that the cursors of feeds go on here. They notice a gap.
-    async fn bring_reels(&self, Progress { runs, .. }: &mut Progress, catalog: &Catalog, patience: Duration) {
-        let here = &Mutex::new(runs);
-        let of_stream = |stream| async move {
-            for (contents, reels) in contents!(self.ask_primary(&Request::Reels(stream)).await?, Reels)? {
-                let reels = reels.into_iter().map(|key| (key, REEL_BYTES)).collect();
-                let is_here = here.lock().contains(&contents);
-                if !is_here && self.copy(reels, &mut drop).await?.is_empty() {
-                    self.copy(vec![(contents.clone(), 0)], &mut drop).await?;
-                    here.lock().insert(contents);
-                }
-            }
-            Result::<()>::Ok(())
-        };
-        let copies: Vec<_> = catalog.streams().map(|it| of_stream(it.id)).collect();
-        let _ = tokio::time::timeout(patience, join_all(copies)).await;
     }
 
     pub(super) async fn begin_to_take_over(&self, entry: Bytes) -> Result<()> {
@@ -132,7 +107,7 @@ impl Mirror {
     }
 
     /// Lays the shown cut out as a cluster's bucket, with `entry` as its last.
-    pub(super) async fn take_over(self: &Arc<Self>, entry: Bytes) -> Result<()> {
+    pub(super) async fn take_over(self: &Arc<Self>, entry: Bytes, reels: &Reels) -> Result<()> {
         let (bucket, shown, stage) =
             (&self.site.bucket, self.newest().await?, Stage::TakingOver(entry.clone()));
         let catalog = shown.catalog.apply(&Entry::decode(entry.clone())?, self.config.level)?;
@@ -153,7 +128,7 @@ impl Mirror {
             .into_iter()
             .filter(|it| it.size != SEAL_BYTES && SlotId::parse(&it.key).is_some_and(is_beyond));
         // What this site noted in an earlier term would have it delete segments that are in use again.
-        past.retain(|it| !holds_rows_of(rows, &it.key));
+        past.retain(|it| !reels.is_shared(&shown, &it.key));
         bucket.delete_all(&Vec::from_iter(beyond.chain(later).chain(past).map(|it| it.key))).await?;
         let puts = manifests.into_iter().map(|(key, version, body)| self.put_over(key, version, body));
         stream::iter(Vec::from_iter(puts)).buffer_unordered(2 * REQUESTS_AT_ONCE).try_collect::<()>().await?;
@@ -214,10 +189,4 @@ fn seals_in(catalog: &Catalog) -> Vec<(String, Bytes)> {
         slot: pair[1].first_slot,
     });
     ids.map(|id| (id.key(), seal(catalog.cluster()))).collect()
-}
-
-/// Whether an object of the past is about a cut's slots, and so is the same at both sites.
-fn holds_rows_of(cut: &AsOf, key: &str) -> bool {
-    keys::parse_contents(key).is_some_and(|(stream, slots)| slots.end <= cut.end_of(stream))
-        || matches!(Kept::parse(key), Some((_, Kept::Reel(_))))
 }

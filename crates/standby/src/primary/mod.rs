@@ -70,9 +70,10 @@ impl Primary {
                 let listed = self.site.bucket.list(&directory, None).await?;
                 Ok(Reply::Listing(listed.into_iter().map(|it| (it.key, it.size)).collect()))
             }
-            Request::Reels(stream) => {
-                let past = Past { bucket: &self.site.bucket, cluster: self.log.current().cluster() };
-                Ok(Reply::Reels(past.last_runs(stream).await?))
+            Request::Reels(since) => {
+                let catalog = self.log.fresh().await?;
+                let past = Past { bucket: &self.site.bucket, cluster: catalog.cluster() };
+                Ok(Reply::Reels(past.runs_since(&catalog, since).await?))
             }
             Request::Yield { to, nonce } => self.give_way(to, nonce).await.map(|()| Reply::Done),
             Request::HandOver { to, after, ends } => {
