@@ -237,6 +237,10 @@ pub enum Event {
     },
     /// The bucket has lost or garbled these slots, manifests or segments. A query may fail with 500 if it names one.
     Spoiled(Vec<String>),
+    /// A lowering is about to be ordered, or has ended. It gives up the past, and with that the feeds' cursors.
+    Lowering {
+        is_over: bool,
+    },
     /// All faults are healed and every node serves again.
     Calm,
     /// A process, the checker or the whole machine has just got going again. It excuses nothing.

@@ -26,6 +26,8 @@ pub(super) struct Feeds {
     superseded: HashMap<LineId, (Time, LineId)>,
     /// Whether the bucket has ever lost an object.
     pub was_damaged: bool,
+    /// The end of the last lowering. No cursor from before it need work.
+    pub lowered_until: Time,
 }
 
 #[derive(Default)]
@@ -119,7 +121,8 @@ impl Feeds {
     }
 
     pub fn failed(&self, now: Time, consumer: Consumer, code: u16, text: &str, out: &mut Breaches) {
-        let is_old = now > self.consumers[&consumer].caught_up + CURSOR_LASTS;
+        let caught_up = self.consumers[&consumer].caught_up;
+        let is_old = now > caught_up + CURSOR_LASTS || caught_up < self.lowered_until;
         if !(code == 410 && is_old || code == 500 && self.was_damaged) {
             out.push((Promise::P9, format!("{consumer} got {code}: {text}")));
         }

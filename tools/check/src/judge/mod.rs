@@ -223,6 +223,7 @@ impl Judge {
                 self.feeds.was_damaged = true;
                 self.answers.spoiled.clone_from(keys);
             }
+            Event::Lowering { is_over } => self.feeds.lowered_until = if *is_over { now } else { Time::MAX },
             Event::Calm => self.answers.calm(now),
             Event::Stalled { who, millis, .. } => {
                 self.longest(

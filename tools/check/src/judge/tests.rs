@@ -145,6 +145,15 @@ fn a_feed_skips_nothing_invents_nothing_and_keeps_the_order() {
         let gone = Event::FeedFailed { consumer: CONSUMER, code: 410, text: String::new() };
         it.feed(&[], true).wait(if wrong { 299 } else { 301 }).event(gone)
     });
+    doctored(P9, |it, wrong| {
+        let gone = Event::FeedFailed { consumer: CONSUMER, code: 410, text: String::new() };
+        it.feed(&[], true)
+            .wait(1)
+            .event(Event::Lowering { is_over: true })
+            .wait(1)
+            .feed(&[], wrong)
+            .event(gone)
+    });
 }
 
 #[test]

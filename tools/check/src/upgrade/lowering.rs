@@ -10,6 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_load::client::send;
 
 use super::{Upgrade, formats, order};
+use crate::event::Event;
 use crate::faults::Fault;
 use crate::rig::{Harm, Rig};
 
@@ -39,6 +40,7 @@ impl Upgrade<'_> {
         let mut command = self.begin_lowering().await?;
         self.driver.rig.command(&self.driver.rig.nodes[0], &["upgrade", "lower", "--abandon"]).await?;
         ensure!(!command.wait().await?.success(), "the command takes an abandoned lowering for done");
+        self.driver.workload.history.record(Event::Lowering { is_over: true });
         formats::use_unasked(self.driver).await?;
         self.lower().await?;
         self.back_and_forward_again().await
@@ -131,6 +133,7 @@ impl Upgrade<'_> {
     }
 
     async fn begin_lowering(&self) -> Result<Child> {
+        self.driver.workload.history.record(Event::Lowering { is_over: false });
         let command = self.lowering_command()?.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
         self.reach(Step::Ordered).await?;
         Ok(command)
@@ -139,6 +142,7 @@ impl Upgrade<'_> {
     /// Begins a lowering or follows the one that is under way, to its end.
     async fn lower(&self) -> Result<()> {
         let (history, began) = (&self.driver.workload.history, Instant::now());
+        history.record(Event::Lowering { is_over: false });
         let Ok(output) = timeout(LOWERS_WITHIN, self.lowering_command()?.output()).await else {
             anyhow::bail!("the lowering does not end: {}", self.status().await["upgrade"]["summary"]);
         };
@@ -150,6 +154,7 @@ impl Upgrade<'_> {
             .for_each(|line| history.note(format!("  {line}")));
         ensure!(output.status.success(), "the lowering failed: {}", String::from_utf8_lossy(&output.stderr));
         ensure!(self.status().await["committed_level"] == self.old_level, "the level has not fallen");
+        history.record(Event::Lowering { is_over: true });
         history.note(format!("the level is lowered after {:.1?}", began.elapsed()));
         self.verify_with_old_binary().await
     }
