@@ -130,7 +130,33 @@ pub(super) fn classify(key: &Expr, time: &Expr, plan: &LogicalPlan) -> Key {
             })
         }
     };
-    below.unwrap_or(if shares_a_column { Key::Unclear } else { Key::Device })
+    let is_field = |column: &Column| match key {
+        Expr::Column(_) => is_made_for_each_point(column, plan),
+        _ => !matches!(classify(&Expr::Column(column.clone()), time, plan), Key::Device),
+    };
+    match below {
+        Some(found) => found,
+        None if shares_a_column => Key::Unclear,
+        None if key.column_refs().into_iter().any(is_field) => Key::Field,
+        None => Key::Device,
+    }
+}
+
+/// Whether `step` gives `column` a value that can differ from one point of a device to the next.
+fn is_made_for_each_point(column: &Column, step: &LogicalPlan) -> bool {
+    let is_among_last = |count: usize| {
+        let schema = step.schema();
+        schema.maybe_index_of_column(column).is_some_and(|at| at + count >= schema.fields().len())
+    };
+    match step {
+        LogicalPlan::Window(window) => is_among_last(window.window_expr.len()),
+        LogicalPlan::Aggregate(by) => is_among_last(by.aggr_expr.len()),
+        LogicalPlan::AsOfJoin(join) => {
+            join.right.schema().has_column(column)
+                && join.on.iter().all(|it| it.1.try_as_col() != Some(column))
+        }
+        _ => false,
+    }
 }
 
 /// The widest buckets that begin wherever one of either does.

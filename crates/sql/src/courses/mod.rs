@@ -22,6 +22,7 @@ mod call;
 mod grid;
 mod hidden;
 mod node;
+mod picks;
 mod piece;
 mod pieces;
 mod range;

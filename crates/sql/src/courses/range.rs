@@ -252,6 +252,8 @@ impl Opener {
         };
         if time.column_refs().into_iter().any(is_limited) {
             range.hidden = Some(OF_ANOTHER_TIME);
+        } else if ends != Ends::ALL && !term.column_refs().is_subset(&time.column_refs()) {
+            range.hidden = Some("that shares an OR with another column");
         }
         range.picks_points = true;
         false

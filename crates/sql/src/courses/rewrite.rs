@@ -17,6 +17,7 @@ use windlass_scan::TimeBucket;
 use super::call::Call;
 use super::grid::{Key, TimeKey, classify, clock, finer, instant, replaced};
 use super::node::{Bridge, Role, Spec};
+use super::picks::{fixes, is_fixed_in, own_conditions, subject_of};
 use super::range::{Bound, Opener, Range, filtered, names};
 use super::{Course, Rule, Want};
 use crate::gapfill::Ends;
@@ -172,6 +173,7 @@ impl Rewriter {
             );
         }
         self.check_steps(by, range)?;
+        self.check_own_conditions(by)?;
         if range.is_joined_to_periods {
             return plan_err!(
                 "{} cannot find the edges of periods that come from a join: group by date_bin in a subquery, and join \
@@ -300,22 +302,37 @@ impl Rewriter {
     fn check_steps(&self, by: &Aggregate, range: &Range) -> Result<()> {
         let is_endless = !range.periods.is_empty() && range.ends == Ends::ALL;
         for (call, AggregateFunction { params, .. }) in self.steps() {
-            let (name, own) = (call.course.name(), params.filter.as_deref());
-            if range.picks_points || is_endless || own.is_some_and(|filter| names(filter, &self.time)) {
+            let name = call.course.name();
+            if range.picks_points || is_endless {
                 return plan_err!(
                     "{name} holds a value between points, and cannot tell from a condition on time when to begin \
                      and end: in WHERE, compare time with constants, as in time >= START AND time < STOP"
                 );
             }
             let value = &params.args[0];
-            let shared =
-                if let LogicalPlan::Filter(filter) = &*by.input { Some(&filter.predicate) } else { None };
-            let mut terms = own.into_iter().chain(shared).flat_map(split_conjunction);
-            let is_state = |term: &Expr| matches!(value, Expr::Cast(it) if *it.expr == *term);
-            if terms.any(is_state) || by.group_expr.iter().any(|key| names(key, value)) {
+            let is_fixed = |state: &Expr| {
+                own_conditions(params).iter().any(|it| fixes(it, state)) || is_fixed_in(state, &by.input)
+            };
+            if subject_of(value).is_some_and(is_fixed) || by.group_expr.iter().any(|key| names(key, value)) {
                 return plan_err!(
                     "{name} needs the points at which the value changes, so it cannot be filtered or grouped by a \
                      field or tag that it follows"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// All calls share one range, so one would bridge the times that only it leaves out.
+    fn check_own_conditions(&self, by: &Aggregate) -> Result<()> {
+        for (call, AggregateFunction { params, .. }) in &self.calls {
+            let columns = own_conditions(params).into_iter().flat_map(Expr::column_refs);
+            let mut keys = columns.map(|it| classify(&Expr::Column(it.clone()), &self.time, &by.input));
+            if keys.any(|key| matches!(key, Key::Time(_) | Key::Unclear)) {
+                return plan_err!(
+                    "{} would bridge the times that a condition on time in its FILTER or CASE leaves out: put the \
+                     condition in WHERE, or group by it",
+                    call.course.name()
                 );
             }
         }

@@ -111,6 +111,45 @@ async fn a_range_that_cannot_be_lifted_is_refused() {
 }
 
 #[tokio::test]
+async fn a_key_or_a_condition_that_would_be_bridged_is_refused() {
+    let database = Database::new(PLANT);
+    let joined =
+        "m ASOF JOIN (SELECT id, time AS t, size FROM asset) a MATCH_CONDITION (time >= t) USING (id)";
+    let (running, early) = ("duration_in(state, 'run')", "date_part('minute', time) < 3");
+    for (query, cause) in [
+        (format!("{BOTH} FROM {joined} GROUP BY size"), "by a field"),
+        (format!("{BOTH} FROM {joined} GROUP BY id || size"), "by a field"),
+        (
+            format!("{BOTH} FROM (SELECT *, lag(state) OVER (ORDER BY time) AS p FROM m) GROUP BY p"),
+            "by a field",
+        ),
+        (format!("increase(kwh) FILTER (WHERE {early}) FROM m"), "FILTER or CASE"),
+        (
+            format!("increase(CASE WHEN e THEN kwh END) FROM (SELECT *, {early} AS e FROM m)"),
+            "FILTER or CASE",
+        ),
+        (
+            format!("increase(kwh) FROM m WHERE {RANGE} AND id = 'a' OR {RANGE} AND id = 'b' GROUP BY id"),
+            "an OR",
+        ),
+        (format!("{running} FROM (SELECT * FROM m WHERE 'run' = state)"), "value changes"),
+        (format!("{running} FILTER (WHERE state IN ('run')) FROM m"), "value changes"),
+        (
+            format!("{running} FROM m JOIN (SELECT id FROM asset) a ON m.id = a.id AND state = 'run'"),
+            "value changes",
+        ),
+        ("duration_in(kwh > 9, true) FROM m WHERE kwh > 9".into(), "value changes"),
+    ] {
+        let message = database.refusal(&format!("SELECT {query}")).await;
+        assert!(message.contains(cause), "{query}: {message}");
+    }
+    let sql = format!(
+        "SELECT id, {running} FROM {joined} WHERE {RANGE} AND state <> 'unknown' GROUP BY id ORDER BY id"
+    );
+    assert_eq!(rows(&database, &sql).await, ["a,90.0", "b,0.0"]);
+}
+
+#[tokio::test]
 async fn a_bucket_without_a_point_has_its_share() {
     let database = Database::new(PLANT);
     let wanted = ["01:00,1,60.0,20.0", "02:00,0,60.0,60.0", "03:00,0,60.0,60.0", "04:00,1,60.0,10.0"];
