@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::ast::{
     Array, BinaryOperator, DataType, Expr, Function, FunctionArguments, Ident, ObjectName, Query, Select,
     Statement, TableAlias, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut, visit_relations,
 };
-use windlass_sql::Param;
+use windlass_sql::{CATALOG, Param};
 
 use super::syntax::{arguments, expression, last_name, parts, substituted, text, text_of};
 use super::{DEFINITIONS, prune, shape};
@@ -201,6 +201,8 @@ impl VisitorMut for Rewriter {
             return ControlFlow::Continue(());
         };
         match (view_named(name), &parts(name)[..]) {
+            // The views describe only the connection's own.
+            (_, [database, _, _]) if *database != *self.settings.database && database != CATALOG => {}
             (Some(view), _) => {
                 let alias = Some(given.take().unwrap_or_else(|| alias(last_name(name))));
                 *table = TableFactor::Derived {

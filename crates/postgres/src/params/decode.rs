@@ -34,7 +34,8 @@ pub(super) fn time(text: String, scalar: Scalar) -> Param {
     Param::Typed(text, ParamType::Time { zone: (scalar == Scalar::Timestamptz).then(|| "UTC".into()) })
 }
 
-/// As in SQL, a fraction that a float gives back digit for digit is one.
+/// As in SQL, a fraction that a float gives back digit for digit is one. A whole number stays a decimal, since an integer
+/// would cut its quotients.
 fn decimal(text: &str) -> Option<Param> {
     let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
     if let Some((number, exponent)) = unsigned.split_once(['e', 'E']) {
@@ -44,7 +45,7 @@ fn decimal(text: &str) -> Option<Param> {
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
     let digits = whole.trim_start_matches('0').len() + fraction.len();
     if let Ok(integer) = text.parse::<i64>() {
-        Some(Param::Number(integer.into()))
+        Some(Param::Typed(integer.to_string(), ParamType::Decimal { digits: digits.max(1) as u8, places: 0 }))
     } else if digits <= f64::DIGITS as usize
         || !whole.bytes().chain(fraction.bytes()).all(|it| it.is_ascii_digit())
     {
