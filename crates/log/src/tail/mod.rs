@@ -51,6 +51,8 @@ pub(crate) struct Tail {
     found_at: Mutex<Instant>,
     /// When a node that cannot read on may next look at the checkpoint.
     root_due: Mutex<Instant>,
+    /// How long the store took over the first answer of the last read.
+    round_trip: Mutex<Duration>,
     wake: Notify,
     /// Whether this node has read the store itself since [`poll`] last asked.
     has_looked: AtomicBool,
@@ -77,6 +79,7 @@ impl Tail {
             confirmed: Mutex::new(None),
             found_at: Mutex::new(Instant::now()),
             root_due: Mutex::new(Instant::now()),
+            round_trip: Mutex::default(),
             wake: Notify::new(),
             has_looked: AtomicBool::new(false),
             share: Share::new(),

@@ -23,6 +23,10 @@ use crate::stored::{entry_key, read_entries, read_entry};
 const MAX_WINDOW: u64 = 16;
 /// A read that a relay could make has time for one entry whose push is still on its way.
 const SPARE_ROUNDS: u64 = 2;
+/// Cuts keep the log of a cluster that takes writes growing. So a read of a slow store expects an entry to come
+/// in each such time while it waits, up to this many, and asks for the keys after those at once.
+const BETWEEN_ENTRIES: Duration = Duration::from_millis(300);
+const MAX_EXPECTED: u64 = 3;
 
 /// Whom one read asks.
 pub(super) enum Source<'a> {
@@ -141,8 +145,16 @@ impl Replica {
     /// [`Self::find_gap`] by the entries' own keys alone.
     async fn read_keys(&self, mut permit: Permit<'_>, anchor: Entry, rounds: u64) -> Result<Stop, LogError> {
         let mut from = anchor.sequence;
-        let both = futures::try_join!(read_entry(&self.bucket, from.next()), self.check_anchor(anchor));
-        if let Some(stop) = self.take(from, both.map(|(entry, ())| entry)).await? {
+        let ask = |from: Sequence, window: u64| -> FuturesOrdered<_> {
+            (1..=window).map(|ahead| read_entry(&self.bucket, Sequence(from.0 + ahead))).collect()
+        };
+        let expected = self.tail.round_trip.lock().div_duration_f64(BETWEEN_ENTRIES) as u64;
+        let (began, mut reads) = (Instant::now(), ask(from, 1 + expected.min(MAX_EXPECTED)));
+        let first = async { reads.next().await.expect("one entry at least is asked for") };
+        let both = futures::try_join!(first, self.check_anchor(anchor));
+        *self.tail.round_trip.lock() = began.elapsed();
+        let first = std::future::ready(both.map(|(entry, ())| entry));
+        if let Some(stop) = self.take_all(from, futures::stream::once(first).chain(reads)).await? {
             return Ok(stop);
         }
         for round in 1..rounds {
@@ -151,16 +163,26 @@ impl Replica {
             let window = (gained + round - 1).min(MAX_WINDOW);
             // A read is two gets. Only the last round counts, or a node far behind would never be out of debt.
             permit.reads = 1 + window as u32 / 2;
-            let reads = (1..=window).map(|ahead| read_entry(&self.bucket, Sequence(from.0 + ahead)));
-            let (mut reads, mut last) = (reads.collect::<FuturesOrdered<_>>(), from);
-            while let Some(read) = reads.next().await {
-                if let Some(stop) = self.take(last, read).await? {
-                    return Ok(stop);
-                }
-                last = last.next();
+            if let Some(stop) = self.take_all(from, ask(from, window)).await? {
+                return Ok(stop);
             }
         }
         Ok(Stop::OutOfRounds)
+    }
+
+    /// [`Self::take`] for each of the entries after `last`, in their order.
+    async fn take_all(
+        &self,
+        mut last: Sequence,
+        mut reads: impl futures::Stream<Item = Result<Option<Entry>, LogError>> + Unpin,
+    ) -> Result<Option<Stop>, LogError> {
+        while let Some(read) = reads.next().await {
+            if let Some(stop) = self.take(last, read).await? {
+                return Ok(Some(stop));
+            }
+            last = last.next();
+        }
+        Ok(None)
     }
 
     /// Applies the entry that was read after `last`, or says why to stop.
