@@ -84,7 +84,7 @@ The new profile was recorded on a crowded machine, at a third of `pgo/train`'s s
 
 ## Against 0.6.0
 
-[The three runs](../docs/performance.md#080) had all of the above. The catch-up and the step are mended. Three scenes are still worse than 0.6.0, and none of these leads has been tested.
+[The three runs](../docs/performance.md#figures) had all of the above. The catch-up and the step are mended. Three scenes are still worse than 0.6.0, and none of these leads has been tested.
 
 | Scene | Loss | Lead |
 |---|---|---|

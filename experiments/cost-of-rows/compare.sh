@@ -15,6 +15,8 @@ load() {
     / points\/s for/ { printf "%.1fM ", $1 / 1e6 }
     /^store requests/ { printf "get %d put %d ", $8, $12 }
     /^\{"load"/ { printf "tool %.2f nodes %.2f store %.2f ", $2, $4, $6 }
+    /^S3 requests a month/ { printf "%s ", $5 }
+    /^bytes a point/ { printf "%sB ", $4 }
     /^capacity/ { printf "capacity %s ", $6 }
     /goodput/ { printf "goodput %s ", $8 }
     /timed out or/ { printf "lost %d ", $11 }
@@ -31,6 +33,12 @@ scene() {
     roll) load $MIX --scale 1 --roll --duration 40s --warm-up 10s --seed "$SEED" ;;
     calm) load $UTILITY --warm-up 15s --duration 20s --seed "$SEED" ;;
     catch-up) load $UTILITY --catch-up --cores 8 --warm-up 5s --duration 20s --seed "$SEED" ;;
+    many) load $MIX --scale 1 --nodes 150 --duration 20s --warm-up 20s --seed "$SEED" ;;
+    s3) load $MIX --scale 1 --nodes 150 --s3-like --duration 20s --warm-up 20s --seed "$SEED" ;;
+    storm) timeout 80 "$BIN/windlass-storm" raced --nodes 150 --duration 20s --calm 4s --tables 8000 --columns 500000 \
+        --binary "$WINDLASS_BINARY" --port "$PORT" --dir "$DIR" 2>&1 |
+      grep -E 'adding writes|failed attempts|^Error' | tail -2 | tr -s ' ' | cut -c -90 | tr -d '\n' ;;
+    devices) "$(dirname "$0")/devices.sh" 2>&1 | tail -1 ;;
     overload) load stress overload --times 3 --duration 20s --nodes 10 --cores 2 ;;
     shapes) timeout 100 "$BIN/windlass-load" shapes --nodes 3 --lines 15000000 --binary "$WINDLASS_BINARY" --port "$PORT" --dir "$DIR" 2>&1 |
       awk '/CPU-second|rror/ { printf "%s ", $NF }'; DIR=$(echo "$DIR"/Wide*) count_moves ;;
