@@ -88,10 +88,17 @@ impl Pass {
 
     /// Runs a query that is made of parts of [`Self::statement`].
     pub async fn query(&self, query: Box<ast::Query>) -> Result<Answer> {
+        Ok(Box::pin(Query { parsed: self.parsed(query)?, session: self.0.clone() }.run()).await?.into_rows())
+    }
+
+    /// The positions of a query's columns that hold string fields, and not tags or other text.
+    pub async fn string_fields(&self, query: &ast::Query) -> Result<Vec<usize>> {
+        Box::pin(general::string_fields(&*self.parsed(query.clone().into())?, &self.0)).await
+    }
+
+    fn parsed(&self, query: Box<ast::Query>) -> Result<Arc<Parsed>> {
         let mut statement = Statement::Query(query);
         rewrite(&mut statement, &self.0.engine.state)?;
-        Ok(Box::pin(Query { parsed: Parsed::new(statement)?, session: self.0.clone() }.run())
-            .await?
-            .into_rows())
+        Parsed::new(statement)
     }
 }

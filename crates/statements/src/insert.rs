@@ -1,19 +1,15 @@
 //! `INSERT`, and all of it that is about tables without time.
 
-use std::borrow::Cow;
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, StringArray};
 use datafusion::sql::sqlparser::ast::{
-    self, ConflictTarget, Expr, Insert, OnConflictAction, OnInsert, Query, SetExpr, SqliteOnConflict,
-    TableObject, UnaryOperator, Value,
+    self, ConflictTarget, Expr, Insert, OnConflictAction, OnInsert, SqliteOnConflict, TableObject,
 };
 use windlass_assets::{OnConflict, Operation};
 use windlass_catalog::AssetTable;
 use windlass_sql::{Result, fold_case, refuse_any};
 
-use crate::edit::{assigned, check_width, keeping_digits, positions};
+use crate::edit::{assigned, keeping_digits, positions};
 use crate::target::{Holder, column_name};
+use crate::values::{as_texts, cells, make_text};
 use crate::{Context, Step, invalid};
 
 pub(crate) const COMMAND: &str = "INSERT";
@@ -59,12 +55,10 @@ impl Context {
         if let Some(columns) = as_texts(&query, given.len()) {
             editor.push(&given, &columns).await?;
         } else {
-            if let SetExpr::Values(values) = &mut *query.body {
-                for row in &mut values.rows {
-                    check_width(row.content.len(), given.len())?;
-                    let cells = std::mem::take(&mut row.content).into_iter().zip(&given);
-                    row.content =
-                        cells.map(|(cell, &at)| keeping_digits(cell, &table.schema.columns[at])).collect();
+            for (at, &column) in given.iter().enumerate() {
+                for cell in cells(&mut query, at) {
+                    *cell = keeping_digits(cell.clone(), &table.schema.columns[column]);
+                    make_text(cell);
                 }
             }
             self.feed(&mut editor, query, &given).await?;
@@ -97,37 +91,4 @@ fn on_conflict(table: &AssetTable, clause: ast::OnConflict) -> Result<OnConflict
         ),
     ])?;
     Ok(OnConflict::Set(set))
-}
-
-/// The columns of a `VALUES` of nothing but literals. Each is then read as its column's type, with no plan.
-fn as_texts(query: &Query, width: usize) -> Option<Vec<ArrayRef>> {
-    #[rustfmt::skip]
-    let Query {
-        with: None, body, order_by: None, limit_clause: None, fetch: None, locks: _, for_clause: None, settings: None,
-        format_clause: None, pipe_operators,
-    } = query else { return None };
-    let SetExpr::Values(values) = &**body else { return None };
-    let column = |at: usize| {
-        let texts: Option<StringArray> = values.rows.iter().map(|row| text_of(&row.content[at])).collect();
-        Some(Arc::new(texts?) as ArrayRef)
-    };
-    let fits = pipe_operators.is_empty() && values.rows.iter().all(|row| row.content.len() == width);
-    fits.then(|| (0..width).map(column).collect())?
-}
-
-fn text_of(literal: &Expr) -> Option<Option<Cow<'_, str>>> {
-    match literal {
-        Expr::Value(value) => match &value.value {
-            Value::Null => Some(None),
-            Value::Boolean(flag) => Some(Some(flag.to_string().into())),
-            // No integer is read from text with an exponent.
-            Value::Number(digits, _) if digits.contains(['e', 'E']) => None,
-            Value::Number(text, _) | Value::SingleQuotedString(text) => Some(Some(text.into())),
-            _ => None,
-        },
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(&**expr, Expr::Value(it) if matches!(it.value, Value::Number(..))) => {
-            Some(Some(format!("-{}", text_of(expr)??).into()))
-        }
-        _ => None,
-    }
 }

@@ -13,6 +13,7 @@ mod series;
 mod spell;
 mod target;
 mod turns;
+mod values;
 
 use std::sync::Arc;
 

@@ -20,6 +20,7 @@ use crate::cast::to_type;
 use crate::edit::check_width;
 use crate::insert::COMMAND;
 use crate::target::{Holder, Target};
+use crate::values::{cells, is_quoted, make_text};
 use crate::{Context, Effect, Host, Step, invalid};
 
 const TIME: &str = "time";
@@ -46,7 +47,12 @@ struct Layout {
 }
 
 impl Layout {
-    fn new(answer: &Answer, names: Vec<String>, table: Option<&TableSchema>) -> Result<Self> {
+    fn new(
+        answer: &Answer,
+        names: Vec<String>,
+        table: Option<&TableSchema>,
+        string_fields: &[usize],
+    ) -> Result<Self> {
         let given = answer.schema.fields();
         let names = if names.is_empty() { given.iter().map(|it| it.name().clone()).collect() } else { names };
         check_width(given.len(), names.len())?;
@@ -57,8 +63,9 @@ impl Layout {
                 _ if name == TIME => None,
                 _ if let Some(column) = table.and_then(|table| table.column(name)) => Some(column.kind),
                 DataType::Null => continue,
+                DataType::Utf8 if string_fields.contains(&at) => Some(ColumnKind::String),
                 // As a field, it would let rows that differ only in it overwrite each other.
-                DataType::Utf8 => Some(answer.kind_of(source).unwrap_or(ColumnKind::Tag)),
+                DataType::Utf8 => Some(ColumnKind::Tag),
                 DataType::Boolean => Some(ColumnKind::Boolean),
                 other if other.is_signed_integer() => Some(ColumnKind::Integer),
                 other if other.is_unsigned_integer() => Some(ColumnKind::Unsigned),
@@ -129,7 +136,12 @@ async fn kept_from(host: &dyn Host, database: &Database, table: TableId) -> Resu
 }
 
 impl Context {
-    pub(crate) async fn insert_series(&self, target: Target, names: Vec<String>, query: Box<Query>) -> Step {
+    pub(crate) async fn insert_series(
+        &self,
+        target: Target,
+        names: Vec<String>,
+        mut query: Box<Query>,
+    ) -> Step {
         let table = if let Some(Holder::Measurement(table)) = &target.holder { Some(&**table) } else { None };
         let mut points = Points {
             table: table.map_or(NEW_TABLE, |it| it.id),
@@ -137,8 +149,15 @@ impl Context {
             counts: Vec::new(),
         };
         let kept_from = kept_from(&*self.host, &target.database, points.table).await?;
+        for (at, name) in names.iter().enumerate() {
+            let has_type = name == TIME || table.is_some_and(|table| table.column(name).is_some());
+            if has_type || cells(&mut query, at).any(|cell| is_quoted(cell)) {
+                cells(&mut query, at).for_each(make_text);
+            }
+        }
+        let string_fields = self.pass.string_fields(&query).await?;
         let mut answer = self.pass.query(query).await?;
-        let layout = Layout::new(&answer, names, table)?;
+        let layout = Layout::new(&answer, names, table, &string_fields)?;
         let (lines, mut text) = (layout.lines(&target.name)?, Vec::new());
         while let Some(rows) = answer.batches.try_next().await? {
             for rows in in_pieces(layout.fit(&rows)?, VALUE_BYTES_AT_ONCE) {

@@ -10,6 +10,7 @@ mod latest;
 mod names;
 mod optimize;
 mod orders;
+mod origins;
 mod partial;
 mod parts;
 mod physical;
@@ -92,9 +93,23 @@ pub(crate) fn shared_state() -> SessionState {
 
 /// Loads the tables that `statement` names, and plans it.
 pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<LogicalPlan> {
+    plan_and(parsed, session, |plan, rollups| complete(plan, session, rollups)).await
+}
+
+/// The positions of the result's columns that hold string fields.
+pub(crate) async fn string_fields(parsed: &Parsed, session: &Arc<Session>) -> Result<Vec<usize>> {
+    let plan = plan_and(parsed, session, |plan, _| Ok(plan)).await?;
+    Ok((0..plan.schema().fields().len()).filter(|&at| origins::is_string_field(&plan, at)).collect())
+}
+
+async fn plan_and(
+    parsed: &Parsed,
+    session: &Arc<Session>,
+    complete: impl Fn(LogicalPlan, &Rollups) -> Result<LogicalPlan>,
+) -> Result<LogicalPlan> {
     let (mut resolver, home) = (Resolver::new(session), Home::own(session));
     let mut resolved = resolver.resolve(parsed, &home).await?;
-    let complete = |plan| complete(plan, session, &resolver.rollups);
+    let complete = |plan| complete(plan, &resolver.rollups);
     match resolved.plan(parsed, &home, session).await.and_then(complete) {
         Err(refusal @ Error::Invalid(_)) => {
             let plan = |statement: &Statement| complete(first_plan(statement, &resolved.names)?);
