@@ -58,7 +58,7 @@ class Site:
     """A cluster whose peer ports and first URL are on its end of the link."""
 
     def __init__(self, folder: Path, number: int, binary: Path) -> None:
-        self.folder, self.binary, self.address = folder, binary, f"10.77.0.{number}"
+        self.folder, self.binary, self.address = folder, binary, f"192.0.2.{number}"
         self.children: dict[str, subprocess.Popen[bytes]] = {}
         if LIBC.unshare(NEW_NETWORK):
             raise OSError(ctypes.get_errno(), "a network namespace needs root")
