@@ -12,6 +12,8 @@ use crate::{Baseline, Figures, Latencies, Tally, Window};
 const STRIKES: u32 = 3;
 /// Windows in a row in which the machines must have been slower, before that excuses a release.
 const LASTING: u32 = 8;
+/// Requests a second that do not slow a node. The other judges' test requests, which count as clients', are far fewer.
+const LIGHT_RATE: f64 = 100.0;
 const LEAST_FAILURES: u64 = 3;
 const MOST_NAMED: usize = 5;
 
@@ -108,10 +110,12 @@ fn faults(window: &Window, on_trial: &[String], before: &Baseline, slower: f64) 
         [&tried, &others].map(|nodes| Figures::sum(nodes.iter().filter_map(|node| before.nodes.get(node.0))));
     let [trial, others] = [tried, others].map(|nodes| Figures::sum(nodes.into_iter().map(|node| node.1)));
     let fleet = Figures::sum([&trial, &others]);
-    // One more request a second, so that a trickle where there was nothing is no great growth.
-    let [rate, rate_before] = [&fleet, &before.fleet].map(|it| it.rate().map(|rate| rate + 1.0));
-    let load = growth(rate, rate_before);
-    let drift = load * slower;
+    // With a floor, so that a trickle where there was nothing is no great growth.
+    let [load, crowding] = [1.0, LIGHT_RATE].map(|floor| {
+        let [rate, rate_before] = [&fleet, &before.fleet].map(|it| it.rate().map(|rate| rate + floor));
+        growth(rate, rate_before)
+    });
+    let drift = crowding * slower;
 
     let who = some_of(on_trial);
     let mut findings = Vec::new();

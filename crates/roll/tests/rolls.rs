@@ -156,6 +156,15 @@ fn stalls_of_the_machines_do_not_pass_a_slow_release() {
 }
 
 #[test]
+fn a_few_requests_where_there_were_none_do_not_pass_a_slow_release() {
+    let (roll, _) = run(3, &JUDGED, |number, _, window| {
+        set(window, Health(0.05, 0, 0.5), |_| number > 0);
+        window.nodes.values_mut().filter(|_| number == 0).for_each(|it| it.writes = Default::default());
+    });
+    assert_eq!(roll.phase, Phase::TurnedBack);
+}
+
+#[test]
 fn what_is_down_starts_first_and_an_earlier_release_is_not_judged() {
     let nodes = |versions: [&str; 3], down| {
         let node = |(n, version): (usize, &&str)| Node {

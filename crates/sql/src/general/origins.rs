@@ -37,6 +37,10 @@ fn is_of_string_fields(expr: &Expr, input: &LogicalPlan) -> bool {
     // What orders or picks the values is no part of them.
     let values = match expr {
         Expr::Alias(alias) => return is_of_string_fields(&alias.expr, input),
+        Expr::Case(case) => {
+            let mut branches = case.when_then_expr.iter().map(|it| &it.1).chain(&case.else_expr);
+            return branches.all(|branch| is_of_string_fields(branch, input));
+        }
         Expr::AggregateFunction(call) => call.params.args.first(),
         Expr::WindowFunction(call) => call.params.args.first(),
         _ => Some(expr),
