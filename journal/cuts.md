@@ -72,7 +72,8 @@ A threshold of free disk fits no two stores. The rule is that the past takes no 
 - A bucket that is restored from a backup has the catalog's horizon and none of the past. It would have taken the present manifest for an old one. An empty object now says that the past began in this bucket.
 - A restore went by its node's last catalog to tell which slots the writer still indexes. The writer had freed more, said nothing of those, and the copy lacked their rows. The simulation found that at its fifth seed.
 - A copy's volume took its summary from its first segment, renumbering included, so its tables were renumbered twice and vanished. The random story of the shard's tests found that, and a manifest's fifth form that could be taken for the fourth.
-- An old copy of a manifest from before a rewrite used to be noticed by its missing segments. Now they stay, so it is believed. **This is not mended.** The two scripts
-  `backup/old_manifest_from_before_*` show it at level 90. A manifest that lists a marked segment of its own is an old one, so a claim and the audit could tell by one listing.
+- An old copy of a manifest from before a rewrite used to be noticed by its missing segments. Once they stayed, it was [believed](bugs/backup-old_manifest_under_the_past.md).
+- Only a writer knows that a cut is due, so one that dies leaves its last second to a cut with a later time. **This is not mended.** Taking that later cut for the times in between
+  is no better: in a cluster that was idle, those writes may be hours after the time asked for. It takes a time in each slot, or a cut before the first write after a pause.
 
 `models/cuts.pml` has the rules for stamps, versions, reels and the horizon, each with a counterexample. It leaves out loans and scrubbing, which the tests' random stories cover.

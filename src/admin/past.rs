@@ -42,7 +42,8 @@ pub async fn restore(
     let (client, keys) =
         (connection.open()?.best_informed().await?, json!({"db": db, "table": table, "at": at, "as": name}));
     let answer = order(&client, Method::POST, "/api/v3/restore", keys).await?;
-    println!("{name} now has {} tables of {db} as they were at {at}", answer["tables"]);
+    let cut = answer["as_of"].as_str().unwrap_or(at);
+    println!("{name} now has {} tables of {db} as they were at {at}, by the cut of {cut}", answer["tables"]);
     if answer["had_retention"] == true {
         println!("its rows do not expire; `windlass database retention` gives it a period");
     }

@@ -18,8 +18,9 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Returns once the release `to` can join.
-pub(super) async fn run(client: Client, to: &str) -> Result<ClusterView> {
-    let view = order(&client, "lower", &[("to", to)]).await?;
+pub(super) async fn run(client: Client, to: &str, forget_past: bool) -> Result<ClusterView> {
+    let parameters = [("to", to)].into_iter().chain(forget_past.then_some(("forget_past", "true")));
+    let view = order(&client, "lower", &Vec::from_iter(parameters)).await?;
     let Some(level) = view.upgrade.lowering.as_ref().map(|it| it.to_level) else { return Ok(view) };
     println!(
         "The cluster goes on with this if the command is stopped. Run it again to watch, or with --abandon."

@@ -72,6 +72,9 @@ enum Command {
         /// End a lowering that is under way, and write the newer formats again
         #[arg(long, conflicts_with = "to")]
         abandon: bool,
+        /// Make the deletes final that could still be undone, if that release keeps no past
+        #[arg(long, conflicts_with = "abandon")]
+        forget_past: bool,
     },
     /// Stop expecting a retired node back
     Forget { name: String },
@@ -105,7 +108,7 @@ pub async fn run(args: Args) -> Result<()> {
             );
             order(&open()?, "finalize", &[("to", &to)]).await?
         }
-        Command::Lower { to: Some(to), .. } => lower::run(open()?, &to).await?,
+        Command::Lower { to: Some(to), forget_past, .. } => lower::run(open()?, &to, forget_past).await?,
         Command::Lower { to: None, .. } => order(&open()?, "abandon", &[]).await?,
         Command::Forget { name } => order(&open()?, "forget", &[("name", &name)]).await?,
     };

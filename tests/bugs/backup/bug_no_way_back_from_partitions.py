@@ -31,7 +31,7 @@ from rig import SECOND, START, count, fill_a_volume, folder, main_bucket, said, 
 
 OLD, NEW = (Path(os.environ[name]).resolve() for name in ("WINDLASS_0_7_BINARY", "WINDLASS_BINARY"))
 FLAGS = ["--memory=2GiB", "--grace=0s", "--flush-interval=2s", "--balance-interval=1s", "--split-above=100"]
-LOWER, SITES, DEVICES, LEVEL = ("upgrade", "lower", "--to", "0.7.0"), 24, 20, 67
+LOWER, SITES, DEVICES, LEVEL = ("upgrade", "lower", "--to", "0.7.0", "--forget-past"), 24, 20, 67
 
 
 def expect(holds: object, what: str) -> None:
@@ -121,7 +121,7 @@ def newer(cluster: Cluster, of_manifests: bool) -> list[str]:
 
 
 def begin_lowering(cluster: Cluster) -> None:
-    status, text = call(cluster, cluster.nodes[0], "POST", "/api/upgrade/lower?to=0.7.0")
+    status, text = call(cluster, cluster.nodes[0], "POST", "/api/upgrade/lower?to=0.7.0&forget_past=true")
     expect(status == 200, f"a lowering begins ({text})")
 
 

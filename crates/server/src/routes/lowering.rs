@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use windlass_base::metrics::Metrics;
+use windlass_catalog::records::CUTS;
 use windlass_catalog::{Catalog, DescentStep, Left};
 use windlass_door::{commit, patiently};
 use windlass_node::Session;
@@ -15,6 +16,8 @@ use crate::error::{ApiError, ApiResult};
 
 /// How long an answer waits for the base, which takes a rewrite and a copy of the checkpoint.
 const BASE_PATIENCE: Duration = Duration::from_secs(20);
+/// A refusal names this many tables.
+const MAX_NAMED: usize = 20;
 const BASE_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
@@ -23,11 +26,13 @@ pub(super) struct Order {
     to: String,
     /// `false` only follows a lowering, so that asking cannot begin one anew that somebody has abandoned.
     begin: Option<bool>,
+    /// Makes the deletes final that could still be undone.
+    forget_past: Option<bool>,
 }
 
 /// Gives a catalog in which the lowering is under way, or else one that the release can join. It may be repeated.
 pub(super) async fn lower(session: &Session, catalog: &Catalog, order: Order) -> ApiResult<Catalog> {
-    let (level, Order { to, begin }) = (level_meant(catalog, &order.to)?, order);
+    let (level, Order { to, begin, forget_past }) = (level_meant(catalog, &order.to)?, order);
     let is_above = level < catalog.committed_level();
     if (is_above || catalog.lowering().is_some())
         && to.parse::<u16>().is_err()
@@ -37,7 +42,12 @@ pub(super) async fn lower(session: &Session, catalog: &Catalog, order: Order) ->
     }
     let catalog = match is_above && level != catalog.level() {
         true if begin == Some(false) => return Err(ApiError::conflict("the lowering has been abandoned")),
-        true => Catalog::clone(&*commit(session, DescentStep::Begin { to: level }).await?),
+        true => {
+            if level < CUTS.level() && forget_past != Some(true) {
+                refuse_undoable_deletes(session).await?;
+            }
+            Catalog::clone(&*commit(session, DescentStep::Begin { to: level }).await?)
+        }
         false => catalog.clone(),
     };
     let stored = async {
@@ -49,6 +59,20 @@ pub(super) async fn lower(session: &Session, catalog: &Catalog, order: Order) ->
     let late =
         "the level is lowered, but the catalog's base is still being stored: ask again before you go back";
     timeout(BASE_PATIENCE, stored).await.unwrap_or_else(|_| Err(ApiError::unknown_outcome(late)))
+}
+
+/// The lower level keeps no past.
+async fn refuse_undoable_deletes(session: &Session) -> ApiResult<()> {
+    let tables =
+        session.shards.tables_with_undoable_deletes(MAX_NAMED).await.map_err(ApiError::unavailable)?;
+    match tables.is_empty() {
+        true => Ok(()),
+        false => Err(ApiError::conflict(format!(
+            "the lower level keeps no past, and deletes from {} can still be undone; take them back with `windlass undelete`, \
+             or make them final with --forget-past",
+            tables.join(", ")
+        ))),
+    }
 }
 
 pub(super) fn abandon(catalog: &Catalog) -> ApiResult<DescentStep> {

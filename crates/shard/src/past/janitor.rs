@@ -284,7 +284,11 @@ impl<'a> Janitor<'a> {
     /// For a lowering. It then waits for the last cut's record, which goes when all else has.
     async fn clear(&mut self) -> Result<(), Error> {
         let log = &self.owner.log;
-        if log.current().horizon().is_some() {
+        let now = self.owner.clock.for_tokens();
+        if log.current().grafts().any(|(_, graft)| now < graft.until) {
+            // No new one can begin.
+            return Ok(());
+        } else if log.current().horizon().is_some() {
             // Owners hear of this before the next look.
             return Ok(log.commit(PastChange::Forget { is_cleared: false }).await.map(drop)?);
         }

@@ -24,6 +24,8 @@ use crate::{Error, Shards};
 const PATIENCE: Duration = Duration::from_secs(3600);
 /// The asking node stops waiting once the shards have failed it for this long.
 const FAILING_FOR: Duration = Duration::from_secs(60);
+/// How long a restore waits for a time that has not come yet.
+const MOST_AHEAD: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Why nothing was restored or taken back.
@@ -110,6 +112,28 @@ impl Shards {
         Ok(seed(&state, list, GraftKind::Undelete { table: table.id, deletes }).await?)
     }
 
+    /// The names of up to `most` tables that have a deletion which can still be taken back, each with its database's.
+    pub async fn tables_with_undoable_deletes(&self, most: usize) -> Result<Vec<String>, Error> {
+        let (owner, mut names) = (&*self.0, Vec::new());
+        let catalog = owner.log.fresh().await?;
+        let expired = owner.past().cut_at(&catalog, earliest(owner)).await?;
+        let is_kept = |entry| catalog.keeps(entry) && expired.is_none_or(|cut| cut.sequence <= entry);
+        let mut erased = Vec::new();
+        for database in catalog.databases() {
+            let tables = database.tables_with_rules().filter(|(_, rules)| is_kept(rules.invalidated));
+            erased.extend(tables.map(|(table, _)| (database, table)));
+        }
+        for (database, table) in erased {
+            if names.len() < most
+                && let Some(table) = owner.log.table_by_id(database.id, table).await?
+                && table.undoable_deletes().any(|it| is_kept(it.sequence))
+            {
+                names.push(format!("{}.{}", database.name, table.name));
+            }
+        }
+        Ok(names)
+    }
+
     /// Has a database's shards carry out its grafts, and ends those. After an error the coordinator goes on trying.
     pub async fn finish_grafts(&self, database: DatabaseId) -> Result<Arc<Catalog>, String> {
         let (owner, mut failing_since) = (&*self.0, None);
@@ -153,7 +177,14 @@ fn earliest(owner: &Owner) -> i64 {
 }
 
 async fn cut_for(owner: &Owner, time: i64) -> Result<Cut, Unrestored> {
-    let catalog = keeping(owner).await?;
+    let mut catalog = keeping(owner).await?;
+    // Otherwise a cut for that time could still come, and a second restore would get another state.
+    if catalog.last_cut().is_some_and(|last| last.time <= time) {
+        let ahead = time.saturating_sub(owner.clock.for_tokens()).try_into().unwrap_or(0);
+        sleep(Duration::from_nanos(ahead + 1).min(MOST_AHEAD)).await;
+        windlass_cuts::make(&owner.log, owner.clock.for_tokens()).await?;
+        catalog = owner.log.current();
+    }
     let first =
         catalog.horizon().map_or(owner.clock.for_tokens(), |horizon| horizon.time.max(earliest(owner)));
     owner

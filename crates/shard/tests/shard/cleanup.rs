@@ -192,7 +192,8 @@ async fn a_merge_that_falls_due_with_a_move_is_left_to_the_shards_home() {
 #[tokio::test(start_paused = true)]
 async fn a_quiet_shard_does_not_keep_a_bulk_loads_wal_alive() {
     let mut config = Config { flush_bytes: 50_000, ..Config::default() };
-    config.streams.kept_bytes = 100_000;
+    // Under a quarter of what is written.
+    config.streams.kept_bytes = 40_000;
     let cluster = Cluster::with_config(config).await;
     let a = cluster.node("a").await;
     let (quiet, loaded) = (cluster.table("quiet", &a).await, cluster.table("loaded", &a).await);

@@ -100,7 +100,8 @@ async fn an_idle_shard_frees_rows_as_they_expire() {
         cluster.write(table, &fleet(now - age * 100 * SECOND, age)).await;
     }
     a.shards.flush_all().await;
-    cluster.commit(retain(table, Some(450), now)).await;
+    // The sixth has expired for longer than clocks may differ, however soon the owner looks.
+    cluster.commit(retain(table, Some(410), now)).await;
     assert_eq!(cluster.read(table).await.len(), 500);
     pass(90).await;
     assert_eq!(stored_points(&a), 500);

@@ -129,7 +129,7 @@ impl Upgrade<'_> {
     }
 
     fn lowering_command(&self) -> Result<tokio::process::Command> {
-        self.new_command(&["upgrade", "lower", "--to", &self.old_version])
+        self.new_command(&["upgrade", "lower", "--to", &self.old_version, "--forget-past"])
     }
 
     async fn begin_lowering(&self) -> Result<Child> {

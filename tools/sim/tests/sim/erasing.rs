@@ -50,9 +50,15 @@ fn an_owner_whose_clock_is_behind_brings_nothing_back() {
 
 #[test]
 fn an_owner_that_is_deaf_to_a_longer_retention_destroys_nothing_by_the_old_one() {
-    play(async |sim| {
+    [windlass_sim::OLD_LEVEL, windlass_catalog::SUPPORTED_LEVEL]
+        .into_iter()
+        .for_each(deafen_to_a_longer_retention);
+}
+
+fn deafen_to_a_longer_retention(level: windlass_base::Level) {
+    play(async move |sim| {
         sim.config.lock().cluster.failure_timeout = Duration::from_secs(3600);
-        let it = Stage::new(sim, windlass_catalog::SUPPORTED_LEVEL).await;
+        let it = Stage::new(sim, level).await;
         it.save(RECEIVER, START_NANOS).await;
         retain(&it, ADMIN, Some(it.world.elapsed() + Duration::from_secs(5))).await;
         it.flush(A).await;

@@ -67,7 +67,8 @@ async fn a_value_that_a_later_slot_overwrote_does_not_pass_for_a_later_write() {
         assert_eq!(readings(cluster.read(*table).await), readings(fleet(0, 2)));
         owner.shards.flush_all().await;
         cluster.write(*table, &fleet(0, 3)).await;
-        for key in cluster.keys("wal/").await {
+        // A backup has the entries by which its slots are stamped.
+        for key in [cluster.keys("wal/").await, cluster.keys("catalog/log/").await].concat() {
             backup.put(&key, cluster.bucket().get(&key).await.unwrap().unwrap().body).await.unwrap();
         }
         if let Some(back) = damage {
