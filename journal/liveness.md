@@ -63,3 +63,21 @@ Its column is from earlier runs on six cores. No answer was stale and no row los
 It ran twice with the new faults, on 9 nodes, at a load average of 80 to 136. The first run, of 12 faults, found no violation. The second found that the others did not serve within 45 s of a one-way cut, and was stopped before its audit.
 Queries were slow on all nodes then, also between faults, so the machine may be why. But an earlier cut of that run showed a real gap. A zone that could be called, and could call neither a judge nor the store, kept its
 work until its eviction after 24 s, since a node had to ask to be sidelined. A judge now also goes by the answers to its probes, which say whether the store is silent.
+
+The machine was not why: the seed repeated it, and it was [a bug](bugs/members-zone_that_cannot_call_out_keeps_its_work.md). In that repeat, at a load average of 86, writes also timed out for 30 s after the healing.
+That part is unexplained. With the fix, and the data in memory, the seed passed. So did 200 s of random faults with `--heir-above 1`, on 6 nodes and 6 store processes.
+
+## Before it was turned on
+
+These are single runs of debug builds on a crowded machine.
+
+| Question | Found |
+|---|---|
+| Does a stall fail requests? | 43 pauses of 0.2 to 1.05 s in a minute, each of any of 3 nodes and 3 store processes, failed none of 7,810. There were 7 verdicts, 3 seals and no eviction |
+| Does a cordon? | Five, of zones and of a node, took 0.3 s each, the store's leaders included. No write or query failed |
+| A rack of 6 in 16 without the store | Writes stopped for 2 s, against 27 s at level 83 |
+| `--loss 10` on 12 nodes | From 5 s on, the p99 of writes was 16 ms against 15 in calm, and that of queries 14 against 13. A calm that slow could hide the 15 ms seen above |
+
+Giving up the calls to a sidelined member was wrong where nobody else can answer. Reading the code showed two such calls, for a prepared statement's values and for the scans that a sweep must outlast. They are now made once more.
+
+No code became dead: a cluster at levels 67 to 83, in a roll or after a lowering, needs all of the older ways.

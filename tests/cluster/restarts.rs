@@ -1,13 +1,15 @@
-//! Restarts, planned and not.
+//! Restarts, planned and not, and the cordons that prepare for them.
 
 use std::os::unix::fs::PermissionsExt;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::join_all;
 use reqwest::Method;
-use windlass_harness::Signal;
+use tokio::time::{sleep, timeout};
+use windlass_harness::{Options, Signal};
 
-use crate::support::{BINARY, Fixture};
+use crate::support::{BINARY, Fixture, send};
 
 const DATABASES: usize = 6;
 
@@ -109,6 +111,54 @@ async fn a_roll_restarts_every_process_and_fails_no_request() {
         tokio::join!(roll, join_all((0..4).map(|database| keep_busy(&cluster, database, &done))));
     assert!(progress.contains("[3/3]"), "{progress}");
     assert!(pids().iter().all(|pid| !before.contains(pid)));
+}
+
+async fn until(what: &str, holds: impl AsyncFn() -> bool) {
+    let wait = async {
+        while !holds().await {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), wait).await.expect(what);
+}
+
+async fn groups_led_by(cluster: &Fixture, store: &str) -> usize {
+    let url = format!("{}/metrics", cluster.process(store).unwrap().url);
+    let metrics = send(cluster.client().request(Method::GET, url)).await.expect(200).text;
+    metrics.lines().filter(|it| it.starts_with("windlass_store_leader{") && it.ends_with(" 1")).count()
+}
+
+#[tokio::test]
+async fn a_cordon_empties_a_zone_or_a_node_and_fails_no_request() {
+    let cluster = Fixture::on(None, Options { zones: Some(3), ..Options::new(BINARY) }).await;
+    cluster.write(0, "kept", "t v=1 1").await.expect(204);
+    let owner = async || {
+        let shards = cluster.sql(0, "kept", "SELECT owner FROM system.shards").await.expect(200).json();
+        shards[0]["owner"].as_str().unwrap_or_default().to_owned()
+    };
+    let done = AtomicBool::new(false);
+    let cordons = async {
+        assert!(cluster.typed("cordon d").await.failed().contains("no node or zone"));
+        until("zone a leads", async || groups_led_by(&cluster, "store1").await > 0).await;
+        cluster.typed("cordon a").await.ok();
+        assert_eq!(groups_led_by(&cluster, "store1").await, 0);
+        // It is refused while the last node is sidelined for a stall.
+        until("node2 is emptied", async || cluster.typed("cordon node2").await.succeeded).await;
+        until("node3 has the work", async || owner().await == "node3").await;
+        for node in [0, 1] {
+            until("it is not ready", async || cluster.get(node, "/ready").await.status == 503).await;
+        }
+        assert!(cluster.typed("cordon c").await.failed().contains("could take its work"));
+        assert!(cluster.typed("uncordon node1").await.failed().contains("with its zone"));
+
+        cluster.typed("uncordon a").await.ok();
+        until("zone c is emptied", async || cluster.typed("cordon c").await.succeeded).await;
+        until("node1 has the work", async || owner().await == "node1").await;
+        until("node1 is ready", async || cluster.get(0, "/ready").await.status == 200).await;
+        done.store(true, Relaxed);
+    };
+    tokio::join!(cordons, join_all((0..3).map(|database| keep_busy(&cluster, database, &done))));
+    assert_eq!(cluster.count(1, "kept", "t").await, 1);
 }
 
 #[tokio::test]

@@ -148,8 +148,8 @@ pub trait Backend: Send + Sync + 'static {
     async fn leave_slow_endpoints(&self, _probes: usize) {}
 
     /// See [`crate::Bucket::spare_zone`].
-    async fn spare_zone(&self, _zone: &str) -> bool {
-        true
+    async fn spare_zone(&self, _zone: &str) -> Option<bool> {
+        Some(true)
     }
 
     /// About how many more bytes the store can take, as its last answer said. Only `windlass store` does.

@@ -173,8 +173,8 @@ impl Bucket {
     }
 
     /// Has the bundled store's processes in a zone lead nothing for some seconds. Returns false if one still leads, or
-    /// none answers.
-    pub async fn spare_zone(&self, zone: &str) -> bool {
+    /// none answers, and `None` if one runs a release that does not know the order.
+    pub async fn spare_zone(&self, zone: &str) -> Option<bool> {
         self.shared.backend.spare_zone(zone).await
     }
 

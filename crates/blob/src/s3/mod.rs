@@ -332,15 +332,17 @@ impl Backend for S3 {
         self.endpoints.leave_the_slow(probes).await;
     }
 
-    async fn spare_zone(&self, zone: &str) -> bool {
+    async fn spare_zone(&self, zone: &str) -> Option<bool> {
         if !self.endpoints.is_bundled() {
-            return true;
+            return Some(true);
         }
         let key = format!("{REST}{zone}");
         let request = &Request::put(&key, Bytes::new(), xxh3_128(&[]), &Condition::Always);
         let ask = |at| tokio::time::timeout(REST_PATIENCE, self.sender.send(at, request));
         let answers = futures::future::join_all((0..self.endpoints.count()).map(ask)).await;
-        answers.into_iter().flatten().flatten().map(|it| it.status.is_success()).min().unwrap_or(false)
+        let has_left =
+            |it: Response| (it.status != reqwest::StatusCode::BAD_REQUEST).then(|| it.status.is_success());
+        answers.into_iter().flatten().flatten().map(has_left).min().unwrap_or(Some(false))
     }
 
     fn room(&self) -> Option<u64> {

@@ -28,11 +28,17 @@ pub(super) async fn put(
     }
     let members: Vec<_> = catalog.members().filter(|it| catalog.is_in(&it.name, &name)).collect();
     let is_inside = |id| members.iter().any(|it| it.incarnation == id);
+    let too_old = || {
+        ApiError::conflict(format!(
+            "'{name}' is cordoned, but a store process runs a release before 0.8.0, whose leaders stay where they are; upgrade the store"
+        ))
+    };
     Ok(Json(CordonView {
         nodes: members.iter().map(|it| it.name.clone()).collect(),
         shards: catalog.shards().filter(|it| it.owner.is_some_and(is_inside)).count(),
         streams: catalog.streams().filter(|it| is_inside(it.writer())).count(),
-        store_leads: catalog.is_zone(&name) && !server.door.node.bucket().spare_zone(&name).await,
+        store_leads: catalog.is_zone(&name)
+            && !server.door.node.bucket().spare_zone(&name).await.ok_or_else(too_old)?,
     }))
 }
 
