@@ -148,7 +148,8 @@ pub(crate) async fn catch_up_from(
         let catalog = owner.log.current();
         let (stream, wants) = next_wants(owner, &catalog, view)?;
         let is_last = catalog.route(&view.shard).is_some_and(|route| route.stream == stream);
-        let stream = catalog.stream(stream).expect("a stream stays open while a route uses it");
+        // A follower's manifest may be newer than this catalog, and have come to a stream that was opened since.
+        let stream = catalog.stream(stream).ok_or(Stuck::Moved)?;
         let barrier = goal == Goal::Purge && mark.is_none();
         let fetched = match push.take().filter(|push| push.serves(stream, &wants)) {
             Some(push) => {
