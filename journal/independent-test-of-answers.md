@@ -7,10 +7,10 @@ ran them as separate processes at level 94. The harnesses were throwaway scripts
 |---|---|---|---|---|
 | Random aggregates, top lists, selectors, `latest`, joins and raw rows, at owners and query nodes | DuckDB, over a log of what was acknowledged | Overwrites, late rows, odd and missing tags, deletes, undeletes, dropped fields, splits, changes of order, compaction, kills, pauses, rolls from 0.6.0, lowerings | 9 runs, 16,000 queries | 0 |
 | The same | The same | Segments, manifests or slots deleted while all nodes were down, and later put back | 14 losses, 3,100 answers; 176 others got 500 meanwhile | 0 |
-| The same, on 400,000 and 600,000 series, so in bands | The same | Overwrites, compaction, kills, both formats | 2 runs, 560 queries | 0 |
+| The same, on 400,000 and 600,000 series, so in bands | The same | Overwrites, compaction, kills, both formats | 3 runs, 1,000 queries | 0 |
 | Reading one's own writes, deletes, views, `UPDATE`s and `INSERT … SELECT` at any node | Counters, and a sum that transfers must keep | Kills, pauses and changes of order; query nodes, and followers of hot shards | 10,000 reads | 0 |
 | Random formulas of extreme values; joins by spans, semi-joins and windows | The same from raw rows; DuckDB | Half flushed | 2,000 queries | 0 |
-| Historian arithmetic, through psycopg | A model written from its page | Gaps, NULLs, restarts, clock changes, rollups, views and joins | 816 queries | 0 |
+| Historian arithmetic, through psycopg | A model written from its page | Gaps, NULLs, restarts, clock changes, rollups, views and joins | 1,188 queries | 0 |
 | A wind operator's jobs, through psql and pandas | DuckDB | Generated data with gaps and NULLs | 27 statements, two of them without rows | 0 |
 | Rights across databases and through views | The page on tokens | Three tokens; HTTP and PostgreSQL's protocol | 47 statements | No leak |
 
@@ -18,7 +18,7 @@ ran them as separate processes at level 94. The harnesses were throwaway scripts
 
 The random runs found none. All seven finds came from single statements, most written after reading code that decides by a name or a spelling:
 
-- `INSERT … SELECT` chose between tag and field by a column's name, and `INSERT … VALUES` gave a column one type before casting it. Both lost rows.
+- `INSERT … SELECT` chose between tag and field by a column's name, and `INSERT … VALUES` gave a column one type before casting it. Both lost rows. The tester read their fix, and did not run it.
 - [Three checks of courses](bugs/sql-courses_bridge_what_is_left_out.md) each knew one spelling.
 - PostgreSQL's port misread [whole decimals](bugs/clients-postgres_whole_decimal_is_integer.md) and [names of three parts](bugs/clients-postgres_lists_own_database_for_other.md).
 
