@@ -64,6 +64,7 @@ def test_the_units_and_their_example_settings_make_a_cluster_that_stops_cleanly(
         processes = []
         for index, (host, address) in enumerate(addresses.items()):
             own = {"WINDLASS_STORE_INDEX": str(index), "WINDLASS_STORE_ZONE": host}
+            own["WINDLASS_ZONE"] = host
             unit = "windlass.service" if host == "db1" else "windlass-store.service"
             processes.append(start(unit, host, address, tmp_path / host, shared | own))
             cleanup.callback(processes[-1].kill)

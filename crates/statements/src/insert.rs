@@ -7,9 +7,9 @@ use windlass_assets::{OnConflict, Operation};
 use windlass_catalog::AssetTable;
 use windlass_sql::{Result, fold_case, refuse_any};
 
-use crate::edit::{assigned, keeping_digits, positions};
+use crate::edit::{assigned, check_width, keeping_digits, positions};
 use crate::target::{Holder, column_name};
-use crate::values::{as_texts, cells, make_text};
+use crate::values::{as_texts, cells, make_text, rows};
 use crate::{Context, Step, invalid};
 
 pub(crate) const COMMAND: &str = "INSERT";
@@ -55,6 +55,7 @@ impl Context {
         if let Some(columns) = as_texts(&query, given.len()) {
             editor.push(&given, &columns).await?;
         } else {
+            rows(&mut query).try_for_each(|row| check_width(row.len(), given.len()))?;
             for (at, &column) in given.iter().enumerate() {
                 for cell in cells(&mut query, at) {
                     *cell = keeping_digits(cell.clone(), &table.schema.columns[column]);

@@ -150,7 +150,7 @@ impl Context {
         };
         let kept_from = kept_from(&*self.host, &target.database, points.table).await?;
         for (at, name) in names.iter().enumerate() {
-            let has_type = name == TIME || table.is_some_and(|table| table.column(name).is_some());
+            let has_type = name != TIME && table.is_some_and(|table| table.column(name).is_some());
             if has_type || cells(&mut query, at).any(|cell| is_quoted(cell)) {
                 cells(&mut query, at).for_each(make_text);
             }

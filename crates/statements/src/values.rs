@@ -6,10 +6,14 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, StringArray};
 use datafusion::sql::sqlparser::ast::{CastKind, DataType, Expr, Query, SetExpr, UnaryOperator, Value};
 
-/// The cells of one column, or none if `query` is no `VALUES`.
-pub(crate) fn cells(query: &mut Query, at: usize) -> impl Iterator<Item = &mut Expr> {
+/// None if `query` is no `VALUES`.
+pub(crate) fn rows(query: &mut Query) -> impl Iterator<Item = &mut Vec<Expr>> {
     let rows = if let SetExpr::Values(values) = &mut *query.body { &mut values.rows[..] } else { &mut [] };
-    rows.iter_mut().filter_map(move |row| row.content.get_mut(at))
+    rows.iter_mut().map(|row| &mut row.content)
+}
+
+pub(crate) fn cells(query: &mut Query, column: usize) -> impl Iterator<Item = &mut Expr> {
+    rows(query).filter_map(move |row| row.get_mut(column))
 }
 
 pub(crate) fn is_quoted(cell: &Expr) -> bool {

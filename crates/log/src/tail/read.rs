@@ -25,7 +25,7 @@ const MAX_WINDOW: u64 = 16;
 const SPARE_ROUNDS: u64 = 2;
 /// Cuts keep the log of a cluster that takes writes growing. So a read of a slow store expects an entry to come
 /// in each such time while it waits, up to this many, and asks for the keys after those at once.
-const BETWEEN_ENTRIES: Duration = Duration::from_millis(300);
+const BETWEEN_ENTRIES: Duration = Duration::from_millis(500);
 const MAX_EXPECTED: u64 = 3;
 
 /// Whom one read asks.
