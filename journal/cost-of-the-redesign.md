@@ -84,7 +84,25 @@ The new profile was recorded on a crowded machine, at a third of `pgo/train`'s s
 
 ## Against 0.6.0
 
-[The three runs](../docs/performance.md#figures) had all of the above. The catch-up and the step are mended. Three scenes are still worse than 0.6.0, and none of these leads has been tested.
+| Scene | Figure | 0.6.0 | 0.8.0 | Target |
+|---|---|---|---|---|
+| `roll` | The Brightwater mix through a roll, cores | 2.17, 2.01, 2.33 | 2.36, 2.31, 2.60 **miss** | 0.6 times |
+| | A write's p99 between restarts, ms | 16.3, 47.4, 19.2 | 19.3, 20.4, 18.7 **miss** | 15 |
+| | A latest reading's | 7.8, 6.6, 8.7 | 8.3, 10.1, 8.8 **miss** | 5 |
+| `calm` | A fifth of the utility mix, cores | 4.16, 5.53, 5.42 | 7.29, 9.49, 9.17 **miss** | 1.6 |
+| | A latest row's p99, ms | 9.2, 11.0, 12.2 | 22.4, 20.4, 33.0 **miss** in one | 25 |
+| `catch-up` | The same with its backlog on 8 cores, million points a second | 17.7, 17.7, 13.5 | 17.7, 16.9, 16.6 | |
+| | Failed live attempts | 0; 0; 50,827 | 0; 0; 0 | 0 |
+| | A live write's p99, ms | 295; 469; 12,648 | 68; 100; 135 | 250 |
+| `overload` | 10 nodes on 2 cores: capacity, million points a second | 20.3, 17.9, 16.0 | 18.5, 16.0, 13.3 | |
+| | Goodput at three times that | 65, 74, 71% | 78, 74, 91% **miss** in two | 85% |
+| `step` | Share saved after a tenfold step, on 30 nodes of 0.14 cores | Not run | 101, 105, 100%, backlog included | 95% at 0.08 cores, which was not run |
+| `shapes` | Million points per CPU-second: one field | 0.93, 1.00, 0.88 | 1.51, 1.58, 1.33 **miss** | 3 times |
+| | Two fields | 1.88, 1.97, 1.67 | 2.80, 2.81, 2.55 **miss** | 3 times |
+| | TSBS's lines | 6.06, 6.02, 4.81 | 5.95, 5.81, 5.05 **miss** | 2.2 times |
+| | 50 fields | 9.01, 9.85, 7.61 | 7.53, 8.07, 6.39 **miss** | 1.4 times |
+
+These three runs, of commit `42948dd` at level 83, had all of the above. The catch-up and the step are mended. Three scenes are still worse than 0.6.0, and none of these leads has been tested.
 
 | Scene | Loss | Lead |
 |---|---|---|
@@ -94,3 +112,30 @@ The new profile was recorded on a crowded machine, at a third of `pgo/train`'s s
 
 Not fetching what a parent had flushed was tried once with the first price, in the catch-up: 12.7 million points a second and 4,924 failures, where the second round had 7.4 and 66,190 on a slower host. That includes the second flush.
 The profile's names match the release build's, which has 2.5 MB of hot code. Its own gain was not measured.
+
+## At level 94
+
+[Three more runs](../docs/performance.md#figures) had cuts, reels and liveness on. **No change for speed was tried between the two comparisons,** and the build's profile was not renewed.
+So the calm utility mix's gap fell from 70% to 10% for a reason that is not known. Its neighbours on the machine differed, and 0.6.0 itself was dearer this time.
+
+`perf` sampled that scene's 16 cores at 49 Hz for 10 s, so 490 samples are one core.
+
+| Samples | 0.6.0 | 0.8.0 |
+|---|---|---|
+| Threads named `worker` and `windlass` | 2,289; 2,374; 2,458 | 2,370; 2,192; 1,911 |
+| Compute threads | 196, 268, 365 | 872, 851, 379 |
+| `fold::unfold` | | 113, 75, 42 |
+| The store's log threads | 106, 116, 112 | 158, 157, 133 |
+
+**The excess is on the compute threads and in the store, and not in request code.** The two dear runs also have a compaction's `seek` among their 13 hottest functions.
+In all three runs, the one database that was given another order was that of the 6 million meters. So the likely cause is the merge that sorts their history anew, which is paid once. No run with that switched off has confirmed it.
+At a twentieth of the mix, on a crowded machine, no order changed, and the releases took 1.87 and 1.69 cores side by side, in one run.
+
+| Miss | What was measured | Not tested |
+|---|---|---|
+| The Brightwater mix | 440 puts a second for 312. The store takes 0.13 cores more and the nodes 0.19. Level 83 lost about as much, so the past adds little here | Loggers for 1.25 times the load |
+| 50 fields | To the last acknowledgement, 8.7, 10.6 and 9.7 for 9.1, 10.2 and 11.0. So most of the loss is in the final flush and compaction. The two runs with two rounds of splits lost 26 and 31%, and that with one 10% | Splitting once, into more pieces |
+| The step | The nodes took 2.34 to 2.38 of their 2.4 cores, with at most one seal. Calm already took 1.03 to 1.12, where the script asks for a quarter of the quota; 0.6.0 took 0.79 to 0.93 | |
+| The storm, the connections, 150 processes, overload, narrow lines | No profile | |
+
+In the small run's profile the allocator had 9% of the samples, wake-ups 9%, copies 7% and the parser's inner loop 3%. Nothing else reached 2%.
