@@ -19,6 +19,7 @@ pub(crate) const REPLY_PATIENCE: Duration = HEARTBEAT.saturating_add(Duration::f
 /// How often a page after the first is asked for. Its snapshot exists on one node only.
 const MAX_TRIES: u32 = 3;
 const RESEND_AFTER: Duration = Duration::from_millis(50);
+const LAST_PAGE_PATIENCE: Duration = Duration::from_millis(250);
 
 /// Why there is no page.
 pub(crate) enum Setback {
@@ -129,7 +130,14 @@ impl Cursor {
     async fn call(&self, request: Bytes) -> Result<Reply, Setback> {
         let call = timeout(REPLY_PATIENCE, self.reader.network.call(&self.address, Service::Scan, request));
         let mut topology = self.reader.log.subscribe_topology();
-        let departed = async { topology.wait_for(|catalog| catalog.has_departed(self.owner)).await.is_ok() };
+        let departed = async {
+            let has_departed = topology.wait_for(|catalog| catalog.has_departed(self.owner)).await.is_ok();
+            // An owner leaves once it has sent its last page, and word of that can overtake the page.
+            if self.next_page > 0 {
+                sleep(LAST_PAGE_PATIENCE).await;
+            }
+            has_departed
+        };
         let reply = tokio::select! {
             biased;
             reply = call => reply.map_err(|_| "its owner does not answer".to_owned()),
