@@ -65,7 +65,7 @@ pub use rollup::{chartable, check_exact, listable, overlapping_series, rollup_of
 pub use route::Route;
 pub use running::Named;
 pub use session::without_new_tags;
-pub use source::{Attempt, Frames, Origin, SegmentInfo, Source, View};
+pub use source::*;
 pub use spool::Spool;
 pub use table::{CATALOG, SCHEMA, data_type, full_schema, is_plain_schema};
 pub use tenants::{Tenants, Usage, WriteUsage};
