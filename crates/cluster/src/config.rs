@@ -22,6 +22,8 @@ pub struct ClusterConfig {
     pub home_bytes: u64,
     /// At least this many homes write a stream, if there are as many members.
     pub least_streams: usize,
+    /// Only the simulation's staged races turn this off. Homes move a stream after its shard, where a script must decide who writes.
+    pub chooses_homes: bool,
     /// How often load is surveyed, and shards are split and moved to even it out.
     pub balance_interval: Duration,
 }
@@ -37,6 +39,7 @@ impl Default for ClusterConfig {
             heir_above: 20_000,
             home_bytes: 8 << 30,
             least_streams: 1,
+            chooses_homes: true,
             balance_interval: Duration::from_secs(5),
         }
     }

@@ -187,7 +187,7 @@ impl Steward {
     /// Returns whether the plan had to change.
     async fn choose_homes(&self, absences_are_lasting: bool) -> bool {
         let catalog = self.log.current();
-        if catalog.level() < HOME.level() {
+        if catalog.level() < HOME.level() || !self.node.config.chooses_homes {
             return false;
         }
         let machines =

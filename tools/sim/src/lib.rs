@@ -29,10 +29,9 @@ use std::time::Duration;
 pub use client::select;
 pub use cluster::{Instance, NEW_LEVEL, OLD_LEVEL, Sim};
 pub use faults::LONG_PAUSE;
-pub use scenario::FIRST_REWOUND_SEED;
-pub use scenario::FIRST_ZONED_SEED;
 pub use scenario::{
-    FIRST_FED_SEED, FIRST_FOLLOWED_SEED, FIRST_HOMED_SEED, FIRST_LOWERED_SEED, FIRST_PARTITIONED_SEED,
+    FIRST_COMBINED_SEED, FIRST_FED_SEED, FIRST_FOLLOWED_SEED, FIRST_HOMED_SEED, FIRST_LOWERED_SEED,
+    FIRST_PARTITIONED_SEED, FIRST_REWOUND_SEED, FIRST_ZONED_SEED,
 };
 use tokio::runtime::{Builder, RngSeed};
 pub use zones::Trouble;

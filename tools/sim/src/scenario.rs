@@ -69,6 +69,9 @@ pub const FIRST_LOWERED_SEED: u64 = 68_000_000_000;
 /// From this seed on, the newest binary has the change feed, and consumers follow it.
 pub const FIRST_FED_SEED: u64 = 91_000_000_000;
 
+/// From this seed on, a cluster has this build's level, and all at once: zones, homes, restores and consumers.
+pub const FIRST_COMBINED_SEED: u64 = 94_000_000_000;
+
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
@@ -77,14 +80,15 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     if is_followed {
         sim.use_query_nodes();
     }
-    let is_zoned = (FIRST_ZONED_SEED..FIRST_ZONED_SEED + FIRST_DENSE_SEED).contains(&seed);
+    let is_from = |first: u64| (first..first + FIRST_DENSE_SEED).contains(&seed);
+    let is_combined = is_from(FIRST_COMBINED_SEED);
+    let is_zoned = is_combined || is_from(FIRST_ZONED_SEED);
     if is_zoned {
         sim.use_zones();
         sim.config.lock().cluster.heir_above = world.pick(&[0, 0, u64::MAX]);
     }
-    let is_lowered = (FIRST_LOWERED_SEED..FIRST_LOWERED_SEED + FIRST_DENSE_SEED).contains(&seed);
-    let is_homed =
-        is_zoned || is_lowered || (FIRST_HOMED_SEED..FIRST_HOMED_SEED + FIRST_DENSE_SEED).contains(&seed);
+    let is_lowered = is_from(FIRST_LOWERED_SEED);
+    let is_homed = is_zoned || is_lowered || is_from(FIRST_HOMED_SEED);
     if is_homed {
         sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);
     }
@@ -92,11 +96,12 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
         .then_some(QUERY_ROLE.level().max(SUPPORTED_LEVEL))
         .or(is_homed.then_some(PASSED_BODIES.level()));
     let later_level = is_zoned.then_some(windlass_catalog::records::CORDON.level()).or(later_level);
-    let is_rewound = (FIRST_REWOUND_SEED..FIRST_REWOUND_SEED + FIRST_DENSE_SEED).contains(&seed);
+    let is_rewound = is_combined || is_from(FIRST_REWOUND_SEED);
     let later_level = is_rewound.then_some(windlass_catalog::records::CUTS.level()).or(later_level);
     let restorer = is_rewound.then(|| crate::past::Restorer::start(sim.clone()));
-    let is_fed = (FIRST_FED_SEED..FIRST_FED_SEED + FIRST_DENSE_SEED).contains(&seed);
+    let is_fed = is_combined || is_from(FIRST_FED_SEED);
     let later_level = later_level.or(is_fed.then_some(FEED.level()));
+    let later_level = is_combined.then_some(SUPPORTED_LEVEL).or(later_level);
     let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || later_level.is_some() && seed % 8 == 7;
     let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && later_level.is_none();
     let shape = Shape {

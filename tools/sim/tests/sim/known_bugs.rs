@@ -81,7 +81,7 @@ fn nothing_is_deleted_while_a_commit_is_in_doubt() {
 fn a_node_paused_through_eviction_and_clean_up_does_no_harm() {
     for (sleeper, key) in SLEEPERS {
         play(async |sim| {
-            let it = Stage::hasty(sim, crate::stage::SCRIPTED_LEVEL).await;
+            let it = Stage::hasty(sim, windlass_catalog::SUPPORTED_LEVEL).await;
             let old_slots: Vec<_> = it.slots().await.iter().map(SlotId::key).collect();
             let (put, write) = it.fall_asleep(sleeper, key).await;
             it.save(RECEIVER, 0).await;

@@ -52,6 +52,17 @@ fn changes_of_order_keep_every_promise() {
 }
 
 #[test]
+fn zones_restores_and_feeds_together_keep_every_promise() {
+    let (mut restored, mut fed) = (0, 0);
+    for seed in (windlass_sim::FIRST_COMBINED_SEED..).take(16) {
+        let report = run_seed(seed);
+        assert_eq!(report.violations, [""; 0], "seed {seed}");
+        (restored, fed) = (restored + report.restored, fed + report.fed);
+    }
+    assert!(restored >= 16 && fed > 1000, "{restored} tables were restored, and {fed} rows delivered");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in 0..16 {
         let elsewhere = std::thread::spawn(move || run_seed(seed));

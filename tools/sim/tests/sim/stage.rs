@@ -19,10 +19,6 @@ use crate::{A, ADMIN, B, RECEIVER, SAVED, TABLE, WRITER, settle};
 /// The nodes that put each kind of object, and a part of its key.
 pub const SLEEPERS: [(NodeId, &str); 3] = [(WRITER, "wal/"), (A, "shard/"), (A, "manifest")];
 
-/// The highest level without homes. They would move the stream after its shard, where a script must decide who writes.
-/// Owner and writer are apart with homes too: in a small cluster, and after any move or seal.
-pub const SCRIPTED_LEVEL: Level = Level(windlass_catalog::records::HOME.0 - 1);
-
 /// Four nodes, and one shard with one point at time 0, on [`A`].
 #[derive(Clone)]
 pub struct Stage(Sim);
@@ -129,14 +125,18 @@ impl Stage {
     pub async fn streaming(sim: Sim) -> Self {
         sim.config.lock().cluster.failure_timeout = Duration::from_secs(120);
         sim.config.lock().shards.streams.trim_interval = Duration::from_millis(100);
-        let it = Self::of(sim, SCRIPTED_LEVEL, &[ADMIN, A, B, WRITER, RECEIVER]).await;
-        assert_eq!(it.writers(), [WRITER]);
-        it
+        Self::with_writer(sim, SUPPORTED_LEVEL).await
     }
 
     /// The same five nodes, which flush soon, and evict as they do in production.
     pub async fn hasty(sim: Sim, level: Level) -> Self {
         sim.config.lock().shards.flush_interval = Duration::from_secs(2);
+        Self::with_writer(sim, level).await
+    }
+
+    /// It has no homes, so owner and writer stay apart. With homes they are so in a small cluster, and after any move or seal.
+    async fn with_writer(sim: Sim, level: Level) -> Self {
+        sim.config.lock().cluster.chooses_homes = false;
         let it = Self::of(sim, level, &[ADMIN, A, B, WRITER, RECEIVER]).await;
         assert_eq!(it.writers(), [WRITER]);
         it
