@@ -2,8 +2,8 @@
 """Builds the binaries that upgrades are tested with, and upgrades between them under the history checker.
 
     upgrades.py BINARY_FOLDER [FLAGS]          every story, with a new seed and with those of failed_seeds.txt
-    upgrades.py --quick BINARY_FOLDER [FLAGS]  one roll from the last release and back, with a fixed seed and no faults
-    upgrades.py --build                        builds the two releases before this checkout's
+    upgrades.py --quick BINARY_FOLDER [FLAGS]  rolls from the last two releases and back, with a fixed seed
+    upgrades.py --build                        builds the releases that this checkout rolls from
     upgrades.py --env                          builds them, and prints the shell's lines that name them to the tests
     upgrades.py --binary VERSION               builds any release, and prints its path
 
@@ -28,7 +28,7 @@ RELEASES = TARGET / "releases"
 # A story is a cluster under load. It mostly waits, but needs this much to answer in time.
 CORES_PER_STORY = 4
 # How many releases a roll may start from.
-WINDOW = 2
+WINDOW = 3
 THIS = "this build"
 
 
@@ -43,16 +43,28 @@ class Run:
         return " ".join([f"{self.story},", " to ".join(self.way), *self.flags])
 
 
-def commits() -> dict[str, str]:
+@dataclass(frozen=True)
+class Release:
+    commit: str
+    level: int
+
+
+def releases() -> dict[str, Release]:
     """By version, oldest first."""
-    releases = tomllib.loads((ROOT / "releases.toml").read_text())["release"]
-    return {release["version"]: release["commit"] for release in releases}
+    listed = tomllib.loads((ROOT / "releases.toml").read_text())["release"]
+    return {it["version"]: Release(it["commit"], it["level"]) for it in listed}
 
 
 def window() -> list[str]:
     """The releases that this checkout rolls from, oldest first."""
     package = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]
-    return [version for version in commits() if version != package["version"]][-WINDOW:]
+    return [it for it in releases() if it != package["version"]][-WINDOW:]
+
+
+def outgrown() -> list[str]:
+    """Those of them from which a roll ends in a raise of the level."""
+    newest = max(release.level for release in releases().values())
+    return [version for version in window() if releases()[version].level < newest]
 
 
 def share_dependencies(target: Path) -> None:
@@ -92,7 +104,7 @@ def cargo_build(source: Path, target: Path) -> Path:
 
 
 def build(name: str) -> Path:
-    commit = commits()[name]
+    commit = releases()[name].commit
     binary = RELEASES / commit / "windlass"
     if binary.exists():
         return binary
@@ -121,10 +133,11 @@ def variable(name: str) -> str:
 
 def every_run() -> list[Run]:
     """The longest first."""
-    last = (window()[-1], THIS)
+    last = (outgrown()[-1], THIS)
     runs = [Run(story, last) for story in ("lower-amid-faults", "lower")]
     runs += [Run("lineage", (*window(), THIS))]
-    runs += [Run("roll", (version, THIS)) for version in window()]
+    runs += [Run("roll", (version, THIS)) for version in outgrown()]
+    runs += [Run("same-level", (window()[-1], THIS))]
     runs += [Run(story, last) for story in ("stale", "race", "judged")]
     runs.append(Run("rotate", (THIS, THIS)))
     lines = Path(__file__).with_name("failed_seeds.txt").read_text().splitlines()
@@ -134,6 +147,14 @@ def every_run() -> list[Run]:
         assert of_story, f"failed_seeds.txt names the unknown story {story}"
         again += [replace(run, flags=("--seed", seed)) for run in of_story]
     return again + runs
+
+
+def quick_runs() -> list[Run]:
+    """The roll from the earlier release is amid faults."""
+    return [
+        Run("same-level", (version, THIS), ("--seed=1", f"--faults-per-stage={faults}"))
+        for version, faults in zip(window()[-2:], (1, 0))
+    ]
 
 
 def tell(run: Run, binaries: dict[str, Path], flags: list[str]) -> bool:
@@ -171,12 +192,10 @@ def main(arguments: list[str]) -> int:
         case ["--env"]:
             for name, binary in build_all(window()).items():
                 print(f"export {variable(name)}={shlex.quote(str(binary))}")
-        case ["--binary", version] if version in commits():
+        case ["--binary", version] if version in releases():
             print(build(version))
         case ["--quick", folder, *flags]:
-            fixed = ("--seed", "1", "--faults-per-stage", "0")
-            run = Run("same-level", (window()[-1], THIS), fixed)
-            return int(not tell_all([run], folder, flags))
+            return int(not tell_all(quick_runs(), folder, flags))
         case [folder, *flags] if not folder.startswith("-"):
             return int(not tell_all(every_run(), folder, flags))
         case _:

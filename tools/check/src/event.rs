@@ -12,6 +12,9 @@ pub type Time = u64;
 pub type LineId = u64;
 pub type RequestId = u64;
 
+/// From this feature level on, a cluster keeps its past.
+pub const PAST_LEVEL: u64 = 90;
+
 /// What is promised: the numbered promises, and the rules around them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {
@@ -118,6 +121,8 @@ impl Outcome {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
+    #[serde(default)]
+    pub version: String,
     pub level: u64,
     pub incarnation: u64,
 }
@@ -131,6 +136,22 @@ pub struct Chain {
     pub acknowledged: Option<Time>,
     /// When the last one that it showed was first sent.
     pub last_sent: Option<Time>,
+}
+
+/// A request that needs the past.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rewind {
+    Restore,
+    Undelete,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lowering {
+    /// Recorded before the order is sent.
+    Ordered,
+    Abandoned,
+    /// The level has fallen, which ends the past and the feeds' cursors.
+    Done,
 }
 
 /// One node's answer to `GET /api/cluster`.
@@ -193,6 +214,14 @@ pub enum Event {
         at: Time,
         chains: Vec<Chain>,
     },
+    /// `at` is the time of the state that it needed.
+    RewindFailed {
+        rewind: Rewind,
+        call: Call,
+        at: Time,
+        status: Option<u16>,
+        text: String,
+    },
     /// An answer of the change feed. The first is to a request without a cursor.
     Followed {
         consumer: Consumer,
@@ -235,12 +264,13 @@ pub enum Event {
         what: String,
         silenced: Vec<usize>,
     },
-    /// The bucket has lost or garbled these slots, manifests or segments. A query may fail with 500 if it names one.
+    /// The bucket has lost or garbled these slots, manifests or segments. A query or a feed may fail with 500 if it names one.
     Spoiled(Vec<String>),
-    /// A lowering is about to be ordered, or has ended. It gives up the past, and with that the feeds' cursors.
-    Lowering {
-        is_over: bool,
-    },
+    Lowering(Lowering),
+    /// Whether, from now on, any node's clock may differ from the checker's.
+    WrongClocks(bool),
+    /// Whether, from now on, any disk of the store may be full.
+    FullDisks(bool),
     /// All faults are healed and every node serves again.
     Calm,
     /// A process, the checker or the whole machine has just got going again. It excuses nothing.

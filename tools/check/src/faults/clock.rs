@@ -56,6 +56,7 @@ impl Driver {
         ]
         .map(|(name, value)| (name.to_owned(), value));
         let kills: Vec<Harm> = victims.iter().cloned().map(Harm::Kill).collect();
+        self.workload.history.record(Event::WrongClocks(true));
         for wrong in [true, false] {
             self.inflict(&format!("WrongClock, {}", if wrong { offset } else { "mended" }), &kills).await?;
             for victim in victims {
@@ -72,6 +73,7 @@ impl Driver {
                 continue;
             }
             self.recover().await?;
+            self.workload.history.record(Event::WrongClocks(wrong));
             if wrong {
                 sleep(WRONG_FOR).await;
                 settle(&self.workload.nodes).await?;

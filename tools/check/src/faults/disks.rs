@@ -12,6 +12,7 @@ use windlass_load::data::Rng;
 
 use super::mounts::{Medium, OwnDisk, copy};
 use super::{Driver, Fault};
+use crate::event::Event;
 use crate::rig::Harm;
 
 /// How long writes go on between two steps of a fault, at most.
@@ -112,6 +113,7 @@ impl Driver {
         let disks = self.move_in(stores, Medium::Memory).await?;
         // Where the store stops leading, where it stops taking bodies, and where even a vote cannot be written.
         let left = *self.rng.pick(&[MIN_FREE - 1, MIN_FREE / 2 - 1, 0, 0]);
+        self.workload.history.record(Event::FullDisks(true));
         self.inflict(&format!("FullDisk on {stores:?}, with {left} bytes left"), &[]).await?;
         let hold = async {
             let end = Instant::now() + FULL_FOR;
@@ -129,6 +131,7 @@ impl Driver {
         tokio::select! { () = hold => {}, failed = fill => return failed }
         disks.iter().try_for_each(|disk| fs::remove_file(disk.filler()))?;
         self.recover().await?;
+        self.workload.history.record(Event::FullDisks(false));
         self.move_out(&disks).await
     }
 

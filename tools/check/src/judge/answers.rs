@@ -19,7 +19,7 @@ const FATAL_WORDS: [&str; 5] = [
 ];
 
 pub(super) struct Answers {
-    timely: bool,
+    pub timely: bool,
     /// Since when nothing unplanned has been going on.
     calm_since: Option<Time>,
     /// Until when each node was unable to answer; the end of time while it still is.
@@ -52,9 +52,9 @@ impl Answers {
         self.silenced_until.values_mut().for_each(|until| *until = now.min(*until));
     }
 
-    /// Whether timing is judged, and all has been calm since two seconds before `time`.
-    pub fn was_timely_at(&self, time: Time) -> bool {
-        self.timely && self.calm_since.is_some_and(|since| since + 2_000_000 < time)
+    /// Whether all has been calm since two seconds before `time`.
+    pub fn was_calm_since(&self, time: Time) -> bool {
+        self.calm_since.is_some_and(|since| since + 2_000_000 < time)
     }
 
     /// Checks a write's answer and returns what it says of the request's good lines.
@@ -114,8 +114,8 @@ impl Answers {
         let Outcome::Failed(answer) = outcome else { return };
         let what =
             |why| format!("a query to node{} at {} {why}: {answer:?}", call.node + 1, clock(call.start));
-        if let Answer::Status { code: 500, text, .. } = answer
-            && self.spoiled.iter().any(|key| text.contains(key))
+        if let Answer::Status { code, text, .. } = answer
+            && self.is_explained_by_damage(*code, text)
         {
             return;
         }
@@ -126,11 +126,15 @@ impl Answers {
         }
     }
 
+    pub fn is_explained_by_damage(&self, code: u16, text: &str) -> bool {
+        code == 500 && self.spoiled.iter().any(|key| text.contains(key))
+    }
+
     pub fn was_silenced(&self, call: &Call) -> bool {
         self.silenced_until.get(&call.node).is_some_and(|&until| call.start < until)
     }
 
-    fn must_succeed(&self, call: &Call) -> bool {
+    pub fn must_succeed(&self, call: &Call) -> bool {
         self.timely && call.ready && self.calm_since.is_some_and(|since| since < call.start)
     }
 }

@@ -18,7 +18,8 @@ use self::answers::Answers;
 use self::catalog::Catalog;
 use self::feeds::Feeds;
 use self::points::{Fate, Points};
-use crate::event::{Call, Entry, Event, Line, Outcome, Promise, RequestId, Time};
+use self::restores::Past;
+use crate::event::{Call, Entry, Event, Line, Lowering, Outcome, Promise, RequestId, Time};
 use crate::history::clock;
 
 const EXAMPLES_PER_PROMISE: usize = 5;
@@ -74,6 +75,7 @@ pub struct Judge {
     open: HashMap<RequestId, Request>,
     points: Points,
     feeds: Feeds,
+    past: Past,
     answers: Answers,
     catalog: Catalog,
     findings: Findings,
@@ -87,6 +89,7 @@ impl Judge {
             open: HashMap::new(),
             points: Points::default(),
             feeds: Feeds::default(),
+            past: Past::default(),
             answers: Answers::new(timely),
             catalog: Catalog::default(),
             findings: Findings::default(),
@@ -168,7 +171,14 @@ impl Judge {
             }
             Event::Rewound { at, chains } => {
                 self.count("restores of the past checked".into(), 1);
-                restores::check(*at, chains, self.answers.was_timely_at(*at), &mut breaches);
+                let is_dated = self.answers.was_calm_since(*at) || self.past.is_dated_truly(*at);
+                restores::check(*at, chains, self.answers.timely && is_dated, &mut breaches);
+            }
+            Event::RewindFailed { rewind, call, at, status, text } => {
+                self.count(format!("{rewind:?} failed with {status:?}"), 1);
+                if self.answers.must_succeed(call) {
+                    self.past.failed(*rewind, *at, *status, text, &mut breaches);
+                }
             }
             Event::Followed { consumer, call, is_first, rows, has_caught_up } => {
                 self.count("rows checked in feeds".into(), rows.len() as u64);
@@ -184,9 +194,12 @@ impl Judge {
             }
             Event::FeedFailed { consumer, code, text } => {
                 self.count(format!("feeds failed with {code}"), 1);
-                self.feeds.failed(now, *consumer, *code, text, &mut breaches);
+                if !self.answers.is_explained_by_damage(*code, text) {
+                    self.feeds.failed(now, *consumer, *code, text, &mut breaches);
+                }
             }
             Event::Viewed { node, view } => {
+                self.past.viewed(now, view);
                 let compared = self.catalog.viewed(*node, view, &mut breaches);
                 self.count("catalog digests compared between nodes".into(), compared.into());
             }
@@ -217,14 +230,20 @@ impl Judge {
             Event::Fault { what, silenced } => {
                 self.count("faults".into(), 1);
                 self.answers.fault(silenced);
+                self.past.faults.set(now, true);
                 self.latest_step = what.clone();
             }
-            Event::Spoiled(keys) => {
-                self.feeds.was_damaged = true;
-                self.answers.spoiled.clone_from(keys);
+            Event::Spoiled(keys) => self.answers.spoiled.clone_from(keys),
+            Event::Lowering(step) => {
+                self.past.lowerings.set(now, *step == Lowering::Ordered);
+                self.feeds.lowering(now, *step, &mut breaches);
             }
-            Event::Lowering { is_over } => self.feeds.lowered_until = if *is_over { now } else { Time::MAX },
-            Event::Calm => self.answers.calm(now),
+            Event::WrongClocks(lasts) => self.past.wrong_clocks.set(now, *lasts),
+            Event::FullDisks(lasts) => self.past.full_disks.set(now, *lasts),
+            Event::Calm => {
+                self.answers.calm(now);
+                self.past.faults.set(now, false);
+            }
             Event::Stalled { who, millis, .. } => {
                 self.longest(
                     format!("ms, the longest stall of {}", who.trim_end_matches(char::is_numeric)),

@@ -1,12 +1,81 @@
-//! P8, for a restore to a past time.
+//! P8: what a restore to a past time must show, and when it or an undelete may fail.
+
+use std::ops::Range;
 
 use super::Breaches;
-use crate::event::{Chain, Promise, Time};
+use crate::event::{Chain, PAST_LEVEL, Promise, Rewind, Time, View};
+use crate::history::clock;
 
 const SECOND: Time = 1_000_000;
+/// How far the effects of a fault or a raise may reach into the cuts beside it.
+const MARGIN: Time = 2 * SECOND;
+/// Amid faults it restores to other times than those asked for.
+const UNTIMELY_RELEASE: &str = "0.8.0";
 
-/// `is_calm` says that nothing had been going wrong around `at`, so that the state must be within a second of that.
-pub(super) fn check(at: Time, chains: &[Chain], is_calm: bool, breaches: &mut Breaches) {
+/// Stretches of time, of which the last may not have ended.
+#[derive(Default)]
+pub(super) struct Periods(Vec<Range<Time>>);
+
+impl Periods {
+    pub fn set(&mut self, now: Time, lasts: bool) {
+        match self.0.last_mut().filter(|it| it.end == Time::MAX) {
+            None if lasts => self.0.push(now.saturating_sub(MARGIN)..Time::MAX),
+            Some(open) if !lasts => open.end = now + MARGIN,
+            _ => {}
+        }
+    }
+
+    fn contain(&self, time: Time) -> bool {
+        self.0.iter().any(|it| it.contains(&time))
+    }
+
+    fn outlast(&self, time: Time) -> bool {
+        self.0.last().is_some_and(|it| time < it.end)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Past {
+    pub faults: Periods,
+    pub wrong_clocks: Periods,
+    /// A full store and a lowering may each give up all that came before.
+    pub full_disks: Periods,
+    pub lowerings: Periods,
+    low_levels: Periods,
+    untimely_members: Periods,
+    newest_view: u64,
+}
+
+impl Past {
+    pub fn viewed(&mut self, now: Time, view: &View) {
+        if view.sequence >= self.newest_view {
+            self.newest_view = view.sequence;
+            self.low_levels.set(now, view.committed_level < PAST_LEVEL);
+            self.untimely_members.set(now, view.nodes.iter().any(|it| it.version == UNTIMELY_RELEASE));
+        }
+    }
+
+    /// Whether a restore to `at` must be within a second of that by the checker's clock, even if there was a fault.
+    pub fn is_dated_truly(&self, at: Time) -> bool {
+        !(self.wrong_clocks.contain(at) || self.faults.contain(at) && self.untimely_members.outlast(at))
+    }
+
+    /// Judges a request that went to a ready node of a calm cluster, and needed the past of time `at`.
+    pub fn failed(&self, rewind: Rewind, at: Time, status: Option<u16>, text: &str, breaches: &mut Breaches) {
+        let is_refusal = status.is_some_and(|it| it < 500);
+        let may_be_gone = self.full_disks.outlast(at) || self.wrong_clocks.outlast(at);
+        let may_be_unknown = rewind == Rewind::Restore && self.faults.contain(at);
+        let lacks_level = self.low_levels.outlast(at) || self.lowerings.outlast(at);
+        if !(lacks_level || is_refusal && (may_be_gone || may_be_unknown)) {
+            let what =
+                format!("{rewind:?} to {} failed with {status:?} while all was calm: {text}", clock(at));
+            breaches.push((Promise::P8, what));
+        }
+    }
+}
+
+/// With `is_timed`, the state must also be within a second of `at`.
+pub(super) fn check(at: Time, chains: &[Chain], is_timed: bool, breaches: &mut Breaches) {
     let last_sent = chains.iter().filter_map(|it| it.last_sent).max();
     let missed = chains.iter().filter_map(|it| it.acknowledged).min();
     let fault = match () {
@@ -16,8 +85,8 @@ pub(super) fn check(at: Time, chains: &[Chain], is_calm: bool, breaches: &mut Br
         () if missed.zip(last_sent).is_some_and(|(missed, sent)| missed < sent) => {
             "has a line, and lacks one that was acknowledged before that was sent"
         }
-        () if is_calm && missed.is_some_and(|missed| missed + SECOND < at) => "is over a second too early",
-        () if is_calm && last_sent.is_some_and(|sent| sent > at + SECOND) => "is over a second too late",
+        () if is_timed && missed.is_some_and(|missed| missed + SECOND < at) => "is over a second too early",
+        () if is_timed && last_sent.is_some_and(|sent| sent > at + SECOND) => "is over a second too late",
         () => return,
     };
     breaches.push((Promise::P8, format!("the restore to {at} {fault}: {chains:?}")));
@@ -31,9 +100,9 @@ fn a_restore_is_a_prefix_of_each_chain_and_of_all_together_and_in_time() {
         last_sent: Some(sent),
         acknowledged: Some(acknowledged),
     };
-    let breaches = |at, chains: &[Chain], is_calm| {
+    let breaches = |at, chains: &[Chain], is_timed| {
         let mut breaches = Breaches::new();
-        check(at, chains, is_calm, &mut breaches);
+        check(at, chains, is_timed, &mut breaches);
         breaches.len()
     };
     let sound = [chain(5, 2 * SECOND, 2 * SECOND + 20), chain(5, 2 * SECOND + 10, 2 * SECOND + 30)];

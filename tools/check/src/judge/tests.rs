@@ -38,7 +38,7 @@ fn nothing() -> Outcome {
 }
 
 fn view(sequence: u64, digest: &str, committed_level: u64) -> View {
-    let nodes = vec![Member { name: "node1".into(), level: 20, incarnation: 2 }];
+    let nodes = vec![Member { name: "node1".into(), version: String::new(), level: 20, incarnation: 2 }];
     View {
         sequence,
         digest: digest.into(),
@@ -147,12 +147,64 @@ fn a_feed_skips_nothing_invents_nothing_and_keeps_the_order() {
     });
     doctored(P9, |it, wrong| {
         let gone = Event::FeedFailed { consumer: CONSUMER, code: 410, text: String::new() };
-        it.feed(&[], true)
-            .wait(1)
-            .event(Event::Lowering { is_over: true })
-            .wait(1)
-            .feed(&[], wrong)
-            .event(gone)
+        it.feed(&[], true).wait(1).event(Event::Lowering(Lowering::Done)).wait(1).feed(&[], wrong).event(gone)
+    });
+}
+
+fn fault() -> Event {
+    Event::Fault { what: "kill".into(), silenced: Vec::new() }
+}
+
+fn feed_failure(code: u16, text: &str) -> Event {
+    Event::FeedFailed { consumer: CONSUMER, code, text: text.into() }
+}
+
+#[test]
+fn a_feed_may_fail_for_an_object_only_by_its_name_and_while_it_is_spoiled() {
+    let spoiled = || Event::Spoiled(vec!["wal/1".into()]);
+    doctored(P9, |s, d| {
+        s.feed(&[], true).event(spoiled()).event(feed_failure(500, pick(d, "wal/1", "wal/2")))
+    });
+    doctored(P9, |s, d| s.feed(&[], true).event(spoiled()).event(feed_failure(pick(d, 500, 410), "wal/1")));
+    doctored(P9, |s, d| {
+        s.feed(&[], true)
+            .event(spoiled())
+            .event(pick(d, fault(), Event::Calm))
+            .event(feed_failure(500, "wal/1"))
+    });
+}
+
+#[test]
+fn only_a_lowering_that_ends_may_end_a_cursor() {
+    doctored(P9, |s, d| {
+        s.feed(&[], true).event(Event::Lowering(Lowering::Ordered)).event(feed_failure(410, ""));
+        s.event(Event::Lowering(pick(d, Lowering::Done, Lowering::Abandoned)))
+    });
+}
+
+#[test]
+fn a_restore_to_a_time_amid_a_fault_must_be_of_that_time() {
+    doctored(P8, |s, d| {
+        let at = s.wait(10).event(Event::WrongClocks(!d)).event(fault()).wait(5).now;
+        let missed = Chain { rows: 0, first_missing: 0, acknowledged: Some(at - 2_000_000), last_sent: None };
+        s.event(Event::Rewound { at, chains: vec![missed] })
+    });
+}
+
+#[test]
+fn in_calm_a_restore_or_an_undelete_may_only_be_refused_and_only_for_a_cause() {
+    /// After `cause`, which has ended, a request for a time amid it fails.
+    fn fails(s: &mut Script, cause: [Event; 2], rewind: Rewind, code: u16) -> &mut Script {
+        let [begin, end] = cause;
+        let at = s.wait(10).event(begin).wait(1).now;
+        let call = s.event(end).event(Event::Calm).wait(10).call();
+        s.event(Event::RewindFailed { rewind, call, at, status: Some(code), text: String::new() })
+    }
+    let (kill, nothing) = (|| [fault(), Event::Calm], || [Event::Calm, Event::Calm]);
+    doctored(P8, |s, d| fails(s, pick(d, kill(), nothing()), Rewind::Restore, 409));
+    doctored(P8, |s, d| fails(s, kill(), Rewind::Restore, pick(d, 409, 503)));
+    doctored(P8, |s, d| {
+        fails(s, pick(d, [true, false].map(Event::FullDisks), kill()), Rewind::Undelete, 409)
     });
 }
 
@@ -288,7 +340,6 @@ fn only_the_client_may_repeat_a_write() {
 
 #[test]
 fn a_ready_node_must_not_fail_while_all_is_calm() {
-    let fault = || Event::Fault { what: "kill".into(), silenced: Vec::new() };
     doctored(P7, |s, d| s.event(Event::Calm).write(1, pick(d, 204, 503)));
     doctored(P7, |s, d| {
         s.event(Event::Calm)

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::future::join_all;
 use reqwest::{Method, RequestBuilder};
-use serde_json::json;
+use serde_json::{Value as Json, json};
 use tokio::time::{Instant, sleep};
 use windlass_blob::Backend;
 use windlass_load::client::send;
@@ -74,6 +74,7 @@ pub(super) async fn use_unasked(driver: &Driver) -> Result<()> {
     expect_stored(driver, &STORED[1..]).await?;
     let plan = sql(driver, 0, &format!("EXPLAIN ANALYZE {BY_FIELD}")).await?;
     ensure!(plan.contains("Key(state)"), "the owners do not group by a field: {plan}");
+    expect_homes(driver).await?;
     expect_passed_bodies(driver).await
 }
 
@@ -135,6 +136,27 @@ async fn expect_stored(driver: &Driver, formats: &[(&str, &[u8; 4], u16, &str)])
         }
     }
     Ok(())
+}
+
+/// With homes, the members that own shards are those that write streams. Without them, every member owns some and few write.
+async fn expect_homes(driver: &Driver) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let status = ask(driver, driver.workload.nodes.get(0, "/api/cluster"), 200).await?;
+        let status: Json = serde_json::from_slice(&status)?;
+        let listed = |key| status[key].as_array().into_iter().flatten();
+        let owners = listed("nodes").filter(|it| it["shards"] != 0).filter_map(|it| it["name"].as_str());
+        let (owners, writers) =
+            (BTreeSet::from_iter(owners), BTreeSet::from_iter(listed("writers").filter_map(Json::as_str)));
+        if !owners.is_empty() && owners == writers {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "there are no homes: {owners:?} own shards, and {writers:?} write"
+        );
+        sleep(POLL).await;
+    }
 }
 
 /// Writers parse the bodies that the others pass on.

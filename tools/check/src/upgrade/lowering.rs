@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_load::client::send;
 
 use super::{Upgrade, formats, order};
-use crate::event::Event;
+use crate::event::{Event, Lowering};
 use crate::faults::Fault;
 use crate::rig::{Harm, Rig};
 
@@ -40,7 +40,7 @@ impl Upgrade<'_> {
         let mut command = self.begin_lowering().await?;
         self.driver.rig.command(&self.driver.rig.nodes[0], &["upgrade", "lower", "--abandon"]).await?;
         ensure!(!command.wait().await?.success(), "the command takes an abandoned lowering for done");
-        self.driver.workload.history.record(Event::Lowering { is_over: true });
+        self.driver.workload.history.record(Event::Lowering(Lowering::Abandoned));
         formats::use_unasked(self.driver).await?;
         self.lower().await?;
         self.back_and_forward_again().await
@@ -133,7 +133,7 @@ impl Upgrade<'_> {
     }
 
     async fn begin_lowering(&self) -> Result<Child> {
-        self.driver.workload.history.record(Event::Lowering { is_over: false });
+        self.driver.workload.history.record(Event::Lowering(Lowering::Ordered));
         let command = self.lowering_command()?.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
         self.reach(Step::Ordered).await?;
         Ok(command)
@@ -142,7 +142,7 @@ impl Upgrade<'_> {
     /// Begins a lowering or follows the one that is under way, to its end.
     async fn lower(&self) -> Result<()> {
         let (history, began) = (&self.driver.workload.history, Instant::now());
-        history.record(Event::Lowering { is_over: false });
+        history.record(Event::Lowering(Lowering::Ordered));
         let Ok(output) = timeout(LOWERS_WITHIN, self.lowering_command()?.output()).await else {
             anyhow::bail!("the lowering does not end: {}", self.status().await["upgrade"]["summary"]);
         };
@@ -154,7 +154,7 @@ impl Upgrade<'_> {
             .for_each(|line| history.note(format!("  {line}")));
         ensure!(output.status.success(), "the lowering failed: {}", String::from_utf8_lossy(&output.stderr));
         ensure!(self.status().await["committed_level"] == self.old_level, "the level has not fallen");
-        history.record(Event::Lowering { is_over: true });
+        history.record(Event::Lowering(Lowering::Done));
         history.note(format!("the level is lowered after {:.1?}", began.elapsed()));
         self.verify_with_old_binary().await
     }

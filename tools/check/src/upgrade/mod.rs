@@ -6,6 +6,7 @@ mod features;
 mod formats;
 mod judged;
 mod lowering;
+mod same_level;
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -207,12 +208,6 @@ impl Upgrade<'_> {
         let rig = &self.driver.rig;
         self.driver.workload.history.note("ask for the store's level to be raised");
         rig.bucket_command(&rig.cluster.process(&rig.nodes[0])?, &["stores", "raise"]).await
-    }
-
-    async fn same_level_story(&mut self) -> Result<()> {
-        order(self.driver, "hold").await?;
-        self.roll(&self.new.clone()).await?;
-        self.roll(&self.old.clone()).await
     }
 
     /// No fault is inflicted, so no request may fail.

@@ -15,7 +15,7 @@ use windlass_load::client::{Body, Failure, QUERY_TIMEOUT, Row, send};
 use windlass_load::data::SECOND;
 
 use super::{TOKEN_PATH, Workload, rollups};
-use crate::event::Event;
+use crate::event::{Event, Rewind, Time};
 
 const SERIES: usize = 4;
 /// Unix seconds. A retention of an hour expires the first two and keeps the last two.
@@ -25,6 +25,8 @@ const ROLLED_UP: &str = "erase_rolled_up";
 const ROUNDS_KEPT: usize = 60;
 /// Around the flush interval of a check, so that an erasure meets both flushed and unflushed rows.
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+/// A restore has the writes that were acknowledged this long before its time.
+const IN_THE_PAST: Duration = Duration::from_millis(1100);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Erasure {
@@ -33,17 +35,23 @@ pub enum Erasure {
     DropField,
     RenameField,
     DeleteRows,
+    /// A delete that is taken back, if the cluster offers that.
+    Undelete,
+    /// A delete that must reach the past too.
+    FinalDelete,
     Retention,
     RevokeToken,
 }
 
 impl Erasure {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::DropTable,
         Self::DropDatabase,
         Self::DropField,
         Self::RenameField,
         Self::DeleteRows,
+        Self::Undelete,
+        Self::FinalDelete,
         Self::Retention,
         Self::RevokeToken,
     ];
@@ -60,6 +68,15 @@ pub(super) struct Round {
     model: BTreeMap<(usize, i64), Row>,
     /// If the table is known to have a rollup: the rows that only that has, since they have expired.
     only_rolled_up: Option<BTreeMap<(usize, i64), Row>>,
+    deleted: Option<Deleted>,
+}
+
+#[derive(Clone)]
+struct Deleted {
+    /// When the delete was sent.
+    at: Time,
+    rows: BTreeMap<(usize, i64), Row>,
+    is_undoable: bool,
 }
 
 pub(super) type Rounds = VecDeque<Round>;
@@ -89,6 +106,7 @@ impl Workload {
             table: format!("round_{number}"),
             model: BTreeMap::new(),
             only_rolled_up: None,
+            deleted: None,
         };
         let outcome = self.play(&mut round).await;
         let retired = if outcome.is_ok() {
@@ -136,8 +154,7 @@ impl Workload {
             self.compare(self.nodes.pick(), round, false).await;
         }
         erased?;
-        let keeps_x =
-            matches!(round.erasure, Erasure::DeleteRows | Erasure::Retention | Erasure::RevokeToken);
+        let keeps_x = round.model.values().any(|fields| fields.contains_key("x"));
         self.fill(
             round,
             SERIES / 2,
@@ -145,7 +162,38 @@ impl Workload {
         )
         .await?;
         self.compare(self.nodes.pick(), round, false).await;
+        match (round.erasure, round.deleted.take()) {
+            (Erasure::Undelete, Some(deleted)) if deleted.is_undoable => {
+                self.undelete(round, deleted).await?
+            }
+            (Erasure::FinalDelete, Some(deleted)) => self.look_in_the_past(round, &deleted).await,
+            _ => {}
+        }
         Ok(())
+    }
+
+    /// The rows must return beneath those that were written since.
+    async fn undelete(&self, round: &mut Round, deleted: Deleted) -> Result<(), Failure> {
+        let body = json!({ "db": round.database, "table": round.table });
+        let ask = async |node| {
+            send(self.nodes.post(node, "/api/v3/undelete").json(&body).timeout(QUERY_TIMEOUT), 200).await
+        };
+        self.rewind(Rewind::Undelete, deleted.at, ask).await?;
+        for (place, mut fields) in deleted.rows {
+            fields.extend(round.model.remove(&place).unwrap_or_default());
+            round.model.insert(place, fields);
+        }
+        self.compare(self.nodes.pick(), round, false).await;
+        Ok(())
+    }
+
+    /// A restore to just before a final delete must have all rows but those.
+    async fn look_in_the_past(&self, round: &Round, deleted: &Deleted) {
+        let sql = format!("SELECT count(*) AS n FROM {} WHERE y = 1", round.table);
+        if let Ok(answer) = self.ask_as_of(&round.database, deleted.at, &sql).await {
+            let expected = json!([{ "n": SERIES * TIMES.len() - deleted.rows.len() }]);
+            self.record_comparison(round, expected, serde_json::from_slice(&answer).unwrap_or_default());
+        }
     }
 
     async fn erase(&self, round: &mut Round) -> Result<(), Failure> {
@@ -175,11 +223,18 @@ impl Workload {
                     fields.extend(value.map(|value| ("z".into(), value)));
                 }
             }
-            Erasure::DeleteRows => {
+            Erasure::DeleteRows | Erasure::Undelete | Erasure::FinalDelete => {
                 let [start, stop] = [TIMES[1], TIMES[3]].map(|time| time_text(time * SECOND) + "Z");
-                let body = json!({ "db": db, "table": table, "start": start, "stop": stop, "tags": { "series": "s1" } });
-                order(Method::POST, "/api/v3/delete", body).await?;
-                round.model.retain(|&(series, time), _| series != 1 || !(TIMES[1]..TIMES[3]).contains(&time));
+                let mut body = json!({ "db": db, "table": table, "start": start, "stop": stop, "tags": { "series": "s1" } });
+                if round.erasure == Erasure::FinalDelete {
+                    body["now"] = true.into();
+                    sleep(IN_THE_PAST).await;
+                }
+                let at = self.history.now();
+                let answer = order(Method::POST, "/api/v3/delete", body).await?;
+                let answer: Json = serde_json::from_slice(&answer).unwrap_or_default();
+                let rows = round.model.extract_if((1, TIMES[1])..(1, TIMES[3]), |_, _| true).collect();
+                round.deleted = Some(Deleted { at, rows, is_undoable: !answer["undo_until"].is_null() });
             }
             Erasure::Retention => {
                 let mut body = json!({ "db": db, "table": table, "retention_period": "1h" });

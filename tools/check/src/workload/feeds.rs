@@ -80,14 +80,14 @@ impl Workload {
         match code {
             200 => {}
             _ if cursor.is_none() => return None,
+            // The second comes from a release without a feed, after a lowering.
+            503 => return None,
+            404 if text.contains("has no endpoint") => return None,
             _ => {
-                let is_lowered = text.contains("needs feature level") || text.contains("has no endpoint");
-                if is_lowered || code < 500 {
+                if code < 500 {
                     self.cursors.lock().remove(&consumer);
                 }
-                if !is_lowered && code != 503 {
-                    self.history.record(Event::FeedFailed { consumer, code, text });
-                }
+                self.history.record(Event::FeedFailed { consumer, code, text });
                 return None;
             }
         }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use reqwest::Method;
@@ -15,10 +16,8 @@ use windlass_load::answer::time_text;
 use windlass_load::client::{Failure, QUERY_TIMEOUT, rows, send};
 
 use super::Workload;
-use crate::event::{Chain, Event, Time};
+use crate::event::{Chain, Event, PAST_LEVEL, Rewind, Time};
 
-/// From this feature level on, a cluster keeps its past.
-const LEVEL: u64 = 90;
 const CHAINS: usize = 3;
 const DATABASES: usize = 3;
 const TABLES: usize = 2;
@@ -30,24 +29,49 @@ type Times = Mutex<Vec<(Time, Option<Time>)>>;
 
 impl Workload {
     pub(super) async fn restore_the_past(&self) {
-        while self.view(self.nodes.pick()).await.is_none_or(|view| view.committed_level < LEVEL) {
+        while self.view(self.nodes.pick()).await.is_none_or(|view| view.committed_level < PAST_LEVEL) {
             sleep(RESTORE_EVERY).await;
         }
         let chains: [Times; CHAINS] = Default::default();
         let restore = async {
-            for round in 0.. {
+            loop {
                 sleep(RESTORE_EVERY).await;
-                let what = match self.restore_once(round, &chains).await {
-                    Ok(()) => continue,
-                    Err(failure) => format!("restores of the past failed with {:?}", failure.status),
-                };
-                self.history.record(Event::Counted { what, count: 1 });
+                _ = self.restore_once(&chains).await;
             }
         };
         tokio::join!(
             restore,
             join_all(chains.iter().enumerate().map(|(chain, times)| self.write_chain(chain, times)))
         );
+    }
+
+    /// Runs a request that needs the past of time `at`, and has the judge hear if it fails.
+    pub(super) async fn rewind<T>(
+        &self,
+        rewind: Rewind,
+        at: Time,
+        request: impl AsyncFnOnce(usize) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let call = self.call(self.nodes.pick(), true);
+        request(call.node).await.inspect_err(|failure| {
+            let (status, text) = (failure.status, failure.detail.clone());
+            self.history.record(Event::RewindFailed { rewind, call, at, status, text });
+        })
+    }
+
+    /// Restores `source` to time `at`, asks the copy, and drops it.
+    pub(super) async fn ask_as_of(&self, source: &str, at: Time, sql: &str) -> Result<Bytes, Failure> {
+        let copy = format!("past_{}", self.new_id());
+        let order = json!({"db": source, "at": format!("{}Z", time_text(at as i64 * 1000)), "as": copy});
+        let ask = async |node| {
+            send(self.nodes.post(node, "/api/v3/restore").json(&order).timeout(QUERY_TIMEOUT), 200).await?;
+            self.nodes.query(self.nodes.pick(), &copy, sql).await
+        };
+        let answer = self.rewind(Rewind::Restore, at, ask).await;
+        let path = format!("/api/v3/configure/database?db={copy}&now=true");
+        _ = send(self.nodes.request(self.nodes.pick(), Method::DELETE, &path).timeout(QUERY_TIMEOUT), 200)
+            .await;
+        answer
     }
 
     async fn write_chain(&self, chain: usize, times: &Times) {
@@ -73,13 +97,12 @@ impl Workload {
         }
     }
 
-    async fn restore_once(&self, round: u64, chains: &[Times]) -> Result<(), Failure> {
+    async fn restore_once(&self, chains: &[Times]) -> Result<(), Failure> {
         // From then on every table exists.
         let Some(&(_, Some(first))) = chains[0].lock().get(DATABASES * TABLES) else { return Ok(()) };
         let (first, now) = (first + 1_000_000, self.history.now());
         let at = now - (now.saturating_sub(first) as f64 * self.rng.lock().unit().powi(3)) as u64;
-        let read =
-            |database| self.read_as_of(format!("chains_{database}"), format!("past_{round}_{database}"), at);
+        let read = |database| self.read_as_of(format!("chains_{database}"), at);
         let shown =
             join_all((0..DATABASES).map(read)).await.into_iter().collect::<Result<Vec<_>, _>>()?.concat();
         let chain = |(chain, times): (usize, &Times)| {
@@ -98,28 +121,11 @@ impl Workload {
     }
 
     /// The chain and the number of each row.
-    async fn read_as_of(
-        &self,
-        source: String,
-        copy: String,
-        at: Time,
-    ) -> Result<Vec<(usize, usize)>, Failure> {
-        let order = json!({"db": source, "at": format!("{}Z", time_text(at as i64 * 1000)), "as": copy});
-        let read = async {
-            send(
-                self.nodes.post(self.nodes.pick(), "/api/v3/restore").json(&order).timeout(QUERY_TIMEOUT),
-                200,
-            )
-            .await?;
-            let tables = Vec::from_iter((0..TABLES).map(|table| format!("SELECT chain, n FROM t{table}")));
-            self.nodes.query(self.nodes.pick(), &copy, &tables.join(" UNION ALL ")).await
-        };
-        let (result, path) = (read.await, format!("/api/v3/configure/database?db={copy}&now=true"));
-        let _ =
-            send(self.nodes.request(self.nodes.pick(), Method::DELETE, &path).timeout(QUERY_TIMEOUT), 200)
-                .await;
+    async fn read_as_of(&self, source: String, at: Time) -> Result<Vec<(usize, usize)>, Failure> {
+        let tables = Vec::from_iter((0..TABLES).map(|table| format!("SELECT chain, n FROM t{table}")));
+        let answer = self.ask_as_of(&source, at, &tables.join(" UNION ALL ")).await?;
         let number = |value: Option<&serde_json::Value>| value?.to_string().trim_matches('"').parse().ok();
-        let rows = rows(&result?).unwrap_or_default();
+        let rows = rows(&answer).unwrap_or_default();
         Ok(rows
             .iter()
             .map(|row| (number(row.get("chain")).unwrap_or(0), number(row.get("n")).unwrap_or(usize::MAX)))
