@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Records the archives in tests/stored with the binaries of past releases. Needs a network namespace of its own.
 
-    unshare --net sh -c 'ip link set lo up && tests/bugs/record_stored.py backup-0.6.0'
+    tests/own-network tests/bugs/record_stored.py backup-0.6.0
 
 Each release's binary is $RELEASES/VERSION/windlass if that is set, and is otherwise built by tools/check/upgrades.py.
 """

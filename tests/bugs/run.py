@@ -32,7 +32,6 @@ WORST_KINDS = {"loss", "leak", "wrong"}
 KINDS = WORST_KINDS | {"outage", "other"}
 LAST_CHARACTERS = 800
 RUNNING: set[int] = set()
-IN_OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 
 def name_of(script: Path) -> str:
@@ -78,7 +77,7 @@ def log_of(script: Path, folder: Path) -> Path:
 
 def outcome(script: Path, args: argparse.Namespace) -> str:
     log = log_of(script, args.logs)
-    argv = [*IN_OWN_NETWORK, sys.executable, script, *["--control"] * args.control]
+    argv = [HERE.parent / "own-network", sys.executable, script, *["--control"] * args.control]
     started = time.monotonic()
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch, log.open("w") as output:
         env = os.environ | {"PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1", "PYTHONUNBUFFERED": "1", "TMPDIR": scratch}

@@ -7,7 +7,6 @@ import http.client
 import itertools
 import json
 import os
-import random
 import subprocess
 import tempfile
 import time
@@ -18,9 +17,8 @@ from typing import Any
 from urllib.parse import urlencode, urlsplit
 
 TIMEOUT_S = 60
-START_ATTEMPTS = 5
-# Below those of the console test and of tools/harness, whose processes are down at times.
-FIRST_PORTS = range(10_000, 14_000)
+# The first of each cluster's thousand. `run` gives the tests a network of their own.
+FREE_PORTS = list(range(10_000, 32_000, 1000))
 # 2025-03-01T00:00:00Z
 START_NS = 1_740_787_200 * 10**9
 
@@ -94,27 +92,28 @@ class Cluster:
 def started(
     *serve_flags: str, nodes: int = 3, binary: str | None = None
 ) -> Iterator[Cluster]:
-    """Starts `binary` or $WINDLASS_BINARY on $WINDLASS_TEST_PORT, or else on ports that are free."""
-    for _ in range(START_ATTEMPTS):
-        port = os.environ.get("WINDLASS_TEST_PORT") or random.choice(FIRST_PORTS)
-        with tempfile.TemporaryDirectory() as folder:
-            flags = ["--dir", folder, "--port", str(port), "--nodes", str(nodes)]
-            command = [
-                binary or os.environ["WINDLASS_BINARY"],
-                "up",
-                *flags,
-                "--",
-                *serve_flags,
-            ]
-            with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
-                try:
-                    if any(line.startswith("ready") for line in up.stdout or []):
-                        yield Cluster(Path(folder))
-                        return
-                finally:
-                    up.terminate()
-                    up.communicate()
-    raise RuntimeError("the cluster did not start")
+    """Starts `binary` or $WINDLASS_BINARY."""
+    with tempfile.TemporaryDirectory() as folder, reserved_ports() as port:
+        flags = ["--dir", folder, "--port", str(port), "--nodes", str(nodes)]
+        command = [binary or os.environ["WINDLASS_BINARY"], "up", *flags]
+        command += ["--", *serve_flags]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
+            try:
+                is_ready = any(line.startswith("ready") for line in up.stdout or [])
+                assert is_ready, "the cluster did not start"
+                yield Cluster(Path(folder))
+            finally:
+                up.terminate()
+                up.communicate()
+
+
+@contextlib.contextmanager
+def reserved_ports() -> Iterator[int]:
+    first = FREE_PORTS.pop(0)
+    try:
+        yield first
+    finally:
+        FREE_PORTS.append(first)
 
 
 @contextlib.contextmanager

@@ -36,7 +36,12 @@ with minio() as gateway, folder() as place, small(nodes=3) as original:
     original.children.append(child := subprocess.Popen(argv, env=env, stderr=subprocess.DEVNULL))
     copy = Process({"pid": child.pid, "url": f"http://{address}"})
     wait_for("the copy", copy.ready)
-    wait_for("the copy to count the three as absent", lambda: len(json.loads(http(f"{copy.url}/api/cluster", original.token)[1])["absent"]) == 3)
+
+    def counts_three_as_absent() -> bool:
+        status, body = http(f"{copy.url}/api/cluster", original.token)
+        return status == 200 and len(json.loads(body)["absent"]) == 3
+
+    wait_for("the copy to count the three as absent", counts_three_as_absent)
     of_copy = ("--url", copy.url, "--token", original.token)
 
     hosts = [node.entry["name"] for node in original.nodes]

@@ -23,15 +23,16 @@ with store("---+---") as processes:
     holder = processes[0]
     key, body = f"{processes.key_folder_on(4, processes[3])}object", b"x" * 200_000
     holder.save(key, body)
-    need(soon(lambda: holder.get(".snapshot/new")[0] == 200, 10), "no snapshot")
-    status, name = holder.get(".snapshot/new")
-    path = f".snapshot/{name.decode()}/{key}"
-    need(holder.s3("DELETE", key)[0] == 204, "the delete fails")
+    answers = []
+    need(soon(lambda: answers.append(holder.get(".snapshot/new")) or answers[-1][0] == 200, 10), f"no snapshot: {answers[-1]}")
+    path = f".snapshot/{answers[-1][1].decode()}/{key}"
+    need(soon(lambda: answers.append(holder.s3("DELETE", key)) or answers[-1][0] == 204, 10), f"the delete fails: {answers[-1]}")
     # The log keeps its last few megabytes in memory.
     for _ in range(24):
         holder.save(f"{key}-filler", bytes(1 << 20))
     time.sleep(6)
-    need(holder.get(path) == (200, body), "the snapshot does not have the object")
+    status, answer = holder.get(path)
+    need((status, answer) == (200, body), f"the snapshot does not have the object: {status} {answer[:300]}")
     if not CONTROL:
         holder.send(signal.SIGSTOP)
     time.sleep(5)

@@ -16,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 use windlass_blob::{Backend, BackendError};
 
 use crate::cluster::{Cluster, bucket_at, copy_folder, eventually, files};
+use crate::in_turn::InTurn;
 use crate::{check_samples, noise, put_samples, sample};
 
 /// Longer than a replica waits before it frees the files that seem to hold nothing.
@@ -269,7 +270,7 @@ async fn a_body_that_is_damaged_on_every_disk_costs_only_its_object() {
     fs::remove_dir_all(&scene.cluster.processes[2].dir).unwrap();
     scene.cluster.start_all().await;
     assert_eq!(scene.cluster.metric(2, "lost_chunks").await, 1.0);
-    let error = scene.cluster.client().get(&key(32), None).await.unwrap_err().to_string();
+    let error = InTurn::at(&scene.cluster).get(&key(32), None).await.unwrap_err().to_string();
     assert!(error.contains(&format!("no replica has an intact copy of {}", key(32))), "{error}");
 }
 

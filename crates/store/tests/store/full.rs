@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use windlass_blob::{Backend, BackendError, Condition};
 
 use crate::cluster::{Cluster, eventually, logs};
+use crate::in_turn::InTurn;
 use crate::noise;
 
 const MIB: usize = 1 << 20;
@@ -122,7 +123,7 @@ async fn until_refused(cluster: &Cluster) {
 #[tokio::test]
 async fn a_store_that_is_loaded_until_full_makes_room_by_deletes() {
     let Some((cluster, _disks)) = on_small_disks(3).await else { return };
-    let client = cluster.client();
+    let client = InTurn::at(&cluster);
     client.put("shard/0/manifest", "1".into(), Condition::Always).await.unwrap();
     let load = async |n| (n, client.put(&key(n), noise(n, MIB), Condition::Always).await);
     let outcomes: Vec<(u64, Result<_, BackendError>)> =
