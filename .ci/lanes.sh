@@ -37,7 +37,8 @@ watch_step() {
   fi
   end_session "$session"
   verdict="== $name $verdict after $((SECONDS - started)) s"
-  [[ $verdict == *" passed "* ]] || echo "$verdict" >>"$FAILURES"
+  # The run ends with these lines, so that the tests' names survive where its output is cut short.
+  [[ $verdict == *" passed "* ]] || { echo "$verdict; see $log" && grep -aE -m 40 '^ *(FAIL|BAD )' "$log" | cut -c -300; } >>"$FAILURES" || true
   { echo "== output of $name" && cat "$log" && echo "$verdict"; } | flock "$FAILURES" cat
 }
 
