@@ -37,7 +37,7 @@ pub(crate) struct Restorer {
 
 impl Restorer {
     pub fn start(sim: Sim) -> Self {
-        sim.config.lock().shards.undo_window = Duration::from_secs(sim.world.pick(&[8, 86_400, 86_400]));
+        sim.config.lock().cluster.undo_window = Duration::from_secs(sim.world.pick(&[8, 86_400, 86_400]));
         let (stop, stopped) = oneshot::channel();
         Self { stop, done: tokio::spawn(watch(sim, stopped)) }
     }
@@ -49,7 +49,7 @@ impl Restorer {
         let horizon = sim.catalog().horizon().map(|it| it.time);
         let first =
             horizon.zip(first_saved(sim)).map_or(end, |(kept, saved)| kept.max(saved) + 2_000_000_000);
-        let is_kept = sim.config.lock().shards.undo_window > PATIENCE && !sim.world.clocks.were_ever_wrong();
+        let is_kept = sim.config.lock().cluster.undo_window > PATIENCE && !sim.world.clocks.were_ever_wrong();
         for name in AFTER.into_iter().filter(|_| first < end) {
             match restore(sim.clone(), name, sim.world.range(first..end)).await {
                 Ok(copy) => restores.copies.push(copy),

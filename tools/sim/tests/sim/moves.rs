@@ -203,20 +203,23 @@ fn an_inherited_segment_stays_until_every_heir_lets_go() {
 /// Both heirs let go of what they inherited, and crash before they delete it. The steward merges them before they have swept.
 #[test]
 fn an_ancestor_is_not_forgotten_before_its_segments_are_deleted() {
-    play(async |sim| {
-        let it = flush_thrice(sim, Duration::from_secs(200)).await;
-        let mut inherited = it.world.store.keys("shard/").await;
-        inherited.retain(|key| !key.ends_with("manifest"));
-        split(&it, [A, B]).await;
-        for heir in [A, B] {
-            compact(&it, heir).await;
-            it.restart(heir).await;
-        }
-        it.until(|| it.catalog().shards().count() == 1).await;
-        assert!(it.world.store.keys("shard/").await.contains(&inherited[0]));
-        it.until_deleted(&inherited).await;
-        it.look().await;
-    });
+    for undo_window in [0, 300].map(Duration::from_secs) {
+        play(async |sim| {
+            sim.config.lock().cluster.undo_window = undo_window;
+            let it = flush_thrice(sim, Duration::from_secs(200)).await;
+            let mut inherited = it.world.store.keys("shard/").await;
+            inherited.retain(|key| !key.ends_with("manifest"));
+            split(&it, [A, B]).await;
+            for heir in [A, B] {
+                compact(&it, heir).await;
+                it.restart(heir).await;
+            }
+            it.until(|| it.catalog().shards().count() == 1).await;
+            assert!(it.world.store.keys("shard/").await.contains(&inherited[0]));
+            it.until_deleted(&inherited).await;
+            it.look().await;
+        });
+    }
 }
 
 /// A has not heard of the split, and flushes what the heirs have yet to.

@@ -108,14 +108,18 @@ fn slots_are_deleted_only_below_the_committed_floor() {
 fn no_generation_ends_below_the_floor() {
     play(async |sim| {
         let it = Stage::streaming(sim).await;
-        let listings = [A, B, RECEIVER, ADMIN].map(|node| it.world.trap(node, Before, Step::List, "wal/s"));
+        let mut listings =
+            Vec::from([A, B, RECEIVER, ADMIN].map(|node| it.world.trap(node, Before, Step::List, "wal/s")));
         it.world.wires.cut(it.links(WRITER));
         it.ask(ADMIN);
-        futures::future::select_all(listings.iter().map(|trap| Box::pin(trap.sprung()))).await;
+        let first = futures::future::select_all(listings.iter().map(|trap| Box::pin(trap.sprung()))).await.1;
         it.world.wires.mend(it.links(WRITER));
         it.save(WRITER, 1).await;
         it.save(WRITER, 2).await;
         it.trim(A).await;
+        // A later sealer may know of the later slots, and find the true end.
+        drop(listings.remove(first));
+        settle().await;
         drop(listings);
         settle().await;
         it.save(RECEIVER, 3).await;
