@@ -39,6 +39,7 @@ About 50 races need a writer that owns nothing, and homes move the stream to the
 | Run them at 81, the last level before homes | Chosen. Rows 82 and 83 change placement and routing, and nothing that is stored. Each older rule's race still fails without the rule |
 
 The cost is that passed bodies meet only the random seeds and the tests of homes. The setting will be needed once a row above 83 changes what these races test.
+It [has been built since](restoring-the-checks.md).
 
 ## The end of 0.5.0
 

@@ -1,0 +1,38 @@
+# Restoring the checks that 0.8.0 had loosened
+
+A reader of the commits between 0.6.0 and 0.8.0 listed tests that had been made weaker, mostly after a failing run. This is what was done about each, and what it showed.
+
+## The history checker
+
+| It used to | Now |
+|---|---|
+| Judge a restore's time only in calm | Amid faults too. The exceptions are wrong clocks, since the promise goes by the nodes', and faults beside a node of 0.8.0, which has the bug |
+| Count a failed restore, and go on | A failure in calm is a violation. A 4xx is excused for a time amid a fault, or before a full disk or wrong clocks. An undelete has only the last two excuses |
+| Excuse every 500 of a feed after any damage | Only one that names an object while that is spoiled, by the same function as for queries |
+| Excuse a 410 once a lowering was ordered | It is held back, and is a violation if the lowering is abandoned |
+| Drop a consumer's cursor in silence when the level fell | The consumer keeps it. After the next raise it must get 410, or every row. Nobody had listed this one |
+| Prove homes by a plan anywhere in the log | After each raise, the owners of shards must be the writers of streams. The first form, "writers own shards", holds without homes too |
+| Send no undelete and no final delete | Both are rounds of the workload |
+
+## The simulation
+
+About 50 staged races ran at level 81, since homes would move the stream that a script wants at one node. A field of the cluster's settings, which no flag reaches, now
+keeps the steward from choosing homes. At level 94, 48 of them needed nothing. Of the others:
+
+- `no_generation_ends_below_the_floor` noticed its missing rule in only 3 of 5 schedules. Packing a reel makes a trim half a second longer, so a second sealer joined, which knew the true end
+  and won the race. The first sealer is now let go alone, and it notices in 40 of 40.
+- `an_ancestor_is_not_forgotten_before_its_segments_are_deleted` waited for segments that the past keeps for a day. It runs with windows of 0 and 300 s.
+
+A wrong guess on the way: with the window set to 0 the second still hung, and the janitor was blamed, for passing over marks of 0 bytes. It does not. The test had set
+`shards.undo_window`, which a node overwrites with `cluster.undo_window`. The random restorer made the same mistake, so its window of 8 s had never been simulated. It is now.
+
+## Tests that failed by chance
+
+| Cause | Change |
+|---|---|
+| Four schemes of ports, which saw nothing of each other | The clients' and the console's tests each run in a network namespace of their own. Sharing one scheme would have taken it in three languages |
+| A cluster that did not start was tried five times | It fails the test |
+| A bare client of three store processes gives up after 180 ms | Two more tests use one client for each process |
+| Two scripts had to write an amount within a time | They write for that time, and on until the amount is reached |
+| Two scripts used answers of their set-up without a look at the status | They look. One took a second snapshot unchecked, and used the error's text as its name |
+| The names of failed scripts were lost where the output was cut | A run ends with them, and keeps each script's output |
