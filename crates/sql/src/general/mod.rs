@@ -102,7 +102,7 @@ pub(crate) async fn string_fields(parsed: &Parsed, session: &Arc<Session>) -> Re
     Ok((0..plan.schema().fields().len()).filter(|&at| origins::is_string_field(&plan, at)).collect())
 }
 
-async fn plan_and(
+pub(crate) async fn plan_and(
     parsed: &Parsed,
     session: &Arc<Session>,
     complete: impl Fn(LogicalPlan, &Rollups) -> Result<LogicalPlan>,
@@ -144,7 +144,7 @@ pub(crate) fn plan_over(
 }
 
 /// Checks what the SQL planner has made, and settles its types.
-fn analyse(plan: LogicalPlan, session: &Session) -> Result<LogicalPlan> {
+pub(crate) fn analyse(plan: LogicalPlan, session: &Session) -> Result<LogicalPlan> {
     let constants = session.admitted.constants;
     // `SELECT … INTO` parses as a query.
     let queries_only =
