@@ -10,7 +10,7 @@ use windlass_base::{ColumnKind, DecodeError, Sequence, StreamPosition};
 use crate::records::{self, AddColumns, DeleteRows, DropFields, DropTable, Hide, Unhide};
 use crate::undo::Belongings;
 use crate::wire::Wire;
-use crate::{Catalog, Entry, Graft, GraftKind, RawRecord, RowFilter, Scope, TableSchema, wire_enum};
+use crate::{Catalog, Entry, Graft, GraftKind, RawRecord, RowDelete, Scope, TableSchema, wire_enum};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Happened {
@@ -44,9 +44,18 @@ pub enum Happening {
     Undropped {
         name: Arc<str>,
     },
-    Deleted(RowFilter),
-    /// The rows are on their way back.
-    Undeleted(RowFilter),
+    Deleted(RowDelete),
+    /// The rows of these are on their way back, by the graft with this ID.
+    Undeleting {
+        graft: u64,
+        deletes: Vec<RowDelete>,
+    },
+    /// A copy is being filled, by the graft with this ID.
+    Restoring(u64),
+    /// All that the graft with this ID brings is there.
+    Grafted(u64),
+    /// The undelete that this entry ends has failed, and its deletion can be taken back again.
+    UndeleteFailed,
 }
 
 /// The key of a note that is deleted without having been set, so that it is in the log and nowhere else.
@@ -69,17 +78,13 @@ impl Happened {
         let (mut all, mut dropping) = (Vec::new(), Vec::new());
         entry.for_each_record(|record, _| {
             if record.id == records::GRAFT
-                && let Some(Graft { source, kind: GraftKind::Undelete { table, deletes }, .. }) =
+                && let Some(Graft { id, source, kind: GraftKind::Undelete { table, deletes }, .. }) =
                     Graft::read(&record.to_record())
             {
-                let (sequence, scope) = (entry.sequence, Scope::Table(source, table));
-                all.extend(deletes.into_iter().map(|it| Self {
-                    sequence,
-                    scope,
-                    what: Happening::Undeleted(it.rows),
-                }));
+                let what = Happening::Undeleting { graft: id, deletes };
+                all.push(Self { sequence: entry.sequence, scope: Scope::Table(source, table), what });
             }
-            let what = Happening::of(record, &mut dropping)?;
+            let what = Happening::of(entry.sequence, record, &mut dropping)?;
             all.extend(what.map(|what| Self { sequence: entry.sequence, scope: record.scope, what }));
             Ok(())
         })?;
@@ -88,7 +93,11 @@ impl Happened {
 }
 
 impl Happening {
-    fn of(record: &RawRecord<'_>, dropping: &mut Vec<Arc<str>>) -> Result<Option<Self>, DecodeError> {
+    fn of(
+        sequence: Sequence,
+        record: &RawRecord<'_>,
+        dropping: &mut Vec<Arc<str>>,
+    ) -> Result<Option<Self>, DecodeError> {
         let for_good = |name| Self::Dropped { name, kind: None, is_final: true };
         Ok(Some(match record.id {
             records::REMARK => match Remark::decode(record.key)? {
@@ -114,7 +123,20 @@ impl Happening {
                 Self::Dropped { name: hidden.name, kind, is_final: false }
             }
             records::UNHIDE => Self::Undropped { name: Unhide::decode(record.body)?.name.into() },
-            records::DELETE_ROWS => Self::Deleted(DeleteRows::decode(record.body)?.rows),
+            records::DELETE_ROWS => {
+                let DeleteRows { rows, nonce } = DeleteRows::decode(record.body)?;
+                Self::Deleted(RowDelete { sequence, rows, nonce })
+            }
+            records::UNDOABLE_DELETE
+                if RowDelete::decode(record.body).is_ok_and(|it| it.sequence < sequence) =>
+            {
+                Self::UndeleteFailed
+            }
+            records::GRAFT if record.tombstone => Self::Grafted(Wire::decode(record.key)?),
+            records::GRAFT => match Graft::decode(record.body)? {
+                Graft { id, kind: GraftKind::Restore, .. } => Self::Restoring(id),
+                _ => return Ok(None),
+            },
             _ => return Ok(None),
         }))
     }

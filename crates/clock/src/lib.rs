@@ -184,6 +184,13 @@ impl Clock {
         self.state.lock().sources.settled(self.env.wall_nanos()).unwrap_or(i64::MIN)
     }
 
+    /// What was ordered before this time has had all of a `window` in which to be undone. No jump of the clocks moves it
+    /// until the operator has confirmed that.
+    pub fn undoing_ended_before(&self, window: Duration) -> i64 {
+        let confirmed = self.state.lock().sources.confirmed(self.env.wall_nanos());
+        confirmed.map_or(i64::MIN, |now| now.saturating_sub(window.as_nanos().try_into().unwrap_or(i64::MAX)))
+    }
+
     /// What `now()` means in a statement that erases, where too early is as bad as too late. `None` if this node's
     /// clock and the store's have never agreed, since nothing then says which is wrong.
     pub async fn present(&self) -> Result<Option<i64>, Error> {

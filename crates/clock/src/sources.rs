@@ -212,6 +212,12 @@ impl Sources {
         Some(count.map_or(early, |count| count.now().min(late)))
     }
 
+    /// [`Self::settled`] less the jumps that nobody has confirmed, and no later than `wall`.
+    pub fn confirmed(&self, wall: i64) -> Option<i64> {
+        let unmoved = self.count().map_or(wall, |(count, unconfirmed)| count.saturating_sub(unconfirmed));
+        Some(self.settled(wall)?.min(unmoved).min(wall))
+    }
+
     /// The time for queries. It follows a jump at once if every member's clock had made it by the time that
     /// member joined, as after a stop of the whole cluster. `first_join` is the earliest of those times.
     pub fn shown(&mut self, wall: i64, first_join: i64) -> Option<i64> {

@@ -1,47 +1,99 @@
-//! Taking out of old rows what has been destroyed since.
+//! Which old rows have been destroyed since. The feed, the scrub and a restore all ask here.
+
+use std::sync::Arc;
 
 use windlass_base::{DatabaseId, HashMap, Sequence, TableId};
 use windlass_batch::{Form, Packed, Row, RowsBuilder, SeriesKey};
-use windlass_catalog::{Catalog, Database, RowDelete};
+use windlass_catalog::{Catalog, FinalExpiry, RowDelete};
 
-/// What a catalog has destroyed of one database: by final deletions, and by final drops.
-pub struct Erased<'a> {
-    catalog: &'a Catalog,
-    database: Option<&'a Database>,
-    finals: HashMap<TableId, Vec<RowDelete>>,
-    /// With this wall time, what is no longer stored for its age counts too.
-    freeing: Option<i64>,
+/// What a catalog has destroyed of one database: by final deletions, drops and shorter periods.
+pub struct Erased {
+    catalog: Arc<Catalog>,
+    database: DatabaseId,
+    /// In the log's order.
+    deletes: HashMap<TableId, Vec<RowDelete>>,
+    expiries: Vec<FinalExpiry>,
 }
 
-/// The rows of a slot that is stamped `stamp`, without the [`Erased`] ones.
-pub fn without_erased(catalog: &Catalog, database: DatabaseId, stamp: Sequence, rows: &Packed) -> Packed {
-    Erased::new(catalog, database).remove_from(stamp, rows).unwrap_or_else(|| rows.clone())
+/// What is gone of those rows of a table that have one stamp.
+pub struct Gone<'a> {
+    pub is_table_dropped: bool,
+    /// The raw rows before this time are.
+    pub before: i64,
+    pub deletes: &'a [RowDelete],
 }
 
-impl<'a> Erased<'a> {
-    pub fn new(catalog: &'a Catalog, database: DatabaseId) -> Self {
-        let (database, mut finals) =
-            (catalog.database(database).map(|it| &**it), HashMap::<_, Vec<_>>::default());
-        for it in database.into_iter().flat_map(Database::finals) {
-            finals.entry(it.table).or_default().push(it.delete);
-        }
-        Self { catalog, database, finals, freeing: None }
+impl Gone<'_> {
+    /// Whether all of a row is gone.
+    pub fn takes(&self, row: Row<'_>) -> bool {
+        self.is_table_dropped
+            || row.time() < self.before
+            || self.deletes.iter().any(|it| it.rows.matches(row.time(), |tag| SeriesKey::tag(row.key(), tag)))
+    }
+}
+
+impl Erased {
+    /// For the rows that are stamped `oldest` or later.
+    pub fn new(catalog: &Arc<Catalog>, database: DatabaseId, oldest: Sequence) -> Self {
+        let found = catalog.database(database).filter(|it| it.last_erasure() > Some(oldest));
+        let expiries = found.into_iter().flat_map(|it| it.final_expiries()).collect();
+        let finals = found.into_iter().flat_map(|it| it.finals()).map(|it| (it.table, it.delete));
+        Self { catalog: catalog.clone(), database, deletes: HashMap::default(), expiries }.and(finals)
     }
 
+    /// Adds deletions that have become final since they were made.
     #[must_use]
-    pub fn and_expired(self, now: i64) -> Self {
-        Self { freeing: self.database.map(|it| self.catalog.freeing_time(it.id, now)), ..self }
+    pub fn and(mut self, deletes: impl Iterator<Item = (TableId, RowDelete)>) -> Self {
+        deletes.for_each(|(table, delete)| self.deletes.entry(table).or_default().push(delete));
+        for deletes in self.deletes.values_mut() {
+            deletes.sort_by_key(|it| it.sequence);
+            deletes.dedup();
+        }
+        self
     }
 
-    /// What is left of some rows, unless that is all of them.
+    /// What no cut has any more, and may leave the store. What has merely expired was there at some cut.
+    pub fn in_store(&self, table: TableId, stamp: Sequence) -> Gone<'_> {
+        let database = self.catalog.database(self.database);
+        let bounds = self.expiries(table, stamp).filter_map(|it| Some(it.frees_before(database?, table)));
+        self.gone(table, stamp, bounds)
+    }
+
+    /// What no query will ever show again, once the time `now` has passed.
+    pub fn for_readers(&self, table: TableId, stamp: Sequence, now: i64) -> Gone<'_> {
+        let expired = self.catalog.database(self.database).into_iter().flat_map(|it| {
+            let lengthened = it.expiries(table).filter(|it| stamp < it.0).map(|it| it.1);
+            lengthened.chain([it.kept_from(table, now), it.open_from(Some(table))])
+        });
+        self.gone(table, stamp, expired.chain(self.expiries(table, stamp).map(|it| it.before)))
+    }
+
+    fn expiries(&self, table: TableId, stamp: Sequence) -> impl Iterator<Item = &FinalExpiry> {
+        self.expiries.iter().filter(move |it| stamp < it.sequence && it.covers(table))
+    }
+
+    fn gone(&self, table: TableId, stamp: Sequence, bounds: impl Iterator<Item = i64>) -> Gone<'_> {
+        let deletes = self.deletes.get(&table).map_or(&[][..], Vec::as_slice);
+        Gone {
+            is_table_dropped: self.catalog.database(self.database).is_none()
+                || self.catalog.is_table_dropped(self.database, table),
+            before: bounds.max().unwrap_or(i64::MIN),
+            deletes: &deletes[deletes.partition_point(|it| it.sequence <= stamp)..],
+        }
+    }
+
+    /// What is left of some rows for the store, unless that is all of them.
     pub fn remove_from(&self, stamp: Sequence, rows: &Packed) -> Option<Packed> {
-        let Some(database) = self.database else { return Some(Packed::default()) };
+        let Some(database) = self.catalog.database(self.database) else { return Some(Packed::default()) };
+        let mut tables = HashMap::default();
+        let mut takes = |row: Row<'_>| {
+            tables.entry(row.table()).or_insert_with(|| self.in_store(row.table(), stamp)).takes(row)
+        };
         let lacks_field = |row: Row<'_>| {
             let rules = database.rules(row.table());
             !rules.dropped_fields.is_empty() && row.fields().any(|(id, _)| rules.is_field_dropped(id))
         };
-        let may_have_any = database.invalidated > stamp || self.freeing.is_some();
-        if !may_have_any || !rows.any(|row| self.takes(stamp, row) || lacks_field(row)) {
+        if !rows.any(|row| takes(row) || lacks_field(row)) {
             return None;
         }
         let (mut left, mut cursor) = (RowsBuilder::default(), rows.cursor());
@@ -49,22 +101,11 @@ impl<'a> Erased<'a> {
             let rules = database.rules(row.table());
             let mut fields = row.fields().filter(|&(id, _)| !rules.is_field_dropped(id)).peekable();
             match () {
-                () if self.takes(stamp, row) || fields.peek().is_none() => {}
+                () if takes(row) || fields.peek().is_none() => {}
                 () if lacks_field(row) => left.push(row.table(), row.key(), row.time(), fields),
                 () => left.push_row(row),
             }
         }
         Some(Packed::in_form(Form::Numbered, &left.finish()))
-    }
-
-    /// Whether all of a row is gone.
-    pub fn takes(&self, stamp: Sequence, row: Row<'_>) -> bool {
-        let Some(database) = self.database else { return true };
-        let (table, time) = (row.table(), row.time());
-        let deletes = self.finals.get(&table).map_or(&[][..], Vec::as_slice);
-        let later = &deletes[deletes.partition_point(|it| it.sequence <= stamp)..];
-        self.catalog.is_table_dropped(database.id, table)
-            || later.iter().any(|it| it.rows.matches(time, |tag| SeriesKey::tag(row.key(), tag)))
-            || self.freeing.is_some_and(|now| time < database.stored_from(table, now).min(now))
     }
 }

@@ -24,7 +24,7 @@ mod version;
 use std::collections::BTreeSet;
 
 pub use cutter::{CUT_EVERY, keep_cutting, make};
-pub use erased::{Erased, without_erased};
+pub use erased::{Erased, Gone};
 pub use reel::{Piece, Reel, ReelId, Rows};
 use windlass_base::{ClusterId, DecodeError, Seal, SealError};
 use windlass_blob::s3::directory;

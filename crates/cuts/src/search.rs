@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use windlass_base::Sequence;
-use windlass_catalog::{Catalog, Cut};
+use windlass_catalog::{Catalog, Cut, Entry};
 use windlass_log::stored::{entry_key, read_entries};
 
 use crate::{Past, PastError};
@@ -40,6 +40,12 @@ impl Past<'_> {
             true => Ok(self.cut_at(catalog, cut.time - 1).await?.or(Some(cut))),
             false => Ok(Some(cut)),
         }
+    }
+
+    /// An entry that has been committed.
+    pub async fn entry(self, sequence: Sequence) -> Result<Entry, PastError> {
+        let entry = pin!(read_entries(self.bucket, sequence, 1)).try_next().await?;
+        entry.ok_or_else(|| PastError::missing(&entry_key(sequence)))
     }
 
     async fn first_cut(self, from: Sequence, before: Sequence) -> Result<Option<Cut>, PastError> {

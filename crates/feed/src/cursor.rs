@@ -43,8 +43,8 @@ pub struct Cursor {
 pub(crate) struct Place {
     pub stream: StreamId,
     pub slot: u64,
-    /// How many of the database's rows in that slot have been dealt with, and how many it had then. If an erasure has
-    /// changed that, the slot is begun again.
+    /// How many of the database's rows in that slot have been dealt with, and the slot's
+    /// [order](crate::source::Plain::order) then. If a scrub has changed that, the slot is begun again.
     pub rows: (u32, u32),
 }
 

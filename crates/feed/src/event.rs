@@ -7,13 +7,25 @@ use windlass_catalog::{Happened, Happening, RowFilter, Scope, TableSchema};
 use crate::page::time_text;
 
 /// `table` is the name of its table, and `schema` that table just afterwards, unless it has been destroyed since.
-pub(crate) fn describe(
-    happened: &Happened,
-    table: Option<&str>,
-    schema: Option<&TableSchema>,
-) -> Option<Value> {
+pub(crate) fn describe(happened: &Happened, table: Option<&str>, schema: Option<&TableSchema>) -> Vec<Value> {
+    match (&happened.what, schema) {
+        (Happening::Undeleting { deletes, .. }, Some(schema)) => {
+            deletes.iter().map(|it| of_rows("undelete", &it.rows, schema)).collect()
+        }
+        _ => Vec::from_iter(single(happened, table, schema)),
+    }
+}
+
+fn single(happened: &Happened, table: Option<&str>, schema: Option<&TableSchema>) -> Option<Value> {
     Some(match (&happened.what, happened.scope) {
-        (Happening::Carried(_), _) => return None,
+        (
+            Happening::Carried(_)
+            | Happening::Undeleting { .. }
+            | Happening::Restoring(_)
+            | Happening::Grafted(_)
+            | Happening::UndeleteFailed,
+            _,
+        ) => return None,
         (Happening::TableCreated, _) => json!({"event": "create_table", "table": table}),
         (Happening::ColumnsAdded(ids), _) => {
             let schema = schema?;
@@ -43,8 +55,7 @@ pub(crate) fn describe(
         }
         (Happening::Undropped { .. }, Scope::Table(..)) => json!({"event": "undrop_table", "table": table}),
         (Happening::Undropped { .. }, _) => json!({"event": "undrop_database"}),
-        (Happening::Deleted(rows), _) => of_rows("delete", rows, schema?),
-        (Happening::Undeleted(rows), _) => of_rows("undelete", rows, schema?),
+        (Happening::Deleted(delete), _) => of_rows("delete", &delete.rows, schema?),
     })
 }
 

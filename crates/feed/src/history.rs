@@ -8,9 +8,9 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use windlass_base::{DatabaseId, Sequence};
+use windlass_base::{DatabaseId, Sequence, TableId};
 use windlass_catalog::records::FEED;
-use windlass_catalog::{Entry, Happened};
+use windlass_catalog::{Cut, Entry, Happened, Happening, RowDelete};
 use windlass_log::Log;
 use windlass_log::stored::{entry_key, read_entries};
 
@@ -37,6 +37,8 @@ struct Known {
     first: u64,
     hashes: VecDeque<u32>,
     happened: BTreeMap<(DatabaseId, Sequence), Vec<Arc<Happened>>>,
+    /// The time of each cut.
+    cuts: BTreeMap<Sequence, i64>,
     /// The last that lacks its remarks, since the level had fallen.
     last_unremarked: u64,
     /// The oldest that has been asked for, and since when.
@@ -63,6 +65,17 @@ impl History {
         after: Sequence,
         through: Sequence,
     ) -> Result<Ahead, Error> {
+        let (ahead, is_remarked) = self.look_up(database, after, through).await?;
+        is_remarked.then_some(ahead).ok_or_else(Error::too_old)
+    }
+
+    /// The same, and whether all those entries have their remarks.
+    async fn look_up(
+        &self,
+        database: DatabaseId,
+        after: Sequence,
+        through: Sequence,
+    ) -> Result<(Ahead, bool), Error> {
         if through.0 - after.0 > MAX_ENTRIES {
             return Err(Error::too_old());
         }
@@ -71,8 +84,9 @@ impl History {
                 let mut known = self.known.lock();
                 known.note_want(after.0);
                 match known.missing(after.0, through.0) {
-                    None if known.last_unremarked > after.0 => return Err(Error::too_old()),
-                    None => return Ok(known.ahead(database, after, through)),
+                    None => {
+                        return Ok((known.ahead(database, after, through), known.last_unremarked <= after.0));
+                    }
                     Some(missing) => missing,
                 }
             };
@@ -80,6 +94,53 @@ impl History {
             if self.known.lock().missing(after.0, through.0) == Some((side, missing.clone())) {
                 let read = self.read(missing).await?;
                 self.known.lock().join(read);
+            }
+        }
+    }
+
+    /// The deletions among `happened` that can no longer be taken back, and were not. That is so before the entry `kept`,
+    /// and before a cut that was made by the time `lapsed`.
+    pub fn lapsed_deletes(
+        &self,
+        happened: &[Arc<Happened>],
+        kept: Sequence,
+        lapsed: i64,
+    ) -> Vec<(TableId, RowDelete)> {
+        let has_lapsed = |entry: Sequence| {
+            entry < kept
+                || self.known.lock().cuts.range(entry.next()..).next().is_some_and(|it| *it.1 <= lapsed)
+        };
+        let mut all = Vec::new();
+        for Happened { scope, what, .. } in happened.iter().map(Arc::as_ref) {
+            match (scope.table(), what) {
+                (Some((_, table)), Happening::Deleted(it)) if has_lapsed(it.sequence) => {
+                    all.push((table, it.clone()))
+                }
+                (Some((_, table)), Happening::Undeleting { deletes, .. }) => {
+                    all.retain(|it| it.0 != table || !deletes.contains(&it.1));
+                }
+                _ => {}
+            }
+        }
+        all
+    }
+
+    /// How the graft began that the entry `end` ends.
+    pub async fn beginning(
+        &self,
+        database: DatabaseId,
+        graft: u64,
+        end: Sequence,
+    ) -> Result<Arc<Happened>, Error> {
+        let begins = |it: &Arc<Happened>| matches!(it.what, Happening::Undeleting { graft: id, .. } | Happening::Restoring(id) if id == graft);
+        let mut reach = 1;
+        loop {
+            let after = Sequence(end.0.saturating_sub(reach).max(1));
+            let (ahead, _) = self.look_up(database, after, end).await?;
+            match ahead.happened.into_iter().find(begins) {
+                Some(found) => return Ok(found),
+                None if after.0 == 1 => return Err(Error::too_old()),
+                None => reach *= 2,
             }
         }
     }
@@ -115,6 +176,7 @@ impl Known {
             let Some(database) = happened.scope.database() else { continue };
             self.happened.entry((database, entry.sequence)).or_default().push(happened.into());
         }
+        self.cuts.extend(Cut::in_entry(entry).map(|it| (it.sequence, it.time)));
         if entry.level < FEED.level() {
             self.last_unremarked = entry.sequence.0;
         }
@@ -147,6 +209,7 @@ impl Known {
             return;
         }
         self.happened.extend(read.happened);
+        self.cuts.extend(read.cuts);
         self.last_unremarked = self.last_unremarked.max(read.last_unremarked);
     }
 
@@ -158,6 +221,7 @@ impl Known {
             let first = oldest.clamp(self.first, self.end());
             self.hashes.drain(..(first - self.first) as usize);
             self.happened.retain(|&(_, sequence), _| sequence.0 >= first);
+            self.cuts = self.cuts.split_off(&Sequence(first));
             (self.first, self.wanted) = (first, Some((entry, now)));
         }
     }

@@ -55,6 +55,7 @@ struct Node {
     log: Log,
     streams: Streams,
     clock: Arc<Clock>,
+    undo_window: Duration,
     history: History,
     lanes: Lanes,
     backlog: Backlog,
@@ -154,7 +155,14 @@ impl Consumer for Everything {
 }
 
 impl Feeds {
-    pub fn new(env: &Env, log: Log, streams: Streams, clock: Arc<Clock>, memory_bytes: usize) -> Self {
+    pub fn new(
+        env: &Env,
+        log: Log,
+        streams: Streams,
+        clock: Arc<Clock>,
+        undo_window: Duration,
+        memory_bytes: usize,
+    ) -> Self {
         let (metrics, third) = (env.metrics(), || Budget::new(memory_bytes / 3));
         Self(Arc::new(Node {
             env: env.clone(),
@@ -162,6 +170,7 @@ impl Feeds {
             log,
             streams,
             clock,
+            undo_window,
             lanes: Lanes::new(third()),
             backlog: Backlog::new(third()),
             pages: third(),

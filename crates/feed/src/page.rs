@@ -8,7 +8,7 @@ use chrono::DateTime;
 use serde::Serialize;
 use windlass_base::{Budget, Reservation};
 use windlass_batch::{Row, Rows, RowsBuilder, SeriesKey, Value};
-use windlass_catalog::TableSchema;
+use windlass_catalog::{Scope, TableSchema};
 
 /// A page ends once its rows take this much in plain form. As JSON that is about five times as much.
 const FULL_BYTES: usize = 1 << 20;
@@ -27,7 +27,7 @@ pub struct Page {
 
 enum Item {
     Row { offset: usize, table: Arc<TableSchema> },
-    Event(String),
+    Event(String, Scope),
     Cursor(String),
 }
 
@@ -75,10 +75,10 @@ impl Draft {
         self.bytes += row.size() + size_of::<Item>();
     }
 
-    pub fn push_event(&mut self, event: &serde_json::Value) {
+    pub fn push_event(&mut self, scope: Scope, event: &serde_json::Value) {
         let text = event.to_string();
         self.bytes += text.len() + size_of::<Item>();
-        self.items.push(Item::Event(text));
+        self.items.push(Item::Event(text, scope));
     }
 
     pub fn finish(mut self, cursor: String, has_caught_up: bool) -> Page {
@@ -95,13 +95,18 @@ impl Page {
         cursor
     }
 
+    /// What the event in the line with this number is about. `None` for any other line.
+    pub fn scope_of_line(&self, number: usize) -> Option<Scope> {
+        if let Item::Event(_, scope) = self.items.get(number)? { Some(*scope) } else { None }
+    }
+
     /// Those from number `first` on.
     pub fn lines(&self, first: usize) -> impl ExactSizeIterator<Item = Line<'_>> {
         self.items[first..].iter().map(|item| match item {
             Item::Row { offset, table } => {
                 Line::Row(NamedRow { row: Row::at(self.rows.as_bytes(), *offset), table })
             }
-            Item::Event(event) => Line::Event(event),
+            Item::Event(event, _) => Line::Event(event),
             Item::Cursor(cursor) => Line::Cursor(cursor),
         })
     }

@@ -7,7 +7,7 @@ use futures::future::{select_all, try_join_all};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use windlass_base::{DatabaseId, StreamPosition};
-use windlass_catalog::Catalog;
+use windlass_catalog::{Catalog, Happening, Scope};
 use windlass_stream::message::Until;
 
 use crate::cursor::Place;
@@ -73,9 +73,10 @@ pub(crate) async fn answer<C: Consumer>(
         // What came before it is delivered first.
         Err(Stop::Feed(_)) if !walk.page.is_empty() => false,
         Err(Stop::Feed(Error::NoDatabase(_))) if !walk.cursor.knows_of_drop => {
-            walk.page.push_event(&event::drop_of_database(
-                node.log.current().is_database_dropped(walk.cursor.database),
-            ));
+            walk.page.push_event(
+                Scope::Database(walk.cursor.database),
+                &event::drop_of_database(node.log.current().is_database_dropped(walk.cursor.database)),
+            );
             walk.cursor.knows_of_drop = true;
             false
         }
@@ -114,7 +115,9 @@ async fn start(node: &Node, database: DatabaseId) -> Result<Cursor, Error> {
             let watched = node.streams.watch(catalog, stream, (database, u64::MAX), Until::Settled).await;
             watched.map(|it| Place::from(StreamPosition { stream: stream.id, slot: it.settled }))
         });
-        if let Ok(places) = try_join_all(ends.collect::<Vec<_>>()).await {
+        if let Ok(places) = try_join_all(ends.collect::<Vec<_>>()).await
+            && !is_overtaken(node, database, catalog).await?
+        {
             return Ok(Cursor {
                 cluster: catalog.cluster().0 as u64,
                 term: catalog.site_term(),
@@ -129,6 +132,20 @@ async fn start(node: &Node, database: DatabaseId) -> Result<Cursor, Error> {
         }
         sleep(RETRY_PAUSE).await;
     }
+}
+
+/// Whether an entry after `catalog` takes rows away or changes what they mean. The writers' answers may lie past rows that
+/// follow it, and a cursor with both would get its event without those.
+async fn is_overtaken(node: &Node, database: DatabaseId, catalog: &Catalog) -> Result<bool, Error> {
+    let now = node.log.fresh().await?;
+    if !now.invalidated_since(database, catalog.sequence()) {
+        return Ok(false);
+    }
+    let since = node.history.between(database, catalog.sequence(), now.sequence()).await?;
+    Ok(since
+        .happened
+        .iter()
+        .any(|it| !matches!(it.what, Happening::TableCreated | Happening::ColumnsAdded(_))))
 }
 
 impl<C: Consumer> Walk<'_, C> {

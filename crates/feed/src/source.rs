@@ -49,6 +49,7 @@ pub(crate) struct Plain {
     offsets: Vec<u32>,
     /// The numbers of each run of rows that have one table.
     pub runs: Vec<(TableId, Range<u32>)>,
+    order: OnceLock<u32>,
     _memory: Reservation,
 }
 
@@ -161,6 +162,7 @@ impl Piece {
                 rows: rows.finish(),
                 offsets,
                 runs,
+                order: OnceLock::new(),
                 _memory: self.budget.reserve_anyway(self.plain_bytes),
             }
         })
@@ -170,6 +172,20 @@ impl Piece {
 impl Plain {
     pub fn len(&self) -> u32 {
         self.offsets.len() as u32
+    }
+
+    /// A checksum of which row has which number. Its top bit is set, so release 0.8.0, which takes it for a count of rows,
+    /// begins the slot again.
+    pub fn order(&self) -> u32 {
+        *self.order.get_or_init(|| {
+            let mut sum = crc32fast::Hasher::new();
+            for row in (0..self.len()).map(|number| self.row(number)) {
+                [&row.table().0.to_le_bytes()[..], &row.time().to_le_bytes(), row.key()]
+                    .into_iter()
+                    .for_each(|bytes| sum.update(bytes));
+            }
+            sum.finalize() | 1 << 31
+        })
     }
 
     pub fn row(&self, number: u32) -> Row<'_> {

@@ -2,14 +2,14 @@
 //!
 //! A step may be dropped wherever it waits. It changes the page and the places together, and only after its last wait.
 
-use std::cell::LazyCell;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::Instant;
 use windlass_base::{ColumnKind, Sequence, TableId};
 use windlass_batch::{Row, SeriesKey, Value};
-use windlass_catalog::{Catalog, Database, Happening};
+use windlass_catalog::{Catalog, Database, Happened, Happening};
 use windlass_cuts::Erased;
 use windlass_scan::{Column, Datum, Frame};
 use windlass_stream::message::Until;
@@ -24,6 +24,8 @@ use crate::{Consumer, Cursor, Error, Node, Request, event};
 /// About how many plain bytes and rows one step looks at, before other tasks have their turn.
 const STEP_BYTES: usize = 1 << 20;
 const STEP_ROWS: u32 = 4096;
+/// Another node may still take a deletion back for this long after its window has ended here.
+const CLOCKS_DIFFER: Duration = Duration::from_secs(5);
 
 /// One request on its way through the changes.
 pub(crate) struct Walk<'a, C> {
@@ -80,12 +82,12 @@ impl Outlook {
         node.log.current().invalidated_since(self.database.id, self.catalog.sequence())
     }
 
-    /// Whether it has expired for good, or all its fields are destroyed.
-    fn has_lapsed(&self, row: Row<'_>, stamp: Sequence, table: &Table) -> bool {
-        let (database, id, time) = (&self.database, row.table(), row.time());
-        time < database.kept_from(id, self.now)
-            || database.expiries(id).any(|(sequence, before)| stamp < sequence && time < before)
-            || row.fields().all(|(field, _)| table.schema.column_by_id(field).is_none())
+    /// What is gone for good of the rows that are stamped `oldest` or later.
+    fn erased(&self, node: &Node, oldest: Sequence) -> Erased {
+        let kept = self.catalog.horizon().map_or(Sequence(u64::MAX), |it| it.sequence);
+        let lapsed = node.clock.undoing_ended_before(node.undo_window.saturating_add(CLOCKS_DIFFER));
+        let deletes = node.history.lapsed_deletes(&self.ahead.happened, kept, lapsed);
+        Erased::new(&self.catalog, self.database.id, oldest).and(deletes.into_iter())
     }
 }
 
@@ -152,6 +154,7 @@ impl<C: Consumer> Walk<'_, C> {
         };
         cursor.knows_of_drop = false;
         self.names.renew((cursor.since, database.invalidated));
+        let now = catalog.freeing_time(database.id, now);
         Ok(Outlook { catalog, database, now, ahead, bearers })
     }
 
@@ -173,7 +176,9 @@ impl<C: Consumer> Walk<'_, C> {
             let (place, count) = (self.legs[leg].place, piece.plain().len());
             let first = match place.rows {
                 _ if piece.stamp < self.cursor.since => count,
-                (passed, of) if place.slot == piece.slot && of == count => passed,
+                (passed @ 1.., order) if place.slot == piece.slot && order == piece.plain().order() => {
+                    passed.min(count)
+                }
                 _ => 0,
             };
             let rows = first..count.min(first + room);
@@ -186,13 +191,22 @@ impl<C: Consumer> Walk<'_, C> {
 
     async fn pass_rows(&mut self, outlook: &Outlook, shares: &[Share]) -> Result<(), Stop<C::Error>> {
         self.learn_names(outlook, shares).await?;
-        let mut found = Vec::new();
+        let oldest = shares.iter().map(|it| it.piece.stamp).min().unwrap_or_default();
+        let (erased, mut found) = (outlook.erased(self.node, oldest), Vec::new());
         for (at, Share { piece, rows, .. }) in shares.iter().enumerate() {
             let plain = piece.plain();
             for (id, run) in plain.runs.iter().filter(|it| outlook.may_follow(it.0)) {
-                let Some(table) = self.names.get(*id) else { continue };
                 let numbers = run.start.max(rows.start)..run.end.min(rows.end);
-                found.extend(numbers.map(|number| Found { at, number, row: plain.row(number), table }));
+                let Some(table) = self.names.get(*id).filter(|_| !numbers.is_empty()) else { continue };
+                // Not even the condition sees what is gone, since its errors quote values.
+                let gone = erased.for_readers(*id, piece.stamp, outlook.now);
+                let is_left = |&Found { row, .. }: &Found<'_>| {
+                    !gone.takes(row)
+                        && row.fields().any(|(field, _)| table.schema.column_by_id(field).is_some())
+                };
+                found.extend(
+                    numbers.map(|number| Found { at, number, row: plain.row(number), table }).filter(is_left),
+                );
             }
         }
         if outlook.is_outdated(self.node) {
@@ -200,21 +214,17 @@ impl<C: Consumer> Walk<'_, C> {
         } else if self.consumer.condition().is_some() && !found.is_empty() {
             sift(self.consumer, &mut found).await.map_err(Stop::Consumer)?;
         }
-        let erased = LazyCell::new(|| Erased::new(&outlook.catalog, outlook.database.id));
         let mut found = found.into_iter().peekable();
         for (at, Share { leg, piece, rows }) in shares.iter().enumerate() {
-            let (leg, count) = (&mut self.legs[*leg], piece.plain().len());
+            let (leg, plain) = (&mut self.legs[*leg], piece.plain());
             while let Some(Found { number, row, table, .. }) = found.next_if(|it| it.at == at) {
                 if !self.page.has_room() {
-                    leg.place.rows = (number, count);
+                    leg.place.rows = (number, plain.order());
                     return Ok(());
                 }
-                let is_erased = outlook.database.invalidated > piece.stamp && erased.takes(piece.stamp, row);
-                if !is_erased && !outlook.has_lapsed(row, piece.stamp, table) {
-                    self.page.push_row(row, &table.schema);
-                }
+                self.page.push_row(row, &table.schema);
             }
-            if rows.end == count { leg.pass() } else { leg.place.rows = (rows.end, count) }
+            if rows.end == plain.len() { leg.pass() } else { leg.place.rows = (rows.end, plain.order()) }
         }
         Ok(())
     }
@@ -243,15 +253,30 @@ impl<C: Consumer> Walk<'_, C> {
         let all = &outlook.ahead.happened;
         let (own, mut events) = (&all[..all.partition_point(|it| it.sequence == entry)], Vec::new());
         for (at, happened) in own.iter().enumerate() {
+            // An undelete is told of when its rows are back, so that a query which follows the event has them.
+            let happened = &match happened.what {
+                Happening::Undeleting { .. } => continue,
+                Happening::Grafted(graft) => {
+                    self.node.history.beginning(outlook.database.id, graft, entry).await?
+                }
+                _ => happened.clone(),
+            };
+            let has_failed =
+                |it: &Arc<Happened>| it.scope == happened.scope && it.what == Happening::UndeleteFailed;
+            if matches!(happened.what, Happening::Undeleting { .. }) && own.iter().any(has_failed) {
+                continue;
+            }
+            let mut tell =
+                |told: Vec<_>| events.extend(told.into_iter().map(|event| (happened.scope, event)));
             match happened.scope.table() {
-                None => events.extend(event::describe(happened, None, None)),
+                None => tell(event::describe(happened, None, None)),
                 Some(table) if outlook.may_follow(table.1) => {
                     let schema =
                         names::table_before(&self.node.log, &outlook.catalog, table, &all[at + 1..]).await?;
                     let dropped = names::dropped_tables(&all[at..]).find(|it| it.0 == table.1).map(|it| it.1);
                     let name = dropped.or(schema.as_ref().map(|it| &it.name)).map(|it| &**it);
                     if self.request.table.is_none() || self.request.table == name {
-                        events.extend(event::describe(happened, name, schema.as_deref()));
+                        tell(event::describe(happened, name, schema.as_deref()));
                     }
                 }
                 Some(_) => {}
@@ -260,7 +285,7 @@ impl<C: Consumer> Walk<'_, C> {
         if outlook.is_outdated(self.node) {
             return Ok(());
         }
-        events.iter().for_each(|event| self.page.push_event(event));
+        events.iter().for_each(|(scope, event)| self.page.push_event(*scope, event));
         for happened in own {
             if let Happening::Carried(streams) = &happened.what {
                 let mut old = std::mem::take(&mut self.legs);

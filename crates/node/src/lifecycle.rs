@@ -204,6 +204,7 @@ impl Lifecycle {
                 log.clone(),
                 shards.streams().clone(),
                 shards.clock(),
+                self.config.cluster.undo_window,
                 self.config.feed_bytes,
             ),
             log: log.clone(),

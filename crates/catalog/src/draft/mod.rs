@@ -86,6 +86,8 @@ pub struct Draft<'a> {
     catalog: Catalog,
     /// The level before this entry.
     first_level: Level,
+    /// The first table that this entry may create.
+    first_table: TableId,
     first_routes: imbl::OrdMap<DatabaseId, Arc<crate::stream::Routes>>,
     limits: Limits,
     loaded: Loaded<'a>,
@@ -105,6 +107,7 @@ impl<'a> Draft<'a> {
         Self {
             catalog,
             first_level,
+            first_table: base.next.table,
             first_routes,
             limits,
             loaded,
@@ -298,7 +301,8 @@ impl<'a> Draft<'a> {
                 self.rename_field(database, table, column, name)
             }
             Change::DeleteRows { database, table, ref rows, nonce } => {
-                self.delete_rows(database, table, rows, nonce)
+                self.delete_rows(database, table, rows, nonce)?;
+                if self.is_final { self.delete_from_namesakes(database, table, rows, nonce) } else { Ok(()) }
             }
             Change::RetireDeletes { database, through } => self.retire_deletes(database, through),
             Change::Hide { scope, until, keep_tokens } => self.hide(scope, until, keep_tokens),

@@ -1,6 +1,6 @@
 //! The rules for [cuts and the past](crate::past).
 
-use windlass_base::{DatabaseId, Sequence, TableId};
+use windlass_base::{ColumnKind, DatabaseId, Sequence, TableId};
 
 use super::rules::BACKLOG;
 use super::{Draft, Step};
@@ -10,8 +10,8 @@ use crate::past::{
 use crate::records::{CUTS, SetRules};
 use crate::wire::Wire;
 use crate::{
-    Borrower, Change, Cut, Final, Graft, GraftKind, PastChange, Record, Refusal, RollupChange, RowDelete,
-    Scope,
+    Borrower, Change, Cut, Final, FinalExpiry, Graft, GraftKind, PastChange, Record, Refusal, RollupChange,
+    RowDelete, RowFilter, Scope,
 };
 
 /// Each deletion takes away this many notes of those that can no longer be undone.
@@ -116,6 +116,29 @@ impl Draft<'_> {
         self.put_all(&notes)
     }
 
+    /// Makes a final deletion in the dropped tables of the same name too. The past and the feed show their rows under it.
+    pub(super) fn delete_from_namesakes(
+        &mut self,
+        database: DatabaseId,
+        table: TableId,
+        rows: &RowFilter,
+        nonce: u64,
+    ) -> Step {
+        let (schema, found) = (self.existing_table(database, table)?, self.database(database)?);
+        for (scope, _) in found.hidden().filter(|it| it.1.name == schema.name) {
+            let Scope::Table(_, namesake) = scope else { continue };
+            let dropped = self.existing_table(database, namesake)?;
+            let its_tag = |(id, value): &(_, String)| {
+                let column = dropped.column(schema.column_by_id(*id)?.name)?;
+                (column.kind == ColumnKind::Tag).then(|| (column.id, value.clone()))
+            };
+            if let Some(tags) = rows.tags.iter().map(its_tag).collect() {
+                self.delete_rows(database, namesake, &RowFilter { tags, ..*rows }, nonce)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes a change, and notes if it destroys something before its time. The past is then scrubbed of that.
     pub(super) fn noting_erasure(&mut self, change: &Change, make: impl FnOnce(&mut Self) -> Step) -> Step {
         let (database, keys): (_, &[_]) = match *change {
@@ -128,7 +151,7 @@ impl Draft<'_> {
             Change::Purge { scope, until } if self.catalog.last_cut().is_some_and(|it| it.time < until) => {
                 (scope.database(), &[LAST_ERASURE])
             }
-            Change::SetRetention { database, table, retention, .. } => {
+            Change::SetRetention { database, table, retention, .. } if table < Some(self.first_table) => {
                 let found = self.catalog.database(database).filter(|it| it.has_tables());
                 (
                     found.filter(|it| it.would_shorten(table, retention)).map(|it| it.id),
@@ -137,8 +160,17 @@ impl Draft<'_> {
             }
             _ => (None, &[]),
         };
-        make(self)?;
-        database.map_or(Ok(()), |database| self.note_erasure(database, keys))
+        let Some(database) = database.filter(|_| self.catalog.horizon().is_some()) else { return make(self) };
+        if let Change::SetRetention { table, now, .. } = *change {
+            let old = self.database(database)?;
+            make(self)?;
+            let erased =
+                FinalExpiry::between([&old, &*self.database(database)?], table, self.catalog.sequence, now);
+            self.put_all(&Vec::from_iter(erased.iter().map(|it| it.record(database))))?;
+        } else {
+            make(self)?;
+        }
+        self.note_erasure(database, keys)
     }
 
     fn note_erasure(&mut self, database: DatabaseId, keys: &[&[u8]]) -> Step {
@@ -164,7 +196,11 @@ impl Draft<'_> {
             GraftKind::Restore => self.check_unfinished(database)?,
             GraftKind::Undelete { table, deletes } => self.take_notes(database, *table, deletes)?,
         }
-        self.put_all(&[Graft { since: self.catalog.sequence, ..graft.clone() }.record(database)])
+        // It may be larger than a value: the limits on deletions bound it.
+        let start = self.records.len();
+        Graft { since: self.catalog.sequence, ..graft.clone() }.record(database).put(&mut self.records);
+        self.apply_from(start);
+        Ok(())
     }
 
     fn take_notes(&mut self, database: DatabaseId, table: TableId, deletes: &[RowDelete]) -> Step {

@@ -8,13 +8,14 @@ use std::time::Duration;
 
 use windlass_base::{DatabaseId, Sequence, TableId};
 
-use super::{PastChange, setting};
+use super::{FinalExpiry, PastChange, setting};
 use crate::records::{BORROWER, DESCRIPTION, UNIT};
 use crate::rollup::Horizon;
 use crate::rules::Expiry;
 use crate::wire::Wire;
 use crate::{
-    Catalog, Change, Database, Intent, Record, Rollup, RollupTerms, Scope, TableSchema, wire_struct,
+    Catalog, Change, Database, Intent, Record, Rollup, RollupTerms, RowDelete, Scope, TableSchema,
+    wire_struct,
 };
 
 /// Marks a copy for as long as it or its past may list another database's segments.
@@ -88,34 +89,75 @@ impl Original {
         self.database.definitions().filter_map(crate::asset::name_defined_by)
     }
 
-    /// The intents that follow [`PastChange::BeginCopy`]. What has been destroyed since is left out, as `source` shows it at
-    /// the wall time `now`.
-    pub fn fill(&self, source: &Database, copy: &Database, first_table: TableId, now: i64) -> Vec<Intent> {
-        let tables = self.tables.iter().zip((first_table.0..).map(TableId));
-        let tables = tables.map(|(schema, table)| self.copy_table(source, schema, copy, table));
+    /// The intents that follow [`PastChange::BeginCopy`]. What `source` has destroyed since is left out.
+    pub fn fill(&self, source: &Database, copy: &Database, first_table: TableId) -> Vec<Intent> {
+        let (own, shared): (Vec<_>, Vec<_>) =
+            self.expired(source).into_iter().partition(FinalExpiry::is_of_one);
+        let tables = self.renumbered(first_table);
+        let tables = tables.map(|(schema, table)| self.copy_table(source, schema, copy, table, &own));
         let whole = PastChange::CopyDatabase {
             database: copy.id,
-            copy: self.copy_database(source, first_table, now),
+            copy: self.copy_database(source, first_table, [&own, &shared]),
         };
         tables.chain([whole.into()]).collect()
     }
 
-    /// `source`, if it has shortened a retention for good since. The copy then lacks what has expired there by now.
-    fn shortened<'a>(&self, source: &'a Database) -> Option<&'a Database> {
-        Some(source).filter(|it| it.last_final_shortening() > Some(self.sequence))
+    /// The changes that tell every release's repair of the deletions which the copy is born with.
+    pub fn restate(&self, source: &Database, copy: DatabaseId, first_table: TableId) -> Vec<Change> {
+        let of_table = |(schema, table): (&Arc<TableSchema>, _)| {
+            self.deletes(source, schema.id).into_iter().map(move |it| Change::note_erasure(copy, table, it))
+        };
+        self.renumbered(first_table).flat_map(of_table).collect()
     }
 
-    fn copy_table(&self, source: &Database, schema: &TableSchema, copy: &Database, table: TableId) -> Intent {
+    fn renumbered(&self, first: TableId) -> impl Iterator<Item = (&Arc<TableSchema>, TableId)> {
+        self.tables.iter().zip((first.0..).map(TableId))
+    }
+
+    fn deletes(&self, source: &Database, table: TableId) -> Vec<RowDelete> {
+        let finals = source.finals().filter(|it| it.table == table && it.delete.sequence > self.sequence);
+        self.database.rules(table).deletes.iter().cloned().chain(finals.map(|it| it.delete)).collect()
+    }
+
+    /// The raw rows that the cut's periods and the copy's rollups would not hide: those that a shorter period has erased
+    /// since, and those that were closed by a rollup which is not copied.
+    fn expired(&self, source: &Database) -> Vec<FinalExpiry> {
+        let mut all = Vec::from_iter(source.final_expiries().filter(|it| it.sequence > self.sequence));
+        let sequence = self.sequence.next();
+        let closed = |before, tables, exempt| FinalExpiry { sequence, before, tables, exempt, follows: None };
+        for rollup in self.database.rollups().iter().filter(|it| !is_copied(it, source)) {
+            let mut named = rollup.terms.tables.clone();
+            if named.is_empty() {
+                named.extend(rollup.closed.own.iter().map(|own| own.0));
+                all.push(closed(rollup.closed.shared, [TableId(0), TableId(u32::MAX)], named.clone()));
+            }
+            all.extend(
+                named.into_iter().map(|table| closed(rollup.closed.of(table), [table; 2], Vec::new())),
+            );
+        }
+        all.retain(|it| it.before > i64::MIN);
+        all.sort_by_key(|it| it.sequence);
+        all
+    }
+
+    fn copy_table(
+        &self,
+        source: &Database,
+        schema: &TableSchema,
+        copy: &Database,
+        table: TableId,
+        expired: &[FinalExpiry],
+    ) -> Intent {
         let (then, database) = (&self.database, copy.id);
         let mut rules = then.rules(schema.id).clone();
-        let periods = self.shortened(source).unwrap_or(then);
-        let shown = periods.shown_retention_of(schema.id);
-        if rules.retention.is_some() || shown != periods.shown_retention() {
+        let shown = then.shown_retention_of(schema.id);
+        if rules.retention.is_some() || shown != then.shown_retention() {
             rules.retention = Some(shown.unwrap_or(Duration::MAX));
         }
-        rules.expiries.clone_from(&periods.rules(schema.id).expiries);
-        let finals = source.finals().filter(|it| it.table == schema.id && it.delete.sequence > self.sequence);
-        rules.deletes.extend(finals.map(|it| it.delete));
+        rules
+            .expiries
+            .extend(expired.iter().filter(|it| it.covers(schema.id)).map(|it| it.sparing(Vec::new())));
+        rules.deletes = self.deletes(source, schema.id);
         rules.dropped_fields.clone_from(&source.rules(schema.id).dropped_fields);
         rules.dropped_fields.extend(then.hidden_fields(schema.id).map(|id| (id, copy.invalidated)));
         rules.dropped_fields.retain(|&(id, _)| id < schema.next_column());
@@ -139,7 +181,12 @@ impl Original {
         changes.into()
     }
 
-    fn copy_database(&self, source: &Database, first: TableId, now: i64) -> DatabaseCopy {
+    fn copy_database(
+        &self,
+        source: &Database,
+        first: TableId,
+        [own, shared]: [&[FinalExpiry]; 2],
+    ) -> DatabaseCopy {
         let position = |table| self.tables.binary_search_by_key(&table, |it| it.id);
         let at = |position: usize| TableId(first.0 + position as u32);
         let renumber = |table: TableId| position(table).ok().map(at);
@@ -150,26 +197,55 @@ impl Original {
         };
         let rollup = |rollup: &Arc<Rollup>| {
             let tables = all(&rollup.terms.tables);
-            let lasts = rollup.dropped_until.is_none() && source.rollup(rollup.id).is_some();
-            (lasts && tables.is_empty() == rollup.terms.tables.is_empty()).then(|| Rollup {
-                terms: RollupTerms { tables, ..rollup.terms.clone() },
-                from: horizon(&rollup.from),
-                closed: horizon(&rollup.closed),
-                sealed: horizon(&rollup.sealed),
-                newer_tables: at(position(rollup.newer_tables).unwrap_or_else(|next| next)),
-                ..Rollup::clone(rollup)
+            (is_copied(rollup, source) && tables.is_empty() == rollup.terms.tables.is_empty()).then(|| {
+                Rollup {
+                    terms: RollupTerms { tables, ..rollup.terms.clone() },
+                    from: horizon(&rollup.from),
+                    closed: horizon(&rollup.closed),
+                    sealed: horizon(&rollup.sealed),
+                    newer_tables: at(position(rollup.newer_tables).unwrap_or_else(|next| next)),
+                    ..Rollup::clone(rollup)
+                }
             })
         };
-        let (periods, as_of) = self.shortened(source).map_or((&*self.database, self.as_of), |it| (it, now));
-        DatabaseCopy {
-            retention: periods.shown_retention(),
-            expiries: periods
-                .expiries
-                .iter()
-                .map(|it| Expiry { exempt: all(&it.exempt), ..it.clone() })
-                .collect(),
-            rollups: self.database.rollups().iter().filter_map(rollup).collect(),
-            as_of,
+        let then = &self.database;
+        let mut rollups = Vec::from_iter(then.rollups().iter().filter_map(rollup));
+        let mut expiries =
+            Vec::from_iter(then.expiries.iter().map(|it| Expiry { exempt: all(&it.exempt), ..it.clone() }));
+        // A table under a rollup heeds no later expiry, so its time is closed as well.
+        for (table, before) in own.iter().filter_map(|it| Some((renumber(it.tables[0])?, it.before))) {
+            for Rollup { closed, .. } in rollups.iter_mut().filter(|it| it.covers(table)) {
+                closed.set(table, closed.of(table).max(before));
+            }
         }
+        for expired in shared {
+            let spared = self.renumbered(first).filter(|it| !expired.covers(it.0.id));
+            let expiry = expired.sparing(spared.map(|it| it.1).collect());
+            rollups.iter_mut().for_each(|it| it.closed.close(&expiry));
+            expiries.push(expiry);
+        }
+        DatabaseCopy { retention: then.shown_retention(), expiries, rollups, as_of: self.as_of }
+    }
+}
+
+fn is_copied(rollup: &Rollup, source: &Database) -> bool {
+    rollup.dropped_until.is_none() && source.rollup(rollup.id).is_some()
+}
+
+impl FinalExpiry {
+    fn is_of_one(&self) -> bool {
+        self.tables[0] == self.tables[1] && self.exempt.is_empty()
+    }
+
+    fn sparing(&self, exempt: Vec<TableId>) -> Expiry {
+        Expiry { sequence: self.sequence, before: self.before, exempt }
+    }
+}
+
+impl Horizon {
+    fn close(&mut self, expiry: &Expiry) {
+        expiry.exempt.iter().for_each(|&table| self.set(table, self.of(table)));
+        let own = self.own.iter_mut().filter(|own| !expiry.spares(own.0)).map(|own| &mut own.1);
+        own.chain([&mut self.shared]).for_each(|time| *time = expiry.before.max(*time));
     }
 }

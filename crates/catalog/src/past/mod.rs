@@ -1,12 +1,15 @@
 //! Cuts, and what the catalog knows of the past that they name. `docs/past.md` has the design.
 
 mod copy;
+mod expiry;
+mod failed;
 
 use bytes::Bytes;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId, Sequence, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::copy::{Borrower, DatabaseCopy, Original};
+pub use self::expiry::FinalExpiry;
 use crate::records::{CUTS, GRAFT, UNDOABLE_DELETE};
 use crate::wire::Wire;
 use crate::{
@@ -20,6 +23,7 @@ pub(crate) const HORIZON: &[u8] = b"h";
 pub(crate) const LAST_ERASURE: &[u8] = b"e";
 pub(crate) const LAST_SHORTENING: &[u8] = b"s";
 pub(crate) const LAST_GIVEN_UP: &[u8] = b"g";
+const LATE_ERASURE: &[u8] = b"l";
 const FINAL: &[u8] = b"f";
 
 /// An entry that names a state of the whole cluster: the catalog through it, and every slot that is stamped below it.
@@ -189,6 +193,11 @@ impl Final {
         setting(CUTS, Scope::Database(database), &key, Some(self.encode()))
     }
 
+    /// The change that puts it on record.
+    pub fn note(&self, database: DatabaseId) -> Change {
+        Change::Attach(self.record(database))
+    }
+
     /// The change that takes it off the record.
     pub fn forget(&self, database: DatabaseId) -> Change {
         Change::Attach(tombstone(&self.record(database)))
@@ -220,6 +229,11 @@ impl Catalog {
         self.horizon().is_some_and(|horizon| horizon.sequence <= below)
     }
 
+    /// The change that has a database's past scrubbed of all that is erased by now.
+    pub fn call_for_scrub(&self, database: DatabaseId) -> Change {
+        Change::Attach(setting(CUTS, Scope::Database(database), LATE_ERASURE, Some(self.sequence().encode())))
+    }
+
     /// Those of all databases, each with the one that it goes into.
     pub fn grafts(&self) -> impl Iterator<Item = (DatabaseId, Graft)> {
         self.databases().flat_map(|database| database.grafts().map(|graft| (database.id, graft)))
@@ -233,14 +247,23 @@ impl Database {
         records.filter_map(|it| Final::decode(&it.body).ok())
     }
 
-    /// The last entry that destroyed some of its data at once.
+    /// An entry at or after the last that destroyed some of its data at once.
     pub fn last_erasure(&self) -> Option<Sequence> {
-        Wire::decode(self.attachments.get(CUTS, Scope::Database(self.id), LAST_ERASURE)?).ok()
+        self.entry_noted(LAST_ERASURE).max(self.late_erasure())
     }
 
-    /// The last such entry that shortened a retention.
+    /// When erasures were last put on record that had been made without one. See [`Catalog::call_for_scrub`].
+    pub fn late_erasure(&self) -> Option<Sequence> {
+        self.entry_noted(LATE_ERASURE)
+    }
+
+    fn entry_noted(&self, key: &[u8]) -> Option<Sequence> {
+        Wire::decode(self.attachments.get(CUTS, Scope::Database(self.id), key)?).ok()
+    }
+
+    /// The last entry that shortened a retention for good.
     pub fn last_final_shortening(&self) -> Option<Sequence> {
-        Wire::decode(self.attachments.get(CUTS, Scope::Database(self.id), LAST_SHORTENING)?).ok()
+        self.entry_noted(LAST_SHORTENING)
     }
 
     pub fn grafts(&self) -> impl Iterator<Item = Graft> {

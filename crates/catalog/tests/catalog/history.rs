@@ -412,7 +412,7 @@ fn sites_of_0_8_0() -> History {
     let tables = Vec::from_iter(model.parts[&Part::table(source, TableId(1))].clone().into_table());
     let sequence = model.catalog.sequence();
     let original = Original { database: database.clone(), tables, sequence, as_of: 6 };
-    for change in original.fill(&database, &copy, TableId(2), 7).into_iter().flat_map(|it| it.changes) {
+    for change in original.fill(&database, &copy, TableId(2)).into_iter().flat_map(|it| it.changes) {
         commit(&mut model, change);
     }
     let graft = Graft { id: 8, source, below: sequence, since: sequence, until: 9, kind: GraftKind::Restore };

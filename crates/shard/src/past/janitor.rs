@@ -17,7 +17,7 @@ use windlass_cuts::keys::{self, Kept};
 
 use super::lists::StandIns;
 use super::loans;
-use super::scrub::Scrub;
+use super::scrub::{Scrub, unrecorded};
 use crate::Error;
 use crate::owner::Owner;
 
@@ -72,24 +72,23 @@ async fn keep_scrubbing(owner: &Owner, scrubbed: &Scrubbed) {
     loop {
         owner.env.doze((interval / SCRUBS_PER_INTERVAL).min(5 * LOOK_EVERY)).await;
         let catalog = owner.log.current();
-        // A reel may be older than the horizon, and then its finals are still on record.
-        let due = |id| {
-            let database = catalog.database(id).filter(|_| catalog.horizon().is_some())?;
-            database
-                .last_erasure()
-                .filter(|&entry| catalog.keeps(entry) || database.finals().next().is_some())
-        };
-        scrubs.retain(|&id, (scrub, _)| due(id) == Some(scrub.erasure));
-        for (database, erasure) in catalog.databases().filter_map(|it| Some((it, due(it.id)?))) {
-            let (scrub, again) =
-                scrubs.entry(database.id).or_insert_with(|| (Scrub::new(erasure), Instant::now()));
+        // Reels may be older than the horizon, as after a switch of sites, so no erasure is too old.
+        scrubs.retain(|&id, _| catalog.horizon().is_some() && catalog.database(id).is_some());
+        let kept = catalog.databases().filter(|_| catalog.horizon().is_some());
+        for (database, due) in kept.filter_map(|it| Some((it, Scrub::new(it)?))) {
+            if scrubs.get(&database.id).is_none_or(|it| !it.0.is_as_good_as(&due)) {
+                scrubs.remove(&database.id);
+            }
+            let (scrub, again) = scrubs.entry(database.id).or_insert((due, Instant::now()));
             if scrub.busy_at.elapsed() > (interval * SCRUB_INTERVALS).max(REELS_KEPT_FOR)
                 && Instant::now() < *again
             {
                 continue;
             }
-            match scrub.go_on(owner, &catalog, database).await {
-                Ok(()) => _ = scrubbed.lock().insert(database.id, scrub.garbage.clone()),
+            // What this puts on record calls for another scrub.
+            let recorded = unrecorded::shortenings(owner, database.id).await;
+            match scrub.go_on(owner, &catalog, database).await.and(recorded) {
+                Ok(_) => _ = scrubbed.lock().insert(database.id, scrub.garbage.clone()),
                 Err(error) => {
                     tracing::warn!(database = %database.id, %error, "cannot take erased rows out of the past yet")
                 }
@@ -201,7 +200,7 @@ impl<'a> Janitor<'a> {
                 bucket.put(keys::BEGUN, Default::default()).await?;
             }
         }
-        Ok(())
+        Box::pin(unrecorded::before_the_past(self.owner)).await
     }
 
     /// All that the store has lost of its room since the last count may have gone to the past.
@@ -220,12 +219,16 @@ impl<'a> Janitor<'a> {
         if owner.log.current().is_undoing(CUTS) {
             return self.clear().await;
         }
-        let has_finals = owner.log.current().databases().any(|it| it.finals().next().is_some());
+        let has_finals = owner
+            .log
+            .current()
+            .databases()
+            .any(|it| it.finals().next().is_some() || it.final_expiries().next().is_some());
         if has_finals || self.left.is_none_or(|(tally, _)| tally.bytes > 0) {
             owner.clock.catch_up().await?;
-            let now = owner.clock.settled_by_last_reading().min(owner.env.wall_nanos());
-            let window = window(owner, &owner.log.current()).as_nanos().try_into().unwrap_or(i64::MAX);
-            self.move_horizon(now.saturating_sub(window), Some(now)).await?;
+            let [to, now] = [window(owner, &owner.log.current()), Duration::ZERO]
+                .map(|it| owner.clock.undoing_ended_before(it));
+            self.move_horizon(to, Some(now)).await?;
         }
         let first = self.pass(garbage, true, false).await?;
         let (mut tally, mut share) = (first, 2);
@@ -473,15 +476,22 @@ impl Terms {
         self.forget_finals(owner, id, oldest_reel).await
     }
 
-    /// A final deletion is off the record once the horizon's catalog has retired it, and no reel is from before it.
+    /// A final deletion is off the record once the horizon's catalog has retired it, and no reel is from before it. So is
+    /// a shorter period. Those that were recorded late count from then, since their reels may be yet to come.
     async fn forget_finals(&self, owner: &Owner, id: DatabaseId, oldest_reel: Sequence) -> Result<(), Error> {
         let Some((now, floors)) = self.catalog.database(id).zip(self.floors.as_ref()) else { return Ok(()) };
         let Some(then) = floors.database(id) else { return Ok(()) };
-        let old = now.finals().take_while(|it| it.delete.sequence < floors.sequence().min(oldest_reel));
+        if now.late_erasure() >= Some(floors.sequence()) {
+            return Ok(());
+        }
+        let oldest = floors.sequence().min(oldest_reel);
+        let old = now.finals().take_while(|it| it.delete.sequence < oldest);
         let retired = old.filter(|it| {
             then.rules(it.table).deletes.first().is_none_or(|first| first.sequence > it.delete.sequence)
         });
-        let intents: Vec<Intent> = retired.map(|it| it.forget(id).into()).collect();
+        let expiries = now.final_expiries().filter(|it| it.sequence < oldest).map(|it| it.forget(id));
+        let intents: Vec<Intent> =
+            retired.map(|it| it.forget(id)).chain(expiries).map(Intent::from).collect();
         if !intents.is_empty() {
             owner.log.commit_all(intents).await?;
         }

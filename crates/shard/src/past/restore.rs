@@ -9,13 +9,15 @@ use tokio::time::{Instant, sleep};
 use windlass_base::{DatabaseId, Sequence};
 use windlass_catalog::records::CUTS;
 use windlass_catalog::{
-    Catalog, Cut, Database, Graft, GraftKind, Original, PastChange, Refusal, RowDelete, Scope, TableSchema,
+    Catalog, Cut, Database, Graft, GraftKind, Intent, Original, PastChange, Refusal, RowDelete, Scope,
+    TableSchema,
 };
 use windlass_cuts::PastError;
 use windlass_cuts::keys::{self, Kept};
 use windlass_log::CommitError;
 
 use super::lists::List;
+use super::scrub::{self, unrecorded};
 use super::state::State;
 use crate::owner::Owner;
 use crate::{Error, Shards};
@@ -74,13 +76,14 @@ impl Shards {
         let only = table
             .map(|table| tables.first().map(|it| it.id).ok_or_else(|| missing("table", table)))
             .transpose()?;
-        let now = owner.log.current();
+        let now = Box::pin(unrecorded::shortenings(owner, database.id)).await?;
         tables.retain(|it| !now.is_table_dropped(database.id, it.id));
         if now.is_destroyed(only.map_or(Scope::Database(database.id), |it| Scope::Table(database.id, it))) {
             return Err(destroyed(table.unwrap_or(source)));
         }
         let state = State { owner, catalog: &then, database: database.id, table: only, below: cut.sequence };
-        let list = List { tables: tables.iter().map(|it| it.id).collect(), ..List::of(state.parts().await?) };
+        let parts = scrub::for_a_copy(owner, &now, database.id, state.parts().await?).await?;
+        let list = List { tables: tables.iter().map(|it| it.id).collect(), ..List::of(parts) };
         let graft = seed(&state, list, GraftKind::Restore).await?;
         let original = Original { database, tables, sequence: cut.sequence, as_of: time };
         let database = copy_schema(owner, &original, &graft, name).await?;
@@ -216,7 +219,8 @@ async fn copy_schema(
     let own = |it: &Arc<Database>| Some((it.clone(), it.borrower().filter(|it| it.nonce == nonce)?));
     let (copy, borrower) = catalog.databases().find_map(own).ok_or_else(|| destroyed(name))?;
     let source = catalog.database(source).ok_or_else(|| destroyed(&original.database.name))?;
-    let intents = original.fill(source, &copy, borrower.first_table, owner.clock.for_tokens());
+    let mut intents = original.fill(source, &copy, borrower.first_table);
+    intents.extend(original.restate(source, copy.id, borrower.first_table).into_iter().map(Intent::from));
     owner
         .log
         .commit_all(intents)

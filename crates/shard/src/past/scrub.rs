@@ -4,26 +4,30 @@
 //! A reel is written again under its key. A segment gets *stand-ins* with its stamp, and the janitor then deletes it.
 //! Only segments that their database has let go of are scrubbed. An owner rewrites the others, which so come here later.
 
+mod rewrite;
+pub(super) mod unrecorded;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio::time::Instant;
 use windlass_base::{DatabaseId, HashSet, Sequence};
-use windlass_catalog::{Catalog, Database, Places, Region};
+use windlass_catalog::{Catalog, Database, Region};
 use windlass_cuts::keys::{self, Kept};
 use windlass_cuts::{Erased, PastError, ReelId};
 use windlass_manifest::Part;
-use windlass_segment::{Engine, Erase, Keep, SegmentError};
 
-use super::lists::{self, List, StandIns};
+pub(super) use self::rewrite::for_a_copy;
+use super::lists::{List, StandIns};
 use super::loans;
-use crate::erase::{delete, erasures};
+use crate::Error;
 use crate::owner::Owner;
-use crate::{Error, compact, volume};
 
 /// How far one database's past has been scrubbed for its last erasure. A new coordinator begins again.
 pub(super) struct Scrub {
-    pub erasure: Sequence,
+    erasure: Sequence,
+    /// How far rollups had taken over from erased rows, which stay until then.
+    taken_over: Vec<i64>,
     /// When it began, or last found anything.
     pub busy_at: Instant,
     /// The keys of the reels and lists that it has read, and of the segments that those name.
@@ -37,9 +41,18 @@ pub(super) struct Scrub {
 }
 
 impl Scrub {
-    pub fn new(erasure: Sequence) -> Self {
+    /// `None` if nothing was ever erased from the database.
+    pub fn new(database: &Database) -> Option<Self> {
         let (seen, judged, waiting, unnamed, garbage) = Default::default();
-        Self { erasure, busy_at: Instant::now(), seen, judged, waiting, unnamed, garbage }
+        let erasure = database.last_erasure()?;
+        let taken_over =
+            database.final_expiries().flat_map(|it| Vec::from_iter(it.progress(database))).collect();
+        Some(Self { erasure, taken_over, busy_at: Instant::now(), seen, judged, waiting, unnamed, garbage })
+    }
+
+    /// Whether it takes out all that a `later` one would.
+    pub fn is_as_good_as(&self, later: &Self) -> bool {
+        (self.erasure, &self.taken_over) == (later.erasure, &later.taken_over)
     }
 
     /// Scrubs what has joined the past since the last call.
@@ -81,12 +94,7 @@ impl Scrub {
             }
             let Some((name, part)) = due.pop() else { break };
             if !self.judged.contains(&name) {
-                match self.part(owner, catalog, id, name, part).await {
-                    Err(Error::Segment(
-                        SegmentError::Gone | SegmentError::Damaged(_) | SegmentError::Refused(_),
-                    )) => {}
-                    scrubbed => scrubbed?,
-                }
+                self.part(owner, catalog, id, name, part).await?;
             }
             self.waiting.remove(&name);
             self.judged.insert(name);
@@ -119,9 +127,9 @@ impl Scrub {
             Ok(None) | Err(PastError::Lost { .. }) => return Ok(()),
             Err(error) => return Err(error.into()),
         };
-        let (catalog, key, now) = (catalog.clone(), reel.key(), expiring_at(owner, catalog, database));
+        let (catalog, key) = (catalog.clone(), reel.key());
         let scrub = move || {
-            let (erased, mut has_changed) = (Erased::new(&catalog, database).and_expired(now), false);
+            let (erased, mut has_changed) = (Erased::new(&catalog, database, id.stamp), false);
             reel.pieces.retain_mut(|piece| {
                 let Some(left) = erased.remove_from(piece.stamp, &piece.rows) else { return true };
                 (piece.rows, has_changed) = (left, true);
@@ -144,50 +152,15 @@ impl Scrub {
         name: u128,
         part: Part,
     ) -> Result<(), Error> {
-        let (engine, keep) = scrubber(owner, catalog, database, part.summary.stamp);
-        let segment = owner.handle(database, part);
-        if segment.part.volume.is_some() {
-            self.note(database, volume::contents(owner.cluster, &segment, &Region::ALL).await?);
-            return Ok(());
-        }
-        let waste = engine.waste(&segment.for_engine(), &keep).await?;
-        if waste.masked || waste.expired_bytes > 0 {
-            let _turn = owner.turns.compactions.wait().await;
-            let (mut rewrite, mut instead) = (engine.compact(vec![segment.for_engine()], keep), Vec::new());
-            while let Some(built) = rewrite.next().await? {
-                instead.push(lists::store(owner, database, built, segment.part.rank).await?);
-            }
-            instead.sort_by_key(|part| part.summary.id);
+        if part.volume.is_some() {
+            self.note(database, rewrite::contents(owner, database, part).await?.unwrap_or_default());
+        } else if let Some(instead) = rewrite::without_erased(owner, catalog, database, part).await? {
             // They keep its stamp, so nothing else would tell that they are clean.
             self.judged.extend(instead.iter().map(|part| StandIns::name(database, part)));
             let kept = Kept::Instead { name, until: owner.log.fresh().await?.sequence() };
             owner.bucket.put(&kept.key(database), List::of(instead).encode(owner.cluster)).await?;
             self.busy_at = Instant::now();
         }
-        owner.cache.remove(&segment.key).await;
         Ok(())
     }
-}
-
-/// Rows leave the past for their age only if a retention has been shortened for good.
-fn expiring_at(owner: &Owner, catalog: &Catalog, database: DatabaseId) -> i64 {
-    let shortened = catalog.database(database).and_then(|it| it.last_final_shortening());
-    if shortened.is_some_and(|entry| catalog.keeps(entry)) { owner.clock.for_destroying() } else { i64::MIN }
-}
-
-/// An engine that applies only what is final, and whose segments get `stamp`.
-fn scrubber(owner: &Owner, catalog: &Arc<Catalog>, database: DatabaseId, stamp: Sequence) -> (Engine, Keep) {
-    let now = expiring_at(owner, catalog, database);
-    let (stored, known) = (erasures(catalog, database, now).of_table, catalog.clone());
-    let finals = Vec::from_iter(catalog.database(database).into_iter().flat_map(|it| it.finals()));
-    let of_table = move |table| {
-        let mut erasures = stored(table);
-        erasures.keep_from = erasures.keep_from.min(now);
-        erasures.deletes =
-            finals.iter().filter(|it| it.table == table).map(|it| delete(&it.delete)).collect();
-        erasures
-    };
-    let engine = owner.engine.erasing(Erase { sequence: stamp, of_table: Arc::new(of_table) });
-    let keep = move |table| (!known.is_table_dropped(database, table)).then_some(Places::ALL);
-    (engine.writing(compact::format(catalog)), Arc::new(keep))
 }

@@ -1,5 +1,7 @@
 //! Cuts, restores to them, deletions that are taken back, and the care of the past.
 
+mod erased;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 

@@ -1,0 +1,145 @@
+//! What a retention that was shortened for good has erased.
+
+use windlass_base::{DatabaseId, Sequence, TableId};
+
+use super::{setting, tombstone};
+use crate::database::kept_from;
+use crate::records::{CUTS, SET_RETENTION, SetRetention};
+use crate::wire::Wire;
+use crate::{Catalog, Change, Database, Entry, Record, Records, Rollup, Scope, wire_struct};
+
+/// The start of their keys of [`CUTS`].
+const KEY: &[u8] = b"r";
+/// So many fit into a value of the catalog. A database with more gets a record for each run of its tables.
+const MAX_EXEMPT: usize = 8192;
+
+/// The raw rows of some tables that are stamped below `sequence` and lie before `before`. That bound never moves: what
+/// expires later was there at some cut, and a restore to that has it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FinalExpiry {
+    pub sequence: Sequence,
+    pub before: i64,
+    /// The first and the last.
+    pub(super) tables: [TableId; 2],
+    /// In ID order: those among them that had a period of their own.
+    pub(super) exempt: Vec<TableId>,
+    /// The database's shortening before this one, which may lack its record.
+    pub(super) follows: Option<Sequence>,
+}
+
+wire_struct!(FinalExpiry { sequence, before, tables, exempt, follows });
+
+impl FinalExpiry {
+    /// What the entry `sequence` erases by setting the period of a table, or with `None` of the database, at the time `now`.
+    pub(crate) fn between(
+        [old, new]: [&Database; 2],
+        table: Option<TableId>,
+        sequence: Sequence,
+        now: i64,
+    ) -> Vec<Self> {
+        let kept =
+            |it: &Database| table.map_or(kept_from(it.retention, now), |table| it.kept_from(table, now));
+        let (before, follows) = (kept(new), old.last_final_shortening());
+        if before <= kept(old) {
+            return Vec::new();
+        } else if let Some(table) = table {
+            return vec![Self { sequence, before, tables: [table; 2], exempt: Vec::new(), follows }];
+        }
+        let own = new.tables_with_rules().filter(|it| it.1.retention.is_some()).map(|it| it.0);
+        let (own, mut all, mut first) =
+            (Vec::from_iter(own.chain([TableId(u32::MAX)])), Vec::new(), TableId(0));
+        for exempt in own.chunks(MAX_EXEMPT) {
+            let last = exempt[exempt.len() - 1];
+            all.push(Self { sequence, before, tables: [first, last], exempt: exempt.to_vec(), follows });
+            first = TableId(last.0.saturating_add(1));
+        }
+        all
+    }
+
+    /// Whether an entry sets any period.
+    pub fn may_be_in(entry: &Entry) -> bool {
+        Records::new(&entry.records).flatten().any(|it| it.id == SET_RETENTION)
+    }
+
+    /// Those of an entry that has no records of them, given the catalogs on either side of it. The time `passed` has passed.
+    pub fn in_entry(entry: &Entry, [old, new]: [&Catalog; 2], passed: i64) -> Vec<(DatabaseId, Self)> {
+        let mut all = Vec::new();
+        for record in Records::new(&entry.records).flatten().filter(|it| it.id == SET_RETENTION) {
+            if let Some(id) = record.scope.database()
+                && let (Some(old), Some(new)) = (old.database(id), new.database(id))
+                && let Ok(SetRetention { now, .. }) = SetRetention::decode(record.body)
+            {
+                // Under a rollup the record may have no time.
+                let now = if now == i64::MIN { entry.author.wall_time.min(passed) } else { now };
+                let table = record.scope.table().map(|it| it.1);
+                all.extend(
+                    Self::between([old, new], table, entry.sequence, now).into_iter().map(|it| (id, it)),
+                );
+            }
+        }
+        all
+    }
+
+    pub fn covers(&self, table: TableId) -> bool {
+        (self.tables[0]..=self.tables[1]).contains(&table) && self.exempt.binary_search(&table).is_err()
+    }
+
+    /// The time before which a table's erased rows may leave the store. Its rollups must have taken over from them.
+    pub fn frees_before(&self, database: &Database, table: TableId) -> i64 {
+        let older = database.rollups_of(table).filter(|it| it.since <= self.sequence);
+        older.map(|it| self.taken_over_by(it, table)).fold(self.before, Ord::min)
+    }
+
+    /// It changes whenever [`Self::frees_before`] has moved on.
+    pub fn progress<'a>(&'a self, database: &'a Database) -> impl Iterator<Item = i64> {
+        database.rollups().iter().map(|it| self.taken_over_by(it, self.tables[1]))
+    }
+
+    fn taken_over_by(&self, rollup: &Rollup, table: TableId) -> i64 {
+        let whole = rollup.follows_from(table).min(rollup.bucket_start(self.before));
+        whole.max(rollup.counts_from(table))
+    }
+
+    pub(crate) fn record(&self, database: DatabaseId) -> Record {
+        let key = [KEY, &((self.sequence, self.before), self.tables).encode()].concat();
+        setting(CUTS, Scope::Database(database), &key, Some(self.encode()))
+    }
+
+    /// The change that puts it on record.
+    pub fn note(&self, database: DatabaseId) -> Change {
+        Change::Attach(self.record(database))
+    }
+
+    /// The change that takes it off the record.
+    pub fn forget(&self, database: DatabaseId) -> Change {
+        Change::Attach(tombstone(&self.record(database)))
+    }
+}
+
+impl Database {
+    pub fn final_expiries(&self) -> impl Iterator<Item = FinalExpiry> {
+        let records = self.attachments.of_type(CUTS).filter(|it| it.key.starts_with(KEY));
+        records.filter_map(|it| FinalExpiry::decode(&it.body).ok())
+    }
+
+    /// The last entry before `end` that shortened a period for good and has no [`FinalExpiry`] on record, as by release 0.8.0.
+    pub fn unrecorded_shortening(&self, end: Sequence) -> Option<Sequence> {
+        let recorded: std::collections::BTreeSet<_> = self.final_expiries().map(|it| it.sequence).collect();
+        let named = self.final_expiries().filter_map(|it| it.follows).chain(self.last_final_shortening());
+        named.filter(|it| *it < end && !recorded.contains(it)).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn its_record_is_pinned() {
+        let (tables, exempt) = ([TableId(0), TableId(9)], vec![TableId(4)]);
+        let it = FinalExpiry { sequence: Sequence(7), before: 5, tables, exempt, follows: Some(Sequence(3)) };
+        let Record { key, body, .. } = it.record(DatabaseId(1));
+        assert_eq!((&key[..], &body[..]), (&b"r\x07\x0a\0\x09"[..], &[7, 10, 0, 9, 1, 4, 1, 3][..]));
+        assert_eq!([3, 4, 10].map(|table| it.covers(TableId(table))), [true, false, false]);
+    }
+}

@@ -1,0 +1,115 @@
+//! Putting erasures on record that were made without one. The log still has them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use windlass_base::{DatabaseId, Sequence};
+use windlass_catalog::records::{DROP_ROLLUP, PURGE};
+use windlass_catalog::{
+    Catalog, Change, Entry, Final, FinalExpiry, Happened, Happening, Intent, MAX_DELETES_PER_DATABASE,
+    PastDeletes, Records,
+};
+use windlass_log::stored::read_entries;
+
+use crate::Error;
+use crate::owner::Owner;
+
+/// What was erased more entries than this before a past began has left the store, unless its deletion is still in force.
+const LOOK_BACK: u64 = 4096;
+const READS_AT_ONCE: usize = 32;
+
+/// Records the bounds of the periods that release 0.8.0 has shortened for good. Returns a catalog that has all of them.
+pub(in crate::past) async fn shortenings(owner: &Owner, id: DatabaseId) -> Result<Arc<Catalog>, Error> {
+    let (mut catalog, mut end) = (owner.log.current(), Sequence(u64::MAX));
+    while let Some(sequence) = catalog.database(id).and_then(|it| it.unrecorded_shortening(end))
+        && catalog.keeps(sequence)
+    {
+        let found = expiries_in(owner, &owner.past().entry(sequence).await?, &mut None).await?;
+        let notes = Vec::from_iter(found.iter().filter(|it| it.0 == id).map(|it| it.1.note(id)));
+        if !notes.is_empty() {
+            catalog = owner.log.commit([notes, vec![catalog.call_for_scrub(id)]].concat()).await?;
+        }
+        end = sequence;
+    }
+    Ok(catalog)
+}
+
+/// Records what was erased before a past began, if the horizon is still its first cut. Those rows may not have left the
+/// store by then, and so have become part of it.
+pub(in crate::past) async fn before_the_past(owner: &Owner) -> Result<(), Error> {
+    let catalog = owner.log.current();
+    let Some(horizon) = catalog.horizon().map(|it| it.sequence) else { return Ok(()) };
+    let (before, _) = owner.past().catalog_at(Sequence(horizon.0 - 1), None).await?;
+    if before.horizon().is_some() || before.databases().next().is_none() {
+        return Ok(());
+    }
+    let first = Sequence(horizon.0.saturating_sub(LOOK_BACK).max(1));
+    let Look { deletes, mut notes, dropped_from } = look(owner, first, horizon).await?;
+    let mut intents = Vec::<Intent>::new();
+    for then in before.databases() {
+        let id = then.id;
+        let in_force = then
+            .tables_with_rules()
+            .flat_map(|(table, it)| it.deletes.iter().map(move |it| (table, it.clone())));
+        let older = in_force.filter(|it| it.1.sequence < first);
+        let all =
+            deletes.standing(id).iter().rev().cloned().chain(older).filter(|it| it.1.sequence < horizon);
+        let finals =
+            all.take(MAX_DELETES_PER_DATABASE).map(|(table, delete)| Final { table, delete }.note(id));
+        let changes = Vec::from_iter(finals.chain(notes.remove(&id).into_iter().flatten()));
+        let is_news = catalog.database(id).is_some_and(|it| it.late_erasure().is_none());
+        if is_news && (!changes.is_empty() || dropped_from.contains(&id)) {
+            intents.push([changes, vec![catalog.call_for_scrub(id)]].concat().into());
+        }
+    }
+    // A database that has been dropped meanwhile refuses its own.
+    if !intents.is_empty() {
+        owner.log.commit_all(intents).await?;
+    }
+    Ok(())
+}
+
+/// What some entries have erased.
+#[derive(Default)]
+struct Look {
+    deletes: PastDeletes,
+    /// Those of shorter periods.
+    notes: BTreeMap<DatabaseId, Vec<Change>>,
+    dropped_from: BTreeSet<DatabaseId>,
+}
+
+async fn look(owner: &Owner, first: Sequence, last: Sequence) -> Result<Look, Error> {
+    let (mut look, mut known) = (Look::default(), None);
+    let mut entries =
+        pin!(read_entries(&owner.bucket, first, READS_AT_ONCE).take((last.0 - first.0 + 1) as usize));
+    while let Some(entry) = entries.try_next().await? {
+        look.deletes.take(&entry)?;
+        let drops = Happened::in_entry(&entry)?.into_iter().filter(|it| {
+            matches!(it.what, Happening::Dropped { is_final: true, .. } | Happening::FieldsDropped { .. })
+        });
+        let purges =
+            Records::new(&entry.records).flatten().filter(|it| [PURGE, DROP_ROLLUP].contains(&it.id));
+        let scopes = drops.map(|it| it.scope).chain(purges.map(|it| it.scope));
+        look.dropped_from.extend(scopes.filter_map(|it| it.database()));
+        if FinalExpiry::may_be_in(&entry) {
+            for (id, expiry) in expiries_in(owner, &entry, &mut known).await? {
+                look.notes.entry(id).or_default().push(expiry.note(id));
+            }
+        }
+    }
+    Ok(look)
+}
+
+/// `known` is a catalog from before the entry, if there is one, and becomes that after it.
+async fn expiries_in(
+    owner: &Owner,
+    entry: &Entry,
+    known: &mut Option<Arc<Catalog>>,
+) -> Result<Vec<(DatabaseId, FinalExpiry)>, Error> {
+    let old = owner.past().catalog_after(known.take(), Sequence(entry.sequence.0 - 1)).await?;
+    let new = known.insert(owner.past().catalog_after(Some(old.clone()), entry.sequence).await?);
+    owner.clock.sync().await?;
+    Ok(FinalExpiry::in_entry(entry, [&old, new], owner.clock.settled_by_last_reading()))
+}
