@@ -27,6 +27,7 @@ mod repairing;
 mod restarts;
 mod rolls;
 mod rollups;
+mod round_trips;
 mod settings;
 mod sites;
 mod support;

@@ -11,6 +11,7 @@
 //! This crate knows nothing of SQL, and never writes to the catalog.
 
 mod cache;
+mod convert;
 mod edit;
 mod format;
 mod place;
@@ -19,7 +20,8 @@ mod shelf;
 mod sweep;
 
 pub use cache::Cache;
-pub use edit::{Edit, OnConflict, Operation};
+pub use convert::{is_exact_float, to_type};
+pub use edit::{Edit, OnConflict, Operation, first_oversized};
 pub use format::{fault_in, pages_listed_in};
 pub use place::{Place, ROOT};
 pub use row::{arrow_schema, data_type};

@@ -37,7 +37,9 @@ pub use encoder::{Encoder, Layouts};
 pub use error::SyntaxError;
 pub use layout::{Layout, Twins};
 pub use line::{Column, Line};
-pub use text::{BYTE_ORDER_MARK, first_line, next_line, skip_line, skip_whole_line};
+pub use text::{
+    BYTE_ORDER_MARK, OWN_HEADING, closing_quote, first_line, next_line, skip_line, skip_whole_line,
+};
 pub use time::{Clock, Precision};
 
 /// The longest line.

@@ -39,6 +39,10 @@ pub(crate) fn skip_spaces(body: &[u8], mut at: usize) -> usize {
 /// What Windows puts at the start of a file.
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
+/// The lines after it are this program's own. They have nanoseconds, the usual escapes, no stray quote, and each
+/// database by its full name.
+pub const OWN_HEADING: &str = "# WINDLASS EXPORT";
+
 /// Where the first line starts, after any byte-order mark, blanks and comments.
 pub fn first_line(body: &[u8]) -> Option<usize> {
     next_line(body, 0)
@@ -230,7 +234,7 @@ impl Token {
 
 /// The quote that closes a string whose text starts at `at`, and whether a backslash came first.
 #[inline]
-pub(crate) fn closing_quote(body: &[u8], mut at: usize) -> Option<(usize, bool)> {
+pub fn closing_quote(body: &[u8], mut at: usize) -> Option<(usize, bool)> {
     let mut escapes = false;
     loop {
         at += memchr2(b'"', b'\\', body.get(at..)?)?;

@@ -1,20 +1,11 @@
-//! Making values fit the column that they go to. Nothing is cut off or guessed at, but a decimal is rounded to its places.
+//! Making values fit a column of a table without time.
 
-use std::sync::Arc;
-
-use arrow::array::{Array, ArrayRef, AsArray, StringArray};
-use arrow::compute::kernels::cmp::distinct;
-use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Float64Type};
-use arrow::error::ArrowError;
-use arrow::util::display::array_value_to_string;
+use arrow::array::{ArrayRef, AsArray};
+use windlass_assets::to_type;
 use windlass_catalog::{AssetColumn, AssetType};
-use windlass_sql::{Error, Result};
+use windlass_sql::Result;
 
 use crate::invalid;
-
-/// A float of this size or more may have been rounded from the integer that was meant.
-const INEXACT_FROM: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
 
 pub fn to_column(values: &ArrayRef, column: &AssetColumn) -> Result<ArrayRef> {
     let values = to_type(values, &windlass_assets::data_type(column.kind), &column.name)?;
@@ -28,68 +19,4 @@ pub fn to_column(values: &ArrayRef, column: &AssetColumn) -> Result<ArrayRef> {
         ));
     }
     Ok(values)
-}
-
-pub(crate) fn to_type(values: &ArrayRef, wanted: &DataType, column: &str) -> Result<ArrayRef> {
-    convert(values, wanted).map_err(|error| {
-        let why = if let ArrowError::CastError(why) = error { why } else { error.to_string() };
-        Error::Invalid(format!("column '{column}' is {wanted}: {why:.300}"))
-    })
-}
-
-fn cast(values: &dyn Array, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
-    cast_with_options(values, wanted, &CastOptions { safe: false, ..CastOptions::default() })
-}
-
-fn convert(values: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
-    use DataType::{Date32, Date64, Float64, Null, Timestamp, Utf8};
-    match (values.data_type(), wanted) {
-        (given, _) if given == wanted => Ok(values.clone()),
-        (Utf8, _) if wanted.is_integer() => {
-            let whole = values.as_string::<i32>().iter().map(|text| text.map(without_zero_fraction));
-            cast(&StringArray::from_iter(whole), wanted)
-        }
-        (Utf8, Date32) => {
-            let has_time = |text: &&str| text.contains(':');
-            let times: ArrayRef = Arc::new(StringArray::from_iter(
-                values.as_string::<i32>().iter().map(|it| it.filter(has_time)),
-            ));
-            convert(&cast(&times, &windlass_assets::data_type(AssetType::Timestamp))?, wanted)?;
-            cast(values, wanted)
-        }
-        (given, _) if given.is_floating() && wanted.is_integer() => {
-            let floats = cast(values, &Float64)?;
-            let is_unfit = |float: &f64| float.fract() != 0.0 || float.abs() >= INEXACT_FROM;
-            match floats.as_primitive::<Float64Type>().iter().flatten().find(is_unfit) {
-                Some(float) => Err(inexact(float)),
-                None => cast(values, wanted),
-            }
-        }
-        (given, _) if given.is_numeric() && wanted.is_integer() => exactly(values, wanted),
-        (Timestamp(..) | Date64, Date32) => exactly(values, wanted),
-        (Null | Utf8, _) | (Timestamp(..) | Date32 | Date64, Timestamp(..)) => cast(values, wanted),
-        (given, _) if given.is_numeric() && wanted.is_numeric() => cast(values, wanted),
-        (given, Utf8) if !given.is_nested() => cast(values, wanted),
-        (given, _) => Err(ArrowError::CastError(format!("it cannot take {given} without a cast"))),
-    }
-}
-
-fn without_zero_fraction(number: &str) -> &str {
-    number
-        .split_once('.')
-        .filter(|(_, fraction)| fraction.bytes().all(|digit| digit == b'0'))
-        .map_or(number, |it| it.0)
-}
-
-/// Refuses a value that would not be the same if it were cast back.
-fn exactly(values: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
-    let converted = cast(values, wanted)?;
-    match distinct(&cast(&converted, values.data_type())?, values)?.values().set_indices().next() {
-        Some(row) => Err(inexact(array_value_to_string(values, row)?)),
-        None => Ok(converted),
-    }
-}
-
-fn inexact(value: impl std::fmt::Display) -> ArrowError {
-    ArrowError::CastError(format!("{value} would not be kept exactly; round or cast it"))
 }

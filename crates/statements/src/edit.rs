@@ -4,18 +4,18 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use datafusion::sql::sqlparser::ast::{
-    Assignment, AssignmentTarget, CascadeOption, CastKind, DataType, Delete, ExactNumberInfo, Expr,
-    FromTable, Ident, ObjectName, Query, SelectItem, SetExpr, TableFactor, TableWithJoins, Truncate, Update,
-    UpdateTableFromKind,
+    Assignment, AssignmentTarget, CascadeOption, Delete, Expr, FromTable, Ident, ObjectName, Query,
+    SelectItem, SetExpr, TableFactor, TableWithJoins, Truncate, Update, UpdateTableFromKind,
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use futures::TryStreamExt;
-use windlass_assets::{Edit, OnConflict, Operation};
+use windlass_assets::{Edit, OnConflict, Operation, data_type};
 use windlass_catalog::{AssetChange, AssetColumn, AssetTable, AssetType};
 use windlass_sql::{Error, Result, refuse_any};
 
 use crate::target::{Target, column_name};
+use crate::values::{keep_long_numbers, quote_literal};
 use crate::{Context, Step, invalid, to_column};
 
 /// An edit gathers rows up to a statement's memory over this. They are held about three times over while they are merged.
@@ -37,6 +37,14 @@ impl Editor {
         self.edit.push(values.first().map_or(0, |it| it.len()), &columns).await?;
         tokio::task::yield_now().await;
         Ok(())
+    }
+
+    /// The planner reads a number with a fraction as a float, which has fewer digits than a decimal at `positions` may.
+    fn keep_digits(&self, query: &mut Query, positions: &[usize]) {
+        if positions.iter().any(|&at| matches!(self.table.schema.columns[at].kind, AssetType::Decimal { .. }))
+        {
+            keep_long_numbers(query);
+        }
     }
 
     pub async fn finish(self, command: &'static str, target: Target) -> Step {
@@ -68,13 +76,6 @@ pub(crate) fn assigned(table: &AssetTable, assignments: Vec<Assignment>) -> Resu
     };
     let names: Vec<_> = assignments.iter().map(name).collect::<Result<_>>()?;
     Ok((positions(table, &names)?, assignments.into_iter().map(|it| it.value).collect()))
-}
-
-/// The planner reads a number with a fraction as a float, unless it is cast to a decimal.
-pub(crate) fn keeping_digits(value: Expr, column: &AssetColumn) -> Expr {
-    let AssetType::Decimal { digits, places } = column.kind else { return value };
-    let data_type = DataType::Decimal(ExactNumberInfo::PrecisionAndScale(digits.into(), places.into()));
-    Expr::Cast { kind: CastKind::Cast, expr: value.into(), data_type, format: None }
 }
 
 /// The table that an `UPDATE` or `DELETE` changes, as its query is to read it.
@@ -149,10 +150,12 @@ impl Context {
         let subject = Subject::new(table, others.unwrap_or_default())?;
         let target = self.managed(&subject.name).await?;
         let table = target.assets_for(COMMAND)?;
-        let (schema, (set, values)) = (&table.schema, assigned(&table, assignments)?);
-        let values =
-            values.into_iter().zip(&set).map(|(value, &at)| keeping_digits(value, &schema.columns[at]));
-        let (mut values, key): (Vec<_>, Vec<_>) = (values.collect(), schema.key_positions().collect());
+        let (schema, (set, mut values)) = (&table.schema, assigned(&table, assignments)?);
+        let kinds = set.iter().map(|&at| data_type(schema.columns[at].kind));
+        for (value, kind) in values.iter_mut().zip(kinds).filter(|(_, kind)| kind.is_numeric()) {
+            quote_literal(value, &kind);
+        }
+        let key = Vec::from_iter(schema.key_positions());
         if !set.iter().any(|at| key.contains(at)) {
             let mut editor = self.editor(&table, Operation::Update(set.clone())).await?;
             self.feed(&mut editor, subject.query(&table, values, selection)?, &[key, set].concat()).await?;
@@ -164,8 +167,9 @@ impl Context {
         let mut row: Vec<_> = schema.columns.iter().map(|column| subject.column(column)).collect();
         set.iter().zip(&mut values).for_each(|(&at, value)| std::mem::swap(&mut row[at], value));
         let mut editor = self.editor(&table, Operation::Delete).await?;
-        let moved: Vec<RecordBatch> =
-            self.pass.query(subject.query(&table, row, selection)?).await?.batches.try_collect().await?;
+        let mut query = subject.query(&table, row, selection)?;
+        editor.keep_digits(&mut query, &set);
+        let moved: Vec<RecordBatch> = self.pass.query(query).await?.batches.try_collect().await?;
         for rows in &moved {
             editor.push(&key, rows.columns()).await?;
         }
@@ -224,9 +228,10 @@ impl Context {
     pub(crate) async fn feed(
         &self,
         editor: &mut Editor,
-        query: Box<Query>,
+        mut query: Box<Query>,
         positions: &[usize],
     ) -> Result<()> {
+        editor.keep_digits(&mut query, positions);
         let mut answer = self.pass.query(query).await?;
         check_width(answer.schema.fields().len(), positions.len())?;
         while let Some(rows) = answer.batches.try_next().await? {

@@ -3,13 +3,13 @@
 use datafusion::sql::sqlparser::ast::{
     self, ConflictTarget, Expr, Insert, OnConflictAction, OnInsert, SqliteOnConflict, TableObject,
 };
-use windlass_assets::{OnConflict, Operation};
+use windlass_assets::{OnConflict, Operation, data_type};
 use windlass_catalog::AssetTable;
 use windlass_sql::{Result, fold_case, refuse_any};
 
-use crate::edit::{assigned, check_width, keeping_digits, positions};
+use crate::edit::{assigned, check_width, positions};
 use crate::target::{Holder, column_name};
-use crate::values::{as_texts, cells, make_text, rows};
+use crate::values::{as_texts, read_apart, rows};
 use crate::{Context, Step, invalid};
 
 pub(crate) const COMMAND: &str = "INSERT";
@@ -52,15 +52,13 @@ impl Context {
             _ => return invalid("say what becomes of a key that is taken with ON CONFLICT"),
         };
         let mut editor = self.editor(&table, Operation::Insert(on_conflict)).await?;
-        if let Some(columns) = as_texts(&query, given.len()) {
+        let kinds = Vec::from_iter(given.iter().map(|&at| data_type(table.schema.columns[at].kind)));
+        if let Some(columns) = as_texts(&query, &kinds) {
             editor.push(&given, &columns).await?;
         } else {
             rows(&mut query).try_for_each(|row| check_width(row.len(), given.len()))?;
             for (at, &column) in given.iter().enumerate() {
-                for cell in cells(&mut query, at) {
-                    *cell = keeping_digits(cell.clone(), &table.schema.columns[column]);
-                    make_text(cell);
-                }
+                read_apart(&mut query, at, &table.schema.columns[column].name, &kinds[at]);
             }
             self.feed(&mut editor, query, &given).await?;
         }

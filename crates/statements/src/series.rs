@@ -11,16 +11,16 @@ use bytes::Bytes;
 use chrono::DateTime;
 use datafusion::sql::sqlparser::ast::Query;
 use futures::TryStreamExt;
+use windlass_assets::to_type;
 use windlass_base::{ColumnKind, Env, HashSet, TableId};
 use windlass_catalog::{AssetType, Change, Database, Hint, TableSchema};
 use windlass_line::{Clock, Line, Precision, next_line};
 use windlass_sql::{Answer, Error, Lines, Result, Spool, data_type, in_pieces};
 
-use crate::cast::to_type;
 use crate::edit::check_width;
 use crate::insert::COMMAND;
 use crate::target::{Holder, Target};
-use crate::values::{cells, is_quoted, make_text};
+use crate::values::{cells, is_quoted, read_apart};
 use crate::{Context, Effect, Host, Step, invalid};
 
 const TIME: &str = "time";
@@ -74,11 +74,7 @@ impl Layout {
                     return invalid(format!("column '{name}' is {other}, which no field can be: cast it"));
                 }
             };
-            fields.push(Field::new(
-                name,
-                kind.map_or(windlass_assets::data_type(AssetType::Timestamp), data_type),
-                true,
-            ));
+            fields.push(Field::new(name, type_of(kind), true));
             columns.push((at, kind));
         }
         Ok(Self { schema: Arc::new(Schema::new(fields)), columns })
@@ -103,7 +99,7 @@ impl Layout {
         let columns = self.columns.iter().zip(self.schema.fields());
         let columns =
             columns.map(|(&(at, _), field)| to_type(rows.column(at), field.data_type(), field.name()));
-        Ok(RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?)?)
+        Ok(RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_, _>>()?)?)
     }
 
     fn missing_in(&self, table: Option<&TableSchema>) -> Vec<(String, ColumnKind)> {
@@ -115,6 +111,11 @@ impl Layout {
             .filter_map(|(field, (_, kind))| Some((field.name().clone(), (*kind)?)));
         all.filter(|(name, _)| table.is_none_or(|table| table.column(name).is_none())).collect()
     }
+}
+
+/// That of the time, for no `kind`.
+fn type_of(kind: Option<ColumnKind>) -> DataType {
+    kind.map_or(windlass_assets::data_type(AssetType::Timestamp), data_type)
 }
 
 /// As the write will read them.
@@ -150,10 +151,13 @@ impl Context {
         };
         let kept_from = kept_from(&*self.host, &target.database, points.table).await?;
         for (at, name) in names.iter().enumerate() {
-            let has_type = name != TIME && table.is_some_and(|table| table.column(name).is_some());
-            if has_type || cells(&mut query, at).any(|cell| is_quoted(cell)) {
-                cells(&mut query, at).for_each(make_text);
-            }
+            let kind = match table.and_then(|table| table.column(name)) {
+                _ if name == TIME => None,
+                Some(column) => Some(column.kind),
+                None if cells(&mut query, at).any(|cell| is_quoted(cell)) => Some(ColumnKind::Tag),
+                None => continue,
+            };
+            read_apart(&mut query, at, name, &type_of(kind));
         }
         let string_fields = self.pass.string_fields(&query).await?;
         let mut answer = self.pass.query(query).await?;

@@ -3,12 +3,13 @@
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use windlass_line::{
     BYTE_ORDER_MARK, Clock, Line, MAX_LINE_BYTES, MAX_STRING_BYTES, Precision, SyntaxError, first_line,
     skip_line, skip_whole_line,
 };
 
+use super::boundary::{End, end_of_line};
 use super::export::Export;
 use super::input::{Block, Input, blocks};
 use super::rewrite::{Rewriter, Stamps, Unfit, timestamp};
@@ -18,7 +19,7 @@ use super::{Args, CHUNK_BYTES, Chunk, Numbers, Step, Steps};
 const LOOKAHEAD_BYTES: usize = 2 * MAX_STRING_BYTES + 16;
 /// The longest that a line of a slow pipe waits for others to share its request.
 const LINGER: Duration = Duration::from_millis(200);
-/// A quote that has kept the points of a pipe waiting for this long is a stray one too.
+/// A quote that has kept the points of a pipe waiting for this long is a stray one too, unless it is an export's.
 const QUOTE_PATIENCE: Duration = Duration::from_secs(2);
 /// Fewer points than this may be chance, since text such as `exit code=1` is one.
 const TELLING_POINTS: usize = 3;
@@ -55,6 +56,8 @@ struct Cutter<'a> {
     quote_due: Option<Instant>,
     /// The input is inside a line that was refused for its length.
     is_skipping: bool,
+    /// The first line whose end was guessed. Any line after it may be the text of its string.
+    doubted_line: Option<u64>,
 }
 
 impl<'a> Cutter<'a> {
@@ -73,6 +76,7 @@ impl<'a> Cutter<'a> {
             held: Vec::new(),
             quote_due: None,
             is_skipping: false,
+            doubted_line: None,
         }
     }
 
@@ -111,6 +115,8 @@ impl<'a> Cutter<'a> {
             self.take_held(false)?;
         }
         if self.held.len() > MAX_LINE_BYTES + LOOKAHEAD_BYTES {
+            ensure!(!self.export.has_heading(), "line {}: {}", self.line_number(), SyntaxError::LineTooLong);
+            self.doubt();
             let line = std::mem::take(&mut self.held);
             (self.is_skipping, self.quote_due) = (!line.ends_with(b"\n"), None);
             self.refuse(&line, &SyntaxError::LineTooLong)?;
@@ -123,7 +129,9 @@ impl<'a> Cutter<'a> {
         let taken = self.take_lines(&held, ended)?;
         held.drain(..taken);
         self.quote_due = match self.quote_due.filter(|_| taken == 0) {
-            None if later_lines(&held).any(is_point) => Some(Instant::now() + QUOTE_PATIENCE),
+            None if !self.export.has_heading() && later_lines(&held).any(is_point) => {
+                Some(Instant::now() + QUOTE_PATIENCE)
+            }
             due => due,
         };
         self.held = held;
@@ -138,6 +146,7 @@ impl<'a> Cutter<'a> {
             self.quote_due = None;
             return Ok(());
         }
+        self.doubt();
         let line: Vec<u8> = self.held.drain(..end).collect();
         self.quote_due = None;
         match first_line(&line).map(|start| Line::parse(&line, start, NO_CLOCK)) {
@@ -159,8 +168,12 @@ impl<'a> Cutter<'a> {
             let start = text.len() - unmarked.len() + blanks;
             let is_data = !b"#\n".contains(&text[start]) && !self.export.is_defining();
             let end = match is_data {
+                true if self.export.has_heading() => {
+                    self.length_in_export(&text[start..], ended)?.map(|length| start + length)
+                }
                 true => skip_whole_line(text, start).or_else(|| {
-                    Some(skip_line(text, start)).filter(|end| text.len() - end > LOOKAHEAD_BYTES || ended)
+                    let end = Some(skip_line(text, start));
+                    end.filter(|end| text.len() - end > LOOKAHEAD_BYTES || ended).inspect(|_| self.doubt())
                 }),
                 // A file whose lines end in CR alone must not pass for one long comment.
                 false => memchr::memchr2(b'\n', b'\r', &text[start..])
@@ -175,6 +188,23 @@ impl<'a> Cutter<'a> {
             }
             at = end;
         }
+    }
+
+    /// Of the line that `text` starts with, if that is whole.
+    fn length_in_export(&self, text: &[u8], ended: bool) -> Result<Option<usize>> {
+        match end_of_line(text, self.export.is_influx1()) {
+            End::At(length) => Ok(Some(length)),
+            End::Unseen | End::InString if !ended => Ok(None),
+            End::Unseen if timestamp(text).is_some() => Ok(Some(text.len())),
+            End::Unseen | End::InString => {
+                bail!("line {}: the export ends in the middle of this line", self.line_number())
+            }
+            End::Lost => bail!("line {}: a string of the export lacks its closing quote", self.line_number()),
+        }
+    }
+
+    fn doubt(&mut self) {
+        self.doubted_line = self.doubted_line.or_else(|| Some(self.line_number()));
     }
 
     fn add(&mut self, line: &[u8]) -> Result<()> {
@@ -215,6 +245,12 @@ impl<'a> Cutter<'a> {
     fn pass(&mut self, line: &[u8]) -> Result<()> {
         let said = String::from_utf8_lossy(line);
         if let Some(directive) = self.export.directive(said.trim_end_matches(['\r', '\n']))? {
+            if let Some(open) = self.doubted_line {
+                bail!(
+                    "line {}: it says how to load the next lines, but may be text in a string that line {open} leaves open",
+                    self.line_number()
+                );
+            }
             self.flush()?;
             self.export.follow(directive, self.args, self.steps)?;
             if self.args.precision() == Precision::Auto {
@@ -277,6 +313,7 @@ mod tests {
     use clap::Parser;
 
     use super::*;
+    use crate::client::write::input::now;
 
     #[derive(Parser)]
     struct Command {
@@ -354,6 +391,53 @@ mod tests {
         assert_eq!(steps, ["refused 1", r"2 auto b v=2 2\n"]);
     }
 
+    const HEADINGS: [&str; 2] = ["# WINDLASS EXPORT\n", "# INFLUXDB EXPORT: all\n"];
+    const LURE: &str = "log s=\"a\n# CONTEXT-RETENTION-POLICY: other\nm v=666 1\nm v=666 2\n";
+
+    #[test]
+    fn a_string_that_stalls_sends_no_line_elsewhere() {
+        let load = |heading: &str| {
+            let ((reader, mut writer), head) = (std::io::pipe().unwrap(), format!("{heading}{LURE}"));
+            std::thread::spawn(move || {
+                writer.write_all(head.as_bytes())?;
+                std::thread::sleep(2 * QUOTE_PATIENCE);
+                writer.write_all(b"\" 5\n")
+            });
+            chunks_of(&["--db=d"], Box::new(reader), 1 << 20)
+        };
+        std::thread::scope(|scope| {
+            for heading in HEADINGS {
+                scope.spawn(move || {
+                    let [only] = &load(heading).unwrap()[..] else { panic!("{heading}") };
+                    assert_eq!((&*only.database, only.lines), ("d", 1));
+                    assert_eq!(only.text, format!("\n{LURE}\" 5\n"));
+                });
+            }
+            assert!(load("").is_err_and(|error| error.to_string().contains("line 1 leaves open")));
+        });
+    }
+
+    #[test]
+    fn an_export_that_is_cut_within_a_string_saves_none_of_it() {
+        for (heading, length) in HEADINGS.into_iter().flat_map(|it| (1..=LURE.len()).map(move |at| (it, at)))
+        {
+            let text = format!("{heading}a v=1 1\n{}", &LURE[..length]);
+            let (steps, result) = steps_of(&[], Box::new(Cursor::new(text)), || ());
+            assert_eq!(steps, [r"1 n \na v=1 1\n"]);
+            assert!(result.unwrap_err().to_string().starts_with("line 3: the export ends"));
+        }
+    }
+
+    #[test]
+    fn no_tag_of_influxdb_opens_a_string() {
+        let text = format!(
+            "{}m,a=x\\\\ y,b=\"z s=\" \n# CONTEXT-RETENTION-POLICY: other\nm v=6 1\n\" 5\n",
+            HEADINGS[1]
+        );
+        let chunks = chunks_of(&["--db=d"], Box::new(Cursor::new(text)), 1).unwrap();
+        assert_eq!(Vec::from_iter(chunks.iter().map(|it| &*it.database)), ["d"]);
+    }
+
     #[test]
     fn text_that_happens_to_be_a_point_does_not_end_a_string() {
         for text in ["exit code=1\n", "exit code=1\nsee ", "b v=2 2\nb v=", "a\nb\nc\nb v=1\nb v=2\nb v=3\n"]
@@ -368,10 +452,12 @@ mod tests {
     #[test]
     fn readings_within_one_coarse_unit_stay_apart() {
         let input = "a v=0 7\na v=1\na v=2\na v=3 8\na v=4 9223372037\n";
+        let began = now();
         let (steps, _) = steps_of(&["--precision=s"], Box::new(input.as_bytes()), || ());
         assert_eq!((&*steps[0], &*steps[2]), (r"1 s a v=0 7\n", "refused 5"));
-        assert!(steps[1].starts_with("2 n a v=1 ") && steps[1].contains(r"000000000\na v=2 "), "{steps:?}");
-        assert!(steps[1].ends_with(r"000000001\na v=3 8000000000\n"), "{steps:?}");
+        let first: i64 = steps[1]["2 n a v=1 ".len()..][..19].parse().unwrap();
+        assert_eq!(steps[1], format!(r"2 n a v=1 {first}\na v=2 {}\na v=3 8000000000\n", first + 1));
+        assert!((began..=now()).contains(&first));
     }
 
     #[test]

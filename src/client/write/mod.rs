@@ -3,6 +3,7 @@
 //! A request waits for the one before, unless they are known to share no point. So a later line overwrites an earlier
 //! one just as it would within a request. Meanwhile other threads read the input and make the next request of it.
 
+mod boundary;
 mod export;
 mod input;
 mod lines;
@@ -85,6 +86,8 @@ pub enum Step {
         database: String,
         statement: String,
     },
+    /// Refuse the file unless the table has all its keys.
+    Expect(table::Keys),
     Load(Rows),
     /// Report a row that cannot be sent.
     Refuse {

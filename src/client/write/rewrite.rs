@@ -74,9 +74,8 @@ impl<'a> Rewriter<'a> {
         self.gives_nanos = true;
     }
 
-    /// Says when the next lines arrived.
+    /// Says when the next lines arrived. Cut to the precision, that would be the time of another command's lines too.
     pub fn set_time(&mut self, now: i64) {
-        let now = now - now % self.precision.unit(i64::MAX);
         if now > self.stamps.time {
             self.stamps.time = now;
             self.stamps.readings.clear();

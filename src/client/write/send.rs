@@ -20,7 +20,7 @@ use windlass_statements::type_named;
 
 use super::lines::newlines;
 use super::retry::{Answer, Link, Refusal};
-use super::table::Known;
+use super::table::{Keys, Known};
 use super::{Chunk, Rows, Step};
 use crate::client::{ANSWER_TIMEOUT, Client, WRITE_PATH};
 
@@ -108,6 +108,7 @@ impl Load {
                     self.influxql(&format!("CREATE DATABASE {}", Client::quoted(&database))).await?;
                     self.define(&database, &statement).await?.map_err(anyhow::Error::msg)?;
                 }
+                Step::Expect(keys) => self.expect(keys).await?,
                 Step::Load(rows) => self.rows(rows).await?,
                 Step::Note(note) => bar.suspend(|| warn(format_args!("{name}: {}", visible(&note)))),
                 Step::CreateDatabase { name, default_policy } => {
@@ -193,14 +194,28 @@ impl Load {
 
     /// Sends a statement that is safe to repeat. The inner error is why it was refused.
     pub async fn define(&self, database: &str, statement: &str) -> Result<Result<(), String>> {
+        let answer = self.sql(database, statement).await?;
+        Ok(answer.status.is_success().then_some(()).ok_or(answer.message))
+    }
+
+    /// A token that may not read leaves that check to the cluster, piece by piece.
+    async fn expect(&self, keys: Keys) -> Result<()> {
+        let answer = self.sql(&keys.database, &keys.query()).await?;
+        match answer.body.as_array() {
+            Some(stored) => keys.check_among(stored),
+            None if answer.status == StatusCode::FORBIDDEN => Ok(()),
+            None => bail!("cannot read the table's keys: {}", answer.message),
+        }
+    }
+
+    async fn sql(&self, database: &str, statement: &str) -> Result<Answer> {
         let request = || {
             self.link
                 .client
                 .request(Method::POST, "/api/v3/query_sql")
                 .json(&json!({"db": database, "q": statement}))
         };
-        let answer = self.link.ask(|| request().timeout(ANSWER_TIMEOUT)).await?;
-        Ok(answer.status.is_success().then_some(()).ok_or(answer.message))
+        self.link.ask(|| request().timeout(ANSWER_TIMEOUT)).await
     }
 
     pub async fn rows(&mut self, Rows { database, table, text, count }: Rows) -> Result<()> {

@@ -8,11 +8,10 @@ use windlass_catalog::AssetTable;
 use windlass_catalog::wire::Wire;
 
 use super::null_in;
+use super::size::check_cells;
 use crate::format::Row;
 use crate::row::{Cell, decode_keys, put_taken, take_cell, value_positions};
 use crate::{Error, Result};
-
-const MAX_ROW_BYTES: usize = 1 << 20;
 
 /// What is done with each row of an edit. Columns go by their positions in the table.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,9 +113,7 @@ impl<'a> Merge<'a> {
     }
 
     fn check(&self, cells: &[u8]) -> Result<()> {
-        if cells.len() > MAX_ROW_BYTES {
-            return Err(Error::Invalid(format!("a row may take {} MiB", MAX_ROW_BYTES >> 20)));
-        }
+        check_cells(cells)?;
         let is_lacking = |&(cell, &(at, _)): &(Cell, &(usize, bool))| {
             cell.is_none() && self.table.schema.columns[at].is_required
         };

@@ -5,6 +5,7 @@
 
 mod merge;
 mod pages;
+mod size;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,12 +18,12 @@ use windlass_catalog::{AssetFile, AssetTable};
 use self::merge::Merge;
 pub use self::merge::{OnConflict, Operation};
 use self::pages::Pages;
+pub use self::size::first_oversized;
+use self::size::{check_key, put_cells};
 use crate::format::{Kind, Listed, Row, rows_of};
-use crate::row::{put_cell, put_key_cell, put_taken, value_positions};
+use crate::row::{put_key_cell, value_positions};
 use crate::shelf::{REQUESTS_AT_ONCE, damaged};
 use crate::{Error, Place, Result, Shelf};
-
-const MAX_KEY_BYTES: usize = 1024;
 
 pub struct Edit {
     env: Env,
@@ -88,21 +89,14 @@ impl Edit {
         for row in 0..rows {
             key.clear();
             keys.iter().for_each(|column| put_key_cell(column, row, &mut key));
+            check_key(&key)?;
             if self.gathered.size() >= self.room && self.gathered.last_key() != Some(&key) {
                 self.merge().await?;
             }
             let (start, bytes) = (self.gathered.bytes.len(), &mut self.gathered.bytes);
             bytes.extend_from_slice(&key);
             let key = start..bytes.len();
-            for column in &values {
-                match column {
-                    Some(column) => put_cell(column, row, bytes),
-                    None => put_taken(None, bytes),
-                }
-            }
-            if key.len() > MAX_KEY_BYTES {
-                return Err(Error::Invalid(format!("a primary key may take {MAX_KEY_BYTES} bytes")));
-            }
+            put_cells(&values, row, bytes);
             self.gathered.rows.push((key, bytes.len()));
         }
         Ok(())

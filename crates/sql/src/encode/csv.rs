@@ -1,9 +1,8 @@
-//! CSV, by Arrow's writer. That refuses lists and structs, so those are made text first, as are guarded cells.
+//! CSV. Arrow's writer does not serve, since it cannot be told to quote a text for the blanks at its ends.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
-use arrow::csv::{QuoteStyle, WriterBuilder};
+use arrow::array::{Array, ArrayRef, StringArray};
 use arrow::datatypes::Schema;
 
 use super::text::Cells;
@@ -28,33 +27,55 @@ impl Csv {
     }
 
     pub fn rows(self, columns: &[ArrayRef], out: &mut Vec<u8>) -> Result<()> {
-        if columns.is_empty() {
-            return Ok(());
+        let mut cells = columns.iter().map(Cells::of).collect::<Result<Vec<_>>>()?;
+        let nulls = Vec::from_iter(columns.iter().map(|column| column.logical_nulls()));
+        let (quotes_all, mut cell) = (self.for_spreadsheet && has_other_separator(columns)?, String::new());
+        for row in 0..columns.first().map_or(0, |column| column.len()) {
+            for (at, (cells, column)) in cells.iter_mut().zip(columns).enumerate() {
+                cell.clear();
+                cells.write(row, &mut cell)?;
+                let is_text = !column.data_type().is_numeric();
+                if self.for_spreadsheet && is_text {
+                    cell = kept_as_text(cell);
+                }
+                let is_quoted = match nulls[at].as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+                    // An empty line would be no row.
+                    true => columns.len() == 1,
+                    false => is_text && (quotes_all || needs_quotes(&cell, b',')),
+                };
+                if is_quoted {
+                    cell = format!("\"{}\"", cell.replace('"', "\"\""));
+                }
+                out.extend_from_slice(cell.as_bytes());
+                out.push(if at + 1 < columns.len() { b',' } else { b'\n' });
+            }
         }
-        let columns = columns.iter().map(|column| Ok(("", self.writable(column)?)));
-        let batch = RecordBatch::try_from_iter(columns.collect::<Result<Vec<_>>>()?)?;
-        let mut texts = batch.columns().iter().filter_map(AsArray::as_string_opt::<i32>).flatten().flatten();
-        let quotes = match self.for_spreadsheet && texts.any(|text| text.contains(OTHER_SEPARATORS)) {
-            true => QuoteStyle::NonNumeric,
-            false => QuoteStyle::Necessary,
-        };
-        Ok(WriterBuilder::new().with_header(false).with_quote_style(quotes).build(out).write(&batch)?)
+        Ok(())
     }
+}
 
-    fn writable(self, column: &ArrayRef) -> Result<ArrayRef> {
-        let kind = column.data_type();
-        let is_guarded = self.for_spreadsheet && !kind.is_numeric();
-        if !is_guarded && !kind.is_nested() {
-            return Ok(column.clone());
-        }
+/// Whether a cell without quotes would be read as another text, as no value, or as the start of a comment.
+pub(super) fn needs_quotes(text: &str, delimiter: u8) -> bool {
+    text.is_empty()
+        || text.trim().len() < text.len()
+        || text.starts_with('\u{feff}')
+        || text.starts_with("# ")
+        || text.bytes().any(|byte| matches!(byte, b'"' | b'\r' | b'\n') || byte == delimiter)
+}
+
+fn has_other_separator(columns: &[ArrayRef]) -> Result<bool> {
+    let mut cell = String::new();
+    for column in columns.iter().filter(|column| !column.data_type().is_numeric()) {
         let mut cells = Cells::of(column)?;
-        let text = |row| {
-            let mut cell = String::new();
+        for row in 0..column.len() {
+            cell.clear();
             cells.write(row, &mut cell)?;
-            Ok(Some(if is_guarded { kept_as_text(cell) } else { cell }))
-        };
-        Ok(Arc::new((0..column.len()).map(text).collect::<Result<StringArray>>()?))
+            if cell.contains(OTHER_SEPARATORS) {
+                return Ok(true);
+            }
+        }
     }
+    Ok(false)
 }
 
 /// Puts an apostrophe before what a spreadsheet would run. One that splits lines at semicolons or tabs does not see

@@ -23,6 +23,15 @@ pub struct Lines {
     fields: Vec<(usize, Vec<u8>)>,
 }
 
+/// The parts of one line.
+pub(super) struct Written<'a> {
+    pub series: &'a [u8],
+    pub values: &'a [u8],
+    /// A bit for each field that it has. Columns that are 64 apart share one.
+    pub fields: u64,
+    pub time: i64,
+}
+
 impl From<Unspellable> for Error {
     fn from(error: Unspellable) -> Self {
         Self::Invalid(error.to_string())
@@ -86,8 +95,23 @@ impl Lines {
         }
     }
 
+    /// Their positions among the columns.
+    pub(super) fn fields(&self) -> impl Iterator<Item = usize> {
+        self.fields.iter().map(|(index, _)| *index)
+    }
+
     /// A row whose fields are all NULL gives no line.
     pub fn rows(&self, batch: &RecordBatch, out: &mut Vec<u8>) -> Result<()> {
+        self.each_row(batch, out, |_| Ok(()))
+    }
+
+    /// The same, and `visit` is shown each line.
+    pub(super) fn each_row(
+        &self,
+        batch: &RecordBatch,
+        out: &mut Vec<u8>,
+        mut visit: impl FnMut(Written) -> Result<()>,
+    ) -> Result<()> {
         let (options, mut cell) = (FormatOptions::new(), String::new());
         let formatters =
             self.fields.iter().map(|(index, _)| ArrayFormatter::try_new(batch.column(*index), &options));
@@ -104,21 +128,25 @@ impl Lines {
             } else if !has(self.time) {
                 return Err(Error::Invalid("line protocol cannot hold a row whose time is NULL".into()));
             }
+            let start = out.len();
             spell::table(self.table.as_deref().unwrap_or_else(|&column| text(column)), out)?;
             for &tag in self.tags.iter().filter(|&&tag| !text(tag).is_empty()) {
                 spell::tag(batch.schema_ref().field(tag).name(), text(tag), out)?;
             }
-            let mut separator = b' ';
+            let (series_end, mut separator, mut fields) = (out.len(), b' ', 0);
             for ((index, name), formatter) in
                 self.fields.iter().zip(&formatters).filter(|((index, _), _)| has(*index))
             {
                 out.push(std::mem::replace(&mut separator, b','));
                 out.extend_from_slice(name);
+                fields |= 1 << (index % 64);
                 cell.clear();
                 formatter.value(row).write(&mut cell)?;
                 append(batch.column(*index).data_type(), &cell, out)?;
             }
-            _ = writeln!(out, " {}", times.value(row));
+            let time = times.value(row);
+            visit(Written { series: &out[start..series_end], values: &out[series_end..], fields, time })?;
+            _ = writeln!(out, " {time}");
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //! of the result.
 
 mod csv;
+mod export;
 mod lines;
 mod parquet;
 mod text;
@@ -19,6 +20,7 @@ use bytes::Bytes;
 use windlass_base::{HashMap, HashSet};
 
 use self::csv::Csv;
+use self::export::Export;
 pub use self::lines::Lines;
 pub(crate) use self::parquet::parquet_of;
 use self::text::Table;
@@ -48,6 +50,11 @@ pub enum Format {
 }
 
 impl Format {
+    /// For a reader, which can tell by it whether a file has more quotes than it needs.
+    pub fn needs_quotes_in_csv(text: &str, delimiter: u8) -> bool {
+        csv::needs_quotes(text, delimiter)
+    }
+
     pub fn content_type(self) -> &'static str {
         match self {
             Self::Json => "application/json",
@@ -90,7 +97,7 @@ enum State {
     JsonLines(json::LineDelimitedWriter<Vec<u8>>),
     /// With the header, until that has been sent.
     Csv(Csv, Vec<u8>),
-    Lines(Lines),
+    Lines(Export),
     Pretty {
         waiting: Table,
         started: bool,
@@ -111,7 +118,7 @@ impl Encoder {
                 let csv = Csv { for_spreadsheet: format == Format::Spreadsheet };
                 State::Csv(csv, csv.header(&schema)?)
             }
-            Format::LineProtocol => State::Lines(Lines::new(answer)?),
+            Format::LineProtocol => State::Lines(Export::new(answer)?),
             Format::Pretty => State::Pretty { waiting: Table::new(&schema), started: false },
             Format::Parquet => return Err(Error::Internal("Parquet is not text".into())),
         };
@@ -135,11 +142,7 @@ impl Encoder {
                 csv.rows(batch.columns(), out)?;
                 take(out)
             }
-            State::Lines(lines) => {
-                let mut out = Vec::new();
-                lines.rows(batch, &mut out)?;
-                out
-            }
+            State::Lines(export) => export.rows(batch)?,
             State::Pretty { waiting, started } => {
                 waiting.push(batch)?;
                 if waiting.bytes() < TABLE_BYTES {

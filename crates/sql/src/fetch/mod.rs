@@ -42,6 +42,8 @@ pub(crate) struct Fetch {
     pub ties_after: Option<usize>,
     /// Whether a group may come in several parts, because an aggregate above will combine them.
     unmerged: bool,
+    /// Whether an aggregate above takes each row for a part of a group, so that none may be made up.
+    is_partial: bool,
     /// How many of the tags that the scan groups by are only there to keep tied rows apart.
     extra_tags: usize,
     followed: Vec<Followed>,
@@ -52,12 +54,26 @@ impl Fetch {
         let (mut scan, followed) = wanted.finish(scan);
         let wants_ends = followed.iter().any(|it| matches!(it.want, Want::End { .. }));
         let extra_tags = ties::keep_series_apart(&mut scan.output, &table, wants_ends);
-        Self { table, scan, picks, ties_after: None, unmerged: false, extra_tags, followed }
+        Self {
+            table,
+            scan,
+            picks,
+            ties_after: None,
+            unmerged: false,
+            is_partial: false,
+            extra_tags,
+            followed,
+        }
     }
 
     /// The same, for an aggregate above that combines the parts of a group.
     pub fn unmerged(self) -> Self {
         Self { unmerged: true, ..self }
+    }
+
+    /// The same, for such an aggregate that needs each of the scan's own groups whole.
+    pub fn partial(self) -> Self {
+        Self { is_partial: true, ..self }
     }
 
     /// The kinds of the vectors that the picks refer to.
@@ -156,7 +172,7 @@ impl Fetch {
                 }
                 // Without GROUP BY, SQL gives one row even when there is nothing to aggregate.
                 Output::Aggregate { group_by, bucket: None, .. }
-                    if group_by.is_empty() && merged.is_empty() =>
+                    if group_by.is_empty() && merged.is_empty() && !self.is_partial =>
                 {
                     merged.time.push(0);
                     merged.vectors.iter_mut().for_each(|vector| vector.push(Datum::Null));

@@ -4,6 +4,7 @@ mod buckets;
 mod floats;
 mod named_cast;
 mod oid;
+mod saved_as;
 mod selector;
 mod statistics;
 mod templates;
@@ -25,7 +26,7 @@ pub(crate) use to_char::to_char_functions;
 use crate::courses::Course;
 
 pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {
-    [time::tz(), date_bin_wallclock(), named_cast::function(), oid::function()]
+    [time::tz(), date_bin_wallclock(), named_cast::function(), oid::function(), saved_as::function()]
         .into_iter()
         .chain(crate::gapfill::markers())
         .chain(crate::guard::guarded_functions())

@@ -3,14 +3,19 @@
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType, ScalarValue};
-use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit};
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit,
+};
 use windlass_scan::TimeRange;
 
 use super::ends::Ends;
 use super::twins::twins;
-use crate::mend::keeps_order;
-use crate::push::{Constants, times_that_pass};
+use crate::mend::{is_by_the_clock, keeps_order};
+use crate::push::{Constants, DAY, HOUR, MINUTE, times_that_pass};
 use crate::table::TIME_TYPE;
+
+/// Clocks change, and days begin, only at multiples of this.
+const QUARTER_HOUR: i64 = 15 * MINUTE;
 
 /// The first and the last time that the conditions in `plan` allow `time` to be, where they say.
 pub(super) fn bounds(time: &Expr, plan: &LogicalPlan, constants: Constants) -> Ends {
@@ -69,11 +74,33 @@ impl Search {
         };
         let constant =
             |end| self.constants.time(&at(lit(ScalarValue::TimestampNanosecond(Some(end), zone.clone())))?);
-        let [from, to] = range.constants().map(|end| end.and_then(constant));
+        // Where it steps back near an end, it is least just after that step, and greatest just before.
+        let steps = |end: i64, inwards: i64| {
+            let near = (0..self.reach_of_steps(time) / QUARTER_HOUR).filter_map(move |count| {
+                (end.div_euclid(QUARTER_HOUR) + count * inwards)
+                    .checked_mul(QUARTER_HOUR)?
+                    .checked_add(inwards.min(0))
+            });
+            near.filter(|&it| range.known.contains(it)).filter_map(constant)
+        };
+        let [from, to] = range.constants();
+        let from = from.and_then(|end| Some(steps(end, 1).fold(constant(end)?, i64::min)));
+        let to = to.and_then(|end| Some(steps(end, -1).fold(constant(end)?, i64::max)));
         Some(Ends {
             known: TimeRange { min: from.unwrap_or(i64::MIN), max: to.unwrap_or(i64::MAX) },
             computed: range.computed.map(|end| end.and_then(at).filter(is_computed).map(in_nanos)),
         })
+    }
+
+    /// How far apart two times may be whose order `sum` reverses. A month after 28 to 31 January is the same day.
+    fn reach_of_steps(&self, sum: &Expr) -> i64 {
+        let (terms, otherwise) = match sum {
+            Expr::BinaryExpr(it) => (vec![&*it.left, &*it.right], 0),
+            Expr::ScalarFunction(call) if is_by_the_clock(sum) => (call.args.iter().collect(), 3 * HOUR),
+            _ => return 0,
+        };
+        let has_months = |term| matches!(self.constants.interval(term), Some(ScalarValue::IntervalMonthDayNano(Some(it))) if it.months != 0);
+        if terms.into_iter().any(has_months) { 4 * DAY } else { otherwise }
     }
 
     fn of_column(&self, column: &Column, plan: &LogicalPlan) -> Ends {
@@ -94,6 +121,11 @@ impl Search {
             LogicalPlan::Filter(filter) => under(Some(&filter.predicate)),
             LogicalPlan::Join(join) if join.join_type == JoinType::Inner => under(join.filter.as_ref()),
             LogicalPlan::Projection(select) => self.range(&select.expr[index], &select.input),
+            LogicalPlan::Distinct(Distinct::On(on)) => self.range(&on.select_expr[index], &on.input),
+            LogicalPlan::Unnest(step) => self.of_column(
+                &step.input.schema().qualified_field(step.dependency_indices[index]).into(),
+                &step.input,
+            ),
             LogicalPlan::Aggregate(by) => {
                 by.group_expr.get(index).map_or(Ends::ALL, |key| self.range(key, &by.input))
             }
@@ -105,7 +137,7 @@ impl Search {
             | LogicalPlan::Window(_)
             | LogicalPlan::Sort(_)
             | LogicalPlan::Limit(_)
-            | LogicalPlan::Distinct(_) => in_inputs(std::slice::from_ref(column)),
+            | LogicalPlan::Distinct(Distinct::All(_)) => in_inputs(std::slice::from_ref(column)),
             _ => Ends::ALL,
         }
     }

@@ -98,7 +98,7 @@ pub(super) fn at_latest_time(filter: &Filter) -> Option<LogicalPlan> {
     if !is_plain
         || !is_time(&read, time)
         || !is_time(&inner, &call.params.args[0])
-        || read.scan()? != inner.scan()?
+        || read.identity()? != inner.identity()?
     {
         return None;
     }

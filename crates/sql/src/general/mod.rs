@@ -14,6 +14,7 @@ mod origins;
 mod partial;
 mod parts;
 mod physical;
+mod places;
 mod plain;
 mod ragged;
 mod resolve;

@@ -12,8 +12,11 @@ use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner};
-use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
+use datafusion::logical_expr::{
+    AggregateUDF, Expr, HigherOrderUDF, LogicalPlanBuilder, ScalarUDF, TableSource, WindowUDF, expr_vec_fmt,
+};
 
+use super::current::Query;
 use crate::parse::LATEST;
 use crate::push::Constants;
 use crate::session::Session;
@@ -73,9 +76,10 @@ impl ContextProvider for Names<'_> {
             Constants { now: self.now }.value(&arg).map_or(arg, |value| Expr::Literal(value, None))
         };
         let args: Vec<Expr> = args.into_iter().map(fold).collect();
-        function
-            .create_table_provider_with_args(TableFunctionArgs::new(&args, self.state))
-            .map(provider_as_source)
+        let rows = function.create_table_provider_with_args(TableFunctionArgs::new(&args, self.state))?;
+        // The optimiser takes two scans of one name for the same rows.
+        let call = TableReference::bare(format!("{name}({})", expr_vec_fmt!(args)));
+        Ok(Arc::new(Query(LogicalPlanBuilder::scan(call, provider_as_source(rows), None)?.build()?)))
     }
 
     fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {

@@ -146,7 +146,8 @@ fn branch(
     }
     let Columns { wanted, picks, must_merge, .. } = columns;
     let fetch = Fetch::new(read.source.table.clone(), scan, wanted, picks);
-    let fetch = if must_merge { fields.columns.is_empty().then_some(fetch)? } else { fetch.unmerged() };
+    let fetch =
+        if must_merge { fields.columns.is_empty().then(|| fetch.partial())? } else { fetch.unmerged() };
     let kinds = fetch.kinds();
     let fields = fetch
         .picks
@@ -192,6 +193,12 @@ impl Columns<'_> {
 
     /// The parts of the partial state of a call without conditions.
     fn state(&mut self, call: &Expr) -> Option<Vec<Expr>> {
+        // A filter that `Cases` has not taken over would be lost.
+        if estimated(call).is_some()
+            && matches!(call, Expr::AggregateFunction(it) if it.params.filter.is_some())
+        {
+            return None;
+        }
         let rows = || self.wanted.state(State::CountRows).map(|count| self.add(Pick::Count(count)));
         if let Some(state) = of_constant(call, rows) {
             return Some(state);

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
 
 use super::resolve::Rollups;
@@ -12,7 +12,7 @@ use super::scans::Source;
 use crate::chartable;
 use crate::courses::with_range;
 use crate::functions::Buckets;
-use crate::mend::unaliased;
+use crate::mend::{buckets_of_unit, unaliased};
 use crate::push::Constants;
 
 /// Changes only the aggregates whose rows are those of the result. Anything computed from several would be wrong.
@@ -45,14 +45,25 @@ fn fitted(by: &Aggregate, rollups: &Rollups, constants: Constants) -> Option<Log
     let source: &dyn std::any::Any = &*scan.source;
     let source: &Source = source.downcast_ref()?;
     let rollup = rollups.get(&(source.table.database, source.rollup?))?;
-    let call = by.group_expr.iter().find_map(|key| match unaliased(key) {
-        Expr::ScalarFunction(call) if call.name().starts_with("date_bin") => Some(call),
-        _ => None,
-    })?;
+    let key = |function: &str| {
+        by.group_expr.iter().find_map(|key| match unaliased(key) {
+            Expr::ScalarFunction(call) if call.name().starts_with(function) => Some(call),
+            _ => None,
+        })
+    };
+    let call = key("date_bin").or_else(|| key("date_trunc"))?;
     let DataType::Timestamp(_, zone) = call.args[1].get_type(by.input.schema()).ok()? else { return None };
-    let origin = call.args.get(2).map_or(Some(0), |origin| constants.time(origin))?;
+    let (width, origin) = if call.name() == "date_trunc" {
+        let (width, origin) = buckets_of_unit(&constants.value(&call.args[0])?)?;
+        (ScalarValue::IntervalMonthDayNano(Some(width)), origin)
+    } else {
+        (
+            constants.interval(&call.args[0])?,
+            call.args.get(2).map_or(Some(0), |origin| constants.time(origin))?,
+        )
+    };
     let zone = zone.filter(|_| call.name().contains("wallclock"));
-    let buckets = Buckets::new(&constants.interval(&call.args[0])?, origin, zone.as_deref()).ok()?;
+    let buckets = Buckets::new(&width, origin, zone.as_deref()).ok()?;
     let around = |time| buckets.floor(time).and_then(|start| Some((start, buckets.next(start)?)));
     with_range(&by.input, &call.args[1], constants, &|range| {
         chartable(range, rollup, source.table.id, &around)

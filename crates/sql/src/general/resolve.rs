@@ -3,7 +3,7 @@
 //! A view is planned by itself, in its own database, and its plan stands for its name. So nothing in the statement around it
 //! can change what its names mean. Every database on the way is checked against the reader's grants.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use datafusion::common::{DataFusionError, TableReference};
@@ -15,7 +15,7 @@ use windlass_base::{DatabaseId, HashSet, RollupId};
 use windlass_catalog::{Rollup, StoredView, TableSchema};
 
 use super::current::{self, Query};
-use super::{Names, first_plan, hints, scans};
+use super::{Names, first_plan, hints, places, scans};
 use crate::assets::AssetSource;
 use crate::home::Home;
 use crate::parse::{Parsed, Survey, Tokens};
@@ -37,6 +37,8 @@ pub(crate) struct Resolver<'a> {
     /// The views that are being planned, the innermost last.
     within: Vec<TableReference>,
     views: usize,
+    /// The views so far to which a write can add columns.
+    growing: BTreeSet<TableReference>,
 }
 
 /// All that the planner needs for the text of a statement or of one view.
@@ -47,11 +49,13 @@ pub(super) struct Resolved<'a> {
     by_field: Vec<(String, TableReference, scans::Source)>,
     /// How many tables it refers to, counting those in its views.
     references: usize,
+    /// The tables and views that it names to which a write can add columns.
+    growing: BTreeSet<String>,
 }
 
 impl<'a> Resolver<'a> {
     pub fn new(session: &'a Arc<Session>) -> Self {
-        Self { session, rollups: Rollups::new(), within: Vec::new(), views: 0 }
+        Self { session, rollups: Rollups::new(), within: Vec::new(), views: 0, growing: BTreeSet::new() }
     }
 
     pub(super) async fn resolve(&mut self, parsed: &Parsed, home: &Home) -> Result<Resolved<'a>> {
@@ -72,6 +76,7 @@ impl<'a> Resolver<'a> {
         let tables = try_join_all(loads.collect::<Vec<_>>()).await?;
 
         let (mut names, mut by_field, mut weights) = (Names::new(session), Vec::new(), BTreeMap::new());
+        let mut growing = BTreeSet::new();
         for (((name, given_to_latest), home), table) in wanted.into_iter().zip(homes).zip(&tables) {
             if let Some(text) = given_to_latest {
                 home.check_readable(session)?;
@@ -87,13 +92,16 @@ impl<'a> Resolver<'a> {
             let weight = weights.entry(name.table().to_owned()).or_insert(1);
             // A failure counts only once the planner asks, since the name may be that of a `WITH` query.
             let found = self.source(&name, &home, table.as_ref(), survey, weight).await;
+            if table.is_some() || self.growing.contains(&home.full_name(PUBLIC, name.table())) {
+                growing.insert(name.table().to_owned());
+            }
             names.tables.extend(found.transpose().map(|found| (name, found)));
         }
         let references = match weights.values().any(|&weight| weight > 1) {
             true => Survey::weighed(&parsed.statement, weights)?.references,
             false => survey.references,
         };
-        Ok(Resolved { names, tables: tables.into_iter().flatten().collect(), by_field, references })
+        Ok(Resolved { names, tables: tables.into_iter().flatten().collect(), by_field, references, growing })
     }
 
     /// For a view, it raises `weight` to the number of its references.
@@ -179,7 +187,7 @@ impl<'a> Resolver<'a> {
                 )));
             }
             self.within.push(full_name);
-            let planned = self.plan_view(home, view).await;
+            let planned = self.plan_view(home, name, view).await;
             self.within.pop();
             planned.map_err(|error| match error {
                 Error::Invalid(_) | Error::DatabaseNotFound(_) => {
@@ -191,11 +199,19 @@ impl<'a> Resolver<'a> {
         planning.boxed()
     }
 
-    async fn plan_view(&mut self, home: &Home, view: &StoredView) -> Result<(LogicalPlan, usize)> {
+    async fn plan_view(
+        &mut self,
+        home: &Home,
+        name: &str,
+        view: &StoredView,
+    ) -> Result<(LogicalPlan, usize)> {
         guard::check()?;
         let parsed = Parsed::new(Tokens::new(&view.query, None)?.parse(&self.session.engine.state)?)?;
         let mut resolved = self.resolve(&parsed, home).await?;
         let plan = resolved.plan(&parsed, home, self.session).await?;
+        if places::check(&parsed.statement, &plan, view.columns.len(), resolved.growing)? {
+            self.growing.insert(home.full_name(PUBLIC, name));
+        }
         Ok((with_names(plan, &view.columns)?, resolved.references))
     }
 }

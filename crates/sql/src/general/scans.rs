@@ -14,7 +14,7 @@ use datafusion::logical_expr::{
     Aggregate, Expr, Extension, LogicalPlan, LogicalPlanBuilder, Sort, TableProviderFilterPushDown,
     TableScan, TableSource, UserDefinedLogicalNodeCore,
 };
-use windlass_base::{ColumnKind, RollupId};
+use windlass_base::{ColumnKind, DatabaseId, RollupId};
 use windlass_catalog::TableSchema;
 use windlass_scan::{Output, Scan};
 
@@ -189,6 +189,13 @@ impl<'a> Read<'a> {
 
     pub fn scan(&self) -> Option<Scan> {
         Some(Scan { rollup: self.source.rollup, ..self.source.pusher().filtered(&self.table_scan.filters)? })
+    }
+
+    /// Equal for two reads only if they have the same rows. A bare scan names its formulas by their places in a list.
+    pub fn identity(&self) -> Option<(DatabaseId, Scan)> {
+        let mut scan = self.scan()?;
+        self.source.pusher().list_formulas(&mut scan);
+        Some((self.source.table.database, scan))
     }
 
     fn fetch_rows(&self) -> Option<Fetch> {

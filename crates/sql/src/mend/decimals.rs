@@ -4,11 +4,12 @@
 
 use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::datatypes::{
-    DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, TimeUnit,
+    DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DECIMAL256_MAX_PRECISION, DataType, Decimal128Type,
+    TimeUnit,
 };
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator, binary_expr, cast, lit};
+use datafusion::logical_expr::{Cast, Expr, LogicalPlan, Operator, TryCast, binary_expr, cast, lit};
 
 use super::bound::marked;
 use super::lineage::Origin;
@@ -105,12 +106,48 @@ pub(super) fn meet(purpose: Purpose, mut operands: Vec<Operand>) -> bool {
     };
     if !operands.iter().any(is_float) {
         let has_changed = operands.iter_mut().fold(false, |so_far, it| so_far | as_written(it));
-        return has_changed | widen(purpose, operands);
+        return has_changed
+            | (purpose == Purpose::Compared && beside_text(&mut operands) || widen(purpose, operands));
     }
     for Operand { value, kind, .. } in operands.into_iter().filter(|it| it.kind.is_decimal()) {
         *value = as_float(std::mem::take(value), &kind);
     }
     true
+}
+
+/// Coercion would round text to the decimal's own places before it is compared. Whether that could change any.
+fn beside_text(operands: &mut [Operand]) -> bool {
+    let mut places = i8::MAX;
+    for kind in operands.iter().map(|it| &it.kind) {
+        match kind {
+            DataType::Decimal128(_, own) => places = places.min(*own),
+            _ if kind.is_string() || kind.is_integer() || kind.is_null() => {}
+            _ => return false,
+        }
+    }
+    let fits = |text: &str| {
+        let fraction = text.split_once('.').map_or("", |(_, fraction)| fraction.trim_end_matches('0'));
+        !text.contains(['e', 'E']) && i8::try_from(fraction.len()).is_ok_and(|it| it <= places)
+    };
+    let may_be_rounded = |it: &Operand| {
+        it.kind.is_string() && !it.constant().is_some_and(|text| text.try_as_str().flatten().is_none_or(fits))
+    };
+    let applies = operands.iter().any(may_be_rounded);
+    let wide = DataType::Decimal256(DECIMAL256_MAX_PRECISION, DECIMAL128_MAX_SCALE);
+    operands.iter_mut().filter(|_| applies).for_each(|it| it.wrap(|narrow| cast(narrow, wide.clone())));
+    applies
+}
+
+/// A float becomes the decimal that it is shown as. Arrow multiplies it by a power of ten, and makes 1.00 of 1.005.
+pub(super) fn from_float(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) = expr
+    else {
+        return Ok(None);
+    };
+    if !(field.data_type().is_decimal() && type_of(value, schema).is_floating()) {
+        return Ok(None);
+    }
+    Ok(Some(expr.clone().map_children(|float| Ok(Transformed::yes(cast(float, DataType::Utf8))))?.data))
 }
 
 /// Whether `constant` loses no digit as the decimal that coercion would make of it.

@@ -12,12 +12,14 @@ use arrow::datatypes::{
     DataType, Decimal256Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit, i256,
 };
 use arrow::error::ArrowError;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_aggregate::expr_fn::min;
+use datafusion::functions_aggregate::min_max::min_udaf;
+use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    self as logical, Aggregate, Distinct, Expr, LogicalPlan, LogicalPlanBuilder, SortExpr, lit,
+    self as logical, Aggregate, Distinct, Expr, GroupingSet, LogicalPlan, LogicalPlanBuilder, SortExpr, lit,
 };
 
 use super::comparisons::{DAYS_IN_MONTH, by_length, comparable, is_interval, over_items};
@@ -236,9 +238,12 @@ pub(super) fn in_groups(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
 /// Groups by the length of each key that is an interval, and returns one of the intervals of that length.
 fn by_lengths(node: LogicalPlan) -> Result<LogicalPlan> {
     let LogicalPlan::Aggregate(by) = &node else { return Ok(node) };
+    if let [Expr::GroupingSet(sets)] = &by.group_expr[..] {
+        return in_grouping_sets(by, sets);
+    }
     let (mut keys, mut calls, mut outputs) = (Vec::new(), by.aggr_expr.clone(), columns_of(&node));
     for (index, key) in by.group_expr.iter().enumerate() {
-        if matches!(key, Expr::GroupingSet(_)) || !is_interval(&type_of(key, by.input.schema())) {
+        if !is_interval(&type_of(key, by.input.schema())) {
             keys.push(key.clone());
             continue;
         }
@@ -256,4 +261,25 @@ fn by_lengths(node: LogicalPlan) -> Result<LogicalPlan> {
     }
     let groups = LogicalPlan::Aggregate(Aggregate::try_new(by.input.clone(), keys, calls)?);
     LogicalPlanBuilder::new(groups).project(outputs)?.build()
+}
+
+/// A set may leave a key out, so each interval is first replaced by one that stands for all of its length.
+fn in_grouping_sets(by: &Aggregate, sets: &GroupingSet) -> Result<LogicalPlan> {
+    let (mut rows, mut replaced) = (LogicalPlanBuilder::new_from_arc(by.input.clone()), Vec::new());
+    for key in sets.distinct_expr().into_iter().filter(|key| is_interval(&type_of(key, by.input.schema()))) {
+        let (span, shown, (table, name)) =
+            (key.clone().unalias(), format!("__span_{}", replaced.len()), key.qualified_name());
+        let mut least = WindowFunction::new(min_udaf(), vec![packed(span.clone())]);
+        least.params.partition_by = vec![by_length(span)];
+        rows = rows.window([Expr::from(least).alias(&shown)])?;
+        replaced
+            .push((key, unpacked(Expr::Column(Column::new_unqualified(shown))).alias_qualified(table, name)));
+    }
+    let keys = by.group_expr[0].clone().map_children(|key| {
+        Ok(Transformed::yes(
+            replaced.iter().find(|(old, _)| **old == key).map_or(key, |(_, new)| new.clone()),
+        ))
+    })?;
+    Aggregate::try_new(rows.build()?.into(), vec![keys.data], by.aggr_expr.clone())
+        .map(LogicalPlan::Aggregate)
 }

@@ -20,8 +20,10 @@ mod long_numbers;
 mod meetings;
 mod moving;
 mod namesakes;
+mod nulls;
 mod one_row;
 mod operators;
+mod patterns;
 mod percentile;
 mod retype;
 mod rounding;
@@ -56,7 +58,7 @@ pub(crate) use operators::Operators;
 pub(crate) use percentile::{Overflow, estimate, estimated};
 pub(crate) use sliding::Wrapped;
 pub(crate) use using::{FILTERED, MERGED_KEYS, UsingJoins};
-pub(crate) use zones::keeps_order;
+pub(crate) use zones::{buckets_of_unit, is_by_the_clock, keeps_order};
 
 use self::bound::Bound;
 use self::defaults::Quotes;
@@ -69,6 +71,7 @@ type AnyRule<'a> = dyn Fn(&Expr, &DFSchema) -> Result<Option<Expr>> + 'a;
 
 /// For types as they were written. These may change an expression's type.
 const BEFORE_COERCION: &[Rule] = &[
+    nulls::folded,
     operators::quoted_booleans,
     long_numbers::exact,
     defaults::exact_ifnull,
@@ -87,6 +90,8 @@ const BEFORE_COERCION: &[Rule] = &[
 ];
 const AFTER_COERCION: &[Rule] = &[
     integers::checked,
+    decimals::from_float,
+    patterns::with_every_field,
     intervals::from_text,
     intervals::picked,
     intervals::in_lists,
@@ -157,6 +162,7 @@ fn coerce(
             .transform_data(units::count_own_unit)?
             .transform_data(unsigned::as_integers)?
             .transform_data(unsigned::in_subqueries)?
+            .transform_data(|node| percentile::of_decimals(node, constants))?
             .transform_data(sets::count_copies)?
             .transform_data(subqueries::first_row_as_join)?
             .transform_data(windows::computed_default)

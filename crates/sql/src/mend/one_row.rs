@@ -13,8 +13,9 @@ use datafusion::logical_expr::{
     binary_expr, lit, scalar_subquery, when,
 };
 
+use super::meetings::first_choice;
 use super::sets::columns_of;
-use super::{Rule, apply, input_schema};
+use super::{Rule, apply, input_schema, unaliased};
 
 /// Each use of a column copies its expression, which nested subqueries would double at every level.
 const MAX_NODES: usize = 2_000;
@@ -154,14 +155,16 @@ fn is_lateral(side: &LogicalPlan) -> bool {
 }
 
 /// The rest of an outer join's condition is left to DataFusion, which takes a NULL aggregate for no row. `ALL` would pass
-/// that, and so would `ANY` under `NOT`.
+/// that, and so would `ANY` under `NOT`. It has no row for a count of nothing either.
 pub(super) fn in_node(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     match &node {
         LogicalPlan::Join(Join { filter: Some(on), .. }) => {
             let (schema, terms) = (input_schema(&node), split_conjunction(on));
             let is_misread = |part: &Expr| {
                 let Expr::SetComparison(test) = part else { return Ok(false) };
-                let is_plain_any = test.quantifier == SetQuantifier::Any && terms.contains(&part);
+                let is_plain_any = test.quantifier == SetQuantifier::Any
+                    && terms.contains(&part)
+                    && is_null_for_no_rows(&test.subquery.subquery);
                 Ok(!is_plain_any && in_expr(part, &schema)?.is_some())
             };
             if on.exists(is_misread)? {
@@ -173,6 +176,35 @@ pub(super) fn in_node(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         }
         LogicalPlan::Join(_) => Ok(Transformed::no(node)),
         _ => apply(node, &[in_expr as Rule]),
+    }
+}
+
+/// Whether the row that an aggregate makes of no rows is sure to be NULL, also after the steps above it.
+fn is_null_for_no_rows(plan: &LogicalPlan) -> bool {
+    let may_fill = |part: &Expr| {
+        Ok(match part {
+            Expr::Alias(_) | Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::Literal(..) => false,
+            Expr::Cast(_) | Expr::TryCast(_) | Expr::Negative(_) => false,
+            Expr::BinaryExpr(it) => !it.op.is_numerical_operators(),
+            Expr::ScalarFunction(call) => {
+                first_choice(call.name()).is_some() || call.name().starts_with("concat")
+            }
+            Expr::AggregateFunction(call) => {
+                matches!(call.func.name(), "count" | "regr_count" | "approx_distinct")
+            }
+            _ => true,
+        })
+    };
+    match plan {
+        LogicalPlan::Aggregate(by) => {
+            by.aggr_expr.iter().all(|call| matches!(may_fill(unaliased(call)), Ok(false)))
+        }
+        LogicalPlan::Projection(select)
+            if select.expr.iter().any(|it| !it.any_column_refs() || it.exists(may_fill).unwrap_or(true)) =>
+        {
+            false
+        }
+        _ => plan.inputs().into_iter().all(is_null_for_no_rows),
     }
 }
 

@@ -28,12 +28,13 @@ impl ExprPlanner for Operators {
         mut raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{BitwiseXor, Divide, Eq, Multiply, NotEq};
+        use BinaryOperator::{BitwiseXor, Divide, Eq, Multiply, NotEq, StringConcat};
         let planned = match raw.op {
             BitwiseXor => Some(caret(&raw, schema)?),
             Multiply => scaled(&raw.left, &raw.right, false, schema)
                 .or_else(|| scaled(&raw.right, &raw.left, false, schema)),
             Divide => scaled(&raw.left, &raw.right, true, schema),
+            StringConcat => super::nulls::joined(&raw.left, &raw.right, schema),
             Eq | NotEq => {
                 unquote(&mut raw.right, &raw.left, schema);
                 unquote(&mut raw.left, &raw.right, schema);

@@ -23,7 +23,7 @@ use super::intervals::INTERVAL;
 use super::times::{AS_LOCAL, IN_ZONE};
 use super::{kernel, type_of, with_arguments};
 use crate::functions::{add_months, date_bin_wallclock};
-use crate::push::{DAY, HOUR};
+use crate::push::{DAY, HOUR, MINUTE, SECOND};
 
 /// Is followed in a function's name by one sign for each interval.
 const BY_THE_CLOCK: &str = "by_the_clock";
@@ -37,6 +37,11 @@ pub(crate) fn keeps_order(call: &ScalarFunction) -> Option<usize> {
         name if name.starts_with(BY_THE_CLOCK) => Some(0),
         _ => None,
     }
+}
+
+/// Whether `time` is a sum by a zone's clock, which keeps the order of times except around a change of that clock.
+pub(crate) fn is_by_the_clock(time: &Expr) -> bool {
+    matches!(time, Expr::ScalarFunction(call) if call.name().starts_with(BY_THE_CLOCK))
 }
 
 /// The type of `time`, if it has a zone and counts nanoseconds.
@@ -141,24 +146,36 @@ pub(super) fn frame_on_the_clock(expr: &Expr, schema: &DFSchema) -> Result<Optio
     Ok(Some(Expr::WindowFunction(call)))
 }
 
-/// `date_trunc` keeps each time's own offset, which makes two days of one whose midnight comes twice.
-pub(super) fn truncated(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+/// The width and the origin of the buckets that `date_trunc` makes.
+pub(crate) fn buckets_of_unit(unit: &ScalarValue) -> Option<(IntervalMonthDayNano, i64)> {
     const FIRST_MONDAY: i64 = 4 * DAY;
-    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
-    let ("date_trunc", [Expr::Literal(unit, _), time]) = (call.name(), &call.args[..]) else {
-        return Ok(None);
-    };
-    let (months, days, nanos, origin) = match &*unit.try_as_str().flatten().unwrap_or("").to_ascii_lowercase()
-    {
+    let (months, days, nanos, origin) = match &*unit.try_as_str()??.to_ascii_lowercase() {
+        "second" => (0, 0, SECOND, 0),
+        "minute" => (0, 0, MINUTE, 0),
         "hour" => (0, 0, HOUR, 0),
         "day" => (0, 1, 0, 0),
         "week" => (0, 7, 0, FIRST_MONDAY),
         "month" => (1, 0, 0, 0),
         "quarter" => (3, 0, 0, 0),
         "year" => (12, 0, 0, 0),
-        _ => return Ok(None),
+        _ => return None,
     };
-    let width = lit(ScalarValue::new_interval_mdn(months, days, nanos));
+    Some((IntervalMonthDayNano::new(months, days, nanos), origin))
+}
+
+/// `date_trunc` keeps each time's own offset, which makes two days of one whose midnight comes twice.
+pub(super) fn truncated(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
+    let ("date_trunc", [Expr::Literal(unit, _), time]) = (call.name(), &call.args[..]) else {
+        return Ok(None);
+    };
+    // No zone's clocks divide a minute.
+    let Some((width, origin)) =
+        buckets_of_unit(unit).filter(|(width, _)| !(1..HOUR).contains(&width.nanoseconds))
+    else {
+        return Ok(None);
+    };
+    let width = lit(ScalarValue::IntervalMonthDayNano(Some(width)));
     let origin = lit(ScalarValue::TimestampNanosecond(Some(origin), None));
     Ok(zoned(time, schema).map(|_| date_bin_wallclock().call(vec![width, time.clone(), origin])))
 }

@@ -81,6 +81,7 @@ impl VisitorMut for Rewriter<'_> {
         flow(clauses::of_query(query).and_then(|()| fetch_as_limit(query)))?;
         names::in_order_by(query, self.functions);
         names::tell_branches_apart(&mut query.body);
+        spellings::keep_codes_in_values(&mut query.body);
         names::name_casts_in_values(&mut query.body);
         ControlFlow::Continue(())
     }

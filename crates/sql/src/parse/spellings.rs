@@ -4,11 +4,13 @@ use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
-    FunctionArguments, TimezoneInfo, TypedString, UnaryOperator, Value, Visit, Visitor,
+    ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg,
+    FunctionArgExpr, FunctionArguments, SetExpr, TimezoneInfo, TypedString, UnaryOperator, Value, Visit,
+    Visitor,
 };
 
 use super::last_part;
+use super::parameters::{cast, quoted};
 use super::rewrite::{call, number};
 use crate::mend::spell_long_number;
 use crate::{Error, Result};
@@ -25,6 +27,9 @@ pub(super) fn respell(expr: &mut Expr) -> Result<()> {
                 "ANY and ALL of arrays nest at most {MAX_NESTED_QUANTIFIERS} deep"
             ))),
         };
+    }
+    if let Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) = expr {
+        widen_float(data_type);
     }
     let take = |expr: &mut Expr| std::mem::replace(expr, number(0));
     match expr {
@@ -66,6 +71,46 @@ pub(super) fn respell(expr: &mut Expr) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The planner gives every `FLOAT` 32 bits. As in PostgreSQL, only one that asks for no more has so few.
+fn widen_float(kind: &mut DataType) {
+    use ArrayElemTypeDef::{AngleBracket, Parenthesis, SquareBracket};
+    match kind {
+        DataType::Float(ExactNumberInfo::Precision(bits)) if *bits <= f32::MANTISSA_DIGITS.into() => {}
+        DataType::Float(_) => *kind = DataType::Double(ExactNumberInfo::None),
+        DataType::Array(AngleBracket(item) | SquareBracket(item, _) | Parenthesis(item)) => widen_float(item),
+        _ => {}
+    }
+}
+
+/// A column of `VALUES` with a code such as `'007'` is text, as in a `UNION`. Beside a number, the planner would make it 7.
+pub(super) fn keep_codes_in_values(body: &mut SetExpr) {
+    let is_code = |cell: &Expr| match cell {
+        Expr::Value(it) if let Value::SingleQuotedString(text) = &it.value => {
+            matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..]) && text.parse::<f64>().is_ok()
+        }
+        _ => false,
+    };
+    let is_text =
+        |cell: &Expr| matches!(cell, Expr::Value(it) if matches!(it.value, Value::SingleQuotedString(_)));
+    match body {
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().for_each(|it| keep_codes_in_values(it))
+        }
+        SetExpr::Values(values) => {
+            for at in 0..values.rows.first().map_or(0, |row| row.content.len()) {
+                if values.rows.iter().filter_map(|row| row.content.get(at)).any(is_code) {
+                    let cells = values.rows.iter_mut().filter_map(|row| row.content.get_mut(at));
+                    for cell in cells.filter(|cell| !is_text(cell)) {
+                        *cell = digits_of(cell)
+                            .map_or_else(|| cast(cell.clone(), DataType::Text), |it| quoted(&it));
+                    }
+                }
+            }
+        }
+        _ => {}
+    }
 }
 
 fn is_quantifier(expr: &Expr) -> bool {

@@ -10,9 +10,11 @@ mod parts;
 mod push_down;
 mod pushed;
 mod quick;
+mod rewrites;
 mod routes;
 mod schema;
 mod time_series;
+mod values;
 
 #[global_allocator]
 static ALLOCATOR: windlass_quota::Allocator = windlass_quota::Allocator;

@@ -97,6 +97,33 @@ async fn groups_by_fields_sets_and_sketches() {
 }
 
 #[tokio::test]
+async fn filters_of_calls_and_branches_without_rows() {
+    #[rustfmt::skip]
+    const MORE: &[&str] = &["first_value(kw ORDER BY time)", "last_value(n ORDER BY time)", "max(1)", "approx_median(kw)"];
+    const TESTS: &[&str] =
+        &["true", "id = 'd1'", "id = 'none'", "kw > w", "ok", "time >= '2025-03-01T00:20:00'"];
+    let mut rng = StdRng::seed_from_u64(13);
+    let database =
+        Database::new(&(lines(&mut rng) + "e,id=d1,site=n kw=1,w=2,n=1i,u=1u,big=1i,ok=f,note=\"a\",x=1 -5"));
+    let mut answered = 0;
+    for _ in 0..300 {
+        let [one, other] = [CALLS, MORE].map(|calls| match *calls.choose(&mut rng).unwrap() {
+            call if call.contains("FILTER") || rng.random_ratio(2, 3) => call.to_owned(),
+            call => format!("{call} FILTER (WHERE {})", TESTS.choose(&mut rng).unwrap()),
+        });
+        let branches = Vec::from_iter(["t", "e"].map(|it| format!("SELECT '{it}' AS kind, * FROM {it}")));
+        let rows = branches[[0..1, 0..2, 1..2].choose(&mut rng).unwrap().clone()].join(" UNION ALL ");
+        let by = ["", "GROUP BY kind ORDER BY kind", "GROUP BY id ORDER BY id"].choose(&mut rng).unwrap();
+        let sql = format!(
+            "SELECT {one} AS a, {other} AS b FROM ({rows}) WHERE {} {by}",
+            TESTS.choose(&mut rng).unwrap()
+        );
+        answered += usize::from(compare(&database, &sql).await.0.is_some());
+    }
+    assert!(answered > 240, "{answered}");
+}
+
+#[tokio::test]
 async fn courses_and_top_lists_of_formulas() {
     let database = Database::new(&lines(&mut StdRng::seed_from_u64(12)));
     for call in [

@@ -7,6 +7,7 @@ use windlass_base::ColumnKind;
 
 use super::doubts::Times;
 use super::notation::{self, Tally};
+use super::notes::Guesses;
 use super::number::Decimal;
 use super::row::{Fate, Form, Row};
 use super::time::DateOrder;
@@ -22,10 +23,7 @@ pub struct Reading<'a> {
     pub order: DateOrder,
     pub decimal: Decimal,
     pub zone: Zone,
-    /// The columns that were taken for text by what they hold.
-    pub guessed_text: Vec<&'a str>,
-    /// Those that were taken for numbers although they have leading zeros, as codes do.
-    pub zero_padded: Vec<&'a str>,
+    pub guesses: Guesses<'a>,
 }
 
 /// Is shown every row of a file.
@@ -107,16 +105,16 @@ impl<'a> Survey<'a> {
         let (order, reading) = times.finish()?;
         let shown = || notation::mark(&Vec::from_iter(tallies.iter().flatten()), header.has_semicolons);
         let decimal = args.table.decimal.map_or_else(shown, Ok)?;
-        let (mut guessed_text, mut zero_padded) = (Vec::new(), Vec::new());
+        let mut guesses = Guesses::default();
         for ((kind, tally), name) in kinds.iter_mut().zip(&tallies).zip(&header.names) {
             let (None, Some(tally)) = (*kind, tally) else { continue };
             match kind.insert(tally.kind(decimal)) {
-                ColumnKind::String => guessed_text.push(name.as_str()),
-                ColumnKind::Float if tally.has_zeros => zero_padded.push(name.as_str()),
+                ColumnKind::String => guesses.text.push(name.as_str()),
+                ColumnKind::Float if tally.has_zeros => guesses.zero_padded.push(name.as_str()),
                 _ => {}
             }
         }
         let zone = zones[reading].clone();
-        Ok(Reading { header, time, kinds, order, decimal, zone, guessed_text, zero_padded })
+        Ok(Reading { header, time, kinds, order, decimal, zone, guesses })
     }
 }

@@ -5,6 +5,7 @@ use windlass_base::ColumnKind;
 use windlass_line::spell;
 
 use super::columns::Reading;
+use super::notes::Notes;
 use super::number::is_missing;
 use super::row::{Fate, Form, Row};
 use super::time::Reader;
@@ -14,16 +15,6 @@ use crate::client::write::{Args, CHUNK_BYTES, Chunk, Numbers, Step, Steps};
 
 /// Chunks start at this size and double, so that the cluster has work while a small file is still being read.
 const FIRST_CHUNK_BYTES: usize = CHUNK_BYTES / 16;
-
-/// How often something happened, and on which line first.
-#[derive(Default)]
-struct Occurrences(u64, u64);
-
-impl Occurrences {
-    fn add(&mut self, line: u64) {
-        *self = Self(self.0 + 1, if self.0 == 0 { line } else { self.1 });
-    }
-}
 
 pub struct Converter<'a> {
     database: &'a str,
@@ -43,12 +34,7 @@ pub struct Converter<'a> {
     /// How many chunks have gone.
     chunks: u32,
     earlier: &'a mut Repeats,
-    markers: Occurrences,
-    valueless: Occurrences,
-    comments: Occurrences,
-    nameless: Occurrences,
-    multiline: Occurrences,
-    repeats: Occurrences,
+    notes: Notes,
 }
 
 impl<'a> Converter<'a> {
@@ -90,12 +76,7 @@ impl<'a> Converter<'a> {
             rows: 0,
             chunks: 0,
             earlier,
-            markers: Occurrences::default(),
-            valueless: Occurrences::default(),
-            comments: Occurrences::default(),
-            nameless: Occurrences::default(),
-            multiline: Occurrences::default(),
-            repeats: Occurrences::default(),
+            notes: Notes::default(),
         })
     }
 
@@ -105,7 +86,7 @@ impl<'a> Converter<'a> {
             Fate::Data => self.append(row),
             Fate::Bad(reason) => Err(reason.to_string()),
             Fate::Comment => {
-                self.comments.add(line);
+                self.notes.comments.add(line);
                 return Ok(());
             }
         };
@@ -114,13 +95,13 @@ impl<'a> Converter<'a> {
             self.numbers.extend(std::iter::repeat_n(line, lines as usize));
             self.rows += 1;
             if lines > 1 {
-                self.multiline.add(line);
+                self.notes.multiline.add(line);
             }
             return if self.text.len() >= self.chunk_bytes() { self.flush() } else { Ok(()) };
         }
         self.text.truncate(start);
         let Err(reason) = outcome else {
-            self.valueless.add(line);
+            self.notes.valueless.add(line);
             return Ok(());
         };
         let cells: Vec<_> = row.words().take(100).map(|cell| format!("{cell:.200}")).collect();
@@ -163,7 +144,7 @@ impl<'a> Converter<'a> {
                 Ok(()) => {}
                 Err(_) if is_missing(cell.trim()) => {
                     text.truncate(before);
-                    self.markers.add(line);
+                    self.notes.markers.add(line);
                 }
                 Err(problem) => {
                     return Err(format!(
@@ -175,7 +156,7 @@ impl<'a> Converter<'a> {
             }
         }
         if self.unnamed.iter().any(|&index| !row.word(index).is_empty()) {
-            self.nameless.add(line);
+            self.notes.nameless.add(line);
         }
         if text.len() == series_end {
             return Ok(false);
@@ -194,7 +175,7 @@ impl<'a> Converter<'a> {
     fn flush(&mut self) -> Result<()> {
         let (text, lines) = (std::mem::take(&mut self.text), std::mem::take(&mut self.rows));
         let (database, numbers) = (self.database.into(), Numbers::Each(std::mem::take(&mut self.numbers)));
-        let may_overtake = self.earlier.end_chunk(|line| self.repeats.add(line));
+        let may_overtake = self.earlier.end_chunk(|line| self.notes.repeats.add(line));
         self.chunks += 1;
         self.text.reserve(self.chunk_bytes() + self.chunk_bytes() / 8);
         (self.steps)(Step::Write(Chunk {
@@ -212,33 +193,6 @@ impl<'a> Converter<'a> {
         if self.rows > 0 {
             self.flush()?;
         }
-        let counted = [
-            (
-                Occurrences(self.reading.header.preamble as u64, 1),
-                "lines above the header, which were passed over",
-            ),
-            (self.comments, "comments and repeated headers, which were passed over"),
-            (self.markers, "cells such as NaN or N/A, which were taken as empty"),
-            (self.valueless, "rows without any value, which were passed over"),
-            (self.nameless, "rows with a value in a column without a name, which was not saved"),
-            (self.multiline, "rows with a text of several lines, which was saved as one value"),
-            (
-                self.repeats,
-                "rows that overwrite an earlier one of the same time and tags (is --tags or --zone missing?)",
-            ),
-        ];
-        let notes = counted.into_iter().filter(|(seen, _)| seen.0 > 0);
-        let notes =
-            notes.map(|(Occurrences(count, line), what)| format!("{what}: {count}, from line {line}"));
-        let guessed = [
-            (&self.reading.guessed_text, "columns that were saved as text"),
-            (
-                &self.reading.zero_padded,
-                "columns that were saved as numbers, without their leading zeros (--strings keeps them)",
-            ),
-        ];
-        let guesses = guessed.into_iter().filter(|(names, _)| !names.is_empty());
-        let guesses = guesses.map(|(names, what)| format!("{what}: {:.500}", names.join(", ")));
-        notes.chain(guesses).try_for_each(|note| (self.steps)(Step::Note(note)))
+        self.notes.tell(self.reading.header, &self.reading.guesses, self.steps)
     }
 }

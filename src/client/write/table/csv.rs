@@ -11,11 +11,10 @@ use indicatif::ProgressBar;
 use super::later::Around;
 use super::layout::{Layout, is_hashed, names};
 use super::notation::Census;
-use super::number::is_number;
-use super::records::{NOT_TEXT, Records, plain_rows};
+use super::records::{NOT_TEXT, Records, outer_lines};
 use super::row::{Fate, Row};
 use super::time::AnyOrder;
-use super::{Args, Header, Sheet, Visitor, input};
+use super::{Args, Header, Known, Sheet, Visitor, input};
 
 const OTHER_HEADER: &str = "a header with other columns: load its rows as a file of their own";
 
@@ -43,11 +42,18 @@ enum Line {
 }
 
 impl<'a> Csv<'a> {
-    pub fn open(path: &'a Path, args: &'a Args) -> Result<Self> {
+    pub fn open(path: &'a Path, args: &'a Args, known: &Known) -> Result<Self> {
         let layout = Layout::find(path, args)?;
+        let written = names(&layout.header);
+        // Blanks in quotes make no second column beside one that the table has without them.
+        let as_known = |name: &String| {
+            let bare = name.trim().to_owned();
+            let is_meant = known.contains_key(&bare) && !known.contains_key(name) && !written.contains(&bare);
+            if is_meant { bare } else { name.clone() }
+        };
         let header = Header {
             kinds: vec![None; layout.header.width()],
-            names: names(&layout.header),
+            names: written.iter().map(as_known).collect(),
             has_semicolons: layout.delimiter == b';',
             preamble: layout.preamble,
         };
@@ -58,13 +64,8 @@ impl<'a> Csv<'a> {
     /// the lines of both quotes must be rows by themselves, spell their times alike, and agree in some other column.
     fn is_one_row(&self, row: &Row, text: &[u8], times: &mut AnyOrder) -> bool {
         let layout = &self.layout;
-        let mut lines = plain_rows(text, layout.delimiter).filter(|line| !line.is_blank());
-        let (Some(first), Some(last)) = (lines.next(), lines.last()) else { return layout.fits(row) };
-        let agree = |at: usize| {
-            let (one, other) = (first.word(at), last.word(at));
-            !layout.time.contains(&at)
-                && (!one.is_empty() && one == other || is_number(one) && is_number(other))
-        };
+        let Some([first, last]) = outer_lines(text, layout.delimiter) else { return layout.fits(row) };
+        let agree = |at: usize| !layout.time.contains(&at) && first.agrees_with(&last, at);
         let are_rows =
             [&first, &last].iter().all(|line| layout.fits(line) && times.reads(&line.time(&layout.time)));
         layout.fits(row)

@@ -3,89 +3,29 @@
 //! Such a file is a register, in which a missing or doubled row is a mistake. So all of it is checked first, and it is
 //! refused whole for one bad row.
 
-use std::collections::HashMap;
-use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::array::{ArrayRef, StringBuilder};
-use arrow::row::{RowConverter, SortField};
 use chrono::DateTime;
 use indicatif::ProgressBar;
+use windlass_assets::first_oversized;
 use windlass_base::ColumnKind;
 use windlass_catalog::{AssetColumn, AssetSchema, AssetType};
 use windlass_statements::{create_table, to_column};
 
 use super::doubts::Times;
-use super::layout::{DELIMITERS, head, names};
+use super::layout::is_hashed;
 use super::notation::{self, Tally};
+use super::notes::{Guesses, Notes};
 use super::number::{Decimal, is_missing};
-use super::records::Records;
-use super::row::{Fate, Form, Row};
+use super::register::check_shape;
+use super::row::{Fate, Form};
 use super::time::{Reader, Written};
-use super::{Args, Header, Sheet, Steps, Visitor, ahead, input};
+use super::{Args, Header, Keys, Sheet, Steps, ahead, value};
 use crate::client::write::{RowChunks, Step};
 
 const ROWS_AT_ONCE: usize = 4096;
-
-/// A CSV file whose first line is its header.
-pub struct Csv<'a> {
-    path: &'a Path,
-    args: &'a Args,
-    delimiter: u8,
-    header: Header,
-    header_line: u64,
-}
-
-impl<'a> Csv<'a> {
-    pub fn open(path: &'a Path, args: &'a Args) -> Result<Self> {
-        let mut firsts = Vec::new();
-        for delimiter in DELIMITERS.into_iter().rev() {
-            firsts.extend(head(path, args, delimiter)?.into_iter().next().map(|first| (delimiter, first)));
-        }
-        let (delimiter, first) =
-            firsts.into_iter().max_by_key(|(_, first)| first.width()).context("the file is empty")?;
-        check_shape(&first, first.width())?;
-        let header = Header {
-            kinds: vec![None; first.width()],
-            names: names(&first),
-            has_semicolons: delimiter == b';',
-            preamble: 0,
-        };
-        Ok(Self { path, args, delimiter, header, header_line: first.line })
-    }
-}
-
-impl Sheet for Csv<'_> {
-    fn header(&self) -> &Header {
-        &self.header
-    }
-
-    fn rows(&self, progress: &ProgressBar, visit: Visitor) -> Result<()> {
-        let mut records =
-            Records::new(input::open(self.path, progress)?, self.args.table.encoding, self.delimiter);
-        let mut row = Row::default();
-        while records.next(&mut row, |row, _| row.width() == self.header.names.len())? {
-            if row.line > self.header_line && !row.is_blank() && visit(&row).is_break() {
-                break;
-            }
-        }
-        Ok(())
-    }
-}
-
-fn check_shape(row: &Row, width: usize) -> Result<()> {
-    if let Fate::Bad(reason) = &row.fate {
-        bail!("line {}: {reason}", row.line);
-    }
-    ensure!(
-        row.width() == width,
-        "line {}: the row has {} cells, and should have {width}",
-        row.line,
-        row.width()
-    );
-    Ok(())
-}
 
 /// Creates the table, with `--key`, unless it has a `known` schema.
 pub fn read(
@@ -96,17 +36,24 @@ pub fn read(
     steps: Steps,
 ) -> Result<()> {
     let mut reading = Reading::survey(args, known, sheet, progress)?;
-    let (schema, mut lines_of_keys) = (reading.schema.clone(), HashMap::new());
-    reading.batches(sheet, progress, |lines, texts| check(&schema, lines, texts, &mut lines_of_keys))?;
     let (database, table) = (args.database()?, args.table.table.as_deref().unwrap_or_default());
+    let schema = reading.schema.clone();
+    let whole = known.unwrap_or(&schema);
+    let mut keys = Keys::new(database, table, &schema, whole);
+    reading.batches(sheet, progress, |lines, texts| check(&schema, whole, lines, texts, &mut keys))?;
     if known.is_none() {
         steps(Step::CreateTable { database: database.into(), statement: create_table(table, &schema) })?;
     }
     let mut chunks = RowChunks::new(database, table, &schema);
-    reading.batches(sheet, progress, |_, texts| {
-        chunks.add(texts).into_iter().map(Step::Load).try_for_each(&mut *steps)
+    // The cluster refuses a file of one piece whole.
+    let mut expected = keys.lacking.is_some().then_some(Step::Expect(keys));
+    let notes = reading.batches(sheet, progress, |_, texts| {
+        let full = chunks.add(texts);
+        let first = expected.take_if(|_| !full.is_empty());
+        first.into_iter().chain(full.into_iter().map(Step::Load)).try_for_each(&mut *steps)
     })?;
-    chunks.take().map(Step::Load).map_or(Ok(()), steps)
+    chunks.take().map(Step::Load).map_or(Ok(()), &mut *steps)?;
+    notes.tell(sheet.header(), &reading.guesses, steps)
 }
 
 /// What the cells of a file mean.
@@ -117,13 +64,14 @@ struct Reading<'a> {
     decimal: Decimal,
     /// For each column of times or dates.
     times: Vec<Option<Reader>>,
+    guesses: Guesses<'a>,
 }
 
 impl<'a> Reading<'a> {
     fn survey(
         args: &'a Args,
         known: Option<&AssetSchema>,
-        sheet: &dyn Sheet,
+        sheet: &'a dyn Sheet,
         progress: &ProgressBar,
     ) -> Result<Self> {
         let header = sheet.header();
@@ -137,6 +85,9 @@ impl<'a> Reading<'a> {
             schema.columns.iter().map(|it| is_time(it).then(|| Times::new(args))).collect();
         let mut scratch = Default::default();
         ahead::rows(sheet, progress, |row| {
+            if row.fate == Fate::Comment {
+                return Ok(());
+            }
             for at in (0..kinds.len()).filter(|&at| row.cell(at).1 == Form::Text) {
                 tallies[at].iter_mut().for_each(|tally| tally.add(row.line, row.word(at), &mut scratch));
                 times[at].iter_mut().for_each(|times| _ = times.add(row.line, row.word(at)));
@@ -145,19 +96,21 @@ impl<'a> Reading<'a> {
         })?;
         let shown = || notation::mark(&Vec::from_iter(tallies.iter().flatten()), header.has_semicolons);
         let decimal = args.table.decimal.map_or_else(shown, Ok)?;
-        for ((column, kind), tally) in
-            schema.columns.iter_mut().zip(kinds).zip(tallies).filter(|_| known.is_none())
-        {
+        let (mut guesses, new) = (Guesses::default(), schema.columns.iter_mut().filter(|_| known.is_none()));
+        for (((column, name), kind), tally) in new.zip(&header.names).zip(kinds).zip(tallies) {
             column.kind = match kind.or_else(|| Some(tally.filter(|it| !it.has_zeros)?.kind(decimal))) {
                 Some(ColumnKind::Float) => AssetType::Float,
                 Some(ColumnKind::Integer) => AssetType::Integer,
                 Some(ColumnKind::Boolean) => AssetType::Boolean,
-                _ => column.kind,
+                _ => {
+                    guesses.text.extend(kind.is_none().then_some(name.as_str()));
+                    column.kind
+                }
             };
         }
         let reader = |times: Times| anyhow::Ok(Reader::new(times.finish()?.0, args.precision()));
         let times = times.into_iter().map(|it| it.map(reader).transpose()).collect::<Result<_>>()?;
-        Ok(Self { args, schema, decimal, times })
+        Ok(Self { args, schema, decimal, times, guesses })
     }
 
     /// Gives the lines of some rows, and their columns as text that the cluster reads.
@@ -166,7 +119,9 @@ impl<'a> Reading<'a> {
         sheet: &dyn Sheet,
         progress: &ProgressBar,
         mut take: impl FnMut(&[u64], &[ArrayRef]) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Notes> {
+        // Parquet gives each column a kind, and has no lines to mistake.
+        let (mut notes, is_text) = (Notes::default(), sheet.header().kinds.contains(&None));
         let (mut lines, mut columns) =
             (Vec::new(), Vec::from_iter(self.times.iter().map(|_| StringBuilder::new())));
         let mut flush = |lines: &mut Vec<u64>, columns: &mut [StringBuilder]| {
@@ -176,7 +131,23 @@ impl<'a> Reading<'a> {
             )
         };
         ahead::rows(sheet, progress, |row| {
+            if row.fate == Fate::Comment {
+                notes.comments.add(row.line);
+                return Ok(());
+            }
+            if is_text && is_hashed(row) && !row.starts_quoted {
+                notes.hashed.add(row.line);
+            }
+            if is_text && row.has_line_break() {
+                notes.multiline.add(row.line);
+            }
             for (at, column) in columns.iter_mut().enumerate() {
+                if !matches!(self.schema.columns[at].kind, AssetType::Text { .. }) && is_missing(row.word(at))
+                {
+                    notes.markers.add(row.line);
+                    column.append_null();
+                    continue;
+                }
                 self.append(at, row.cell(at), column).map_err(|problem| {
                     anyhow!(
                         "line {}: {:?} in the column {} {problem}",
@@ -189,7 +160,7 @@ impl<'a> Reading<'a> {
             lines.push(row.line);
             if lines.len() == ROWS_AT_ONCE { flush(&mut lines, &mut columns) } else { Ok(()) }
         })?;
-        flush(&mut lines, &mut columns)
+        flush(&mut lines, &mut columns).map(|()| notes)
     }
 
     fn append(
@@ -202,7 +173,7 @@ impl<'a> Reading<'a> {
         match (kind, form, &mut self.times[at]) {
             (_, Form::Null, _) => column.append_null(),
             (AssetType::Text { .. }, ..) => column.append_value(cell),
-            _ if word.is_empty() || is_missing(word) => column.append_null(),
+            _ if word.is_empty() => column.append_null(),
             (.., Some(reader)) => {
                 let time = match reader.read(word).ok_or("is not a time")? {
                     Written::Instant(nanos) => DateTime::from_timestamp_nanos(nanos).naive_utc(),
@@ -219,15 +190,30 @@ impl<'a> Reading<'a> {
                     time.to_string()
                 });
             }
+            // Unlike a field, such a column holds infinity.
+            (AssetType::Float, Form::Float(float), _) if float.is_infinite() => column.append_value(word),
+            _ if let Some(kind) = as_field(kind) => {
+                let mut text = Vec::new();
+                value::append(kind, (cell, form), self.decimal, &mut text)?;
+                column.append_value(String::from_utf8_lossy(&text).trim_end_matches(['i', 'u']));
+            }
             (AssetType::Boolean, ..) | (_, Form::Exact, _) => column.append_value(word),
             (_, Form::Float(float), _) => column.append_value(float.to_string()),
             _ => column.append_value(String::from_utf8_lossy(
-                self.decimal
-                    .read(word, &mut Vec::new())
-                    .ok_or("is not a number (--strings keeps a new column as text)")?,
+                self.decimal.read(word, &mut Vec::new()).ok_or("is not a number")?,
             )),
         }
         Ok(())
+    }
+}
+
+/// The kind of field that holds the same numbers.
+fn as_field(kind: AssetType) -> Option<ColumnKind> {
+    match kind {
+        AssetType::Float => Some(ColumnKind::Float),
+        AssetType::Integer => Some(ColumnKind::Integer),
+        AssetType::Unsigned => Some(ColumnKind::Unsigned),
+        _ => None,
     }
 }
 
@@ -250,12 +236,7 @@ fn as_known(args: &Args, known: &AssetSchema, names: &[String]) -> Result<(Asset
             .try_into()?)
     };
     let columns: Vec<_> = positions.iter().map(|&at| known.columns[at].clone()).collect();
-    let is_number = |kind| {
-        matches!(
-            kind,
-            AssetType::Integer | AssetType::Unsigned | AssetType::Float | AssetType::Decimal { .. }
-        )
-    };
+    let is_number = |kind| as_field(kind).is_some() || matches!(kind, AssetType::Decimal { .. });
     let kinds = columns
         .iter()
         .map(|it| Some(if is_number(it.kind) { ColumnKind::Float } else { ColumnKind::String }))
@@ -293,15 +274,16 @@ fn as_flagged(args: &Args, header: &Header) -> Result<(AssetSchema, Kinds)> {
     Ok((AssetSchema { id: 0, columns, key }, kinds))
 }
 
-/// Refuses what the cluster would, and a key that the file has had before.
+/// Refuses what the cluster would, and a key that the file has had before. `whole` has all the table's columns.
 fn check(
     schema: &AssetSchema,
+    whole: &AssetSchema,
     lines: &[u64],
     texts: &[ArrayRef],
-    seen: &mut HashMap<Box<[u8]>, u64>,
+    keys: &mut Keys,
 ) -> Result<()> {
-    let mut key = Vec::new();
-    for (at, (column, texts)) in schema.columns.iter().zip(texts).enumerate() {
+    let mut columns = Vec::new();
+    for (column, texts) in schema.columns.iter().zip(texts) {
         let first = |is_bad: &dyn Fn(usize) -> bool| {
             (0..lines.len()).find(|&row| is_bad(row)).map_or(0, |row| lines[row])
         };
@@ -315,13 +297,12 @@ fn check(
             first(&|row| texts.is_null(row)),
             column.name
         );
-        key.extend(schema.is_in_key(at).then_some(values));
+        columns.push(values);
     }
-    let converter = RowConverter::new(key.iter().map(|it| SortField::new(it.data_type().clone())).collect())?;
-    for (key, &line) in converter.convert_columns(&key)?.iter().zip(lines) {
-        if let Some(earlier) = seen.insert(key.data().into(), line) {
-            bail!("line {line} has the same primary key as line {earlier}");
-        }
+    let given =
+        Vec::from_iter(whole.columns.iter().map(|it| Some(columns[schema.position(&it.name)?].clone())));
+    if let Some((row, error)) = first_oversized(whole, lines.len(), &given) {
+        bail!("line {}: {error}", lines[row]);
     }
-    Ok(())
+    keys.add(lines, &Vec::from_iter(schema.key_positions().map(|at| columns[at].clone())))
 }

@@ -130,7 +130,8 @@ impl Layout {
 }
 
 pub fn names(header: &Row) -> Vec<String> {
-    header.words().map(String::from).collect()
+    let name = |at| if header.word(at).is_empty() { "" } else { header.cell(at).0 };
+    (0..header.width()).map(|at| name(at).into()).collect()
 }
 
 pub fn is_hashed(row: &Row) -> bool {

@@ -9,12 +9,15 @@ mod convert;
 mod csv;
 mod doubts;
 mod keyed;
+mod keys;
 mod later;
 mod layout;
 mod notation;
+mod notes;
 mod number;
 mod parquet;
 mod records;
+mod register;
 mod repeats;
 mod row;
 #[cfg(test)]
@@ -40,6 +43,7 @@ use windlass_catalog::AssetSchema;
 
 use self::columns::Survey;
 use self::convert::Converter;
+pub use self::keys::Keys;
 use self::number::Decimal;
 pub use self::repeats::Repeats;
 use self::row::Row;
@@ -133,7 +137,7 @@ pub fn read(
     let path = copy.as_ref().map_or(path, NamedTempFile::path);
     let sheet: Box<dyn Sheet> = match is_parquet(path)? {
         true => Box::new(parquet::Parquet::open(path)?),
-        false => Box::new(csv::Csv::open(path, args)?),
+        false => Box::new(csv::Csv::open(path, args, known)?),
     };
     let mut survey = Survey::new(args, known, sheet.header())?;
     ahead::rows(&*sheet, progress, |row| {
@@ -157,7 +161,7 @@ pub fn read_keyed(
     let path = copy.as_ref().map_or(path, NamedTempFile::path);
     match is_parquet(path)? {
         true => keyed::read(args, known, &parquet::Parquet::open(path)?, progress, steps),
-        false => keyed::read(args, known, &keyed::Csv::open(path, args)?, progress, steps),
+        false => keyed::read(args, known, &register::Register::open(path, args)?, progress, steps),
     }
 }
 
@@ -179,7 +183,7 @@ fn is_parquet(path: &Path) -> Result<bool> {
 impl Header {
     /// The column of this name or, failing that, the one that differs from it only in case.
     fn position(names: &[String], name: &str) -> Option<usize> {
-        let like = |other: &String| other.to_lowercase() == name.trim().to_lowercase();
+        let like = |other: &String| other.trim().to_lowercase() == name.trim().to_lowercase();
         names.iter().position(|other| other == name).or_else(|| names.iter().position(like))
     }
 

@@ -178,10 +178,10 @@ pub fn mark(columns: &[&Tally], has_semicolons: bool) -> Result<Decimal> {
                 let may_be_typos = against == column.only[other] && !column.has_groups[other];
                 is_usual && may_be_typos && OUTWEIGHING * against <= shown[this].min(column.doubtful[this])
             }
-            // Neither one odd cell nor another column makes these 1,000 times larger, against the delimiter's custom.
+            // Neither one odd cell nor another column, which may be of another source, makes these 1,000 times larger.
             thousands => {
                 let is_shown = column.has_groups[this] && (is_usual || own > 1);
-                shown[other] == 0 && (own >= thousands || is_shown || is_usual && shown[this] > own.min(1))
+                shown[other] == 0 && (own >= thousands || is_shown || is_usual && own > 1)
             }
         };
         if !is_settled {

@@ -7,6 +7,7 @@ use std::io::{self, Read};
 
 use encoding_rs::{Decoder, DecoderResult, Encoding, UTF_8};
 use memchr::{memchr, memchr2_iter, memchr3};
+use windlass_sql::Format;
 
 use super::row::{Fate, Form, Row};
 
@@ -30,13 +31,15 @@ pub struct Records<R> {
     text: Vec<u8>,
     start: usize,
     line: u64,
+    /// The file has shown quotes that it could do without. Its writer then puts them round a missing value too.
+    quotes_freely: bool,
 }
 
 impl<R: Read> Records<R> {
     /// A byte-order mark overrules `encoding`.
     pub fn new(input: R, encoding: Option<&'static Encoding>, delimiter: u8) -> Self {
         let decoder = Some(encoding.unwrap_or(UTF_8).new_decoder());
-        Self { input, decoder, delimiter, text: Vec::new(), start: 0, line: 1 }
+        Self { input, decoder, delimiter, text: Vec::new(), start: 0, line: 1, quotes_freely: false }
     }
 
     /// Reads the next row, if there is one. One of several lines stands only if `is_one_row` says so of it and its text.
@@ -65,6 +68,10 @@ impl<R: Read> Records<R> {
                     }
                     if let (Some(problem), Fate::Data) = (stray, &row.fate) {
                         row.fate = Fate::Bad(problem.into());
+                    }
+                    self.quotes_freely |= row.has_spare_quotes;
+                    if self.quotes_freely {
+                        row.drop_empty_texts();
                     }
                     (self.start, self.line) = (self.start + length, self.line + breaks + 1);
                     return Ok(true);
@@ -99,13 +106,15 @@ fn line_breaks(text: &[u8]) -> u64 {
     memchr2_iter(b'\r', b'\n', text).filter(|&at| !text[at..].starts_with(b"\r\n")).count() as u64
 }
 
-/// Each line of `text` as a row, with its quotes taken for ordinary characters.
-pub fn plain_rows(text: &[u8], delimiter: u8) -> impl Iterator<Item = Row> {
-    text.split(|byte| b"\r\n".contains(byte)).map(move |line| {
+/// The first and the last line of `text` as rows, with their quotes taken for ordinary characters.
+pub fn outer_lines(text: &[u8], delimiter: u8) -> Option<[Row; 2]> {
+    let lines = text.split(|byte| b"\r\n".contains(byte)).map(move |line| {
         let mut row = Row::default();
         _ = cut(line, delimiter, false, &mut row);
         row
-    })
+    });
+    let mut lines = lines.filter(|line| !line.is_blank());
+    Some([lines.next()?, lines.next_back()?])
 }
 
 /// Adds the cells that `text` starts with to `row`, and gives their length with the CR, LF or both that end them.
@@ -142,7 +151,11 @@ fn cut(text: &[u8], delimiter: u8, has_quotes: bool, row: &mut Row) -> Result<us
             true => cell,
             false => cell.trim().into(),
         };
-        row.push(&cell, if cell.is_empty() { Form::Null } else { Form::Text });
+        if is_quoted {
+            row.starts_quoted |= row.width() == 0;
+            row.has_spare_quotes = row.has_spare_quotes || !Format::needs_quotes_in_csv(&cell, delimiter);
+        }
+        row.push(&cell, if cell.is_empty() && !is_quoted { Form::Null } else { Form::Text });
         match text[at..] {
             [] => return Ok(at),
             [b'\r', b'\n', ..] => return Ok(at + 2),

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use super::number::is_number;
+
 /// What the file itself says that a cell is.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Form {
@@ -27,6 +29,10 @@ pub struct Row {
     /// The line on which it begins or, in Parquet, its number.
     pub line: u64,
     pub fate: Fate,
+    /// Its first cell has quotes, so it is no comment.
+    pub starts_quoted: bool,
+    /// A cell has quotes that it could do without.
+    pub has_spare_quotes: bool,
     text: String,
     /// Where in `text` each cell ends.
     cells: Vec<(usize, Form)>,
@@ -35,6 +41,7 @@ pub struct Row {
 impl Row {
     pub fn begin(&mut self, line: u64) {
         (self.line, self.fate) = (line, Fate::Data);
+        (self.starts_quoted, self.has_spare_quotes) = (false, false);
         self.text.clear();
         self.cells.clear();
     }
@@ -48,6 +55,7 @@ impl Row {
     pub fn copy(&mut self, other: &Self) {
         self.begin(other.line);
         self.fate.clone_from(&other.fate);
+        (self.starts_quoted, self.has_spare_quotes) = (other.starts_quoted, other.has_spare_quotes);
         self.text.shrink_to(4 * other.text.len());
         self.text.push_str(&other.text);
         self.cells.extend(&other.cells);
@@ -76,6 +84,26 @@ impl Row {
 
     pub fn words(&self) -> impl Iterator<Item = &str> {
         (0..self.width()).map(|index| self.word(index))
+    }
+
+    /// Whether both have a number in this column, or the same text.
+    pub fn agrees_with(&self, other: &Self, column: usize) -> bool {
+        let (one, other) = (self.word(column), other.word(column));
+        !one.is_empty() && one == other || is_number(one) && is_number(other)
+    }
+
+    /// Takes each empty text for no value.
+    pub fn drop_empty_texts(&mut self) {
+        let mut start = 0;
+        for (end, form) in &mut self.cells {
+            if std::mem::replace(&mut start, *end) == *end {
+                *form = Form::Null;
+            }
+        }
+    }
+
+    pub fn has_line_break(&self) -> bool {
+        self.text.contains(['\r', '\n'])
     }
 
     pub fn is_blank(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use windlass_assets::is_exact_float;
 use windlass_base::ColumnKind;
 use windlass_line::spell;
 
@@ -34,7 +35,10 @@ pub fn append(
         (ColumnKind::Float, _) => {
             let whole =
                 mark.append(word, text).ok_or("is not a number (--strings keeps a column as text)")?;
-            if whole - start > EXACT_DIGITS && is_zero(&text[whole..]) && !is_float(&text[start..whole]) {
+            if whole - start > EXACT_DIGITS
+                && is_zero(&text[whole..])
+                && !is_exact_float(&String::from_utf8_lossy(&text[start..whole]))
+            {
                 return Err("would lose digits as a float: name the column in --integers or --strings");
             }
         }
@@ -51,11 +55,4 @@ pub fn append(
         _ => {}
     }
     Ok(())
-}
-
-/// Whether some float is exactly this integer.
-fn is_float(integer: &[u8]) -> bool {
-    let integer = String::from_utf8_lossy(integer);
-    let digits = integer.trim_start_matches(['-', '0']);
-    digits.is_empty() || digits.parse::<f64>().is_ok_and(|float| format!("{float:.0}") == digits)
 }

@@ -1,5 +1,6 @@
 //! Percentiles of floats. DataFusion rounds the weight between two values to six digits, and sorts all the rows first.
 
+mod decimals;
 mod estimate;
 mod groups;
 mod values;
@@ -18,6 +19,7 @@ use datafusion::logical_expr::{
 };
 use windlass_scan::rank_of_float;
 
+pub(super) use self::decimals::of_decimals;
 pub(super) use self::estimate::by_sketch;
 pub(crate) use self::estimate::{estimate, estimated};
 use self::groups::{OfAll, OfGroups, state_item};
