@@ -380,7 +380,12 @@ def test_files_are_loaded_whole_or_not_at_all(sql: Session, tmp_path: Path) -> N
             "write", "--db", sql.db, "--table", "asset", *flags, tmp_path / "file.csv"
         ).stderr
 
-    assert load('id,code,kw,note\n1,007,2.5,"a,\nb"\n2,8,N/A,\n', "--key", "id") == ""
+    notes = load('id,code,kw,note\n1,007,2.5,"a,\nb"\n2,8,N/A,\n', "--key", "id")
+    assert [note.split(": ", 1)[1] for note in notes.splitlines()] == [
+        "cells such as NaN or N/A, which were taken as empty: 1, from line 4",
+        "rows with a text of several lines, which was saved as one value: 1, from line 2",
+        "columns that were saved as text: code, note",
+    ]
     assert sql("SELECT * FROM asset ORDER BY id") == [
         {"id": "1", "code": "007", "kw": 2.5, "note": "a,\nb"},
         {"id": "2", "code": "8"},

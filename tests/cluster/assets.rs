@@ -43,7 +43,7 @@ async fn a_derived_signal_is_saved_like_any_write_or_not_at_all() {
         cluster.get(1, "/api/v3/query_sql?db=farm&format=lp&q=SELECT * FROM d ORDER BY time, id").await;
     assert_eq!(
         lines.text,
-        "d,id=a,site=A kw=3.0,note=\"x\" 1000000000\nd,id=b\\ c,site=B\\ C kw=5.0 1000000000\nd kw=7.0 3000000000\n"
+        "# WINDLASS EXPORT\nd,id=a,site=A kw=3.0,note=\"x\" 1000000000\nd,id=b\\ c,site=B\\ C kw=5.0 1000000000\nd kw=7.0 3000000000\n"
     );
     cluster.sql(1, "farm", "SELECT new FROM d").await.expect(400);
 

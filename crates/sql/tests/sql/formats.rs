@@ -90,6 +90,25 @@ async fn a_spreadsheet_is_given_no_formula_and_csv_stays_exact() {
     );
     assert_eq!(
         text(&database, sql, Format::Csv).await,
-        "=name,v\n=1+1,-1.5\n @x,-1.5\na;-2,-1.5\na-b,-1.5\n"
+        "=name,v\n=1+1,-1.5\n\" @x\",-1.5\na;-2,-1.5\na-b,-1.5\n"
     );
+}
+
+#[tokio::test]
+async fn lines_that_would_overwrite_each_other_are_refused() {
+    let database = Database::new("t,id=a v=1 0\nt,id=b v=2 0");
+    let join = "t JOIN (VALUES ('a', 'north'), ('b', 'south')) s(id, site) USING (id)";
+    assert_eq!(
+        text(&database, &format!("SELECT time, id, site FROM {join} ORDER BY id"), Format::LineProtocol)
+            .await,
+        "t,id=a site=\"north\" 1740787200000000000\nt,id=b site=\"south\" 1740787200000000000\n"
+    );
+    for sql in [
+        format!("SELECT time, site, v FROM {join}"),
+        "SELECT time, id AS unit, v FROM t".into(),
+        format!("SELECT to_timestamp(value) AS time, site FROM {join}, range(250000) ORDER BY site, value"),
+    ] {
+        let refusal = database.send(request(&sql), Format::LineProtocol).await.map(drop).unwrap_err();
+        assert!(refusal.to_string().contains("overwrite"), "{sql}: {refusal}");
+    }
 }
