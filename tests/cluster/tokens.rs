@@ -130,6 +130,10 @@ async fn no_scoped_token_may_administer() {
         bearer.send(method.parse().unwrap(), path).await.expect(403);
         send(cluster.anonymous(0, method.parse().unwrap(), path)).await.expect(401);
     }
+    let view = json!({"db": "db", "q": "CREATE VIEW trail AS SELECT * FROM system.audit"});
+    send(cluster.anonymous(0, Method::POST, "/api/v3/query_sql").bearer_auth(&bearer.token).json(&view))
+        .await
+        .expect(403);
     assert!(cluster.typed("token create wide --read db").await.failed().contains("already exists"));
     let listed = cluster.typed("token list").await.ok();
     assert!(

@@ -6,9 +6,9 @@
 //! Telegraf would drop the batch, and a revoked one must not be accepted.
 //!
 //! Grants go by name, and a name can pass to another tenant while a request runs. So there are [`Rights`] only in a
-//! catalog, and a request asks again in each catalog by which it resolves a name.
+//! catalog, and a request asks again in each catalog by which it resolves a name. What a statement has opened is noted
+//! in its [`Permit`], which has no rights in a catalog that forbids any of that.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -16,7 +16,8 @@ use http::StatusCode;
 use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 use windlass_catalog::{Catalog, Token, TokenHash};
-use windlass_node::Session;
+use windlass_node::{SUPERSEDED, Session};
+use windlass_sql::Permit;
 
 use crate::error::{Error, Result};
 use crate::tokens::readings;
@@ -32,8 +33,8 @@ const CONFIRMED_FOR: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub enum Caller {
     Operator,
-    /// Any token that the catalog knows, an operator's named one included. Its grants may have changed since it was found.
-    Scoped(Arc<Token>),
+    /// Any token that the catalog knows, an operator's named one included.
+    Scoped(Permit),
 }
 
 /// When a scoped token is checked against the log's tail.
@@ -73,7 +74,18 @@ impl Door {
         if token.terms.expires_at.is_some() && token.has_expired(token_time(&*self.session().await?).await) {
             return Err(refuse(EXPIRED));
         }
-        Ok(Caller::Scoped(token.into()))
+        Ok(Caller::Scoped(Permit::new(token)))
+    }
+
+    /// [`Caller::confirm`], by a read of the log's tail that began at most `age` ago.
+    pub async fn confirm(&self, caller: &Caller, age: Duration) -> Result<()> {
+        let Caller::Scoped(token) = caller else { return Ok(()) };
+        let session = self.session().await?;
+        patiently(session.log.recent(age)).await?;
+        if token.terms.expires_at.is_some() {
+            session.shards.clock().check_wall().await;
+        }
+        caller.confirm(&session, &session.log.current()).map(drop)
     }
 }
 
@@ -93,11 +105,13 @@ impl Caller {
 
     /// [`Self::confirm`] without the expiry.
     pub fn rights<'a>(&self, catalog: &'a Catalog) -> Result<Rights<'a>> {
-        let Self::Scoped(token) = self else { return Ok(Rights { catalog, token: None }) };
-        match catalog.token(&token.hash) {
-            None => Err(Error::new(StatusCode::UNAUTHORIZED, NOT_VALID)),
-            token => Ok(Rights { catalog, token }),
+        let Self::Scoped(permit) = self else { return Ok(Rights { catalog, token: None }) };
+        if catalog.is_superseded() {
+            return Err(Error::unavailable(format!(
+                "{SUPERSEDED} and learns of no revocation, so only the nodes' own token works here"
+            )));
         }
+        Ok(Rights { catalog, token: Some(permit.confirm(catalog)?) })
     }
 
     /// A token is an operator's or not for all its life.

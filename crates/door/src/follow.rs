@@ -9,14 +9,12 @@ use windlass_catalog::{Catalog, TableSchema};
 use windlass_feed::{Consumer, Page, Request};
 use windlass_node::Session;
 use windlass_scan::Frame;
-use windlass_sql::Condition;
+use windlass_sql::{Condition, Source};
 
-use crate::{Caller, Error, Reading, Result, StatusCode, patiently};
+use crate::{Error, Reading, Result, StatusCode};
 
 /// A longer wait is cut to this, which leaves a cursor most of its five minutes if the answer is lost.
 const MAX_WAIT: Duration = Duration::from_secs(60);
-/// How old a read of the log's tail may be and still vouch for a token that waits.
-const CONFIRMED_FOR: Duration = Duration::from_millis(250);
 
 /// A request for the change feed. An empty text counts as none, so that a client may always send every parameter.
 #[derive(Debug, Default, Deserialize)]
@@ -81,17 +79,13 @@ impl Consumer for Follower<'_> {
     type Error = Error;
 
     fn admit(&self, catalog: &Catalog) -> Result<()> {
-        self.reading.check(self.session, catalog, self.database)
+        self.reading.check(self.session, catalog, self.database)?;
+        Ok(self.reading.origin().token.iter().try_for_each(|it| it.read(catalog, self.database))?)
     }
 
     async fn may_wait(&self) -> Result<bool> {
-        if let Caller::Scoped(token) = &self.reading.caller {
-            patiently(self.session.log.recent(CONFIRMED_FOR)).await?;
-            if token.terms.expires_at.is_some() {
-                self.session.shards.clock().check_wall().await;
-            }
-            self.admit(&self.session.log.current())?;
-        }
+        self.reading.confirm_lately().await?;
+        self.admit(&self.session.log.current())?;
         Ok(!self.reading.door.is_draining())
     }
 

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{FutureExt, future};
@@ -14,6 +15,9 @@ use crate::access::Caller;
 use crate::error::Result;
 use crate::{Door, referral};
 
+/// How old a read of the log's tail may be and still vouch for a request that is under way.
+const CONFIRMED_FOR: Duration = Duration::from_millis(250);
+
 #[derive(Clone)]
 pub struct Reading {
     pub door: Arc<Door>,
@@ -22,6 +26,24 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// The same caller, with a new permit. That notes what is read through it, so a result that outlives its query can be
+    /// [confirmed](Self::confirm).
+    #[must_use]
+    pub fn for_statement(&self) -> Self {
+        let caller = self.origin().token.map_or(Caller::Operator, |it| Caller::Scoped(it.for_statement()));
+        Self { caller, ..self.clone() }
+    }
+
+    /// Passes if the token holds as of now, and so does each grant that its permit has noted.
+    pub async fn confirm(&self) -> Result<()> {
+        self.door.confirm(&self.caller, Duration::ZERO).await
+    }
+
+    /// [`Self::confirm`] for a request that is under way. On a busy node it takes no read of the store.
+    pub async fn confirm_lately(&self) -> Result<()> {
+        self.door.confirm(&self.caller, CONFIRMED_FOR).await
+    }
+
     /// Answers a query in the format of that name, here or at the node that can do so at the least cost.
     pub async fn respond(&self, request: Request, format_name: &str) -> Result<Body> {
         let format: Format = format_name.parse()?;
@@ -84,6 +106,24 @@ impl Source for Reading {
         let catalog = view.as_ref().map_or_else(|_| session.log.current(), |view| view.catalog());
         self.check(&session, &catalog, database)?;
         view
+    }
+
+    async fn enter(&self, database: &str) -> Result<Box<dyn View>, Error> {
+        let session = self.door.session().await?;
+        let view = Source::open(&session.reader, database).await;
+        let catalog = view.as_ref().map_or_else(|_| session.log.current(), |view| view.catalog());
+        let rights = self.caller.confirm(&session, &catalog)?;
+        rights.check_read(database).or_else(|_| rights.check_write(database))?;
+        view
+    }
+
+    fn only_writes(&self, database: &str) -> bool {
+        let Some(catalog) = self.door.node.session().map(|session| session.log.current()) else {
+            return false;
+        };
+        self.caller
+            .rights(&catalog)
+            .is_ok_and(|it| !it.may_read(database) && it.check_write(database).is_ok())
     }
 
     async fn read(&self, database: &str, attempt: &Attempt<'_>) -> Result<Begun, Error> {

@@ -23,7 +23,7 @@ use windlass_catalog::Database;
 use windlass_catalog::records::PASSED_BODIES;
 use windlass_catalog::wire::Wire;
 use windlass_peer::{Network, Service};
-use windlass_sql::{Body, Params, Request, Source};
+use windlass_sql::{Body, Params, Permit, Request, Source};
 
 use self::message::{Referral, Reply};
 use crate::Door;
@@ -143,7 +143,7 @@ async fn answer(door: Arc<Door>, message: &[u8]) -> Option<(Body, Arc<Database>)
     let Referral { token, address, database, sql, format } = Referral::decode(message).ok()?;
     // The query's own read of the tail shows whether the token still holds.
     let caller = match token {
-        Some(hash) => Caller::Scoped(door.node.session()?.log.current().token(&hash)?.into()),
+        Some(hash) => Caller::Scoped(Permit::new(door.node.session()?.log.current().token(&hash)?)),
         None => Caller::Operator,
     };
     let address = address.and_then(|address| address.parse::<SocketAddr>().ok());

@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_catalog::family_of;
 
 use crate::access::Caller;
 use crate::error::Result;
@@ -53,13 +52,9 @@ async fn review(door: &Door) -> Result<()> {
     if door.engine.runs_for_token(|token| token.terms.expires_at.is_some()) {
         session.shards.clock().check_wall().await;
     }
-    door.engine.end_unless(|token, databases| {
-        // Taken for each query in turn, so that it is no older than that query's token and views.
-        let catalog = session.log.current();
-        let rights = Caller::Scoped(token.clone()).confirm(&session, &catalog)?;
-        // A policy was opened by a grant of its own or as the default, which it need not stay while it is read.
-        let mut others = databases.iter().filter(|database| !rights.may_read(family_of(database)));
-        Ok(others.try_for_each(|database| rights.check_read(database))?)
+    // The catalog is taken for each query in turn, so that it is no older than that query's token and views.
+    door.engine.end_unless(|permit| {
+        Ok(Caller::Scoped(permit.clone()).confirm(&session, &session.log.current()).map(drop)?)
     });
     Ok(())
 }

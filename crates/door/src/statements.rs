@@ -7,15 +7,20 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use windlass_catalog::{Catalog, Change, Database};
 use windlass_ingest::Target;
-use windlass_sql::{Request, Result, Source, View};
-use windlass_statements::{Done, Host};
+use windlass_sql::{Permit, Request, Result, Source, View};
+use windlass_statements::{Done, Host, ObjectName, SchemaRef};
 
-use crate::{Error, Reading, StatusCode, commit_unsigned, in_time, on_behalf_of, patiently};
+use crate::{Caller, Error, Reading, StatusCode, commit_unsigned, in_time, on_behalf_of, patiently};
 
 impl Reading {
     /// Runs a statement for which [`windlass_sql::is_change`] holds.
     pub async fn execute(&self, request: Request) -> Result<Done> {
         Box::pin(self.door.statements.execute(Arc::new(self.clone()), request)).await
+    }
+
+    /// The columns of the table that an `INSERT` on `database` calls `table`, if there is one. It takes only the grant to write.
+    pub async fn columns_to_write(&self, database: &str, table: &ObjectName) -> Result<Option<SchemaRef>> {
+        Box::pin(self.door.statements.columns_to_write(Arc::new(self.clone()), database, table)).await
     }
 }
 
@@ -23,24 +28,18 @@ impl Reading {
 impl Host for Reading {
     async fn begin(&self, database: &str) -> Result<Box<dyn View>> {
         let session = self.door.open_session().await?;
-        let mut view = Source::open(&session.reader, database).await;
-        if session.log.current().announcements().next().is_some() {
-            patiently(session.log.after_orders()).await?;
-            view = Source::open(&session.reader, database).await;
+        let view = self.enter(database).await;
+        if session.log.current().announcements().next().is_none() {
+            return view;
         }
-        let catalog = view.as_ref().map_or_else(|_| session.log.current(), |view| view.catalog());
-        let rights = self.caller.confirm(&session, &catalog)?;
-        rights.check_read(database).or_else(|_| rights.check_write(database))?;
-        view
+        patiently(session.log.after_orders()).await?;
+        self.enter(database).await
     }
 
-    fn check_write(&self, catalog: &Catalog, database: &str) -> Result<()> {
-        Ok(self.caller.rights(catalog)?.check_write(database)?)
-    }
-
-    async fn commit(&self, changes: Vec<Change>) -> Result<bool> {
-        let session = self.door.session().await?;
-        match on_behalf_of(&self.door, &self.caller, self.address, commit_unsigned(&session, changes)).await {
+    async fn commit(&self, changes: Vec<Change>, permit: Option<&Permit>) -> Result<bool> {
+        let (session, author) =
+            (self.door.session().await?, permit.cloned().map_or(Caller::Operator, Caller::Scoped));
+        match on_behalf_of(&self.door, &author, self.address, commit_unsigned(&session, changes)).await {
             Ok(_) => Ok(true),
             Err(Error { status: StatusCode::CONFLICT | StatusCode::NOT_FOUND, .. }) => Ok(false),
             Err(error) => Err(error.into()),

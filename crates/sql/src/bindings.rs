@@ -114,7 +114,7 @@ impl Engine {
         database: &str,
         statement: String,
     ) -> Result<Option<String>> {
-        let mut view = source.open(database).await?;
+        let mut view = source.enter(database).await?;
         let run = self.env().random();
         let refusal = |doubt: &str| Err(Error::Unavailable(format!("{doubt}: bind them again")));
         // Each further turn takes a member's departure.
@@ -129,7 +129,7 @@ impl Engine {
                 break (own, replies);
             }
             // It may have left meanwhile, and spent the statement after the others had replied.
-            view = source.open(database).await?;
+            view = source.enter(database).await?;
             if let Some(member) = silent.iter().find(|it| !view.catalog().has_departed(it.incarnation)) {
                 let name = &member.name;
                 return refusal(&format!(

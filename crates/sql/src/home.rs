@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use datafusion::common::TableReference;
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use windlass_catalog::{Database, TableSchema};
 
 use crate::session::Session;
 use crate::table::{CATALOG, PUBLIC};
-use crate::{Error, Result};
+use crate::{Error, MAX_SQL_BYTES, Result, fold_case};
 
 /// The request's own database, or another that the query has a grant on.
 #[derive(Clone)]
@@ -25,11 +27,8 @@ impl Home {
     /// Files the query under that database, so that it ends if the grant does.
     pub fn named(session: &Session, name: &str) -> Result<Self> {
         let (catalog, admitted) = (session.view.catalog(), &session.admitted);
-        if !admitted.origin.may_read(&catalog)(name) {
-            return Err(admitted.origin.may_not_read(name));
-        }
+        admitted.opens_to_read(&catalog, name, &session.engine.tenants)?;
         let database = catalog.database_meant(name).ok_or_else(|| Error::DatabaseNotFound(name.into()))?;
-        admitted.opens(database, &session.engine.tenants);
         let own = Self::own(session);
         Ok(if own.database().is_some_and(|it| it.id == database.id) {
             own
@@ -96,24 +95,24 @@ impl Home {
 
 /// The first part of all that looks like a name of three parts. It needs no parser, so it serves for a query that has yet
 /// to be parsed.
-pub(crate) fn databases_mentioned(sql: &str) -> impl Iterator<Item = String> {
-    let is_letter = |each: char| each.is_alphanumeric() || "_$#@".contains(each);
-    sql.match_indices('.').filter_map(move |(at, _)| {
-        let (before, after) = (sql[..at].trim_end(), sql[at + 1..].trim_start());
-        let rest = match after.strip_prefix(['"', '`']) {
-            Some(quoted) => quoted.split_once(['"', '`'])?.1,
-            None => after.trim_start_matches(is_letter),
-        };
-        rest.trim_start().strip_prefix('.')?;
-        Some(match before.strip_suffix(['"', '`']) {
-            Some(quoted) => quoted.rsplit_once(['"', '`'])?.1.into(),
-            None => before[before.trim_end_matches(is_letter).len()..].to_ascii_lowercase(),
-        })
-    })
+pub(crate) fn databases_mentioned(sql: &str) -> Vec<String> {
+    let (sql, mut tokens) = (&sql[..sql.floor_char_boundary(MAX_SQL_BYTES)], Vec::new());
+    // A text that cannot be read to its end is of another language, or is about to be refused.
+    _ = Tokenizer::new(&GenericDialect, sql).tokenize_with_location_into_buf(&mut tokens);
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    let names = tokens.windows(4).filter(|it| it[1].token == Token::Period && it[3].token == Token::Period);
+    let first_part = |name: &[TokenWithSpan]| match &name[0].token {
+        Token::Word(word) => Some(fold_case(&word.to_ident(name[0].span))),
+        Token::SingleQuotedString(text) | Token::DoubleQuotedString(text) => Some(text.clone()),
+        _ => None,
+    };
+    names.filter_map(first_part).collect()
 }
 
 #[test]
 fn databases_are_found_in_any_spelling() {
     let sql = r#"SELECT t.a, 1.5 FROM North.public.t, "a.b/c" . "public"."x" JOIN ten.u"#;
-    assert_eq!(Vec::from_iter(databases_mentioned(sql)), ["north", "a.b/c"]);
+    assert_eq!(databases_mentioned(sql), ["north", "a.b/c"]);
+    let sql = "SELECT * FROM a /* EU */.public.t, 'B'.public -- old\n.t, \"12\"\"\".'public'.t, `d`.public.t";
+    assert_eq!(databases_mentioned(sql), ["a", "B", "12\"", "d"]);
 }

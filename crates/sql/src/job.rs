@@ -66,9 +66,7 @@ struct Filing {
 impl Source for Filing {
     async fn open(&self, database: &str) -> Result<Box<dyn View>> {
         let view = self.source.open(database).await?;
-        if let Some(database) = view.catalog().database_meant(database) {
-            self.entry.opens(database, &self.engine.tenants);
-        }
+        self.entry.opens_to_read(&view.catalog(), database, &self.engine.tenants)?;
         Ok(view)
     }
 }

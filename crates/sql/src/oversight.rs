@@ -13,7 +13,7 @@ use windlass_catalog::{Catalog, Database, Token};
 use windlass_gather::NodeReply;
 
 use crate::bindings::Departures;
-use crate::{Engine, Error, Usage};
+use crate::{Engine, Error, Permit, Usage};
 
 /// What one node asks of all.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -190,11 +190,10 @@ impl Engine {
         }
     }
 
-    /// Ends each such query that `check` refuses, given its token and the databases that it has opened.
-    pub fn end_unless(&self, check: impl Fn(&Arc<Token>, &[Arc<str>]) -> Result<(), Error>) {
+    /// Ends each such query that `check` refuses, given its permit.
+    pub fn end_unless(&self, check: impl Fn(&Permit) -> Result<(), Error>) {
         for entry in self.shared.running.list() {
-            if let Some(Err(why)) = entry.origin.token.as_ref().map(|token| check(token, &entry.databases()))
-            {
+            if let Some(Err(why)) = entry.origin.token.as_ref().map(&check) {
                 entry.end(why);
             }
         }

@@ -13,7 +13,7 @@ use crate::home::Home;
 use crate::parse::{Parsed, Tokens, rewrite};
 use crate::route::Query;
 use crate::session::Session;
-use crate::{Answer, Job, Request, Result, Route, Spool, View, general};
+use crate::{Answer, Error, Job, Permit, Request, Result, Route, Spool, View, general};
 
 /// Room to encode one row in any format.
 const SETTLED_BYTES: usize = 64 << 20;
@@ -38,10 +38,12 @@ impl Job {
 
     /// The sender need not have a grant to read the view's database, unless the statement does read it.
     pub fn pass(&self, view: Box<dyn View>) -> Pass {
-        let may_read_own = self.admitted.origin.may_read(&view.catalog())(&self.admitted.request.database);
-        // The direct route takes that grant as checked.
-        let route = if may_read_own { Route::Best } else { Route::General };
-        Pass(Arc::new(Session::new(&self.engine, route, &self.admitted, view, may_read_own)))
+        Pass(Arc::new(Session::new(&self.engine, Route::Best, &self.admitted, view, true)))
+    }
+
+    /// With all that it has opened so far. The nodes' own token needs none.
+    pub fn permit(&self) -> Option<&Permit> {
+        self.admitted.origin.token.as_ref()
     }
 }
 
@@ -69,6 +71,15 @@ impl Pass {
 
     pub fn check_read(&self, database: &Database) -> Result<()> {
         Home::named(&self.0, &database.name).map(drop)
+    }
+
+    /// The database that `name` means, if the sender may write to it. The statement then ends if that right does.
+    pub fn open_to_write(&self, name: &str) -> Result<Arc<Database>> {
+        let (catalog, admitted) = (self.0.view.catalog(), &self.0.admitted);
+        admitted.origin.token.iter().try_for_each(|permit| permit.write(&catalog, name))?;
+        let database = catalog.database_meant(name).ok_or_else(|| Error::DatabaseNotFound(name.into()))?;
+        admitted.opens(database, &self.0.engine.tenants);
+        Ok(database.clone())
     }
 
     /// The request's statement, with its parameters filled in.

@@ -17,7 +17,7 @@ use windlass_quota::{Quota, call_outside};
 
 use crate::home::databases_mentioned;
 use crate::tenants::{Account, Tenant, Tenants};
-use crate::{Error, Limits, Origin, Request, Result};
+use crate::{Error, Limits, Origin, Permit, Request, Result};
 
 /// A database with fewer queries than this is let in past the node's limit, up to twice that.
 const FEW_QUERIES: u64 = 16;
@@ -29,9 +29,8 @@ const SHOWN_BYTES: usize = 2000;
 /// A database and a retention policy, as a query's text names them.
 pub type Named = (String, Option<String>);
 
-/// A database that a query reads, or on which a statement runs.
+/// A database that a query reads, or that a statement changes or runs on.
 struct Opened {
-    is_read: bool,
     id: DatabaseId,
     name: Arc<str>,
     tenant: Arc<Tenant>,
@@ -66,18 +65,17 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    /// Files the query under a database that it reads, and counts it in that one's usage.
-    pub fn opens(&self, database: &Database, tenants: &Tenants) {
-        self.file_under(database, tenants, true);
+    /// [`Self::opens`] the database that `name` means, if the sender may read it. The query then ends if that grant does.
+    pub fn opens_to_read(&self, catalog: &Catalog, name: &str, tenants: &Tenants) -> Result<()> {
+        self.origin.token.iter().try_for_each(|permit| permit.read(catalog, name))?;
+        catalog.database_meant(name).inspect(|database| self.opens(database, tenants));
+        Ok(())
     }
 
-    /// Unless it `is_read`, the query goes on without a grant to read that database.
-    pub fn file_under(&self, database: &Database, tenants: &Tenants, is_read: bool) {
+    /// Files the query under a database, and counts it in that one's usage.
+    pub fn opens(&self, database: &Database, tenants: &Tenants) {
         let mut opened = self.opened.lock();
-        let Some(opened) = opened.as_mut() else { return };
-        if let Some(known) = opened.iter_mut().find(|it| it.id == database.id) {
-            known.is_read |= is_read;
-        } else {
+        if let Some(opened) = opened.as_mut().filter(|all| all.iter().all(|it| it.id != database.id)) {
             let tenant = tenants.get(Account::of(database));
             tenant.usage(|usage| {
                 usage.running_queries += 1;
@@ -85,13 +83,8 @@ impl Entry {
                     usage.count_query();
                 }
             });
-            opened.push(Opened { is_read, id: database.id, name: database.name.clone(), tenant });
+            opened.push(Opened { id: database.id, name: database.name.clone(), tenant });
         }
-    }
-
-    /// The names of the databases that it reads.
-    pub fn databases(&self) -> Vec<Arc<str>> {
-        self.opened.lock().iter().flatten().filter(|it| it.is_read).map(|it| it.name.clone()).collect()
     }
 
     pub fn reads(&self, database: DatabaseId) -> bool {
@@ -105,7 +98,8 @@ impl Entry {
         hash(&self.origin) == hash(viewer)
             || self.opened.lock().iter().flatten().all(|it| may_read(&it.name))
                 && databases_mentioned(&self.request.sql)
-                    .all(|it| catalog.database_meant(&it).is_none() || may_read(&it))
+                    .iter()
+                    .all(|it| catalog.database_meant(it).is_none() || may_read(it))
                 && self.named.iter().all(|(name, policy)| may_read(&catalog.resolve(name, policy.as_deref())))
     }
 
@@ -183,10 +177,11 @@ impl Running {
         self: &Arc<Self>,
         mut request: Request,
         named: Vec<Named>,
-        origin: Origin,
+        mut origin: Origin,
         tenant: Arc<Tenant>,
         is_counted: bool,
     ) -> Result<Ticket> {
+        origin.token = origin.token.map(Permit::into_statements);
         let memory = tenant.memory.quota(self.limits.query_memory_bytes);
         if !request.params.is_empty() {
             // They last as long as the query, so the copy that it keeps is one that it is charged for.

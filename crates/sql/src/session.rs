@@ -41,7 +41,7 @@ pub(crate) struct Session {
     pub engine: Arc<Shared>,
     pub route: Route,
     pub view: Box<dyn View>,
-    /// Whether its sender may read the request's own database. Only a statement that changes something gets here without.
+    /// Whether its sender may read the request's own database. If not, it may write there.
     pub may_read_own: bool,
     pub runtime: OnceLock<Arc<RuntimeEnv>>,
     /// Whether a scan has found its table changed.
@@ -58,11 +58,13 @@ impl Session {
         route: Route,
         admitted: &Arc<Admitted>,
         view: Box<dyn View>,
-        may_read_own: bool,
+        reads_own: bool,
     ) -> Self {
-        if let Some(database) = view.catalog().database_meant(&admitted.request.database) {
-            admitted.file_under(database, &engine.tenants, may_read_own);
-        }
+        let (catalog, own) = (view.catalog(), &admitted.request.database);
+        catalog.database_meant(own).inspect(|database| admitted.opens(database, &engine.tenants));
+        let may_read_own = reads_own && admitted.opens_to_read(&catalog, own, &engine.tenants).is_ok();
+        // The direct routes take that grant as checked.
+        let route = if may_read_own { route } else { Route::General };
         Self {
             engine: engine.clone(),
             route,

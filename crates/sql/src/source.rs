@@ -1,5 +1,7 @@
 //! What the engine needs from the cluster.
 
+mod permit;
+
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -10,11 +12,12 @@ use futures::stream::BoxStream;
 use windlass_base::DatabaseId;
 use windlass_blob::Bucket;
 use windlass_catalog::records::{PEER_V2, PEER_V3, PUSHED_SCANS};
-use windlass_catalog::{Catalog, Database, TableSchema, Token};
+use windlass_catalog::{Catalog, Database, TableSchema};
 use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
 use windlass_scan::{Frame, Scan};
 
+pub use self::permit::Permit;
 use crate::{Begun, Error, Result};
 
 /// Starts a query. By the time it returns, it has asked the view for all that its answer depends on.
@@ -27,7 +30,7 @@ pub type Frames = BoxStream<'static, Result<Frame>>;
 #[derive(Clone, Debug, Default)]
 pub struct Origin {
     /// `None` for the operator's token of the nodes' settings.
-    pub token: Option<Arc<Token>>,
+    pub token: Option<Permit>,
     pub address: Option<SocketAddr>,
 }
 
@@ -75,6 +78,16 @@ pub trait Source: Send + Sync {
 
     /// A view that holds every write acknowledged before this call.
     async fn open(&self, database: &str) -> Result<Box<dyn View>>;
+
+    /// As [`Self::open`], but a grant to write will do too. A query then finds no table that its sender may not read.
+    async fn enter(&self, database: &str) -> Result<Box<dyn View>> {
+        self.open(database).await
+    }
+
+    /// Whether the sender may write to `database` and not read it, as far as is known without asking anybody.
+    fn only_writes(&self, _database: &str) -> bool {
+        false
+    }
 
     /// As [`Self::open`] followed by `attempt`. It may save time by trying a view that it has yet to prove
     /// current, and then try again if that was not.

@@ -18,16 +18,18 @@ mod values;
 use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
+pub use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use bytes::Bytes;
 pub use cast::to_column;
+pub use datafusion::sql::sqlparser::ast::ObjectName;
 use datafusion::sql::sqlparser::ast::Statement;
 use futures::{FutureExt, StreamExt, stream};
 pub use spell::{create_table, create_view, quoted, type_name, type_named};
 use tokio::time::Instant;
 use windlass_base::Env;
-use windlass_catalog::{Catalog, Change, Database, Deed};
-use windlass_sql::{Answer, Engine, Error, Job, Pass, Request, Result, Source, View, count_schema};
+use windlass_catalog::{Change, Database, Deed};
+use windlass_sql::{Answer, Engine, Error, Job, Pass, Permit, Request, Result, Source, View, count_schema};
 
 use crate::series::Points;
 use crate::target::Target;
@@ -36,13 +38,11 @@ use crate::turns::{Contender, Queues};
 /// One caller's way to the cluster.
 #[async_trait]
 pub trait Host: Source {
-    /// As [`Source::open`], once earlier orders have their outcomes. A grant to write will do too.
+    /// As [`Source::enter`], once earlier orders have their outcomes.
     async fn begin(&self, database: &str) -> Result<Box<dyn View>>;
 
-    fn check_write(&self, catalog: &Catalog, database: &str) -> Result<()>;
-
-    /// Gives false if the changes were refused because something that they name has changed or gone.
-    async fn commit(&self, changes: Vec<Change>) -> Result<bool>;
+    /// Fails unless the statement's permit holds. Gives false if the changes were refused because something that they name has changed or gone.
+    async fn commit(&self, changes: Vec<Change>, permit: Option<&Permit>) -> Result<bool>;
 
     /// The time by which rows expire.
     async fn present_time(&self) -> Result<i64>;
@@ -135,6 +135,25 @@ impl Statements {
         self.run(host, request, Some((table, rows))).await
     }
 
+    /// The columns of the table that an `INSERT` on `database` calls `table`, if there is one.
+    pub async fn columns_to_write(
+        &self,
+        host: Arc<dyn Host>,
+        database: &str,
+        table: &ObjectName,
+    ) -> Result<Option<SchemaRef>> {
+        let request = Request {
+            database: database.into(),
+            sql: "(the columns of a table)".into(),
+            ..Request::default()
+        };
+        let job = self.engine.job(&*host, request, Vec::new())?;
+        let (pass, contender) =
+            (job.pass(host.enter(database).await?), Contender::new(self.queues.clone()).into());
+        let context = Context { env: self.engine.env().clone(), host, pass, contender };
+        Ok(context.written(table).await?.columns())
+    }
+
     async fn run(
         &self,
         host: Arc<dyn Host>,
@@ -152,7 +171,7 @@ impl Statements {
                 Ok(effect) => effect,
                 Err(Stop::Asks(turn)) => {
                     // Whatever becomes of the turn, the statement has not taken effect.
-                    host.commit(vec![*turn]).await.map_err(|error| match error {
+                    host.commit(vec![*turn], job.permit()).await.map_err(|error| match error {
                         Error::Unknown(_) => Error::Unavailable("the catalog is not answering".into()),
                         other => other,
                     })?;
@@ -164,7 +183,7 @@ impl Statements {
             let Effect { command, target, rows, mut changes, points } = effect;
             if !changes.is_empty() || points.is_some() {
                 changes.push(deed);
-                if !host.commit(changes).await? {
+                if !host.commit(changes, job.permit()).await? {
                     contender.lost_after(began.elapsed()).await;
                     continue;
                 }

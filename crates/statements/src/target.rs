@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use arrow::datatypes::SchemaRef;
 use datafusion::sql::sqlparser::ast::ObjectName;
 use windlass_base::Sequence;
 use windlass_catalog::{AssetChange, AssetTable, Database, TableSchema};
-use windlass_sql::{CATALOG, Error, Result, SCHEMA, fold_case, is_plain_schema};
+use windlass_sql::{CATALOG, Error, Result, SCHEMA, fold_case, full_schema, is_plain_schema};
 
 use crate::{Context, Effect, invalid};
 
@@ -58,10 +59,7 @@ impl Context {
     }
 
     pub(crate) async fn find(&self, database: &str, name: String) -> Result<Target> {
-        let (view, catalog) = (self.pass.view(), self.pass.view().catalog());
-        self.host.check_write(&catalog, database)?;
-        let database =
-            catalog.database_meant(database).ok_or_else(|| Error::DatabaseNotFound(database.into()))?.clone();
+        let (view, database) = (self.pass.view(), self.pass.open_to_write(database)?);
         let holder = match (database.view(&name), database.asset_table(&name)) {
             (Some((since, _)), _) => Some(Holder::View(since)),
             (_, Some(table)) => Some(Holder::Assets(Arc::new(table))),
@@ -72,6 +70,15 @@ impl Context {
 }
 
 impl Target {
+    /// In the order of `SELECT *`, unless it is no table.
+    pub fn columns(&self) -> Option<SchemaRef> {
+        match self.holder.as_ref()? {
+            Holder::Measurement(table) => Some(full_schema(table)),
+            Holder::Assets(table) => Some(windlass_assets::arrow_schema(&table.schema)),
+            Holder::View(_) => None,
+        }
+    }
+
     /// The refusal of a statement that does not suit what the name means.
     pub fn unfit_for(&self, command: &str) -> Error {
         let name = &self.name;

@@ -301,6 +301,7 @@ async fn a_promoted_site_passes_over_copies_that_land_late_and_the_old_one_stops
         term: 1,
         database: "db0",
         shared: Some(database),
+        is_allowed: &|_| true,
     };
     seconds(30.0).await;
     new.shards.streams().fence(&[database]).await;

@@ -1,10 +1,9 @@
 //! `/api/feed`.
 
-use std::convert::Infallible;
-
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::response::IntoResponse;
+use futures::StreamExt;
 use windlass_door::{Confirm, Reading};
 use windlass_feed::Page;
 
@@ -19,7 +18,8 @@ const CHUNK_BYTES: usize = 64 << 10;
 pub(super) async fn follow(State(server): Shared, request: Request) -> ApiResult {
     let (head, _) = request.into_parts();
     let caller = identify(&server.door, &head, Confirm::WhenReading).await?;
-    let reading = Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() };
+    let reading = Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() }
+        .for_statement();
     let page: ApiResult<Page> = async { Ok(reading.follow(&parameters(&head.uri)?).await?) }.await;
     if let Some(status) = page.as_ref().err().map(|refusal| refusal.status) {
         reading.check_token_after(status).await?;
@@ -32,7 +32,10 @@ pub(super) async fn follow(State(server): Shared, request: Request) -> ApiResult
         0 => Body::from(first.unwrap_or_default()),
         _ => {
             let chunks = first.into_iter().chain(std::iter::from_fn(move || chunk(&page, &mut done)));
-            Body::from_stream(futures::stream::iter(chunks.map(Ok::<_, Infallible>)))
+            Body::from_stream(futures::stream::iter(chunks).then(move |chunk| {
+                let reading = reading.clone();
+                async move { reading.confirm_lately().await.map(|()| chunk).map_err(|it| it.message) }
+            }))
         }
     };
     Ok(([("content-type", "application/jsonl"), (crate::api::CAUGHT_UP, caught_up)], body).into_response())

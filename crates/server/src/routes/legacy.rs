@@ -15,6 +15,7 @@ use windlass_catalog::{Catalog, Change};
 use windlass_door::{Caller, Kind, Policy, Reading, on_behalf_of, patiently, write_target};
 use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters, RefusedRows, WriteTarget};
 use windlass_ingest::Target;
+use windlass_sql::Source;
 
 use super::Shared;
 use super::configure::databases::drop_family;
@@ -46,7 +47,7 @@ async fn answer(server: &Arc<Server>, reading: Reading, request: Request) -> Api
         given = form::<Parameters>(&small_body(server, request).await?).map_err(ApiError::invalid)?.or(given);
     }
     let influxql = InfluxQl { engine: server.door.engine.clone(), source: Arc::new(reading.clone()) };
-    let host = Arc::new(Managing { server: server.clone(), reading });
+    let host = Arc::new(Managing { server: server.clone(), reading: reading.for_statement() });
     let body = influxql.json(host, given, is_post).await.map_err(|Failure { status, message }| {
         ApiError::new(StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR), message)
     })?;
@@ -67,7 +68,7 @@ struct Managing {
 #[async_trait]
 impl Host for Managing {
     fn check_write(&self, catalog: &Catalog, database: &str) -> Outcome<()> {
-        self.reading.caller.rights(catalog).map_err(failure)?.check_write(database).map_err(failure)
+        Ok(self.reading.origin().token.iter().try_for_each(|permit| permit.write(catalog, database))?)
     }
 
     fn check_operator(&self) -> Outcome<()> {

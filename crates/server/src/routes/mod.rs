@@ -98,6 +98,13 @@ async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Reque
     let caller = identify(&server.door, &head, Confirm::Now).await?;
     if need == Need::Operator {
         caller.check_operator()?;
+        // A superseded site still tells any token how it is, but takes no orders from them.
+        server
+            .door
+            .node
+            .session()
+            .map(|session| caller.rights(&session.log.current()).map(drop))
+            .transpose()?;
     }
     head.extensions.insert(caller.clone());
     let address = head.extensions.get().copied();

@@ -1,14 +1,15 @@
 //! The steps of `windlass standby rejoin`: three at the site that returns, and one at the primary.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use windlass_base::DatabaseId;
 use windlass_catalog::Deed;
-use windlass_door::timestamp;
+use windlass_door::{Caller, timestamp};
 use windlass_standby::stranded::{self, Merge, Stranded};
 
 use super::Shared;
@@ -87,6 +88,7 @@ struct Target {
 
 async fn merge(
     State(server): Shared,
+    Extension(caller): Extension<Caller>,
     Parameters(into): Parameters<Target>,
     request: Request,
 ) -> ApiResult<Json<MergedView>> {
@@ -100,8 +102,12 @@ async fn merge(
         term: into.term,
         database: &into.db,
         shared: into.shared_id.map(DatabaseId),
+        is_allowed: &|catalog| caller.confirm(&session, catalog).is_ok(),
     };
-    let merged = merge.lines(&text).await.map_err(failed)?;
+    let merged = merge.lines(&text).await;
+    // The lines that are left tell of this site's rows.
+    caller.confirm(&session, &log.current())?;
+    let merged = merged.map_err(failed)?;
     Ok(Json(MergedView {
         written: merged.written,
         left: String::from_utf8_lossy(&merged.left).into(),
@@ -109,12 +115,17 @@ async fn merge(
     }))
 }
 
-async fn rejoin(State(server): Shared, Parameters(Of { of, discard }): Parameters<Of>) -> ApiResult<()> {
+async fn rejoin(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+    Parameters(Of { of, discard }): Parameters<Of>,
+) -> ApiResult<()> {
     let meeting = server.door.node.site().meet(&of).await.map_err(failed)?;
     if meeting.fork.is_some() && !discard {
         return Err(ApiError::conflict(
             "this site may have rows that the primary lacks: use `windlass standby rejoin`",
         ));
     }
+    server.door.confirm(&caller, Duration::ZERO).await?;
     server.door.node.site().rejoin(meeting).await.map_err(failed)
 }

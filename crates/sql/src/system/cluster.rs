@@ -9,7 +9,7 @@ use windlass_catalog::{Position, Shard};
 use super::{Asked, Definition, Rows, all_at_once};
 use crate::session::Session;
 use crate::table::TIME_TYPE;
-use crate::{Ask, Error, Origin, Report};
+use crate::{Ask, Origin, Report};
 
 pub(super) static TABLES: [Definition; 6] = [
     Definition {
@@ -231,9 +231,6 @@ fn usage(session: Arc<Session>, _: &Asked) -> Rows {
 /// The latest administrative changes of the whole cluster, oldest first.
 fn audit(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
-        if let Some(token) = session.admitted.origin.token.as_ref().filter(|token| !token.terms.operator) {
-            return Err(Error::Denied(format!("the token {} may not read system.audit", token.name)));
-        }
         let text = |text: String| ScalarValue::Utf8((!text.is_empty()).then_some(text));
         let catalog = session.view.catalog();
         let rows = catalog.deeds().map(|deed| {

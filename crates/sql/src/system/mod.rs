@@ -69,6 +69,12 @@ pub(crate) fn table(
             "{schema}.{name} can be read only for the request's own database"
         )));
     }
+    // While planning, so that nobody else can define a view of it, for an operator to copy from.
+    if let Some(token) = session.admitted.origin.token.as_ref().filter(|token| !token.terms.operator)
+        && (schema, name) == ("system", "audit")
+    {
+        return Err(Error::Denied(format!("the token {} may not read system.audit", token.name)));
+    }
     Ok(Some(Arc::new(SystemTable { definition, home: home.clone(), session: session.clone() })))
 }
 

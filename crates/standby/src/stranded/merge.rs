@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 use windlass_base::DatabaseId;
-use windlass_catalog::Change;
+use windlass_catalog::{Catalog, Change};
 use windlass_feed::{Cursor, Everything, Feeds, Line, Request};
 use windlass_ingest::{Outcome, Receiver};
 use windlass_log::Log;
@@ -32,6 +32,8 @@ pub struct Merge<'a> {
     pub database: &'a str,
     /// Its ID, if it was there before the promotion.
     pub shared: Option<DatabaseId>,
+    /// Whether the sender's token holds. It is asked before each change.
+    pub is_allowed: &'a (dyn Fn(&Catalog) -> bool + Sync),
 }
 
 #[derive(Debug, Default)]
@@ -61,11 +63,19 @@ impl Merge<'_> {
         }
     }
 
+    /// Each call follows a read of the log's tail.
+    fn check_allowed(&self) -> Result<()> {
+        (self.is_allowed)(&self.log.current())
+            .then_some(())
+            .ok_or_else(|| refused("the token no longer holds"))
+    }
+
     async fn start(&self) -> Result<String> {
         let mut catalog = self.log.fresh().await?;
         let fork = catalog.promotions().find(|it| it.term == self.term);
         let fork = fork.ok_or_else(|| refused(format!("this site has had no promotion {}", self.term)))?;
         if self.shared.is_none() {
+            self.check_allowed()?;
             catalog = self.log.commit(Change::EnsureDatabase { name: self.database.into() }).await?;
         }
         let found =
@@ -84,6 +94,7 @@ impl Merge<'_> {
     ) -> Result<()> {
         let deadline = Instant::now() + PATIENCE;
         while let rows @ 1.. = pending[0].rows() {
+            self.check_allowed()?;
             let premise = Cursor::parse(cursor)?.premise();
             let outcome =
                 self.receiver.write_on_premise(self.database, pending[0].lines(apart).into(), premise).await;
