@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use serde_json::{Value, json};
 use windlass_harness::{Options, Role};
 
-use crate::support::{BINARY, Fixture};
+use crate::support::{BINARY, Fixture, send};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -91,6 +91,64 @@ async fn stranded_rows_go_beneath_what_the_new_primary_has_written_or_still_has_
     west.typed("field rename --db plant t odd flag").await.ok();
     east.typed(&format!("write --url {} {unplaced}", west.urls()[0])).await.ok();
     assert_eq!(rows(west, "SELECT id FROM t WHERE odd = 2").await, json!([{"id": "e"}]));
+}
+
+#[tokio::test]
+async fn a_standby_sends_on_every_change_also_where_it_would_find_nothing_to_do() {
+    let [_east, west] = &two_sites(1).await;
+    caught_up(west).await;
+    let configure = [
+        "POST database",
+        "PUT database",
+        "DELETE database?db=new",
+        "DELETE database/retention_period?db=plant",
+        "PUT database/limits",
+        "PUT database/partition",
+        "POST table",
+        "PUT table",
+        "DELETE table?db=plant&table=new",
+        "PUT field",
+        "DELETE field",
+        "PUT description",
+        "POST rollup",
+        "DELETE rollup",
+        "POST undrop",
+        "POST token",
+        "DELETE token?token_name=new",
+    ];
+    let others = [
+        "POST /api/v3/delete",
+        "POST /api/v3/undelete",
+        "POST /api/v3/restore",
+        "POST /api/upgrade/resume",
+        "DELETE /api/upgrade/holds?name=new",
+        "DELETE /api/cordon?name=node1",
+        "POST /write?db=plant",
+    ];
+    for request in
+        configure.map(|it| it.replace(' ', " /api/v3/configure/")).into_iter().chain(others.map(String::from))
+    {
+        let (method, path) = request.split_once(' ').unwrap();
+        let with_new_token = west.anonymous(0, method.parse().unwrap(), path).bearer_auth("wl_new");
+        for sent in [west.request(0, method.parse().unwrap(), path), with_new_token] {
+            assert_eq!(send(sent).await.status, 503, "{request}");
+        }
+    }
+    for statement in [
+        "CREATE DATABASE plant",
+        "DROP DATABASE new",
+        "DROP MEASUREMENT new",
+        "DROP SERIES FROM new",
+        "DELETE FROM new",
+        "DROP RETENTION POLICY new ON plant",
+        "ALTER RETENTION POLICY autogen ON plant DURATION INF",
+        "SELECT v INTO copy FROM new",
+    ] {
+        west.post(0, &format!("/query?db=plant&q={statement}"), "").await.expect(503);
+    }
+    let drop = json!({"db": "plant", "q": "DROP VIEW IF EXISTS new"});
+    send(west.request(0, reqwest::Method::POST, "/api/v3/query_sql").json(&drop)).await.expect(503);
+    west.get(0, "/api/v3/configure/token").await.expect(200);
 }
 
 #[tokio::test]

@@ -20,8 +20,8 @@ use crate::family::Taken;
 use crate::records::{ANNOUNCEMENT, DATABASE_LIMIT, DEFAULT_POLICY, ROLL};
 use crate::wire::Wire;
 use crate::{
-    AUTOGEN, Catalog, Change, ColumnSet, Intent, Quota, Record, Refusal, RollupChange, RowFilter, Scope,
-    Shortening, goes_with, wire_enum, wire_struct,
+    AUTOGEN, AssetChange, Catalog, Change, ColumnSet, Intent, Quota, Record, Refusal, RollupChange,
+    RowFilter, Scope, Shortening, goes_with, wire_enum, wire_struct,
 };
 
 /// A longer list is made coarser, since a note takes 64 KiB at most.
@@ -163,7 +163,7 @@ impl Change {
                 | Self::CreateTokenWithTerms { .. }
                 | Self::RevokeToken { .. }
                 | Self::Forget { .. }
-                | Self::Asset { .. }
+                | Self::Asset { change: AssetChange::SetTurn { .. }, .. }
                 | Self::Record(_)
                 | Self::Attach(Record { id: ROLL, .. })
         );

@@ -9,7 +9,7 @@ use windlass_base::Incarnation;
 
 use crate::records::{CORDON, LIVENESS};
 use crate::wire::Wire;
-use crate::{Catalog, Change, Member, MemberState, Record, Scope, wire_enum};
+use crate::{Catalog, Change, Member, MemberState, Record, Refusal, Scope, wire_enum};
 
 /// Why a member was sidelined.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +89,17 @@ impl Catalog {
     /// Whether a cordon names this node or its zone.
     pub fn is_behind_cordon(&self, node: &str) -> bool {
         self.level >= CORDON.level() && self.cordons().any(|place| self.is_in(node, place))
+    }
+
+    /// Refuses a new cordon that would leave no member at work.
+    pub(crate) fn check_cordon(&self, place: &str) -> Result<(), Refusal> {
+        let would_work = |it: &Arc<Member>| {
+            self.takes_work(it) && !self.is_behind_cordon(&it.name) && !self.is_in(&it.name, place)
+        };
+        match self.cordons().any(|it| it == place) || self.members().any(would_work) {
+            true => Ok(()),
+            false => Err(Refusal::Invalid(format!("no node outside '{place}' could take its work"))),
+        }
     }
 
     /// Whether a cordon keeps work from a member. None does while nobody outside could do the work.

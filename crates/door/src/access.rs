@@ -43,6 +43,8 @@ pub enum Confirm {
     Now,
     /// By [`crate::Reading`], on the read that every query makes anyway.
     WhenReading,
+    /// As `Now`, once the site is known to take writes. Another may lack a new token, and its 401 would not send the client on.
+    ForChange,
 }
 
 /// A new scoped token, of 192 random bits.
@@ -66,7 +68,9 @@ impl Door {
         }
         let scoped = readings(presented).filter(|token| token.starts_with(SCOPED_PREFIX.as_bytes())).last();
         let hash = Sha256::digest(scoped.ok_or_else(|| refuse(NOT_VALID))?).into();
-        let token = match self.session().await?.log.current().token(&hash) {
+        let session =
+            if confirm == Confirm::ForChange { self.open_session().await } else { self.session().await };
+        let token = match session?.log.current().token(&hash) {
             Some(token) if confirm == Confirm::WhenReading => Some(token),
             _ => self.fresh().await?.1.token(&hash),
         };

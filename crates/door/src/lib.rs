@@ -8,7 +8,7 @@
 //! | change something with SQL | [`Reading::execute`] |
 //! | follow a database's changes | [`Reading::follow`] |
 //! | write | [`Door::write`] |
-//! | change the catalog | [`commit`], within [`on_behalf_of`] |
+//! | change the catalog | [`Door::before_change`], and then [`commit`] within [`on_behalf_of`] |
 //!
 //! An adapter decodes requests and words the answers. It decides nothing about rights, turns or limits.
 
@@ -138,6 +138,14 @@ impl Door {
         let session = self.session().await?;
         let catalog = patiently(session.log.fresh()).await?;
         Ok((session, catalog))
+    }
+
+    /// What every change passes before it looks anything up. One that finds nothing to do commits nothing, so it may go only
+    /// by the catalog of a site that takes writes, in which each earlier order has its outcome.
+    pub async fn before_change(&self) -> Result<(Arc<Session>, Arc<Catalog>)> {
+        let session = self.open_session().await?;
+        let catalog = patiently(session.log.after_orders()).await?;
+        check_open(&session).map(|()| (session, catalog))
     }
 
     /// The session, if this site takes writes.

@@ -37,7 +37,7 @@ pub async fn commit_unsigned(session: &Session, intent: impl Into<Intent>) -> Re
     give(session, intent.into(), "a step of a roll".into()).await
 }
 
-async fn give(session: &Session, intent: Intent, what: String) -> Result<Arc<Catalog>> {
+pub(crate) async fn give(session: &Session, intent: Intent, what: String) -> Result<Arc<Catalog>> {
     crate::check_open(session)?;
     let (patience, clock) = (PATIENCE.try_get().unwrap_or(CATALOG_PATIENCE), session.shards.clock());
     let author = audit::lapsing_author();

@@ -10,7 +10,8 @@ use windlass_ingest::Target;
 use windlass_sql::{Permit, Request, Result, Source, View};
 use windlass_statements::{Done, Host, ObjectName, SchemaRef};
 
-use crate::{Caller, Error, Reading, StatusCode, commit_unsigned, in_time, on_behalf_of, patiently};
+use crate::order::give;
+use crate::{Caller, Error, Reading, StatusCode, in_time, on_behalf_of};
 
 impl Reading {
     /// Runs a statement for which [`windlass_sql::is_change`] holds.
@@ -27,19 +28,21 @@ impl Reading {
 #[async_trait]
 impl Host for Reading {
     async fn begin(&self, database: &str) -> Result<Box<dyn View>> {
-        let session = self.door.open_session().await?;
-        let view = self.enter(database).await;
-        if session.log.current().announcements().next().is_none() {
-            return view;
-        }
-        patiently(session.log.after_orders()).await?;
+        self.door.before_change().await?;
         self.enter(database).await
     }
 
     async fn commit(&self, changes: Vec<Change>, permit: Option<&Permit>) -> Result<bool> {
         let (session, author) =
             (self.door.session().await?, permit.cloned().map_or(Caller::Operator, Caller::Scoped));
-        match on_behalf_of(&self.door, &author, self.address, commit_unsigned(&session, changes)).await {
+        match on_behalf_of(
+            &self.door,
+            &author,
+            self.address,
+            give(&session, changes.into(), "an SQL statement".into()),
+        )
+        .await
+        {
             Ok(_) => Ok(true),
             Err(Error { status: StatusCode::CONFLICT | StatusCode::NOT_FOUND, .. }) => Ok(false),
             Err(error) => Err(error.into()),

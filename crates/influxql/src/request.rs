@@ -1,5 +1,6 @@
 //! `/query`: several statements in, and one JSON document out.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -194,6 +195,7 @@ impl Runner {
     }
 
     async fn erase(&self, statement: Arc<Erase>) -> Outcome<()> {
+        let mut is_fenced = statement.keeps_terms;
         for _ in 0..MAX_ERASURE_PLANS {
             let before = self.host.catalog().await?;
             let reach = erase::reach(&statement, self.database(), &before);
@@ -216,10 +218,17 @@ impl Runner {
             let is_dropped =
                 reach.iter().any(|&id| after.tables_invalidated_since(id, before.sequence(), []));
             // And a search may have missed rows that were hidden meanwhile, which an undo would bring back.
-            let is_hidden = searched.into_iter().any(|(id, table)| {
-                after.database(id).is_some_and(|it| it.may_have_hidden_rows(table, before.sequence()))
-            });
+            let mut is_hidden = false;
+            for (database, table) in searched {
+                is_hidden |= erase::was_hidden_between(&before, &after, database, table)?;
+            }
             if is_dropped || is_hidden {
+                continue;
+            }
+            // Where it drops no table, it voids no write, though the table's first may be under way.
+            let untouched = Vec::from_iter(&BTreeSet::from_iter(reach) - &erase::databases_of(&changes));
+            if !untouched.is_empty() && !std::mem::replace(&mut is_fenced, true) {
+                self.host.fence(&untouched).await?;
                 continue;
             }
             // Until the commit, a table may pass its name to a successor, or be dropped and come back under another.

@@ -5,7 +5,7 @@ use windlass_base::{ColumnKind, DatabaseId, HashMap, Incarnation, TableId};
 use super::{Draft, Step, within};
 use crate::names::{check_column_name, check_writable};
 use crate::records::{
-    ANNOUNCEMENT, AddColumns, Child, Class, CreateDatabase, CreateTable, DropTable, record_type,
+    ANNOUNCEMENT, AddColumns, CORDON, Child, Class, CreateDatabase, CreateTable, DropTable, record_type,
 };
 use crate::schema::MAX_COLUMN_IDS;
 use crate::wire::Wire;
@@ -146,6 +146,9 @@ impl Draft<'_> {
         };
         if !exists {
             return Err(Refusal::NotFound(record.scope.to_string()).into());
+        }
+        if record.id == CORDON && !record.tombstone {
+            self.catalog.check_cordon(&String::from_utf8_lossy(record.key))?;
         }
         let ends_announcement = record.id == ANNOUNCEMENT && record.tombstone;
         if ends_announcement && self.catalog.attachments.get(record.id, record.scope, record.key).is_none() {

@@ -22,7 +22,7 @@ const FLOOD_BYTES: usize = 96 << 10;
 /// All that is known of a write before its body is read.
 #[derive(Clone, Copy)]
 pub struct Write<'a> {
-    /// It has just passed [`crate::Confirm::Now`].
+    /// It has just passed [`crate::Confirm::ForChange`].
     pub caller: &'a Caller,
     pub database: &'a str,
     pub policy: Policy<'a>,

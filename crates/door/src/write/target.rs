@@ -32,7 +32,7 @@ pub async fn write_target(
         Policy::Default => catalog.resolve(database, None),
         Policy::Named(policy) => catalog.resolve(database, Some(policy)),
     };
-    let session = door.session().await?;
+    let session = door.open_session().await?;
     let mut catalog = session.log.current();
     let mut name = resolve(&catalog);
     // Another node may just have made this database, or changed its default.

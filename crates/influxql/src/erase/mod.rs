@@ -9,7 +9,7 @@ pub(crate) use terms::names_now;
 use windlass_base::{DatabaseId, Sequence, TableId};
 use windlass_catalog::{Catalog, Change, Hint, MAX_DELETES_PER_DATABASE, family_of};
 use windlass_scan::TimeRange;
-use windlass_sql::Result;
+use windlass_sql::{Error, Result};
 
 use self::filters::{may_hide_rows, row_filters};
 use self::terms::{MEASUREMENT, TagTest, tag_tests};
@@ -67,13 +67,34 @@ pub(crate) async fn commit(changes: Vec<Change>, resolved_at: Sequence, host: &d
     if changes.is_empty() {
         return Ok(());
     }
+    let hints =
+        databases_of(&changes).into_iter().map(|id| Hint::ResolvedAt { sequence: resolved_at }.on(id));
+    host.commit(hints.chain(changes).collect()).await
+}
+
+pub(crate) fn databases_of(changes: &[Change]) -> BTreeSet<DatabaseId> {
     let database = |change: &Change| match *change {
         Change::DropTable { database, .. } | Change::DeleteRows { database, .. } => Some(database),
         _ => None,
     };
-    let databases = BTreeSet::from_iter(changes.iter().filter_map(database));
-    let hints = databases.into_iter().map(|id| Hint::ResolvedAt { sequence: resolved_at }.on(id));
-    host.commit(hints.chain(changes).collect()).await
+    changes.iter().filter_map(database).collect()
+}
+
+/// Whether a search of a table between two catalogs may have missed rows that can come back. Fails while some are on their way.
+pub(crate) fn was_hidden_between(
+    before: &Catalog,
+    after: &Catalog,
+    database: DatabaseId,
+    table: TableId,
+) -> Result<bool> {
+    let Some(now) = after.database(database) else { return Ok(false) };
+    if now.undeleting(table).is_some() {
+        return Err(Error::Unavailable(
+            "nothing was deleted: a deletion from one of these measurements is being taken back".into(),
+        ));
+    }
+    let was_undeleted = before.database(database).is_some_and(|then| then.undeleting(table).is_some());
+    Ok(was_undeleted || now.may_have_hidden_rows(table, before.sequence()))
 }
 
 /// Each once.

@@ -46,7 +46,7 @@ pub(super) async fn load(
     request: Request,
 ) -> ApiResult {
     let ((head, body), door) = (request.into_parts(), &server.door);
-    caller.rights(&door.session().await?.log.current())?.check_write(&db)?;
+    caller.rights(&door.open_session().await?.log.current())?.check_write(&db)?;
     let rows = door.bodies.read(is_gzipped(&head.headers)?, body).await?;
     let reading = Reading { door: door.clone(), caller, address: head.extensions.get().copied() };
     let done = door.statements.load(Arc::new(reading), db, table, rows).await?;

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::extract::State;
 use serde::Deserialize;
-use windlass_catalog::{Catalog, Change, Member};
+use windlass_catalog::Change;
 use windlass_door::commit;
 
 use super::Shared;
@@ -23,7 +23,9 @@ pub(super) async fn put(
 ) -> ApiResult<Json<CordonView>> {
     let (session, mut catalog) = server.door.fresh().await?;
     if !catalog.cordons().any(|it| it == name) {
-        check(&catalog, &name)?;
+        if !catalog.roster().any(|it| catalog.is_in(&it.name, &name)) {
+            return Err(ApiError::not_found(format!("no node or zone is called '{name}'")));
+        }
         catalog = commit(&session, vec![Change::cordon(&name, true)]).await?;
     }
     let members: Vec<_> = catalog.members().filter(|it| catalog.is_in(&it.name, &name)).collect();
@@ -40,19 +42,6 @@ pub(super) async fn put(
         store_leads: catalog.is_zone(&name)
             && !server.door.node.bucket().spare_zone(&name).await.ok_or_else(too_old)?,
     }))
-}
-
-fn check(catalog: &Catalog, name: &str) -> ApiResult<()> {
-    if !catalog.roster().any(|it| catalog.is_in(&it.name, name)) {
-        return Err(ApiError::not_found(format!("no node or zone is called '{name}'")));
-    }
-    let would_work = |it: &Member| {
-        catalog.takes_work(it) && !catalog.is_behind_cordon(&it.name) && !catalog.is_in(&it.name, name)
-    };
-    if !catalog.members().any(|it| would_work(it)) {
-        return Err(ApiError::invalid(format!("no node outside '{name}' could take its work")));
-    }
-    Ok(())
 }
 
 pub(super) async fn end(

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 use windlass_base::DatabaseId;
 use windlass_catalog::{Catalog, Change};
-use windlass_door::{Caller, Kind, Policy, Reading, on_behalf_of, patiently, write_target};
+use windlass_door::{Caller, Kind, Policy, Reading, on_behalf_of, write_target};
 use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters, RefusedRows, WriteTarget};
 use windlass_ingest::Target;
 use windlass_sql::Source;
@@ -76,11 +76,7 @@ impl Host for Managing {
     }
 
     async fn catalog(&self) -> Outcome<Arc<Catalog>> {
-        let session = self.server.door.session().await.map_err(failure)?;
-        let catalog = match self.reading.caller.check_operator() {
-            Ok(()) => patiently(session.log.after_orders()).await.map_err(failure)?,
-            Err(_) => patiently(session.log.fresh()).await.map_err(failure)?,
-        };
+        let (session, catalog) = self.server.door.before_change().await.map_err(failure)?;
         self.reading.caller.confirm(&session, &catalog).map_err(failure)?;
         Ok(catalog)
     }
@@ -96,8 +92,7 @@ impl Host for Managing {
     }
 
     async fn commit(&self, changes: Vec<Change>) -> Outcome<()> {
-        let session = self.server.door.session().await.map_err(failure)?;
-        patiently(session.log.after_orders()).await.map_err(failure)?;
+        let (session, _) = self.server.door.before_change().await.map_err(failure)?;
         let work = create::commit(&self.server, &session, changes);
         on_behalf_of(&self.server.door, &self.reading.caller, self.reading.address, work)
             .await

@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::routing::{get, post};
 use windlass_door::{Confirm, on_behalf_of};
@@ -45,6 +45,8 @@ enum Need {
     /// The handler checks the grants of the [`Caller`], which it finds in the request's extensions.
     AnyToken,
     Operator,
+    /// The same, for routes that change the catalog unless their method is `GET`.
+    OperatorToChange,
 }
 
 /// Everything but writes and SQL, which [`Routes`] takes out first.
@@ -59,14 +61,14 @@ fn router(server: Arc<Server>) -> Router {
         .route("/api/cluster", get(cluster::view))
         .route("/api/standby", get(standby::view))
         .route("/metrics", get(observe::metrics));
-    let for_the_operator = configure::changes()
+    let changes = configure::changes()
         .route_layer(from_fn_with_state(server.clone(), input::refuse_misplaced_keys))
         .route("/api/upgrade/{action}", post(upgrade::act))
         .route("/api/upgrade/holds", axum::routing::put(holds::put).delete(holds::end))
         .route("/api/cordon", axum::routing::put(cordon::put).delete(cordon::end))
         .route("/api/upgrade/roll", get(holds::roll).put(holds::save_roll))
-        .route_layer(from_fn_with_state(server.clone(), order::in_turn))
-        .merge(standby::orders())
+        .route_layer(from_fn_with_state(server.clone(), order::in_turn));
+    let for_the_operator = standby::orders()
         .route("/api/console/activity", get(console::activity))
         .route("/api/console/link", post(links::make))
         .route("/api/console/store", get(console::store))
@@ -87,6 +89,7 @@ fn router(server: Arc<Server>) -> Router {
         .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
         .merge(for_any_token.route_layer(guard(Need::AnyToken)))
         .merge(for_the_operator.route_layer(guard(Need::Operator)))
+        .merge(changes.route_layer(guard(Need::OperatorToChange)))
         .fallback(unknown_path)
         .method_not_allowed_fallback(unknown_method)
         .layer(axum::middleware::from_fn(console::allow_other_origins))
@@ -95,8 +98,10 @@ fn router(server: Arc<Server>) -> Router {
 
 async fn admit(State((server, need)): State<(Arc<Server>, Need)>, request: Request, next: Next) -> ApiResult {
     let (mut head, body) = request.into_parts();
-    let caller = identify(&server.door, &head, Confirm::Now).await?;
-    if need == Need::Operator {
+    let is_change = need == Need::OperatorToChange && head.method != Method::GET;
+    let caller =
+        identify(&server.door, &head, if is_change { Confirm::ForChange } else { Confirm::Now }).await?;
+    if need != Need::AnyToken {
         caller.check_operator()?;
         // A superseded site still tells any token how it is, but takes no orders from them.
         server

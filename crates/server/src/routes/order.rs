@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Method};
 use axum::middleware::Next;
-use windlass_door::{patiently, with_patience};
+use windlass_door::with_patience;
 
 use super::Shared;
 use crate::error::ApiResult;
@@ -13,7 +13,7 @@ use crate::error::ApiResult;
 /// Runs a request once the orders before it have their outcomes, and for as long as its client is ready to wait.
 pub(super) async fn in_turn(State(server): Shared, request: Request, next: Next) -> ApiResult {
     if request.method() != Method::GET {
-        patiently(server.door.session().await?.log.after_orders()).await?;
+        server.door.before_change().await?;
     }
     let patience = preferred_wait(request.headers()).unwrap_or_default();
     Ok(with_patience(patience, next.run(request)).await)

@@ -57,7 +57,7 @@ pub(super) async fn respond(
     meter: &Meter,
 ) -> Response {
     let written = async {
-        let caller = in_time(exchange.arrived.elapsed(), identify(door, head, Confirm::Now)).await?;
+        let caller = in_time(exchange.arrived.elapsed(), identify(door, head, Confirm::ForChange)).await?;
         let given: Parameters = parameters(&head.uri)?;
         let (database, options) = target(api, head, &given)?;
         let write = Write {
