@@ -54,12 +54,13 @@ type Chunk<'a> = (&'a StrandedDatabase, Range<u64>);
 
 pub async fn run(args: &Args, client: &Client) -> Result<()> {
     let order = |path| client.request(Method::POST, path).query(&[("of", &args.of)]);
-    match ask::<Option<StrandedView>>(|| order("/api/standby/meet")).await? {
-        Ok(Some(stranded)) => hand_over(args, client, &stranded).await?,
-        Err(why) if !args.accept_loss => bail!(why),
+    let met = ask::<Option<StrandedView>>(|| order("/api/standby/meet")).await?;
+    match &met {
+        Ok(Some(stranded)) => hand_over(args, client, stranded).await?,
+        Err(why) if !args.accept_loss => bail!("{why}"),
         _ => {}
     }
-    client.send(order("/api/standby/rejoin").query(&[("discard", true)])).await?;
+    client.send(order("/api/standby/rejoin").query(&[("discard", !matches!(met, Ok(None)))])).await?;
     eprintln!("Copying from the primary. That goes on if this command is stopped.");
     let (began, mut told) = (Instant::now(), None);
     loop {

@@ -1,28 +1,35 @@
 //! What an operator can order. A standby's orders go into its head, so any leader carries them out.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
-use windlass_catalog::{Catalog, Promotion, Reach, SiteChange, SiteId};
+use futures::TryStreamExt;
+use windlass_base::Sequence;
+use windlass_catalog::{Catalog, Entry, Promotion, Reach, SiteChange, SiteId};
+use windlass_log::stored::{entry_key, read_entries};
 
+use crate::cut::REQUESTS_AT_ONCE;
 use crate::head::{Head, Order, Source, Stage, Standing};
 use crate::message::{Request, contents};
 use crate::primary::REPORT_PATIENCE;
 use crate::{Mirror, Result, Site, refused, unavailable};
 
 const STARTING: &str = "this node is starting, or changing its role";
+const LOOKUP_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Site {
-    /// Returns once this site is the primary, as of its last cut. Its nodes then join.
-    pub async fn promote(&self) -> Result<()> {
+    /// Returns once this site is the primary, as of its last cut. Its nodes then join. `None` if it was that already.
+    pub async fn promote(&self) -> Result<Option<Promotion>> {
         self.order(Order::Promote).await
     }
 
     /// The same, once the primary has handed over all that it has.
-    pub async fn switch(&self) -> Result<()> {
+    pub async fn switch(&self) -> Result<Option<Promotion>> {
         self.order(Order::Switch { nonce: self.0.env.random() }).await
     }
 
-    async fn order(&self, order: Order) -> Result<()> {
+    async fn order(&self, order: Order) -> Result<Option<Promotion>> {
         let Some(mirror) = self.0.mirror() else {
             let catalog = self.0.primary().ok_or_else(|| unavailable(STARTING))?.log.fresh().await?;
             return match catalog.site_term() {
@@ -31,7 +38,7 @@ impl Site {
                 }
                 0 => Err(refused("this site is the primary: send the command to its standby")),
                 // It may be the same order again.
-                _ => Ok(()),
+                _ => Ok(None),
             };
         };
         let give = |it: &mut Standing| {
@@ -40,14 +47,32 @@ impl Site {
             Ok(())
         };
         mirror.update(give).await?;
-        mirror.wait_for(|head| head.standby.as_ref().is_none_or(|it| it.order.is_none())).await;
+        let shown = mirror.standing(|it| it.shown.as_ref().map_or(Sequence(0), |it| it.cut.rows.sequence));
+        let is_at_work = |it: &Standing| it.order.is_some() && it.seats.iter().any(|seat| seat.is_up);
+        mirror.wait_for(|head| !head.standby.as_ref().is_some_and(is_at_work)).await;
+        if mirror.standing(|it| it.order.is_some() && !is_at_work(it)) {
+            return Err(refused(
+                "all of this site's nodes are stopping: it goes on with the order once one runs again",
+            ));
+        }
         match mirror.standing(|it| it.shown.is_some().then(|| it.problem.clone())) {
             Some(why) => Err(refused(format!(
                 "this site has not taken over: {}. If the primary is lost, run `windlass standby promote`",
                 why.as_deref().unwrap_or("it did not catch up in time")
             ))),
-            None => Ok(()),
+            None => self.promotion_after(shown, mirror.id).await,
         }
+    }
+
+    /// From the bucket, since a node that is stopping never joins.
+    async fn promotion_after(&self, shown: Sequence, site: SiteId) -> Result<Option<Promotion>> {
+        let mut entries = pin!(read_entries(&self.0.bucket, shown.next(), REQUESTS_AT_ONCE));
+        while let Some(entry) = entries.try_next().await? {
+            if let Some(promotion) = Promotion::in_entry(&entry).filter(|it| it.site == site) {
+                return Ok(Some(promotion));
+            }
+        }
+        Err(refused("this site has been told to rejoin meanwhile"))
     }
 
     /// Stops counting a standby, or all of them. One that still runs comes back.
@@ -100,13 +125,39 @@ impl Site {
         if catalog.as_ref().is_some_and(|it| it.is_superseded() && fork.is_none()) {
             return Err(refused(format!("the site of {url} has not taken over from this one")));
         }
-        Ok(Meeting { source, fork: fork.cloned(), catalog })
+        let has_parted = match &catalog {
+            Some(own) if own.site_term() as usize > report.promotions.len() => {
+                return Err(refused(format!(
+                    "the site of {url} has not heard of the last promotion: to follow it all the same, start on an empty bucket"
+                )));
+            }
+            Some(own) => fork.is_some() || !self.has_last_entry_of(own, &source.addresses[0]).await?,
+            None => false,
+        };
+        Ok(Meeting { source, has_parted, catalog })
+    }
+
+    /// Whether the primary's node at `address` has it. A restore or a repair takes entries away without any promotion.
+    async fn has_last_entry_of(&self, catalog: &Catalog, address: &str) -> Result<bool> {
+        let (last, ask) =
+            (catalog.sequence(), async |request| self.0.call(address, &request, LOOKUP_PATIENCE).await);
+        let failure = match ask(Request::Entries { first: last, last }).await {
+            Ok(reply) => {
+                let entry = contents!(reply, Entries)?.pop().map(Entry::decode).transpose()?;
+                return Ok(entry.is_some_and(|it| it.hash() == catalog.hash()));
+            }
+            Err(failure) => failure,
+        };
+        let key = entry_key(last);
+        let folder = key.trim_end_matches(|it| it != '/');
+        let listed = contents!(ask(Request::List(folder.into())).await?, Listing)?;
+        if listed.iter().all(|it| it.0 < key) { Ok(false) } else { Err(failure) }
     }
 
     /// Makes this site a standby of the one that it has met, and gives up all that came after their fork.
-    pub async fn rejoin(&self, Meeting { source, fork, catalog }: Meeting) -> Result<()> {
+    pub async fn rejoin(&self, Meeting { source, has_parted, catalog }: Meeting) -> Result<()> {
         let change = |head: &mut Head| {
-            match (&mut head.standby, fork.as_ref().and(catalog.as_ref())) {
+            match (&mut head.standby, catalog.as_ref().filter(|_| has_parted)) {
                 (Some(standing), None) => standing.source = source.clone(),
                 (None, None) => return Err(refused("this site has become the primary")),
                 // Another node has begun it.
@@ -131,8 +182,8 @@ impl Site {
 /// What [`Site::meet`] has found.
 pub struct Meeting {
     source: Source,
-    /// The other site's promotion at which the two histories part, if this site went on after it.
-    pub fork: Option<Promotion>,
+    /// Whether this site has entries that the other lacks.
+    pub has_parted: bool,
     pub(crate) catalog: Option<Arc<Catalog>>,
 }
 

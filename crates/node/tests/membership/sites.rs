@@ -200,6 +200,32 @@ async fn a_switch_loses_nothing_whoever_is_killed_during_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn some_site_takes_writes_whichever_object_the_standby_loses_just_before_a_switch() {
+    const CHECKPOINT: &str = "catalog/checkpoint/packs/";
+    for directory in ["catalog/log/", "site/manifests/", "shard/", "wal/", CHECKPOINT] {
+        let mut sites = Sites::new().await;
+        sites.write(0, 30).await;
+        sites.catch_up(1).await;
+        let mut lost = sites.keys(1, directory).await;
+        if directory == "catalog/log/" {
+            lost.drain(..lost.len() - 3);
+        }
+        assert!(!lost.is_empty(), "{directory}");
+        for key in &lost {
+            sites.fleets[1].store.delete(key).await.unwrap();
+        }
+        let primary = match sites.site(1).switch().await {
+            Ok(_) => 1,
+            Err(why) if directory == CHECKPOINT && why.to_string().contains(CHECKPOINT) => 0,
+            Err(why) => panic!("{directory}: {why}"),
+        };
+        sites.settle(primary, Role::Primary).await;
+        sites.write(primary, 1).await;
+        sites.assert_rows(primary, sites.rows).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cursor_whose_slots_are_trimmed_goes_on_after_a_switch() {
     let mut sites = Sites::new().await;
     let read = async |fleet: &Fleet, cursor: Option<&str>| {

@@ -41,11 +41,12 @@ async fn meet(
     State(server): Shared,
     Parameters(Of { of, .. }): Parameters<Of>,
 ) -> ApiResult<Json<Option<StrandedView>>> {
-    if server.door.node.site().meet(&of).await.map_err(failed)?.fork.is_none() {
+    if !server.door.node.site().meet(&of).await.map_err(failed)?.has_parted {
         return Ok(Json(None));
     }
+    let session = server.door.session().await?;
     let Stranded { fork, databases, deeds, changed_assets } =
-        stranded::survey(&server.door.session().await?.log).await.map_err(failed)?;
+        stranded::survey(&session.log, session.shards.streams()).await.map_err(failed)?;
     let order = |Deed { time, token, action, database, table, detail, .. }| {
         let words = [action, database, table, detail].into_iter().filter(|word| !word.is_empty());
         format!("{} by {token}: {}", timestamp(time), Vec::from_iter(words).join(" "))
@@ -121,7 +122,7 @@ async fn rejoin(
     Parameters(Of { of, discard }): Parameters<Of>,
 ) -> ApiResult<()> {
     let meeting = server.door.node.site().meet(&of).await.map_err(failed)?;
-    if meeting.fork.is_some() && !discard {
+    if meeting.has_parted && !discard {
         return Err(ApiError::conflict(
             "this site may have rows that the primary lacks: use `windlass standby rejoin`",
         ));

@@ -11,7 +11,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use windlass_base::metrics::Metrics;
-use windlass_catalog::{SiteId, SiteNode};
+use windlass_catalog::{Catalog, Promotion, SiteId, SiteNode};
 use windlass_door::timestamp;
 use windlass_standby::{Error, Follower, Role, Status};
 
@@ -63,29 +63,41 @@ pub(super) async fn contact(State(server): Shared) -> ApiResult<Json<ContactView
     Ok(Json(ContactView { cluster_id: contact.cluster.to_string(), peer_address: contact.peer_address }))
 }
 
-async fn promote(server: Shared) -> ApiResult<Json<SiteView>> {
-    take_over(&server, server.door.node.site().promote()).await?;
-    view(server).await
+async fn promote(State(server): Shared) -> ApiResult<Json<SiteView>> {
+    take_over(&server, server.door.node.site().promote()).await
 }
 
-async fn switch(server: Shared) -> ApiResult<Json<SiteView>> {
-    take_over(&server, server.door.node.site().switch()).await?;
-    view(server).await
+async fn switch(State(server): Shared) -> ApiResult<Json<SiteView>> {
+    take_over(&server, server.door.node.site().switch()).await
 }
 
-/// Returns once this node takes writes, and the others that ran have joined or had the time to.
-async fn take_over(server: &Server, order: impl Future<Output = Result<(), Error>>) -> ApiResult<()> {
+/// Returns once this node takes writes, and the others that ran have joined or had the time to. One that drains never
+/// joins, and returns once the site has taken over.
+async fn take_over(
+    server: &Arc<Server>,
+    order: impl Future<Output = Result<Option<Promotion>, Error>>,
+) -> ApiResult<Json<SiteView>> {
     let (node, late) =
         (&server.door.node, "this site has not taken over yet; `windlass standby status` says why");
     let expected = node.session().map_or(0, |it| it.reader.nodes().len());
-    timeout(ORDER_PATIENCE, order).await.map_err(|_| ApiError::unknown_outcome(late))?.map_err(failed)?;
+    let promotion =
+        timeout(ORDER_PATIENCE, order).await.map_err(|_| ApiError::unknown_outcome(late))?.map_err(failed)?;
     let catalog = || node.session().filter(|it| !it.log.is_mirror()).map(|it| it.log.current());
-    once(ORDER_PATIENCE, || {
-        catalog().filter(|it| it.streams().all(|stream| !it.has_departed(stream.writer())))
-    })
-    .await?;
+    let takes_writes = |it: Arc<Catalog>| it.streams().all(|stream| !it.has_departed(stream.writer()));
+    once(ORDER_PATIENCE, || (server.door.is_draining() || catalog().is_some_and(takes_writes)).then_some(()))
+        .await?;
+    if server.door.is_draining() && promotion.is_some() {
+        let (followers, primary_urls) = Default::default();
+        return Ok(Json(describe(Status {
+            role: Role::Primary,
+            promotion,
+            followers,
+            primary_urls,
+            problem: None,
+        })));
+    }
     let _ = once(CHANGE_PATIENCE / 2, || catalog().filter(|it| it.members().len() >= expected)).await;
-    Ok(())
+    view(State(server.clone())).await
 }
 
 #[derive(Deserialize)]

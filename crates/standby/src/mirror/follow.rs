@@ -19,7 +19,7 @@ use super::{Mirror, Shown};
 use crate::cut::{Cut, put_all};
 use crate::head::{Head, Held, Order, Source, Stage};
 use crate::message::{Offer, Reply, Request, Wish, contents};
-use crate::{Result, unavailable};
+use crate::{Error, Result, unavailable};
 
 /// Where entries wait for their cut to be named.
 pub(super) const STAGED: &str = "site/entries/";
@@ -39,7 +39,16 @@ pub(super) struct Progress {
     pub spared: HashSet<String>,
     /// The next cut is to have the newest manifests.
     pub be_thorough: bool,
+    /// The next cut is to bring each manifest, since the store has lost one.
+    pub wants_all_manifests: bool,
     pub reels: Reels,
+}
+
+impl Progress {
+    /// Has the next round begin at the shown cut.
+    fn fall_back(&mut self) {
+        (self.ahead, self.copied) = (None, HashSet::default());
+    }
 }
 
 impl Mirror {
@@ -121,13 +130,18 @@ impl Mirror {
                 nodes: self.standing(|it| it.seats.iter().map(|it| it.node.clone()).collect()),
             },
             has: (ahead.0.sequence(), ahead.0.hash()),
-            base: base.as_ref().map(|it| it.held.cut.clone()),
+            base: base.as_ref().filter(|_| !progress.wants_all_manifests).map(|it| it.held.cut.clone()),
             is_thorough: progress.be_thorough,
         };
         let (asked, asked_at) = (Instant::now(), self.env.wall_nanos());
-        let Offer { cut, entries, manifests, nodes } = match self.ask_primary(&Request::Cut(wish)).await? {
-            Reply::HandedOver(entry) => return self.begin_to_take_over(entry).await,
-            reply => contents!(reply, Offer)?,
+        let Offer { cut, entries, manifests, nodes } = match self.ask_primary(&Request::Cut(wish)).await {
+            Ok(Reply::HandedOver(entry)) => return self.begin_to_take_over(entry).await,
+            // Those entries and slots may be from a primary that another standby has taken over from.
+            Err(refusal @ Error::Refused(_)) if base.is_some() => {
+                progress.fall_back();
+                return Err(refusal);
+            }
+            reply => contents!(reply?, Offer)?,
         };
         progress.spared.extend(cut.rows.manifests.iter().map(|it| it.key()));
         let manifests = manifests
@@ -148,14 +162,11 @@ impl Mirror {
         })
         .await?;
         if self.standing(|it| it.next.as_ref() != Some(&next)) {
-            *progress = Progress {
-                spared: take(&mut progress.spared),
-                reels: take(&mut progress.reels),
-                ..Progress::default()
-            };
+            progress.fall_back();
             return Err(unavailable("another cut was named first"));
         }
-        (progress.ahead, progress.copied) = (None, HashSet::default());
+        progress.fall_back();
+        progress.wants_all_manifests = false;
         self.show_next().await?;
         self.note_lag(asked, Duration::ZERO);
         Ok(())

@@ -7,6 +7,7 @@ mod needs;
 mod reels;
 mod seats;
 mod seed;
+mod stock;
 mod sweep;
 mod take_over;
 

@@ -59,13 +59,7 @@ impl Mirror {
             let gone = self.copy(wanted, &mut drop).await?;
             gone.first().map_or(Ok(()), |key| Err(unavailable(format!("the primary no longer has {key}"))))
         };
-        let packs = root
-            .runs
-            .iter()
-            .flat_map(|run| run.blocks.chunk_by(|a, b| a.pack == b.pack).map(|it| (run.id, it)));
-        let packs =
-            packs.map(|(run, blocks)| (pack_key(run, blocks[0].pack), blocks[blocks.len() - 1].range().end));
-        copy(packs.collect()).await?;
+        copy(packs_of(&root)).await?;
         // Packs sort before entries. So a second listing has each stretch that was packed during the first.
         for _ in 0..2 {
             let mut listed =
@@ -79,6 +73,12 @@ impl Mirror {
         bucket.put(ROOT_KEY, object).await?;
         Ok(Catalog::clone(&root.catalog))
     }
+}
+
+pub(super) fn packs_of(root: &Root) -> Vec<Wanted> {
+    let packs =
+        root.runs.iter().flat_map(|run| run.blocks.chunk_by(|a, b| a.pack == b.pack).map(|it| (run.id, it)));
+    packs.map(|(run, blocks)| (pack_key(run, blocks[0].pack), blocks[blocks.len() - 1].range().end)).collect()
 }
 
 /// Whether a key is that of a later entry, or of a pack of only such.

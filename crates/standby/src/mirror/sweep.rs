@@ -9,15 +9,13 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
-use windlass_base::HashMap;
 use windlass_blob::Listed;
-use windlass_blob::pairing::SEGMENTS;
 use windlass_log::Log;
-use windlass_shard::ManifestCopy;
 use windlass_stream::slot::{SEAL_BYTES, SlotId};
 
 use super::Mirror;
 use super::follow::{Progress, STAGED};
+use super::stock::Stock;
 use crate::Result;
 
 const SWEEP_EVERY: Duration = Duration::from_secs(10);
@@ -51,7 +49,6 @@ impl Mirror {
 
     /// Returns how long the listing took.
     async fn sweep(self: &Arc<Self>, progress: &Mutex<Progress>) -> Result<Duration> {
-        let bucket = &self.site.bucket;
         let shown = {
             let mut progress = progress.lock().await;
             self.log().await?;
@@ -61,17 +58,13 @@ impl Mirror {
             shown
         };
         let (rows, number, began) = (&shown.held.cut.rows, shown.held.number, Instant::now());
-        let mut listed = bucket.segments().list(SEGMENTS).await?;
-        listed.extend(bucket.segments().list(windlass_cuts::keys::ROOT).await?.into_iter().rev());
-        for directory in ["wal/", windlass_assets::ROOT, ManifestCopy::DIRECTORY, STAGED] {
-            listed.extend(bucket.list(directory, None).await?);
-        }
-        let (listing, needs) = (began.elapsed(), self.needs(&shown.catalog, rows, None).await?);
-        let mut lacking: HashMap<_, _> =
-            needs.objects.into_iter().chain(rows.manifests.iter().map(|it| (it.key(), 0))).collect();
+        let (of_catalog, stock) = (self.restock_catalog(&shown).await, self.restock_rows(&shown).await?);
+        let (Stock::Whole(mut listed), listing) = (stock, began.elapsed()) else {
+            progress.lock().await.wants_all_manifests = true;
+            return Ok(Duration::ZERO);
+        };
         let waiting_from = format!("{STAGED}{:020}", rows.sequence.0 + 1);
         listed.retain(|Listed { key, size, .. }| match SlotId::parse(key) {
-            _ if lacking.remove(key).is_some() => false,
             // A seal stays, since a stalled writer could win its key.
             Some(it) => {
                 *size != SEAL_BYTES && shown.catalog.has_left_behind(it.stream, it.generation, it.slot)
@@ -79,18 +72,8 @@ impl Mirror {
             None => !key.starts_with(STAGED) || *key < waiting_from,
         });
         drop(shown);
-        if !lacking.is_empty() {
-            tracing::error!(
-                count = lacking.len(),
-                key = lacking.keys().next(),
-                "the standby's store has lost objects"
-            );
-            self.copy(lacking.into_iter().collect(), &mut drop).await?;
-        }
-        if !needs.may_be_more {
-            self.delete(progress, number, listed.into_iter().map(|it| it.key).collect()).await?;
-        }
-        Ok(listing)
+        self.delete(progress, number, listed.into_iter().map(|it| it.key).collect()).await?;
+        of_catalog.map(|()| listing)
     }
 
     /// Deletes those of some listed keys that no cut after `number` names either.

@@ -34,6 +34,10 @@ impl Mirror {
     /// Writes the entry by which this site takes over as of its cut.
     pub(super) async fn promote(self: &Arc<Self>) -> Result<()> {
         let shown = self.newest().await?;
+        // Unlike a switch it goes on regardless, since `repair` can mend only a primary's bucket.
+        if let Err(error) = self.restock_catalog(&shown).await {
+            tracing::error!(%error, "the catalog may need a repair once this site has taken over");
+        }
         let (Shown { held, catalog, .. }, wall_time) = (&*shown, self.env.wall_nanos());
         let (reach, nodes) =
             self.standing(|it| (it.reach.clone(), it.seats.iter().map(|it| it.node.clone()).collect()));
@@ -54,9 +58,10 @@ impl Mirror {
     /// Has the primary hand over, or else ends the order and says why.
     pub(super) async fn switch(self: &Arc<Self>, progress: &mut Progress, nonce: u64) -> Result<()> {
         self.bring_reels_ahead(progress).await;
-        let mut failure = unavailable("it has not caught up");
+        let (mut failure, mut is_ready) =
+            (unavailable("it has not caught up"), self.make_ready(progress).await.is_ok());
         let attempts = async {
-            while let Err(error) = self.try_to_switch(progress, nonce).await {
+            while let Err(error) = self.try_to_switch(progress, nonce, &mut is_ready).await {
                 failure = error;
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
@@ -75,7 +80,12 @@ impl Mirror {
     }
 
     /// Succeeds once the primary has decided, one way or the other.
-    async fn try_to_switch(self: &Arc<Self>, progress: &mut Progress, nonce: u64) -> Result<()> {
+    async fn try_to_switch(
+        self: &Arc<Self>,
+        progress: &mut Progress,
+        nonce: u64,
+        is_ready: &mut bool,
+    ) -> Result<()> {
         let has_yielded =
             |shown: &Shown| shown.catalog.closure() == Some(Closure::Yielded { to: self.id, nonce });
         loop {
@@ -89,6 +99,9 @@ impl Mirror {
                 return self.begin_to_take_over(contents!(reply, HandedOver)?).await;
             } else if had_yielded {
                 return Ok(());
+            } else if !*is_ready {
+                self.make_ready(progress).await?;
+                *is_ready = true;
             } else if began.elapsed() < CAUGHT_UP {
                 self.ask_primary(&Request::Yield { to: self.id, nonce }).await?;
             }

@@ -7,7 +7,9 @@ mod pending;
 
 use std::collections::BTreeSet;
 use std::io::Write;
+use std::time::Duration;
 
+use tokio::time::timeout;
 use windlass_base::{DatabaseId, Sequence};
 use windlass_batch::Value;
 use windlass_catalog::records::{CREATE_DATABASE, DEED};
@@ -16,6 +18,7 @@ use windlass_catalog::{Catalog, Closure, Deed, Promotion, Records};
 use windlass_feed::{Cursor, Everything, Feeds, Line, NamedRow, Request};
 use windlass_line::spell::{self, Unspellable};
 use windlass_log::Log;
+use windlass_stream::Streams;
 
 pub use self::merge::{Merge, Merged};
 use crate::{Error, Result, refused, unavailable};
@@ -23,6 +26,7 @@ use crate::{Error, Result, refused, unavailable};
 /// A row may be wider than a line can be.
 const FIELDS_PER_LINE: usize = 1000;
 const ENTRY_BYTES_AT_ONCE: usize = 4 << 20;
+const SETTLE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// All that may differ from the fork.
 pub struct Stranded {
@@ -55,7 +59,10 @@ impl From<windlass_feed::Error> for Error {
 fn fork_of(catalog: &Catalog) -> Result<Promotion> {
     match catalog.closure() {
         Some(Closure::Superseded(fork)) => Ok(fork),
-        _ => Err(refused("only a superseded primary can tell which rows are stranded")),
+        _ => Err(refused(
+            "this site may have rows that the primary lacks, and only a superseded primary can tell which. Export what you need \
+             of them, and pass --accept-loss",
+        )),
     }
 }
 
@@ -64,9 +71,14 @@ async fn cursor_at(log: &Log, fork: &Promotion, database: DatabaseId) -> Result<
     Ok(Cursor::at_cut(&log.current(), database, &entry, &fork.ends).encode())
 }
 
-pub async fn survey(log: &Log) -> Result<Stranded> {
+/// Returns once the stranded rows are all there.
+pub async fn survey(log: &Log, streams: &Streams) -> Result<Stranded> {
     let catalog = log.fresh().await?;
     let (fork, mut deeds, mut created) = (fork_of(&catalog)?, Vec::new(), BTreeSet::new());
+    // The closure stops only new slots. Those in flight are still acknowledged, and no feed waits for them.
+    let unsettled = |_| unavailable("this site has writes in flight, which its store has yet to answer");
+    let all = Vec::from_iter(catalog.databases().map(|it| it.id));
+    timeout(SETTLE_PATIENCE, streams.fence(&all)).await.map_err(unsettled)?;
     let mut next = fork.after.next();
     while next <= catalog.sequence() {
         let entries = log.entries(next..=catalog.sequence(), ENTRY_BYTES_AT_ONCE).await?;
