@@ -2,8 +2,10 @@
 //!
 //! The stranded rows are first saved to a file, then merged into the primary, and only then given up. Each step can be made again.
 
+use std::fmt;
 use std::fs::{File, OpenOptions};
 use std::io::Write;
+use std::iter::successors;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -12,6 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
+use windlass_line::{Clock, Line, Precision, first_line, next_line};
 use windlass_server::api::sites::{LinesView, MergedView, SiteView, StrandedDatabase, StrandedView};
 
 use crate::client::write::OWN_HEADING;
@@ -47,6 +50,15 @@ struct RowFile {
     path: PathBuf,
     file: Option<File>,
     length: u64,
+}
+
+#[derive(Debug)]
+struct TooLarge;
+
+impl fmt::Display for TooLarge {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a line is larger than the primary's nodes take")
+    }
 }
 
 /// Some of one database's lines in such a file.
@@ -92,6 +104,7 @@ async fn ask<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Resul
             Ok(response) if response.status() == StatusCode::CONFLICT => {
                 return Ok(Err(reason(response).await.0));
             }
+            Ok(response) if response.status() == StatusCode::PAYLOAD_TOO_LARGE => bail!(TooLarge),
             Ok(response) if response.status().is_client_error() => bail!(reason(response).await.0),
             Ok(response) => anyhow::Error::msg(reason(response).await.0),
             Err(error) => error.into(),
@@ -177,16 +190,28 @@ async fn merge(
     let (mut written, mut first_reason) = (0, None);
     // Each ranks below those that were sent before it.
     for (StrandedDatabase { name, shared_id }, place) in chunks.into_iter().rev() {
-        let lines = all.read(place)?;
-        let request = || {
-            let request = primary.request(Method::POST, "/api/standby/merge").query(&[("db", name)]);
-            request.query(&[("term", Some(term)), ("shared_id", *shared_id)]).body(lines.clone())
-        };
-        let answer = ask(request).await.context("the primary did not take the rows; run this again")?;
-        let merged =
-            answer.unwrap_or_else(|why| MergedView { written: 0, left: lines.clone(), reason: Some(why) });
-        unplaced.append(name, &merged.left)?;
-        (written, first_reason) = (written + merged.written, first_reason.or(merged.reason));
+        let chunk = all.read(place)?;
+        let mut pieces = vec![chunk.as_str()];
+        while let Some(lines) = pieces.pop() {
+            let request = || {
+                let request = primary.request(Method::POST, "/api/standby/merge").query(&[("db", name)]);
+                request.query(&[("term", Some(term)), ("shared_id", *shared_id)]).body(lines.to_owned())
+            };
+            let answer = match ask(request).await {
+                Err(error) if error.is::<TooLarge>() => match halves(lines) {
+                    Some(halves) => {
+                        pieces.extend(halves);
+                        continue;
+                    }
+                    None => Err(error.to_string()),
+                },
+                answer => answer.context("the primary did not take the rows; run this again")?,
+            };
+            let merged =
+                answer.unwrap_or_else(|why| MergedView { written: 0, left: lines.into(), reason: Some(why) });
+            unplaced.append(name, &merged.left)?;
+            (written, first_reason) = (written + merged.written, first_reason.or(merged.reason));
+        }
     }
     println!(
         "{written} rows were merged into the primary, beneath all that it has written or erased since its promotion."
@@ -200,6 +225,13 @@ async fn merge(
     Ok(())
 }
 
+/// `None` for a single line. A string may hold line breaks, so the lines are read from the first on.
+fn halves(lines: &str) -> Option<[&str; 2]> {
+    let (text, clock) = (lines.as_bytes(), Clock { precision: Precision::Nanoseconds, now: 0 });
+    let starts = successors(first_line(text), |&at| next_line(text, Line::parse(text, at, clock).ok()?.end));
+    Some(lines.split_at(starts.skip(1).min_by_key(|at| at.abs_diff(text.len() / 2))?).into())
+}
+
 impl RowFile {
     /// Returns where the lines are, with the comment that names their database.
     fn append(&mut self, database: &str, lines: &str) -> Result<Range<u64>> {
@@ -207,7 +239,11 @@ impl RowFile {
             return Ok(self.length..self.length);
         }
         let heading = if self.length == 0 { format!("{OWN_HEADING}\n") } else { String::new() };
-        let (text, start) = (format!("{heading}# CONTEXT-DATABASE: {database}\n{lines}"), self.length);
+        let exact = match database.trim() == database {
+            true => String::new(),
+            false => format!("# CONTEXT-DATABASE-JSON: {}\n", serde_json::Value::from(database)),
+        };
+        let (text, start) = (format!("{heading}# CONTEXT-DATABASE: {database}\n{exact}{lines}"), self.length);
         let mut write = || {
             let open =
                 || OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(&self.path);
@@ -232,4 +268,11 @@ impl RowFile {
         File::open(self.path.parent().context("it is in no folder")?)?.sync_all()?;
         Ok(Some(&self.path))
     }
+}
+
+#[test]
+fn lines_are_never_cut_within_a_string() {
+    let long = "t v=\"one\nt v=1 1\nthree\" 1\n";
+    assert_eq!(halves(&format!("{long}t v=2 2\n")), Some([long, "t v=2 2\n"]));
+    assert_eq!(halves(&format!("# CONTEXT-DATABASE: plant\n{long}")), None);
 }

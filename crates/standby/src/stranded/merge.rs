@@ -14,10 +14,12 @@ use windlass_feed::{Cursor, Everything, Feeds, Line, Request};
 use windlass_ingest::{Outcome, Receiver};
 use windlass_log::Log;
 
+use super::course::Course;
 use super::pending::{Erasure, Pending};
 use super::{cursor_at, series_of};
 use crate::{Error, Result, refused, unavailable};
 
+const DROPPED: &str = "the primary has dropped that database";
 const POINTS_PER_WRITE: usize = 20_000;
 /// For one write, if others keep touching its rows.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -75,13 +77,25 @@ impl Merge<'_> {
         let fork = catalog.promotions().find(|it| it.term == self.term);
         let fork = fork.ok_or_else(|| refused(format!("this site has had no promotion {}", self.term)))?;
         if self.shared.is_none() {
+            // The name is all that ties the two sites' databases together, so it must have meant no other.
+            let course = Course::read(self.log, &fork, &catalog).await?;
+            if course.has_dropped(self.database, &catalog) {
+                return Err(refused(DROPPED));
+            }
+            if catalog.database_named(self.database).is_some_and(|it| !course.created.contains(&it.id)) {
+                return Err(refused("the primary has an older database of that name"));
+            }
             self.check_allowed()?;
             catalog = self.log.commit(Change::EnsureDatabase { name: self.database.into() }).await?;
         }
         let found =
             catalog.database_named(self.database).filter(|it| self.shared.is_none_or(|id| id == it.id));
-        cursor_at(self.log, &fork, found.ok_or_else(|| refused("the primary has dropped that database"))?.id)
-            .await
+        let found = found.ok_or_else(|| refused(DROPPED))?;
+        // The feed tells of an undelete only once it has ended.
+        if found.grafts().next().is_some() {
+            return Err(unavailable("the primary is taking a deletion from that database back"));
+        }
+        cursor_at(self.log, &fork, found.id).await
     }
 
     /// Leaves in `slice` only what has been refused.

@@ -2,30 +2,28 @@
 //!
 //! The two sites have given out IDs apart since then, so rows cross by their names, as line protocol.
 
+mod course;
 mod merge;
 mod pending;
 
-use std::collections::BTreeSet;
 use std::io::Write;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use windlass_base::{DatabaseId, Sequence};
+use windlass_base::DatabaseId;
 use windlass_batch::Value;
-use windlass_catalog::records::{CREATE_DATABASE, DEED};
-use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Closure, Deed, Promotion, Records};
+use windlass_catalog::{Catalog, Closure, Deed, Promotion};
 use windlass_feed::{Cursor, Everything, Feeds, Line, NamedRow, Request};
 use windlass_line::spell::{self, Unspellable};
 use windlass_log::Log;
 use windlass_stream::Streams;
 
+use self::course::Course;
 pub use self::merge::{Merge, Merged};
 use crate::{Error, Result, refused, unavailable};
 
 /// A row may be wider than a line can be.
 const FIELDS_PER_LINE: usize = 1000;
-const ENTRY_BYTES_AT_ONCE: usize = 4 << 20;
 const SETTLE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// All that may differ from the fork.
@@ -74,23 +72,12 @@ async fn cursor_at(log: &Log, fork: &Promotion, database: DatabaseId) -> Result<
 /// Returns once the stranded rows are all there.
 pub async fn survey(log: &Log, streams: &Streams) -> Result<Stranded> {
     let catalog = log.fresh().await?;
-    let (fork, mut deeds, mut created) = (fork_of(&catalog)?, Vec::new(), BTreeSet::new());
+    let fork = fork_of(&catalog)?;
     // The closure stops only new slots. Those in flight are still acknowledged, and no feed waits for them.
     let unsettled = |_| unavailable("this site has writes in flight, which its store has yet to answer");
     let all = Vec::from_iter(catalog.databases().map(|it| it.id));
     timeout(SETTLE_PATIENCE, streams.fence(&all)).await.map_err(unsettled)?;
-    let mut next = fork.after.next();
-    while next <= catalog.sequence() {
-        let entries = log.entries(next..=catalog.sequence(), ENTRY_BYTES_AT_ONCE).await?;
-        next = Sequence(next.0 + entries.len() as u64);
-        for record in entries.iter().flat_map(|entry| Records::new(&entry.records).flatten()) {
-            match record.id {
-                DEED if !record.tombstone => deeds.push(Deed::decode(record.body)?),
-                CREATE_DATABASE => created.extend(record.scope.database()),
-                _ => {}
-            }
-        }
-    }
+    let Course { created, deeds, .. } = Course::read(log, &fork, &catalog).await?;
     let listed = || catalog.listed_databases();
     let databases =
         listed().map(|it| (it.name.to_string(), Some(it.id).filter(|id| !created.contains(id)))).collect();

@@ -1,0 +1,75 @@
+//! What one site's log has done since the fork.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use windlass_base::{DatabaseId, Sequence};
+use windlass_catalog::records::{CREATE_DATABASE, DEED, DROP_DATABASE};
+use windlass_catalog::wire::{Reader, Wire};
+use windlass_catalog::{Catalog, Deed, Entry, Happened, Happening, Promotion, Records, Scope, family_of};
+use windlass_log::Log;
+
+use crate::Result;
+
+const ENTRY_BYTES_AT_ONCE: usize = 4 << 20;
+
+#[derive(Default)]
+pub(super) struct Course {
+    pub created: BTreeSet<DatabaseId>,
+    /// Oldest first.
+    pub deeds: Vec<Deed>,
+    /// The last name of each database that an entry has named.
+    names: BTreeMap<DatabaseId, Arc<str>>,
+    /// A final drop has no name. For an older database, this is the list of names in its deed.
+    destroyed: Vec<String>,
+}
+
+impl Course {
+    pub async fn read(log: &Log, fork: &Promotion, catalog: &Catalog) -> Result<Self> {
+        let (mut course, mut next) = (Self::default(), fork.after.next());
+        while next <= catalog.sequence() {
+            let entries = log.entries(next..=catalog.sequence(), ENTRY_BYTES_AT_ONCE).await?;
+            next = Sequence(next.0 + entries.len() as u64);
+            entries.iter().try_for_each(|entry| course.follow(entry))?;
+        }
+        Ok(course)
+    }
+
+    fn follow(&mut self, entry: &Entry) -> Result<()> {
+        let (mut destroys_unnamed, earlier_deeds) = (false, self.deeds.len());
+        for record in Records::new(&entry.records).flatten() {
+            match (record.id, record.scope) {
+                (DEED, _) if !record.tombstone => self.deeds.push(Deed::decode(record.body)?),
+                (CREATE_DATABASE, Scope::Database(id)) => {
+                    self.created.insert(id);
+                    self.names.insert(id, Wire::take(&mut Reader::new(record.body))?);
+                }
+                (DROP_DATABASE, Scope::Database(id)) => destroys_unnamed |= !self.names.contains_key(&id),
+                _ => {}
+            }
+        }
+        if destroys_unnamed {
+            self.destroyed.extend(self.deeds[earlier_deeds..].iter().map(|it| it.database.clone()));
+        }
+        for Happened { scope, what, .. } in Happened::in_entry(entry)? {
+            if let (Scope::Database(id), Happening::Dropped { name, .. } | Happening::Undropped { name }) =
+                (scope, what)
+            {
+                self.names.insert(id, name);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a drop that stands in `catalog` would have taken a database of this name.
+    pub fn has_dropped(&self, database: &str, catalog: &Catalog) -> bool {
+        let is_gone = |id| catalog.database(id).is_none_or(|it| it.is_hidden());
+        [database, family_of(database)].into_iter().any(|name| {
+            // A long list is cut short.
+            let may_list =
+                |list: &String| list.ends_with('…') || format!(", {list}, ").contains(&format!(", {name}, "));
+            self.names.iter().any(|(&id, last)| **last == *name && is_gone(id))
+                || self.destroyed.iter().any(may_list)
+        })
+    }
+}
