@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use tokio::time::timeout;
 use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL};
 use windlass_catalog::{
@@ -10,9 +11,9 @@ use windlass_catalog::{
 };
 use windlass_log::Log;
 
-use crate::Door;
 use crate::access::Caller;
 use crate::times::{Period, timestamp};
+use crate::{CATALOG_PATIENCE, Door};
 
 /// Every node holds the latest deeds, so each text in one is cut to about this.
 const MAX_TEXT_BYTES: usize = 256;
@@ -39,6 +40,16 @@ pub async fn on_behalf_of<T>(
 /// statements may have outlasted the token.
 pub(crate) fn lapsing_author() -> Option<Caller> {
     AUTHOR.try_with(|(caller, _)| caller.clone()).ok().filter(|caller| matches!(caller, Caller::Scoped(_)))
+}
+
+/// Notes an order that is carried out by other means than [`crate::commit`], once it has taken effect.
+pub async fn note_deed(log: &Log, action: &str, database: &str, detail: String) {
+    let author = AUTHOR.try_with(|(_, deed)| deed.clone()).unwrap_or_default();
+    let deed =
+        Deed { nonce: rand::random(), action: action.into(), database: database.into(), detail, ..author };
+    if !matches!(timeout(CATALOG_PATIENCE, log.commit(Change::Record(deed.clone()))).await, Ok(Ok(_))) {
+        tracing::warn!(?deed, "an order may be missing from the audit trail");
+    }
 }
 
 /// Adds its deed to an intent, and says what the intent does.

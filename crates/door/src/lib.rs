@@ -28,6 +28,7 @@ mod statements;
 mod times;
 mod tokens;
 mod traffic;
+mod usage;
 mod write;
 
 use std::sync::Arc;
@@ -44,7 +45,7 @@ use windlass_statements::Statements;
 
 pub use crate::access::{Caller, Confirm, Rights, mint, token_time};
 use crate::admission::Admission;
-pub use crate::audit::on_behalf_of;
+pub use crate::audit::{note_deed, on_behalf_of};
 pub use crate::error::{Error, Result, StatusCode};
 pub use crate::follow::Follow;
 pub use crate::meter::Meter;
@@ -112,6 +113,7 @@ impl Door {
             draining: false.into(),
         });
         referral::serve(&door);
+        env.spawn(usage::forget_with_catalog(env.clone(), door.node.clone(), door.engine.clone()));
         door
     }
 

@@ -162,6 +162,11 @@ impl Tenants {
         });
     }
 
+    /// Begins all figures anew.
+    pub fn forget(&self) {
+        self.by_account.write().clear();
+    }
+
     /// Counts a write.
     pub fn wrote(&self, database: &Database, write: WriteUsage) {
         self.get(Account::of(database)).usage(|usage| {

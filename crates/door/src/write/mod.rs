@@ -78,14 +78,20 @@ impl Door {
             if saved.as_ref().is_err_and(|refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE) {
                 write_target(self, caller, named, policy).await?;
             }
-        } else if let Some(catalog) = self.node.session().map(|session| session.log.current())
-            && let Some(written) = catalog.database_meant(&database)
-            && caller.rights(&catalog).is_ok_and(|rights| rights.check_write(&database).is_ok())
-        {
-            let usage = WriteUsage { refused: !matches!(saved, Ok(None)), cpu: meter.total(), ..usage };
-            self.engine.usage().wrote(written, usage);
+        } else {
+            self.count(caller, &database, WriteUsage { cpu: meter.total(), ..usage }, &saved);
         }
         saved
+    }
+
+    /// Adds a write to the usage of its database, unless that is another tenant's by now.
+    fn count(&self, caller: &Caller, database: &str, usage: WriteUsage, saved: &Result<Option<Refused>>) {
+        if let Some(catalog) = self.node.session().map(|session| session.log.current())
+            && let Some(written) = catalog.database_meant(database)
+            && caller.rights(&catalog).is_ok_and(|rights| rights.check_write(database).is_ok())
+        {
+            self.engine.usage().wrote(written, WriteUsage { refused: !matches!(saved, Ok(None)), ..usage });
+        }
     }
 
     async fn save(
@@ -168,11 +174,14 @@ impl Reading {
         let (session, leave) = (self.door.open_session().await?, WritePermit::new(&self.caller));
         let is_granted = leave.in_session(&session).await?;
         let permit = &|catalog: &Catalog, database: &str| is_granted(catalog, database) && holds(catalog);
+        let usage = WriteUsage { bytes: lines.len() as u64, ..WriteUsage::default() };
         let written = session.receiver.write_after(Duration::ZERO, target, permit, lines, options).await;
         if leave.was_refused() {
             self.caller.confirm(&session, &session.log.current())?.check_write(target.name())?;
         }
-        verdict(written)
+        let saved = verdict(written);
+        self.door.count(&self.caller, target.name(), usage, &saved);
+        saved
     }
 }
 

@@ -9,7 +9,7 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use windlass_base::DatabaseId;
 use windlass_catalog::Deed;
-use windlass_door::{Caller, timestamp};
+use windlass_door::{Caller, note_deed, timestamp};
 use windlass_standby::stranded::{self, Merge, Stranded};
 
 use super::Shared;
@@ -109,6 +109,9 @@ async fn merge(
     // The lines that are left tell of this site's rows.
     caller.confirm(&session, &log.current())?;
     let merged = merged.map_err(failed)?;
+    if merged.written > 0 {
+        note_deed(log, "merge stranded rows", &into.db, format!("{} rows", merged.written)).await;
+    }
     Ok(Json(MergedView {
         written: merged.written,
         left: String::from_utf8_lossy(&merged.left).into(),

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use windlass_base::metrics::Metrics;
 use windlass_catalog::{Catalog, Promotion, SiteId, SiteNode};
-use windlass_door::timestamp;
+use windlass_door::{note_deed, timestamp};
 use windlass_standby::{Error, Follower, Role, Status};
 
 use super::Shared;
@@ -96,6 +96,10 @@ async fn take_over(
             problem: None,
         })));
     }
+    if let Some((promotion, session)) = promotion.zip(node.session()) {
+        let action = if promotion.from.is_some() { "switch sites" } else { "promote standby" };
+        note_deed(&session.log, action, "", format!("as of {}", timestamp(promotion.as_of))).await;
+    }
     let _ = once(CHANGE_PATIENCE / 2, || catalog().filter(|it| it.members().len() >= expected)).await;
     view(State(server.clone())).await
 }
@@ -107,6 +111,7 @@ struct Which {
 }
 
 async fn forget(server: Shared, Parameters(Which { site }): Parameters<Which>) -> ApiResult<Json<SiteView>> {
+    let detail = site.clone().unwrap_or_default();
     let site = site.map(|it| u64::from_str_radix(&it, 16).map(SiteId)).transpose();
     server
         .door
@@ -115,6 +120,7 @@ async fn forget(server: Shared, Parameters(Which { site }): Parameters<Which>) -
         .forget(site.map_err(|_| ApiError::invalid("name a site as `standby status` does"))?)
         .await
         .map_err(failed)?;
+    note_deed(&server.door.session().await?.log, "forget standby", "", detail).await;
     view(server).await
 }
 
