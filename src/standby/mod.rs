@@ -76,7 +76,9 @@ fn describe(view: &SiteView) -> String {
         add("standby", format!("{site}: {}", nodes.join(", ")));
         add(
             "lag",
-            lag_seconds.map_or("unknown: it has reported no cut yet".into(), |it| format!("{it:.3}s")),
+            lag_seconds.map_or("unknown: it has had no cut since its nodes started".into(), |it| {
+                format!("{it:.3}s")
+            }),
         );
         as_of.iter().for_each(|time| add("as of", time.clone()));
     }

@@ -47,6 +47,10 @@ impl View for ClusterView {
         self.query.catalog().clone()
     }
 
+    fn beside(&self, database: &str) -> Option<Result<Box<dyn View>>> {
+        self.query.reader().log().is_mirror().then(|| view(self.query.clone(), database))
+    }
+
     async fn table_names(&self) -> Result<Vec<Arc<str>>> {
         self.table_names_in(self.database).await
     }

@@ -101,6 +101,11 @@ pub trait Source: Send + Sync {
 pub trait View: Send + Sync {
     fn catalog(&self) -> Arc<Catalog>;
 
+    /// A view of another database at this one's moment, if it has one. At a standby that is its cut.
+    fn beside(&self, _database: &str) -> Option<Result<Box<dyn View>>> {
+        None
+    }
+
     /// Whether every owner can compute formulas and moments.
     fn has_formulas(&self) -> bool {
         self.catalog().level() >= PEER_V2.level()

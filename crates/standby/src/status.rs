@@ -28,6 +28,8 @@ pub struct Status {
 
 #[derive(Clone, Debug)]
 pub struct Follower {
+    /// The time of its cut, which may be known where the lag is not.
+    pub as_of: Option<i64>,
     pub site: SiteId,
     pub nodes: Vec<SiteNode>,
     /// It has every write that was acknowledged at least so long ago, or before this wall time. `None` if none is known.
@@ -63,6 +65,7 @@ impl Site {
                     site: mirror.id,
                     nodes: it.seats.iter().map(|it| it.node.clone()).collect(),
                     lag,
+                    as_of: it.shown.as_ref().map(|it| it.cut.as_of),
                 }],
                 promotion,
                 primary_urls: it.source.urls.clone(),
@@ -86,7 +89,12 @@ impl Site {
             role: Role::Primary,
             followers: catalog
                 .standbys()
-                .map(|it| Follower { site: it.site, lag: lag(it.site), nodes: it.nodes })
+                .map(|it| Follower {
+                    site: it.site,
+                    lag: lag(it.site),
+                    as_of: lag(it.site).map(|it| it.1),
+                    nodes: it.nodes,
+                })
                 .collect(),
             promotion: catalog.promotions().last(),
             primary_urls: Vec::new(),

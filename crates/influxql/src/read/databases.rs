@@ -179,7 +179,16 @@ impl Databases {
     pub async fn open(&self, database: &str) -> Result<Arc<dyn View>> {
         let mut views = self.views.lock().await;
         if !views.contains_key(database) {
-            views.insert(database.into(), outside(self.filing.open(database)).await?.into());
+            let allowed = outside(self.filing.open(database)).await?;
+            let id_in = |view: &dyn View| view.catalog().database_meant(database).map(|it| it.id);
+            let view = match views.values().next().and_then(|it| it.beside(database)).transpose()? {
+                Some(view) if id_in(&*view) == id_in(&*allowed) => view,
+                Some(_) => {
+                    return Err(Error::Unavailable(format!("{database} was dropped while the query ran")));
+                }
+                None => allowed,
+            };
+            views.insert(database.into(), view.into());
         }
         Ok(views[database].clone())
     }

@@ -127,23 +127,22 @@ async fn forget(server: Shared, Parameters(Which { site }): Parameters<Which>) -
 fn describe(status: Status) -> SiteView {
     // Rounded up, so that it is never less than is true.
     let seconds = |(lag, _): (Duration, i64)| (lag.as_millis() + 1) as f64 / 1000.0;
-    let as_of = |(_, time): (Duration, i64)| timestamp(time);
     let node = |SiteNode { info, level }| SiteNodeView {
         name: info.name,
         url: info.url,
         version: info.version,
         level: level.0,
     };
-    let follower = |Follower { site, nodes, lag }| FollowerView {
+    let follower = |Follower { site, nodes, lag, as_of }| FollowerView {
         site: site.to_string(),
         lag_seconds: lag.map(seconds),
-        as_of: lag.map(as_of),
+        as_of: as_of.map(timestamp),
         nodes: nodes.into_iter().map(node).collect(),
     };
     SiteView {
         role: status.role.as_str().into(),
         lag_seconds: status.lag().map(seconds),
-        as_of: status.lag().map(as_of),
+        as_of: status.followers.iter().map(|it| it.as_of).min().flatten().map(timestamp),
         standbys: status.followers.into_iter().map(follower).collect(),
         promotion: status.promotion.map(|it| PromotionView {
             term: it.term,

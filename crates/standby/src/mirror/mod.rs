@@ -244,14 +244,14 @@ impl Mirror {
     /// The age of the oldest write that this site may lack, and the cut's time.
     ///
     /// A cut is taken after it was asked for, so the lag is timed from the question, by this site's monotonic clocks. Those
-    /// stand still while a machine sleeps and are lost in a restart, and wall clocks make up for that.
+    /// stand still while a machine sleeps, and wall clocks make up for that. They may be slow, though, so the lag is unknown
+    /// unless a running node has timed a cut.
     pub(crate) fn lag(&self) -> Option<(Duration, i64)> {
-        let timed = self.whole_until.lock().map(|(then, lag)| then.elapsed() + lag);
+        let timed = self.whole_until.lock().map(|(then, lag)| then.elapsed() + lag)?;
         let (asked_at, as_of) =
             self.standing(|it| it.shown.as_ref().map(|it| (it.asked_at, it.cut.as_of)))?;
-        let since =
-            |time: i64| Duration::from_nanos(self.env.wall_nanos().saturating_sub(time).max(0) as u64);
-        Some((timed.unwrap_or_else(|| since(as_of)).max(since(asked_at)), as_of))
+        let since = Duration::from_nanos(self.env.wall_nanos().saturating_sub(asked_at).max(0) as u64);
+        Some((timed.max(since), as_of))
     }
 
     pub(crate) async fn answer(&self, request: Request) -> Result<Reply> {
