@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::SessionState;
+use datafusion::sql::sqlparser::ast::Statement;
 use futures::StreamExt;
 
 use parking_lot::Mutex;
@@ -163,7 +164,8 @@ impl Engine {
             }
             source.read(&request.database, &|view| Box::pin(start(parsed.clone(), view))).await
         };
-        let quick = (self.route == Route::Best).then(|| Quick::read(&request.sql)).flatten();
+        let may_be_quick = self.route == Route::Best && request.params.dialect.is_none();
+        let quick = may_be_quick.then(|| Quick::read(&request.sql)).flatten();
         // Neither a device's latest reading nor an operator's search for the culprit waits behind a flood.
         let is_of_flood = admitted.ticket.is_of_flood
             && !quick.as_ref().is_some_and(Quick::is_lookup)
@@ -220,6 +222,19 @@ impl Engine {
         };
         let _wanted = Wanted(admitted.memory.clone());
         admitted.within_limits(work).await
+    }
+
+    /// Has `look` see a statement as it is written, within a query's limits. It opens no database.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        source: &dyn Source,
+        request: Request,
+        look: impl FnOnce(Statement) -> T + Send + 'static,
+    ) -> Result<T> {
+        let named = vec![(request.database.clone(), None)];
+        let job = self.job(source, request, named)?;
+        let admitted = job.admitted.clone();
+        job.run(async move { Tokens::new(&admitted.request.sql, None)?.any_statement().map(look) }).await
     }
 
     /// Admits a query that the caller will plan and run. Its text is only listed, to those who may read all that is `named`.
@@ -279,7 +294,7 @@ impl Drop for Wanted {
 }
 
 fn parse_if_small(request: &Request, functions: &SessionState) -> Result<Option<Arc<Parsed>>> {
-    if request.sql.len() > INLINE_SQL_BYTES {
+    if request.sql.len() > INLINE_SQL_BYTES || request.params.dialect.is_some() {
         return Ok(None);
     }
     let tokens = Tokens::new(&request.sql, Some(&request.params))?;

@@ -58,7 +58,7 @@ pub use job::Job;
 pub use limits::Limits;
 pub use oversight::{Ask, Report, RunningQuery};
 pub use params::{Param, ParamType, Params};
-pub use parse::{MAX_SQL_BYTES, fold_case, is_change, refuse_any};
+pub use parse::{Dialect, MAX_SQL_BYTES, fold_case, is_change, refuse_any};
 pub use pass::{Pass, count_schema};
 pub use push::zone_grain;
 pub use rollup::{chartable, check_exact, listable, overlapping_series, rollup_of};

@@ -8,7 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Number;
 use serde_json::value::RawValue;
 
-use crate::{Error, Result};
+use crate::{Dialect, Error, Result};
 
 /// How many a query may name.
 pub(crate) const MAX_PARAMETERS: usize = 5_000;
@@ -20,7 +20,13 @@ const MAX_GIVEN: usize = 2 * MAX_PARAMETERS;
 /// In JSON they are an object (by name), an array (by position) or null (none), or a string that holds one of those.
 /// They are read before their query has a quota, so reading keeps little more than the bytes that it is given.
 #[derive(Debug, Clone, Default, PartialEq, Serialize)]
-pub struct Params(BTreeMap<String, Param>);
+#[serde(transparent)]
+pub struct Params {
+    values: BTreeMap<String, Param>,
+    /// That of the text which they go into, unless it is the engine's own.
+    #[serde(skip)]
+    pub dialect: Option<Dialect>,
+}
 
 /// One value.
 #[derive(Debug, Clone, PartialEq)]
@@ -79,12 +85,13 @@ impl Params {
         })
     }
 
+    /// Whether the text alone says what its statement means.
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.values.is_empty() && self.dialect.is_none()
     }
 
     pub fn get(&self, name: &str) -> Result<&Param> {
-        match self.0.get(name) {
+        match self.values.get(name) {
             None => Err(Error::Invalid(format!("no value was given for the parameter ${name}"))),
             Some(Param::Nested) => Err(Error::Invalid(format!(
                 "the parameter ${name} must be a string, number, boolean or null"
@@ -95,7 +102,7 @@ impl Params {
 
     /// What their JSON leaves out.
     pub fn types(&self) -> BTreeMap<String, ParamType> {
-        let typed = self.0.iter().filter_map(|(name, value)| match value {
+        let typed = self.values.iter().filter_map(|(name, value)| match value {
             Param::Typed(_, kind) => Some((name.clone(), kind.clone())),
             _ => None,
         });
@@ -106,7 +113,7 @@ impl Params {
     #[must_use]
     pub fn with_types(mut self, types: BTreeMap<String, ParamType>) -> Self {
         for (name, kind) in types {
-            if let Some(value) = self.0.get_mut(&name)
+            if let Some(value) = self.values.get_mut(&name)
                 && let Param::Text(text) = value
             {
                 *value = Param::Typed(std::mem::take(text), kind);
@@ -120,8 +127,8 @@ impl Params {
     ) -> Result<Self, E> {
         let mut params = Self::default();
         while let Some((name, json)) = next()? {
-            params.0.insert(name, Param::of(&json).map_err(E::custom)?);
-            if params.0.len() > MAX_GIVEN {
+            params.values.insert(name, Param::of(&json).map_err(E::custom)?);
+            if params.values.len() > MAX_GIVEN {
                 return Err(E::custom(format!("a query can be given at most {MAX_GIVEN} parameters")));
             }
         }
@@ -131,7 +138,7 @@ impl Params {
 
 impl<N: Into<String>> FromIterator<(N, Param)> for Params {
     fn from_iter<I: IntoIterator<Item = (N, Param)>>(values: I) -> Self {
-        Self(values.into_iter().map(|(name, value)| (name.into(), value)).collect())
+        Self { values: values.into_iter().map(|(name, value)| (name.into(), value)).collect(), dialect: None }
     }
 }
 

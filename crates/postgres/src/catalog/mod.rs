@@ -1,25 +1,28 @@
 //! `pg_catalog`, and the other words that only PostgreSQL has.
 //!
 //! Its tables are views over the engine's own `information_schema`, and its functions are macros. Both are written in SQL,
-//! in the files beside this one. A query that names any has them written out, and then runs like every other, with the same
-//! rights and limits.
+//! in the files beside this one. A query that names any has them written out in its tree, and then runs like every other, with
+//! the same rights and limits.
 
+mod growth;
 mod prune;
 mod rewrite;
 mod shape;
 pub(crate) mod syntax;
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::AsArray;
 use datafusion::functions_aggregate::all_default_aggregate_functions;
 use datafusion::sql::sqlparser::ast::{Expr, MacroDefinition, Query, Statement};
+use parking_lot::Mutex;
 use windlass_base::HashMap;
 use windlass_door::Reading;
-use windlass_sql::{Param, Request, Source};
+use windlass_sql::{Dialect, Request, Source};
 
+use self::rewrite::{Rewriter, Stop};
 pub(crate) use self::shape::shown_name;
-use self::syntax::{parse, with_tree};
+use self::syntax::parse;
 use crate::error::Result;
 use crate::lexer::lexemes;
 use crate::params::Bound;
@@ -141,12 +144,34 @@ pub(crate) async fn ask<T, F: Future<Output = windlass_sql::Result<T>>>(
     bound: Bound,
     engine: impl Fn(Request) -> F,
 ) -> Result<T> {
-    match engine(translate(reading, settings, bound.clone(), false).await?).await {
-        // In PostgreSQL, two columns may have one name.
-        Err(windlass_sql::Error::Invalid(why)) if why.contains("unique expression names") => {
-            Box::pin(async { Ok(engine(translate(reading, settings, bound, true).await?).await?) }).await
+    let mut rewriter = match needs_translating(&bound.sql) {
+        true => Some(Box::pin(rewriter_for(reading, settings, &bound.sql)).await?),
+        false => None,
+    };
+    loop {
+        let (mut request, stop) = (bound.clone().request(&settings.database), Arc::new(Mutex::new(None)));
+        if let Some(rewriter) = rewriter.clone() {
+            let stop = stop.clone();
+            request.params.dialect = Some(Dialect::new(move |tree| {
+                rewriter.clone().rewrite(tree).map_err(|why| {
+                    *stop.lock() = Some(why);
+                    windlass_sql::Error::Invalid("the statement was not translated".into())
+                })
+            }));
         }
-        outcome => Ok(outcome?),
+        let outcome = engine(request).await;
+        let stop = stop.lock().take();
+        match (outcome, stop, &mut rewriter) {
+            (Err(_), Some(Stop::Refused(why)), _) => return Err(why),
+            (Err(_), Some(Stop::LacksClashingNames), Some(rewriter)) => {
+                rewriter.clashing = Some(Box::pin(clashing_names(reading, &settings.database)).await?);
+            }
+            // In PostgreSQL, two columns may have one name.
+            (Err(windlass_sql::Error::Invalid(why)), _, None) if why.contains("unique expression names") => {
+                rewriter = Some(Rewriter::new(settings.clone(), Vec::new()));
+            }
+            (outcome, ..) => return Ok(outcome?),
+        }
     }
 }
 
@@ -161,40 +186,20 @@ pub(crate) fn simplified(sql: &str) -> &str {
     if sql.starts_with("WITH RECURSIVE typeinfo_tree(") { TYPES_OF_ASYNCPG } else { sql }
 }
 
-/// The query in the engine's words. One that cannot be read here is left for the engine to refuse.
-async fn translate(
-    reading: &Reading,
-    settings: &Settings,
-    mut bound: Bound,
-    is_forced: bool,
-) -> Result<Request> {
-    if is_forced || needs_translating(&bound.sql) {
-        let lists_databases = lexemes(&bound.sql).any(|it| it.value() == "pg_database");
-        let databases = if lists_databases { reading.databases().await? } else { Vec::new() };
-        let mut rewriter = rewrite::Rewriter::new(settings.clone(), databases);
-        let rewrite =
-            move |mut tree| rewriter.rewrite(&mut tree).map(|()| (tree.to_string(), rewriter.constants));
-        if let Some((sql, constants)) = with_tree(reading, &settings.database, &bound.sql, rewrite).await? {
-            if sql.contains("$clashing") {
-                bound
-                    .values
-                    .push(("clashing".into(), Box::pin(clashing_names(reading, &settings.database)).await?));
-            }
-            bound.sql = sql;
-            bound.values.extend(constants);
-        }
-    }
-    Ok(bound.request(&settings.database))
+async fn rewriter_for(reading: &Reading, settings: &Settings, sql: &str) -> Result<Rewriter> {
+    let lists_databases = lexemes(sql).any(|it| it.value() == "pg_database");
+    let databases = if lists_databases { reading.databases().await? } else { Vec::new() };
+    Ok(Rewriter::new(settings.clone(), databases))
 }
 
 /// For `windlass_table_oid`.
-async fn clashing_names(reading: &Reading, database: &str) -> Result<Param> {
+async fn clashing_names(reading: &Reading, database: &str) -> Result<String> {
     const QUERY: &str = "SELECT coalesce(string_agg(table_name, chr(10) ORDER BY table_name), '') FROM (
         SELECT table_name FROM information_schema.tables WHERE table_schema = 'iox'
         QUALIFY row_number() OVER (PARTITION BY pg_oid(table_name) ORDER BY table_name) > 1)";
     let row =
         reading.door.engine.query(reading, Bound::plain(QUERY).request(database)).await?.collect().await?;
-    Ok(Param::Text(row.column(0).as_string::<i32>().value(0).into()))
+    Ok(row.column(0).as_string::<i32>().value(0).into())
 }
 
 #[test]

@@ -7,8 +7,9 @@ use datafusion::sql::sqlparser::ast::{
     Array, BinaryOperator, DataType, Expr, Function, FunctionArguments, Ident, ObjectName, Query, Select,
     Statement, TableAlias, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut, visit_relations,
 };
-use windlass_sql::{CATALOG, Param};
+use windlass_sql::CATALOG;
 
+use super::growth::Growth;
 use super::syntax::{arguments, expression, last_name, parts, substituted, text, text_of};
 use super::{DEFINITIONS, prune, shape};
 use crate::error::{Error, Result};
@@ -30,13 +31,22 @@ const PATTERNS: [(&str, &str); 8] = [
     ("SS", "%S"),
 ];
 
+/// Why a tree was left half rewritten.
+pub(super) enum Stop {
+    Refused(Error),
+    /// They take a query, which few statements need.
+    LacksClashingNames,
+}
+
+#[derive(Clone)]
 pub(super) struct Rewriter {
     settings: Settings,
     databases: Vec<Arc<str>>,
     /// It reads no data, so PostgreSQL's rules can hold where they differ from the engine's.
     is_of_catalog: bool,
-    /// Parameters that stand for texts with a quote in them, some of which the printer would get wrong.
-    pub constants: Vec<(String, Param)>,
+    /// The value of `$clashing` in `windlass_table_oid`.
+    pub clashing: Option<String>,
+    growth: Growth,
 }
 
 fn view_named(name: &ObjectName) -> Option<&'static Query> {
@@ -52,20 +62,20 @@ pub(super) fn alias(name: String) -> TableAlias {
     TableAlias { explicit: true, name: Ident::with_quote('"', name), columns: Vec::new(), at: None }
 }
 
-fn flow(outcome: Result) -> ControlFlow<Error> {
-    outcome.err().map_or(ControlFlow::Continue(()), ControlFlow::Break)
+fn flow(outcome: Result) -> ControlFlow<Stop> {
+    outcome.err().map(Stop::Refused).map_or(ControlFlow::Continue(()), ControlFlow::Break)
 }
 
 impl Rewriter {
     pub fn new(settings: Settings, databases: Vec<Arc<str>>) -> Self {
-        Self { settings, databases, is_of_catalog: false, constants: Vec::new() }
+        Self { settings, databases, is_of_catalog: false, clashing: None, growth: Growth::default() }
     }
 
-    pub fn rewrite(&mut self, tree: &mut Statement) -> Result {
+    pub fn rewrite(mut self, tree: &mut Statement) -> Result<(), Stop> {
         let is_view =
             |name: &ObjectName| view_named(name).map_or(ControlFlow::Continue(()), ControlFlow::Break);
         self.is_of_catalog = visit_relations(tree, is_view).is_break();
-        tree.visit(self).break_value().map_or(Ok(()), Err)
+        tree.visit(&mut self).break_value().map_or(Ok(()), Err)
     }
 
     /// What `expr` is to become, if anything. That is then rewritten in turn.
@@ -178,14 +188,14 @@ fn cast(value: &Expr, to: &DataType) -> Option<Expr> {
 }
 
 impl VisitorMut for Rewriter {
-    type Break = Error;
+    type Break = Stop;
 
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Stop> {
         shape::name_columns(select, self.is_of_catalog);
-        ControlFlow::Continue(())
+        flow(self.growth.add_select())
     }
 
-    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Stop> {
         if self.is_of_catalog {
             prune::query(query);
             shape::mend_order(query);
@@ -193,7 +203,7 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Error> {
+    fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<Stop> {
         let TableFactor::Table { name, alias: given, args: None, .. } = table else {
             if self.is_of_catalog {
                 shape::function_as_table(table);
@@ -220,32 +230,21 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Stop> {
         loop {
-            // A macro that names its argument twice doubles it at each level.
-            flow(
-                windlass_quota::is_wanted()
-                    .then_some(())
-                    .ok_or_else(|| Error::new("57014", "the query was ended")),
-            )?;
             match self.respelt(expr) {
                 Ok(Some(respelt)) => *expr = respelt,
-                done => return flow(done.map(drop)),
+                done => return flow(done.and_then(|_| self.growth.enter(expr))),
             }
         }
     }
 
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Stop> {
+        self.growth.leave(expr);
         if let Expr::Function(Function { name, args: FunctionArguments::Subquery(rows), .. }) = expr
             && last_name(name) == "array"
         {
             *expr = shape::array_of(rows);
-        }
-        // Two minus signs would be printed as a comment.
-        if let Expr::UnaryOp { expr: operand, .. } = expr
-            && matches!(**operand, Expr::UnaryOp { .. })
-        {
-            **operand = Expr::Nested(operand.clone());
         }
         if self.is_of_catalog {
             prune::expr(expr);
@@ -254,13 +253,10 @@ impl VisitorMut for Rewriter {
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_value(&mut self, it: &mut ValueWithSpan) -> ControlFlow<Error> {
-        if let Value::SingleQuotedString(value) | Value::EscapedStringLiteral(value) = &it.value
-            && value.contains('\'')
-        {
-            let name = format!("text_{}", self.constants.len());
-            self.constants.push((name.clone(), Param::Text(value.clone())));
-            it.value = Value::Placeholder(format!("${name}"));
+    fn pre_visit_value(&mut self, it: &mut ValueWithSpan) -> ControlFlow<Stop> {
+        if matches!(&it.value, Value::Placeholder(name) if name == "$clashing") {
+            let Some(names) = &self.clashing else { return ControlFlow::Break(Stop::LacksClashingNames) };
+            it.value = Value::SingleQuotedString(names.clone());
         }
         ControlFlow::Continue(())
     }

@@ -9,12 +9,9 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use windlass_door::Reading;
 
 use crate::error::Result;
-use crate::lexer::lexemes;
 use crate::params::Bound;
 
-/// Not counting commas and what stands alone between two. It bounds a tree's depth, and so the stack that walking it takes.
-const MAX_LEXEMES: usize = 6_000;
-
+/// Only for our own text: it has no bound on depth.
 pub(super) fn parse(sql: &str) -> Result<Vec<Statement>, ParserError> {
     Parser::parse_sql(&GenericDialect, sql)
 }
@@ -24,27 +21,12 @@ pub(crate) async fn with_tree<T: Send + 'static>(
     reading: &Reading,
     database: &str,
     sql: &str,
-    work: impl FnOnce(Statement) -> Result<T> + Send + 'static,
+    work: impl FnOnce(Statement) -> T + Send + 'static,
 ) -> Result<Option<T>> {
-    let (job, sql) = (
-        reading.door.engine.job(
-            reading,
-            Bound::plain(sql).request(database),
-            vec![(database.into(), None)],
-        )?,
-        sql.to_owned(),
-    );
-    let done = job.run(async move {
-        let (mut count, mut before) = (0, ["", ""]);
-        for lexeme in lexemes(&sql) {
-            count += usize::from(lexeme.text != ",");
-            count -= usize::from(lexeme.text == "," && before[0] == "," && before[1] != ",");
-            before = [before[1], lexeme.text];
-        }
-        let tree = (count <= MAX_LEXEMES).then(|| parse(&sql).ok()?.pop()).flatten();
-        Ok(tree.map(work).transpose())
-    });
-    Box::pin(done).await?
+    match Box::pin(reading.door.engine.inspect(reading, Bound::plain(sql).request(database), work)).await {
+        Err(windlass_sql::Error::Invalid(_)) => Ok(None),
+        seen => Ok(Some(seen?)),
+    }
 }
 
 /// As the engine reads it: in lower case unless quoted.
@@ -52,7 +34,7 @@ pub(crate) fn folded(name: &Ident) -> String {
     if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }
 
-pub(super) fn parts(name: &ObjectName) -> Vec<String> {
+pub(crate) fn parts(name: &ObjectName) -> Vec<String> {
     name.0.iter().filter_map(|part| part.as_ident()).map(folded).collect()
 }
 

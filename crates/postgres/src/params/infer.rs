@@ -12,7 +12,7 @@ use windlass_door::Reading;
 use windlass_sql::Error;
 
 use super::Bound;
-use crate::catalog::syntax::{arguments, folded, last_name, with_tree};
+use crate::catalog::syntax::{arguments, folded, last_name, parts, with_tree};
 use crate::error::Result;
 use crate::types::{Scalar, Type};
 
@@ -29,7 +29,7 @@ pub(crate) async fn infer(
     let mut types = declared.to_vec();
     if types.contains(&None) {
         let (mut tables, mut columns) = (HashMap::default(), HashMap::default());
-        for table in with_tree(reading, database, sql, |tree| Ok(tables_of(&tree))).await?.unwrap_or_default()
+        for table in with_tree(reading, database, sql, |tree| tables_of(&tree)).await?.unwrap_or_default()
         {
             let request = Bound::plain(&format!("SELECT * FROM {table}")).request(database);
             match reading.door.engine.describe(reading, request).await.and_then(|it| it.schema) {
@@ -47,17 +47,21 @@ pub(crate) async fn infer(
         let mut inference = Inference { types: types.clone(), tables, columns };
         let visit = move |tree: Statement| {
             let ControlFlow::Continue(()) = tree.visit(&mut inference);
-            Ok(inference.types)
+            inference.types
         };
         types = with_tree(reading, database, sql, visit).await?.unwrap_or(types);
     }
     Ok(types.into_iter().map(|it| it.unwrap_or(Scalar::Text.into())).collect())
 }
 
+fn quoted(name: &ObjectName) -> String {
+    Vec::from_iter(parts(name).iter().map(|part| format!("\"{}\"", part.replace('"', "\"\"")))).join(".")
+}
+
 fn tables_of(tree: &Statement) -> Vec<String> {
     let mut tables = Vec::new();
     let _ = visit_relations(tree, |name| {
-        let name = name.to_string();
+        let name = quoted(name);
         tables.extend((!tables.contains(&name)).then_some(name));
         if tables.len() < MAX_TABLES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     });
@@ -198,7 +202,7 @@ impl Visitor for Inference {
             {
                 let kinds: Vec<_> = match insert.columns.is_empty() {
                     true => {
-                        self.tables.get(&table.to_string()).into_iter().flatten().copied().map(Some).collect()
+                        self.tables.get(&quoted(table)).into_iter().flatten().copied().map(Some).collect()
                     }
                     false => insert.columns.iter().map(|name| self.target(name)).collect(),
                 };

@@ -3,6 +3,7 @@
 
 mod changes;
 mod clauses;
+mod dialect;
 mod names;
 mod options;
 mod parameters;
@@ -26,6 +27,7 @@ use datafusion::sql::sqlparser::ast::{Expr, Statement};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+pub use dialect::Dialect;
 pub(crate) use names::own_exprs;
 pub(crate) use readings::read_otherwise;
 pub(crate) use rewrite::rewrite;
@@ -131,14 +133,18 @@ impl<'p> Tokens<'p> {
         }
     }
 
-    fn any_statement(mut self) -> Result<Statement> {
+    /// Parses the one statement that the tokens must hold, of any kind, and leaves its placeholders in it.
+    pub fn any_statement(mut self) -> Result<Statement> {
         parameters::fill_tokens(&mut self.tokens, self.params)?;
         position::as_calls(&mut self.tokens)?;
         tolerance::into_conditions(&mut self.tokens)?;
         let parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING);
         let mut statements = parser.with_tokens_with_locations(self.tokens).parse_statements()?;
         match (statements.pop(), statements.is_empty()) {
-            (Some(statement), true) => Ok(statement),
+            (Some(mut statement), true) => {
+                let dialect = self.params.and_then(|params| params.dialect.as_ref());
+                dialect.map_or(Ok(()), |it| it.translate(&mut statement)).map(|()| statement)
+            }
             (Some(_), false) => Err(Error::Invalid("send one SQL statement at a time".into())),
             (None, _) => Err(Error::Invalid("the query is empty".into())),
         }
