@@ -6,6 +6,9 @@ use pgwire::messages::response::ErrorResponse;
 use windlass_door::StatusCode;
 
 const MAX_MESSAGE_BYTES: usize = 8 << 10;
+/// As after a failure to serialise: nothing took effect, and the same may be sent again.
+const SEND_AGAIN: &str = "40001";
+const UNKNOWN_OUTCOME: &str = "40003";
 const CHANGED_RESULT: &str = "cached plan must not change result type";
 
 /// The engine has one kind of error for all that is wrong with a query. These words tell the commonest apart.
@@ -51,6 +54,16 @@ impl Error {
         Self::new("0A000", CHANGED_RESULT)
     }
 
+    /// As it is told in a transaction that has made so many changes, which in PostgreSQL it would undo.
+    pub fn after(mut self, changes: usize) -> Self {
+        if changes > 0 && self.state != UNKNOWN_OUTCOME {
+            self.message.truncate(self.message.floor_char_boundary(MAX_MESSAGE_BYTES / 2));
+            self.message += &format!(" (each change commits by itself, and {changes} did before this)");
+            self.state = if self.state == SEND_AGAIN { UNKNOWN_OUTCOME } else { self.state };
+        }
+        self
+    }
+
     /// Whether it ends the connection.
     pub fn is_fatal(&self) -> bool {
         ["08", "28", "57P"].iter().any(|class| self.state.starts_with(class))
@@ -72,9 +85,8 @@ impl From<windlass_door::Error> for Error {
             401 => "28P01",
             403 => "42501",
             404 => "3D000",
-            // As after a failure to serialise: nothing took effect, and the same may be sent again.
-            503 => "40001",
-            504 => "40003",
+            503 => SEND_AGAIN,
+            504 => UNKNOWN_OUTCOME,
             500.. => "XX000",
             _ => STATES.iter().find(|(words, _)| message.contains(words)).map_or("42000", |it| it.1),
         };

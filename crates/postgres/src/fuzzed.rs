@@ -25,7 +25,7 @@ fn no_statement_panics() {
     for _ in 0..CASES {
         for sql in statements(str::from_utf8(&mixed(&mut random, &parts)).unwrap()) {
             if let Ok(Some(Command::Set { name, value, .. })) = Command::of(sql) {
-                _ = Settings::default().set(&name, value.as_deref());
+                _ = Settings::default().checked(&name, value.as_deref());
             }
             if let Ok(types) = declared(sql, &[]) {
                 _ = Bound::new(sql, &types, &Formats::default(), &vec![Some("{a,b}".into()); types.len()]);

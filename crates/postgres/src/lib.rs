@@ -16,6 +16,7 @@ mod presence;
 mod rows;
 mod session;
 mod settings;
+mod socket;
 mod startup;
 mod types;
 mod wire;

@@ -1,8 +1,11 @@
 //! A connection as others reach it: to make room, to drain, to cancel its query or to revoke its token.
 
 use std::collections::hash_map::Entry;
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -11,7 +14,7 @@ use windlass_base::HashMap;
 use windlass_door::slots::{Occupant, Order, Wait};
 use windlass_door::{Caller, Door};
 
-use crate::error::Error;
+use crate::error::{Error, Result};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -20,7 +23,7 @@ pub(crate) struct Presence {
     changed: Notify,
     /// It keeps no permit, so a request to cancel reaches only the statement that is running.
     pub cancelled: Notify,
-    /// A statement that changes something is never broken off, since nobody would know its outcome.
+    /// A statement that changes something is not broken off while its client waits to hear its outcome.
     pub is_changing: AtomicBool,
 }
 
@@ -52,6 +55,31 @@ impl Presence {
     fn end(&self, why: Error) {
         self.state.lock().ended.get_or_insert(why);
         self.changed.notify_waiters();
+    }
+
+    /// Runs `work` until `interruption` comes, or until the change that it is making then is over.
+    pub async fn run_until(
+        &self,
+        work: impl Future<Output = Result>,
+        interruption: impl Future<Output = Error>,
+    ) -> Result {
+        let mut work = pin!(work);
+        let why = tokio::select! {
+            biased;
+            outcome = &mut work => return outcome,
+            why = interruption => why,
+        };
+        let is_changing = || self.is_changing.load(Relaxed);
+        poll_fn(|context| match is_changing().then(|| work.as_mut().poll(context)) {
+            Some(polled) if polled.is_ready() || is_changing() => polled,
+            _ => Poll::Ready(Err(why.clone())),
+        })
+        .await
+    }
+
+    /// A node that is stopping begins no query or change.
+    pub fn check_not_stopping(&self) -> Result {
+        if self.state.lock().is_finishing { Err(stopping()) } else { Ok(()) }
     }
 
     /// Resolves once the connection must close. One that `is_idle` does so as soon as the node stops.

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use crate::error::{Error, Result};
 
+pub(crate) const READ_ONLY: &str = "transaction_read_only";
+const READ_ONLY_BY_DEFAULT: &str = "default_transaction_read_only";
 const MAX_VALUE_BYTES: usize = 256;
 const UTC: &[&str] = &["UTC", "Etc/UTC", "GMT", "Etc/GMT", "Z", "UTC0", "0", "+00", "+00:00"];
 const ISOLATION: &[&str] = &["read committed", "read uncommitted"];
@@ -30,7 +32,7 @@ const KNOWN: [(&str, &str, Takes, bool); 29] = [
     ("DateStyle", "ISO, MDY", Takes::Only(&["ISO", "ISO,MDY", "ISO, YMD"]), true),
     ("default_table_access_method", "heap", Takes::Only(&[]), false),
     ("default_transaction_isolation", "read committed", Takes::Only(ISOLATION), false),
-    ("default_transaction_read_only", "off", Takes::Flag, true),
+    (READ_ONLY_BY_DEFAULT, "off", Takes::Flag, true),
     ("extra_float_digits", "1", Takes::Only(&["2", "3"]), false),
     ("idle_in_transaction_session_timeout", "0", Takes::Any, false),
     ("in_hot_standby", "off", Takes::Only(&[]), true),
@@ -51,7 +53,7 @@ const KNOWN: [(&str, &str, Takes, bool); 29] = [
     ("statement_timeout", "0", Takes::Period, false),
     ("TimeZone", "UTC", Takes::Only(UTC), true),
     ("transaction_isolation", "read committed", Takes::Only(ISOLATION), false),
-    ("transaction_read_only", "off", Takes::Flag, false),
+    (READ_ONLY, "off", Takes::Flag, false),
 ];
 
 /// Those that differ from their first value.
@@ -72,6 +74,10 @@ impl Settings {
     pub fn at_startup(mut given: BTreeMap<String, String>) -> Result<Self> {
         let user = given.remove("user").unwrap_or_default();
         let database = given.remove("database").filter(|it| !it.is_empty()).unwrap_or_else(|| user.clone());
+        // JDBC sends its machine's zone unasked, beside this, and goes by the one that it is told.
+        if given.contains_key("DateStyle") {
+            given.remove("TimeZone");
+        }
         let options = given.remove("options").unwrap_or_default();
         for option in options.split_whitespace().filter(|it| *it != "-c") {
             let pair = option.trim_start_matches("--").trim_start_matches("-c").split_once('=');
@@ -79,9 +85,10 @@ impl Settings {
             given.insert(name.replace('-', "_"), value.into());
         }
         let mut settings = Self { user, database, ..Self::default() };
-        // JDBC sends its machine's zone unasked, and goes by the one that it is told.
-        for (name, value) in given.iter().filter(|(name, _)| *name != "TimeZone") {
-            settings.set(name, Some(value.trim_matches('\'')))?;
+        for (name, value) in &given {
+            let (name, value) = settings.checked(name, Some(value.trim_matches('\'')))?;
+            // There is no transaction yet.
+            settings.values.insert(if name == READ_ONLY { READ_ONLY_BY_DEFAULT } else { name }, value);
         }
         settings.initial = settings.values.clone();
         Ok(settings)
@@ -93,17 +100,25 @@ impl Settings {
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        KNOWN.iter().map(|&(name, first, ..)| (name, self.values.get(name).map_or(first, String::as_str)))
+        KNOWN.iter().map(|&(name, first, ..)| (name, self.changed(name).unwrap_or(first)))
+    }
+
+    fn changed(&self, name: &str) -> Option<&str> {
+        let inherited = || self.values.get(READ_ONLY_BY_DEFAULT).filter(|_| name == READ_ONLY);
+        self.values.get(name).or_else(inherited).map(String::as_str)
     }
 
     pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
         self.all().zip(&KNOWN).filter(|(_, known)| known.3).map(|it| it.0)
     }
 
-    /// `None` resets it.
-    pub fn set(&mut self, name: &str, value: Option<&str>) -> Result {
+    /// What to keep for a setting that is given this value. `None` resets it.
+    pub fn checked(&self, name: &str, value: Option<&str>) -> Result<(&'static str, String)> {
         let (name, first, takes, _) =
             KNOWN.iter().find(|it| it.0.eq_ignore_ascii_case(name)).ok_or_else(|| unknown(name))?;
+        if *name == READ_ONLY && value.is_none() {
+            return Err(Error::unsupported(format!("resetting {name}")));
+        }
         let value = value.unwrap_or(self.initial.get(name).map_or(first, String::as_str));
         let is_among = |spellings: &[&str]| spellings.iter().any(|it| it.eq_ignore_ascii_case(value));
         let schemas = || value.split(',').map(|it| it.trim().trim_matches('"'));
@@ -118,12 +133,11 @@ impl Settings {
             }
             _ => return Err(Error::unsupported(format!("setting {name} to {value:?}"))),
         };
-        self.values.insert(name, kept.into());
-        Ok(())
+        Ok((name, kept.into()))
     }
 
-    pub fn is_on(&self, name: &str) -> bool {
-        self.values.get(name).is_some_and(|it| it == "on")
+    pub fn is_read_only(&self) -> bool {
+        self.changed(READ_ONLY) == Some("on")
     }
 
     pub fn statement_timeout(&self) -> Option<Duration> {

@@ -17,6 +17,7 @@ use crate::error::{Error, Result};
 use crate::presence::Presence;
 use crate::session::Session;
 use crate::settings::Settings;
+use crate::socket::Socket;
 use crate::wire::{Inbox, Outbox, decode};
 
 /// Of a message from somebody who has shown no token yet.
@@ -67,15 +68,18 @@ async fn secure(service: &Postgres, mut stream: TcpStream) -> Result<(Inbox, Out
     let mut tls = service.tls.as_ref().filter(|_| head[0] == TLS_HANDSHAKE);
     loop {
         if let Some(tls) = tls {
-            let (read, write) = tokio::io::split(tls.accept(stream).await?);
-            return Ok((Inbox::new(read, &[]), Outbox::new(write), true));
+            let (read, write) = stream.into_split();
+            let socket = Socket::new(read);
+            let (read, write) = tokio::io::split(tls.accept(tokio::io::join(socket.clone(), write)).await?);
+            return Ok((Inbox::new(read, socket, &[]), Outbox::new(write), true));
         }
         stream.read_exact(&mut head).await?;
         if SslRequest::is_ssl_request_packet(&head) {
             tls = service.tls.as_ref();
         } else if !GssEncRequest::is_gss_enc_request_packet(&head) {
             let (read, write) = stream.into_split();
-            return Ok((Inbox::new(read, &head), Outbox::new(write), false));
+            let socket = Socket::new(read);
+            return Ok((Inbox::new(socket.clone(), socket, &head), Outbox::new(write), false));
         }
         stream.write_all(if tls.is_some() { b"S" } else { b"N" }).await?;
     }

@@ -8,6 +8,7 @@ use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Wait};
 
 use crate::error::{Error, Result};
 use crate::presence::Presence;
+use crate::socket::Socket;
 
 /// For each direction.
 pub(crate) const BUFFER_BYTES: usize = CONNECTION_BUFFER_BYTES / 2;
@@ -21,12 +22,14 @@ pub(crate) fn reserve(memory: &Budget, bytes: usize) -> Result<Reservation> {
 
 pub(crate) struct Inbox {
     stream: Box<dyn AsyncRead + Send + Unpin>,
+    /// What `stream` reads from.
+    socket: Socket,
     buffer: BytesMut,
 }
 
 impl Inbox {
-    pub fn new(stream: impl AsyncRead + Send + Unpin + 'static, read: &[u8]) -> Self {
-        Self { stream: Box::new(stream), buffer: read.into() }
+    pub fn new(stream: impl AsyncRead + Send + Unpin + 'static, socket: Socket, read: &[u8]) -> Self {
+        Self { stream: Box::new(stream), socket, buffer: read.into() }
     }
 
     /// The next message's bytes. A connection's first has no tag before its length.
@@ -57,7 +60,7 @@ impl Inbox {
     async fn read(&mut self, bytes: usize) -> Result {
         self.buffer.reserve(bytes);
         match self.stream.read_buf(&mut (&mut self.buffer).limit(bytes)).await? {
-            0 => Err(Error::new("08006", "the client has closed the connection")),
+            0 => Err(gone()),
             _ => Ok(()),
         }
     }
@@ -69,8 +72,13 @@ impl Inbox {
                 return error;
             }
         }
-        std::future::pending().await
+        self.socket.closed().await;
+        gone()
     }
+}
+
+fn gone() -> Error {
+    Error::new("08006", "the client has closed the connection")
 }
 
 pub(crate) fn decode(mut frame: BytesMut, is_first: bool) -> Result<PgWireFrontendMessage> {

@@ -113,16 +113,7 @@ impl Answer {
 
     /// Computes the first rows, about as many as [`Self::encode`] would, so that an early error is returned here.
     pub async fn hold_back(&mut self) -> Result<()> {
-        let (mut head, mut held) = (Vec::new(), 0);
-        while held <= WHOLE_BYTES
-            && let Some(batch) = self.batches.try_next().await?
-        {
-            held += batch.num_rows() + batch.columns().iter().map(|column| bytes(column)).sum::<usize>();
-            head.push(Ok(batch));
-        }
-        let rest = std::mem::replace(&mut self.batches, stream::empty().boxed());
-        let rest = stream::iter((held > WHOLE_BYTES).then_some(rest)).flatten();
-        self.batches = stream::iter(head).chain(rest).boxed();
+        self.batches = held_back(std::mem::replace(&mut self.batches, stream::empty().boxed())).await?;
         Ok(())
     }
 
@@ -137,4 +128,28 @@ impl Answer {
         let batches: Vec<_> = self.batches.try_collect().await?;
         Ok(arrow::compute::concat_batches(&self.schema, &batches)?)
     }
+}
+
+/// It keeps `batches` even once they have ended. Dropping them abandons the memory on which the rows are yet to be encoded.
+async fn held_back(batches: Batches) -> Result<Batches> {
+    let (mut rest, mut head, mut held) = (batches.fuse(), Vec::new(), 0);
+    while held <= WHOLE_BYTES
+        && let Some(batch) = rest.try_next().await?
+    {
+        held += batch.num_rows() + batch.columns().iter().map(|column| bytes(column)).sum::<usize>();
+        head.push(Ok(batch));
+    }
+    Ok(stream::iter(head).chain(rest).boxed())
+}
+
+#[tokio::test]
+async fn a_query_is_wanted_until_its_held_rows_are_dropped() {
+    let (wanted, row) = (Arc::new(()), RecordBatch::new_empty(crate::count_schema()));
+    let watched = Arc::downgrade(&wanted);
+    let mut rows =
+        held_back(stream::iter([Ok(row)]).inspect(move |_| drop(wanted.clone())).boxed()).await.unwrap();
+    assert_eq!(rows.by_ref().count().await, 1);
+    assert_eq!(watched.strong_count(), 1);
+    drop(rows);
+    assert_eq!(watched.strong_count(), 0);
 }

@@ -3,11 +3,12 @@
 use std::borrow::Cow;
 use std::path::Path;
 use std::sync::Arc;
+use std::task::{Context, Poll, ready};
 
 use arrow::datatypes::SchemaRef;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::Statement;
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 
 use parking_lot::Mutex;
 use windlass_base::metrics::Counter;
@@ -187,8 +188,13 @@ impl Engine {
         Ok(match admitted.within_limits(work).await? {
             Begun::Rows(mut answer) => {
                 // A slow download does not keep its turn.
-                let hold = move |_: &_| _ = (turn.take(), &wanted);
-                answer.batches = answer.batches.inspect(hold).boxed();
+                let mut batches = answer.batches;
+                let next = move |context: &mut Context<'_>| {
+                    let item = ready!(batches.poll_next_unpin(context));
+                    _ = (turn.take(), &wanted);
+                    Poll::Ready(item)
+                };
+                answer.batches = stream::poll_fn(next).boxed();
                 Begun::Rows(answer)
             }
             encoded => encoded,

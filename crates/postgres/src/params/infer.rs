@@ -29,8 +29,7 @@ pub(crate) async fn infer(
     let mut types = declared.to_vec();
     if types.contains(&None) {
         let (mut tables, mut columns) = (HashMap::default(), HashMap::default());
-        for table in with_tree(reading, database, sql, |tree| tables_of(&tree)).await?.unwrap_or_default()
-        {
+        for table in with_tree(reading, database, sql, |tree| tables_of(&tree)).await?.unwrap_or_default() {
             let request = Bound::plain(&format!("SELECT * FROM {table}")).request(database);
             match reading.door.engine.describe(reading, request).await.and_then(|it| it.schema) {
                 Ok(schema) => {

@@ -12,14 +12,18 @@ use super::Session;
 use crate::command::Command;
 use crate::error::{Error, Result};
 use crate::rows::Rows;
-use crate::settings::Values;
+use crate::settings::{READ_ONLY, Values};
 use crate::types::Formats;
 
-const READ_ONLY: &str = "transaction_read_only";
 const MAX_SAVEPOINTS: usize = 64;
 
+#[derive(Default)]
 pub(super) struct Transaction {
+    /// It has had its `BEGIN`.
+    pub is_block: bool,
     pub has_failed: bool,
+    /// It has begun a query or a change.
+    pub has_worked: bool,
     /// How many statements have changed something.
     pub changes: usize,
     /// The settings that a commit leaves, which are all but the local ones.
@@ -94,9 +98,22 @@ impl Session<'_> {
         Rows::of(&RecordBatch::try_from_iter(columns)?, formats)
     }
 
-    fn transaction(&mut self) -> Result<(&mut Transaction, &mut Values)> {
-        let open =
-            self.transaction.as_mut().ok_or_else(|| Error::new("25P01", "savepoints need a transaction"))?;
+    /// The one that is open, or else a new one.
+    pub(super) fn transaction(&mut self) -> &mut Transaction {
+        self.transaction.get_or_insert_with(|| {
+            let mut open = Transaction { lasting: self.settings.values.clone(), ..Transaction::default() };
+            open.save(None, &self.settings.values);
+            open
+        })
+    }
+
+    fn is_in_block(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|it| it.is_block)
+    }
+
+    fn block(&mut self) -> Result<(&mut Transaction, &mut Values)> {
+        let open = self.transaction.as_mut().filter(|it| it.is_block);
+        let open = open.ok_or_else(|| Error::new("25P01", "savepoints need a transaction"))?;
         Ok((open, &mut self.settings.values))
     }
 
@@ -106,7 +123,7 @@ impl Session<'_> {
             Command::Begin { is_read_only } => self.begin(*is_read_only).map(|()| "BEGIN")?,
             Command::Commit | Command::Rollback => self.end(*command == Command::Commit)?,
             Command::Savepoint(name) => {
-                let (open, values) = self.transaction()?;
+                let (open, values) = self.block()?;
                 if open.savepoints.len() > MAX_SAVEPOINTS {
                     open.savepoints.remove(1);
                 }
@@ -114,12 +131,12 @@ impl Session<'_> {
                 "SAVEPOINT"
             }
             Command::Release(name) => {
-                let (open, _) = self.transaction()?;
+                let (open, _) = self.block()?;
                 open.savepoints.truncate(open.find(name)?);
                 "RELEASE"
             }
             Command::RollbackTo(name) => {
-                let (open, values) = self.transaction()?;
+                let (open, values) = self.block()?;
                 open.go_back(open.find(name)?, values).map(|()| "ROLLBACK")?
             }
             Command::Set { name, value, is_local } => {
@@ -127,8 +144,7 @@ impl Session<'_> {
             }
             Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
             Command::Reset(None) => {
-                self.settings.values = self.settings.initial.clone();
-                self.transaction.iter_mut().for_each(|open| open.lasting = self.settings.initial.clone());
+                self.reset_all();
                 "RESET"
             }
             Command::Close(_) => {
@@ -139,9 +155,12 @@ impl Session<'_> {
                 self.statements.retain(|own, _| name.as_ref().is_some_and(|name| name != own));
                 if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }
             }
+            Command::DiscardAll if self.is_in_block() => {
+                return Err(Error::new("25001", "DISCARD ALL cannot run inside a transaction block"));
+            }
             Command::DiscardAll => {
                 (self.statements, self.portals) = Default::default();
-                self.settings.values = self.settings.initial.clone();
+                self.reset_all();
                 "DISCARD ALL"
             }
             Command::Needless(tag) => tag,
@@ -150,19 +169,19 @@ impl Session<'_> {
         self.complete(tag)
     }
 
+    /// In a block too, it sets the mode that it names.
     fn begin(&mut self, is_read_only: Option<bool>) -> Result {
-        if self.transaction.is_some() {
-            return Ok(());
+        let is_read_only = is_read_only.unwrap_or(self.settings.is_read_only());
+        self.set(READ_ONLY, Some(&is_read_only.to_string()), true)?;
+        self.transaction().is_block = true;
+        Ok(())
+    }
+
+    /// If it has failed, its client has had the error, and is not told that its changes stand.
+    pub(super) fn end_implicit_transaction(&mut self) {
+        if !self.is_in_block() {
+            _ = self.end(true);
         }
-        let open = Transaction {
-            has_failed: false,
-            changes: 0,
-            lasting: self.settings.values.clone(),
-            savepoints: Vec::new(),
-        };
-        self.transaction.insert(open).save(None, &self.settings.values);
-        let is_read_only = is_read_only.unwrap_or(self.settings.is_on("default_transaction_read_only"));
-        if is_read_only { self.set(READ_ONLY, Some("on"), true) } else { Ok(()) }
     }
 
     fn end(&mut self, is_commit: bool) -> Result<&'static str> {
@@ -178,15 +197,27 @@ impl Session<'_> {
     }
 
     fn set(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Result {
-        match &mut self.transaction {
-            None if is_local => self.settings.clone().set(name, value),
-            Some(open) if !is_local => {
-                self.settings.set(name, value)?;
-                let (name, value) = self.settings.get(name)?;
-                open.lasting.insert(name, value.into());
-                Ok(())
-            }
-            _ => self.settings.set(name, value),
+        let (name, value) = self.settings.checked(name, value)?;
+        let was_read_only = self.settings.is_read_only();
+        let open = self.transaction();
+        if name != READ_ONLY && !is_local {
+            open.lasting.insert(name, value.clone());
         }
+        if name == READ_ONLY
+            && was_read_only
+            && value == "off"
+            && (open.has_worked || open.savepoints.len() > 1)
+        {
+            return Err(Error::new("25001", "READ WRITE must come before any query or savepoint"));
+        }
+        self.settings.values.insert(name, value);
+        Ok(())
+    }
+
+    /// The transaction keeps its mode.
+    fn reset_all(&mut self) {
+        self.transaction().lasting = self.settings.initial.clone();
+        self.settings.values.retain(|name, _| *name == READ_ONLY);
+        self.settings.values.extend(self.settings.initial.clone());
     }
 }

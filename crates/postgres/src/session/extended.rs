@@ -220,8 +220,14 @@ impl Session<'_> {
     /// One statement of a simple query.
     pub(super) async fn run_whole(&mut self, sql: &str) -> Result {
         let (statement, state) = (Prepared::new(sql.into(), &[], None)?, State::Bound(Bound::plain(sql)));
-        let mut portal =
-            Portal { statement, formats: Formats::default(), state, is_held: false, _kept: None };
+        // With no `Bind` to name the formats, a cursor's own hold.
+        let formats = match &statement.command {
+            Some(Command::Fetch { name, .. }) if let Some(cursor) = self.portals.get(name) => {
+                cursor.formats.clone()
+            }
+            _ => Formats::default(),
+        };
+        let mut portal = Portal { statement, formats, state, is_held: false, _kept: None };
         if let Some(columns) = self.start(&mut portal, true).await? {
             self.outbox.put(columns.description(&portal.formats))?;
         }
@@ -294,8 +300,7 @@ impl Session<'_> {
             Command::Fetch { name, rows } => {
                 let (name, mut cursor) = self.take_portal(name)?;
                 self.start(&mut cursor, false).await?;
-                let formats = if portal.formats.0.is_empty() { &cursor.formats } else { &portal.formats };
-                let count = self.send(&mut cursor.state, *rows, formats).await?;
+                let count = self.send(&mut cursor.state, *rows, &portal.formats).await?;
                 self.portals.insert(name, cursor);
                 self.complete(format!("FETCH {count}"))
             }

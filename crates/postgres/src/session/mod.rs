@@ -40,6 +40,7 @@ pub(crate) struct Session<'a> {
     memory: [Budget; 2],
     statements: HashMap<String, std::sync::Arc<Prepared>>,
     portals: HashMap<String, Portal>,
+    /// Outside a block, the statements up to the next `ReadyForQuery` are one.
     transaction: Option<Transaction>,
 }
 
@@ -92,6 +93,7 @@ impl<'a> Session<'a> {
             let began = Instant::now();
             if let Err(error) = self.answer_unless_interrupted(frame, inbox).await {
                 self.reading.door.traffic.answered(Kind::Query, error.status, began.elapsed());
+                let error = error.after(self.transaction.as_ref().map_or(0, |open| open.changes));
                 if error.is_fatal() {
                     return Err(error);
                 }
@@ -115,33 +117,41 @@ impl<'a> Session<'a> {
     }
 
     async fn answer_unless_interrupted(&mut self, frame: BytesMut, inbox: &mut Inbox) -> Result {
-        let (presence, limit, meter) = (self.presence, self.settings.statement_timeout(), Meter::default());
+        let (presence, meter) = (self.presence, Meter::default());
         let cancelled = presence.cancelled.notified();
-        // Boxed, because a connection would otherwise keep the room for it while it is idle.
-        let mut work = pin!(meter.run(Box::pin(self.answer(frame))));
-        let why = tokio::select! {
-            biased;
-            outcome = &mut work => return outcome,
-            () = cancelled => Error::new("57014", "canceling statement due to user request"),
-            () = after(limit) => Error::new("57014", "canceling statement due to statement timeout"),
-            why = presence.ended(false) => why,
-            why = inbox.closed() => why,
+        let interruption = async {
+            tokio::select! {
+                biased;
+                () = cancelled => Error::new("57014", "canceling statement due to user request"),
+                why = presence.ended(false) => why,
+            }
         };
-        let is_changing = || presence.is_changing.load(Relaxed);
-        poll_fn(|context| match is_changing().then(|| work.as_mut().poll(context)) {
-            Some(polled) if polled.is_ready() || is_changing() => polled,
-            _ => Poll::Ready(Err(why.clone())),
+        // Boxed, because a connection would otherwise keep the room for it while it is idle.
+        let mut work = pin!(presence.run_until(meter.run(Box::pin(self.answer(frame))), interruption));
+        let mut closed = pin!(inbox.closed());
+        // All work ends with its client. A change takes no further step, which might undo what another has sent since.
+        poll_fn(|context| {
+            if presence.is_changing.load(Relaxed)
+                && let Poll::Ready(why) = closed.as_mut().poll(context)
+            {
+                return Poll::Ready(Err(why));
+            }
+            match work.as_mut().poll(context) {
+                Poll::Pending => closed.as_mut().poll(context).map(Err),
+                done => done,
+            }
         })
         .await
     }
 
     async fn answer(&mut self, frame: BytesMut) -> Result {
+        let (presence, late) = (self.presence, too_late(self.settings.statement_timeout()));
         match decode(frame, false)? {
             Sent::Query(query) => self.simple_query(&query.query).await,
             Sent::Parse(parse) => self.parse(parse),
             Sent::Bind(bind) => self.bind(bind),
-            Sent::Describe(describe) => self.describe(describe).await,
-            Sent::Execute(execute) => self.execute(execute).await,
+            Sent::Describe(describe) => presence.run_until(pin!(self.describe(describe)), late).await,
+            Sent::Execute(execute) => presence.run_until(pin!(self.execute(execute)), late).await,
             Sent::Close(close) => self.close(close),
             Sent::Flush(_) => self.outbox.flush(self.presence).await,
             _ => Err(Error::violation("a message of COPY or of signing in is out of place")),
@@ -156,7 +166,8 @@ impl<'a> Session<'a> {
                 tokio::task::yield_now().await;
                 self.flush_if_full().await?;
             }
-            self.run_whole(statement).await?;
+            let (presence, late) = (self.presence, too_late(self.settings.statement_timeout()));
+            presence.run_until(pin!(self.run_whole(statement)), late).await?;
         }
         if is_empty { self.outbox.put(EmptyQueryResponse::new()) } else { Ok(()) }
     }
@@ -170,6 +181,7 @@ impl<'a> Session<'a> {
     }
 
     fn say_ready(&mut self) -> Result {
+        self.end_implicit_transaction();
         if self.reported.as_ref().is_none_or(|told| told.values != self.settings.values) {
             let told = self.reported.replace(self.settings.clone());
             for (name, value) in self.settings.reported() {
@@ -190,9 +202,10 @@ impl<'a> Session<'a> {
     }
 }
 
-async fn after(limit: Option<Duration>) {
+async fn too_late(limit: Option<Duration>) -> Error {
     match limit {
         Some(limit) => tokio::time::sleep(limit).await,
         None => std::future::pending().await,
     }
+    Error::new("57014", "canceling statement due to statement timeout")
 }

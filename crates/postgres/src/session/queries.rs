@@ -17,13 +17,20 @@ use crate::rows::{Columns, Rows};
 use crate::types::{Formats, Type};
 
 impl Session<'_> {
+    /// Comes before each query and change. Gives the time.
+    fn begin_work(&mut self) -> Result<Instant> {
+        let open = self.transaction();
+        open.has_worked = true;
+        // What was sent together is not left half done.
+        if open.is_block || open.changes == 0 {
+            self.presence.check_not_stopping()?;
+        }
+        Ok(Instant::now())
+    }
+
     pub(super) async fn change(&mut self, bound: Bound) -> Result {
-        let (began, is_open) = (Instant::now(), self.transaction.is_some());
-        if self.settings.is_on(if is_open {
-            "transaction_read_only"
-        } else {
-            "default_transaction_read_only"
-        }) {
+        let began = self.begin_work()?;
+        if self.settings.is_read_only() {
             return Err(Error::new("25006", "this transaction only reads"));
         }
         self.presence.is_changing.store(true, Relaxed);
@@ -31,7 +38,7 @@ impl Session<'_> {
         self.presence.is_changing.store(false, Relaxed);
         let done = done.map_err(Error::from);
         let may_be_done = done.as_ref().err().is_none_or(|it| it.status == StatusCode::GATEWAY_TIMEOUT);
-        self.transaction.iter_mut().for_each(|open| open.changes += usize::from(may_be_done));
+        self.transaction().changes += usize::from(may_be_done);
         let done = done?;
         self.reading.door.traffic.answered(Kind::Query, StatusCode::OK, began.elapsed());
         self.complete(match done.command {
@@ -73,7 +80,7 @@ impl Session<'_> {
         is_described: bool,
         formats: &Formats,
     ) -> Result<Rows> {
-        let (began, has_parameters) = (Instant::now(), !bound.values.is_empty());
+        let (began, has_parameters) = (self.begin_work()?, !bound.values.is_empty());
         let (reading, door) = (&self.reading, &self.reading.door);
         let mut answer =
             ask(reading, &self.settings, bound, |request| door.engine.query(reading, request)).await?;
