@@ -11,20 +11,39 @@ const SEND_AGAIN: &str = "40001";
 const UNKNOWN_OUTCOME: &str = "40003";
 const CHANGED_RESULT: &str = "cached plan must not change result type";
 
-/// The engine has one kind of error for all that is wrong with a query. These words tell the commonest apart.
-const STATES: [(&str, &str); 11] = [
-    ("SQL syntax error", "42601"),
-    ("SQL only reads", "0A000"),
-    ("No field named", "42703"),
-    ("Invalid function", "42883"),
-    ("column '", "42703"),
-    ("table '", "42P01"),
-    ("Divide by zero", "22012"),
-    ("Cast error", "22P02"),
-    ("ran for longer than its limit", "57014"),
-    ("MiB of memory", "53200"),
-    ("not supported", "0A000"),
+/// The engine has one kind of error for all that is wrong with a statement. These words, in their order, tell the commonest
+/// apart. The first rule that fits counts, and `^` is the start, where no name or value can stand.
+const STATES: [(&[&str], &str); 19] = [
+    (&["^table '", "' would have two rows with the primary key"], "23505"),
+    (&["^table '", "' has no column '"], "42703"),
+    (&["^column '", "' takes ", " characters, and '"], "22001"),
+    (&["^column '", "' of table '", "' cannot be NULL"], "23502"),
+    (&["^column '", "' is named twice"], "42701"),
+    (&["^the ", "' already exists"], "42P07"),
+    (&["^cannot ", "' was not found"], "42P01"),
+    (&["SQL syntax error"], "42601"),
+    (&["^a query only reads"], "0A000"),
+    (&["No field named"], "42703"),
+    (&["Invalid function"], "42883"),
+    (&["column '", "' not found"], "42703"),
+    (&["table '", "' not found"], "42P01"),
+    (&["^column '", "' is ", ": "], "22P02"),
+    (&["Divide by zero"], "22012"),
+    (&["Cast error"], "22P02"),
+    (&["ran for longer than its limit"], "57014"),
+    (&["MiB of memory"], "53200"),
+    (&["not supported"], "0A000"),
 ];
+
+fn state_of(message: &str) -> &'static str {
+    let fits = |words: &[&str]| {
+        words.iter().try_fold(message, |rest, word| match word.strip_prefix('^') {
+            Some(start) => rest.strip_prefix(start),
+            None => Some(rest.split_once(word)?.1),
+        })
+    };
+    STATES.iter().find(|(words, _)| fits(words).is_some()).map_or("42000", |it| it.1)
+}
 
 #[derive(Clone, Debug)]
 pub(crate) struct Error {
@@ -88,7 +107,7 @@ impl From<windlass_door::Error> for Error {
             503 => SEND_AGAIN,
             504 => UNKNOWN_OUTCOME,
             500.. => "XX000",
-            _ => STATES.iter().find(|(words, _)| message.contains(words)).map_or("42000", |it| it.1),
+            _ => state_of(&message),
         };
         Self { state, message, status }
     }

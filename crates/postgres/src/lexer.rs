@@ -44,7 +44,7 @@ pub(crate) fn lexemes(sql: &str) -> impl Iterator<Item = Lexeme<'_>> + Clone {
             let (start, rest) = (end, &sql[end..]);
             let (length, counts) = match rest.as_bytes() {
                 [] => return None,
-                [b'-', b'-', ..] => (rest.find('\n').unwrap_or(rest.len()), false),
+                [b'-', b'-', ..] => (rest.find(['\n', '\r']).unwrap_or(rest.len()), false),
                 [b'/', b'*', ..] => {
                     comment(rest.as_bytes()).map_or((rest.len(), true), |length| (length, false))
                 }

@@ -167,7 +167,9 @@ pub(crate) async fn ask<T, F: Future<Output = windlass_sql::Result<T>>>(
                 rewriter.clashing = Some(Box::pin(clashing_names(reading, &settings.database)).await?);
             }
             // In PostgreSQL, two columns may have one name.
-            (Err(windlass_sql::Error::Invalid(why)), _, None) if why.contains("unique expression names") => {
+            (Err(windlass_sql::Error::Invalid(why)), _, None)
+                if why.contains("unique expression names") && !windlass_sql::is_change(&bound.sql) =>
+            {
                 rewriter = Some(Rewriter::new(settings.clone(), Vec::new()));
             }
             (outcome, ..) => return Ok(outcome?),

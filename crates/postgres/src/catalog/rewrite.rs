@@ -47,6 +47,8 @@ pub(super) struct Rewriter {
     /// The value of `$clashing` in `windlass_table_oid`.
     pub clashing: Option<String>,
     growth: Growth,
+    /// A change names no columns for its client, and those of its query may name fields.
+    is_change: bool,
 }
 
 fn view_named(name: &ObjectName) -> Option<&'static Query> {
@@ -68,12 +70,24 @@ fn flow(outcome: Result) -> ControlFlow<Stop> {
 
 impl Rewriter {
     pub fn new(settings: Settings, databases: Vec<Arc<str>>) -> Self {
-        Self { settings, databases, is_of_catalog: false, clashing: None, growth: Growth::default() }
+        Self {
+            settings,
+            databases,
+            is_of_catalog: false,
+            clashing: None,
+            growth: Growth::default(),
+            is_change: false,
+        }
     }
 
     pub fn rewrite(mut self, tree: &mut Statement) -> Result<(), Stop> {
         let is_view =
             |name: &ObjectName| view_named(name).map_or(ControlFlow::Continue(()), ControlFlow::Break);
+        // A view is kept as its text, which is read in the engine's own words.
+        if let Statement::CreateView(_) = tree {
+            return Ok(());
+        }
+        self.is_change = !matches!(tree, Statement::Query(_) | Statement::Explain { .. });
         self.is_of_catalog = visit_relations(tree, is_view).is_break();
         tree.visit(&mut self).break_value().map_or(Ok(()), Err)
     }
@@ -95,11 +109,12 @@ impl Rewriter {
             }
             Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
                 let Some(escape) = escape_char.take() else { return Ok(None) };
-                // The engine's is always the backslash.
-                const RESPELT: &str = r"replace(replace(replace(replace(replace(x, y || y, chr(1)), y || '\', '\'), '\', '\\'),
-                    y, '\'), chr(1), replace(y, '\', '\\'))";
+                // The engine's is always the backslash. A doubled escape is set aside as NUL, which PostgreSQL's texts lack.
+                const RESPELT: &str = r"CASE WHEN y = '\' THEN x WHEN y = '' THEN replace(x, '\', '\\') ELSE
+                    replace(replace(replace(replace(replace(x, y || y, chr(0)), y || '\', '\'), '\', '\\'), y, '\'),
+                    chr(0), replace(replace(y, '%', '\%'), '_', '\_')) END";
                 **pattern = match text_of(&escape) {
-                    Some(none) if none.is_empty() => expression(r"replace(x, '\', '\\')", &[pattern]),
+                    Some(own) if own == r"\" => return Ok(None),
                     _ => expression(RESPELT, &[pattern, &escape]),
                 };
                 return Ok(None);
@@ -191,7 +206,9 @@ impl VisitorMut for Rewriter {
     type Break = Stop;
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Stop> {
-        shape::name_columns(select, self.is_of_catalog);
+        if self.is_of_catalog || !self.is_change {
+            shape::name_columns(select, self.is_of_catalog);
+        }
         flow(self.growth.add_select())
     }
 

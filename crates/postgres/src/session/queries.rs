@@ -34,9 +34,8 @@ impl Session<'_> {
             return Err(Error::new("25006", "this transaction only reads"));
         }
         self.presence.is_changing.store(true, Relaxed);
-        let done = self.reading.execute(bound.request(&self.settings.database)).await;
+        let done = ask(&self.reading, &self.settings, bound, |request| self.reading.execute(request)).await;
         self.presence.is_changing.store(false, Relaxed);
-        let done = done.map_err(Error::from);
         let may_be_done = done.as_ref().err().is_none_or(|it| it.status == StatusCode::GATEWAY_TIMEOUT);
         self.transaction().changes += usize::from(may_be_done);
         let done = done?;

@@ -24,7 +24,7 @@ fn after_comments(mut sql: &str) -> &str {
             [b'/', b'*', ..] => (&sql[2..], depth + 1),
             [b'*', b'/', ..] if depth > 0 => (&sql[2..], depth - 1),
             [_, ..] if depth > 0 => (&sql[sql.ceil_char_boundary(1)..], depth),
-            [b'-', b'-', ..] => (sql.split_once('\n').map_or("", |(_, rest)| rest), 0),
+            [b'-', b'-', ..] => (sql.split_once(['\n', '\r']).map_or("", |(_, rest)| rest), 0),
             _ => return sql,
         };
     }

@@ -3,6 +3,7 @@
 
 mod changes;
 mod clauses;
+mod comments;
 mod dialect;
 mod names;
 mod options;
@@ -26,7 +27,7 @@ use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{Expr, Statement};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use dialect::Dialect;
 pub(crate) use names::own_exprs;
 pub(crate) use readings::read_otherwise;
@@ -70,8 +71,7 @@ impl<'p> Tokens<'p> {
             )));
         }
         claim(sql.len() * LEXED_BYTES)?;
-        let lexed =
-            Tokenizer::new(&GenericDialect, sql).tokenize_with_location().map_err(ParserError::from)?;
+        let lexed = comments::tokenize(sql).map_err(ParserError::from)?;
         claim(lexed.len() * PARSED_BYTES)?;
         let (mut tokens, mut placeholders) = (Vec::with_capacity(lexed.len()), Vec::new());
         let mut bytes = sql.len();
@@ -139,7 +139,10 @@ impl<'p> Tokens<'p> {
         position::as_calls(&mut self.tokens)?;
         tolerance::into_conditions(&mut self.tokens)?;
         let parser = Parser::new(&GenericDialect).with_recursion_limit(MAX_NESTING);
-        let mut statements = parser.with_tokens_with_locations(self.tokens).parse_statements()?;
+        let mut parser = parser.with_tokens_with_locations(self.tokens);
+        let mut statements = parser.parse_statements()?;
+        // It stops without a word at a stray `END`.
+        parser.expect_token(&Token::EOF)?;
         match (statements.pop(), statements.is_empty()) {
             (Some(mut statement), true) => {
                 let dialect = self.params.and_then(|params| params.dialect.as_ref());
