@@ -13,6 +13,7 @@ mod fuzzed;
 mod lexer;
 mod params;
 mod presence;
+mod room;
 mod rows;
 mod session;
 mod settings;
@@ -27,11 +28,11 @@ use std::sync::Arc;
 use rustls::ServerConfig;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
-use windlass_base::Budget;
 use windlass_door::Door;
 use windlass_door::slots::Occupant;
 
 use crate::presence::{Presence, Register};
+use crate::room::Rooms;
 
 /// Connections keep their statements for as long as they like, so they have this part of the memory for requests apart.
 const MEMORY_SHARE: usize = 4;
@@ -41,8 +42,7 @@ pub struct Postgres {
     door: Arc<Door>,
     tls: Option<TlsAcceptor>,
     register: Register,
-    /// For large messages, prepared statements and bound values.
-    memory: Budget,
+    rooms: Rooms,
 }
 
 impl Postgres {
@@ -53,8 +53,8 @@ impl Postgres {
             Arc::new(config).into()
         });
         catalog::load();
-        let memory = Budget::new(door.bodies.budget.limit() / MEMORY_SHARE);
-        let service = Arc::new(Self { door, tls, register: Register::default(), memory });
+        let rooms = Rooms::new(door.bodies.budget.limit() / MEMORY_SHARE);
+        let service = Arc::new(Self { door, tls, register: Register::default(), rooms });
         let watched = service.clone();
         service.door.env.detach(async move { watched.register.end_revoked(&watched.door).await });
         service

@@ -11,6 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use windlass_door::slots::Wait;
 use windlass_door::{Caller, Confirm, Door, Reading};
+use windlass_sql::Source;
 
 use crate::Postgres;
 use crate::error::{Error, Result};
@@ -45,7 +46,8 @@ pub(crate) async fn converse(
         outbox.put(BackendKeyData::new(process, SecretKey::I32(secret)))?;
         let reading = Reading { door: service.door.clone(), caller, address: Some(client) };
         let settings = Settings { process, ..settings };
-        Session::new(reading, settings, presence, &mut outbox, &service.memory).run(&mut inbox).await
+        let room = service.rooms.of(reading.origin().token.map(|token| token.name.clone()));
+        Session::new(reading, settings, presence, &mut outbox, &room).run(&mut inbox).await
     };
     match served.await {
         Ok(()) => Ok(()),
@@ -93,7 +95,8 @@ async fn greet(
     outbox: &mut Outbox,
     is_private: bool,
 ) -> Result<Option<(Caller, Settings)>> {
-    let first = decode(inbox.frame(false, MAX_GREETING_BYTES, &service.memory).await?, true)?;
+    let room = service.rooms.of(None);
+    let first = decode(inbox.frame(false, MAX_GREETING_BYTES, &room).await?, true)?;
     let Startup { protocol_number_minor, mut parameters, .. } = match first {
         Sent::Startup(startup) => startup,
         Sent::CancelRequest(request) if let SecretKey::I32(secret) = request.secret_key => {
@@ -118,7 +121,7 @@ async fn greet(
     outbox.put(Authentication::CleartextPassword)?;
     outbox.flush(presence).await?;
     let Sent::PasswordMessageFamily(password) =
-        decode(inbox.frame(true, MAX_GREETING_BYTES, &service.memory).await?, false)?
+        decode(inbox.frame(true, MAX_GREETING_BYTES, &room).await?, false)?
     else {
         return Err(Error::violation("send a token as the password"));
     };

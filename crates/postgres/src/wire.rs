@@ -3,11 +3,11 @@
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use windlass_base::{Budget, Reservation};
 use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Wait};
 
 use crate::error::{Error, Result};
 use crate::presence::Presence;
+use crate::room::Room;
 use crate::socket::Socket;
 
 /// For each direction.
@@ -15,10 +15,6 @@ pub(crate) const BUFFER_BYTES: usize = CONNECTION_BUFFER_BYTES / 2;
 const READ_BYTES: usize = 4 << 10;
 /// It has room for the longest query, or for all its values.
 pub(crate) const MAX_MESSAGE_BYTES: usize = windlass_sql::MAX_SQL_BYTES + (64 << 10);
-
-pub(crate) fn reserve(memory: &Budget, bytes: usize) -> Result<Reservation> {
-    memory.try_reserve(bytes).ok_or_else(|| Error::new("53200", "this node's memory for statements is spent"))
-}
 
 pub(crate) struct Inbox {
     stream: Box<dyn AsyncRead + Send + Unpin>,
@@ -33,7 +29,7 @@ impl Inbox {
     }
 
     /// The next message's bytes. A connection's first has no tag before its length.
-    pub async fn frame(&mut self, is_tagged: bool, max_bytes: usize, memory: &Budget) -> Result<BytesMut> {
+    pub async fn frame(&mut self, is_tagged: bool, max_bytes: usize, room: &Room) -> Result<BytesMut> {
         let tag = usize::from(is_tagged);
         while self.buffer.len() < tag + 4 {
             self.read(READ_BYTES).await?;
@@ -46,7 +42,7 @@ impl Inbox {
         while let Some(lacking @ 1..) = (tag + length).checked_sub(self.buffer.len()) {
             let more = lacking.min(self.buffer.len()).max(READ_BYTES);
             while held.len() * BUFFER_BYTES + BUFFER_BYTES < self.buffer.len() + more {
-                held.push(reserve(memory, BUFFER_BYTES)?);
+                held.push(room.take(BUFFER_BYTES)?);
             }
             self.read(more).await?;
         }

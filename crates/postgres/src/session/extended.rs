@@ -14,16 +14,16 @@ use super::Session;
 use crate::command::Command;
 use crate::error::{Error, Result};
 use crate::params::{Bound, declared, infer};
+use crate::room::Taken;
 use crate::rows::{Columns, Rows};
 use crate::types::{Formats, Scalar, Type};
-use crate::wire::reserve;
 
 /// About what a statement or a portal takes besides its text.
 const OVERHEAD_BYTES: usize = 512;
 /// Each can be a running query.
 const MAX_PORTALS: usize = 32;
 
-pub(super) type Kept = [Reservation; 2];
+pub(super) type Kept = (Taken, Reservation);
 
 pub(super) struct Prepared {
     sql: String,
@@ -80,10 +80,10 @@ impl Prepared {
 
 impl Session<'_> {
     pub(super) fn keep(&self, bytes: usize) -> Result<Kept> {
-        let own = self.memory[1].try_reserve(bytes);
+        let own = self.kept.try_reserve(bytes);
         let own =
             own.ok_or_else(|| Error::new("53200", "this connection holds too many statements: close some"))?;
-        Ok([reserve(&self.memory[0], bytes)?, own])
+        Ok((self.room.take(bytes)?, own))
     }
 
     /// A connection has room for one small statement and portal without a name, whatever others hold.

@@ -23,11 +23,15 @@ use self::extended::{Portal, Prepared};
 use crate::error::{Error, Result};
 use crate::lexer::statements;
 use crate::presence::Presence;
+use crate::room::Room;
 use crate::settings::Settings;
 use crate::wire::{Inbox, MAX_MESSAGE_BYTES, Outbox, decode};
 
 /// For the prepared statements and portals of one connection.
 const MAX_KEPT_BYTES: usize = 8 << 20;
+
+/// A session lets other tasks run once its messages have taken this long.
+const TIME_SLICE: Duration = Duration::from_millis(1);
 
 pub(crate) struct Session<'a> {
     reading: Reading,
@@ -36,8 +40,9 @@ pub(crate) struct Session<'a> {
     reported: Option<Settings>,
     presence: &'a Presence,
     outbox: &'a mut Outbox,
-    /// The node's, and this connection's own.
-    memory: [Budget; 2],
+    room: &'a Room,
+    /// What this connection has of that.
+    kept: Budget,
     statements: HashMap<String, std::sync::Arc<Prepared>>,
     portals: HashMap<String, Portal>,
     /// Outside a block, the statements up to the next `ReadyForQuery` are one.
@@ -50,17 +55,17 @@ impl<'a> Session<'a> {
         settings: Settings,
         presence: &'a Presence,
         outbox: &'a mut Outbox,
-        memory: &Budget,
+        room: &'a Room,
     ) -> Self {
-        let (memory, (statements, portals)) =
-            ([memory.clone(), Budget::new(MAX_KEPT_BYTES)], Default::default());
+        let (statements, portals) = Default::default();
         Self {
             reading,
             settings,
             reported: None,
             presence,
             outbox,
-            memory,
+            room,
+            kept: Budget::new(MAX_KEPT_BYTES),
             statements,
             portals,
             transaction: None,
@@ -70,6 +75,7 @@ impl<'a> Session<'a> {
     pub async fn run(mut self, inbox: &mut Inbox) -> Result {
         // After an error in the extended protocol, messages are passed over until `Sync`.
         let (mut is_ready, mut has_failed) = (true, false);
+        let mut worked = Duration::ZERO;
         loop {
             if is_ready {
                 has_failed = false;
@@ -101,6 +107,11 @@ impl<'a> Session<'a> {
                 self.transaction.iter_mut().for_each(|it| it.has_failed = true);
                 has_failed = true;
             }
+            worked += began.elapsed();
+            if worked >= TIME_SLICE {
+                worked = Duration::ZERO;
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -112,7 +123,7 @@ impl<'a> Session<'a> {
         tokio::select! {
             biased;
             why = self.presence.ended(!is_busy && self.transaction.is_none()) => Err(why),
-            frame = inbox.frame(true, MAX_MESSAGE_BYTES, &self.memory[0]) => frame,
+            frame = inbox.frame(true, MAX_MESSAGE_BYTES, self.room) => frame,
         }
     }
 
