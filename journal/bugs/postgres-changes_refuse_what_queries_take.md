@@ -1,0 +1,8 @@
+# Changes refused words that queries take
+
+- **Found by** an independent tester of PostgreSQL's protocol.
+- **How it showed:** SQLAlchemy's `ESCAPE '/'` worked in a `SELECT`, and not in a `DELETE`.
+- **Cause:** a change went to the engine untranslated.
+- **Fix:** it carries the same dialect as a query.
+- **Cost:** none. A view is kept as its text, so it still takes only the engine's words.
+- **Test:** `tests/bugs/postgres/bug_changes_refuse_what_queries_take.py`, and `tests/clients/postgres/test_translation.py`.
