@@ -80,7 +80,9 @@ pub use names::{MAX_NAME_BYTES, check_database_name};
 pub use note::Note;
 pub use order::{Group, Order, OrderId};
 pub use part::{Directory, Part, PartState};
-pub use past::{Borrower, Cut, DatabaseCopy, Final, FinalExpiry, Graft, GraftKind, Original, PastChange};
+pub use past::{
+    Borrower, Cut, DatabaseCopy, Final, FinalExpiry, Graft, GraftKind, LastWrite, Original, PastChange,
+};
 pub use past_deletes::PastDeletes;
 pub use pin::{Pin, PinId, PinKind};
 pub use policy::{AUTOGEN, family_of, policy_database, without_autogen};

@@ -21,7 +21,7 @@ use windlass_catalog::{Catalog, Member};
 use windlass_log::{Log, LogError};
 
 use self::record::{KEY, Record, decode, encode, seal};
-use self::sources::{NEAR, Sources, Steady, TOLERANCE, distance};
+use self::sources::{JITTER, NEAR, Sources, Steady, TOLERANCE, distance};
 
 /// With [`RECORD_EVERY`], this keeps the record within [`TOLERANCE`] of the present.
 const READ_EVERY: Duration = Duration::from_secs(30);
@@ -184,19 +184,29 @@ impl Clock {
         self.state.lock().sources.settled(self.env.wall_nanos()).unwrap_or(i64::MIN)
     }
 
-    /// What was ordered before this time has had all of a `window` in which to be undone. No jump of the clocks moves it
-    /// until the operator has confirmed that.
-    pub fn undoing_ended_before(&self, window: Duration) -> i64 {
-        let confirmed = self.state.lock().sources.confirmed(self.env.wall_nanos());
-        confirmed.map_or(i64::MIN, |now| now.saturating_sub(window.as_nanos().try_into().unwrap_or(i64::MAX)))
+    /// The time by which undo windows end. No jump of the clocks moves it until the operator has confirmed that.
+    pub fn for_undoing(&self) -> i64 {
+        self.state.lock().sources.confirmed(self.env.wall_nanos()).unwrap_or(i64::MIN)
+    }
+
+    /// What was deleted before this time could no longer be taken back a `margin` ago, by this node's `window` or any offer.
+    pub fn undoing_ended_before(&self, catalog: &Catalog, window: Duration, margin: Duration) -> i64 {
+        let less =
+            |time: i64, span: Duration| time.saturating_sub(span.as_nanos().try_into().unwrap_or(i64::MAX));
+        let now = less(self.for_undoing(), margin);
+        less(now, catalog.undo_window(window, now))
     }
 
     /// What `now()` means in a statement that erases, where too early is as bad as too late. `None` if this node's
-    /// clock and the store's have never agreed, since nothing then says which is wrong.
+    /// clock and the store's have never agreed, or both have made a jump that is no stop and is still in doubt.
     pub async fn present(&self) -> Result<Option<i64>, Error> {
         let _alone = self.reading.lock().await;
         self.read().await?;
-        Ok(self.state.lock().sources.present(self.env.wall_nanos()))
+        let state = self.state.lock();
+        let first_join = self.first_join(&state, &self.log.current());
+        let is_believed =
+            state.sources.doubted().is_none() || state.sources.all_joined_after_jump(first_join);
+        Ok(state.sources.present(self.env.wall_nanos()).filter(|_| is_believed))
     }
 
     /// The time by which tokens expire. While the wall clock is unchecked, it is the latest that any source shows.
@@ -204,6 +214,19 @@ impl Clock {
         let (state, wall) = (self.state.lock(), self.env.wall_nanos());
         let exact = state.sources.exact(wall).unwrap_or(wall);
         if state.has_reading_for(wall) { exact } else { exact.max(wall) }
+    }
+
+    /// The time by which cuts are dated. A jump ahead may be a stop or a sleep, but none back is believed at once.
+    pub fn for_cuts(&self) -> i64 {
+        let count = self.state.lock().sources.before_setback();
+        self.for_tokens().max(count.unwrap_or(i64::MIN))
+    }
+
+    /// A time of the store's clock, as [`Self::for_cuts`] would have shown it.
+    pub fn of_the_store(&self, time: i64) -> i64 {
+        let store = self.state.lock().sources.store();
+        let ahead = store.map_or(0, |store| store.saturating_sub(self.for_cuts()));
+        if distance(ahead, 0) > JITTER { time.saturating_sub(ahead) } else { time }
     }
 
     /// Takes a reading unless there has been one since this node's wall clock last stepped, as there mostly has. If none

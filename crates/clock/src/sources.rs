@@ -23,7 +23,7 @@ pub(super) const TOLERANCE: Duration = Duration::from_secs(60);
 /// The store's clock is read again at each reading, which takes a put, while this node's is further from it than this.
 pub(super) const NEAR: Duration = Duration::from_secs(5);
 /// More than a prompt reading of the store's clock can be off, even in S3's whole seconds.
-const JITTER: Duration = Duration::from_secs(3);
+pub(super) const JITTER: Duration = Duration::from_secs(3);
 /// A jump must stand for as long as it is large, or for this long: time for someone to mend a clock.
 const LONGEST_DOUBT: Duration = Duration::from_secs(6 * 3600);
 
@@ -202,6 +202,12 @@ impl Sources {
         let blames_store = |count| distance(count, store) > TOLERANCE.max(distance(count, wall));
         let is_right = distance(wall, store) <= NEAR || self.count.map(Steady::now).is_some_and(blames_store);
         Some(if is_right { wall } else { store })
+    }
+
+    /// The count, while both wall clocks have jumped back from it, and not merely by as much as they had jumped ahead.
+    pub fn before_setback(&self) -> Option<i64> {
+        let (count, to) = (self.count?.now(), self.jump.as_ref().filter(|jump| !jump.forward)?.to.now());
+        (distance(count.saturating_sub(self.unconfirmed), to) > TOLERANCE).then_some(count)
     }
 
     /// The time for decisions that cannot be undone.

@@ -20,10 +20,10 @@ pub(crate) async fn finalize_overdue(env: Env, log: Log, me: Incarnation, shards
         // It cannot be taken back, so this node's clock alone does not decide it.
         if catalog.is_steward(me)
             && catalog.overdue(own_time).next().is_some()
-            && let Ok(settled) = shards.settled_time().await
+            && shards.settled_time().await.is_ok()
         {
             let overdue: Vec<_> =
-                catalog.overdue(settled.min(own_time)).take(MAX_AT_ONCE).map(Intent::from).collect();
+                catalog.overdue(shards.clock().for_undoing()).take(MAX_AT_ONCE).map(Intent::from).collect();
             let count = overdue.len();
             match log.commit_all(overdue).await {
                 Ok(_) if count == 0 => {}

@@ -8,8 +8,8 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{Env, Sequence};
+use windlass_catalog::PastChange;
 use windlass_catalog::records::CUTS;
-use windlass_catalog::{Cut, PastChange};
 use windlass_log::{CommitError, Log};
 
 /// The least time between two cuts. With a commit's time, a write is then in one within a second.
@@ -17,10 +17,11 @@ pub const CUT_EVERY: Duration = Duration::from_millis(750);
 /// Writers wait up to this much longer, so that most of them hear of the first one's cut and ask for none.
 const SPREAD: Duration = Duration::from_millis(120);
 
-/// Makes a cut that holds every write acknowledged before the call, at which the wall time is `now`.
-pub async fn make(log: &Log, now: i64) -> Result<Cut, CommitError> {
-    let catalog = log.commit(PastChange::Cut { time: now, after: Sequence(u64::MAX) }).await?;
-    Ok(catalog.last_cut().unwrap_or(Cut { sequence: catalog.sequence(), time: now }))
+/// Makes a cut that holds every write acknowledged before the call, unless another has just been made. So one that is held
+/// up on its way never follows a newer one.
+pub async fn make(log: &Log, now: impl Fn() -> i64) -> Result<(), CommitError> {
+    let after = log.fresh().await?.sequence();
+    log.commit(PastChange::Cut { time: now(), after }).await.map(drop)
 }
 
 /// Runs on every member. `written` has the highest stamp among the slots with rows that this one has settled.
@@ -32,7 +33,7 @@ pub async fn keep_cutting<F: Future<Output = i64>>(
 ) {
     let (mut entries, mut topology) = (log.subscribe(), log.subscribe_topology());
     let mut seen = (None, Instant::now());
-    while topology.wait_for(|catalog| catalog.level() >= CUTS.level()).await.is_ok() {
+    while topology.wait_for(|catalog| catalog.committed_level() >= CUTS.level()).await.is_ok() {
         let (catalog, written_at) = (entries.borrow_and_update().clone(), *written.borrow_and_update());
         let last = catalog.last_cut().map(|cut| cut.sequence);
         if seen.0 != last {
@@ -40,8 +41,9 @@ pub async fn keep_cutting<F: Future<Output = i64>>(
         }
         let me = log.incarnation();
         let coordinates = catalog.coordinator() == Some(me);
-        let is_due =
+        let has_changed =
             last.is_some_and(|last| written_at >= last) || coordinates && Some(catalog.sequence()) > last;
+        let is_due = has_changed && (catalog.horizon().is_some() || catalog.level() >= CUTS.level());
         // Most members of a large cluster need not wake for each entry.
         let may_be_due = is_due || coordinates || catalog.streams().any(|it| it.writer() == me);
         drop(catalog);

@@ -26,6 +26,7 @@ use std::collections::BTreeSet;
 pub use cutter::{CUT_EVERY, keep_cutting, make};
 pub use erased::{Erased, Gone};
 pub use reel::{Piece, Reel, ReelId, Rows};
+pub use search::Lull;
 use windlass_base::{ClusterId, DecodeError, Seal, SealError};
 use windlass_blob::s3::directory;
 use windlass_blob::{Bucket, StoreError};
@@ -63,6 +64,8 @@ pub enum PastError {
     /// It is too old, or there was no room to keep it.
     #[error("that part of the past is not kept")]
     Gone,
+    #[error("the state at that time is not known: {0}")]
+    Unproved(&'static str),
     #[error("{key} cannot be read: {why}")]
     Lost { key: String, why: String },
     #[error(transparent)]

@@ -72,7 +72,7 @@ impl From<PastError> for Error {
     fn from(error: PastError) -> Self {
         match error {
             PastError::Gone => Self::too_old(),
-            PastError::Lost { .. } => Self::Lost(error.to_string()),
+            PastError::Lost { .. } | PastError::Unproved(_) => Self::Lost(error.to_string()),
             PastError::Store(_) | PastError::Log(_) => Self::Unavailable(error.to_string()),
         }
     }

@@ -85,7 +85,7 @@ impl Outlook {
     /// What is gone for good of the rows that are stamped `oldest` or later.
     fn erased(&self, node: &Node, oldest: Sequence) -> Erased {
         let kept = self.catalog.horizon().map_or(Sequence(u64::MAX), |it| it.sequence);
-        let lapsed = node.clock.undoing_ended_before(node.undo_window.saturating_add(CLOCKS_DIFFER));
+        let lapsed = node.clock.undoing_ended_before(&self.catalog, node.undo_window, CLOCKS_DIFFER);
         let deletes = node.history.lapsed_deletes(&self.ahead.happened, kept, lapsed);
         Erased::new(&self.catalog, self.database.id, oldest).and(deletes.into_iter())
     }

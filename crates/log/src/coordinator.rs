@@ -236,7 +236,7 @@ impl Committer<'_> {
         let mut loaded = |part| {
             held.get(&part).cloned().or_else(|| replica.chain.schemas.lock().get_at(part, base.sequence()))
         };
-        let mut draft = Draft::new(base, replica.config.limits, &mut loaded);
+        let mut draft = Draft::new(base, replica.config.limits, &mut loaded).at(replica.env.wall_nanos());
         let (mut verdicts, mut missing, mut takes_role) = (Vec::new(), Vec::new(), coordinating);
         let mut judged = 0;
         for Waiting { batch: Batch { header, intents }, seen, .. } in &self.batches {

@@ -32,7 +32,10 @@ pub enum Error {
 impl Error {
     /// Whether trying again cannot help, since an object is gone.
     pub fn is_lasting(&self) -> bool {
-        matches!(self, Self::Damage(_) | Self::Past(PastError::Gone | PastError::Lost { .. }))
+        matches!(
+            self,
+            Self::Damage(_) | Self::Past(PastError::Gone | PastError::Unproved(_) | PastError::Lost { .. })
+        )
     }
 }
 

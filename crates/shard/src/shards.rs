@@ -126,7 +126,7 @@ impl Shards {
     /// The present, in nanoseconds since 1970, such that one wrong clock makes it neither early nor late.
     pub async fn present_time(&self) -> Result<i64, TimeUnknown> {
         let present = self.0.clock.present().await.map_err(|error| TimeUnknown(error.to_string()))?;
-        present.ok_or_else(|| TimeUnknown("this node's clock and the store's disagree".into()))
+        present.ok_or_else(|| TimeUnknown("this node's clock and the store's disagree, or have jumped; if they are right, POST to /api/clock/confirm".into()))
     }
 
     /// Flushes whichever of these shards this node owns, so that their next owner has next to nothing to

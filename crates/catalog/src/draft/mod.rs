@@ -97,6 +97,8 @@ pub struct Draft<'a> {
     undo: Option<HashMap<Part, PartState>>,
     /// Whether the intent in hand has [`Hint::Final`].
     is_final: bool,
+    /// The wall clock of the node that drafts it.
+    wall: Option<i64>,
 }
 
 impl<'a> Draft<'a> {
@@ -115,7 +117,14 @@ impl<'a> Draft<'a> {
             records: Vec::new(),
             undo: None,
             is_final: false,
+            wall: None,
         }
+    }
+
+    /// Gives it this node's wall clock, which no cut's date is to pass.
+    #[must_use]
+    pub fn at(self, wall: i64) -> Self {
+        Self { wall: Some(wall), ..self }
     }
 
     /// The state with everything granted so far.

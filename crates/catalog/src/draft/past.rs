@@ -3,19 +3,22 @@
 use windlass_base::{ColumnKind, DatabaseId, Sequence, TableId};
 
 use super::rules::BACKLOG;
-use super::{Draft, Step};
+use super::{Draft, Step, within};
 use crate::past::{
-    HORIZON, LAST_CUT, LAST_ERASURE, LAST_GIVEN_UP, LAST_SHORTENING, setting, tombstone, undoable_note,
+    HORIZON, LAST_CUT, LAST_ERASURE, LAST_GIVEN_UP, LAST_SHORTENING, SETBACKS, setting, tombstone,
+    undoable_note,
 };
 use crate::records::{CUTS, SetRules};
 use crate::wire::Wire;
 use crate::{
-    Borrower, Change, Cut, Final, FinalExpiry, Graft, GraftKind, PastChange, Record, Refusal, RollupChange,
-    RowDelete, RowFilter, Scope,
+    Borrower, Change, Cut, Database, Final, FinalExpiry, Graft, GraftKind, PastChange, Record, Refusal,
+    RollupChange, RowDelete, RowFilter, Scope,
 };
 
 /// Each deletion takes away this many notes of those that can no longer be undone.
 const SPENT_NOTES_AT_ONCE: usize = 4;
+/// Every checkpoint's root carries a database's final deletions, for as long as the past from before them is kept.
+const MAX_FINALS: usize = 100_000;
 
 impl Draft<'_> {
     pub(super) fn change_past(&mut self, change: &PastChange) -> Step {
@@ -25,7 +28,15 @@ impl Draft<'_> {
             {
                 Ok(())
             }
-            PastChange::Cut { time, .. } => self.cut(time, self.catalog.horizon().is_none()),
+            PastChange::Cut { .. } | PastChange::Restart { .. }
+                if self.catalog.is_undoing(CUTS) && self.catalog.horizon().is_none() =>
+            {
+                Ok(())
+            }
+            PastChange::Cut { time, .. } => {
+                let time = self.date(time)?;
+                self.cut(time, self.catalog.horizon().is_none())
+            }
             PastChange::Restart { time } => self.cut(time, true),
             PastChange::Horizon { cut, now } => {
                 let holds = |it: Graft| it.below < cut.sequence && now.is_some_and(|now| now < it.until);
@@ -44,11 +55,43 @@ impl Draft<'_> {
             PastChange::CopyDatabase { database, ref copy } => self.copy_database(database, copy),
             PastChange::Graft { database, ref graft } => self.graft(database, graft),
             PastChange::EndGrafts { database, through } => self.end_grafts(database, through),
+            PastChange::NoUndoSince { entry } => self.check_no_undo_since(entry),
         }
     }
 
     fn put_all(&mut self, records: &[Record]) -> Step {
         records.iter().try_for_each(|record| self.attach(&record.as_raw()))
+    }
+
+    /// The date of a cut that was asked for at the time `asked`. A search needs dates that rise, or to know where they do not.
+    fn date(&mut self, asked: i64) -> Step<i64> {
+        let time = self
+            .wall
+            .filter(|wall| wall.abs_diff(asked) <= Cut::SKEW as u64 / 2)
+            .map_or(asked, |wall| wall.min(asked));
+        let last = self.catalog.last_cut().map_or(i64::MIN, |it| it.time);
+        if time >= last.saturating_sub(Cut::SKEW) {
+            return Ok(time.max(last.saturating_add(1)));
+        }
+        let mut setbacks = self.catalog.setbacks();
+        setbacks.push(Cut { sequence: self.catalog.sequence, time });
+        let newest = setbacks.split_off(setbacks.len().saturating_sub(Cut::MAX_SETBACKS));
+        self.put_all(&[setting(CUTS, Scope::Cluster, SETBACKS, Some(newest.encode()))]).map(|()| time)
+    }
+
+    fn check_no_undo_since(&mut self, entry: Sequence) -> Step {
+        for database in Vec::from_iter(self.catalog.databases().filter(|it| it.invalidated > entry).cloned())
+        {
+            for (table, _) in database.tables_with_rules().filter(|it| it.1.invalidated > entry) {
+                if let Some(schema) = self.table(database.id, table)?
+                    && schema.undoable_deletes().any(|it| it.sequence > entry)
+                {
+                    let why = format!("a delete from {}.{} can still be undone", database.name, schema.name);
+                    return Err(Refusal::Invalid(why).into());
+                }
+            }
+        }
+        Ok(())
     }
 
     fn cut(&mut self, time: i64, is_horizon: bool) -> Step {
@@ -59,7 +102,7 @@ impl Draft<'_> {
 
     fn set_horizon(&mut self, horizon: Option<Cut>) -> Step {
         self.put_all(&[setting(CUTS, Scope::Cluster, HORIZON, horizon.as_ref().map(Wire::encode))])?;
-        let mut records = Vec::new();
+        let mut records = Vec::from_iter(self.catalog.spent_last_writes());
         for database in self.catalog.databases() {
             let given_up = Vec::from_iter(database.grafts().filter(|graft| !self.catalog.keeps(graft.below)));
             records.extend(given_up.iter().map(|graft| tombstone(&graft.record(database.id))));
@@ -95,6 +138,14 @@ impl Draft<'_> {
         }
     }
 
+    pub(super) fn check_room_for_final(&self, database: &Database) -> Step {
+        let count =
+            if database.attachments.iter().len() < MAX_FINALS { 0 } else { database.final_records().count() };
+        Ok(within(count + 1, MAX_FINALS, || {
+            format!("final deletions in database '{}' within one undo window", database.name)
+        })?)
+    }
+
     /// Records how a deletion that has just been written bears on the past.
     pub(super) fn note_delete(&mut self, database: DatabaseId, table: TableId, is_final: bool) -> Step {
         let Some(delete) = self.database(database)?.rules(table).deletes.last().cloned() else {
@@ -102,7 +153,7 @@ impl Draft<'_> {
         };
         if self.catalog.horizon().is_none() {
             return Ok(());
-        } else if is_final {
+        } else if is_final || !self.catalog.offers_undo() {
             self.put_all(&[Final { table, delete }.record(database)])?;
             return self.note_erasure(database, &[LAST_ERASURE]);
         }

@@ -123,8 +123,9 @@ impl Draft<'_> {
             return Ok(());
         }
         Self::check_rollups_follow(&found, table, &rows)?;
-        if !self.is_final {
-            self.check_no_undelete(database, table)?;
+        match self.is_final {
+            true => self.check_room_for_final(&found)?,
+            false => self.check_no_undelete(database, table)?,
         }
         let covered = earlier.iter().filter(|delete| rows.covers(&delete.rows)).count();
         let what = |place: String| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use windlass_base::{DatabaseId, Sequence, TableId};
 
-use super::{FinalExpiry, PastChange, setting};
+use super::{Final, FinalExpiry, PastChange, setting};
 use crate::records::{BORROWER, DESCRIPTION, UNIT};
 use crate::rollup::Horizon;
 use crate::rules::Expiry;
@@ -108,6 +108,17 @@ impl Original {
             self.deletes(source, schema.id).into_iter().map(move |it| Change::note_erasure(copy, table, it))
         };
         self.renumbered(first_table).flat_map(of_table).collect()
+    }
+
+    /// The final deletions whose rows the copy's segments may still hold, and so its own past.
+    pub fn finals(&self, source: &Database, first_table: TableId) -> Vec<Final> {
+        let renumber = |Final { table, delete }| {
+            let position = self.tables.binary_search_by_key(&table, |it| it.id).ok()?;
+            let may_be_held =
+                delete.sequence > self.sequence || !self.database.rules(table).deletes.is_empty();
+            may_be_held.then_some(Final { table: TableId(first_table.0 + position as u32), delete })
+        };
+        source.finals().filter_map(renumber).collect()
     }
 
     fn renumbered(&self, first: TableId) -> impl Iterator<Item = (&Arc<TableSchema>, TableId)> {

@@ -3,6 +3,8 @@
 mod copy;
 mod expiry;
 mod failed;
+mod last_write;
+mod offers;
 
 use bytes::Bytes;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId, Sequence, TableId};
@@ -10,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::copy::{Borrower, DatabaseCopy, Original};
 pub use self::expiry::FinalExpiry;
+pub use self::last_write::LastWrite;
 use crate::records::{CUTS, GRAFT, UNDOABLE_DELETE};
 use crate::wire::Wire;
 use crate::{
@@ -17,9 +20,10 @@ use crate::{
     TableSchema, wire_enum, wire_struct,
 };
 
-/// The keys of [`CUTS`]. The first two are the cluster's, and the others a database's.
+/// The keys of [`CUTS`]. The first three are the cluster's, and the others a database's.
 pub(crate) const LAST_CUT: &[u8] = b"";
 pub(crate) const HORIZON: &[u8] = b"h";
+pub(crate) const SETBACKS: &[u8] = b"b";
 pub(crate) const LAST_ERASURE: &[u8] = b"e";
 pub(crate) const LAST_SHORTENING: &[u8] = b"s";
 pub(crate) const LAST_GIVEN_UP: &[u8] = b"g";
@@ -33,7 +37,8 @@ const FINAL: &[u8] = b"f";
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cut {
     pub sequence: Sequence,
-    /// By the clock of the member that asked for it, in nanoseconds. It holds every write acknowledged before then.
+    /// In nanoseconds. It holds every write acknowledged before then. Times rise from cut to cut, but for
+    /// [setbacks](Catalog::setbacks).
     pub time: i64,
 }
 
@@ -117,6 +122,10 @@ pub enum PastChange {
         database: DatabaseId,
         through: Sequence,
     },
+    /// Changes nothing. Its intent is refused if a deletion from after this entry can be taken back.
+    NoUndoSince {
+        entry: Sequence,
+    },
 }
 
 wire_struct!(Cut { sequence, time });
@@ -133,6 +142,7 @@ wire_enum!(PastChange {
     7 => CopyDatabase { database, copy },
     8 => Graft { database, graft },
     9 => EndGrafts { database, through },
+    10 => NoUndoSince { entry },
 });
 
 impl From<PastChange> for Change {
@@ -158,9 +168,12 @@ impl<'a> Wire<'a> for Box<PastChange> {
 }
 
 impl PastChange {
-    /// See [`Change::undoes`].
+    /// See [`Change::undoes`]. The past goes on until the end of a lowering, which may be abandoned.
     pub(crate) fn undoes(&self) -> bool {
-        matches!(self, Self::Forget { .. } | Self::EndGrafts { .. })
+        !matches!(
+            self,
+            Self::BeginCopy { .. } | Self::CopyTable { .. } | Self::CopyDatabase { .. } | Self::Graft { .. }
+        )
     }
 }
 
@@ -168,6 +181,10 @@ impl PastChange {
 pub(crate) fn setting(id: RecordId, scope: Scope, key: &[u8], body: Option<Vec<u8>>) -> Record {
     let (tombstone, key) = (body.is_none(), Bytes::copy_from_slice(key));
     Record { id, skip_safe: false, tombstone, scope, key, body: body.unwrap_or_default().into() }
+}
+
+fn note(id: RecordId, scope: Scope, key: &[u8], body: Vec<u8>) -> Record {
+    Record { skip_safe: true, ..setting(id, scope, key, Some(body)) }
 }
 
 pub(crate) fn tombstone(record: &Record) -> Record {
@@ -180,6 +197,11 @@ fn key_of(delete: &RowDelete) -> Vec<u8> {
 }
 
 impl Cut {
+    /// Two nodes may date cuts this far apart, in nanoseconds, since each believes its clock within 5 s of the store's.
+    pub const SKEW: i64 = 10_000_000_000;
+    /// Only the newest [setbacks](Catalog::setbacks) are on record.
+    pub const MAX_SETBACKS: usize = 256;
+
     pub fn in_entry(entry: &Entry) -> Option<Self> {
         let mut records = Records::new(&entry.records).map_while(Result::ok);
         let found = records.find(|it| it.id == CUTS && it.scope == Scope::Cluster && it.key == LAST_CUT)?;
@@ -224,6 +246,21 @@ impl Catalog {
         Cut::decode(self.attachments.get(CUTS, Scope::Cluster, HORIZON)?).ok()
     }
 
+    /// The cuts after the horizon that are dated well before the one before them, since the clocks had been set back.
+    pub fn setbacks(&self) -> Vec<Cut> {
+        let all =
+            self.attachments.get(CUTS, Scope::Cluster, SETBACKS).and_then(|it| Vec::<Cut>::decode(it).ok());
+        all.into_iter()
+            .flatten()
+            .filter(|it| self.horizon().is_some_and(|first| first.sequence < it.sequence))
+            .collect()
+    }
+
+    /// Whether a deletion that is made now can be taken back. During a lowering the past is about to end.
+    pub fn offers_undo(&self) -> bool {
+        self.horizon().is_some() && !self.is_undoing(CUTS)
+    }
+
     /// Whether the state below this entry is kept.
     pub fn keeps(&self, below: Sequence) -> bool {
         self.horizon().is_some_and(|horizon| horizon.sequence <= below)
@@ -243,8 +280,11 @@ impl Catalog {
 impl Database {
     /// In the log's order.
     pub fn finals(&self) -> impl Iterator<Item = Final> {
-        let records = self.attachments.of_type(CUTS).filter(|it| it.key.starts_with(FINAL));
-        records.filter_map(|it| Final::decode(&it.body).ok())
+        self.final_records().filter_map(|it| Final::decode(&it.body).ok())
+    }
+
+    pub(crate) fn final_records(&self) -> impl Iterator<Item = &Record> {
+        self.attachments.of_type(CUTS).filter(|it| it.key.starts_with(FINAL))
     }
 
     /// An entry at or after the last that destroyed some of its data at once.
@@ -292,5 +332,5 @@ impl TableSchema {
 
 /// A note on the table, so that no root carries it, and any number can wait to be taken back.
 pub(crate) fn undoable_note(scope: Scope, delete: &RowDelete) -> Record {
-    Record { skip_safe: true, ..setting(UNDOABLE_DELETE, scope, &key_of(delete), Some(delete.encode())) }
+    note(UNDOABLE_DELETE, scope, &key_of(delete), delete.encode())
 }

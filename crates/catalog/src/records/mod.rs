@@ -221,6 +221,10 @@ pub const PROMOTION: RecordId = RecordId(32_788);
 pub const REMARK: RecordId = RecordId(32_790);
 /// The ID of the time at which the level rose to a row.
 pub const RISEN: RecordId = RecordId(32_791);
+/// The ID of the last write of a writer that was sealed out.
+pub const LAST_WRITE: RecordId = RecordId(32_800);
+/// The ID of how long deletions have been offered their undo.
+pub const UNDO_OFFER: RecordId = RecordId(32_801);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -291,6 +295,18 @@ pub const NOTES: &[RecordType] = &[
     },
     RecordType { id: REMARK, name: "REMARK", class: Class::Note, feature: "a remark for the change feed" },
     RecordType { id: RISEN, name: "RISEN", class: Class::Note, feature: "when the level rose" },
+    RecordType {
+        id: LAST_WRITE,
+        name: "LAST_WRITE",
+        class: Class::Note,
+        feature: "a sealed writer's last write",
+    },
+    RecordType {
+        id: UNDO_OFFER,
+        name: "UNDO_OFFER",
+        class: Class::Note,
+        feature: "an offer to undo a deletion",
+    },
 ];
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

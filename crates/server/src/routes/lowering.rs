@@ -6,7 +6,7 @@ use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use windlass_base::metrics::Metrics;
 use windlass_catalog::records::CUTS;
-use windlass_catalog::{Catalog, DescentStep, Left};
+use windlass_catalog::{Catalog, Change, DescentStep, Left, PastChange};
 use windlass_door::{commit, patiently};
 use windlass_node::Session;
 
@@ -42,12 +42,16 @@ pub(super) async fn lower(session: &Session, catalog: &Catalog, order: Order) ->
     }
     let catalog = match is_above && level != catalog.level() {
         true if begin == Some(false) => return Err(ApiError::conflict("the lowering has been abandoned")),
-        true => {
-            if level < CUTS.level() && forget_past != Some(true) {
-                refuse_undoable_deletes(session).await?;
-            }
-            Catalog::clone(&*commit(session, DescentStep::Begin { to: level }).await?)
+        true if level < CUTS.level()
+            && CUTS.level() <= catalog.committed_level()
+            && forget_past != Some(true) =>
+        {
+            refuse_undoable_deletes(session).await?;
+            let unless_deleted = PastChange::NoUndoSince { entry: catalog.sequence() };
+            let order = vec![Change::Descend(DescentStep::Begin { to: level }), unless_deleted.into()];
+            Catalog::clone(&*commit(session, order).await?)
         }
+        true => Catalog::clone(&*commit(session, DescentStep::Begin { to: level }).await?),
         false => catalog.clone(),
     };
     let stored = async {

@@ -2,6 +2,8 @@
 //!
 //! The horizon is committed first, and a restore commits only if its cut is still within that. Two janitors at once do no harm.
 
+mod begin;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,17 +14,21 @@ use windlass_base::metrics::{Counter, Gauge};
 use windlass_base::{DatabaseId, Sequence, StreamId, obeys};
 use windlass_blob::Listed;
 use windlass_catalog::records::CUTS;
-use windlass_catalog::{Borrower, Catalog, Intent, MAX_DELETES_PER_DATABASE, PastChange};
+use windlass_catalog::{Borrower, Catalog, Cut, Intent, PastChange};
 use windlass_cuts::keys::{self, Kept};
 
+pub(super) use self::begin::begin;
 use super::lists::StandIns;
 use super::loans;
+use super::restore::{earliest, sealed};
 use super::scrub::{Scrub, unrecorded};
 use crate::Error;
 use crate::owner::Owner;
 
 /// Reels stay this long whatever the window is, so that a feed's cursor lasts five minutes.
 const REELS_KEPT_FOR: Duration = Duration::from_secs(360);
+/// With less room than this in the store, not even a restore or an undelete keeps the past from being shortened.
+const LAST_ROOM: u64 = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The store is asked for its room at each look while the catalog grows, and otherwise this often.
 const IDLE_ROOM_EVERY: Duration = Duration::from_secs(30);
@@ -37,6 +43,7 @@ const SCRUBS_PER_INTERVAL: u32 = 8;
 type Scrubbed = Mutex<BTreeMap<DatabaseId, BTreeSet<String>>>;
 
 pub(super) async fn run(owner: Arc<Owner>) {
+    owner.env.spawn(sealed::keep_noting(owner.clone()));
     let is_ours = |catalog: &Catalog| {
         catalog.coordinator() == Some(owner.me)
             && catalog.closure().is_none()
@@ -56,8 +63,8 @@ pub(super) async fn run(owner: Arc<Owner>) {
 }
 
 /// How far back the past is to reach.
-fn window(owner: &Owner, _catalog: &Catalog) -> Duration {
-    owner.config.undo_window
+fn window(owner: &Owner, catalog: &Catalog) -> Duration {
+    catalog.undo_window(owner.config.undo_window, owner.clock.for_undoing())
 }
 
 fn pass_every(owner: &Owner, catalog: &Catalog) -> Duration {
@@ -69,9 +76,26 @@ fn pass_every(owner: &Owner, catalog: &Catalog) -> Duration {
 async fn keep_scrubbing(owner: &Owner, scrubbed: &Scrubbed) {
     let (interval, mut scrubs) =
         (owner.config.flush_interval, BTreeMap::<DatabaseId, (Scrub, Instant)>::new());
+    let (mut last, mut dropped) = (owner.log.current(), BTreeMap::<DatabaseId, [Instant; 2]>::new());
+    let look_every = (interval / SCRUBS_PER_INTERVAL).min(5 * LOOK_EVERY);
     loop {
-        owner.env.doze((interval / SCRUBS_PER_INTERVAL).min(5 * LOOK_EVERY)).await;
-        let catalog = owner.log.current();
+        owner.env.doze(look_every).await;
+        let (catalog, now) = (owner.log.current(), Instant::now());
+        for gone in std::mem::replace(&mut last, catalog.clone())
+            .databases()
+            .filter(|it| catalog.database(it.id).is_none())
+        {
+            let lenders = gone.borrower().into_iter().flat_map(|it| it.lenders);
+            dropped.extend(lenders.chain([gone.id]).map(|id| (id, [now; 2])));
+        }
+        // A dropped database's folder is cleaned at doubling intervals, since its last reels are yet to come.
+        dropped.retain(|&id, [since, due]| {
+            if *due <= now {
+                scrubbed.lock().entry(id).or_default();
+                *due = now + (now - *since).max(look_every);
+            }
+            now - *since < (interval * SCRUB_INTERVALS).max(REELS_KEPT_FOR)
+        });
         // Reels may be older than the horizon, as after a switch of sites, so no erasure is too old.
         scrubs.retain(|&id, _| catalog.horizon().is_some() && catalog.database(id).is_some());
         let kept = catalog.databases().filter(|_| catalog.horizon().is_some());
@@ -173,8 +197,9 @@ impl<'a> Janitor<'a> {
                 .seconds
                 .set(reach.min(owner.config.undo_window.as_secs().try_into().unwrap_or(i64::MAX)));
             let garbage = std::mem::take(&mut *scrubbed.lock());
-            let is_whole = due <= Instant::now() || catalog.is_undoing(CUTS) || self.may_lack_room(room);
+            let is_whole = due <= Instant::now() || self.may_lack_room(room);
             let outcome = match is_whole {
+                _ if self.must_clear(&catalog) => self.clear().await,
                 true => self.whole_pass(garbage, room).await,
                 false if garbage.is_empty() => Ok(()),
                 false => self.pass(garbage, false, false).await.map(drop),
@@ -189,17 +214,8 @@ impl<'a> Janitor<'a> {
         }
     }
 
-    /// Gives up a past that the catalog names and this bucket never had.
     async fn begin(&self) -> Result<(), Error> {
-        let Owner { bucket, log, clock, .. } = self.owner;
-        if bucket.get(keys::BEGUN).await?.is_none() {
-            let cut = windlass_cuts::make(log, clock.for_tokens()).await?;
-            // A rival may have begun one that is long by now.
-            if bucket.get(keys::BEGUN).await?.is_none() {
-                log.commit(PastChange::Horizon { cut, now: None }).await?;
-                bucket.put(keys::BEGUN, Default::default()).await?;
-            }
-        }
+        begin(self.owner).await?;
         Box::pin(unrecorded::before_the_past(self.owner)).await
     }
 
@@ -216,9 +232,6 @@ impl<'a> Janitor<'a> {
         room: Option<u64>,
     ) -> Result<(), Error> {
         let owner = self.owner;
-        if owner.log.current().is_undoing(CUTS) {
-            return self.clear().await;
-        }
         let has_finals = owner
             .log
             .current()
@@ -226,25 +239,22 @@ impl<'a> Janitor<'a> {
             .any(|it| it.finals().next().is_some() || it.final_expiries().next().is_some());
         if has_finals || self.left.is_none_or(|(tally, _)| tally.bytes > 0) {
             owner.clock.catch_up().await?;
-            let [to, now] = [window(owner, &owner.log.current()), Duration::ZERO]
-                .map(|it| owner.clock.undoing_ended_before(it));
-            self.move_horizon(to, Some(now)).await?;
+            self.move_horizon(earliest(owner, &*owner.log.fresh().await?), Some(owner.clock.for_undoing()))
+                .await?;
         }
         let first = self.pass(garbage, true, false).await?;
         let (mut tally, mut share) = (first, 2);
         let room_with =
             |tally: Tally| room.map(|room| room + first.near_bytes.saturating_sub(tally.near_bytes));
         while let Some(why) = self.shortage(tally, room_with(tally))
-            && let (Some(horizon), now) = (owner.log.current().horizon(), owner.clock.for_tokens())
+            && let (Some(horizon), now) = (owner.log.current().horizon(), owner.clock.for_cuts())
             && share > 0
+            && !self.spares_grafts(room_with(tally), horizon)
         {
             // Half of it first. If that is not enough, most of it is recent.
             let kept = now.saturating_sub(horizon.time) / share;
             share = if kept < LOOK_EVERY.as_nanos() as i64 { 0 } else { (share * 2).min(16) };
-            match share {
-                0 => _ = owner.log.commit(PastChange::Restart { time: now }).await?,
-                _ => self.move_horizon(now - kept, None).await?,
-            }
+            self.shorten((share > 0).then_some(now - kept), room_with(tally)).await?;
             tally = self.pass(BTreeMap::new(), true, true).await?;
             self.metrics.shortenings.inc();
             tracing::warn!("{why}, so the past has been shortened to {} s", kept / 1_000_000_000);
@@ -254,7 +264,7 @@ impl<'a> Janitor<'a> {
         let catalog = owner.log.current();
         // What was replaced after the last cut expires only with a later one.
         if catalog.last_cut().is_some_and(|cut| cut.sequence <= tally.until) {
-            windlass_cuts::make(&owner.log, owner.clock.for_tokens()).await?;
+            windlass_cuts::make(&owner.log, || owner.clock.for_cuts()).await?;
         }
         if let Some(horizon) = catalog.horizon() {
             owner.past().tend_anchors(&catalog, horizon.sequence).await?;
@@ -263,15 +273,42 @@ impl<'a> Janitor<'a> {
     }
 
     fn shortage(&self, tally: Tally, room: Option<u64>) -> Option<&'static str> {
-        let has_too_many =
-            || self.owner.log.current().databases().any(|it| it.finals().count() > MAX_DELETES_PER_DATABASE);
         match () {
             () if room.is_some_and(|room| tally.near_bytes > room) => {
                 Some("the store is running short of disk")
             }
-            () if tally.bytes > self.owner.config.past_bytes => Some("the past takes more than --undo-space"),
-            () => has_too_many().then_some("a database has had very many final deletions"),
+            () => (tally.bytes > self.owner.config.past_bytes)
+                .then_some("the past takes more than --undo-space"),
         }
+    }
+
+    /// The oldest entry that a restore or an undelete needs, unless the store is about to be full.
+    fn needed_by_grafts(&self, room: Option<u64>) -> Option<Sequence> {
+        let (catalog, now) = (self.owner.log.current(), self.owner.clock.for_undoing());
+        let oldest = catalog.grafts().filter(|it| now < it.1.until).map(|it| it.1.below).min();
+        oldest.filter(|_| room.is_none_or(|room| room > LAST_ROOM))
+    }
+
+    fn spares_grafts(&self, room: Option<u64>, horizon: Cut) -> bool {
+        self.needed_by_grafts(room).is_some_and(|needed| needed <= horizon.sequence)
+    }
+
+    /// Gives up the past before a time, or all of it, but for what grafts need.
+    async fn shorten(&self, to: Option<i64>, room: Option<u64>) -> Result<(), Error> {
+        let (Owner { log, clock, .. }, past) = (self.owner, self.owner.past());
+        if to.is_none() {
+            windlass_cuts::make(log, || clock.for_cuts()).await?;
+        }
+        let Some(mut cut) = past.cut_at(&*log.fresh().await?, to.unwrap_or(i64::MAX)).await? else {
+            return Ok(());
+        };
+        if let Some(sequence) = self.needed_by_grafts(room).filter(|&it| it < cut.sequence) {
+            let entry = past.entry(sequence).await?;
+            cut =
+                Cut::in_entry(&entry).unwrap_or(Cut { sequence, time: entry.author.wall_time.min(cut.time) });
+        }
+        let now = room.is_none_or(|room| room > LAST_ROOM).then(|| clock.for_undoing());
+        Ok(log.commit(PastChange::Horizon { cut, now }).await.map(drop)?)
     }
 
     /// With the present time, the grafts that are not overdue hold it back.
@@ -284,14 +321,20 @@ impl<'a> Janitor<'a> {
         Ok(())
     }
 
+    /// A lowering gives the past up last, so that one which is abandoned loses none of it. An overdue graft ends only with it.
+    fn must_clear(&self, catalog: &Catalog) -> bool {
+        let is_overdue = |until| until <= self.owner.clock.for_undoing();
+        let is_next = || match catalog.grafts().map(|it| it.1.until).max() {
+            Some(until) => is_overdue(until),
+            None => !catalog.has_more_to_undo_than_the_past(),
+        };
+        catalog.is_undoing(CUTS) && (catalog.horizon().is_none() || is_next())
+    }
+
     /// For a lowering. It then waits for the last cut's record, which goes when all else has.
     async fn clear(&mut self) -> Result<(), Error> {
         let log = &self.owner.log;
-        let now = self.owner.clock.for_tokens();
-        if log.current().grafts().any(|(_, graft)| now < graft.until) {
-            // No new one can begin.
-            return Ok(());
-        } else if log.current().horizon().is_some() {
+        if log.current().horizon().is_some() {
             // Owners hear of this before the next look.
             return Ok(log.commit(PastChange::Forget { is_cleared: false }).await.map(drop)?);
         }

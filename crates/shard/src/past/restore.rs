@@ -2,19 +2,22 @@
 //!
 //! Both list the parts of a past state and commit a graft. From then on the coordinator sees it through, should this node fail.
 
+mod moment;
+pub(super) mod sealed;
+
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
-use windlass_base::{DatabaseId, Sequence};
+use tokio::time::{Instant, sleep, timeout_at};
+use windlass_base::{DatabaseId, Sequence, TableId};
 use windlass_catalog::records::CUTS;
 use windlass_catalog::{
-    Catalog, Cut, Database, Graft, GraftKind, Intent, Original, PastChange, Refusal, RowDelete, Scope,
-    TableSchema,
+    Catalog, Change, Cut, Database, Graft, GraftKind, Intent, Original, PastChange, Refusal, RowDelete,
+    Scope, TableSchema,
 };
 use windlass_cuts::PastError;
-use windlass_cuts::keys::{self, Kept};
-use windlass_log::CommitError;
+use windlass_cuts::keys::Kept;
+use windlass_log::{CommitError, LogError};
 
 use super::lists::List;
 use super::scrub::{self, unrecorded};
@@ -26,8 +29,8 @@ use crate::{Error, Shards};
 const PATIENCE: Duration = Duration::from_secs(3600);
 /// The asking node stops waiting once the shards have failed it for this long.
 const FAILING_FOR: Duration = Duration::from_secs(60);
-/// How long a restore waits for a time that has not come yet.
-const MOST_AHEAD: Duration = Duration::from_secs(2);
+/// How long a deletion waits for its shards to flush the WAL of an old release.
+const MIGRATION_PATIENCE: Duration = Duration::from_secs(15);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Why nothing was restored or taken back.
@@ -66,12 +69,11 @@ impl Shards {
         name: &str,
     ) -> Result<Prepared, Unrestored> {
         let owner = &*self.0;
-        let cut = cut_for(owner, time).await?;
-        let (then, _) = owner.past().catalog_at(cut.sequence, None).await?;
+        let (then, cut) = Box::pin(moment::at(owner, source, time)).await?;
         let missing =
             |what: &str, name| Unrestored::NotFound(format!("there was no {what} {name} at that time"));
         let database = then.database_meant(source).ok_or_else(|| missing("database", source))?.clone();
-        let (_, mut tables) = owner.past().catalog_at(cut.sequence, Some(database.id)).await?;
+        let (_, mut tables) = owner.past().catalog_at(then.sequence(), Some(database.id)).await?;
         tables.retain(|it| table.is_none_or(|table| *it.name == *table));
         let only = table
             .map(|table| tables.first().map(|it| it.id).ok_or_else(|| missing("table", table)))
@@ -82,10 +84,11 @@ impl Shards {
             return Err(destroyed(table.unwrap_or(source)));
         }
         let state = State { owner, catalog: &then, database: database.id, table: only, below: cut.sequence };
-        let parts = scrub::for_a_copy(owner, &now, database.id, state.parts().await?).await?;
-        let list = List { tables: tables.iter().map(|it| it.id).collect(), ..List::of(parts) };
+        let copied = Vec::from_iter(tables.iter().map(|it| it.id));
+        let parts = scrub::for_a_copy(owner, &now, database.id, &copied, state.parts().await?).await?;
+        let list = List { tables: copied, ..List::of(parts) };
         let graft = seed(&state, list, GraftKind::Restore).await?;
-        let original = Original { database, tables, sequence: cut.sequence, as_of: time };
+        let original = Original { database, tables, sequence: then.sequence(), as_of: time };
         let database = copy_schema(owner, &original, &graft, name).await?;
         Ok(Prepared { database, graft, cut, original })
     }
@@ -102,7 +105,7 @@ impl Shards {
         };
         let last =
             table.undoable_deletes().last().filter(|it| catalog.keeps(it.sequence)).ok_or_else(none)?;
-        let expired = owner.past().cut_at(&catalog, earliest(owner)).await?;
+        let expired = owner.past().cut_at(&catalog, earliest(owner, &catalog)).await?;
         if expired.is_some_and(|cut| cut.sequence > last.sequence) {
             return Err(none());
         }
@@ -115,11 +118,30 @@ impl Shards {
         Ok(seed(&state, list, GraftKind::Undelete { table: table.id, deletes }).await?)
     }
 
+    /// Returns once a deletion from a table could be taken back, with the time until which, and the change that holds every
+    /// node to that. The past cannot read the WAL of an old release, so after a migration this has that flushed.
+    pub async fn offer_undo(&self, database: DatabaseId, table: TableId) -> Result<(i64, Change), Error> {
+        let (owner, deadline) = (&*self.0, Instant::now() + MIGRATION_PATIENCE);
+        while Box::pin(has_old_wal(owner, database, table)).await? {
+            if Instant::now() > deadline {
+                let why =
+                    "the table has not been flushed since its migration, so a delete could not be undone yet";
+                return Err(LogError::Unavailable(why.into()).into());
+            }
+            let flush = async { owner.reader.begin().await?.purge(database).await };
+            _ = timeout_at(deadline, Box::pin(flush)).await;
+            sleep(RETRY_PAUSE).await;
+        }
+        let window = owner.config.undo_window;
+        let until = owner.clock.for_tokens().saturating_add(window.as_nanos().try_into().unwrap_or(i64::MAX));
+        Ok((until, Change::offer_undo(window, until)))
+    }
+
     /// The names of up to `most` tables that have a deletion which can still be taken back, each with its database's.
     pub async fn tables_with_undoable_deletes(&self, most: usize) -> Result<Vec<String>, Error> {
         let (owner, mut names) = (&*self.0, Vec::new());
         let catalog = owner.log.fresh().await?;
-        let expired = owner.past().cut_at(&catalog, earliest(owner)).await?;
+        let expired = owner.past().cut_at(&catalog, earliest(owner, &catalog)).await?;
         let is_kept = |entry| catalog.keeps(entry) && expired.is_none_or(|cut| cut.sequence <= entry);
         let mut erased = Vec::new();
         for database in catalog.databases() {
@@ -164,38 +186,35 @@ fn destroyed(name: &str) -> Unrestored {
     Unrestored::NotFound(format!("{name} has been dropped for good since then"))
 }
 
+async fn has_old_wal(owner: &Owner, database: DatabaseId, table: TableId) -> Result<bool, Error> {
+    let catalog = owner.log.current();
+    let Some(found) = catalog.database(database).filter(|_| catalog.level() >= CUTS.level()) else {
+        return Ok(false);
+    };
+    for shard in found.shards_of_table(table) {
+        // Rows of a stream are flushed after those of a WAL.
+        if catalog.progress(database, shard.id).is_some_and(|it| it.wal.is_none() && !it.places.is_empty()) {
+            continue;
+        }
+        match owner.files().manifest_below(&catalog, shard, Sequence(u64::MAX)).await {
+            Ok(manifest) if !manifest.logs.is_empty() || catalog.route(shard).is_none() => return Ok(true),
+            Ok(_) | Err(PastError::Lost { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(false)
+}
+
 async fn keeping(owner: &Owner) -> Result<Arc<Catalog>, Error> {
-    let has_begun = owner.bucket.get(keys::BEGUN).await?.is_some();
     let catalog = owner.log.fresh().await?;
     catalog.require("the past", CUTS.level()).map_err(|gate| CommitError::Refused(Refusal::Gated(gate)))?;
-    Ok(has_begun.then_some(catalog).ok_or(PastError::Gone)?)
+    Box::pin(super::janitor::begin(owner)).await?;
+    Ok(owner.log.current())
 }
 
 /// The start of the undo window.
-fn earliest(owner: &Owner) -> i64 {
-    owner
-        .clock
-        .for_tokens()
-        .saturating_sub(owner.config.undo_window.as_nanos().try_into().unwrap_or(i64::MAX))
-}
-
-async fn cut_for(owner: &Owner, time: i64) -> Result<Cut, Unrestored> {
-    let mut catalog = keeping(owner).await?;
-    // Otherwise a cut for that time could still come, and a second restore would get another state.
-    if catalog.last_cut().is_some_and(|last| last.time <= time) {
-        let ahead = time.saturating_sub(owner.clock.for_tokens()).try_into().unwrap_or(0);
-        sleep(Duration::from_nanos(ahead + 1).min(MOST_AHEAD)).await;
-        windlass_cuts::make(&owner.log, owner.clock.for_tokens()).await?;
-        catalog = owner.log.current();
-    }
-    let first =
-        catalog.horizon().map_or(owner.clock.for_tokens(), |horizon| horizon.time.max(earliest(owner)));
-    owner
-        .past()
-        .cut_before(&catalog, time)
-        .await?
-        .filter(|_| time >= first)
-        .ok_or(Unrestored::TooEarly(first))
+pub(super) fn earliest(owner: &Owner, catalog: &Catalog) -> i64 {
+    owner.clock.undoing_ended_before(catalog, owner.config.undo_window, Duration::ZERO)
 }
 
 async fn seed(state: &State<'_>, list: List, kind: GraftKind) -> Result<Graft, PastError> {
@@ -220,7 +239,10 @@ async fn copy_schema(
     let (copy, borrower) = catalog.databases().find_map(own).ok_or_else(|| destroyed(name))?;
     let source = catalog.database(source).ok_or_else(|| destroyed(&original.database.name))?;
     let mut intents = original.fill(source, &copy, borrower.first_table);
-    intents.extend(original.restate(source, copy.id, borrower.first_table).into_iter().map(Intent::from));
+    let finals = original.finals(source, borrower.first_table);
+    let scrub = finals.first().map(|_| catalog.call_for_scrub(copy.id));
+    let notes = original.restate(source, copy.id, borrower.first_table);
+    intents.extend(finals.iter().map(|it| it.note(copy.id)).chain(notes).chain(scrub).map(Intent::from));
     owner
         .log
         .commit_all(intents)

@@ -154,7 +154,7 @@ impl Scrub {
     ) -> Result<(), Error> {
         if part.volume.is_some() {
             self.note(database, rewrite::contents(owner, database, part).await?.unwrap_or_default());
-        } else if let Some(instead) = rewrite::without_erased(owner, catalog, database, part).await? {
+        } else if let Some(instead) = rewrite::without_erased(owner, catalog, database, &[], part).await? {
             // They keep its stamp, so nothing else would tell that they are clean.
             self.judged.extend(instead.iter().map(|part| StandIns::name(database, part)));
             let kept = Kept::Instead { name, until: owner.log.fresh().await?.sequence() };

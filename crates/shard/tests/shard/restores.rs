@@ -1,6 +1,8 @@
 //! Cuts, restores to them, deletions that are taken back, and the care of the past.
 
+mod dates;
 mod erased;
+mod offers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -6,6 +6,7 @@ use chrono::DateTime;
 use serde::de::{MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
+use windlass_catalog::records::CUTS;
 use windlass_catalog::{Change, Hint, RowFilter};
 use windlass_door::commit;
 
@@ -68,12 +69,21 @@ pub(super) async fn remove(
     let rows = RowFilter { first, last, tags: tags.collect::<ApiResult<_>>()? };
     let nonce = server.door.env.random();
     let mut changes = vec![Change::DeleteRows { database: table.database, table: table.id, rows, nonce }];
-    changes.extend(order.now.then(|| Hint::Final.on(table.database)));
-    let now = session.shards.clock().for_tokens();
+    let (until, terms) = match order.now || session.undo_window.is_zero() {
+        true => (None, Some(Hint::Final.on(table.database)).filter(|_| order.now)),
+        false if session.log.current().level() < CUTS.level() => (None, None),
+        false => {
+            let offer = session.shards.offer_undo(table.database, table.id).await;
+            Some(offer.map_err(ApiError::unavailable)?).unzip()
+        }
+    };
+    changes.extend(terms);
     let catalog = commit(&session, changes).await?;
-    let can_be_undone = !order.now && !session.undo_window.is_zero() && catalog.horizon().is_some();
-    let until = now.saturating_add(session.undo_window.as_nanos().try_into().unwrap_or(i64::MAX));
-    Ok(Destroyed { catalog, until: can_be_undone.then_some(until) }.answer(json!({})))
+    // Its own entry decides, since a lowering may have begun or ended meanwhile.
+    let noted = session.log.table_by_id(table.database, table.id).await.ok().flatten();
+    let is_noted =
+        noted.map_or(catalog.offers_undo(), |it| it.undoable_deletes().any(|it| it.nonce == nonce));
+    Ok(Destroyed { catalog, until: until.filter(|_| is_noted) }.answer(json!({})))
 }
 
 /// A deletion may be final, so neither a unit nor a time zone is guessed.

@@ -5,6 +5,7 @@
 
 use windlass_base::DatabaseId;
 use windlass_catalog::records::CUTS;
+use windlass_cuts::keys::Kept;
 
 use super::{ceiling, is_stored_below_ceiling};
 use crate::Error;
@@ -34,6 +35,11 @@ pub(super) async fn replace(owner: &Owner, database: DatabaseId) -> Result<bool,
     for former in listed.iter().filter_map(|it| shard_of_manifest(&it.key)).filter(|&id| Some(id) < newest) {
         match manifests.read(former).await {
             Ok(Some(Stored { manifest, version })) if manifest.form_level() > ceiling(&catalog) => {
+                if catalog.horizon().is_some() {
+                    let kept =
+                        Kept::Version { shard: former, until: catalog.sequence(), counter: manifest.counter };
+                    owner.bucket.put(&kept.key(database), manifest.encode(owner.cluster).into()).await?;
+                }
                 if manifests.write(Some(&version), manifest.spent()).await?.is_none() {
                     return Ok(false);
                 }

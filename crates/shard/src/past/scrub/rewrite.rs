@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use windlass_base::{DatabaseId, Sequence};
+use windlass_base::{DatabaseId, Sequence, TableId};
 use windlass_catalog::{Catalog, Places, Region};
 use windlass_cuts::Erased;
 use windlass_manifest::Part;
@@ -18,24 +18,27 @@ use crate::{Error, compact, volume};
 /// Only the looks at them overlap. Rewrites take turns with the node's merges.
 const PARTS_AT_ONCE: usize = 16;
 
-/// The parts of a past state, with those rewritten that hold erased rows. A copy would keep them in the store.
+/// The parts of a past state, with those rewritten whose erased rows a copy of these `tables` would keep in the store.
+/// It carries out their deletions by itself.
 pub(in crate::past) async fn for_a_copy(
     owner: &Owner,
     catalog: &Arc<Catalog>,
     database: DatabaseId,
+    tables: &[TableId],
     parts: Vec<Part>,
 ) -> Result<Vec<Part>, Error> {
     let Some(found) = catalog.database(database) else { return Ok(parts) };
     let may_be_left = |&entry: &Sequence| catalog.keeps(entry) || found.finals().next().is_some();
     let Some(erasure) = found.last_erasure().filter(may_be_left) else { return Ok(parts) };
     let stand_ins = StandIns::of(owner, database).await?;
-    Cleaner { owner, catalog, database, erasure, stand_ins }.all(parts).await
+    Cleaner { owner, catalog, database, tables, erasure, stand_ins }.all(parts).await
 }
 
 struct Cleaner<'a> {
     owner: &'a Owner,
     catalog: &'a Arc<Catalog>,
     database: DatabaseId,
+    tables: &'a [TableId],
     erasure: Sequence,
     stand_ins: StandIns,
 }
@@ -46,7 +49,7 @@ impl Cleaner<'_> {
     }
 
     async fn one(&self, part: Part) -> Result<Vec<Part>, Error> {
-        let Self { owner, catalog, database, erasure, ref stand_ins } = *self;
+        let Self { owner, catalog, database, tables, erasure, ref stand_ins } = *self;
         let instead = match stand_ins.0.get(&StandIns::name(database, &part)) {
             // The graft puts them in its place.
             Some(&scrubbed) if scrubbed > erasure => None,
@@ -56,7 +59,7 @@ impl Cleaner<'_> {
                 let within = contents(owner, database, part.clone()).await?.unwrap_or_default();
                 Some(self.all(within.clone()).await?).filter(|clean| *clean != within)
             }
-            None => without_erased(owner, catalog, database, part.clone()).await?,
+            None => without_erased(owner, catalog, database, tables, part.clone()).await?,
         };
         let rolled = part.rolled;
         Ok(instead.unwrap_or_else(|| vec![part]).into_iter().map(|it| Part { rolled, ..it }).collect())
@@ -74,13 +77,15 @@ pub(super) async fn contents(
 }
 
 /// The parts that take a segment's place, with its stamp. `None` if it has no erased rows, or cannot be read.
+/// Nothing is deleted from the tables that are `spared`, which rise.
 pub(super) async fn without_erased(
     owner: &Owner,
     catalog: &Arc<Catalog>,
     database: DatabaseId,
+    spared: &[TableId],
     part: Part,
 ) -> Result<Option<Vec<Part>>, Error> {
-    let (engine, keep) = scrubber(owner, catalog, database, part.summary.stamp);
+    let (engine, keep) = scrubber(owner, catalog, database, spared.to_vec(), part.summary.stamp);
     let (visible, segment) =
         (part.visible.clone(), owner.handle(database, Part { visible: Region::ALL, ..part }));
     let rewrite = async {
@@ -112,14 +117,25 @@ fn unless_unreadable<T>(read: Result<Option<T>, Error>) -> Result<Option<T>, Err
 }
 
 /// An engine that applies only what is final, and whose segments get `stamp`.
-fn scrubber(owner: &Owner, catalog: &Arc<Catalog>, database: DatabaseId, stamp: Sequence) -> (Engine, Keep) {
+fn scrubber(
+    owner: &Owner,
+    catalog: &Arc<Catalog>,
+    database: DatabaseId,
+    spared: Vec<TableId>,
+    stamp: Sequence,
+) -> (Engine, Keep) {
     let (stored, known) = (erasures(catalog, database, i64::MIN).of_table, catalog.clone());
     let erased = Erased::new(catalog, database, stamp);
     let of_table = move |table| {
         let gone = erased.in_store(table, stamp);
         Erasures {
             keep_from: gone.before,
-            deletes: gone.deletes.iter().map(delete).collect(),
+            deletes: gone
+                .deletes
+                .iter()
+                .filter(|_| spared.binary_search(&table).is_err())
+                .map(delete)
+                .collect(),
             ..stored(table)
         }
     };

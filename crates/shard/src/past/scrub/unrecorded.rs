@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use windlass_base::{DatabaseId, Sequence};
 use windlass_catalog::records::{DROP_ROLLUP, PURGE};
 use windlass_catalog::{
-    Catalog, Change, Entry, Final, FinalExpiry, Happened, Happening, Intent, MAX_DELETES_PER_DATABASE,
+    Catalog, Change, Cut, Entry, Final, FinalExpiry, Happened, Happening, Intent, MAX_DELETES_PER_DATABASE,
     PastDeletes, Records,
 };
 use windlass_log::stored::read_entries;
@@ -18,6 +18,8 @@ use crate::owner::Owner;
 
 /// What was erased more entries than this before a past began has left the store, unless its deletion is still in force.
 const LOOK_BACK: u64 = 4096;
+/// Release 0.8.0 moves the horizon once more as a past begins, within this many nanoseconds.
+const SECOND_START: u64 = 10_000_000_000;
 const READS_AT_ONCE: usize = 32;
 
 /// Records the bounds of the periods that release 0.8.0 has shortened for good. Returns a catalog that has all of them.
@@ -40,8 +42,12 @@ pub(in crate::past) async fn shortenings(owner: &Owner, id: DatabaseId) -> Resul
 /// store by then, and so have become part of it.
 pub(in crate::past) async fn before_the_past(owner: &Owner) -> Result<(), Error> {
     let catalog = owner.log.current();
-    let Some(horizon) = catalog.horizon().map(|it| it.sequence) else { return Ok(()) };
-    let (before, _) = owner.past().catalog_at(Sequence(horizon.0 - 1), None).await?;
+    let Some(Cut { sequence: mut horizon, time }) = catalog.horizon() else { return Ok(()) };
+    let (mut before, _) = owner.past().catalog_at(Sequence(horizon.0 - 1), None).await?;
+    if let Some(first) = before.horizon().filter(|it| time.abs_diff(it.time) < SECOND_START) {
+        horizon = first.sequence;
+        (before, _) = owner.past().catalog_at(Sequence(horizon.0 - 1), None).await?;
+    }
     if before.horizon().is_some() || before.databases().next().is_none() {
         return Ok(());
     }
@@ -59,7 +65,7 @@ pub(in crate::past) async fn before_the_past(owner: &Owner) -> Result<(), Error>
         let finals =
             all.take(MAX_DELETES_PER_DATABASE).map(|(table, delete)| Final { table, delete }.note(id));
         let changes = Vec::from_iter(finals.chain(notes.remove(&id).into_iter().flatten()));
-        let is_news = catalog.database(id).is_some_and(|it| it.late_erasure().is_none());
+        let is_news = catalog.database(id).is_some_and(|it| it.late_erasure() < Some(horizon));
         if is_news && (!changes.is_empty() || dropped_from.contains(&id)) {
             intents.push([changes, vec![catalog.call_for_scrub(id)]].concat().into());
         }

@@ -1,0 +1,67 @@
+//! Finding the cut for a time, whatever the clocks did.
+
+use windlass_base::Sequence;
+use windlass_catalog::Cut;
+
+use super::*;
+
+impl Cluster {
+    /// Makes a cut by a clock that is so many seconds ahead.
+    async fn cut_ahead(&self, seconds: i64) -> Cut {
+        let cut =
+            PastChange::Cut { time: self.env.wall_nanos() + seconds * SECOND, after: Sequence(u64::MAX) };
+        self.client.log.commit(cut).await.unwrap().last_cut().unwrap()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn dates_rise_under_skewed_clocks_and_a_time_always_means_the_same_cut() {
+    let (cluster, _nodes, _) = scene(config()).await;
+    let (dice, bucket, mut cuts) = (Env::seeded(1), &cluster.bucket(), Vec::<Cut>::new());
+    pass(600).await;
+    for _ in 0..60 {
+        let cut = cluster.cut_ahead((dice.random() % 9) as i64 - 4).await;
+        assert!(cuts.last().is_none_or(|last| last.time < cut.time) && cut.time <= cluster.env.wall_nanos());
+        cuts.push(cut);
+        pass(1).await;
+        let catalog = cluster.client.log.current();
+        for &cut in &cuts {
+            assert_eq!(
+                Past { bucket, cluster: catalog.cluster() }.cut_at(&catalog, cut.time).await,
+                Ok(Some(cut))
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_the_clocks_were_ahead_times_on_either_side_are_restored_and_those_between_refused() {
+    for ahead in [600, 400 * 86_400] {
+        let (cluster, _nodes, table) = scene(config()).await;
+        cluster.write(table, &fleet(0, 1)).await;
+        let before = cluster.moment().await;
+        cluster.write(table, &fleet(0, 2)).await;
+        pass(300).await;
+        for _ in 0..50 {
+            cluster.cut_ahead(ahead).await;
+            pass(1).await;
+        }
+        let between = cluster.moment().await;
+        cluster.write(table, &fleet(0, 3)).await;
+        let after = cluster.moment().await;
+        for seconds in [0, 1200] {
+            pass(seconds).await;
+            cluster.write(table, &fleet(0, 4)).await;
+            for (at, reading) in [(before, 1), (after, 3)] {
+                let copy = cluster.restore("db", None, at, &format!("c{seconds}_{reading}")).await;
+                assert_eq!(cluster.read(copy).await, fleet(0, reading));
+            }
+            let refusal = cluster.begin_restore("db", None, between, "between").await.err();
+            assert!(
+                matches!(refusal, Some(Unrestored::Failed(Error::Past(PastError::Unproved(_))))),
+                "{refusal:?}"
+            );
+        }
+        cluster.env.cancel();
+    }
+}

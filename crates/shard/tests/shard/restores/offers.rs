@@ -1,0 +1,34 @@
+//! An undo that was offered is honoured.
+
+use super::*;
+
+#[tokio::test(start_paused = true)]
+async fn a_lowering_is_refused_if_a_deletion_has_come_since_its_check() {
+    let (cluster, _nodes, table) = scene(config()).await;
+    let lower = |entry| {
+        let begin = Change::Descend(DescentStep::Begin { to: LOWEST_LEVEL });
+        cluster.client.log.commit(vec![begin, PastChange::NoUndoSince { entry }.into()])
+    };
+    let checked = cluster.client.log.current().sequence();
+    cluster.commit(delete_device(table, 7)).await;
+    assert!(lower(checked).await.is_err());
+    let checked = cluster.client.log.current().sequence();
+    cluster.erase_device(table, 8).await;
+    assert!(lower(checked).await.unwrap().descent().is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_longer_offer_and_a_lost_marker_leave_a_deletion_undoable() {
+    let (cluster, _nodes, table) = scene(config()).await;
+    cluster.write(table, &fleet(0, 1)).await;
+    let until = cluster.env.wall_nanos() + 3 * WINDOW as i64 * SECOND;
+    cluster
+        .commit_all(vec![delete_device(table, 7), Change::offer_undo(Duration::from_secs(3 * WINDOW), until)])
+        .await;
+    pass(2 * WINDOW).await;
+    cluster.store.delete(windlass_cuts::keys::BEGUN).await.unwrap();
+    cluster.undelete(table).await.unwrap();
+    assert_eq!(cluster.read(table).await, fleet(0, 1));
+    pass(3 * WINDOW).await;
+    assert_eq!(cluster.past_keys().await, [""; 0]);
+}
