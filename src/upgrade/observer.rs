@@ -374,14 +374,14 @@ async fn choose(client: &Client, first: &[String]) -> Vec<Question> {
     let (theirs, rest): (Vec<_>, Vec<_>) =
         databases.iter().partition(|(_, owners)| owners.iter().any(|owner| first.contains(owner)));
     let (early, late) = theirs.split_at(theirs.len().min(MOST_DATABASES / 2));
-    let chosen = early.iter().chain(&rest).chain(late).take(MOST_DATABASES);
-    let questions = join_all(chosen.map(|(database, _)| questions::about(client, database))).await;
+    let in_turn = early.iter().chain(&rest).chain(late).map(|(database, _)| database.clone()).collect();
+    let questions = questions::about_first(client, in_turn, MOST_DATABASES).await;
     let mut bytes = 0;
     let fits = |question: &Question| {
         bytes += serde_json::to_vec(question).map_or(0, |json| json.len());
         bytes <= MOST_QUESTION_BYTES
     };
-    questions.into_iter().flatten().take_while(fits).collect()
+    questions.into_iter().take_while(fits).collect()
 }
 
 impl Visit<'_> {

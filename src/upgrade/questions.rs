@@ -1,5 +1,6 @@
 //! The test queries: cheap ones about the cluster's own newest rows, which every release must answer alike.
 
+use std::future::ready;
 use std::time::Duration;
 
 use chrono::{NaiveDateTime, TimeDelta, Utc};
@@ -7,7 +8,7 @@ use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use windlass_roll::Question;
 
 use crate::client::Client;
@@ -20,6 +21,8 @@ const DATABASES: &str = "/api/v3/configure/database?format=json";
 /// How many databases are looked at to find those with shards on given nodes.
 const MOST_SEARCHED: usize = 256;
 const AT_ONCE: usize = 8;
+/// For tables that have rows, among however many that have none.
+const LONGEST_SEARCH: Duration = Duration::from_secs(30);
 /// The queries cover this many seconds, which end at least this long before a table's newest row, where writes still arrive.
 const SPAN_SECONDS: i64 = 10;
 const SETTLED_SECONDS: i64 = 5;
@@ -74,8 +77,7 @@ pub async fn list_databases(client: &Client) -> Reply {
 
 /// Some databases in random order, each with the owners of its shards.
 pub async fn databases(client: &Client) -> Vec<(String, Vec<String>)> {
-    let mut names = column(&list_databases(client).await, "iox::database");
-    names.shuffle(&mut rand::rng());
+    let mut names = shuffled(column(&list_databases(client).await, "iox::database"));
     names.truncate(MOST_SEARCHED);
     let with_owners = async |name: String| {
         let owners = owners(client, &name).await;
@@ -105,10 +107,52 @@ fn schema_of(view: &str, table: &str) -> String {
     format!("FROM information_schema.{view} WHERE table_schema = 'iox' AND table_name = {}", literal(table))
 }
 
-/// Aggregates, groups and plain rows of one of the database's tables. None if it has no rows or cannot be read.
-pub async fn about(client: &Client, database: &str) -> Vec<Question> {
+/// Questions about `count` of the databases, tried in their order, or about as many as are found to have rows.
+pub async fn about_first(client: &Client, databases: Vec<String>, count: usize) -> Vec<Question> {
+    let searches = stream::iter(databases).map(async |database| about(client, &database).await);
+    let found = searches.buffer_unordered(count).filter_map(ready).take(count);
+    found.take_until(sleep(LONGEST_SEARCH)).concat().await
+}
+
+/// Tries the names in random order, since any may be that of a view, a table without time or an empty one.
+async fn about(client: &Client, database: &str) -> Option<Vec<Question>> {
+    let tables = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'iox'";
+    for table in shuffled(column(&ask(client, database, tables).await, "table_name")) {
+        if let Some(questions) = about_table(client, database, &table).await {
+            return Some(questions);
+        }
+    }
+    None
+}
+
+fn shuffled(mut names: Vec<String>) -> Vec<String> {
+    names.shuffle(&mut rand::rng());
+    names
+}
+
+/// The cheap ones about a field that has values, if it can be a float.
+async fn about_table(client: &Client, database: &str, table: &str) -> Option<Vec<Question>> {
+    let columns = async |kind: &str| {
+        let sql = format!("SELECT column_name {} AND {kind}", schema_of("columns", table));
+        shuffled(column(&ask(client, database, &sql).await, "column_name"))
+    };
+    // A view has no fields, and may be dear to ask.
+    columns("column_kind = 'field'").await.pop()?;
+    let newest = time_of(client, database, "max", &quoted(table)).await?;
+    for (is_float, test) in [(true, "="), (false, "<>")] {
+        for field in columns(&format!("column_kind = 'field' AND data_type {test} 'Float64'")).await {
+            let Some(end) = end_of_span(client, database, table, &field, newest).await else { continue };
+            let tag = columns("column_kind = 'tag'").await.pop();
+            let subject = Subject { database, table, field, is_float, tag, end };
+            return Some(cheap_ones(client, compose(subject)).await).filter(|it| !it.is_empty());
+        }
+    }
+    None
+}
+
+async fn cheap_ones(client: &Client, questions: Vec<Question>) -> Vec<Question> {
     let mut cheap = Vec::new();
-    for question in compose(client, database).await.into_iter().flatten() {
+    for question in questions {
         // The first asking fills the caches.
         if put(client, &question).await.rows.is_some()
             && put(client, &question).await.seconds < CHEAP.as_secs_f64()
@@ -119,30 +163,25 @@ pub async fn about(client: &Client, database: &str) -> Vec<Question> {
     cheap
 }
 
-async fn compose(client: &Client, database: &str) -> Option<Vec<Question>> {
-    let pick = |mut names: Vec<String>| {
-        names.shuffle(&mut rand::rng());
-        names.pop()
-    };
-    let tables = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'iox' LIMIT 1000";
-    let table = pick(column(&ask(client, database, tables).await, "table_name"))?;
-    let columns = async |kind: &str| {
-        let sql = format!("SELECT column_name {} AND {kind} LIMIT 8", schema_of("columns", &table));
-        pick(column(&ask(client, database, &sql).await, "column_name"))
-    };
-    let (name, is_float) = match columns("column_kind = 'field' AND data_type = 'Float64'").await {
-        Some(name) => (name, true),
-        None => (columns("column_kind = 'field'").await?, false),
-    };
-    let (from, field) = (quoted(&table), quoted(&name));
-    let end = end_of_span(client, database, &from, &field).await?;
+struct Subject<'a> {
+    database: &'a str,
+    table: &'a str,
+    field: String,
+    is_float: bool,
+    tag: Option<String>,
+    end: NaiveDateTime,
+}
+
+/// Aggregates, groups and plain rows.
+fn compose(Subject { database, table, field: name, is_float, tag, end }: Subject<'_>) -> Vec<Question> {
+    let (from, field) = (quoted(table), quoted(&name));
     let start = end - TimeDelta::seconds(SPAN_SECONDS);
     let rows = format!("FROM {from} WHERE time >= {} AND time <= {}", stamp(start), stamp(end));
     let mean = if is_float { format!(", avg({field}) AS mean") } else { String::new() };
     let aggregates = format!("count({field}) AS n, min({field}) AS least, max({field}) AS most{mean}");
     let question = |sql: String, tag: Option<String>| Question {
         database: database.into(),
-        table: table.clone(),
+        table: table.into(),
         columns: [name.clone()].into_iter().chain(tag).collect(),
         from: start.and_utc().timestamp(),
         sql,
@@ -150,34 +189,40 @@ async fn compose(client: &Client, database: &str) -> Option<Vec<Question>> {
     let plain =
         format!("SELECT time, {field} {rows} AND {field} IS NOT NULL ORDER BY time DESC, {field} LIMIT 20");
     let mut questions = vec![question(format!("SELECT {aggregates} {rows}"), None), question(plain, None)];
-    if let Some(tag) = columns("column_kind = 'tag'").await {
+    if let Some(tag) = tag {
         let sql = format!(
             "SELECT {} AS \"group\", {aggregates} {rows} GROUP BY 1 ORDER BY 1 LIMIT 20",
             quoted(&tag)
         );
         questions.push(question(sql, Some(tag)));
     }
-    Some(questions)
+    questions
 }
 
 /// The time of the newest settled value of `field`. All releases agree on a span that holds none.
-async fn end_of_span(client: &Client, database: &str, from: &str, field: &str) -> Option<NaiveDateTime> {
-    let time = async |aggregate: &str, filter: &str| {
-        let reply =
-            ask(client, database, &format!("SELECT {aggregate}(time) AS t FROM {from} {filter}")).await;
-        column(&reply, "t").pop()?.trim_end_matches('Z').parse::<NaiveDateTime>().ok()
-    };
-    let settled = time("max", "").await? - TimeDelta::seconds(SETTLED_SECONDS);
-    let has_value = format!("WHERE {field} IS NOT NULL");
+async fn end_of_span(
+    client: &Client,
+    database: &str,
+    table: &str,
+    field: &str,
+    newest: NaiveDateTime,
+) -> Option<NaiveDateTime> {
+    let settled = newest - TimeDelta::seconds(SETTLED_SECONDS);
+    let has_value = format!("{} WHERE {} IS NOT NULL", quoted(table), quoted(field));
     let older = format!("{has_value} AND time <= {}", stamp(settled));
     // The search of the whole table is left to those that need it.
     let near = format!("{older} AND time >= {}", stamp(settled - TimeDelta::seconds(SPAN_SECONDS)));
-    for (aggregate, filter) in [("max", near), ("max", older), ("min", has_value)] {
-        if let Some(time) = time(aggregate, &filter).await {
+    for (aggregate, rows) in [("max", near), ("max", older), ("min", has_value)] {
+        if let Some(time) = time_of(client, database, aggregate, &rows).await {
             return Some(time);
         }
     }
     None
+}
+
+async fn time_of(client: &Client, database: &str, aggregate: &str, rows: &str) -> Option<NaiveDateTime> {
+    let reply = ask(client, database, &format!("SELECT {aggregate}(time) AS t FROM {rows}")).await;
+    column(&reply, "t").pop()?.trim_end_matches('Z').parse().ok()
 }
 
 pub async fn put(client: &Client, question: &Question) -> Reply {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use parking_lot::Mutex;
 use reqwest::{Method, Url};
 use tokio::time::{Instant, sleep};
-use windlass_roll::{numbers, store_level_of};
+use windlass_roll::{StoreRun, numbers, store_level_of};
 
 use super::questions::PATIENCE;
 use super::restart::{POLL, Release, shell};
@@ -54,9 +54,36 @@ impl RemoteStores {
         Ok(())
     }
 
-    /// As [`roll_stores`]. A process that runs the version `release` already is on trial too.
-    pub async fn restart(&self, release: Option<&str>, watch: Duration) -> Result<Option<String>> {
-        roll_stores(&self.processes(release), watch).await
+    /// Waits for the restart that another command has ordered, which may not have stopped its process yet, or may never come.
+    pub async fn outwait(&self, begun: &StoreRun) {
+        for process in self.processes(None) {
+            if process.report().await.is_ok_and(|it| it.store_run() == *begun) {
+                println!(
+                    "{}: waiting up to {:?} for a restart that was ordered earlier",
+                    process.name, self.patience
+                );
+                _ = tokio::time::timeout(self.patience, process.until_back(begun.run)).await;
+            }
+        }
+    }
+
+    /// As [`roll_stores`]. A process that runs the version `release` already is on trial too. `announce` is told of each restart
+    /// and of its end, and whether that may only follow once it is stored. It fails if another command has taken over.
+    pub async fn restart(
+        &self,
+        release: Option<&str>,
+        watch: Duration,
+        mut announce: impl AsyncFnMut(Option<StoreRun>, bool) -> Result<()>,
+    ) -> Result<Option<String>> {
+        let restart = async |process: &Remote<'_>, release| {
+            let stopped = |error| anyhow!(Untouched(format!("{error:#}")));
+            let run = process.last_report().await.map(|it| it.store_run());
+            announce(run, release == Release::New).await.map_err(stopped)?;
+            let restarted = process.restart(release).await;
+            announce(None, false).await.map_err(stopped)?;
+            restarted
+        };
+        roll_stores(&self.processes(release), watch, restart).await
     }
 
     fn processes<'a>(&'a self, release: Option<&'a str>) -> Vec<Remote<'a>> {
@@ -86,6 +113,10 @@ struct Report {
 }
 
 impl Report {
+    fn store_run(&self) -> StoreRun {
+        StoreRun { index: self.index.into(), run: self.run }
+    }
+
     fn can_be(&self, release: &str) -> bool {
         self.version.as_ref().map_or(numbers(release) < numbers("0.7.0"), |version| version == release)
     }

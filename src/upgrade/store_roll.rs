@@ -29,13 +29,17 @@ impl std::fmt::Display for Untouched {
 
 /// Returns the release's fault if it has one, and then the processes have gone back. An error is no fault of the release.
 /// Each process is watched while the later ones restart, and the last for `watch`.
-pub async fn roll_stores(stores: &[impl StoreProcess], watch: Duration) -> Result<Option<String>> {
+pub async fn roll_stores<P: StoreProcess>(
+    stores: &[P],
+    watch: Duration,
+    mut restart: impl AsyncFnMut(&P, Release) -> Result<()>,
+) -> Result<Option<String>> {
     for (index, store) in stores.iter().enumerate() {
         let (tried, untried) = (&stores[..index], &stores[index + 1..]);
         until_ready(&stores[index..]).await?;
         let trial = async {
             until_ready(tried).await?;
-            store.restart(Release::New).await?;
+            restart(store, Release::New).await?;
             if untried.is_empty() {
                 sleep(watch).await;
             }
@@ -51,8 +55,10 @@ pub async fn roll_stores(stores: &[impl StoreProcess], watch: Duration) -> Resul
             Ok(()) => {}
             Err(error) if error.is::<Untouched>() => return Err(error),
             Err(fault) => {
-                let undone =
-                    turn_back(stores).await.err().map(|it| format!("\nbut turning back failed: {it:#}"));
+                let undone = turn_back(stores, restart)
+                    .await
+                    .err()
+                    .map(|it| format!("\nbut turning back failed: {it:#}"));
                 return Ok(Some(format!("{fault:#}{}", undone.unwrap_or_default())));
             }
         }
@@ -60,12 +66,15 @@ pub async fn roll_stores(stores: &[impl StoreProcess], watch: Duration) -> Resul
     Ok(None)
 }
 
-async fn turn_back(stores: &[impl StoreProcess]) -> Result<()> {
+async fn turn_back<P: StoreProcess>(
+    stores: &[P],
+    mut restart: impl AsyncFnMut(&P, Release) -> Result<()>,
+) -> Result<()> {
     for (index, store) in stores.iter().enumerate().rev() {
         if store.is_on_trial().await {
             until_ready(&stores[..index]).await?;
             until_ready(&stores[index + 1..]).await?;
-            store.restart(Release::Earlier).await?;
+            restart(store, Release::Earlier).await?;
         }
     }
     Ok(())

@@ -145,6 +145,9 @@ pub struct Baseline {
     pub fleet: Figures,
     /// Of the nodes that are now on trial, each just before its restart.
     pub own: Figures,
+    /// The part of `fleet` that is not on trial. Releases before 0.8.1 store none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rest: Option<Figures>,
     /// The test queries that the figures are of. Whoever judges by them must ask the same.
     pub questions: Vec<Question>,
     /// The parts of `fleet`. Those of a large cluster would not fit in the catalog.
@@ -155,15 +158,34 @@ pub struct Baseline {
 impl Baseline {
     /// Takes the figures of the nodes in `window` that are not on trial.
     pub fn measure(&mut self, window: &Window, on_trial: &[String]) {
+        self.measure_nodes(window, on_trial);
+        self.fleet = Figures::sum(self.nodes.values());
+    }
+
+    /// Measures the nodes anew that have yet to restart, if this baseline was stored without them. The release may be harming
+    /// them by now, so that takes a window which is clean by their stored sum.
+    pub(crate) fn recover_nodes(&mut self, window: &Window, on_trial: &[String], is_clean: bool) {
+        if self.nodes.is_empty() && (is_clean || self.rest.is_none()) {
+            self.measure_nodes(window, on_trial);
+        }
+    }
+
+    fn measure_nodes(&mut self, window: &Window, on_trial: &[String]) {
         self.nodes = window.nodes.clone();
         self.nodes.retain(|name, _| !on_trial.contains(name));
-        self.fleet = Figures::sum(self.nodes.values());
+    }
+
+    pub(crate) fn sum_up_rest(&mut self, on_trial: &[String]) {
+        if !self.nodes.is_empty() {
+            let rest = self.nodes.iter().filter(|(name, _)| !on_trial.contains(name));
+            self.rest = Some(Figures::sum(rest.map(|(_, figures)| figures)));
+        }
     }
 
     /// Turns to other test queries, of which the earlier ones are no measure.
     pub fn ask(&mut self, questions: Vec<Question>) {
         self.questions = questions;
-        for figures in self.nodes.values_mut().chain([&mut self.fleet, &mut self.own]) {
+        for figures in self.nodes.values_mut().chain([&mut self.fleet, &mut self.own]).chain(&mut self.rest) {
             figures.test_queries = Tally::default();
         }
     }

@@ -108,6 +108,7 @@ fn faults(window: &Window, on_trial: &[String], before: &Baseline, slower: f64) 
     // Load is seldom even, so each part of the fleet may also be as it was itself.
     let [trial_before, others_before] =
         [&tried, &others].map(|nodes| Figures::sum(nodes.iter().filter_map(|node| before.nodes.get(node.0))));
+    let others_before = before.rest.clone().filter(|_| before.nodes.is_empty()).unwrap_or(others_before);
     let [trial, others] = [tried, others].map(|nodes| Figures::sum(nodes.into_iter().map(|node| node.1)));
     let fleet = Figures::sum([&trial, &others]);
     // With a floor, so that a trickle where there was nothing is no great growth.

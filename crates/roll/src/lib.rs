@@ -18,7 +18,7 @@ mod version;
 
 pub use figures::{Baseline, Figures, KeptBaseline, Latencies, Question, Tally, Window};
 pub use judge::{Fault, Finding, Strikes, judge};
-pub use state::{Phase, Roll};
+pub use state::{Phase, Roll, StoreRun};
 pub use step::{Action, Node, Observation, Outcome, Plan, Stage, goes_back, step};
 pub use trial::{Trial, release};
 pub use turns::due;

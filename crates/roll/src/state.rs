@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::judge::some_of;
 use crate::step::goes_back;
-use crate::{Baseline, Strikes, Window};
+use crate::{Baseline, Node, Strikes, Window};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -72,6 +72,9 @@ pub struct Roll {
     /// Whether its command has ended because it was told to go no further.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_waiting: bool,
+    /// The store process that has been told to restart, and has not been seen to come back.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub restarting_store: Option<StoreRun>,
     pub before: Baseline,
     /// Why the verdict is bad.
     pub evidence: Vec<String>,
@@ -90,7 +93,28 @@ pub struct Roll {
     pub(crate) latest: Option<Window>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StoreRun {
+    /// The process's index in the store.
+    pub index: u64,
+    /// Releases before 0.7.0 name none.
+    pub run: Option<u64>,
+}
+
 impl Roll {
+    /// Drops the names that are not among `nodes`. Those were retired while the roll waited, or serve the cluster from whose backup it came.
+    pub fn keep_to(&mut self, nodes: &[Node]) {
+        let is_known = |name: &String| nodes.iter().any(|node| node.name == *name);
+        self.unproven = self.on_trial.iter().rev().take(self.unproven).filter(|name| is_known(name)).count();
+        for names in [&mut self.on_trial, &mut self.restarting, &mut self.bystanders, &mut self.were_down] {
+            names.retain(is_known);
+        }
+        if self.on_trial.is_empty() {
+            (self.before, self.was_compared) = Default::default();
+        }
+    }
+
     /// Whether the level must stay where it is. A roll back that needs the hold is stored as [`Phase::Rolling`].
     pub fn holds_level(&self) -> bool {
         !matches!(self.phase, Phase::Passed | Phase::RollingBack)

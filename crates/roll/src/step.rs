@@ -1,7 +1,7 @@
 //! What a roll does next.
 
 use crate::judge::some_of;
-use crate::turns::due;
+use crate::turns::{at_once, due};
 use crate::version::numbers;
 use crate::{Figures, Phase, Roll, Strikes, Window, judge};
 
@@ -10,8 +10,6 @@ use crate::{Figures, Phase, Roll, Strikes, Window, judge};
 const CANARY_WINDOWS: u32 = 4;
 const EARLY_WINDOWS: u32 = 4;
 const LAST_WINDOWS: u32 = 2;
-/// By default one node in this many restarts at a time, and the others carry its load.
-const WIDEST_STEP: usize = 6;
 /// A release is blamed once this many nodes have crashed before their turn.
 const MOST_BYSTANDERS: usize = 2;
 
@@ -47,6 +45,8 @@ pub struct Node {
     /// Empty if it has named none.
     pub zone: String,
     pub is_member: bool,
+    /// Whether it is a query node or is cordoned, and so cannot take over from the others.
+    pub takes_no_work: bool,
     /// Whether it coordinates or writes a stream. Such a node goes last, so that its role moves once.
     pub leads: bool,
     /// Whether it needs no restart, unless it is down.
@@ -229,8 +229,9 @@ fn turn_back(roll: &Roll, plan: &Plan, nodes: &[Node]) -> Action {
         down.iter().map(|node| &node.name).chain(forgotten).filter(is_left).cloned().collect();
     if names.is_empty() {
         let spare = if nodes.len() == 1 { 1 } else { up.len().saturating_sub(1) };
-        let running = roll.on_trial.iter().filter(is_left);
-        names.extend(running.take(widest(plan, nodes.len()).min(spare)).cloned());
+        let running =
+            roll.on_trial.iter().filter(is_left).filter_map(|name| nodes.iter().find(|it| it.name == *name));
+        names = at_once(plan, nodes, running.take(spare));
     }
     if names.is_empty() { Action::End } else { Action::Undo(names) }
 }
@@ -257,7 +258,9 @@ fn weigh(roll: &mut Roll, plan: &Plan, window: Window) -> Vec<String> {
         roll.before.measure(&window, &roll.on_trial);
     }
     if !roll.on_trial.is_empty() && judges(roll, plan) {
-        let proven = roll.strikes.count(&judge(&window, &roll.on_trial, &roll.before));
+        let findings = judge(&window, &roll.on_trial, &roll.before);
+        roll.before.recover_nodes(&window, &roll.on_trial, findings.is_empty());
+        let proven = roll.strikes.count(&findings);
         faults.extend(proven.into_iter().map(|finding| finding.evidence));
         let is_news = |name: &&String| !roll.on_trial.contains(name) && !roll.bystanders.contains(name);
         let bystanders: Vec<_> = window.crashed.iter().filter(is_news).cloned().collect();
@@ -320,16 +323,12 @@ fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Actio
     let alike = due
         .iter()
         .take_while(|node| node.is_member == first.is_member && (!plan.by_zone || node.zone == first.zone));
-    roll.restarting =
-        alike.take(width.min(widest(plan, nodes.len()))).map(|node| node.name.clone()).collect();
+    roll.restarting = at_once(plan, nodes, alike.copied().take(width));
     let figures = roll.restarting.iter().filter_map(|name| roll.latest.as_ref()?.nodes.get(name));
     roll.before.own.add(&Figures::sum(figures));
     roll.on_trial.extend(roll.restarting.iter().cloned());
+    roll.before.sum_up_rest(&roll.on_trial);
     roll.were_down.extend(roll.restarting.iter().filter(|_| !first.is_member).cloned());
     (roll.unproven, roll.watched, roll.strikes) = (roll.restarting.len(), 0, Strikes::default());
     Action::Restart(roll.restarting.clone())
-}
-
-fn widest(plan: &Plan, fleet: usize) -> usize {
-    plan.batch.unwrap_or(fleet / WIDEST_STEP).max(1)
 }

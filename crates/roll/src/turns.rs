@@ -3,6 +3,16 @@
 use crate::version::numbers;
 use crate::{Node, Plan, Roll};
 
+/// By default one node in this many restarts at a time, and the others carry its load.
+const WIDEST_STEP: usize = 6;
+
+impl Node {
+    /// Whether it runs, and can own shards and write streams.
+    pub fn works(&self) -> bool {
+        self.is_member && !self.takes_no_work
+    }
+}
+
 impl Plan {
     /// Whether a node that has not had its turn is to have one.
     pub fn restarts(&self, node: &Node) -> bool {
@@ -24,6 +34,20 @@ pub fn due<'a>(roll: &Roll, plan: &Plan, nodes: &'a [Node]) -> Vec<&'a Node> {
         due.sort_by_key(|node| (node.is_member, Some(&*node.zone) != zone));
     }
     due
+}
+
+/// The first of `next` that may restart together. Only nodes that run carry their load, and only those that work can take their
+/// shards, so one of these is left if there are several.
+pub(crate) fn at_once<'a>(plan: &Plan, nodes: &[Node], next: impl Iterator<Item = &'a Node>) -> Vec<String> {
+    let share_of =
+        |count: usize| plan.batch.unwrap_or(count / WIDEST_STEP).min(count.saturating_sub(1)).max(1);
+    let kinds: [fn(&Node) -> bool; 3] = [|_| true, |node| node.is_member, Node::works];
+    let mut rooms = kinds.map(|is_one| (is_one, share_of(nodes.iter().filter(|node| is_one(node)).count())));
+    let fits = |node: &&Node| {
+        let mut its_rooms = rooms.iter_mut().filter(|(is_one, _)| is_one(node));
+        its_rooms.all(|(_, room)| room.checked_sub(1).map(|left| *room = left).is_some())
+    };
+    next.take_while(fits).map(|node| node.name.clone()).collect()
 }
 
 /// The zone whose running nodes were restarted last. Those that were down are started out of turn.

@@ -42,6 +42,7 @@ fn nodes(fleet: usize) -> Vec<Node> {
         version: "1.0.0".into(),
         zone: ["a", "b", "c"][n % 3].into(),
         is_member: true,
+        takes_no_work: false,
         leads: n == 0,
         is_done: false,
     };
@@ -195,6 +196,7 @@ fn fleet(versions: &[&str]) -> Vec<Node> {
         version: version.to_string(),
         is_member: !version.is_empty(),
         is_done: *version == "2",
+        takes_no_work: false,
         leads: false,
     };
     versions.iter().enumerate().map(node).collect()
@@ -364,4 +366,63 @@ fn what_is_down_is_left_out_of_a_roll_and_of_its_turning_back() {
     let (roll, actions) = carry_on(Roll::default(), &nodes, &plan, |_, tried, it| it.crashed = tried.into());
     assert_eq!((roll.phase, actions.last()), (Phase::TurnedBack, Some(&Action::Undo(vec!["n1".into()]))));
     assert!(!actions.contains(&Action::Undo(vec!["n3".into()])));
+}
+
+#[test]
+fn no_step_forwards_or_back_stops_every_worker_or_over_a_sixth_of_them_by_default() {
+    for (workers, query_nodes, down) in (2..15).flat_map(|n| [(n, 0, 0), (n, 30, 0), (n, 0, 30), (n, 3, 1)]) {
+        let mut fleet = nodes(workers + query_nodes + down);
+        fleet[workers..][..query_nodes].iter_mut().for_each(|node| node.takes_no_work = true);
+        fleet[workers + query_nodes..].iter_mut().for_each(|node| node.is_member = false);
+        for (batch, by_zone) in
+            [(None, false), (None, true), (Some(2), false), (Some(20), false), (Some(20), true)]
+        {
+            let plan = Plan { batch, by_zone, skips_down: true, ..JUDGED };
+            let fail_at_the_end = |_, tried: &[String], window: &mut Window| {
+                window.crashed.extend(tried.get(workers + query_nodes - 1).cloned());
+            };
+            let (roll, actions) = carry_on(Roll::default(), &fleet, &plan, fail_at_the_end);
+            assert_eq!(roll.phase, Phase::TurnedBack);
+            for action in actions {
+                let (Action::Restart(names) | Action::Undo(names)) = action else { continue };
+                let stopped = fleet.iter().filter(|node| node.works() && names.contains(&node.name)).count();
+                assert!(
+                    stopped < workers && stopped <= batch.unwrap_or(workers / 6).max(1),
+                    "{names:?}, {plan:?}"
+                );
+            }
+        }
+    }
+}
+
+/// A roll that has stopped after its canary `n1`, as the catalog gives it back.
+fn waiting_after_canary(watch: impl Fn(usize, &[String], &mut Window)) -> Roll {
+    let (roll, _) = run(9, &Plan { stop_after: Some(Stage::Canary), ..JUDGED }, watch);
+    serde_json::from_str(&serde_json::to_string(&roll).unwrap()).unwrap()
+}
+
+#[test]
+fn a_resumed_roll_whose_canary_was_retired_begins_with_another() {
+    let (mut roll, mut fleet) = (waiting_after_canary(|_, _, _| ()), nodes(9));
+    fleet.remove(1);
+    roll.keep_to(&fleet);
+    let (roll, actions) = carry_on(roll, &fleet, &Plan { batch: Some(4), ..JUDGED }, |_, _, _| ());
+    assert_eq!((roll.phase, steps(&actions)), (Phase::Passed, vec![1, 4, 3]));
+}
+
+#[test]
+fn a_resumed_roll_tells_nodes_that_were_always_slow_from_those_that_the_release_slows() {
+    let uneven = |_, _: &[String], window: &mut Window| {
+        for (name, node) in &mut window.nodes {
+            let (seconds, share) = if name == "n1" { (0.002, 200) } else { (0.6, 1) };
+            node.writes = Figures::sum(&vec![figures(Health(seconds, 0, 0.5)); share]).writes;
+        }
+    };
+    assert_eq!(carry_on(waiting_after_canary(uneven), &nodes(9), &JUDGED, uneven).0.phase, Phase::Passed);
+
+    let harmed = |_, _: &[String], window: &mut Window| set(window, Health(0.6, 0, 0.5), |name| name != "n1");
+    assert_eq!(
+        carry_on(waiting_after_canary(|_, _, _| ()), &nodes(9), &JUDGED, harmed).0.phase,
+        Phase::TurnedBack
+    );
 }

@@ -54,7 +54,7 @@ impl Local {
         let stores =
             Vec::from_iter(stores.map(|store| Rolled { local: self, patience: for_stores(patience), store }));
         let fault = tokio::select! {
-            fault = roll_stores(&stores, watch) => fault?,
+            fault = roll_stores(&stores, watch, Rolled::restart) => fault?,
             trouble = trouble(&stores) => bail!("{trouble}"),
         };
         if fault.is_none() {

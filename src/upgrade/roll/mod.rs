@@ -133,7 +133,8 @@ impl Driver<'_> {
         let args = self.args;
         let binary = args.binary.as_deref().map(std::path::absolute).transpose()?;
         let target = args.to.clone().or(binary.map(|path| path.display().to_string())).unwrap_or_default();
-        let unfinished = stored.filter(|roll| roll.phase != Phase::Passed).unwrap_or_default();
+        let mut unfinished = stored.filter(|roll| roll.phase != Phase::Passed).unwrap_or_default();
+        unfinished.keep_to(&self.nodes());
         let resumes = !unfinished.driver.is_empty()
             && unfinished.is_to(&target)
             && match unfinished.phase {
@@ -168,7 +169,7 @@ impl Driver<'_> {
             self.cut_short.clone_from(&unfinished.restarting);
             self.roll = unfinished;
         } else {
-            self.roll.target = target;
+            (self.roll.target, self.roll.restarting_store) = (target, unfinished.restarting_store);
         }
         if let Some(wanted) = self.wanted.as_ref().filter(|_| self.roll.phase != Phase::Rejected) {
             self.roll.to.clone_from(wanted);
@@ -198,6 +199,7 @@ impl Driver<'_> {
             version: node.version.clone(),
             zone: node.zone.clone().unwrap_or_default(),
             is_member: true,
+            takes_no_work: node.role == "query" || node.off_duty.as_deref() == Some("cordoned"),
             leads: view.coordinator.as_ref() == Some(&node.name) || view.writers.contains(&node.name),
             is_done: self.args.to.as_ref() == Some(&node.version)
                 || mark.is_some_and(|mark| node.incarnation > mark),
@@ -416,11 +418,20 @@ impl Driver<'_> {
         self.roll.passed_over = passed_over;
         let is_judged = !self.args.no_judge && self.roll.phase == Phase::Rolling;
         let watch = if is_judged { self.args.window } else { Duration::ZERO };
-        let release = Some(&*self.roll.to).filter(|to| *to != self.roll.from);
-        let faults = match (&self.restarter, &self.stores) {
+        let release = Some(self.roll.to.clone()).filter(|to| *to != self.roll.from);
+        let faults = match (&self.restarter, self.stores.take()) {
             _ if !lost.is_empty() => lost.iter().map(|name| format!("{name} has gone down")).collect(),
             (Restarter::Local(local), _) => Vec::from_iter(local.restart_stores(self.patience, watch).await?),
-            (_, Some(stores)) => Vec::from_iter(stores.restart(release, watch).await?),
+            (_, Some(stores)) => {
+                if let Some(begun) = &self.roll.restarting_store {
+                    stores.outwait(begun).await;
+                }
+                let announce = async |restarting, is_needed| {
+                    self.roll.restarting_store = restarting;
+                    self.save(is_needed).await
+                };
+                Vec::from_iter(stores.restart(release.as_deref(), watch, announce).await?)
+            }
             (_, None) => Vec::new(),
         };
         // Every node has run the earlier release, so this is no reason to put them on the newer one again.
@@ -475,10 +486,14 @@ impl Driver<'_> {
             if !idle.is_empty() {
                 return Ok(idle);
             } else if unready.is_empty() || Instant::now() >= deadline {
-                let view = &self.fleet.view;
+                let nodes = self.nodes();
+                let has_lone_worker = nodes.iter().filter(|node| node.works()).count() <= 1;
+                let serves_on = |node: &Node| {
+                    let is_ready = node.is_member && unready.iter().all(|it| it.name != node.name);
+                    is_ready && !planned.contains(&node.name) && (node.works() || has_lone_worker)
+                };
                 ensure!(
-                    view.nodes.len() > unready.len() + planned.len()
-                        || view.nodes.len() + view.absent.len() == 1,
+                    nodes.len() == 1 || nodes.iter().any(serves_on),
                     "{}\nbut turning back would stop the last node that is ready",
                     self.rejection()
                 );
