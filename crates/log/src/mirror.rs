@@ -84,6 +84,7 @@ impl Log {
         let alone = MemoryHub::default().network("mirror");
         let config = LogConfig { create: false, direct_readers: usize::MAX, ..config };
         let replica = Arc::new(open::start(env, bucket, alone, config).await?);
+        open::read_own_entry(&replica).await?;
         let mirror = replica.chain.identity.mirror.get_or_init(|| Mirror {
             me,
             lead,

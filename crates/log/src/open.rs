@@ -148,13 +148,19 @@ async fn replay(replica: &Replica, is_too_long: impl Fn(&Replica) -> bool + Sync
         Ok(replica.chain.sequence())
     };
     let (own, replayed) =
-        futures::join!(read_entry(bucket, start.sequence()), replay_whole(bucket, start.sequence(), rest));
-    match own {
+        futures::join!(read_own_entry(replica), replay_whole(bucket, start.sequence(), rest));
+    own.and(replayed)
+}
+
+/// Takes the entry that a log stands at as its anchor, if the bucket has that intact and no later one is applied meanwhile.
+pub(crate) async fn read_own_entry(replica: &Replica) -> Result<(), LogError> {
+    let start = replica.chain.current();
+    match read_entry(&replica.bucket, start.sequence()).await {
         Ok(Some(entry)) if entry.hash() == start.hash() => replica.chain.remember_first(entry),
         Err(error @ LogError::Unavailable(_)) => return Err(error),
         _ => {}
     }
-    replayed
+    Ok(())
 }
 
 /// Reads entry 1, or founds the cluster.

@@ -146,7 +146,7 @@ impl Replica {
             };
             // The new root must not be of an earlier entry than the one that it replaces.
             self.fresh().await?;
-            self.check_anchor(self.chain.anchor()).await?;
+            self.check_newest().await?;
             let (held, catalog, tail) = self.chain.schemas.lock().snapshot();
             let (runs, newest) =
                 if matches!(damage, Damage::Run(_)) || catalog.is_lowered_since(held.sequence()) {

@@ -41,7 +41,7 @@ impl Replica {
     pub async fn restore_entry(&self, sequence: Sequence) -> Result<(), LogError> {
         let Some(entry) = self.chain.copy_of(sequence) else { return Ok(()) };
         // First, or a bucket that was put back to an earlier state would be refilled entry by entry.
-        self.check_anchor(self.chain.anchor()).await?;
+        self.check_newest().await?;
         self.put_back(&entry, true).await
     }
 

@@ -204,7 +204,7 @@ pub(crate) async fn poll(replica: Arc<Replica>) {
         if looked.elapsed() >= OWN_LOOK.max(OWN_LOOK_PER_MEMBER * members) {
             if !tail.has_looked.swap(false, SeqCst) {
                 let _permit = replica.permit().await;
-                let _ = timeout(READ_TIMEOUT, replica.check_anchor(replica.chain.anchor())).await;
+                let _ = timeout(READ_TIMEOUT, replica.check_newest()).await;
             }
             looked = Instant::now();
         }

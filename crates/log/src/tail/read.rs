@@ -84,6 +84,16 @@ impl Replica {
         news.encode().into()
     }
 
+    /// [`Self::check_anchor`] for the current entry. A mirror lacks that while it stands at a checkpoint whose entry is lost.
+    pub async fn check_newest(&self) -> Result<(), LogError> {
+        let sequence = self.chain.sequence();
+        if self.chain.copy_of(sequence).is_none() {
+            crate::open::read_own_entry(self).await?;
+        }
+        let missing = || LogError::Unavailable(format!("{} is missing or damaged", entry_key(sequence)));
+        self.check_anchor(self.chain.copy_of(sequence).ok_or_else(missing)?).await
+    }
+
     /// Fails unless the bucket still has this entry, or can be given it back. "No entry N+1" means nothing
     /// without it: an emptied bucket says that too.
     pub async fn check_anchor(&self, anchor: Entry) -> Result<(), LogError> {

@@ -6,6 +6,7 @@ mod damage;
 mod fixture;
 mod levels;
 mod lowering;
+mod mirrors;
 mod overload;
 mod packing;
 mod reads;
