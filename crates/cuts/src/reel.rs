@@ -227,6 +227,13 @@ impl Past<'_> {
         Ok(ended.fold(from, |next, run| if run.contains(&next) { run.end } else { next }))
     }
 
+    /// The runs of a stream's slots that have a table of contents, by their ends.
+    pub async fn packed(self, stream: StreamId) -> Result<Vec<Range<u64>>, StoreError> {
+        let listed = self.bucket.list(&keys::contents_of(stream), None).await?;
+        let runs = listed.iter().filter_map(|it| Some(keys::parse_contents(&it.key)?.1));
+        Ok(runs.filter(|run| run.end < u64::MAX).collect())
+    }
+
     /// The first runs that end after a slot, by their ends. Those of rival writers may overlap.
     async fn packed_after(self, stream: StreamId, slot: u64) -> Result<Vec<Range<u64>>, StoreError> {
         let folder = keys::contents_of(stream);

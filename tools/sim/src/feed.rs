@@ -57,8 +57,7 @@ impl Consumers {
 }
 
 async fn consume(sim: Sim, database: &'static str, think: u64, is_done: Arc<AtomicBool>) {
-    let (world, mut cursor, mut feed) =
-        (&sim.world, None, Feed { database, deliveries: Vec::new(), has_failed: false });
+    let (world, mut cursor, mut feed) = (&sim.world, None, Feed { database, deliveries: Vec::new() });
     sim.until(|| !sim.nodes().is_empty()).await;
     loop {
         let (is_last, start) = (is_done.load(Relaxed), sim.tick());
@@ -75,11 +74,6 @@ async fn consume(sim: Sim, database: &'static str, think: u64, is_done: Arc<Atom
             Err(Error::Unavailable(_)) => {}
             Err(Error::NoDatabase(_)) if cursor.is_none() => {}
             Err(Error::Lost(why)) if world.store.spoiled.lock().iter().any(|key| why.contains(key)) => {}
-            // A lost slot's rows are flushed from memory, and so are in no reel. A cursor before them must fail, and not skip.
-            Err(Error::Gone(_)) if world.store.spoiled.lock().iter().any(|key| key.starts_with("wal/")) => {
-                feed.has_failed = true;
-                break;
-            }
             Err(error) => break world.violate(format_args!("P9: feed {start} failed for good: {error}")),
         }
         let has_caught_up = page.is_ok_and(|page| page.has_caught_up);

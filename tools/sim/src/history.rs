@@ -81,8 +81,6 @@ pub struct Read {
 pub struct Feed {
     pub database: &'static str,
     pub deliveries: Vec<Delivery>,
-    /// The store lost a slot, and the consumer was told that it cannot go on.
-    pub has_failed: bool,
 }
 
 #[derive(Clone, Debug)]

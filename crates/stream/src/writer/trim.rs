@@ -56,16 +56,16 @@ impl Writer {
                 tracing::error!(key = lost.key(), "the store has lost a slot; its rows are being flushed");
                 lost_before = lost.slot + 1;
             }
-            let (needed, catalog) = self.needed(&holes, lost_before);
+            let (mut needed, catalog) = self.needed(&holes, lost_before);
             let Some(known) = catalog.stream(stream) else { return };
-            let (floor, runs) = (needed.floor(), needed.runs_to_free(known));
-            let raise = (floor > known.floor).then_some(Change::RaiseFloor { stream, generation, floor });
-            let until = runs.last().map_or(floor, |&(_, end)| end).max(known.trimmed_to());
             if obeys("Slots are packed before they are trimmed")
-                && !packer.pack(self, known.trimmed_to(), until).await
+                && !packer.pack(self, known, needed.reach(known)).await
             {
                 continue;
             }
+            needed.stuck.extend(packer.lost());
+            let (floor, runs, until) = (needed.floor(), needed.runs_to_free(known), needed.reach(known));
+            let raise = (floor > known.floor).then_some(Change::RaiseFloor { stream, generation, floor });
             let free = (!runs.is_empty()).then_some(Change::FreeSlots { stream, generation, runs });
             let (notes, then_noted) = self.progress_to_note(&noted).await;
             let mut changes: Vec<_> = raise.into_iter().chain(free).collect();
@@ -204,6 +204,11 @@ impl Writer {
 impl Needed {
     fn floor(&self) -> u64 {
         self.stuck.first().map_or(self.from, |&first| first.min(self.from))
+    }
+
+    /// No slot from this one on is about to be trimmed.
+    fn reach(&self, stream: &Stream) -> u64 {
+        self.runs_to_free(stream).last().map_or(self.floor(), |&(_, end)| end).max(stream.trimmed_to())
     }
 
     /// The runs above the floor that are not needed, and not freed yet.

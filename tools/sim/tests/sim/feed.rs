@@ -82,6 +82,41 @@ fn a_lost_slot_or_reel_stops_the_feed_until_it_is_back() {
     }
 }
 
+/// No writer has it in memory, so its rows can get into no reel.
+#[test]
+fn a_slot_that_is_lost_after_its_flush_is_not_trimmed_until_it_is_back_or_no_cursor_needs_it() {
+    for (restarts, comes_back) in [(1, true), (2, true), (1, false)] {
+        play(async |sim| {
+            let (stage, cursor) = scene(sim).await;
+            let lost = stage.spoil(&stage.named_slots().await.pop().unwrap(), false).await.unwrap();
+            for node in stage.nodes() {
+                stage.flush(node).await;
+            }
+            for _ in 0..restarts {
+                stage.nodes().into_iter().for_each(|node| stage.kill(node));
+                stage.start_cluster(stage.nodes().len(), FEED.level()).await;
+                for time in 4..=6 {
+                    stage.save(RECEIVER, time).await;
+                }
+                sleep(Duration::from_mins(2)).await;
+                let failed = times_after(&stage, &cursor).await;
+                assert!(matches!(&failed, Err(Error::Lost(why)) if why.contains(&lost.key)), "{failed:?}");
+            }
+            if comes_back {
+                stage.mend(lost).await;
+                sleep(Duration::from_secs(20)).await;
+                assert_eq!(
+                    times_after(&stage, &cursor).await,
+                    Ok([vec![1, 2, 3], [4, 5, 6].repeat(restarts)].concat())
+                );
+            } else {
+                sleep(Duration::from_mins(6)).await;
+            }
+            assert_eq!(stage.slots().await, []);
+        });
+    }
+}
+
 #[test]
 fn a_cursor_from_before_a_lowering_is_refused() {
     play(async |sim| {

@@ -2,8 +2,11 @@
 //!
 //! It runs when the floor is about to pass what is packed, and then takes all that has settled. The floor lags by about
 //! a flush interval, so a database gets about one reel in that time.
+//!
+//! A slot that is not packed stays, unless the store is full. So does the place of one that cannot be read, like those of a
+//! stuck shard: readers and `verify` name it, and it is packed once it has been put back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +15,7 @@ use tokio::time::{Instant, timeout};
 use windlass_base::{DatabaseId, Sequence};
 use windlass_blob::StoreError;
 use windlass_catalog::records::CUTS;
+use windlass_catalog::{Catalog, Stream};
 use windlass_cuts::{Past, Piece, Reel, ReelId};
 
 use crate::slot::{Head, SlotId};
@@ -23,17 +27,29 @@ const HELD_BYTES: usize = 64 << 20;
 const PIECE_BYTES: usize = 160;
 const READS_AT_ONCE: usize = 8;
 const PUTS_AT_ONCE: usize = 4;
-/// The floor waits for so many rounds in a row that fail or take this long, and for this long in all. Then it goes on,
-/// with a gap in the past.
+/// A round that takes longer is begun again.
 const PATIENCE: Duration = Duration::from_secs(60);
-const MAX_FAILURES: u32 = 3;
+/// A lost slot's place is kept for as long as the past reaches it, and for as long as a feed's cursor lasts in any case.
+const LOST_KEPT_FOR: Duration = Duration::from_secs(360);
+/// A round looks for so many lost slots again.
+const LOST_AT_ONCE: usize = 32;
+/// Of the slots before all that is packed, a new writer takes so many for lost. Earlier ones' reels have expired.
+const LOST_BEFORE_ALL: u64 = 1024;
 
 #[derive(Default)]
 pub(super) struct Packer {
-    /// The first slot that is not packed, once that is known.
+    /// All slots before this one are packed or `lost`, once it is known.
     next: Option<u64>,
-    failures: u32,
-    failing_since: Option<Instant>,
+    /// The one that was looked for longest ago comes first.
+    lost: VecDeque<Lost>,
+}
+
+/// A slot that could not be read, and when that was first noticed.
+#[derive(Clone, Copy)]
+struct Lost {
+    slot: u64,
+    at: Instant,
+    under: Sequence,
 }
 
 /// Consecutive slots, which get one table of contents.
@@ -49,70 +65,107 @@ struct Run {
 }
 
 impl Packer {
-    /// Returns whether the slots before `until` may be trimmed. None from `floor` on has been.
-    pub async fn pack(&mut self, writer: &Writer, floor: u64, until: u64) -> bool {
-        let node = &*writer.node;
-        if node.log.current().level() < CUTS.level() {
+    /// Returns whether the slots before `until` may be trimmed, but for the [`Self::lost`].
+    pub async fn pack(&mut self, writer: &Writer, stream: &Stream, until: u64) -> bool {
+        let (node, floor, catalog) = (&*writer.node, stream.trimmed_to(), writer.node.log.current());
+        if !is_wanted(&catalog) {
             *self = Self::default();
             return true;
         }
+        // A lowering waits for the floor, and then deletes the past.
+        let is_needed = |it: &Lost| catalog.keeps(it.under) || it.at.elapsed() < LOST_KEPT_FOR;
+        self.lost.retain(|it| is_needed(it) && catalog.descent().is_none());
         let (known, end) = (self.next.unwrap_or(floor), writer.settled());
         // Slots that are about to leave the cache are packed early, unless the puts would cost more than the gets.
         let cached = writer.feed.lock().index.newest(node.config.cache_bytes as u64 / 2);
-        if until <= known && (node.bucket.kind().is_billed() || cached.is_none_or(|first| first <= known)) {
-            return true;
-        }
-        let (began, mut is_full) = (Instant::now(), false);
-        let why = match timeout(PATIENCE, Box::pin(self.pack_until(writer, floor, end))).await {
-            Ok(Ok(())) => {
-                (self.failures, self.failing_since) = (0, None);
-                return true;
+        let is_due =
+            until > known || !node.bucket.kind().is_billed() && cached.is_some_and(|first| first > known);
+        let round = async {
+            if self.next.is_none() && (is_due || stream.floor < floor) {
+                self.begin(writer, stream).await?;
+            }
+            if is_due {
+                self.pack_until(writer, floor, end).await?;
+            }
+            self.look_for_lost(writer).await
+        };
+        match timeout(PATIENCE, Box::pin(round)).await {
+            Ok(Ok(())) => return true,
+            Ok(Err(error)) if error.is_full() && self.next.is_none_or(|next| next < until) => {
+                tracing::warn!(stream = %stream.id, %error, "slots are trimmed without being kept, so the past has a gap");
+                self.next = Some(until);
             }
             Ok(Err(error)) => {
-                // In an outage the floor cannot rise either.
-                self.failures += u32::from(node.log.fresh().await.is_ok());
-                is_full = error.is_full();
-                error.to_string()
+                tracing::warn!(stream = %stream.id, %error, "cannot keep slots for the past yet")
             }
-            Err(elapsed) => {
-                self.failures += 1;
-                elapsed.to_string()
-            }
-        };
-        let has_waited =
-            self.failing_since.get_or_insert(began).elapsed() >= PATIENCE && self.failures >= MAX_FAILURES;
-        if (is_full || has_waited) && until > self.next.unwrap_or(floor) {
-            tracing::warn!(stream = %writer.stream.id, why, "slots are trimmed without being kept, so the past has a gap");
-            *self = Self { next: Some(until), ..Self::default() };
+            Err(_) => tracing::warn!(stream = %stream.id, "keeping slots for the past takes long"),
         }
-        until <= self.next.unwrap_or(floor)
+        self.next.is_some_and(|next| until <= next)
+    }
+
+    /// The slots that are not packed, since they are missing or damaged.
+    pub fn lost(&self) -> impl Iterator<Item = u64> {
+        self.lost.iter().map(|it| it.slot)
+    }
+
+    fn note_lost(&mut self, writer: &Writer, slot: u64) {
+        self.lost.push_back(Lost { slot, at: Instant::now(), under: writer.node.log.current().sequence() });
+    }
+
+    /// Finds out how far earlier writers have come, and what they had to pass over.
+    async fn begin(&mut self, writer: &Writer, stream: &Stream) -> Result<(), StoreError> {
+        let next = writer.past().packed_to(stream.id, stream.trimmed_to()).await?;
+        if stream.floor < stream.trimmed_to() {
+            let runs = writer.past().packed(stream.id).await?;
+            let first = runs.first().map_or(u64::MAX, |run| run.start.saturating_sub(LOST_BEFORE_ALL));
+            let is_packed = |slot: &u64| {
+                runs[runs.partition_point(|run| run.end <= *slot)..].iter().any(|run| run.contains(slot))
+            };
+            let lost = stream.kept(stream.trimmed_to()).filter(|slot| *slot >= first && !is_packed(slot));
+            lost.for_each(|slot| self.note_lost(writer, slot));
+        }
+        self.next = Some(next);
+        Ok(())
+    }
+
+    async fn look_for_lost(&mut self, writer: &Writer) -> Result<(), StoreError> {
+        for _ in 0..self.lost.len().min(LOST_AT_ONCE) {
+            let slot = self.lost[0].slot;
+            self.lost.rotate_left(1);
+            if let Some((stamp, pieces)) = writer.read_settled(slot).await? {
+                let mut run = Run { first: slot, stamp, ..Run::default() };
+                pieces.into_iter().for_each(|(database, piece)| run.hold(database, piece));
+                run.finish(writer, slot + 1).await?;
+                self.lost.pop_back();
+            }
+        }
+        Ok(())
     }
 
     /// Says that a stream which is about to be closed has no slot from `end` on.
     pub async fn close(writer: &Writer, end: u64) -> bool {
         let catalog = writer.node.log.current();
         let put = writer.past().put_contents(writer.stream.id, end..u64::MAX, catalog.sequence(), Vec::new());
-        catalog.level() < CUTS.level() || put.await.err().is_none_or(|error| error.is_full())
+        !is_wanted(&catalog) || put.await.err().is_none_or(|error| error.is_full())
     }
 
     async fn pack_until(&mut self, writer: &Writer, floor: u64, end: u64) -> Result<(), StoreError> {
-        let first = match self.next {
-            Some(next) => next.max(floor),
-            None => *self.next.insert(writer.past().packed_to(writer.stream.id, floor).await?),
-        };
+        let first = self.next.unwrap_or(floor).max(floor);
         let room = HELD_BYTES.min(writer.node.config.cache_bytes / 2);
-        let mut run = Run { first, ..Run::default() };
+        let (mut run, mut began) = (Run { first, ..Run::default() }, Instant::now());
         let mut slots =
             stream::iter(first..end).map(|slot| writer.read_settled(slot)).buffered(READS_AT_ONCE);
         for slot in first..end {
             let Some((stamp, pieces)) = slots.try_next().await?.flatten() else {
                 // It is lost, or a successor has trimmed it.
-                std::mem::replace(&mut run, Run { first: slot + 1, ..Run::default() })
-                    .finish(writer, slot)
-                    .await?;
-                self.next = Some(slot + 1);
+                self.next = Some(run.restart(writer, slot, slot + 1).await?);
+                self.note_lost(writer, slot);
                 continue;
             };
+            // Otherwise a backlog that takes longer than a round would never be packed.
+            if began.elapsed() > PATIENCE / 2 {
+                (self.next, began) = (Some(run.restart(writer, slot, slot).await?), Instant::now());
+            }
             run.stamp = stamp;
             pieces.into_iter().for_each(|(database, piece)| run.hold(database, piece));
             run.wind_until(writer, room / 2);
@@ -124,6 +177,11 @@ impl Packer {
         self.next = Some(end.max(first));
         Ok(())
     }
+}
+
+/// The past lasts until a lowering gives it up.
+fn is_wanted(catalog: &Catalog) -> bool {
+    catalog.level() >= CUTS.level() || catalog.horizon().is_some()
 }
 
 impl Run {
@@ -159,6 +217,11 @@ impl Run {
             .buffer_unordered(PUTS_AT_ONCE)
             .try_collect()
             .await
+    }
+
+    /// Finishes it at `end`, and begins another at `first`, which is returned.
+    async fn restart(&mut self, writer: &Writer, end: u64, first: u64) -> Result<u64, StoreError> {
+        std::mem::replace(self, Self { first, ..Self::default() }).finish(writer, end).await.map(|()| first)
     }
 
     async fn finish(mut self, writer: &Writer, end: u64) -> Result<(), StoreError> {
