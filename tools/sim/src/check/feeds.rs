@@ -33,9 +33,17 @@ pub(super) fn check(table: Table, facts: &Facts<'_>, feed: &Feed, reads: &[&Read
                 .ok_or_else(|| format!("nobody wrote {fields:?} at {place:?}"))?;
             let earlier = series.entry(place.series).or_default();
             let is_erased = |name: &str| {
-                facts
-                    .surely_between(sent, start)
-                    .any(|it| !matches!(it.what, Target::FieldName(_)) && it.takes_column(name))
+                let may_be_renamed_by = |tick| {
+                    facts
+                        .maybe_between(sent, tick)
+                        .any(|it| matches!(it.what, Target::FieldName(old) if old == name))
+                };
+                facts.surely_between(sent, start).any(|it| match it.what {
+                    Target::FieldName(_) => false,
+                    // The drop then takes another column of that name, or none.
+                    Target::Field(_) if may_be_renamed_by(it.span.end) => false,
+                    _ => it.takes_column(name),
+                })
             };
             let is_missing = |name: &str| {
                 fields.iter().all(|it| it.0 != name)
