@@ -5,8 +5,9 @@ use std::time::Duration;
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::Change;
 use windlass_shard::Config;
+use windlass_stream::slot::{Head, SlotId};
 
-use crate::harness::{Cluster, fleet, pass};
+use crate::harness::{Cluster, WINDOWS, fleet, pass};
 use crate::streams::trio;
 
 #[tokio::test(start_paused = true)]
@@ -71,21 +72,25 @@ async fn a_dropped_database_leaves_nothing_and_takes_nothing_else() {
 
 #[tokio::test(start_paused = true)]
 async fn compaction_keeps_up_and_keeps_the_last_write() {
-    let cluster = Cluster::without_past().await;
-    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
-    let table = cluster.table("db", &a).await;
-    for round in 0..200 {
-        cluster.write(table, &fleet(round % 3, round)).await;
-        a.shards.flush_all().await;
-        pass(1).await;
-        assert!(a.shards.segment_infos().len() < 32);
+    for window in WINDOWS {
+        let cluster = Cluster::with_window(window).await;
+        let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+        let table = cluster.table("db", &a).await;
+        for round in 0..200 {
+            cluster.write(table, &fleet(round % 3, round)).await;
+            a.shards.flush_all().await;
+            pass(1).await;
+            assert!(a.shards.segment_infos().len() < 32);
+        }
+        pass(1000).await;
+        cluster.pass_window().await;
+        assert_eq!(cluster.segment_keys().await.len(), 1);
+        cluster.hand(table, &b).await;
+        let mut expected = [fleet(0, 198), fleet(1, 199), fleet(2, 197)].concat();
+        expected.sort_unstable();
+        assert_eq!(cluster.read(table).await, expected);
+        cluster.env.cancel();
     }
-    pass(1000).await;
-    assert_eq!(cluster.segment_keys().await.len(), 1);
-    cluster.hand(table, &b).await;
-    let mut expected = [fleet(0, 198), fleet(1, 199), fleet(2, 197)].concat();
-    expected.sort_unstable();
-    assert_eq!(cluster.read(table).await, expected);
 }
 
 #[tokio::test(start_paused = true)]
@@ -191,9 +196,16 @@ async fn a_merge_that_falls_due_with_a_move_is_left_to_the_shards_home() {
 
 #[tokio::test(start_paused = true)]
 async fn a_quiet_shard_does_not_keep_a_bulk_loads_wal_alive() {
-    let mut config = Config { flush_bytes: 50_000, ..Config::default() };
+    load_beside_a_quiet_shard(100_000).await;
     // Under a quarter of what is written.
-    config.streams.kept_bytes = 40_000;
+    let (kept, written) = load_beside_a_quiet_shard(40_000).await;
+    assert!(kept < written / 4, "{kept} of {written}");
+}
+
+/// How many slots are kept, and how many were written.
+async fn load_beside_a_quiet_shard(kept_bytes: u64) -> (usize, usize) {
+    let mut config = Config { flush_bytes: 50_000, ..Config::default() };
+    config.streams.kept_bytes = kept_bytes;
     let cluster = Cluster::with_config(config).await;
     let a = cluster.node("a").await;
     let (quiet, loaded) = (cluster.table("quiet", &a).await, cluster.table("loaded", &a).await);
@@ -202,9 +214,16 @@ async fn a_quiet_shard_does_not_keep_a_bulk_loads_wal_alive() {
         cluster.write(loaded, &fleet(round, 1)).await;
     }
     pass(12).await;
-    let (kept, written) = (cluster.keys("wal/").await.len(), a.link.count("put wal/"));
-    assert!(kept < written / 4, "{kept} of {written}");
+    let (kept, mut bytes) = (cluster.keys("wal/").await, 0);
+    for key in &kept {
+        let object = cluster.store.get(key, None).await.unwrap().body;
+        let head = Head::decode(cluster.client.log.current().cluster(), SlotId::parse(key).unwrap(), &object);
+        bytes += head.unwrap().own.parts.iter().map(|it| u64::from(it.length)).sum::<u64>();
+    }
+    assert!(bytes <= kept_bytes, "{bytes} bytes of rows are kept, of {kept_bytes} that may be");
     assert_eq!(cluster.read(quiet).await.len(), 300);
+    cluster.env.cancel();
+    (kept.len(), a.link.count("put wal/"))
 }
 
 #[tokio::test(start_paused = true)]

@@ -8,7 +8,7 @@ use windlass_catalog::{Change, RowFilter};
 use windlass_gather::Error;
 use windlass_shard::Config;
 
-use crate::harness::{Cluster, Node, Table, fleet, pass, points, scan, settle};
+use crate::harness::{Cluster, Node, Table, WINDOWS, fleet, pass, points, scan, settle};
 
 pub const SECOND: i64 = 1_000_000_000;
 
@@ -90,23 +90,55 @@ async fn a_flush_that_began_before_a_delete_is_rewritten_after_it() {
     assert_eq!(stored_points(&a), 1);
 }
 
+/// Rows may go a minute after they expire. They do within 30 s and a sixteenth of the retention, once they are a quarter of their segment.
+#[tokio::test(start_paused = true)]
+async fn expired_rows_are_freed_no_sooner_and_no_later_than_is_documented() {
+    for retention in [410, 450] {
+        let cluster = Cluster::new().await;
+        let a = cluster.node("a").await;
+        let (table, now) = (cluster.table("db", &a).await, a.env.wall_nanos());
+        for age in (0..10).rev() {
+            cluster.write(table, &fleet(now - age * 100 * SECOND, age)).await;
+        }
+        a.shards.flush_all().await;
+        cluster.commit(retain(table, Some(retention), now)).await;
+        pass(30).await;
+        for second in 30..600 {
+            let younger_than =
+                |seconds| 100 * (0..10).filter(|age| age * 100 + second <= seconds).count() as u64;
+            let (stored, most) =
+                (stored_points(&a), younger_than(retention + 60 + retention / 16 + 30) * 4 / 3);
+            assert!(
+                (younger_than(retention + 58)..=most).contains(&stored),
+                "{stored} points after {second} s"
+            );
+            pass(1).await;
+        }
+        cluster.env.cancel();
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_idle_shard_frees_rows_as_they_expire() {
-    let cluster = Cluster::without_past().await;
-    let a = cluster.node("a").await;
-    let table = cluster.table("db", &a).await;
-    let now = a.env.wall_nanos();
-    for age in (0..10).rev() {
-        cluster.write(table, &fleet(now - age * 100 * SECOND, age)).await;
+    for window in WINDOWS {
+        let cluster = Cluster::with_window(window).await;
+        let a = cluster.node("a").await;
+        let table = cluster.table("db", &a).await;
+        let now = a.env.wall_nanos();
+        for age in (0..10).rev() {
+            cluster.write(table, &fleet(now - age * 100 * SECOND, age)).await;
+        }
+        a.shards.flush_all().await;
+        // The sixth has expired for longer than clocks may differ, however soon the owner looks.
+        cluster.commit(retain(table, Some(410), now)).await;
+        assert_eq!(cluster.read(table).await.len(), 500);
+        pass(90).await;
+        assert_eq!(stored_points(&a), 500);
+        pass(500).await;
+        cluster.pass_window().await;
+        assert_eq!(cluster.segment_keys().await, [""; 0]);
+        cluster.env.cancel();
     }
-    a.shards.flush_all().await;
-    // The sixth has expired for longer than clocks may differ, however soon the owner looks.
-    cluster.commit(retain(table, Some(410), now)).await;
-    assert_eq!(cluster.read(table).await.len(), 500);
-    pass(90).await;
-    assert_eq!(stored_points(&a), 500);
-    pass(500).await;
-    assert_eq!(cluster.segment_keys().await, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -232,21 +264,25 @@ async fn a_snapshot_that_was_kept_for_a_replan_is_not_scanned_after_a_retirement
 
 #[tokio::test(start_paused = true)]
 async fn deleting_a_device_rewrites_only_the_segments_that_hold_it() {
-    let cluster = Cluster::without_past().await;
-    let a = cluster.node("a").await;
-    let table = cluster.table("db", &a).await;
-    for first in [0, 10] {
-        cluster.write(table, &[(first, 1, 1), (first + 1, 1, 1)]).await;
-        a.shards.flush_all().await;
+    for window in WINDOWS {
+        let cluster = Cluster::with_window(window).await;
+        let a = cluster.node("a").await;
+        let table = cluster.table("db", &a).await;
+        for first in [0, 10] {
+            cluster.write(table, &[(first, 1, 1), (first + 1, 1, 1)]).await;
+            a.shards.flush_all().await;
+        }
+        let before = cluster.segment_keys().await;
+        for (device, kept) in [(99, 2), (10, 1)] {
+            cluster.commit(delete_device(table, device)).await;
+            pass(60).await;
+            cluster.pass_window().await;
+            assert_eq!(cluster.segment_keys().await.iter().filter(|key| before.contains(key)).count(), kept);
+        }
+        pass(400).await;
+        assert_eq!((deletes_in_force(&cluster, table), cluster.read(table).await.len()), (0, 3));
+        cluster.env.cancel();
     }
-    let before = cluster.segment_keys().await;
-    for (device, kept) in [(99, 2), (10, 1)] {
-        cluster.commit(delete_device(table, device)).await;
-        pass(60).await;
-        assert_eq!(cluster.segment_keys().await.iter().filter(|key| before.contains(key)).count(), kept);
-    }
-    pass(400).await;
-    assert_eq!((deletes_in_force(&cluster, table), cluster.read(table).await.len()), (0, 3));
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,6 +22,9 @@ use crate::store::Link;
 const DEVICE: ColumnId = ColumnId(0);
 const READING: ColumnId = ColumnId(1);
 
+/// In seconds: without a past, and with one that a test can wait out.
+pub const WINDOWS: [u64; 2] = [0, 120];
+
 /// A node whose name begins like this joins as one.
 const QUERY_NODE: &str = "query";
 
@@ -144,9 +147,14 @@ impl Cluster {
         Self::with_config(Config::default()).await
     }
 
-    /// One that deletes a replaced segment as soon as it can.
-    pub async fn without_past() -> Self {
-        Self::with_config(Config { undo_window: Duration::ZERO, ..Config::default() }).await
+    /// One that keeps its past for so many seconds.
+    pub async fn with_window(seconds: u64) -> Self {
+        Self::with_config(Config { undo_window: Duration::from_secs(seconds), ..Config::default() }).await
+    }
+
+    /// Lets what has been replaced by now expire from the past.
+    pub async fn pass_window(&self) {
+        tokio::time::sleep(self.config.undo_window * 5 / 4).await;
     }
 
     pub async fn with_config(config: Config) -> Self {

@@ -5,40 +5,46 @@ use windlass_blob::Bucket;
 use windlass_catalog::{Change, Position, RowFilter};
 use windlass_shard::manifest_key;
 
-use crate::harness::{Cluster, Node, Table, fleet, pass, points, scan, settle};
+use crate::harness::{Cluster, Node, Table, WINDOWS, fleet, pass, points, scan, settle};
 
 #[tokio::test(start_paused = true)]
 async fn a_merge_shows_nothing_that_one_parent_had_overwritten_or_deleted() {
-    let cluster = Cluster::without_past().await;
-    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
-    let table = cluster.table("db", &a).await;
-    cluster.write(table, &fleet(1, 1)).await;
-    a.shards.flush_all().await;
-    cluster.reshard(table, &[&a, &b]).await;
-    let high = cluster.shards(table).remove(1);
-    let is_high = |point: &_| !cluster.batch(table, &high, &[*point]).rows.is_empty();
-    let mut overwritten: Vec<_> = fleet(1, 2).into_iter().filter(is_high).collect();
-    let deleted = overwritten.pop().unwrap().0;
-    cluster.write(table, &overwritten).await;
-    b.shards.compact_all().await.unwrap();
-    // The lower shard has no row at this time to rewrite for, and goes on listing the first segment.
-    cluster.write(table, &[(deleted, 9, 9)]).await;
-    let rows = RowFilter { first: 9, last: 9, tags: vec![(ColumnId(0), deleted.to_string())] };
-    cluster.commit(Change::DeleteRows { database: table.database, table: table.id, rows, nonce: 1 }).await;
-    pass(600).await;
-    let expected = cluster.read(table).await;
-    assert_eq!(expected.iter().filter(|point| point.2 == 2).count(), overwritten.len());
-    let begun_before = cluster.reader().begin().await.unwrap();
-    cluster.reshard(table, &[&a]).await;
-    settle().await;
-    assert_eq!(cluster.read(table).await, expected);
-    assert_eq!(
-        points(begun_before.scan(table.database, scan(table)).await.unwrap()).await.unwrap(),
-        expected
-    );
-    a.shards.compact_all().await.unwrap();
-    pass(300).await;
-    assert_eq!((cluster.read(table).await, cluster.segment_keys().await.len()), (expected, 1));
+    for window in WINDOWS {
+        let cluster = Cluster::with_window(window).await;
+        let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+        let table = cluster.table("db", &a).await;
+        cluster.write(table, &fleet(1, 1)).await;
+        a.shards.flush_all().await;
+        cluster.reshard(table, &[&a, &b]).await;
+        let high = cluster.shards(table).remove(1);
+        let is_high = |point: &_| !cluster.batch(table, &high, &[*point]).rows.is_empty();
+        let mut overwritten: Vec<_> = fleet(1, 2).into_iter().filter(is_high).collect();
+        let deleted = overwritten.pop().unwrap().0;
+        cluster.write(table, &overwritten).await;
+        b.shards.compact_all().await.unwrap();
+        // The lower shard has no row at this time to rewrite for, and goes on listing the first segment.
+        cluster.write(table, &[(deleted, 9, 9)]).await;
+        let rows = RowFilter { first: 9, last: 9, tags: vec![(ColumnId(0), deleted.to_string())] };
+        cluster
+            .commit(Change::DeleteRows { database: table.database, table: table.id, rows, nonce: 1 })
+            .await;
+        pass(600).await;
+        let expected = cluster.read(table).await;
+        assert_eq!(expected.iter().filter(|point| point.2 == 2).count(), overwritten.len());
+        let begun_before = cluster.reader().begin().await.unwrap();
+        cluster.reshard(table, &[&a]).await;
+        settle().await;
+        assert_eq!(cluster.read(table).await, expected);
+        assert_eq!(
+            points(begun_before.scan(table.database, scan(table)).await.unwrap()).await.unwrap(),
+            expected
+        );
+        a.shards.compact_all().await.unwrap();
+        pass(300).await;
+        cluster.pass_window().await;
+        assert_eq!((cluster.read(table).await, cluster.segment_keys().await.len()), (expected, 1));
+        cluster.env.cancel();
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -107,32 +113,37 @@ async fn forget(cluster: &Cluster, table: Table, ancestor: ShardId, owner: &Node
 
 #[tokio::test(start_paused = true)]
 async fn the_segments_of_a_forgotten_shard_go_once_every_manifest_shows_that_they_may() {
-    let cluster = Cluster::without_past().await;
-    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
-    let (table, ancestor) = split_after_a_flush(&cluster, &a).await;
-    let left = cluster.segment_keys().await.remove(0);
-    cluster.write(table, &fleet(1, 2)).await;
-    a.shards.compact_all().await.unwrap();
-    cluster.kill(&a).await;
-    cluster.assign_all(&b).await;
-    forget(&cluster, table, ancestor, &b).await;
+    for window in WINDOWS {
+        let cluster = Cluster::with_window(window).await;
+        let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+        let (table, ancestor) = split_after_a_flush(&cluster, &a).await;
+        let left = cluster.segment_keys().await.remove(0);
+        cluster.write(table, &fleet(1, 2)).await;
+        a.shards.compact_all().await.unwrap();
+        cluster.kill(&a).await;
+        cluster.assign_all(&b).await;
+        forget(&cluster, table, ancestor, &b).await;
 
-    let bucket = Bucket::new(&cluster.env, cluster.store.clone());
-    let key = manifest_key(table.database, cluster.shards(table)[1].id);
-    let manifest = bucket.get(&key).await.unwrap().unwrap().body;
-    bucket.delete(&key).await.unwrap();
-    pass(300).await;
-    assert!(cluster.segment_keys().await.contains(&left));
+        let bucket = Bucket::new(&cluster.env, cluster.store.clone());
+        let key = manifest_key(table.database, cluster.shards(table)[1].id);
+        let manifest = bucket.get(&key).await.unwrap().unwrap().body;
+        bucket.delete(&key).await.unwrap();
+        pass(300).await;
+        assert!(cluster.segment_keys().await.contains(&left));
 
-    bucket.put(&key, manifest).await.unwrap();
-    pass(300).await;
-    assert!(!cluster.segment_keys().await.contains(&left));
-    assert_eq!(cluster.read(table).await, fleet(1, 2));
+        bucket.put(&key, manifest).await.unwrap();
+        pass(300).await;
+        cluster.pass_window().await;
+        assert!(!cluster.segment_keys().await.contains(&left));
+        assert_eq!(cluster.read(table).await, fleet(1, 2));
 
-    // As by an owner that wakes from a long pause.
-    bucket.put(&left, "late".into()).await.unwrap();
-    pass(4000).await;
-    assert!(!cluster.segment_keys().await.contains(&left));
+        // As by an owner that wakes from a long pause.
+        bucket.put(&left, "late".into()).await.unwrap();
+        pass(4000).await;
+        cluster.pass_window().await;
+        assert!(!cluster.segment_keys().await.contains(&left));
+        cluster.env.cancel();
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,6 +9,7 @@ use windlass_catalog::{Change, Group, Position, RowFilter};
 use windlass_gather::shards_for;
 use windlass_scan::{Column, Comparison, Literal, Predicate, Scan, Test};
 use windlass_shard::Config;
+use windlass_shard::audit::{Depth, Repair, verify};
 
 use crate::harness::{Cluster, Node, Point, Table, fleet, pass, points, scan};
 
@@ -145,10 +146,11 @@ async fn shards_on_several_streams_change_their_order_with_rows_in_each() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn deleted_rows_stay_deleted_there_and_back() {
+async fn deleted_rows_stay_deleted_there_and_back_and_a_repair_finds_rows_of_the_old_order() {
     let (cluster, [a, b], table) = scene(Config::default()).await;
     cluster.write(table, &fleet(1, 2)).await;
-    let mut expected = cluster.read(table).await;
+    let (mut expected, backup) = (cluster.read(table).await, cluster.back_up().await);
+    let (env, bucket) = (&cluster.client.env, &cluster.bucket());
     for (device, by_device) in [(7u32, true), (8, false), (9, true)] {
         cluster.repartition(table, by_device, &[&a, &b, &a]).await;
         let rows = RowFilter { first: 0, last: 1, tags: vec![(ColumnId(0), device.to_string())] };
@@ -164,5 +166,21 @@ async fn deleted_rows_stay_deleted_there_and_back() {
         pass(300).await;
         assert_eq!(cluster.client.log.current().database(table.database).unwrap().delete_count(), 0);
         assert_eq!(cluster.read(table).await, expected);
+        assert!(verify(env, bucket, Depth::Contents).await.unwrap().is_sound());
     }
+    let (lost, shard) = (a.shards.segment_infos(), cluster.shards(table)[1].clone());
+    for node in [&a, &b] {
+        cluster.kill(node).await;
+    }
+    let manifest = windlass_shard::manifest_key(shard.database, shard.id);
+    for key in std::collections::BTreeSet::from_iter(lost.into_iter().map(|it| it.key).chain([manifest])) {
+        cluster.lose(&key).await;
+    }
+    let (backup, set_aside) =
+        (Some(&backup), &|_: windlass_shard::audit::Rivals| panic!("no value has a rival"));
+    let repair = Repair { env, bucket, backup, depth: Depth::Contents, accept_loss: true, set_aside };
+    assert!(repair.run(|_, _, _| {}).await.unwrap().is_sound());
+    cluster.assign_all(&cluster.node("c").await).await;
+    pass(5).await;
+    assert_eq!(cluster.read(table).await, expected);
 }

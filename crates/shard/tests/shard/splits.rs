@@ -2,7 +2,7 @@
 
 use windlass_catalog::Position;
 
-use crate::harness::{Cluster, fleet, pass, points, scan, settle};
+use crate::harness::{Cluster, WINDOWS, fleet, pass, points, scan, settle};
 
 #[tokio::test(start_paused = true)]
 async fn children_inherit_segments_and_the_wal() {
@@ -46,26 +46,31 @@ async fn a_child_that_was_never_claimed_can_be_split_again() {
 
 #[tokio::test(start_paused = true)]
 async fn an_inherited_segment_goes_when_the_last_heir_lets_go() {
-    let cluster = Cluster::without_past().await;
-    let (a, b, c) = (cluster.node("a").await, cluster.node("b").await, cluster.node("c").await);
-    let table = cluster.table("db", &a).await;
-    for reading in 1..=2 {
-        cluster.write(table, &fleet(1, reading)).await;
-        a.shards.flush_all().await;
+    for window in WINDOWS {
+        let cluster = Cluster::with_window(window).await;
+        let (a, b, c) = (cluster.node("a").await, cluster.node("b").await, cluster.node("c").await);
+        let table = cluster.table("db", &a).await;
+        for reading in 1..=2 {
+            cluster.write(table, &fleet(1, reading)).await;
+            a.shards.flush_all().await;
+        }
+        let inherited = cluster.segment_keys().await;
+        cluster.split(&cluster.shard(table), Position::new(table.id, 1 << 63), [&b, &c]).await;
+        settle().await;
+        b.shards.compact_all().await.unwrap();
+        pass(200).await;
+        cluster.pass_window().await;
+        let keys = cluster.segment_keys().await;
+        assert!(keys.len() == 3 && inherited.iter().all(|key| keys.contains(key)), "{keys:?}");
+        assert_eq!(cluster.read(table).await, fleet(1, 2));
+        c.shards.compact_all().await.unwrap();
+        pass(200).await;
+        cluster.pass_window().await;
+        let keys = cluster.segment_keys().await;
+        assert!(keys.len() == 2 && inherited.iter().all(|key| !keys.contains(key)), "{keys:?}");
+        assert_eq!(cluster.read(table).await, fleet(1, 2));
+        cluster.env.cancel();
     }
-    let inherited = cluster.segment_keys().await;
-    cluster.split(&cluster.shard(table), Position::new(table.id, 1 << 63), [&b, &c]).await;
-    settle().await;
-    b.shards.compact_all().await.unwrap();
-    pass(200).await;
-    let keys = cluster.segment_keys().await;
-    assert!(keys.len() == 3 && inherited.iter().all(|key| keys.contains(key)), "{keys:?}");
-    assert_eq!(cluster.read(table).await, fleet(1, 2));
-    c.shards.compact_all().await.unwrap();
-    pass(200).await;
-    let keys = cluster.segment_keys().await;
-    assert!(keys.len() == 2 && inherited.iter().all(|key| !keys.contains(key)), "{keys:?}");
-    assert_eq!(cluster.read(table).await, fleet(1, 2));
 }
 
 #[tokio::test(start_paused = true)]
