@@ -184,9 +184,9 @@ async fn cluster_after(last: Option<Backup>, bucket: Bucket) -> Result<ClusterId
 }
 
 async fn needs(backup: Backup) -> Result<Needs> {
-    let audit::Needs { keys, faults, catalog_fault, unknown, has_members } =
+    let audit::Needs { keys, faults, catalog_fault, unknown, lent, has_members } =
         audit::needs(&Env::system(), &as_bucket(backup)).await?;
-    Ok(Needs { keys, faults, catalog_fault, unknown, has_members })
+    Ok(Needs { keys, faults, catalog_fault, unknown, lent, has_members })
 }
 
 async fn pairing_of(backup: Backup) -> Result<(ClusterId, Level)> {

@@ -56,6 +56,8 @@ pub struct Needs {
     pub catalog_fault: Option<String>,
     /// The folders in which more may be needed than `keys` says.
     pub unknown: BTreeSet<String>,
+    /// Those of them in which that goes for replaced segments too, since a restored database may list them.
+    pub lent: BTreeSet<String>,
     pub has_members: bool,
 }
 
@@ -78,9 +80,10 @@ fn lasts_in_catalog(key: &str) -> bool {
 
 impl Run {
     /// Fills what `index` lacks from the copies that are held, and records the rest as gaps.
-    pub(crate) async fn complete(&mut self, live: &Source, mut index: Index) -> Result<Candidate> {
+    pub(crate) async fn complete(&mut self, source: &Source, mut index: Index) -> Result<Candidate> {
         // A page of a table without time is like a segment: it never changes, and its key has a random part.
-        let is_segment = |key: &str| (self.contents.is_segment)(key) || key.starts_with(ASSETS);
+        let contents = self.contents;
+        let is_segment = |key: &str| (contents.is_segment)(key) || key.starts_with(ASSETS);
         let holds_rows = |key: &str| is_segment(key) || key.starts_with(WAL);
         for (key, entry) in
             index.0.iter_mut().filter(|(key, it)| it.is_none() && (holds_rows(key) || lasts_in_catalog(key)))
@@ -114,15 +117,31 @@ impl Run {
             needs = (self.contents.needs)(self.view(&index)).await?;
         }
         // A restored database lists segments that their own has replaced. A volume among those may list more.
-        let mut aside = live.set_aside();
-        while let lent = Listing::from_iter(aside.extract_if(.., |key, _| needs.keys.contains(key)))
-            && !lent.is_empty()
-        {
-            self.copy(live, &lent).await?;
-            index.0.extend(lent.into_keys().map(|key| (key.clone(), self.held.get(&key))));
+        let mut aside = source.set_aside();
+        loop {
+            let may_be_lent =
+                |key: &String| needs.keys.contains(key) || needs.lent.iter().any(|it| key.starts_with(it));
+            let lent = Listing::from_iter(aside.extract_if(.., |key, _| may_be_lent(key)));
+            self.copy(source, &lent).await?;
+            let mut added = Vec::from_iter(lent.into_keys());
+            // An earlier date may have one that the bucket has lost.
+            for key in needs.faults.keys().filter(|key| is_segment(key)) {
+                if self.held.get(key).is_none() && self.is_intact(&self.dated, key).await? {
+                    self.held.0.insert(key.clone(), self.dated.get(key));
+                    added.push(key.clone());
+                }
+            }
+            if added.is_empty() {
+                break;
+            }
+            let lines = added.into_iter().map(|key| (self.held.get(&key), key));
+            let is_due = |(entry, key): &(Option<Entry>, String)| {
+                entry.is_some_and(|it| !it.is_damaged) || needs.keys.contains(key)
+            };
+            index.0.extend(lines.filter(is_due).map(|(entry, key)| (key, entry)));
             needs = (self.contents.needs)(self.view(&index)).await?;
         }
-        let Needs { keys, mut faults, catalog_fault, unknown, has_members } = needs;
+        let Needs { keys, mut faults, catalog_fault, unknown, lent: _, has_members } = needs;
         let may_be_needed =
             |key: &String| keys.contains(key) || unknown.iter().any(|folder| key.starts_with(folder));
         index.0.retain(|key, _| !doubtful.contains(key) || may_be_needed(key));

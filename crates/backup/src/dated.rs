@@ -1,7 +1,7 @@
 //! Earlier backups that a place keeps beside its last.
 //!
 //! Each is an index over the same objects. Segments and slots never change, so they only have to stay. The few objects
-//! that do change, such as manifests, are also kept under their checksums.
+//! that do change, such as manifests or a slot that a repair has replaced, are also kept under their checksums.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
@@ -62,6 +62,28 @@ impl Backup {
     }
 }
 
+/// The newest intact copy of each object that any of them has under its own name.
+pub(crate) async fn copies(files: &Files) -> Result<Index> {
+    let mut all = Index::default();
+    for second in seconds(files).await? {
+        // One that is damaged is reported by `add`, unless it has expired.
+        let text = files.read(&format!("{INDEXES}{second}")).await?.unwrap_or_default();
+        let lines = Index::decode(&text).unwrap_or_default().0.into_iter();
+        all.0.extend(lines.filter(|(key, entry)| !may_change(key) && entry.is_some_and(|it| !it.is_damaged)));
+    }
+    Ok(all)
+}
+
+/// Keeps a copy under its checksum, where it outlasts a change of the object.
+pub(crate) async fn keep_version(files: &Files, key: &str, entry: Entry) -> Result<()> {
+    match read_copy(files, key, entry).await? {
+        Ok(body) if files.read(&version_name(entry)).await?.as_ref() != Some(&body) => {
+            files.write(&version_name(entry), body).await
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Adds a backup that has just been finished to the dated ones, and drops those that are too old. Without a `period`,
 /// the place's last one counts. Returns the keys that the rest need.
 pub(crate) async fn add(files: &Files, index: &Index, period: Option<Duration>) -> Result<BTreeSet<String>> {
@@ -78,12 +100,7 @@ pub(crate) async fn add(files: &Files, index: &Index, period: Option<Duration>) 
     if period > 0 {
         let changing =
             index.0.iter().filter_map(|(key, entry)| Some((key, (*entry)?))).filter(|it| may_change(it.0));
-        let keep = async |(key, entry): (&String, Entry)| match read_copy(files, key, entry).await? {
-            Ok(body) if files.read(&version_name(entry)).await?.as_ref() != Some(&body) => {
-                files.write(&version_name(entry), body).await
-            }
-            _ => Ok(()),
-        };
+        let keep = async |(key, entry): (&String, Entry)| keep_version(files, key, entry).await;
         stream::iter(changing).map(Ok).try_for_each_concurrent(CONCURRENT_COPIES, keep).await?;
         files.commit(&format!("{INDEXES}{now}"), index.encode()).await?;
     }

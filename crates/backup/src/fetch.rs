@@ -5,6 +5,7 @@ use windlass_base::ClusterId;
 use windlass_blob::Object;
 
 use crate::index::{Entry, Index};
+use crate::look::WAL;
 use crate::place::{Files, can_name_a_file};
 use crate::source::Source;
 use crate::{Contents, INCOMING, OBJECTS};
@@ -14,6 +15,8 @@ pub(crate) struct Fetcher<'a> {
     pub files: &'a Files,
     /// The last finished backup, whose files must stay as they are.
     pub last: &'a Index,
+    /// The same for the earlier ones.
+    pub dated: &'a Index,
     pub contents: Contents,
     pub cluster: ClusterId,
 }
@@ -39,8 +42,12 @@ impl Fetcher<'_> {
             Err(error) if self.source.answers().await => (error.to_string(), None),
             Err(error) => return Err(error.into()),
         };
+        let is_intact = |copy| self.contents.is_intact(self.cluster, self.files, key, copy);
+        // A slot of an earlier date may be of a history that was abandoned.
+        let dated = self.dated.get(key).filter(|_| !key.starts_with(WAL));
         let best = match damaged {
-            _ if self.contents.is_intact(self.cluster, self.files, key, held).await? => held,
+            _ if is_intact(held).await? => held,
+            _ if is_intact(dated).await? => dated,
             Some(object) => Some(Entry { is_damaged: true, ..self.save(key, object).await? }),
             None => held.map(|it| Entry { is_damaged: true, ..it }),
         };
@@ -52,6 +59,9 @@ impl Fetcher<'_> {
         let is_in_place = before.is_some_and(|before| before.sum == entry.sum)
             && self.files.read(&format!("{OBJECTS}{key}")).await?.is_some_and(|held| held == object.body);
         if !is_in_place {
+            if let Some(dated) = self.dated.get(key).filter(|dated| dated.sum != entry.sum) {
+                crate::dated::keep_version(self.files, key, dated).await?;
+            }
             let folder = if before.is_some() { INCOMING } else { OBJECTS };
             self.files.write(&format!("{folder}{key}"), object.body).await?;
         }

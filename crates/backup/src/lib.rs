@@ -167,13 +167,17 @@ fn connect(args: &S3Args) -> Result<Bucket, StoreError> {
     Ok(Bucket::new(&Env::system(), Arc::new(S3::new(args)?)))
 }
 
-/// Keys that are about a bucket or a backup, and are no part of the cluster's data. A starting node leaves trials even in
-/// an emptied bucket that it then refuses, which must still count as empty. Consoles make keys for folders.
+/// Keys that a backup does not hold.
 fn is_left_out(key: &str) -> bool {
-    ["cluster/trial-", "site/", OUTDATED].iter().any(|start| key.starts_with(start))
+    ["site/", source::PAST].iter().any(|start| key.starts_with(start)) || counts_for_nothing(key)
+}
+
+/// Keys that are about a bucket or a backup, and that no cluster would take for its own. A starting node leaves trials even in
+/// an emptied bucket that it then refuses, which must still count as empty. Consoles make keys for folders.
+fn counts_for_nothing(key: &str) -> bool {
+    ["cluster/trial-", OUTDATED].iter().any(|start| key.starts_with(start))
         || key.ends_with('/')
         || pairing::is_own(key)
-        || key.starts_with(source::PAST)
         || [pairing::MARK, RESTORE_MARKER, RESTORED_KEY, INHERITED_KEY, rest::STILL_RUNNING].contains(&key)
 }
 

@@ -20,8 +20,8 @@ use crate::index::{Entry, Index, stamp};
 use crate::rest::STILL_RUNNING;
 use crate::source::is_hint;
 use crate::{
-    Backup, BackupArgs, CONCURRENT_COPIES, Copied, NOTE_PROGRESS_EVERY, connect, describe_failures,
-    is_left_out, read_copy,
+    Backup, BackupArgs, CONCURRENT_COPIES, Copied, NOTE_PROGRESS_EVERY, connect, counts_for_nothing,
+    describe_failures, is_left_out, read_copy,
 };
 
 /// In the marker, a key that begins with this is the restore's name, which all its runs share. It has the checksum of the
@@ -175,7 +175,7 @@ async fn pairer_for(args: &BackupArgs, backup: &Backup, bucket: &Bucket) -> Resu
     pairer.admit(false).await?;
     pairing::attach(bucket).await?;
     if !bucket.segments().are_tiered()
-        && let Some(stranger) = store.list("", None).await?.iter().find(|it| !is_left_out(&it.key))
+        && let Some(stranger) = store.list("", None).await?.iter().find(|it| !counts_for_nothing(&it.key))
     {
         bail!("the segment store holds {}; give --segment-store an empty bucket", stranger.key);
     }
@@ -190,7 +190,7 @@ async fn delete(bucket: &Bucket, keys: &[String]) -> Result<()> {
 /// What both tiers hold.
 async fn contents(bucket: &Bucket) -> Result<BTreeMap<String, Listed>> {
     let listed = bucket.segments().list("").await?.into_iter();
-    Ok(listed.filter(|it| !is_left_out(&it.key)).map(|it| (it.key.clone(), it)).collect())
+    Ok(listed.filter(|it| !counts_for_nothing(&it.key)).map(|it| (it.key.clone(), it)).collect())
 }
 
 /// Checks that a bucket with no marker holds nothing but objects of this backup, and returns their index.

@@ -37,6 +37,8 @@ pub(crate) struct Run {
     pub files: Files,
     /// The last finished backup, or nothing.
     pub last: Index,
+    /// The newest intact copy of each object that a dated backup has, and that is not meant to change.
+    pub dated: Index,
     /// The best copy of each object that is in place: the newest intact one, if there is any.
     pub held: Index,
     /// The keys whose held copies are to be taken anew.
@@ -129,6 +131,7 @@ impl Run {
         let mut run = Self {
             contents: args.contents,
             cluster,
+            dated: crate::dated::copies(&files).await?,
             files,
             last: last.unwrap_or_default(),
             held: Index::default(),
@@ -161,7 +164,14 @@ impl Run {
             is_blamed && self.listed.contains(*key) && !self.fetched.contains(*key)
         };
         self.suspects = self.held.0.keys().filter(is_suspect).cloned().collect();
-        if self.suspects.is_empty() { Ok(candidate) } else { self.take_once(args, live).await }
+        // Outside a snapshot, a replaced segment goes as soon as the last copy has let go of it, and a later state does without.
+        let aside = live.set_aside();
+        let was_freed = |key: &String| aside.contains_key(key) && !self.failures.contains_key(key);
+        if self.suspects.is_empty() && !candidate.gaps.keys().any(was_freed) {
+            Ok(candidate)
+        } else {
+            self.take_once(args, live).await
+        }
     }
 
     async fn take_once(&mut self, args: &BackupArgs, live: &Source) -> Result<Candidate> {
@@ -169,10 +179,16 @@ impl Run {
             return self.catch_up_both(args, live, far).await;
         }
         let source = live.snapshot(&args.store).await?;
-        let index = source.kept_during(self.catch_up(&source)).await;
+        let candidate = source.kept_during(self.take_from(&source)).await;
         source.release().await;
         live.check_untiered().await?;
-        self.complete(live, index?).await
+        candidate
+    }
+
+    /// Only the check tells which replaced segments are needed, so it reads from the same snapshot.
+    pub(crate) async fn take_from(&mut self, source: &Source) -> Result<Candidate> {
+        let index = self.catch_up(source).await?;
+        self.complete(source, index).await
     }
 
     async fn note_progress(&self) -> Result<()> {
@@ -180,7 +196,7 @@ impl Run {
     }
 
     /// Copies until one whole state of the bucket is held, and returns its index.
-    pub(crate) async fn catch_up(&mut self, source: &Source) -> Result<Index> {
+    async fn catch_up(&mut self, source: &Source) -> Result<Index> {
         for round in 0..MAX_ROUNDS {
             let listing = source.list("").await?;
             let has_log = |key: &String| key.starts_with(CATALOG_LOG);
@@ -231,6 +247,7 @@ impl Run {
             source,
             files: &self.files,
             last: &self.last,
+            dated: &self.dated,
             contents: self.contents,
             cluster: self.cluster,
         };

@@ -8,7 +8,6 @@ use windlass_blob::Bucket;
 
 use crate::BackupArgs;
 use crate::contents::Candidate;
-use crate::index::Index;
 use crate::source::Source;
 use crate::take::Run;
 
@@ -29,12 +28,11 @@ impl Run {
         for _ in 0..MAX_SNAPSHOTS {
             let source = live.snapshot(&args.store).await?;
             if !source.is_snapshot() {
-                let index = self.catch_up(live).await?;
-                return self.complete(live, index).await;
+                return self.take_from(live).await;
             }
             let tried = source.kept_during(self.try_snapshot(&source, far)).await;
             source.release().await;
-            let candidate = self.complete(live, tried?).await?;
+            let candidate = tried?;
             let missed: BTreeSet<String> = candidate.gaps.keys().cloned().collect();
             // One that was gone before this snapshot was taken is lost, and waiting will not bring it.
             if missed.is_subset(&missed_before) {
@@ -47,8 +45,8 @@ impl Run {
         )
     }
 
-    async fn try_snapshot(&mut self, source: &Source, far: &Bucket) -> Result<Index> {
+    async fn try_snapshot(&mut self, source: &Source, far: &Bucket) -> Result<Candidate> {
         self.copy(source, &source.list_far(far).await?).await?;
-        self.catch_up(source).await
+        self.take_from(source).await
     }
 }

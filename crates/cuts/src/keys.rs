@@ -66,6 +66,10 @@ pub fn markers(database: DatabaseId) -> String {
     format!("{ROOT}{database}/replaced/")
 }
 
+pub fn lists(database: DatabaseId) -> String {
+    format!("{ROOT}{database}/parts/")
+}
+
 pub fn stand_ins(database: DatabaseId) -> String {
     format!("{ROOT}{database}/instead/")
 }
@@ -105,7 +109,7 @@ impl Kept {
             Self::Reel(ReelId { stream, first, end, stamp }) => {
                 format!("{ROOT}{database}/rows/{stream}/{end:020}-{first}-{stamp}")
             }
-            Self::Parts { until, id } => format!("{ROOT}{database}/parts/{until}-{id}"),
+            Self::Parts { until, id } => format!("{}{until}-{id}", lists(database)),
             Self::Instead { name, until } => format!("{}{name:032x}.{until}", stand_ins(database)),
         }
     }

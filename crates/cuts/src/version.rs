@@ -29,14 +29,23 @@ impl Past<'_> {
     ) -> Result<Option<Bytes>, PastError> {
         // In this order: if the present one is too new, the version before it has been kept by now.
         let present = self.bucket.get(&format!("shard/{database}/{shard}/manifest")).await?;
-        let folder = keys::versions(database, shard);
-        let later = self.bucket.list_some(&folder, Some(&format!("{folder}{:020}", below.0))).await?;
-        match later.first().filter(|_| obeys("A cut takes the version of a manifest from before it")) {
-            Some(first) => Ok(Some(
-                self.bucket.get(&first.key).await?.ok_or_else(|| PastError::missing(&first.key))?.body,
-            )),
+        let version = self.version_at(database, shard, below).await?;
+        match version.filter(|_| obeys("A cut takes the version of a manifest from before it")) {
+            Some(key) => Ok(Some(self.bucket.get(&key).await?.ok_or_else(|| PastError::missing(&key))?.body)),
             None => Ok(present.map(|it| it.body)),
         }
+    }
+
+    /// The key of the first stored version that was replaced under the entry `below` or a later one.
+    pub async fn version_at(
+        self,
+        database: DatabaseId,
+        shard: ShardId,
+        below: Sequence,
+    ) -> Result<Option<String>, StoreError> {
+        let folder = keys::versions(database, shard);
+        let later = self.bucket.list_some(&folder, Some(&format!("{folder}{:020}", below.0))).await?;
+        Ok(later.into_iter().next().map(|first| first.key))
     }
 
     /// Marks segments, given by their keys, which no state after `until` needs. They have about `bytes` together.

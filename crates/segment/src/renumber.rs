@@ -6,7 +6,7 @@ use std::sync::Arc;
 use windlass_base::{DecodeError, Reader, TableId, Writer};
 
 use crate::format::Root;
-use crate::{SegmentId, Summary};
+use crate::{Engine, Segment, SegmentError, SegmentId, Summary};
 
 /// Gives some tables consecutive IDs, in the order of their former ones. All other tables vanish.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -90,6 +90,16 @@ impl Summary {
     pub fn decoded_id(&self) -> SegmentId {
         let salt = self.renumbered.last().map_or(0, |last| last.first.0.into());
         SegmentId { set: self.id.set.wrapping_add(salt), ..self.id }
+    }
+}
+
+impl Engine {
+    /// Whether a segment or a volume has rows of tables that its renumberings leave out.
+    pub async fn has_vanished_tables(&self, segment: &Segment) -> Result<bool, SegmentError> {
+        let summary = Summary { renumbered: Renumberings::default(), ..segment.summary.clone() };
+        let count = |root: Arc<Root>| root.tables.len() + root.listed_tables.len();
+        Ok(count(self.root(&Segment { summary, ..segment.clone() }).await?)
+            > count(self.root(segment).await?))
     }
 }
 

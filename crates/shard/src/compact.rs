@@ -8,13 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
 use windlass_catalog::Catalog;
 use windlass_catalog::records::{KEYED_SEGMENT, SEGMENT_V2};
 use windlass_segment::{
-    Effort, Plan, RangeReader, SegmentError, SegmentFormat, Summary, plan_compaction, plan_compaction_within,
+    Effort, Engine, Keep, Plan, RangeReader, SegmentError, SegmentFormat, Summary, plan_compaction,
+    plan_compaction_within,
 };
 
 use self::spare::Spared;
@@ -142,14 +143,18 @@ impl Turns {
 
     /// A merge holds one segment of each input set, and about as much again of output as the largest. It re-sorts the
     /// inputs that are not in the order of `format`.
-    async fn reserve(&self, inputs: &[Arc<StoredSegment>], format: SegmentFormat) -> impl Sized {
+    pub async fn reserve(&self, inputs: &[Arc<StoredSegment>], format: SegmentFormat) -> impl Sized {
         let is_placed = |format| format == SegmentFormat::THIRD;
         let resorted = summaries(inputs).into_iter().filter(|it| is_placed(it.format) != is_placed(format));
         let resorted = RESORTED_BYTES.min(resorted.map(|it| it.bytes * RESORTED_GROWTH).sum());
         let sets = inputs.chunk_by(|a, b| a.part.summary.id.set == b.part.summary.id.set);
         let held = sets.filter_map(|set| set.iter().map(|segment| segment.part.summary.bytes).max());
-        let bytes = held.clone().sum::<u64>() + held.max().unwrap_or(0) + resorted;
-        self.mebibytes.acquire_many((bytes >> 20).min(self.largest_charge.into()) as u32).await
+        self.reserve_bytes(held.clone().sum::<u64>() + held.max().unwrap_or(0) + resorted).await
+    }
+
+    /// Whoever needs a turn as well takes that first.
+    pub async fn reserve_bytes(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
+        self.mebibytes.acquire_many((bytes >> 20).min(self.largest_charge.into()) as u32).await.ok()
     }
 }
 
@@ -337,9 +342,19 @@ pub(crate) async fn merge(
         false => format(&owner.log.current()),
     };
     let _memory = owner.turns.compactions.reserve(inputs, format).await;
-    let segments = inputs.iter().map(StoredSegment::for_engine).collect();
     let (engine, keep) = tenure.rewriter(owner);
-    let mut compaction = engine.writing(format).compact(segments, keep);
+    merge_by(owner, tenure, (&engine.writing(format), keep), inputs, rank).await
+}
+
+/// The caller has reserved the memory.
+pub(crate) async fn merge_by(
+    owner: &Owner,
+    tenure: &Tenure,
+    (engine, keep): (&Engine, Keep),
+    inputs: &[Arc<StoredSegment>],
+    rank: Rank,
+) -> Result<Vec<Part>, Error> {
+    let mut compaction = engine.compact(inputs.iter().map(StoredSegment::for_engine).collect(), keep);
     let mut outputs = Vec::new();
     loop {
         match compaction.next().await {

@@ -3,6 +3,9 @@
 //! [`crate::sweep`] never looks in their folders. Releases before 0.7.0 forgot a shard before its folder was empty, and
 //! an owner that was paused may put a segment there at any later time.
 //!
+//! The segments that a restore writes belong to no shard at all, and only their markers lead to them. A backup and a standby
+//! copy those that are listed, without the markers. They are found here too, and marked again.
+//!
 //! Nothing needs such a segment:
 //!
 //! - **A manifest** lists only what its own shard has written, or what a manifest that it started from has listed. So once
@@ -27,14 +30,15 @@ use crate::{Error, sweep};
 
 const LOOK_EVERY: Duration = Duration::from_secs(3600);
 
-/// The owner of a database's first shard looks after the whole database, if that was ever split.
+/// The owner of a database's first shard looks after the whole database. If that was never split, one look is enough.
 pub(crate) async fn run(owner: Arc<Owner>, shard: Arc<Shard>) {
-    if shard.range.start != Position::first(shard.order.id()) || shard.ancestors.is_empty() {
+    if shard.range.start != Position::first(shard.order.id()) {
         return;
     }
     loop {
         sleep(owner.config.flush_interval).await;
         match find(&owner, shard.database).await {
+            Ok(Some(garbage)) if garbage.is_empty() && shard.ancestors.is_empty() => return,
             Ok(Some(garbage)) if garbage.is_empty() => sleep(LOOK_EVERY).await,
             Ok(Some(garbage)) => {
                 sweep::outlast_unknown_scans(&owner, shard.database).await;
@@ -53,8 +57,10 @@ async fn find(owner: &Owner, database: DatabaseId) -> Result<Option<Vec<FileId>>
     let spared = lineage(&owner.log.current(), database);
     let spared = spared.into_iter().map(|shard| shard_directory(database, shard)).collect();
     let mut listed = owner.bucket.segments().list_outside(&database_directory(database), &spared).await?;
-    let marked = crate::past::keep::marked(owner, database, None).await?;
-    listed.retain(|it| !marked.contains(&it.key));
+    if !listed.is_empty() {
+        let marked = crate::past::keep::marked(owner, database, None).await?;
+        listed.retain(|it| !marked.contains(&it.key));
+    }
     let mut files: Vec<_> = listed.iter().filter_map(|listed| FileId::parse(&listed.key)).collect();
     if files.is_empty() {
         return Ok(Some(files));

@@ -52,6 +52,7 @@ pub(crate) struct Owner {
     pub scans: Scans,
     pub tickets: Tickets,
     pub followers: Followers,
+    pub scanned: crate::past::loans::Scanned,
     /// At a standby site, in place of tenures and followers.
     pub replicas: crate::mirror::Replicas,
     /// The bytes of replaced segments that wait for other readers.
@@ -100,6 +101,7 @@ impl Owner {
             scans: Scans::new(&config),
             tickets: Tickets::default(),
             replicas: Default::default(),
+            scanned: Default::default(),
             followers: Followers::new(
                 config.unflushed_bytes / if only_follows { 1 } else { FOLLOWERS_SHARE },
             ),

@@ -34,6 +34,8 @@ pub(crate) struct Cleared(HashMap<Name, (Engine, Keep)>);
 struct Terms {
     invalidated: Sequence,
     shortest_retention: Option<Duration>,
+    /// The databases whose segments it lists may have erased rows that are stamped below this.
+    erased_by_lenders: Sequence,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -49,11 +51,22 @@ enum Fate {
 
 impl Terms {
     fn of(catalog: &Catalog, tenure: &Tenure) -> Self {
+        let erased_by = |lender| {
+            let lasting = catalog.database(lender).filter(|it| it.shortest_retention().is_none());
+            lasting.map_or(Sequence(u64::MAX), |it| it.invalidated)
+        };
         catalog.database(tenure.shard.database).map_or_else(Self::default, |database| Self {
             invalidated: database.invalidated,
             shortest_retention: (database.rollups().iter().filter_map(|it| it.terms.retention))
                 .chain(database.shortest_retention())
                 .min(),
+            erased_by_lenders: database
+                .borrower()
+                .into_iter()
+                .flat_map(|it| it.lenders)
+                .map(erased_by)
+                .max()
+                .unwrap_or_default(),
         })
     }
 }
@@ -190,6 +203,15 @@ async fn judge(
     let (terms, summary) = (Terms::of(&owner.log.current(), tenure), &segment.part.summary);
     let age =
         Duration::from_nanos(owner.clock.for_destroying().saturating_sub(summary.time.min).max(0) as u64);
+    if segment.part.has_loans() && terms.erased_by_lenders > Sequence(0) && segment.damage().is_none() {
+        match keeps_lenders_rows(owner, tenure, segment, terms.erased_by_lenders).await {
+            Ok(true) if segment.part.volume.is_some() => return Ok(Fate::Open),
+            Ok(true) => return Ok(Fate::Rewrite),
+            // Whoever needs a damaged segment reports it.
+            Ok(false) | Err(SegmentError::Gone | SegmentError::Damaged(_) | SegmentError::Refused(_)) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
     // A shard with nothing to erase makes no request.
     if terms.invalidated <= summary.stamp && terms.shortest_retention.is_none_or(|period| age <= period) {
         return Ok(Fate::Keep);
@@ -229,6 +251,31 @@ async fn judge(
         true => Fate::Rewrite,
         false => Fate::Keep,
     })
+}
+
+/// Whether a part borrows a segment that is stamped below `erased`, and has tables which the copy lacks. Their rows could be
+/// erased neither here nor by the lender.
+async fn keeps_lenders_rows(
+    owner: &Owner,
+    tenure: &Tenure,
+    segment: &Arc<StoredSegment>,
+    erased: Sequence,
+) -> Result<bool, SegmentError> {
+    let part = &segment.part;
+    if part.volume.is_none() {
+        return Ok(
+            part.summary.stamp < erased && owner.engine.has_vanished_tables(&segment.for_engine()).await?
+        );
+    } else if !part.loans.is_empty() {
+        return owner.engine.has_vanished_tables(&segment.for_engine()).await;
+    }
+    for part in volume::contents(owner.cluster, segment, &Region::ALL).await? {
+        let listed = Arc::new(StoredSegment::new(owner.cache.clone(), tenure.shard.database, part));
+        if listed.part.has_loans() && Box::pin(keeps_lenders_rows(owner, tenure, &listed, erased)).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The fate of a volume that lists `parts`.

@@ -153,7 +153,7 @@ impl Tenure {
             if next == stored.manifest {
                 break;
             }
-            Box::pin(crate::past::keep::version(owner, self, &stored.manifest)).await?;
+            Box::pin(crate::past::keep::version(owner, self, &stored.manifest, &edit)).await?;
             let write = || owner.manifests(self.shard.database).write(Some(&stored.version), next.clone());
             match insist(&self.env, "write a manifest", write).await {
                 Some(written) => break *stored = written,

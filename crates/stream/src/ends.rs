@@ -76,16 +76,22 @@ impl Streams {
     }
 
     /// A slot before which all have settled that are stamped below this node's catalog. `None` if the stream is closed.
-    pub async fn settled_past(&self, id: StreamId) -> Option<u64> {
-        Some(self.end(id, self.0.log.current().sequence()).await?.slot)
+    pub async fn settled_past(&self, id: StreamId) -> Result<Option<u64>, PastError> {
+        let log = &self.0.log;
+        match (self.end(id, log.current().sequence()).await, log.halt()) {
+            (Some(end), _) => Ok(Some(end.slot)),
+            (None, Some(halt)) => Err(PastError::Log(halt.into())),
+            (None, None) => log.current().stream(id).map_or(Ok(None), |_| Err(PastError::Gone)),
+        }
     }
 
-    /// `None` once the stream is closed, or the level has fallen.
+    /// `None` once the stream is closed, the level has fallen or the log has halted.
     async fn end(&self, id: StreamId, below: Sequence) -> Option<End> {
         let node = &self.0;
         loop {
             let catalog = node.log.current();
-            let stream = catalog.stream(id).filter(|_| catalog.level() >= CUTS.level())?;
+            let may_ask = catalog.committed_level() >= CUTS.level() && node.log.halt().is_none();
+            let stream = catalog.stream(id).filter(|_| may_ask)?;
             let request = ask(&catalog, stream, Ask::End { below }, 0);
             let reply = timeout(FETCH_PATIENCE, node.call(&catalog, stream, request)).await;
             let news = match Reply::decode(&reply.ok().and_then(Result::ok).unwrap_or_default()) {

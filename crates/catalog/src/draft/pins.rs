@@ -4,9 +4,9 @@ use imbl::ordmap::DiffItem;
 use windlass_base::{ShardId, obeys};
 
 use super::{Draft, Step};
-use crate::records::{MANIFESTED, PIN, PROGRESS};
+use crate::records::{BORROWER, MANIFESTED, PIN, PROGRESS};
 use crate::wire::Wire;
-use crate::{Change, Intent, Pin, PinId, PinKind, Record, Refusal, RollupChange};
+use crate::{Change, DescentStep, Intent, PastChange, Pin, PinId, PinKind, Record, Refusal, RollupChange};
 
 /// Whether an intent only puts or ends a pin that no member holds.
 pub(super) fn is_an_outsiders(intent: &Intent) -> bool {
@@ -14,16 +14,71 @@ pub(super) fn is_an_outsiders(intent: &Intent) -> bool {
         if record.id == PIN && PinId::decode(&record.key).is_ok_and(|id| id.holder.is_none()))
 }
 
-/// Whether a change would be untrue beside a manifest from before it.
+/// Whether a change would be untrue beside a manifest from before it. Every kind is named, so that a new one is judged too.
 pub(super) fn relies_on_a_flush(change: &Change) -> bool {
+    use Change::*;
     match change {
-        Change::RaiseFloor { .. }
-        | Change::FreeSlots { .. }
-        | Change::CloseStream { .. }
-        | Change::RetireDeletes { .. }
-        | Change::Rollup { change: RollupChange::Seal { .. }, .. } => true,
-        Change::Attach(record) => [MANIFESTED, PROGRESS].contains(&record.id),
-        _ => false,
+        RaiseFloor { .. } | FreeSlots { .. } | CloseStream { .. } | RetireDeletes { .. } => true,
+        Attach(record) => [MANIFESTED, PROGRESS, BORROWER].contains(&record.id),
+        Rollup { change, .. } => match change {
+            RollupChange::Seal { .. } => true,
+            RollupChange::Create { .. }
+            | RollupChange::Hide { .. }
+            | RollupChange::Unhide { .. }
+            | RollupChange::Destroy { .. }
+            | RollupChange::Close { .. } => false,
+        },
+        Descend(step) => match step {
+            DescentStep::Finish { .. } => true,
+            DescentStep::Begin { .. } | DescentStep::Report { .. } | DescentStep::Abandon { .. } => false,
+        },
+        Past(change) => match **change {
+            PastChange::EndGrafts { .. } => true,
+            PastChange::Cut { .. }
+            | PastChange::Horizon { .. }
+            | PastChange::Restart { .. }
+            | PastChange::Forget { .. }
+            | PastChange::BeginCopy { .. }
+            | PastChange::CopyTable { .. }
+            | PastChange::CopyDatabase { .. }
+            | PastChange::Graft { .. } => false,
+        },
+        EnsureDatabase { .. }
+        | EnsureTable { .. }
+        | DropDatabase { .. }
+        | DropDatabaseAndGrants { .. }
+        | DropTable { .. }
+        | Join { .. }
+        | Drain { .. }
+        | Leave { .. }
+        | Evict { .. }
+        | Forget { .. }
+        | Assign { .. }
+        | Split { .. }
+        | Reshard { .. }
+        | Repartition { .. }
+        | Raise { .. }
+        | SetRetention { .. }
+        | DropField { .. }
+        | DropFields { .. }
+        | RenameField { .. }
+        | DeleteRows { .. }
+        | Hide { .. }
+        | Unhide { .. }
+        | Purge { .. }
+        | Shorten { .. }
+        | CarryOutShortening { .. }
+        | CreateTokenWithTerms { .. }
+        | RevokeToken { .. }
+        | SwitchToStream { .. }
+        | EndGeneration { .. }
+        | Asset { .. }
+        | Hold
+        | Resume
+        | CreateToken(_)
+        | Record(_)
+        | PlanStreams(_)
+        | Site(_) => false,
     }
 }
 

@@ -1,38 +1,30 @@
 //! Checking the indexes and pages of tables without time.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_assets::{Place, ROOT, fault_in, pages_listed_in};
+use windlass_assets::{Place, fault_in, pages_listed_in};
 use windlass_catalog::{AssetTable, Database};
 
 use super::census::{Census, READS_AT_ONCE};
 use super::reading::Read;
-use super::{Depth, Finding, Object, Report, Rows};
+use super::{Finding, Object, Report, Rows};
 use crate::{Damage, Error};
 
 /// Rows are never given up one page at a time, since a node that has the page in its cache would still show them.
 pub(super) const WAY_OUT: &str =
     "no backup that was given has it; TRUNCATE its table and load that again, or drop it";
 
-pub(super) async fn check(census: &Census, depth: Depth, report: &mut Report) -> Result<(), Error> {
+/// An index has no sizes of pages, so even a quick check reads them.
+pub(super) async fn check(census: &Census, report: &mut Report) -> Result<(), Error> {
     let tables =
         census.catalog.databases().flat_map(|database| database.asset_tables().map(move |it| (database, it)));
-    let (tables, mut listed) = (Vec::from_iter(tables), BTreeSet::new());
-    if depth == Depth::Listings && !tables.is_empty() {
-        listed.extend(
-            census.bucket.list(ROOT, None).await?.into_iter().filter(|it| it.size > 0).map(|it| it.key),
-        );
-    }
-    for (database, table) in tables {
+    for (database, table) in Vec::from_iter(tables) {
         let Some(index) = table.rows.index.map(|file| Place::of(&table, file)) else { continue };
         let (cluster, mut note) =
             (census.catalog.cluster(), |damage| report.findings.push(finding(database, &table, damage)));
         let pages = read(census, index, |object| pages_listed_in(cluster, index, object)).await?;
         let pages = pages.map_err(&mut note).unwrap_or_default();
-        let unseen = pages.iter().filter(|page| !listed.contains(&page.key()));
-        let reads = unseen.map(|&page| {
+        let reads = pages.iter().map(|&page| {
             read(census, page, move |object| fault_in(cluster, page, object).map_or(Ok(()), Err))
         });
         let reads: Vec<_> = stream::iter(Vec::from_iter(reads)).buffered(READS_AT_ONCE).try_collect().await?;

@@ -16,6 +16,12 @@ use super::census::{Census, READS_AT_ONCE};
 use super::give_up::engine;
 use crate::{Error, erase};
 
+/// Whether anything has been erased from a segment's tables since it was written. This reads nothing.
+pub(super) fn may_be_purged(census: &Census, database: DatabaseId, Part { summary, .. }: &Part) -> bool {
+    let mut rules = census.catalog.database(database).into_iter().flat_map(|it| it.tables_with_rules());
+    rules.any(|(table, it)| summary.tables.contains(&table) && it.invalidated > summary.stamp)
+}
+
 /// The retired deletions that may cover rows of a segment.
 pub(super) async fn retired(
     census: &Census,
@@ -62,9 +68,8 @@ pub(super) async fn has_deleted_rows(
     }
     let mut points = [0; 2];
     for (points, retired) in points.iter_mut().zip([Vec::new(), retired]) {
-        let (segment, visible) =
-            (Built { bytes: bytes.clone(), summary: part.summary.clone() }, part.visible.clone());
-        let keep = Arc::new(move |table| visible.places(table));
+        let (segment, listed) = (Built { bytes: bytes.clone(), summary: part.summary.clone() }, part.clone());
+        let keep = Arc::new(move |table| listed.places(table));
         let mut kept = erasing(census, database, retired).compact(vec![segment.into()], keep);
         while let Some(built) = kept.next().await? {
             *points += built.summary.points;

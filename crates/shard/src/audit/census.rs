@@ -14,7 +14,7 @@ use windlass_catalog::{
 };
 use windlass_log::stored::{read_entries, replay_whole};
 use windlass_log::{Halt, LogError};
-use windlass_manifest::{Inheritance, Manifest, Part};
+use windlass_manifest::{FileId, Inheritance, Manifest, Part};
 
 use super::{Finding, Object, Rows, history, strays};
 use crate::claim::Manifests;
@@ -209,6 +209,12 @@ impl Census {
             listed.retain(|it| !marked.contains(&it.key));
         }
         Ok(listed)
+    }
+
+    /// Whether a database has borrowed a segment, and its lender's folder has that.
+    pub async fn has_lent(&self, database: DatabaseId, file: FileId) -> Result<bool, StoreError> {
+        Ok(file.lender.is_some()
+            && self.bucket.segments().get_range(&file.key(database), 0..1).await?.is_some())
     }
 
     pub fn manifests(&self, database: DatabaseId) -> Manifests<'_> {

@@ -96,7 +96,7 @@ impl<'a> Copies<'a> {
             }
             Object::Seal => false,
             // Its key has a random part, and it names that key.
-            Object::Asset => super::fault_in(cluster, key, &copy).is_none(),
+            Object::Asset | Object::Kept(_) => super::fault_in(cluster, key, &copy).is_none(),
         };
         Ok(is_right.then_some(copy))
     }
@@ -210,6 +210,9 @@ impl<'a> Copies<'a> {
         for &writer in shard.ancestors.iter().chain([&shard.id]) {
             let objects = census.stored_by(shard.database, writer).await?;
             stored.extend(objects.iter().filter_map(|it| FileId::parse(&it.key)));
+        }
+        for &file in &listed {
+            stored.extend(census.has_lent(shard.database, file).await?.then_some(file));
         }
         let highest = listed.iter().map(|it| it.rank).max();
         for file in stored.difference(&listed).filter(|file| file.shard == shard.id) {

@@ -15,7 +15,7 @@ use windlass_segment::{Built, Delete, Engine, Erase, Keep};
 
 use super::census::Census;
 use super::copies::Copies;
-use super::{rebuild, segments};
+use super::{backed_up, rebuild, segments};
 use crate::Error;
 use crate::volume::Met;
 
@@ -195,11 +195,18 @@ async fn salvage(
         let mut tables = segments::intact_tables(census, part, copy);
         tables.retain(|&table| taken.insert(table));
         if !tables.is_empty() {
-            let visible = part.visible.clone();
-            let keep = Arc::new(move |table| visible.places(table).filter(|_| tables.contains(&table)));
-            outputs.extend(
-                rewrite(census, database, holder, &engine(census), (part, copy.clone()), keep).await?,
-            );
+            let listed = part.clone();
+            let keep = Arc::new(move |table| listed.places(table).filter(|_| tables.contains(&table)));
+            // Under an old manifest, a deletion may have been retired although this has its rows.
+            let engine = match backed_up::may_be_purged(census, database, part) {
+                true => backed_up::erasing(
+                    census,
+                    database,
+                    backed_up::retired(census, database, &part.summary).await?,
+                ),
+                false => engine(census),
+            };
+            outputs.extend(rewrite(census, database, holder, &engine, (part, copy.clone()), keep).await?);
         }
     }
     Ok(outputs)
@@ -233,9 +240,9 @@ pub(super) async fn void_rollups(
             erasures.deletes.extend((tables.contains(&table) && !time.is_empty()).then_some(void));
             erasures
         };
-        let (engine, visible) =
-            (engine(census).erasing(Erase { sequence, of_table: Arc::new(of_table) }), part.visible.clone());
-        let keep = Arc::new(move |table| visible.places(table));
+        let (engine, listed) =
+            (engine(census).erasing(Erase { sequence, of_table: Arc::new(of_table) }), part.clone());
+        let keep = Arc::new(move |table| listed.places(table));
         let outputs = rewrite(census, shard.database, manifest, &engine, (part, object), keep).await?;
         replace(manifest, part, outputs);
     }

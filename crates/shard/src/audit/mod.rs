@@ -11,6 +11,7 @@ mod census;
 mod copies;
 mod give_up;
 mod history;
+mod kept;
 mod logs;
 mod lost_end;
 mod needs;
@@ -96,6 +97,8 @@ enum Object {
     /// The manifest of a shard whose heirs all have their own.
     Ancestor(ShardId),
     Segment(DatabaseId, Box<Part>),
+    /// A segment that this database has replaced, and its past needs.
+    Kept(DatabaseId),
     Wal(Identity),
     Slot(SlotId),
     Seal,
@@ -132,10 +135,13 @@ pub fn is_segment(key: &str) -> bool {
 async fn verify_with(census: &mut Census, depth: Depth) -> Result<Report, Error> {
     let mut report = check(census, depth, None).await?;
     report.findings.extend(ancestors::check(census).await?);
+    kept::check(census, depth, None, &mut report).await?;
     if !report.findings.is_empty() {
         let suspects: BTreeSet<_> = report.findings.iter().map(|it| it.damage.key.clone()).collect();
         census.refresh().await?;
-        report.findings = check(census, depth, Some(&suspects)).await?.findings;
+        let mut again = check(census, depth, Some(&suspects)).await?;
+        kept::check(census, depth, Some(&suspects), &mut again).await?;
+        report.findings = again.findings;
         report.findings.extend(ancestors::check(census).await?);
         report.findings.retain(|finding| suspects.contains(&finding.damage.key));
         report.findings.sort_by(|a, b| a.damage.cmp(&b.damage));
@@ -152,7 +158,7 @@ async fn check(census: &Census, depth: Depth, only: Option<&BTreeSet<String>>) -
     logs::check(census, &mut report).await?;
     slots::check(census, only, &mut report).await?;
     segments::check(census, depth, only, &mut report).await?;
-    assets::check(census, depth, &mut report).await?;
+    assets::check(census, &mut report).await?;
     census.check_pairing().await?;
     Ok(report)
 }
@@ -182,6 +188,7 @@ fn add_rows(list: &mut Vec<Rows>, rows: Option<Rows>) {
 
 impl fmt::Display for Finding {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {}", self.damage.key, self.damage.fault)
+        write!(f, "{} {}", self.damage.key, self.damage.fault)?;
+        if matches!(self.object, Object::Kept(_)) { write!(f, "; {}", kept::COST) } else { Ok(()) }
     }
 }

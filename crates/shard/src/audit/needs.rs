@@ -28,6 +28,8 @@ pub struct Needs {
     pub catalog_fault: Option<String>,
     /// The folders in which more may be needed than `keys` says, since an object that would tell is lost.
     pub unknown: BTreeSet<String>,
+    /// Those of them in which that goes for replaced segments too, since a restored database may list them.
+    pub lent: BTreeSet<String>,
     pub has_members: bool,
 }
 
@@ -37,7 +39,7 @@ pub async fn needs(env: &Env, bucket: &Bucket) -> Result<Needs, Unfinished> {
         |why: String| Needs { catalog_fault: Some(why), unknown: [String::new()].into(), ..Needs::default() };
     let census = match Census::take(env, bucket).await {
         Err(Error::Log(LogError::Halted(why @ (Halt::Damaged(_) | Halt::WrongBucket(_))))) => {
-            return Ok(unknown(why.to_string()));
+            return Ok(Needs { lent: [String::new()].into(), ..unknown(why.to_string()) });
         }
         census => census?,
     };
@@ -49,20 +51,25 @@ pub async fn needs(env: &Env, bucket: &Bucket) -> Result<Needs, Unfinished> {
             .keys
             .extend(shard.ancestors.iter().chain([&shard.id]).map(|&id| manifest_key(shard.database, id)));
     }
+    // The databases of which it is not known what they list.
+    let mut unread = BTreeSet::new();
     for finding in report.findings {
-        let lists_others = match &finding.object {
+        match &finding.object {
             Object::Manifest(_) => {
                 needs.unknown.insert(WAL_ROOT.into());
-                true
+                unread.extend(database_of(&finding.damage.key));
             }
-            Object::Segment(_, part) => part.volume.is_some(),
-            _ => false,
-        };
-        needs
-            .unknown
-            .extend(database_of(&finding.damage.key).filter(|_| lists_others).map(database_directory));
+            Object::Segment(database, part) if part.volume.is_some() => _ = unread.insert(*database),
+            _ => {}
+        }
         needs.faults.insert(finding.damage.key.clone(), finding.to_string());
     }
+    let borrowers = unread.iter().filter_map(|&id| census.catalog.database(id)?.borrower());
+    let lenders = BTreeSet::from_iter(borrowers.flat_map(|it| it.lenders));
+    needs.unknown.extend(unread.union(&lenders).copied().map(database_directory));
+    // A backup has no markers, so a repair of such a lender would list what that had replaced.
+    needs.lent.extend(lenders.difference(&unread).copied().map(database_directory));
+    needs.lent.extend(census.is_behind.then(String::new));
     Ok(needs)
 }
 

@@ -50,9 +50,9 @@ pub(super) async fn rebuild(
     };
     known.retain(|part| part.volume.is_none());
     let (mut found, mut doubts) = find_parts(census, shard, &known, |_| true).await?;
-    if copies.is_none() && census.catalog.database(shard.database).is_some_and(|it| it.borrower().is_some()) {
+    if known.is_empty() && census.catalog.database(shard.database).is_some_and(|it| it.borrower().is_some()) {
         doubts.push(
-            "it is of a restored database, and only a backup can tell which segments of its source it listed"
+            "it is of a restored database, and only a backup of it can tell which segments of its source it listed"
                 .into(),
         );
     }
@@ -64,13 +64,23 @@ pub(super) async fn rebuild(
             found.iter().map(|it| it.0.clone()).filter(|it| !listed.contains(&it.file())).collect();
         for part in known.iter_mut().filter(|part| !stored.contains(&part.file())) {
             let from = part.file().key(shard.database);
-            if copies.remains(&from).await?.is_none() {
-                doubts.push(format!("{from} is left out, since neither the bucket nor the backup has it"));
-                continue;
-            }
             let merges = newer.iter().filter(|it| may_share_rows(&it.summary, &part.summary));
             let is_purged = !retired(census, shard.database, &part.summary).await?.is_empty();
-            if part.summary.rollup.is_none() && (is_purged || merges.clone().next().is_some()) {
+            let is_overtaken =
+                part.summary.rollup.is_none() && (is_purged || merges.clone().next().is_some());
+            if copies.remains(&from).await?.is_none() {
+                let is_stored = census.has_lent(shard.database, part.file()).await?;
+                if !is_stored || is_overtaken {
+                    let why = if is_stored {
+                        "it may have been rewritten, and the backup lacks it"
+                    } else {
+                        "neither the bucket nor the backup has it"
+                    };
+                    doubts.push(format!("{from} is left out, since {why}"));
+                    continue;
+                }
+            }
+            if is_overtaken {
                 overtaken.push(part.clone());
                 continue;
             }

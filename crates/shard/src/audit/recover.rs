@@ -202,12 +202,12 @@ impl<'a> Search<'a> {
         let buckets = [&self.census.bucket, self.copies.bucket()];
         let (key, mut best) = (part.file().key(self.database), None);
         let segment = |bucket: &Bucket, tables: Option<BTreeSet<TableId>>| {
-            let visible = part.visible.clone();
+            let listed = part.clone();
             Segment {
                 summary: part.summary.clone(),
                 reader: Arc::new(Stored { bucket: bucket.clone(), key: key.clone() }),
                 visible: Some(Arc::new(move |table| {
-                    visible.places(table).filter(|_| tables.as_ref().is_none_or(|it| it.contains(&table)))
+                    listed.places(table).filter(|_| tables.as_ref().is_none_or(|it| it.contains(&table)))
                 })),
                 rolled: None,
             }

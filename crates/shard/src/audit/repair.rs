@@ -17,12 +17,13 @@ use super::{
     Depth, Finding, Object, Report, SetAside, Unfinished, ancestors, backed_up, give_up, logs, lost_end,
     segments, slots, verify_with,
 };
-use crate::Error;
 use crate::layout::manifest_key;
+use crate::{Error, Fault};
 
 const PUT_BACK: &str = "its manifest seems to be an old copy, and the backup's segment takes its place";
 const FROM_DAMAGED_COPY: &str =
     "the backup's copy is damaged too, and the tables that are intact in it are taken";
+const FROM_OLD_COPY: &str = "its manifest seems to be an old copy, so only those rows of the backup's segment are taken that were not deleted";
 
 pub struct Repair<'a> {
     pub env: &'a Env,
@@ -79,9 +80,13 @@ impl Repair<'_> {
             let (report, mut has_changed) = (verify_with(&mut census, self.depth).await?, false);
             let mut unknown = Vec::new();
             for finding in &report.findings {
-                // Several shards may wait for one parent's manifest.
-                let shard = if let Object::Manifest(shard) = finding.object { Some(shard) } else { None };
-                let id = (finding.damage.key.clone(), shard);
+                // Several shards may wait for one parent's manifest, and several databases list one segment.
+                let user = match finding.object {
+                    Object::Manifest(shard) => (None, Some(shard)),
+                    Object::Segment(database, _) => (Some(database), None),
+                    _ => (None, None),
+                };
+                let id = (finding.damage.key.clone(), user);
                 if tried.contains(&id) {
                     continue;
                 }
@@ -122,7 +127,7 @@ impl Repair<'_> {
         {
             match finding.object {
                 _ if matches!(outcome, Outcome::Left(_)) => {}
-                Object::Segment(..) => self.bucket.segments().put(key, copy).await?,
+                Object::Segment(..) | Object::Kept(_) => self.bucket.segments().put(key, copy).await?,
                 _ => self.bucket.put(key, copy).await?,
             }
             return Ok(outcome);
@@ -147,7 +152,14 @@ impl Repair<'_> {
                 it.as_ref().map(|it| segments::intact_tables(census, part, it)).unwrap_or_default()
             };
             if !tables(&copy).is_subset(&tables(&damaged)) {
-                notes.push(FROM_DAMAGED_COPY.into());
+                notes.push(
+                    if copies.of(census, finding).await?.is_some() {
+                        FROM_OLD_COPY
+                    } else {
+                        FROM_DAMAGED_COPY
+                    }
+                    .into(),
+                );
                 remains.extend(copy);
             }
             let mut search = self.search(census, copies, *database);
@@ -163,6 +175,13 @@ impl Repair<'_> {
         let outcome = self.outcome(finding.holds.is_empty(), notes.clone());
         match &finding.object {
             Object::Asset => return Ok(Outcome::Unknown(super::assets::WAY_OUT.into())),
+            Object::Kept(database) => {
+                if self.accept_loss {
+                    self.bucket.segments().delete_all(std::slice::from_ref(key)).await?;
+                    census.files().past().unmark(*database, &[key.clone()].into()).await?;
+                }
+                return Ok(self.outcome(false, vec![super::kept::COST.into()]));
+            }
             Object::Manifest(shard) => return self.mend_manifest(census, copies, *shard).await,
             Object::Segment(database, part)
                 if (part.volume.is_some() || damaged.is_none())
@@ -190,7 +209,7 @@ impl Repair<'_> {
     }
 
     /// A segment may be gone because a deletion has rewritten it, under a manifest that is an old copy. The backup's copy
-    /// would then bring the deleted rows back. `None` if the rewrite has its rank, and so can take its place.
+    /// would then bring the deleted rows back. `None` if so: the rewrite takes its place, or else the copy's other rows do.
     async fn cost_of_copy(
         &self,
         census: &Census,
@@ -199,17 +218,14 @@ impl Repair<'_> {
         copy: &Bytes,
     ) -> Result<Option<Outcome>, Error> {
         let Object::Segment(database, part) = &finding.object else { return Ok(Some(Outcome::FromBackup)) };
-        let mut rules = census.catalog.database(*database).into_iter().flat_map(|it| it.tables_with_rules());
         let may_be_purged = part.volume.is_none()
-            && rules.any(|(table, it)| {
-                part.summary.tables.contains(&table) && it.invalidated > part.summary.stamp
-            })
-            && matches!(census.read_object(&finding.damage.key).await?, Read::Gone)
+            && backed_up::may_be_purged(census, *database, part)
+            && finding.damage.fault == Fault::Missing
             && (census.is_behind || backed_up::has_deleted_rows(census, *database, part, copy).await?);
-        let rewrites = match may_be_purged {
-            true => give_up::possible_rewrites(census, copies, *database, part).await?,
-            false => Vec::new(),
-        };
+        if !may_be_purged || !census.is_behind {
+            return Ok((!may_be_purged).then_some(Outcome::FromBackup));
+        }
+        let rewrites = give_up::possible_rewrites(census, copies, *database, part).await?;
         Ok(match rewrites.is_empty() {
             true => Some(Outcome::FromBackup),
             false if rewrites.iter().any(|it| it.rank == part.rank) => None,

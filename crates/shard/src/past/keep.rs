@@ -7,7 +7,7 @@ use windlass_blob::StoreError;
 use windlass_catalog::PastChange;
 use windlass_catalog::records::CUTS;
 use windlass_cuts::keys::Kept;
-use windlass_manifest::{FileId, Manifest};
+use windlass_manifest::{Edit, FileId, Manifest};
 
 use crate::Error;
 use crate::error::Fenced;
@@ -15,7 +15,12 @@ use crate::owner::Owner;
 use crate::tenure::Tenure;
 
 /// Call this before `replaced` is, and after all that the change adds or erases has been decided.
-pub(crate) async fn version(owner: &Owner, tenure: &Tenure, replaced: &Manifest) -> Result<(), Fenced> {
+pub(crate) async fn version(
+    owner: &Owner,
+    tenure: &Tenure,
+    replaced: &Manifest,
+    edit: &Edit,
+) -> Result<(), Fenced> {
     let catalog = owner.log.current();
     if catalog.horizon().is_none() {
         return Ok(());
@@ -26,8 +31,13 @@ pub(crate) async fn version(owner: &Owner, tenure: &Tenure, replaced: &Manifest)
     }
     let kept = Kept::Version { shard: replaced.shard, until: catalog.sequence(), counter: replaced.counter };
     let (key, body) = (kept.key(tenure.shard.database), bytes::Bytes::from(replaced.encode(owner.cluster)));
+    let only_unlists = matches!(edit, Edit::Replace { outputs, .. } if outputs.is_empty());
     let keep = || async {
-        match owner.bucket.put(&key, body.clone()).await {
+        let mut put = owner.bucket.put(&key, body.clone()).await;
+        if put.is_ok() && only_unlists {
+            put = super::witness::put(owner, tenure.shard.database, &kept).await;
+        }
+        match put {
             // A full store still lets a manifest be replaced, which may be what frees its space.
             Err(error) if error.is_full() => {
                 owner.log.commit(PastChange::Restart { time: owner.clock.for_tokens() }).await?;

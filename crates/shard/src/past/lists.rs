@@ -20,7 +20,7 @@ use crate::{Error, volume};
 
 const MAGIC: &[u8; 4] = b"WLPL";
 /// No shard has this ID.
-const NO_SHARD: ShardId = ShardId(0);
+pub(crate) const NO_SHARD: ShardId = ShardId(0);
 
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct List {
@@ -89,7 +89,7 @@ pub(super) async fn store(
 
 /// The lists that take the place of a database's scrubbed parts.
 #[derive(Default)]
-pub(super) struct StandIns(pub BTreeMap<u128, Sequence>);
+pub(crate) struct StandIns(pub BTreeMap<u128, Sequence>);
 
 impl StandIns {
     pub async fn of(owner: &Owner, database: DatabaseId) -> Result<Self, Error> {

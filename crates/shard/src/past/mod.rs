@@ -3,7 +3,9 @@
 //! | Module | Job |
 //! |---|---|
 //! | `keep` | An owner keeps the manifests and segments that it replaces |
+//! | `witness` | It leaves word of the versions whose loss nothing else would show |
 //! | `state` | A database's parts at a cut, with segments for the rows that were unflushed |
+//! | `logged` | The reading of such rows, and the writing of those segments |
 //! | `restore`, `graft` | Those go beneath a copy's parts, or the rows of a deletion beneath their table's |
 //! | `janitor` | The coordinator moves the horizon, and deletes what lies behind it |
 //! | `scrub` | It takes final erasures out of what is kept |
@@ -13,18 +15,22 @@ pub(crate) mod graft;
 mod janitor;
 pub(crate) mod keep;
 mod lists;
-mod loans;
+pub(crate) mod loans;
+mod logged;
 pub(crate) mod restore;
 mod scrub;
 mod state;
+mod witness;
 
 use std::sync::Arc;
 
 use windlass_base::DatabaseId;
 use windlass_catalog::records::CUTS;
 use windlass_cuts::Past;
+use windlass_log::LogError;
 use windlass_manifest::Part;
 
+pub(crate) use self::lists::{NO_SHARD, StandIns};
 use crate::Files;
 use crate::cache::StoredSegment;
 use crate::owner::Owner;
@@ -46,6 +52,7 @@ pub(crate) fn start(owner: &Arc<Owner>) {
     let (env, written) = (&owner.env, owner.streams.written());
     env.spawn(windlass_cuts::keep_cutting(env.clone(), owner.log.clone(), written, now));
     env.spawn(janitor::run(owner.clone()));
+    env.spawn(loans::follow_scans(owner.clone()));
 }
 
 impl<'a> Files<'a> {
@@ -57,6 +64,15 @@ impl<'a> Files<'a> {
 impl Owner {
     pub fn past(&self) -> Past<'_> {
         self.files().past()
+    }
+
+    /// A request's work is no task of the incarnation's, and would otherwise outlive it under a catalog that stands still.
+    async fn while_member<T>(&self, work: impl Future<Output = T>) -> Result<T, LogError> {
+        tokio::select! {
+            biased;
+            done = work => Ok(done),
+            halt = self.log.stopped() => Err(halt.into()),
+        }
     }
 
     /// For a part that no tenure lists.

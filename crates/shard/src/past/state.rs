@@ -2,28 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::sleep;
-use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, StreamId, StreamPosition, TableId, obeys};
-use windlass_catalog::{Catalog, Places as Series, Region, Shard, ShardRange};
-use windlass_cuts::{PastError, Piece, Rows};
-use windlass_manifest::{Inheritance, Manifest, Part, Rank};
+use windlass_base::{DatabaseId, Sequence, ShardId, StreamId, StreamPosition, TableId};
+use windlass_catalog::{Catalog, Places as Series, Region, Shard};
+use windlass_cuts::{PastError, Piece};
+use windlass_manifest::{Inheritance, Manifest, Part};
 use windlass_scan::TimeRange;
-use windlass_segment::{Keep, Memtable};
-use windlass_stream::{Setback, Want, within};
+use windlass_segment::Keep;
+use windlass_stream::within;
 
-use super::lists;
+use super::logged::{Logged, Spool};
 use crate::erase::erasures;
 use crate::layout::manifest_key;
 use crate::owner::Owner;
-use crate::stream::{Places, STREAMED};
+use crate::stream::Places;
 use crate::volume::{Met, Volumes};
 use crate::{Error, Files, compact};
 
 const READS_AT_ONCE: usize = 32;
-const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 impl Files<'_> {
     /// A shard's manifest at the cut with which `catalog` ends, as an owner would have claimed it then.
@@ -127,12 +124,18 @@ pub(super) struct State<'a> {
 impl State<'_> {
     /// Its parts, as one shard would list them. They hold only if a later catalog still keeps that state.
     pub async fn parts(&self) -> Result<Vec<Part>, Error> {
+        self.owner.while_member(Box::pin(self.gather())).await?
+    }
+
+    async fn gather(&self) -> Result<Vec<Part>, Error> {
         let found = self.catalog.database(self.database).ok_or(PastError::Gone)?;
         let shards = self.table.map_or(found.shards(), |table| found.shards_of_table(table));
         let reads =
             shards.iter().map(|shard| self.owner.files().manifest_below(self.catalog, shard, self.below));
         let manifests: Vec<_> =
             stream::iter(Vec::from_iter(reads)).buffered(READS_AT_ONCE).try_collect().await?;
+        let lineage = shards.iter().flat_map(|it| it.ancestors.iter().copied().chain([it.id])).collect();
+        super::witness::check(self.owner, self.database, lineage, self.below).await?;
         let mut places = Vec::new();
         for (shard, manifest) in shards.iter().zip(&manifests) {
             // Only a takeover reads the WAL of an old release.
@@ -144,44 +147,41 @@ impl State<'_> {
         }
         let mut manifests = manifests.into_iter();
         let whole = manifests.next().and_then(|first| manifests.try_fold(first, Manifest::union));
-        let mut parts = whole.expect("the shards of a table adjoin").parts;
-        self.replay(&places, &mut parts).await?;
+        let mut parts = self.replay(&places, whole.expect("the shards of a table adjoin").parts).await?;
         parts.retain(|part| self.table.is_none_or(|table| part.summary.tables.contains(&table)));
         Ok(parts)
     }
 
     /// Adds segments for the rows from the shards' places on. Each stream is read once for all of them.
-    async fn replay(&self, places: &[(&Shard, Places)], parts: &mut Vec<Part>) -> Result<(), Error> {
-        let mut memtable = Memtable::default();
-        for (stream, mut from) in self.first_slots(places) {
-            let end = self.owner.streams.settled_past(stream).await.unwrap_or(u64::MAX);
-            while from < end {
-                let Rows { through, stamp, pieces } = self.rows(stream, from).await?;
-                let is_in =
-                    |stamp| stamp < self.below || !obeys("A cut has no slot that is stamped after it");
-                for Piece { slot, stamp, range, rows } in pieces.iter().take_while(|it| is_in(it.stamp)) {
+    async fn replay(&self, places: &[(&Shard, Places)], parts: Vec<Part>) -> Result<Vec<Part>, Error> {
+        let Self { owner, catalog, database, table: only, below } = *self;
+        let engine =
+            owner.engine.erasing(erasures(catalog, database, i64::MIN)).writing(compact::format(catalog));
+        let keep: Keep = Arc::new(move |table| only.is_none_or(|only| only == table).then_some(Series::ALL));
+        let mut spool = Spool::after(parts, owner, database, (engine, keep));
+        for (stream, from) in self.first_slots(places) {
+            let mut logged = Logged::open(owner, catalog, (database, stream, from), below).await?;
+            while let Some(pieces) = logged.next().await? {
+                for piece @ Piece { slot, stamp, range, .. } in &pieces {
                     let at = StreamPosition { stream, slot: *slot };
                     for (shard, own) in places {
                         let behind =
                             own.applied().iter().filter(|(of, place)| *place <= at && of.overlaps(range));
                         for &(of, _) in behind {
+                            let rows = logged.rows_of(piece)?;
                             let rows = if of.covers(range) {
                                 rows
                             } else {
                                 &within(rows, &Region::new(&shard.order, of))
                             };
-                            memtable.append_packed(STREAMED, *stamp, &own.unflushed(at, rows), |_| {});
+                            spool.add(*stamp, &own.unflushed(at, rows)).await?;
                         }
-                    }
-                    if memtable.bytes() > self.owner.config.working_bytes / 2 {
-                        self.flush(std::mem::take(&mut memtable), parts).await?;
                     }
                     tokio::task::yield_now().await;
                 }
-                from = if is_in(stamp) { through } else { end };
             }
         }
-        self.flush(memtable, parts).await
+        spool.finish().await
     }
 
     /// For each stream that may hold unflushed rows, the first slot that may.
@@ -197,60 +197,5 @@ impl State<'_> {
             }
         }
         firsts
-    }
-
-    /// From the reels or, if the slot is not trimmed yet, from the stream's writer.
-    async fn rows(&self, stream: StreamId, from: u64) -> Result<Rows, PastError> {
-        let (owner, database, range) = (self.owner, self.database, ShardRange::ALL);
-        // What had been freed above a stuck floor was in segments.
-        let mut freed = self.catalog.stream(stream).into_iter().flat_map(|it| &it.freed);
-        if let Some(&(_, through)) = freed.find(|(first, end)| (*first..*end).contains(&from)) {
-            return Ok(Rows { through, stamp: Sequence(0), pieces: Vec::new() });
-        }
-        loop {
-            let catalog = owner.log.current();
-            let Some(live) = catalog.stream(stream).filter(|it| !it.is_trimmed(from)) else {
-                return owner.past().rows(database, stream, from).await;
-            };
-            let fetched = owner.streams.follow(&catalog, live, &[Want { database, range, from }]).await;
-            match fetched.and_then(|mut it| it.runs.swap_remove(0)) {
-                Ok(mut run) => {
-                    // The writer says nothing of freed slots, and may know of more than this node did.
-                    let catalog = owner.log.fresh().await?;
-                    let Some(live) = catalog.stream(stream).filter(|it| !it.is_trimmed(from)) else {
-                        continue;
-                    };
-                    let firsts = live.freed.iter().map(|&(first, _)| first).filter(|&first| first > from);
-                    run.through = firsts.fold(run.through, u64::min);
-                    run.pieces.retain(|piece| piece.slot < run.through);
-                    let stamp = run.pieces.last().map_or(Sequence(0), |last| last.stamp);
-                    let pieces = run.pieces.into_iter().map(|it| Piece {
-                        slot: it.slot,
-                        stamp: it.stamp,
-                        range,
-                        rows: it.rows,
-                    });
-                    return Ok(Rows { through: run.through, stamp, pieces: pieces.collect() });
-                }
-                Err(Setback::Damaged { key, damage }) => return Err(PastError::lost(&key, damage)),
-                Err(Setback::Passing(_)) if !catalog.keeps(self.below) => return Err(PastError::Gone),
-                Err(Setback::Passing(_)) => sleep(RETRY_PAUSE).await,
-            }
-        }
-    }
-
-    async fn flush(&self, memtable: Memtable, parts: &mut Vec<Part>) -> Result<(), Error> {
-        if memtable.is_empty() {
-            return Ok(());
-        }
-        let (owner, only) = (self.owner, self.table);
-        let engine = owner.engine.erasing(erasures(self.catalog, self.database, i64::MIN));
-        let keep: Keep = Arc::new(move |table| only.is_none_or(|only| only == table).then_some(Series::ALL));
-        let rank = parts.iter().map(|part| part.rank).fold(Rank::NONE, Rank::max).next(Epoch(0));
-        let mut flush = engine.writing(compact::format(self.catalog)).flush(vec![memtable.snapshot()], keep);
-        while let Some(built) = flush.next().await {
-            parts.push(lists::store(owner, self.database, built, rank).await?);
-        }
-        Ok(())
     }
 }

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use windlass_catalog::PinId;
 use windlass_gather::message::{HEARTBEAT, Release, Reply};
 
-pub(crate) use self::outlast::outlast;
+pub(crate) use self::outlast::{outlast, outlast_database};
 pub(crate) use self::tickets::{Ticket, Tickets};
 use crate::owner::Owner;
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use windlass_base::{Incarnation, ShardId, insist, obeys};
+use windlass_base::{DatabaseId, Incarnation, ShardId, insist, obeys};
 use windlass_catalog::records::PIN;
 use windlass_catalog::{Catalog, PinId};
 use windlass_gather::message::{HEARTBEAT, Release, Reply};
@@ -26,10 +26,29 @@ pub(crate) async fn outlast(owner: &Owner, own: ShardId, files: &[FileId], bytes
         true => insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await,
         false => owner.log.current(),
     };
+    let writers = files.iter().map(|file| file.shard).collect();
+    outlast_readers(owner, tail, writers, Some(own), bytes).await
+}
+
+/// Waits for the scans of a database that are under way, and for every view of it to be as new as its manifests are now.
+pub(crate) async fn outlast_database(owner: &Owner, database: DatabaseId) {
+    let tail = insist(&owner.env, "read the catalog tail", || owner.log.fresh()).await;
+    let shards = tail.database(database).into_iter().flat_map(|it| it.shards());
+    let lineage = shards.flat_map(|it| it.ancestors.iter().copied().chain([it.id])).collect();
+    outlast_readers(owner, tail, lineage, None, 0).await
+}
+
+async fn outlast_readers(
+    owner: &Owner,
+    tail: Arc<Catalog>,
+    writers: BTreeSet<ShardId>,
+    own: Option<ShardId>,
+    bytes: u64,
+) {
     if tail.committed_level() < PIN.level() {
         return;
     }
-    let writers = Vec::from_iter(files.iter().map(|file| file.shard).collect::<BTreeSet<_>>());
+    let writers = Vec::from_iter(writers);
     let owners =
         owners_of_heirs(&tail, &writers, own).filter(|_| obeys("A deleter asks the other heirs' owners"));
     let mut readers: BTreeMap<_, Vec<_>> = owners.map(|owner| (Some(owner), Vec::new())).collect();
@@ -51,9 +70,10 @@ pub(crate) async fn outlast(owner: &Owner, own: ShardId, files: &[FileId], bytes
 fn owners_of_heirs(
     catalog: &Catalog,
     writers: &[ShardId],
-    own: ShardId,
+    own: Option<ShardId>,
 ) -> impl Iterator<Item = Incarnation> + use<> {
-    let heirs = writers.iter().filter(|&&writer| writer != own).flat_map(|&writer| catalog.heirs_of(writer));
+    let heirs =
+        writers.iter().filter(|&&writer| Some(writer) != own).flat_map(|&writer| catalog.heirs_of(writer));
     heirs.filter_map(|heir| heir.owner).collect::<BTreeSet<_>>().into_iter()
 }
 
@@ -62,7 +82,7 @@ struct Waiting<'a> {
     owner: &'a Owner,
     tail: &'a Arc<Catalog>,
     writers: &'a [ShardId],
-    own: ShardId,
+    own: Option<ShardId>,
     /// Those of its pins that were in the way.
     pins: Vec<PinId>,
 }

@@ -121,6 +121,9 @@ pub(super) async fn pin(owner: &Arc<Owner>, open: &Open, terms: Option<Terms>) -
             let hold = Hold::of_owner(owner, open);
             let tenure = serving(owner, (open.shard, open.epoch)).await?;
             up_to_date(owner, &tenure, &open.pushed).await?;
+            if is_undeleting(owner, tenure.shard.database, open.scan.table) {
+                tenure.env.run(tenure.shows_last_change()).await;
+            }
             Pinned::of(owner, open, &tenure, hold)
         }
         answerer => Box::pin(follow(owner, open, answerer == Answerer::Follower)).await?,
@@ -136,6 +139,12 @@ async fn follow(owner: &Arc<Owner>, open: &Open, waits_to_open: bool) -> Result<
     let purged_for = || purged_for(&owner.log.current(), shard.database, open.scan.table);
     let snapshot =
         follower.snapshot(owner, waits_to_open, || if must_be_purged { purged_for() } else { Sequence(0) });
+    let snapshot = async {
+        if is_undeleting(owner, shard.database, open.scan.table) {
+            owner.followers.renew(&|it| it.id == shard.id).await;
+        }
+        snapshot.await
+    };
     match timeout(PATIENCE, snapshot).await {
         Ok(Ok((pin, basis))) => {
             owner.metrics.follower_scans.inc();
@@ -259,6 +268,11 @@ pub(super) async fn purge(owner: &Arc<Owner>, id: (ShardId, Epoch), sequence: Se
         Ok(false) => Err(Reply::Moved(owner.log.current().sequence())),
         Err(error) => Err(Reply::Retry(error.to_string())),
     }
+}
+
+/// Such rows come by the manifest and not by the stream. For one query to show what another has, each goes by the store's.
+fn is_undeleting(owner: &Owner, database: DatabaseId, table: TableId) -> bool {
+    owner.log.current().database(database).is_some_and(|it| it.undeleting(table).is_some())
 }
 
 fn invalidated(catalog: &Catalog, database: DatabaseId, table: TableId) -> Sequence {

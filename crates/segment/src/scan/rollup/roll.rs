@@ -9,7 +9,7 @@ use windlass_scan::{Column, Output, TimeRange};
 use super::stale::reaches;
 use super::write::Tallies;
 use super::{Role, Rolled, TableReader};
-use crate::{Built, Engine, Erasures, Execution, Flush, Keep, Segment, SegmentError, Summary};
+use crate::{Built, Delete, Engine, Erasures, Execution, Flush, Keep, Segment, SegmentError, Summary};
 
 /// The rows that have been made are written once they take this much memory.
 const MEMTABLE_BYTES: usize = 48 << 20;
@@ -34,6 +34,8 @@ struct Order {
     keep: Keep,
     rows: TimeRange,
     last_change: Sequence,
+    /// With these, the buckets of the rows that they name are computed, and not the stale ones.
+    named: Option<Vec<Delete>>,
     out: Arc<Tallies>,
 }
 
@@ -51,8 +53,21 @@ impl Engine {
         let stamp = self.erase.as_ref().map_or(Sequence(0), |erase| erase.sequence);
         let rows = before.checked_sub(1).map_or(TimeRange::EMPTY, |max| TimeRange { min: i64::MIN, max });
         let out = Arc::new(Tallies { stamp, memtable: Default::default() });
-        let order = Order { engine: self.clone(), rollup, raw, keep, rows, last_change, out };
+        let order = Order { engine: self.clone(), rollup, raw, keep, rows, last_change, named: None, out };
         RollUp { order, tables: None, scan: None, flush: None }
+    }
+
+    /// Computes the buckets of one table that hold any of the rows which some deletes name, however far `raw` was rolled up.
+    pub fn roll_up_anew(
+        &self,
+        rollup: RollupId,
+        raw: Vec<Segment>,
+        keep: Keep,
+        (table, rows): (TableId, Vec<Delete>),
+    ) -> RollUp {
+        let mut roll = self.roll_up(rollup, raw, keep, i64::MAX, Sequence(0));
+        (roll.tables, roll.order.named) = (Some([table].into()), Some(rows));
+        roll
     }
 
     /// The `wanted` segments, with each volume replaced by what it lists.
@@ -129,8 +144,7 @@ impl Order {
             for segment in self.engine.flatten(std::slice::from_ref(listed), &wanted).await? {
                 for entry in &self.engine.root(&segment).await?.tables {
                     let is_stale = |TableReader { rules, erasures, .. }| {
-                        let is_new =
-                            |delete: &&crate::Delete| mark.is_some_and(|it| it.sequence < delete.sequence);
+                        let is_new = |delete: &&Delete| mark.is_some_and(|it| it.sequence < delete.sequence);
                         let mut cuts =
                             erasures.deletes.iter().filter(is_new).flat_map(|it| rules.cut_by(it.time));
                         Rolled::pending(mark, entry.time, rules.since).overlaps(self.rows)
@@ -149,7 +163,10 @@ impl Order {
     async fn start_table(&self, table: TableId) -> Result<Option<Execution>, SegmentError> {
         let Some(reader) = self.reader(table) else { return Ok(None) };
         let raw: Vec<_> = self.raw.iter().filter(|it| it.summary.tables.contains(&table)).cloned().collect();
-        let stale = reader.stale(&raw, Vec::new(), (TimeRange::ALL, self.rows)).await?;
+        let stale = match &self.named {
+            Some(deletes) => reader.named_by(&raw, deletes).await?,
+            None => reader.stale(&raw, Vec::new(), (TimeRange::ALL, self.rows)).await?,
+        };
         if stale.is_empty() {
             return Ok(None);
         }

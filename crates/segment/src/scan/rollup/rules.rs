@@ -49,12 +49,12 @@ impl Rolled {
 
 impl RollupRules {
     #[inline]
-    pub(crate) fn bucket_of(self, time: i64) -> TimeRange {
+    pub fn bucket_of(self, time: i64) -> TimeRange {
         TimeBucket { width: self.width, origin: 0 }.containing(time)
     }
 
     /// The buckets that `time` reaches into.
-    pub(super) fn outward(self, time: TimeRange) -> TimeRange {
+    pub fn outward(self, time: TimeRange) -> TimeRange {
         if time.is_empty() { time } else { self.bucket_of(time.min).union(self.bucket_of(time.max)) }
     }
 

@@ -80,7 +80,19 @@ impl TableReader {
             cut.map(|bucket| Search::after_delete(delete, bucket, raw))
         });
         let in_memory = Search { segments: Vec::new(), memtables, time: rows, filters: Vec::new() };
-        let mut searches: Vec<_> = sets.chain(cuts).chain([in_memory]).collect();
+        self.search(sets.chain(cuts).chain([in_memory]).collect()).await
+    }
+
+    /// The buckets with any of the rows that `deletes` name, whatever the marks say.
+    pub(super) async fn named_by(
+        &self,
+        raw: &[Segment],
+        deletes: &[Delete],
+    ) -> Result<Windows, SegmentError> {
+        self.search(deletes.iter().map(|it| Search::of_series(it, it.time, raw.to_vec())).collect()).await
+    }
+
+    async fn search(&self, mut searches: Vec<Search>) -> Result<Windows, SegmentError> {
         searches.retain(|search| !search.segments.is_empty() || !search.memtables.is_empty());
 
         let found = Arc::new(Mutex::new(Windows::default()));
@@ -109,15 +121,15 @@ impl Search {
         let is_behind = |it: &&Segment| {
             it.summary.time.overlaps(bucket) && it.rolled.is_some_and(|mark| mark.sequence < delete.sequence)
         };
+        Self::of_series(delete, bucket, raw.iter().filter(is_behind).cloned().collect())
+    }
+
+    /// Among the series that a delete names.
+    fn of_series(delete: &Delete, time: TimeRange, segments: Vec<Segment>) -> Self {
         let equals = |(tag, value): &(_, String)| {
             Predicate::Test(Column::tag(*tag), Test::Compare(Comparison::Equal, Literal::Text(value.clone())))
         };
-        Self {
-            segments: raw.iter().filter(is_behind).cloned().collect(),
-            memtables: Vec::new(),
-            time: bucket,
-            filters: delete.tags.iter().map(equals).collect(),
-        }
+        Self { segments, memtables: Vec::new(), time, filters: delete.tags.iter().map(equals).collect() }
     }
 }
 

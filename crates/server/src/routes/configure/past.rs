@@ -7,7 +7,7 @@ use axum::extract::State;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_base::DatabaseId;
-use windlass_catalog::{Catalog, Change, GraftKind, Hint, PastChange, RowDelete, Scope, TableSchema};
+use windlass_catalog::{Catalog, Change, Graft, GraftKind, Hint, PastChange, RowDelete, Scope, TableSchema};
 use windlass_door::{commit, timestamp};
 use windlass_node::Session;
 use windlass_shard::{Error, Prepared, Unrestored};
@@ -50,12 +50,17 @@ pub(super) async fn restore(
     }
     let prepared = session.shards.prepare_restore(&order.db, order.table.as_deref(), time, name).await;
     let Prepared { database, graft, cut, original } = prepared.map_err(explain)?;
-    let until = graft.until;
-    if let Err(refusal) = commit(&session, PastChange::Graft { database, graft }).await {
-        let _ = session.log.commit(Change::Purge { scope: Scope::Database(database), until }).await;
+    let purge = Change::Purge { scope: Scope::Database(database), until: graft.until };
+    let discard = || async { _ = session.log.commit(purge).await };
+    if let Err(refusal) = commit(&session, PastChange::Graft { database, graft: graft.clone() }).await {
+        discard().await;
         return Err(refusal.into());
     }
-    let catalog = finish(&session, database).await?;
+    let catalog = finish(&session, database, &graft).await?;
+    if let Some(why) = catalog.database(database).and_then(|it| it.failure_of(&graft)) {
+        discard().await;
+        return Err(ApiError::conflict(format!("nothing was restored: {why}")));
+    }
     match catalog.database(database).filter(|it| it.is_whole_at(catalog.sequence())) {
         None => {
             return Err(ApiError::conflict(
@@ -92,8 +97,12 @@ pub(super) async fn undelete(
     if graft.since.0 == 0 {
         commit(&session, vec![resolved, PastChange::Graft { database, graft: graft.clone() }.into()]).await?;
     }
-    let catalog = finish(&session, database).await?;
-    if catalog.database(database).is_some_and(|it| it.has_given_up(&graft)) {
+    let catalog = finish(&session, database, &graft).await?;
+    if let Some(why) = catalog.database(database).and_then(|it| it.failure_of(&graft)) {
+        return Err(ApiError::conflict(format!(
+            "only some of the rows may be back, and the deletion can be taken back again once this is mended: {why}"
+        )));
+    } else if catalog.database(database).is_some_and(|it| it.has_given_up(&graft)) {
         return Err(ApiError::conflict(
             "the past was given up meanwhile, so only some of the rows may be back",
         ));
@@ -102,9 +111,13 @@ pub(super) async fn undelete(
     Ok(Json(json!({"undeleted": Vec::from_iter(deletes.iter().map(|it| describe(&table, it)))})))
 }
 
-async fn finish(session: &Session, database: DatabaseId) -> ApiResult<Arc<Catalog>> {
+async fn finish(session: &Session, database: DatabaseId, graft: &Graft) -> ApiResult<Arc<Catalog>> {
     let unfinished = |why| format!("it has begun, and the cluster finishes it by itself once it can: {why}");
-    session.shards.finish_grafts(database).await.map_err(|why| ApiError::unknown_outcome(unfinished(why)))
+    session
+        .shards
+        .see_through(database, graft)
+        .await
+        .map_err(|why| ApiError::unknown_outcome(unfinished(why)))
 }
 
 /// In the words of a request to delete.

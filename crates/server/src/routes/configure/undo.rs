@@ -129,6 +129,9 @@ pub(super) async fn undrop(
     }
     let (session, catalog, mut found) = find(&server, &named).await?;
     found.retain(|(name, ..)| named.table.is_some() || **name == *named.db);
+    // A restore begins as a dropped database, which nobody can bring back.
+    let is_whole = |id| catalog.database(id).is_some_and(|it| it.is_whole_at(catalog.sequence()));
+    found.retain(|(_, scope, _)| scope.database().is_some_and(is_whole));
     let last = found.iter().map(|&(_, scope, _)| catalog.drop_order(scope)).max();
     found.retain(|&(_, scope, _)| Some(catalog.drop_order(scope)) == last);
     let latest: BTreeMap<_, _> = found.into_iter().map(|(name, scope, _)| (name, scope)).collect();
@@ -190,7 +193,7 @@ async fn find(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Arc<
 pub(super) async fn list(State(server): Shared) -> ApiResult<Json<Value>> {
     let (session, catalog) = server.door.fresh().await?;
     let mut rows = Vec::new();
-    for database in catalog.databases() {
+    for database in catalog.databases().filter(|it| it.is_whole_at(catalog.sequence())) {
         let name = catalog.hidden(Scope::Database(database.id)).map_or(&database.name, |hidden| &hidden.name);
         let drops = database.hidden().map(|(scope, hidden)| {
             let field = scope.column().map(|_| json!({"field": hidden.name}));

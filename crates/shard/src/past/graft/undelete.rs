@@ -1,0 +1,144 @@
+//! Writing a shard's deleted rows anew.
+
+use std::sync::Arc;
+
+use windlass_base::{Sequence, TableId};
+use windlass_catalog::{Catalog, Database, RowDelete};
+use windlass_cuts::PastError;
+use windlass_manifest::{Edit, Part, Rank};
+use windlass_scan::TimeRange;
+use windlass_segment::{Delete, Engine, Erase, Erasures, Keep};
+
+use crate::cache::StoredSegment;
+use crate::erase::{delete, erasures};
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+use crate::volume::Volumes;
+use crate::{Error, compact, sweep};
+
+/// The rows are merged from so many sets at once, and from about so many bytes.
+const SETS_AT_ONCE: usize = 4;
+const BYTES_AT_ONCE: u64 = 512 << 20;
+
+pub(super) struct Undelete<'a> {
+    pub owner: &'a Owner,
+    pub tenure: &'a Tenure,
+    pub catalog: &'a Catalog,
+    pub database: &'a Database,
+    pub table: TableId,
+    /// The shard's series of that table.
+    pub keep: Keep,
+    /// The deletions that are taken back, and what stays erased.
+    pub taken: Vec<Delete>,
+    pub erased: Erasures,
+}
+
+impl<'a> Undelete<'a> {
+    /// `others` are the deletions that the past's rows were subject to.
+    pub fn new(
+        (owner, tenure): (&'a Owner, &'a Tenure),
+        (catalog, database): (&'a Catalog, &'a Database),
+        table: TableId,
+        taken: &[RowDelete],
+        others: &[RowDelete],
+    ) -> Self {
+        let mut erased = (erasures(catalog, database.id, owner.clock.for_destroying()).of_table)(table);
+        // While the graft is pending, each of these is among `others`, is final or has been taken back.
+        let in_force = Vec::from_iter(database.rules(table).deletes.iter().map(delete));
+        erased.deletes.retain(|it| !in_force.contains(it));
+        erased.deletes.extend(database.finals().filter(|it| it.table == table).map(|it| delete(&it.delete)));
+        erased.deletes.extend(others.iter().map(delete));
+        let shard = tenure.shard.clone();
+        let keep: Keep = Arc::new(move |other| shard.places(other).filter(|_| other == table));
+        Self {
+            owner,
+            tenure,
+            catalog,
+            database,
+            table,
+            keep,
+            taken: taken.iter().map(delete).collect(),
+            erased,
+        }
+    }
+
+    /// `past` holds the table as it was below an entry, which has the deletions.
+    pub async fn edits(&self, past: Vec<Part>, below: Sequence) -> Result<Vec<Edit>, Error> {
+        let (mut rows, mut figures) = (Vec::new(), Vec::new());
+        let write = async {
+            self.write_rows(past.clone(), &mut rows).await?;
+            Box::pin(self.write_figures(past, below, &mut figures)).await
+        };
+        if let Err(error) = write.await {
+            // No manifest was ever asked to list these.
+            sweep::delete_segments(self.owner, self.database.id, rows.iter().chain(&figures).map(Part::file))
+                .await;
+            return Err(error);
+        }
+        Ok(vec![
+            Edit::Beneath { parts: rows },
+            Edit::RollUp { inputs: Vec::new(), rolled: Vec::new(), parts: figures },
+        ])
+    }
+
+    async fn write_rows(&self, past: Vec<Part>, outputs: &mut Vec<Part>) -> Result<(), Error> {
+        let segments = self.holding(past, &self.taken).await?;
+        let engine = self.engine(Erasures { only: Some(self.taken.clone()), ..self.erased.clone() });
+        let turns = &self.owner.turns.compactions;
+        for inputs in Vec::from_iter(compact::layers(&segments).flat_map(|(_, layer)| merges(layer))) {
+            let _turn = turns.wait().await;
+            let _memory = turns.reserve(&inputs, compact::format(self.catalog)).await;
+            let writer = (&engine, self.keep.clone());
+            outputs.extend(compact::merge_by(self.owner, self.tenure, writer, &inputs, Rank(1)).await?);
+        }
+        Ok(())
+    }
+
+    /// The segments among `parts`, and in their volumes, from which `deletes` may take any of the shard's rows.
+    pub async fn holding(
+        &self,
+        parts: Vec<Part>,
+        deletes: &[Delete],
+    ) -> Result<Vec<Arc<StoredSegment>>, Error> {
+        let (owner, database, mut found) = (self.owner, self.database.id, Vec::new());
+        let time = deletes.iter().map(|it| it.time).fold(TimeRange::EMPTY, TimeRange::union);
+        let (deletes, rollups) = (deletes.to_vec(), self.erased.rollups.clone());
+        let finder = self.engine(Erasures { deletes, rollups, ..Erasures::default() });
+        for part in (Volumes { time, ..owner.volumes(database) }).flatten(parts).await? {
+            if !part.summary.tables.contains(&self.table) || !part.may_reach(&self.tenure.shard.region()) {
+                continue;
+            }
+            let segment = owner.handle(database, part);
+            if segment.part.volume.is_some() {
+                return Err(PastError::lost(&segment.key, "the volume is missing or damaged").into());
+            }
+            match finder.waste(&segment.for_engine(), &self.keep).await {
+                Ok(waste) => found.extend(waste.masked.then_some(segment)),
+                Err(error) => return Err(compact::explain(&[segment], error).await),
+            }
+        }
+        Ok(found)
+    }
+
+    /// An engine for which the table has these erasures.
+    pub fn engine(&self, erasures: Erasures) -> Engine {
+        let (table, sequence) = (self.table, self.catalog.sequence());
+        let of_table =
+            Arc::new(move |other| if other == table { erasures.clone() } else { Erasures::default() });
+        self.owner.engine.erasing(Erase { sequence, of_table }).writing(compact::format(self.catalog))
+    }
+}
+
+/// Divides one layer's segments into runs, each of which one merge takes.
+fn merges(layer: Vec<Arc<StoredSegment>>) -> Vec<Vec<Arc<StoredSegment>>> {
+    let (mut runs, mut sets, mut bytes) = (vec![Vec::new()], 0, 0);
+    for set in layer.chunk_by(|a, b| a.part.summary.id.set == b.part.summary.id.set) {
+        if sets == SETS_AT_ONCE || bytes >= BYTES_AT_ONCE {
+            runs.push(Vec::new());
+            (sets, bytes) = (0, 0);
+        }
+        (sets, bytes) = (sets + 1, bytes + set.iter().map(|it| it.part.summary.bytes).sum::<u64>());
+        runs.last_mut().expect("there is one from the start").extend_from_slice(set);
+    }
+    runs
+}

@@ -1,0 +1,170 @@
+//! Each object of a bucket with a past and a copy is lost or halved in turn. Every answer is right, or names that object.
+
+use windlass_blob::Backend;
+use windlass_cuts::keys::marked_segment;
+use windlass_shard::audit::{is_segment, needs};
+
+use crate::erasing::delete_device;
+use crate::harness::{Cluster, Point, Table, fleet, pass};
+
+/// A cluster whose owner is gone, with its cache.
+struct Scene {
+    cluster: Cluster,
+    table: Table,
+    copy: Table,
+    /// A time before the deletes, and the rows of then.
+    at: i64,
+    all: Vec<Point>,
+}
+
+impl Scene {
+    async fn new() -> Self {
+        let cluster = Cluster::new().await;
+        let a = cluster.node("a").await;
+        let table = cluster.table("db", &a).await;
+        pass(2).await;
+        for points in [&[(500, 0, 1)], &fleet(1, 1)[..]] {
+            cluster.write(table, points).await;
+            cluster.read(table).await;
+            a.shards.flush_all().await;
+        }
+        cluster.write(table, &fleet(2, 2)).await;
+        let (at, all) = (cluster.moment().await, cluster.read(table).await);
+        let copy = cluster.try_restore("db", at, "copy").await.unwrap();
+        cluster.assign_all(&a).await;
+        // One has a segment unlisted, and the other has some rewritten.
+        for device in [500, 3] {
+            pass(120).await;
+            cluster.commit(delete_device(table, device)).await;
+        }
+        pass(300).await;
+        cluster.kill(&a).await;
+        Self { cluster, table, copy, at, all }
+    }
+
+    async fn keys(&self) -> Vec<String> {
+        let mut keys = [self.cluster.keys("past/").await, self.cluster.keys("shard/").await].concat();
+        keys.retain(|key| !key.starts_with("past/catalog/"));
+        keys
+    }
+
+    /// What the copy, a new one and the table without its last `deletes` hold.
+    async fn answers(&self, deletes: &mut u32) -> [Result<Vec<Point>, String>; 3] {
+        let cluster = &self.cluster;
+        let read = async |table| cluster.try_read(table).await.unwrap().map_err(|why| why.to_string());
+        let name = format!("copy{}", cluster.env.random());
+        let restored = async { read(cluster.try_restore("db", self.at, &name).await?).await };
+        let undeleted = async {
+            while *deletes > 0 {
+                cluster.try_undelete(self.table).await?;
+                *deletes -= 1;
+            }
+            read(self.table).await
+        };
+        [read(self.copy).await, restored.await, undeleted.await]
+    }
+}
+
+impl Drop for Scene {
+    fn drop(&mut self) {
+        self.cluster.env.cancel();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_is_right_or_names_the_object_and_is_right_once_that_is_back() {
+    let mut refusals = 0;
+    for case in 0..2 * Scene::new().await.keys().await.len() {
+        let scene = Scene::new().await;
+        let (cluster, key, mut deletes) = (&scene.cluster, &scene.keys().await[case / 2], 2);
+        let intact = cluster.lose(key).await;
+        if case % 2 == 1 {
+            cluster.put(key, intact.slice(..intact.len() / 2)).await;
+        }
+        if is_segment(key) {
+            assert!(
+                cluster.verify().await.findings.iter().any(|it| it.damage.key == *key),
+                "verify passes {key}"
+            );
+        }
+        let b = cluster.node("b").await;
+        cluster.assign_all(&b).await;
+        pass(2).await;
+        // Without a witness, only the entry by which a version is missed is known.
+        let names_it = |why: &str| {
+            why.contains(key) || key.contains("/version/") && why.contains("its version from before")
+        };
+        for answer in scene.answers(&mut deletes).await {
+            refusals += usize::from(answer.is_err());
+            assert!(
+                answer.as_ref().map_or_else(|why| names_it(why), |it| *it == scene.all),
+                "{key}: {answer:?}"
+            );
+        }
+        cluster.put(key, intact).await;
+        pass(20).await;
+        // One that failed for want of a manifest has been finished by the coordinator.
+        let schema =
+            cluster.client.log.table_by_id(scene.table.database, scene.table.id).await.unwrap().unwrap();
+        for answer in scene.answers(&mut (schema.undoable_deletes().count() as u32)).await {
+            assert_eq!(answer.as_ref(), Ok(&scene.all), "{key}");
+        }
+    }
+    assert!(refusals > 20, "only {refusals} refusals");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_repair_mends_every_user_of_a_segment_or_lets_it_go() {
+    for case in 0..2 * Scene::new().await.cluster.segment_keys().await.len() {
+        let scene = Scene::new().await;
+        let (cluster, has_backup) = (&scene.cluster, case % 2 == 0);
+        let (key, backup) = (&cluster.segment_keys().await[case / 2], cluster.back_up().await);
+        cluster.lose(key).await;
+        let findings = cluster.verify().await.findings.len();
+        let (outcomes, report) = cluster.repair(has_backup.then_some(&backup), !has_backup).await;
+        assert!(
+            findings > 0 && outcomes.len() >= findings && report.is_sound(),
+            "{key}: {outcomes:?} {report:?}"
+        );
+        assert_eq!(cluster.store.get(key, None).await.is_ok(), has_backup);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_without_its_manifest_may_need_all_that_its_lender_has_replaced() {
+    let scene = Scene::new().await;
+    let (cluster, shard) = (&scene.cluster, scene.cluster.shard(scene.copy));
+    cluster.lose(&windlass_shard::manifest_key(shard.database, shard.id)).await;
+    let needs = needs(&cluster.env, &cluster.bucket()).await.unwrap();
+    let replaced = Vec::from_iter(cluster.keys("past/").await.iter().filter_map(|key| marked_segment(key)));
+    for folders in [needs.unknown, needs.lent] {
+        assert!(
+            !replaced.is_empty() && replaced.iter().all(|key| folders.iter().any(|it| key.starts_with(it)))
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_under_an_old_manifest_brings_back_no_deleted_row() {
+    for points in [vec![(3, 1, 1)], fleet(1, 1)] {
+        let cluster = Cluster::with_window(0).await;
+        let a = cluster.node("a").await;
+        let table = cluster.table("db", &a).await;
+        cluster.write(table, &points).await;
+        pass(300).await;
+        let (backup, key) =
+            (cluster.back_up().await, windlass_shard::manifest_key(table.database, cluster.shard(table).id));
+        cluster.commit(delete_device(table, 3)).await;
+        pass(600).await;
+        let left = cluster.read(table).await;
+        cluster.kill(&a).await;
+        for key in cluster.segment_keys().await {
+            cluster.lose(&key).await;
+        }
+        cluster.put(&key, backup.get(&key).await.unwrap().unwrap().body).await;
+        assert!(!cluster.repair(Some(&backup), false).await.1.is_sound());
+        assert!(cluster.repair(Some(&backup), true).await.1.is_sound());
+        cluster.assign_all(&cluster.node("b").await).await;
+        assert_eq!(cluster.read(table).await, left);
+    }
+}

@@ -1,0 +1,24 @@
+# Noticing losses in the past
+
+In 0.8.0 what was not seen counted as fine: a lost slot read as expired, and a lost version of a manifest as one that never was.
+
+## A slot that cannot be packed
+
+| Option | Outcome |
+|---|---|
+| Write the reel from memory | The writer does so already. After a crash only owners have the rows, and not as they were logged |
+| Record the gap in a table of contents | The feed could name the slot, but putting it back would not help, and 0.8.0 could not read the record |
+| **Keep its place in the stream** | Chosen. No new format: the runs around it are freed, as for a stuck shard. The feed, `verify` and `repair` already know such slots |
+
+A new writer finds those places as kept slots that no table of contents covers. A writer of 0.8.0 trims them, as before.
+
+## A lost version
+
+Counters cannot show the gap, since claims keep no version. A witness for every version would add a put to each flush. But the next version is as good, or has a
+stamp that gives it away, unless parts were only unlisted. So only that edit leaves a witness. It is an empty list of parts and no new kind of key, so the janitor and the lowering
+of 0.8.0 clear it.
+
+## `verify`
+
+Reading every kept manifest would take thousands of gets for each shard, so it goes by the markers. A damaged segment that a repair has given up stays in the bucket, and
+the next sweep marks it. It would then be reported a second time, so damage counts only where a merge made the marker, which then has a size.
