@@ -17,7 +17,7 @@ use windlass_base::{DatabaseId, Sequence, ShardId, StreamId};
 use crate::ReelId;
 
 pub const ROOT: &str = "past/";
-/// Empty. A bucket without it was made from a backup or by a standby, and lacks the past that its catalog names.
+/// Empty. It says that the horizon has been found to lie within the life of this bucket, which spares looking again.
 pub const BEGUN: &str = "past/catalog/begun";
 /// All keys of the past after this are tables of contents.
 pub(crate) const BEFORE_CONTENTS: &str = "past/s";

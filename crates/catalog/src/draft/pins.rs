@@ -41,6 +41,7 @@ pub(super) fn relies_on_a_flush(change: &Change) -> bool {
             | PastChange::BeginCopy { .. }
             | PastChange::CopyTable { .. }
             | PastChange::CopyDatabase { .. }
+            | PastChange::NoUndoSince { .. }
             | PastChange::Graft { .. } => false,
         },
         EnsureDatabase { .. }
