@@ -25,3 +25,19 @@ are a transaction, as in PostgreSQL. 300 random dialogues give the same tags, st
 | May the end of its connection? | Yes. Nobody is told anything, and going on could undo later work |
 | How is that end seen behind unread messages? | By the socket's own hang-up flag. Reading ahead would need unbounded memory, and a second descriptor would halve the connections that a node takes |
 | Does `default_transaction_read_only` hold for the rest of its message? | Yes, as it did before. In PostgreSQL it starts with the next transaction |
+
+## Parameters' types
+
+They were guessed in three ways: by a type checker of the port's own if the client asked, by the word before the placeholder if not, and otherwise left as text.
+
+| Option | Verdict |
+|---|---|
+| More cases in that checker | Rejected. It would have to know scopes, coercion and every function |
+| DataFusion's own inference | Rejected without a trial. It gives a placeholder the type of the other operand, which is wrong for `time + $1` |
+| Probes | Chosen. The port finds only which expressions a parameter meets, and wraps them in a mark. The engine plans that, and says their types after coercion |
+
+A change is asked as a query over its tables. An `INSERT`'s columns come from the catalog, so a token that may only write gets their types too. A client that does not ask
+pays for the plan only if one of its untyped values could be more than text. If the question cannot be planned, what meets a column stays text.
+
+Matching a prepared statement's columns by name alone failed: two parameters that are both NULL give two columns one name, and then all are renamed. So a text
+that lists its columns goes by place, and only one with a `*` by name.

@@ -6,6 +6,7 @@ from typing import Any
 from urllib.parse import urlsplit
 
 import flightsql
+import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import DatabaseOptions, dbapi
 from local_cluster import Cluster
@@ -42,6 +43,24 @@ def test_bound_parameters(connection: Any, marks: tuple[str, ...]) -> None:
         for device, expected in [("WT1", [101, 102]), ("WT2", [200, 201, 202])]:
             cursor.execute(sql.format(*marks), (device, 100.5, end))
             assert [kw for (kw,) in cursor.fetchall()] == expected
+
+
+def test_a_batch_without_rows_runs_nothing(connection: Any) -> None:
+    add, none = (
+        "UPDATE asset SET n = n + ?",
+        pa.record_batch({"n": pa.array([], pa.int64())}),
+    )
+    with connection.cursor() as cursor:
+        cursor.execute("CREATE TABLE asset (id INT PRIMARY KEY, n BIGINT)").fetchall()
+        cursor.execute("INSERT INTO asset VALUES (1, 0)").fetchall()
+        for _ in range(2):
+            cursor.execute(add, (5,)).fetchall()
+        with pytest.raises(dbapi.ProgrammingError, match="one row"):
+            cursor.execute(add, none).fetchall()
+        cursor.executemany(add, pa.table(none))
+        assert cursor.execute("SELECT n FROM asset").fetchall() == [(10,)]
+        with pytest.raises(dbapi.ProgrammingError, match="number all"):
+            cursor.execute("SELECT ?2, ?", (1, 2))
 
 
 def test_metadata(connection: Any) -> None:

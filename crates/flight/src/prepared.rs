@@ -4,14 +4,16 @@ use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::writer::IpcWriteOptions;
 use arrow_flight::decode::FlightRecordBatchStream;
 use arrow_flight::error::FlightError;
-use arrow_flight::sql::{ActionCreatePreparedStatementResult, Command, DoPutPreparedStatementResult};
+use arrow_flight::sql::{
+    ActionCreatePreparedStatementResult, Command, DoPutPreparedStatementResult, DoPutUpdateResult,
+};
 use arrow_flight::{FlightData, IpcMessage, PutResult, SchemaAsIpc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tonic::metadata::MetadataMap;
 use tonic::{Status, Streaming};
-use windlass_sql::is_change;
+use windlass_sql::{Params, is_change};
 
 use crate::parameters::params;
 use crate::service::{Flight, command};
@@ -52,7 +54,9 @@ impl Flight {
         handle: Bytes,
         headers: &MetadataMap,
     ) -> Result<Bytes, Status> {
-        let Some(statement) = QueryTicket::decode(&handle)?.statement else { return Ok(handle) };
+        let QueryTicket { statement, binding, .. } = QueryTicket::decode(&handle)?;
+        binding.map_or(Ok(()), |it| self.engine.spend(it)).map_err(status)?;
+        let Some(statement) = statement else { return Ok(handle) };
         let bound =
             self.engine.take_binding(&*self.source, &database(headers)?, statement).await.map_err(status)?;
         if bound.is_some() && self.has_values_on_an_older_node(&handle, headers).await {
@@ -87,7 +91,9 @@ impl Flight {
         let mut batches = FlightRecordBatchStream::new_from_flight_data(
             messages.map(|data| uncompressed(data?)).map_err(FlightError::from),
         );
+        // The handle holds the values of its last run.
         let mut rows = 0;
+        ticket.params = Params::default();
         while let Some(batch) = batches.try_next().await.map_err(malformed)? {
             rows += batch.num_rows();
             match rows {
@@ -96,16 +102,30 @@ impl Flight {
                 _ => return Err(Status::invalid_argument("bind one row of parameters at a time")),
             }
         }
+        // Drivers send no columns for a statement without parameters.
+        if rows == 0 && batches.schema().is_some_and(|it| !it.fields().is_empty()) {
+            return match is_update {
+                true => Ok(PutResult {
+                    app_metadata: DoPutUpdateResult { record_count: 0 }.encode_to_vec().into(),
+                }),
+                false => Err(Status::invalid_argument("bind one row of parameters: this batch has none")),
+            };
+        }
         if is_update {
             return self.update(ticket.into_request(headers)?).await;
         }
-        let (unbound, bound) = (ticket.statement.take(), ticket.encode());
-        if let Some(id) = unbound {
+        if let Some(id) = ticket.statement.take() {
             // A client that takes the new handle needs no catalog for it.
             let view = self.source.open(&database(headers).unwrap_or_default()).await;
-            self.engine.keep_binding(id, bound.clone(), view.ok().map(|it| it.catalog()).as_deref());
+            self.engine.keep_binding(
+                id,
+                ticket.clone().encode(),
+                view.ok().map(|it| it.catalog()).as_deref(),
+            );
             self.clear_older_nodes(handle, headers).await;
         }
+        ticket.binding = Some(self.engine.env().random());
+        let bound = ticket.encode();
         let result = DoPutPreparedStatementResult { prepared_statement_handle: Some(bound.into()) };
         Ok(PutResult { app_metadata: result.encode_to_vec().into() })
     }

@@ -14,7 +14,7 @@ use crate::{Flight, malformed, status};
 const DATABASE_HEADERS: [&str; 3] = ["database", "bucket", "bucket-name"];
 
 /// A node may be given a ticket made by the release before or after its own, so fields are only ever added.
-#[derive(Debug, Default, Deserialize, Serialize)]
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
 pub(crate) struct QueryTicket {
     #[serde(alias = "bucket", alias = "namespace_name")]
     pub database: Option<String>,
@@ -28,6 +28,9 @@ pub(crate) struct QueryTicket {
     /// Names a prepared statement whose values are yet to be bound. It is random.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub statement: Option<String>,
+    /// Names the values that were bound, which are for one run. It is random.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub binding: Option<u64>,
 }
 
 impl QueryTicket {

@@ -11,7 +11,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::BufMut;
 use chrono::{DateTime, NaiveDate, Offset, TimeZone};
 
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::types::{DAY_MICROS, EPOCH_DAYS, EPOCH_MICROS, Formats, Scalar, Type};
 
 /// Writes the value of a row that is not NULL.
@@ -62,6 +62,14 @@ fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     Ok(cast_with_options(values, to, &CastOptions { safe: false, ..Default::default() })?)
 }
 
+/// Whether floats would give these numbers back.
+fn fits_a_float(values: &ArrayRef) -> Result<bool> {
+    let kind = values.data_type();
+    Ok(kind.is_floating()
+        || kind.is_null()
+        || cast(&cast(values, &DataType::Float64)?, kind).is_ok_and(|it| *it == **values))
+}
+
 fn each<T: ArrowPrimitiveType>(
     values: &ArrayRef,
     write: impl Fn(T::Native, &mut Vec<u8>) + 'static,
@@ -84,7 +92,25 @@ fn writer(values: &ArrayRef, scalar: Scalar, is_binary: bool) -> Result<Writer> 
         Scalar::Int4 => number!(Int32Type, put_integer),
         Scalar::Int8 => number!(Int64Type, put_integer),
         Scalar::Float4 => number!(Float32Type, put_float),
+        Scalar::Float8 if !fits_a_float(values)? => Err(Error::changed_result()),
         Scalar::Float8 => number!(Float64Type, put_float),
+        Scalar::Numeric if values.data_type().is_floating() => {
+            each::<Float64Type>(values, move |value, out| match (is_binary, value.is_finite()) {
+                (true, true) => put_numeric(&value.to_string(), out),
+                (false, true) => _ = write!(out, "{value}"),
+                (false, false) => put_float(value, out),
+                (true, false) => {
+                    let sign = if value.is_nan() {
+                        0xc000
+                    } else if value > 0.0 {
+                        0xd000
+                    } else {
+                        0xf000
+                    };
+                    [0, 0, sign, 0].into_iter().for_each(|word| out.put_u16(word));
+                }
+            })
+        }
         Scalar::Bool => {
             let flags = cast(values, &DataType::Boolean)?.as_boolean().clone();
             let marks = if is_binary { [0, 1] } else { *b"ft" };

@@ -28,7 +28,12 @@ fn no_statement_panics() {
                 _ = Settings::default().checked(&name, value.as_deref());
             }
             if let Ok(types) = declared(sql, &[]) {
-                _ = Bound::new(sql, &types, &Formats::default(), &vec![Some("{a,b}".into()); types.len()]);
+                _ = Bound::new(
+                    &sql.into(),
+                    (&types, &[]),
+                    &Formats::default(),
+                    &vec![Some("{a,b}".into()); types.len()],
+                );
             }
         }
     }
@@ -46,8 +51,8 @@ fn no_value_or_message_panics() {
         _ = decode([&[*b"QPBDECpdfF".choose(&mut random).unwrap()][..], &frame].concat()[..].into(), false);
         let kind = Type { scalar: SCALARS.choose(&mut random).unwrap().scalar, is_array: random.random() };
         _ = Bound::new(
-            "$1",
-            &[Some(kind)],
+            &"$1".into(),
+            (&[random.random::<bool>().then_some(kind)], &[kind]),
             &Formats(vec![random.random_range(0..2)]),
             &[Some(Bytes::from(body))],
         );

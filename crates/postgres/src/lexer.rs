@@ -115,6 +115,16 @@ pub(crate) fn statements(sql: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+/// Whether it is a `SELECT` in which no `*` can stand for columns.
+pub(crate) fn lists_its_columns(sql: &str) -> bool {
+    const AFTER_ALL: [&str; 9] = [",", ")", "FROM", "AS", "EXCLUDE", "EXCEPT", "REPLACE", "RENAME", "ILIKE"];
+    let mut triples = lexemes(sql).zip(lexemes(sql).skip(1)).zip(lexemes(sql).skip(2));
+    lexemes(sql).find(|it| !it.is("(")).is_some_and(|it| it.is("SELECT") || it.is("WITH"))
+        && !triples.any(|((before, it), next)| {
+            it.is("*") && !before.is("(") && AFTER_ALL.iter().any(|word| next.is(word))
+        })
+}
+
 #[test]
 fn a_semicolon_in_quotes_or_a_comment_ends_nothing() {
     let parts = [

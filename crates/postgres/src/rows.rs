@@ -15,6 +15,7 @@ use windlass_sql::{Answer, in_pieces};
 use crate::catalog::shown_name;
 use crate::encode::data_rows;
 use crate::error::{Error, Result};
+use crate::lexer::lists_its_columns;
 use crate::types::{Formats, Scalar, Type};
 
 /// A batch of more values than this is encoded on the compute pool.
@@ -52,12 +53,16 @@ impl Columns {
         RowDescription::new(self.names.iter().zip(&self.types).enumerate().map(field).collect())
     }
 
-    /// Where each of these is in `answer`, if all are, and in types that can be sent as these.
-    pub fn places_in(&self, answer: &Answer, has_parameters: bool) -> Option<Vec<usize>> {
-        let fields = answer.schema.fields();
-        // An expression without an alias is named after the values in it.
+    /// Where each of these is in `schema`, if all are, and in types that can be sent as these.
+    pub fn places_in(&self, schema: &Schema, naming: Naming) -> Option<Vec<usize>> {
+        let fields = schema.fields();
         let is_same = |(name, field): (&String, &Arc<Field>)| {
-            name == field.name() || has_parameters && answer.kind_of(field).is_none()
+            name == field.name()
+                || match naming {
+                    Naming::Fixed => false,
+                    Naming::ByValues => true,
+                    Naming::Both => has_value(name) && has_value(field.name()),
+                }
         };
         let places: Vec<_> =
             match self.names.len() == fields.len() && self.names.iter().zip(fields).all(is_same) {
@@ -78,15 +83,46 @@ impl Columns {
     }
 }
 
-/// A parameter's value can give an expression a narrower type than was told, or none.
+/// Why a statement's columns can have other names than at its last run.
+#[derive(Clone, Copy)]
+pub(crate) enum Naming {
+    /// Only because they are other columns.
+    Fixed,
+    /// Only by its parameters. Its text lists the columns, so each is known by its place.
+    ByValues,
+    Both,
+}
+
+impl Naming {
+    pub fn of(sql: &str, has_parameters: bool) -> Self {
+        match has_parameters {
+            false => Self::Fixed,
+            true if lists_its_columns(sql) => Self::ByValues,
+            true => Self::Both,
+        }
+    }
+}
+
+/// An expression without an alias is named after the values in it, as in `kw * Int64(2)`.
+fn has_value(name: &str) -> bool {
+    const VALUES: [&str; 7] = ["Int64(", "Float64(", "Utf8(", "Boolean(", "Binary(", "Nano(", "make_array("];
+    name.split(|it: char| !it.is_alphanumeric() && it != '_').any(|word| word == "NULL")
+        || shown_name(name) == "?column?"
+        || VALUES.iter().any(|value| name.contains(value))
+}
+
+/// A parameter's value can give an expression another type of number than was told, or no type. Encoding refuses a
+/// value that the type which was told does not hold.
 fn fits(actual: &DataType, told: Type) -> bool {
     use Scalar::*;
     let is = Type::of(actual);
-    let is_wider = matches!(
+    let is_held = matches!(
         (is.scalar, told.scalar),
-        (Int2 | Int4 | Int8, Int8 | Numeric | Float8) | (Float4 | Numeric, Float8)
+        (Int2 | Int4 | Int8, Int2 | Int4 | Int8)
+            | (Int2 | Int4 | Int8 | Float4 | Float8 | Numeric, Numeric | Float8)
     );
-    actual.is_null() || is == told || is.is_array == told.is_array && is_wider
+    let has_no_items = matches!(actual, DataType::List(item) if item.data_type().is_null());
+    actual.is_null() || is == told || is.is_array == told.is_array && (is_held || has_no_items)
 }
 
 pub(crate) struct Rows {

@@ -75,6 +75,14 @@ impl Scalar {
         &SCALARS[self as usize]
     }
 
+    pub fn array(self) -> Type {
+        Type { scalar: self, is_array: true }
+    }
+
+    pub fn is_number(self) -> bool {
+        self.facts().category == 'N'
+    }
+
     fn of(kind: &DataType) -> Self {
         use DataType::*;
         match kind {

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::Statement;
 use futures::{StreamExt, stream};
@@ -25,6 +25,7 @@ use crate::push::Constants;
 use crate::route::Query;
 use crate::running::{Named, Running};
 use crate::session::{Admitted, Session};
+use crate::spent::Spent;
 use crate::tenants::Account;
 use crate::{
     Answer, Begun, Body, Error, Format, Job, Limits, Origin, Params, Result, Route, Source, Tenants, View,
@@ -84,6 +85,7 @@ pub(crate) struct Shared {
     pub limits: Limits,
     pub tenants: Tenants,
     pub bindings: Bindings,
+    pub spent: Spent,
     pub asset_pages: windlass_assets::Cache,
 }
 
@@ -103,6 +105,7 @@ impl Engine {
             limits,
             tenants: Tenants::new(limits.memory_bytes),
             bindings: Bindings::default(),
+            spent: Spent::default(),
             asset_pages: windlass_assets::Cache::new(limits.memory_bytes / ASSET_CACHE_SHARE),
         };
         Self { shared: Arc::new(shared), route: Route::Best, is_counted: true }
@@ -225,6 +228,18 @@ impl Engine {
                 }
             };
             self.shared.pool.run(&admitted, Box::pin(describe)).await
+        };
+        let _wanted = Wanted(admitted.memory.clone());
+        admitted.within_limits(work).await
+    }
+
+    /// Plans a query as far as its types, and gives those of the expressions that are [`crate::probed`], by their tags.
+    pub async fn probe(&self, source: &dyn Source, request: Request) -> Result<Vec<(u64, DataType)>> {
+        let admitted = self.admit(source, request, None)?;
+        let work = async {
+            let session = self.session(&admitted, source.open(&admitted.request.database).await?);
+            let types = async move { crate::probe::types(&large(session.clone())?.parsed, &session).await };
+            self.shared.pool.run(&admitted, Box::pin(types)).await
         };
         let _wanted = Wanted(admitted.memory.clone());
         admitted.within_limits(work).await

@@ -37,7 +37,9 @@ pub enum Param {
     Text(String),
     /// One that JSON has no type for. There it is only its text.
     Typed(String, ParamType),
-    /// An array or an object, which no query can use.
+    /// An array that a driver has bound. JSON gives none.
+    List(Vec<Param>),
+    /// An array or an object of JSON, which no query can use.
     Nested,
 }
 
@@ -63,6 +65,11 @@ pub enum ParamType {
 impl Param {
     pub fn text(&self) -> Option<&str> {
         if let Self::Text(text) | Self::Typed(text, _) = self { Some(text) } else { None }
+    }
+
+    /// Those of a list, or else itself.
+    pub fn items(&self) -> &[Self] {
+        if let Self::List(items) = self { items } else { std::slice::from_ref(self) }
     }
 
     fn of(json: &RawValue) -> serde_json::Result<Self> {
@@ -149,6 +156,7 @@ impl Serialize for Param {
             Self::Boolean(flag) => flag.serialize(to),
             Self::Number(number) => number.serialize(to),
             Self::Text(text) | Self::Typed(text, _) => text.serialize(to),
+            Self::List(items) => to.collect_seq(items),
             Self::Nested => to.collect_seq([(); 0]),
         }
     }

@@ -29,6 +29,13 @@ class Jdbc {
                 query.setObject(5, LocalDateTime.parse("2025-03-01T00:01:00"));
                 print(query.executeQuery(), "kw", "time", "brake");
             }
+            query = connection.prepareStatement("SELECT count(*) AS n FROM turbine WHERE time::date IN (?, ?) AND time >= ?");
+            for (int run = 0; run < 7; run++) {
+                query.setTimestamp(1, Timestamp.valueOf("2025-03-01 00:00:00"));
+                query.setDate(2, java.sql.Date.valueOf("2025-03-05"));
+                query.setDate(3, java.sql.Date.valueOf("2025-03-01"));
+                print(query.executeQuery(), "n");
+            }
             connection.commit();
             System.out.println(connection.isValid(30));
         }

@@ -27,5 +27,6 @@ def test_metadata_and_prepared_statements(cluster: Cluster, farm: str) -> None:
         "Starts|int8|brake|bool|id|text|kw|float8|state|text|time|timestamp",
         *[""] * 3,
         *["201.0|2025-03-01 00:00:30.0|false|202.0|2025-03-01 00:01:00.0|false"] * 7,
+        *["8"] * 7,
         "true",
     ]

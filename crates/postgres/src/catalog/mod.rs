@@ -151,8 +151,9 @@ pub(crate) async fn ask<T, F: Future<Output = windlass_sql::Result<T>>>(
     loop {
         let (mut request, stop) = (bound.clone().request(&settings.database), Arc::new(Mutex::new(None)));
         if let Some(rewriter) = rewriter.clone() {
-            let stop = stop.clone();
+            let (stop, first_step) = (stop.clone(), bound.first_step.clone());
             request.params.dialect = Some(Dialect::new(move |tree| {
+                first_step.iter().try_for_each(|step| step.translate(tree))?;
                 rewriter.clone().rewrite(tree).map_err(|why| {
                     *stop.lock() = Some(why);
                     windlass_sql::Error::Invalid("the statement was not translated".into())

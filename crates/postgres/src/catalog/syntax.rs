@@ -6,35 +6,18 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use windlass_door::Reading;
-
-use crate::error::Result;
-use crate::params::Bound;
 
 /// Only for our own text: it has no bound on depth.
 pub(super) fn parse(sql: &str) -> Result<Vec<Statement>, ParserError> {
     Parser::parse_sql(&GenericDialect, sql)
 }
 
-/// Runs `work` like a query: on those threads, and within those limits. `None` if `sql` is malformed or too long.
-pub(crate) async fn with_tree<T: Send + 'static>(
-    reading: &Reading,
-    database: &str,
-    sql: &str,
-    work: impl FnOnce(Statement) -> T + Send + 'static,
-) -> Result<Option<T>> {
-    match Box::pin(reading.door.engine.inspect(reading, Bound::plain(sql).request(database), work)).await {
-        Err(windlass_sql::Error::Invalid(_)) => Ok(None),
-        seen => Ok(Some(seen?)),
-    }
-}
-
 /// As the engine reads it: in lower case unless quoted.
-pub(crate) fn folded(name: &Ident) -> String {
+pub(super) fn folded(name: &Ident) -> String {
     if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }
 
-pub(crate) fn parts(name: &ObjectName) -> Vec<String> {
+pub(super) fn parts(name: &ObjectName) -> Vec<String> {
     name.0.iter().filter_map(|part| part.as_ident()).map(folded).collect()
 }
 
@@ -42,14 +25,20 @@ pub(crate) fn last_name(name: &ObjectName) -> String {
     parts(name).pop().unwrap_or_default()
 }
 
-pub(crate) fn arguments(call: &Function) -> impl Iterator<Item = &Expr> + Clone {
+pub(super) fn arguments(call: &Function) -> impl Iterator<Item = &Expr> + Clone {
     let listed = if let FunctionArguments::List(list) = &call.args { &list.args[..] } else { &[] };
     listed.iter().filter_map(|it| {
         if let FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) = it { Some(expr) } else { None }
     })
 }
 
-pub(super) fn text_of(expr: &Expr) -> Option<String> {
+pub(crate) fn arguments_mut(listed: &mut [FunctionArg]) -> impl Iterator<Item = &mut Expr> {
+    listed.iter_mut().filter_map(|it| {
+        if let FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) = it { Some(expr) } else { None }
+    })
+}
+
+pub(crate) fn text_of(expr: &Expr) -> Option<String> {
     if let Expr::Value(it) = expr { it.value.clone().into_string() } else { None }
 }
 
@@ -75,13 +64,13 @@ pub(super) fn substituted(mut body: Expr, names: &[impl AsRef<str>], values: &[&
 }
 
 /// One of our own, in which `x` and `y` stand for `values`.
-pub(super) fn expression(sql: &str, values: &[&Expr]) -> Expr {
+pub(crate) fn expression(sql: &str, values: &[&Expr]) -> Expr {
     let parsed = Parser::new(&GenericDialect).try_with_sql(sql).and_then(|mut it| it.parse_expr());
     substituted(parsed.expect("it is an expression"), &["x", "y"], values)
 }
 
 /// As [`expression`].
-pub(super) fn query(sql: &str, values: &[&Expr]) -> Box<Query> {
+pub(crate) fn query(sql: &str, values: &[&Expr]) -> Box<Query> {
     let Expr::Subquery(query) = expression(&format!("({sql})"), values) else { panic!("{sql} is no query") };
     query
 }

@@ -2,25 +2,70 @@
 
 use bytes::Buf;
 use chrono::{DateTime, NaiveDate, NaiveTime, SecondsFormat};
-use windlass_sql::{Param, ParamType};
+use windlass_sql::{Param, ParamType, array_items};
 
 use crate::types::{EPOCH_DAYS, EPOCH_MICROS, Scalar, Type};
 
 /// Of the engine's widest decimal.
 const MAX_DIGITS: usize = 76;
 
-pub(super) enum Value {
-    One(Param),
-    Many(Vec<Param>),
-}
-
-pub(super) fn value(bytes: &[u8], kind: Type, is_binary: bool, max_items: usize) -> Option<Value> {
+pub(super) fn value(bytes: &[u8], kind: Type, is_binary: bool, max_items: usize) -> Option<Param> {
     let text = || str::from_utf8(bytes).ok();
     match (kind.is_array, is_binary) {
-        (false, true) => from_binary(bytes, kind.scalar).map(Value::One),
-        (false, false) => from_text(text()?, kind.scalar).map(Value::One),
-        (true, true) => binary_items(bytes, kind.scalar, max_items).map(Value::Many),
-        (true, false) => text_items(text()?, kind.scalar, max_items).map(Value::Many),
+        (false, true) => from_binary(bytes, kind.scalar),
+        (false, false) => from_text(text()?, kind.scalar),
+        (true, true) => binary_items(bytes, kind.scalar, max_items).map(Param::List),
+        (true, false) => text_items(text()?, max_items, |item| from_text(item, kind.scalar)),
+    }
+}
+
+/// Text whose client has neither named nor been told the type that its place calls for. What does not suit that type stays
+/// text, for the engine to read or refuse.
+pub(super) fn untyped(bytes: &[u8], kind: Type, max_items: usize) -> Option<Param> {
+    let read = |text: &str| {
+        let typed = match kind.scalar {
+            // Its offset counts, since the client has not been told otherwise.
+            Scalar::Timestamp => Some(time(instant(text.trim()), kind.scalar)),
+            // The engine reads it by the zone of what it meets.
+            Scalar::Timestamptz if !kind.is_array => Some(Param::Text(instant(text.trim()))),
+            // It is subtracted from a time, as a time can be.
+            Scalar::Interval if day_of(text.trim()).parse::<NaiveDate>().is_ok() => None,
+            scalar => from_text(text, scalar),
+        };
+        typed.or_else(|| Some(Param::Text(text.into())))
+    };
+    let text = str::from_utf8(bytes).ok()?;
+    if kind.is_array { text_items(text, max_items, read) } else { read(text) }
+}
+
+/// Whether no other type has a value with this text.
+pub(super) fn is_only_text(bytes: &[u8]) -> bool {
+    str::from_utf8(bytes).is_ok_and(|text| {
+        text.starts_with(char::is_alphabetic)
+            && [Scalar::Bool, Scalar::Float8].iter().all(|&scalar| from_text(text, scalar).is_none())
+    })
+}
+
+/// Without any time of day or zone after it, which PostgreSQL passes over.
+fn day_of(text: &str) -> &str {
+    text.split([' ', 'T', 't']).next().unwrap_or(text)
+}
+
+/// The first or the last day that drivers have, which they send as infinity. Either is past all times.
+fn endless(is_past: bool) -> &'static str {
+    if is_past { "0001-01-01" } else { "9999-12-31" }
+}
+
+fn finite(text: &str) -> &str {
+    let is_endless = text.trim_start_matches(['-', '+']).eq_ignore_ascii_case("infinity");
+    if is_endless { endless(text.starts_with('-')) } else { text }
+}
+
+/// A time as the engine reads it. JDBC writes a day's start as `2025-03-01 +01`.
+fn instant(text: &str) -> String {
+    match text.split_once(' ') {
+        Some((day, offset)) if offset.starts_with(['+', '-']) => format!("{day} 00:00:00{offset}"),
+        _ => finite(text).into(),
     }
 }
 
@@ -83,15 +128,16 @@ fn from_text(text: &str, scalar: Scalar) -> Option<Param> {
         Scalar::Float4 | Scalar::Float8 => float(trimmed.parse().ok()?),
         Scalar::Numeric => decimal(trimmed)?,
         Scalar::Bytea => from_binary(&hex::decode(text.strip_prefix("\\x")?).ok()?, scalar)?,
-        // JDBC adds its zone.
-        Scalar::Date => Param::Typed(trimmed.split(' ').next()?.into(), ParamType::Date),
+        Scalar::Date | Scalar::Timestamp if trimmed.contains("BC") => return None,
+        Scalar::Date => Param::Typed(day_of(finite(trimmed)).into(), ParamType::Date),
         Scalar::Time => Param::Typed(trimmed.into(), ParamType::TimeOfDay),
         // JDBC adds its zone to a `LocalDateTime` too, knowing that PostgreSQL passes over it.
         Scalar::Timestamp => {
+            let trimmed = &instant(trimmed);
             let offset = trimmed.find(':').and_then(|at| Some(at + trimmed[at..].find(['+', '-'])?));
             time(trimmed[..offset.unwrap_or(trimmed.len())].trim_end().into(), scalar)
         }
-        Scalar::Timestamptz => time(trimmed.into(), scalar),
+        Scalar::Timestamptz => time(instant(trimmed), scalar),
         Scalar::Interval => Param::Typed(
             trimmed.split(' ').map(clock_in_units).collect::<Vec<_>>().join(" "),
             ParamType::Interval,
@@ -125,6 +171,10 @@ fn from_binary(bytes: &[u8], scalar: Scalar) -> Option<Param> {
         Scalar::Float8 => float(f64::from_bits(long()? as u64)),
         Scalar::Numeric => decimal(&numeric_text(bytes)?)?,
         Scalar::Bytea => Param::Typed(hex::encode(bytes), ParamType::Bytes),
+        Scalar::Date if [i32::MIN, i32::MAX].contains(&word()?) => from_text(endless(word()? < 0), scalar)?,
+        Scalar::Timestamp | Scalar::Timestamptz if [i64::MIN, i64::MAX].contains(&long()?) => {
+            from_text(endless(long()? < 0), scalar)?
+        }
         Scalar::Date => Param::Typed(
             NaiveDate::from_epoch_days(word()?.checked_add(EPOCH_DAYS)?)?.to_string(),
             ParamType::Date,
@@ -191,34 +241,11 @@ fn binary_items(mut bytes: &[u8], scalar: Scalar, max_items: usize) -> Option<Ve
     (0..Some(count).filter(|it| *it <= max_items)?).map(item).collect()
 }
 
-fn text_items(text: &str, scalar: Scalar, max_items: usize) -> Option<Vec<Param>> {
-    let (mut rest, mut items) = (text.trim().strip_prefix('{')?.strip_suffix('}')?.trim(), Vec::new());
-    while !rest.is_empty() && items.len() < max_items {
-        if !items.is_empty() {
-            rest = rest.strip_prefix(',')?.trim_start();
-        }
-        if let Some(quoted) = rest.strip_prefix('"') {
-            let (mut characters, mut item) = (quoted.chars(), String::new());
-            loop {
-                match characters.next()? {
-                    '"' => break,
-                    '\\' => item.push(characters.next()?),
-                    other => item.push(other),
-                }
-            }
-            items.push(from_text(&item, scalar)?);
-            rest = characters.as_str().trim_start();
-        } else {
-            let item;
-            (item, rest) = rest.split_at(rest.find(',').unwrap_or(rest.len()));
-            let item =
-                Some(item.trim_end()).filter(|it| !it.is_empty() && !it.contains(['{', '}', '"', '\\']))?;
-            items.push(if item.eq_ignore_ascii_case("NULL") {
-                Param::Null
-            } else {
-                from_text(item, scalar)?
-            });
-        }
-    }
-    rest.is_empty().then_some(items)
+fn text_items(text: &str, max_items: usize, read: impl Fn(&str) -> Option<Param>) -> Option<Param> {
+    let items = array_items(text, max_items)?;
+    items
+        .iter()
+        .map(|item| item.as_deref().map_or(Some(Param::Null), &read))
+        .collect::<Option<_>>()
+        .map(Param::List)
 }

@@ -2,14 +2,16 @@
 
 mod decode;
 mod infer;
+mod places;
+mod question;
 
-use std::fmt::Write;
+use std::sync::Arc;
 
 use bytes::Bytes;
 pub(crate) use infer::infer;
-use windlass_sql::{Param, ParamType};
+use windlass_door::StatusCode;
+use windlass_sql::{Dialect, Param, ParamType, Params};
 
-use self::decode::Value;
 use crate::error::{Error, Result};
 use crate::lexer::lexemes;
 use crate::types::{Formats, Scalar, Type};
@@ -22,8 +24,10 @@ const UNSPECIFIED: [u32; 2] = [0, 705];
 /// A statement with its values.
 #[derive(Clone)]
 pub(crate) struct Bound {
-    pub sql: String,
+    pub sql: Arc<str>,
     pub values: Vec<(String, Param)>,
+    /// What is done to its tree before that is translated.
+    pub first_step: Option<Dialect>,
 }
 
 /// The type of each parameter, as far as the client has named them.
@@ -50,109 +54,109 @@ fn check_count(count: usize) -> Result {
     (count <= MAX_PARAMETERS).then_some(()).ok_or_else(refusal)
 }
 
+/// Whether a value that is sent without a type could be anything but text.
+pub(crate) fn needs_types(declared: &[Option<Type>], formats: &Formats, sent: &[Option<Bytes>]) -> bool {
+    let open = declared.iter().zip(sent).enumerate().filter(|(_, (kind, _))| kind.is_none());
+    open.filter_map(|(index, (_, bytes))| Some((index, bytes.as_ref()?)))
+        .any(|(index, bytes)| formats.is_binary(index) || !decode::is_only_text(bytes))
+}
+
+/// A value that stands for any of its type, by which a statement can be planned.
+fn sample(scalar: Scalar, text: &Param) -> Param {
+    let typed = |text: &str, kind| Param::Typed(text.into(), kind);
+    match scalar {
+        Scalar::Bool => Param::Boolean(true),
+        Scalar::Int2 | Scalar::Int4 | Scalar::Int8 | Scalar::Oid => Param::Number(1.into()),
+        Scalar::Float4 | Scalar::Float8 => decode::float(0.5),
+        // No float holds it, so a result that can be exact is described as such.
+        Scalar::Numeric => typed("0.5000000000000001", ParamType::Decimal { digits: 16, places: 16 }),
+        Scalar::Bytea => typed("00", ParamType::Bytes),
+        Scalar::Date => typed("2000-01-01", ParamType::Date),
+        Scalar::Time => typed("00:00:00", ParamType::TimeOfDay),
+        Scalar::Timestamp | Scalar::Timestamptz => decode::time("2000-01-01T00:00:00Z".into(), scalar),
+        Scalar::Interval => typed("1 day", ParamType::Interval),
+        _ => text.clone(),
+    }
+}
+
+/// Plans with one sample of text after another. Some functions look at theirs while they are planned: a unit, a zone, a time.
+pub(crate) async fn with_some_text<T, F: Future<Output = Result<T>>>(plan: impl Fn(Param) -> F) -> Result<T> {
+    let is_refused =
+        |outcome: &Result<T>| outcome.as_ref().is_err_and(|it| it.status == StatusCode::BAD_REQUEST);
+    let first = plan(Param::Null).await;
+    if is_refused(&first) {
+        // Of the parts of a date, the first has the widest type.
+        for text in ["epoch", "day", "UTC", "1 day", "2000-01-01", "1"] {
+            let outcome = plan(Param::Text(text.into())).await;
+            if !is_refused(&outcome) {
+                return outcome;
+            }
+        }
+    }
+    first
+}
+
 impl Bound {
-    pub fn plain(sql: &str) -> Self {
-        Self { sql: sql.into(), values: Vec::new() }
+    pub fn plain(sql: impl Into<Arc<str>>) -> Self {
+        Self::with(&sql.into(), Vec::new())
     }
 
-    pub fn new(sql: &str, types: &[Option<Type>], formats: &Formats, sent: &[Option<Bytes>]) -> Result<Self> {
-        if sent.len() != types.len() || !formats.fit(sent.len()) {
+    fn with(sql: &Arc<str>, values: Vec<Param>) -> Self {
+        let names = (1..).map(|number: usize| number.to_string());
+        Self { sql: sql.clone(), values: names.zip(values).collect(), first_step: None }
+    }
+
+    /// The client knows the types that are `declared`. The others are as `inferred`, or else text.
+    pub fn new(
+        sql: &Arc<str>,
+        (declared, inferred): (&[Option<Type>], &[Type]),
+        formats: &Formats,
+        sent: &[Option<Bytes>],
+    ) -> Result<Self> {
+        if sent.len() != declared.len() || !formats.fit(sent.len()) {
             return Err(Error::new(
                 "22023",
-                format!("the statement takes {} values, each as text or binary", types.len()),
+                format!("the statement takes {} values, each as text or binary", declared.len()),
             ));
         }
-        Self::with(sql, types.len(), |index, by_place| {
-            let Some(bytes) = &sent[index] else { return Ok(Value::One(Param::Null)) };
-            let kind = types[index].unwrap_or(by_place);
-            decode::value(bytes, kind, formats.is_binary(index), MAX_PARAMETERS).ok_or_else(|| {
+        let mut count = 0;
+        let read = |(index, bytes): (usize, &Option<Bytes>)| {
+            let Some(bytes) = bytes else { return Ok(Param::Null) };
+            let kind = declared[index].or(inferred.get(index).copied()).unwrap_or(Scalar::Text.into());
+            let value = match (declared[index], formats.is_binary(index)) {
+                (None, false) => decode::untyped(bytes, kind, MAX_PARAMETERS),
+                (_, is_binary) => decode::value(bytes, kind, is_binary, MAX_PARAMETERS),
+            };
+            let value = value.ok_or_else(|| {
                 let (name, brackets) = (
                     kind.scalar.facts().sql_name,
                     if kind.is_array { "[] of one dimension and up to 5,000 items" } else { "" },
                 );
                 Error::new("22P02", format!("the value of ${} is no {name}{brackets}", index + 1))
-            })
-        })
-    }
-
-    /// With values that stand for any of their types, by which the result's types can be worked out.
-    pub fn with_samples(sql: &str, types: &[Type], text: &Param) -> Result<Self> {
-        let typed = |text: &str, kind| Param::Typed(text.into(), kind);
-        let sample = |scalar| match scalar {
-            Scalar::Bool => Param::Boolean(true),
-            Scalar::Int2 | Scalar::Int4 | Scalar::Int8 | Scalar::Oid => Param::Number(1.into()),
-            Scalar::Float4 | Scalar::Float8 | Scalar::Numeric => decode::float(0.5),
-            Scalar::Bytea => typed("00", ParamType::Bytes),
-            Scalar::Date => typed("2000-01-01", ParamType::Date),
-            Scalar::Time => typed("00:00:00", ParamType::TimeOfDay),
-            Scalar::Timestamp | Scalar::Timestamptz => decode::time("2000-01-01T00:00:00Z".into(), scalar),
-            Scalar::Interval => typed("1 day", ParamType::Interval),
-            _ => text.clone(),
+            })?;
+            count += value.items().len();
+            check_count(count).map(|()| value)
         };
-        Self::with(sql, types.len(), |index, _| {
-            let one = sample(types[index].scalar);
-            Ok(if types[index].is_array { Value::Many(vec![one]) } else { Value::One(one) })
-        })
+        Ok(Self::with(sql, sent.iter().enumerate().map(read).collect::<Result<_>>()?))
     }
 
-    /// The engine takes no array as a parameter, so each item becomes one. `value` is told the type that the words
-    /// before the placeholder call for.
-    fn with(sql: &str, count: usize, value: impl Fn(usize, Type) -> Result<Value>) -> Result<Self> {
-        if count == 0 {
-            return Ok(Self::plain(sql));
-        }
-        let (mut bound, mut copied, mut before) = (Self::plain(""), 0, ["", ""]);
-        let (mut lengths, mut uses) = (vec![None; count], 0);
-        for lexeme in lexemes(sql) {
-            let [call, last] = before;
-            before = [last, lexeme.text];
-            let Some(number @ 1..) = lexeme.placeholder() else { continue };
-            if lengths[number - 1].is_none() {
-                let is_among =
-                    |word: &str, words: &[&str]| words.iter().any(|it| it.eq_ignore_ascii_case(word));
-                let scalar = if is_among(last, &["LIMIT", "OFFSET"]) { Scalar::Int8 } else { Scalar::Text };
-                let by_place =
-                    Type { scalar, is_array: last == "(" && is_among(call, &["ANY", "ALL", "SOME"]) };
-                lengths[number - 1] = Some(bound.add(number, value(number - 1, by_place)?));
-            }
-            let length = lengths[number - 1].flatten();
-            uses += length.unwrap_or(1);
-            check_count(uses)?;
-            if let Some(length) = length {
-                let items: Vec<_> = (0..length).map(|item| format!("$item_{number}_{item}")).collect();
-                _ = write!(bound.sql, "{}ARRAY[{}]", &sql[copied..lexeme.start], items.join(", "));
-                copied = lexeme.end();
-            }
-        }
-        bound.sql.push_str(&sql[copied..]);
-        Ok(bound)
-    }
-
-    /// Gives the length of an array.
-    fn add(&mut self, number: usize, value: Value) -> Option<usize> {
-        match value {
-            Value::One(one) => {
-                self.values.push((number.to_string(), one));
-                None
-            }
-            Value::Many(items) => {
-                let length = items.len();
-                self.values.extend((0..).map(|item| format!("item_{number}_{item}")).zip(items));
-                Some(length)
-            }
-        }
+    /// With a [`sample`] for each value.
+    pub fn with_samples(sql: &Arc<str>, types: &[Type], text: &Param) -> Self {
+        let value = |kind: &Type| match sample(kind.scalar, text) {
+            one if kind.is_array => Param::List(vec![one]),
+            one => one,
+        };
+        Self::with(sql, types.iter().map(value).collect())
     }
 
     pub fn bytes(&self) -> usize {
-        self.sql.len()
-            + self.values.iter().map(|(_, value)| 128 + value.text().map_or(0, str::len)).sum::<usize>()
+        let items = self.values.iter().flat_map(|(_, value)| value.items());
+        self.sql.len() + items.map(|value| 128 + value.text().map_or(0, str::len)).sum::<usize>()
     }
 
     pub fn request(self, database: &str) -> windlass_sql::Request {
-        windlass_sql::Request {
-            database: database.into(),
-            sql: self.sql,
-            params: self.values.into_iter().collect(),
-        }
+        let mut params = Params::from_iter(self.values);
+        params.dialect = self.first_step;
+        windlass_sql::Request { database: database.into(), sql: self.sql.to_string(), params }
     }
 }

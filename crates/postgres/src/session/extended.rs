@@ -1,6 +1,6 @@
 //! Prepared statements and portals. A simple query and a cursor run as a portal too.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -13,7 +13,7 @@ use windlass_base::Reservation;
 use super::Session;
 use crate::command::Command;
 use crate::error::{Error, Result};
-use crate::params::{Bound, declared, infer};
+use crate::params::{Bound, declared, infer, needs_types};
 use crate::room::Taken;
 use crate::rows::{Columns, Rows};
 use crate::types::{Formats, Scalar, Type};
@@ -26,9 +26,12 @@ const MAX_PORTALS: usize = 32;
 pub(super) type Kept = (Taken, Reservation);
 
 pub(super) struct Prepared {
-    sql: String,
+    sql: Arc<str>,
     command: Option<Command>,
-    types: Mutex<Vec<Option<Type>>>,
+    /// Those that its client has named, or been told.
+    types: Mutex<Arc<[Option<Type>]>>,
+    /// All of them, once a client that did not ask has bound a value that needs one.
+    inferred: OnceLock<Vec<Type>>,
     /// Its client listed the types, if only as unknown.
     has_listed_types: bool,
     pub told: Mutex<Option<Told>>,
@@ -65,12 +68,13 @@ impl Portal {
 }
 
 impl Prepared {
-    fn new(sql: String, oids: &[u32], kept: Option<Kept>) -> Result<Arc<Self>> {
-        let (command, types) = (Command::of(&sql)?, declared(&sql, oids)?.into());
+    fn new(sql: Arc<str>, oids: &[u32], kept: Option<Kept>) -> Result<Arc<Self>> {
+        let (command, types) = (Command::of(&sql)?, Mutex::new(declared(&sql, oids)?.into()));
         Ok(Arc::new(Self {
             sql,
             command,
             types,
+            inferred: OnceLock::new(),
             has_listed_types: !oids.is_empty(),
             told: Mutex::default(),
             _kept: kept,
@@ -131,14 +135,23 @@ impl Session<'_> {
         self.outbox.put(ParseComplete::new())
     }
 
-    pub(super) fn bind(&mut self, bind: Bind) -> Result {
+    async fn infer(&mut self, statement: &Prepared, declared: &Arc<[Option<Type>]>) -> Result<Vec<Type>> {
+        self.check(statement.command.as_ref())?;
+        let sql = match &statement.command {
+            Some(Command::Declare { query, .. }) => query.as_str().into(),
+            _ => statement.sql.clone(),
+        };
+        Box::pin(infer(&self.reading, &self.settings, &sql, declared)).await
+    }
+
+    pub(super) async fn bind(&mut self, bind: Bind) -> Result {
         let (statement, name) = (self.statement(bind.statement_name)?, bind.portal_name.unwrap_or_default());
-        let bound = Bound::new(
-            &statement.sql,
-            &statement.types.lock(),
-            &Formats(bind.parameter_format_codes),
-            &bind.parameters,
-        )?;
+        let (declared, sent_as) = (statement.types.lock().clone(), Formats(bind.parameter_format_codes));
+        if statement.inferred.get().is_none() && needs_types(&declared, &sent_as, &bind.parameters) {
+            _ = statement.inferred.set(self.infer(&statement, &declared).await?);
+        }
+        let inferred = statement.inferred.get().map_or(&[][..], Vec::as_slice);
+        let bound = Bound::new(&statement.sql, (&declared, inferred), &sent_as, &bind.parameters)?;
         let formats = Formats(bind.result_column_format_codes);
         let _kept = self.keep_for(&name, bound.bytes() + size_of_val(&formats.0[..]))?;
         self.add_portal(
@@ -164,11 +177,10 @@ impl Session<'_> {
     }
 
     async fn describe_statement(&mut self, statement: &Prepared) -> Result<Option<Arc<Columns>>> {
-        self.check(statement.command.as_ref())?;
         let declared = statement.types.lock().clone();
-        let mut types = infer(&self.reading, &self.settings.database, &statement.sql, &declared).await?;
+        let mut types = self.infer(statement, &declared).await?;
         // JDBC leaves an instant's type open, and sends it with an offset. That must count after this as it did before.
-        for (kind, _) in types.iter_mut().zip(declared).filter(|it| it.1.is_none()) {
+        for (kind, _) in types.iter_mut().zip(&*declared).filter(|it| it.1.is_none()) {
             if statement.has_listed_types && kind.scalar == Scalar::Timestamp {
                 kind.scalar = Scalar::Timestamptz;
             }
@@ -284,6 +296,7 @@ impl Session<'_> {
                 let Some(Command::Declare { query, .. }) = Command::of(&bound.sql)? else {
                     return Err(Error::unsupported("a parameter as the name of a cursor"));
                 };
+                let query: Arc<str> = query.into();
                 let (statement, bound) =
                     (Prepared::new(query.clone(), &[], None)?, Bound { sql: query, ..bound });
                 if statement.command.is_some() {

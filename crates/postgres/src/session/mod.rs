@@ -160,7 +160,7 @@ impl<'a> Session<'a> {
         match decode(frame, false)? {
             Sent::Query(query) => self.simple_query(&query.query).await,
             Sent::Parse(parse) => self.parse(parse),
-            Sent::Bind(bind) => self.bind(bind),
+            Sent::Bind(bind) => presence.run_until(pin!(self.bind(bind)), late).await,
             Sent::Describe(describe) => presence.run_until(pin!(self.describe(describe)), late).await,
             Sent::Execute(execute) => presence.run_until(pin!(self.execute(execute)), late).await,
             Sent::Close(close) => self.close(close),

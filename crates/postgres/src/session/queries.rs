@@ -12,8 +12,8 @@ use super::Session;
 use super::extended::Told;
 use crate::catalog::ask;
 use crate::error::{Error, Result};
-use crate::params::Bound;
-use crate::rows::{Columns, Rows};
+use crate::params::{Bound, with_some_text};
+use crate::rows::{Columns, Naming, Rows};
 use crate::types::{Formats, Type};
 
 impl Session<'_> {
@@ -48,24 +48,12 @@ impl Session<'_> {
     }
 
     /// The columns that a query would have, whatever its values.
-    pub(super) async fn plan(&mut self, sql: &str, types: &[Type]) -> Result<Arc<Columns>> {
+    pub(super) async fn plan(&mut self, sql: &Arc<str>, types: &[Type]) -> Result<Arc<Columns>> {
         let Self { reading, settings, .. } = &*self;
-        let mut refusal = None;
-        // Some functions look at their text while they are planned: a unit, a zone, a time.
-        for text in [Param::Null]
-            .into_iter()
-            .chain(["day", "UTC", "1 day", "2000-01-01", "1"].map(|it| Param::Text(it.into())))
-        {
-            let describe = |request| async { reading.door.engine.describe(reading, request).await?.schema };
-            match ask(reading, settings, Bound::with_samples(sql, types, &text)?, describe).await {
-                Ok(schema) => return Columns::of(&schema),
-                Err(error) if error.status == StatusCode::BAD_REQUEST && !types.is_empty() => {
-                    _ = refusal.get_or_insert(error)
-                }
-                Err(error) => return Err(error),
-            }
-        }
-        Err(refusal.expect("each attempt was refused"))
+        let describe = |request| async { reading.door.engine.describe(reading, request).await?.schema };
+        let plan = |text| ask(reading, settings, Bound::with_samples(sql, types, &text), describe);
+        let schema = if types.is_empty() { plan(Param::Null).await } else { with_some_text(plan).await }?;
+        Columns::of(&schema)
     }
 
     /// Starts a query, with the columns that its client was `told` of.
@@ -79,7 +67,7 @@ impl Session<'_> {
         is_described: bool,
         formats: &Formats,
     ) -> Result<Rows> {
-        let (began, has_parameters) = (self.begin_work()?, !bound.values.is_empty());
+        let (began, sql, has_parameters) = (self.begin_work()?, bound.sql.clone(), !bound.values.is_empty());
         let (reading, door) = (&self.reading, &self.reading.door);
         let mut answer =
             ask(reading, &self.settings, bound, |request| door.engine.query(reading, request)).await?;
@@ -90,7 +78,7 @@ impl Session<'_> {
             match told.as_ref().map(|it| it.columns.clone()) {
                 Some(earlier) if earlier == columns => {}
                 Some(earlier) if was_fresh || !is_described || formats.0.len() > 1 => {
-                    let found = earlier.places_in(&answer, has_parameters);
+                    let found = earlier.places_in(&answer.schema, Naming::of(&sql, has_parameters));
                     let found = found.filter(|it| was_fresh || it.len() == answer.schema.fields().len());
                     (columns, places) = (earlier, Some(found.ok_or_else(Error::changed_result)?));
                 }

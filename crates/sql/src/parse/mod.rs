@@ -1,6 +1,7 @@
 //! From text to a syntax tree that is safe to plan: of bounded size and depth, read-only, and with its
 //! parameters filled in.
 
+mod arrays;
 mod changes;
 mod clauses;
 mod comments;
@@ -21,6 +22,7 @@ mod tolerance;
 
 use std::sync::Arc;
 
+pub use arrays::array_items;
 pub use changes::is_change;
 pub use clauses::refuse_any;
 use datafusion::execution::SessionState;
@@ -39,7 +41,7 @@ pub(crate) use tolerance::TOLERANCE;
 
 use crate::guard::claim;
 use crate::params::MAX_PARAMETERS;
-use crate::{Error, Params, Result};
+use crate::{Error, Param, Params, Result};
 
 /// The longest query, in bytes.
 pub const MAX_SQL_BYTES: usize = 1 << 20;
@@ -48,6 +50,8 @@ pub(crate) const MAX_NESTING: usize = 50;
 /// About what a byte of text takes as tokens, and a token in the syntax tree and the plan.
 const LEXED_BYTES: usize = 16;
 const PARSED_BYTES: usize = 256;
+/// What an item of a bound list counts for, besides its text.
+const ITEM_BYTES: usize = 16;
 
 /// A query's tokens, within the limits on size.
 pub(crate) struct Tokens<'p> {
@@ -74,7 +78,7 @@ impl<'p> Tokens<'p> {
         let lexed = comments::tokenize(sql).map_err(ParserError::from)?;
         claim(lexed.len() * PARSED_BYTES)?;
         let (mut tokens, mut placeholders) = (Vec::with_capacity(lexed.len()), Vec::new());
-        let mut bytes = sql.len();
+        let (mut bytes, mut listed) = (sql.len(), 0);
         for token in lexed {
             match &token.token {
                 Token::Whitespace(_) => {}
@@ -89,10 +93,20 @@ impl<'p> Tokens<'p> {
                     return Err(Error::Invalid(format!("SQL syntax error: the number {digits} runs into L")));
                 }
                 Token::Placeholder(name) => {
+                    let is_unnamed = name == "?";
                     let name =
-                        if name == "?" { (placeholders.len() + 1).to_string() } else { name[1..].into() };
-                    bytes += parameters::value_of(&name, params)?.text().map_or(0, str::len);
-                    if bytes > MAX_SQL_BYTES || placeholders.len() >= MAX_PARAMETERS {
+                        if is_unnamed { (placeholders.len() + 1).to_string() } else { name[1..].into() };
+                    if is_unnamed && placeholders.contains(&name) {
+                        return Err(Error::Invalid(format!(
+                            "a ? would be ${name} again: number all parameters, or none"
+                        )));
+                    }
+                    let items = parameters::value_of(&name, params)?.items();
+                    let further = items.len().saturating_sub(1);
+                    listed += further;
+                    bytes += further * ITEM_BYTES
+                        + items.iter().filter_map(Param::text).map(str::len).sum::<usize>();
+                    if bytes > MAX_SQL_BYTES || placeholders.len() + listed >= MAX_PARAMETERS {
                         return Err(Error::Invalid(
                             "the query has too many parameters, or too large ones".into(),
                         ));

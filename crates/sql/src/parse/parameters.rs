@@ -217,7 +217,7 @@ impl VisitorMut for Filler<'_> {
             {
                 *expr = Expr::value(Value::Number(digits.into(), false));
             }
-            Expr::Interval(Interval { value, .. }) if let Some(param) = self.at(value) => {
+            Expr::Interval(Interval { value, .. }) if let Some(param @ Param::Typed(..)) = self.at(value) => {
                 **value = Expr::value(literal(param));
             }
             Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => {
@@ -230,23 +230,43 @@ impl VisitorMut for Filler<'_> {
             Expr::Cast { expr: count, data_type: DataType::Timestamp(..) | DataType::Date, .. } => {
                 self.as_integer(count);
             }
-            _ if let Some(Param::Typed(text, kind)) = self.at(expr) => *expr = typed(text, kind),
+            _ if let Some(param @ (Param::Typed(..) | Param::List(_))) = self.at(expr) => {
+                *expr = written(param)
+            }
             _ => {}
         }
         ControlFlow::Continue(())
     }
 
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        super::arrays::unquote(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+    }
+
     fn pre_visit_value(&mut self, value: &mut ValueWithSpan) -> ControlFlow<Error> {
-        if let Some(param) = self.behind(value) {
-            value.value = literal(param);
+        match self.behind(value) {
+            Some(Param::List(_)) => {
+                return ControlFlow::Break(Error::Invalid(format!(
+                    "the parameter {value} cannot be an array"
+                )));
+            }
+            Some(param) => value.value = literal(param),
+            None => {}
         }
         ControlFlow::Continue(())
     }
 }
 
+fn written(param: &Param) -> Expr {
+    match param {
+        Param::Typed(text, kind) => typed(text, kind),
+        Param::List(items) => super::arrays::array(items.iter().map(written)),
+        plain => Expr::value(literal(plain)),
+    }
+}
+
 fn literal(param: &Param) -> Value {
     match param {
-        Param::Null | Param::Nested => Value::Null,
+        Param::Null | Param::Nested | Param::List(_) => Value::Null,
         Param::Boolean(flag) => Value::Boolean(*flag),
         Param::Number(number) => Value::Number(number.to_string(), false),
         Param::Text(text) | Param::Typed(text, _) => Value::SingleQuotedString(text.clone()),
