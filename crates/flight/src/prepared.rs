@@ -116,7 +116,7 @@ impl Flight {
         }
         if let Some(id) = ticket.statement.take() {
             // A client that takes the new handle needs no catalog for it.
-            let view = self.source.open(&database(headers).unwrap_or_default()).await;
+            let view = self.source.enter(&database(headers).unwrap_or_default()).await;
             self.engine.keep_binding(
                 id,
                 ticket.clone().encode(),

@@ -9,7 +9,7 @@ use futures::stream::{BoxStream, Fuse};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use windlass_base::Env;
+use windlass_door::Reading;
 use windlass_sql::{Answer, in_pieces};
 
 use crate::catalog::shown_name;
@@ -131,6 +131,10 @@ pub(crate) struct Rows {
     piece: Option<Piece>,
     /// Each `FETCH` can ask for others.
     formats: Arc<Mutex<Formats>>,
+    /// By which they were read, with the permit of their statement.
+    reading: Option<Reading>,
+    /// They have waited for their client to ask for more, as a cursor or a suspended portal.
+    pub is_left_open: bool,
 }
 
 struct Piece {
@@ -151,7 +155,7 @@ impl Piece {
 impl Rows {
     /// `places` picks `columns` from those of `answer`, unless they are the same.
     pub fn new(
-        env: &Env,
+        reading: Reading,
         answer: Answer,
         columns: Arc<Columns>,
         places: Option<Vec<usize>>,
@@ -162,7 +166,8 @@ impl Rows {
             let batch = if let Some(places) = &places { batch.project(places)? } else { batch };
             Result::<_>::Ok(stream::iter(in_pieces(batch, PIECE_BYTES)).map(Result::<_>::Ok))
         };
-        let (env, shared) = (env.clone(), Arc::new((answer.memory, columns.clone(), formats.clone())));
+        let (env, shared) =
+            (reading.door.env.clone(), Arc::new((answer.memory, columns.clone(), formats.clone())));
         let encode = move |batch: RecordBatch| {
             let (env, shared) = (env.clone(), shared.clone());
             let is_small = batch.num_rows() * batch.num_columns() <= INLINE_VALUES;
@@ -174,7 +179,14 @@ impl Rows {
             async move { if is_small { work() } else { env.compute(work).await } }
         };
         let pieces = answer.batches.map(move |batch| cut(batch?)).try_flatten().map_ok(encode);
-        Ok(Self { columns, pieces: pieces.try_buffered(PIECES_AHEAD).boxed().fuse(), piece: None, formats })
+        Ok(Self {
+            columns,
+            pieces: pieces.try_buffered(PIECES_AHEAD).boxed().fuse(),
+            piece: None,
+            formats,
+            reading: Some(reading),
+            is_left_open: false,
+        })
     }
 
     /// A result that no query made.
@@ -183,9 +195,23 @@ impl Rows {
         Ok(Self {
             piece: Some(Piece::of(batch, &columns, formats)?),
             formats: Arc::default(),
+            reading: None,
+            is_left_open: false,
             columns,
             pieces: stream::empty().boxed().fuse(),
         })
+    }
+
+    /// Comes before rows go out. The first after a wait see every loss of a right until then.
+    pub fn confirm(&self, is_first: bool) -> impl Future<Output = Result> + use<> {
+        let reading = self.reading.clone();
+        async move {
+            match reading {
+                Some(reading) if is_first => Ok(reading.confirm().await?),
+                Some(reading) => Ok(reading.confirm_lately().await?),
+                None => Ok(()),
+            }
+        }
     }
 
     /// Up to `wanted` rows as messages, and how many they are. `None` at the end.

@@ -71,6 +71,7 @@ pub struct Engine {
     pub(crate) shared: Arc<Shared>,
     route: Route,
     is_counted: bool,
+    lets_writers_in: bool,
 }
 
 pub(crate) struct Shared {
@@ -108,7 +109,7 @@ impl Engine {
             spent: Spent::default(),
             asset_pages: windlass_assets::Cache::new(limits.memory_bytes / ASSET_CACHE_SHARE),
         };
-        Self { shared: Arc::new(shared), route: Route::Best, is_counted: true }
+        Self { shared: Arc::new(shared), route: Route::Best, is_counted: true, lets_writers_in: false }
     }
 
     pub fn env(&self) -> &Env {
@@ -139,6 +140,24 @@ impl Engine {
         Self { is_counted: false, ..self.clone() }
     }
 
+    /// The same engine, for drivers, which ask for versions and types before they insert. A token that may only write
+    /// gets the answers that need no table.
+    #[must_use]
+    pub fn for_drivers(&self) -> Self {
+        Self { lets_writers_in: true, ..self.clone() }
+    }
+
+    fn is_of_writer(&self, source: &dyn Source, request: &Request) -> bool {
+        self.lets_writers_in && source.only_writes(&request.database)
+    }
+
+    async fn open(&self, source: &dyn Source, admitted: &Arc<Admitted>) -> Result<Arc<Session>> {
+        let Request { database, sql, .. } = &admitted.request;
+        let may_only_write = is_change(sql) || self.is_of_writer(source, &admitted.request);
+        let view = if may_only_write { source.enter(database) } else { source.open(database) };
+        Ok(self.session(admitted, view.await?))
+    }
+
     /// Starts a query. It sees every write that was acknowledged, on any node, before this call.
     pub async fn query(&self, source: &dyn Source, request: Request) -> Result<Answer> {
         Ok(self.begin(source, request, None).await?.into_rows())
@@ -155,11 +174,12 @@ impl Engine {
     async fn begin(&self, source: &dyn Source, request: Request, format: Option<Format>) -> Result<Begun> {
         let admitted = self.admit(source, request, format)?;
         let (request, pool) = (&admitted.request, &self.shared.pool);
+        let is_of_writer = self.is_of_writer(source, request);
         let in_full = || async {
             let start =
                 |parsed: Arc<Parsed>, view| Query { parsed, session: self.session(&admitted, view) }.run();
-            let Some(parsed) = parse_if_small(request, &self.shared.state)? else {
-                let session = self.session(&admitted, source.open(&request.database).await?);
+            let Some(parsed) = parse_if_small(request, &self.shared.state)?.filter(|_| !is_of_writer) else {
+                let session = self.open(source, &admitted).await?;
                 return pool.run(&admitted, Box::pin(async { large(session)?.run().await })).await;
             };
             // System tables look at the view while their rows are read, which is too late to try again.
@@ -168,7 +188,7 @@ impl Engine {
             }
             source.read(&request.database, &|view| Box::pin(start(parsed.clone(), view))).await
         };
-        let may_be_quick = self.route == Route::Best && request.params.dialect.is_none();
+        let may_be_quick = self.route == Route::Best && request.params.dialect.is_none() && !is_of_writer;
         let quick = may_be_quick.then(|| Quick::read(&request.sql)).flatten();
         // Neither a device's latest reading nor an operator's search for the culprit waits behind a flood.
         let is_of_flood = admitted.ticket.is_of_flood
@@ -208,7 +228,7 @@ impl Engine {
     pub async fn describe(&self, source: &dyn Source, request: Request) -> Result<Description> {
         let admitted = self.admit(source, request, None)?;
         let work = async {
-            let session = self.session(&admitted, source.open(&admitted.request.database).await?);
+            let session = self.open(source, &admitted).await?;
             let describe = async move {
                 let Request { sql, params, .. } = &session.admitted.request;
                 let mut tokens = Tokens::new(sql, Some(params).filter(|given| !given.is_empty()))?;
@@ -237,7 +257,7 @@ impl Engine {
     pub async fn probe(&self, source: &dyn Source, request: Request) -> Result<Vec<(u64, DataType)>> {
         let admitted = self.admit(source, request, None)?;
         let work = async {
-            let session = self.session(&admitted, source.open(&admitted.request.database).await?);
+            let session = self.open(source, &admitted).await?;
             let types = async move { crate::probe::types(&large(session.clone())?.parsed, &session).await };
             self.shared.pool.run(&admitted, Box::pin(types)).await
         };

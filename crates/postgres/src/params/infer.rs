@@ -76,7 +76,7 @@ async fn probe(
     sql: &Arc<str>,
     declared: &Arc<[Option<Type>]>,
 ) -> Result<HashMap<u64, Type>> {
-    let (engine, open) = (&reading.door.engine.uncounted(), declared.clone());
+    let (engine, open) = (&reading.door.engine.uncounted().for_drivers(), declared.clone());
     let as_question = Dialect::new(move |tree| {
         Question::of(tree, &open);
         Ok(())

@@ -61,6 +61,14 @@ enum State {
     Done,
 }
 
+impl State {
+    fn leave_open(&mut self) {
+        if let Self::Running(rows) = self {
+            rows.is_left_open = true;
+        }
+    }
+}
+
 impl Portal {
     pub fn is_running(&self) -> bool {
         matches!(self.state, State::Running(_))
@@ -307,6 +315,7 @@ impl Session<'_> {
                 let mut cursor =
                     Portal { statement, formats, state: State::Bound(bound), is_held: *is_held, _kept };
                 self.start(&mut cursor, false).await?;
+                cursor.state.leave_open();
                 self.add_portal(name.clone(), cursor)?;
                 self.complete("DECLARE CURSOR")
             }
@@ -325,12 +334,14 @@ impl Session<'_> {
 
     /// Sends up to `wanted` rows, and counts them.
     async fn send(&mut self, state: &mut State, wanted: usize, formats: &Formats) -> Result<usize> {
+        let is_resumed = matches!(state, State::Running(rows) if rows.is_left_open);
         let mut sent = 0;
         while let State::Running(rows) = state
             && sent < wanted
         {
             match rows.take(wanted - sent, formats).await? {
                 Some((messages, count)) => {
+                    rows.confirm(is_resumed && sent == 0).await?;
                     sent += count;
                     self.outbox.put_encoded(messages);
                     self.flush_if_full().await?;
@@ -338,6 +349,7 @@ impl Session<'_> {
                 None => *state = State::Done,
             }
         }
+        state.leave_open();
         Ok(sent)
     }
 }

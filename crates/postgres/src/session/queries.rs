@@ -50,7 +50,8 @@ impl Session<'_> {
     /// The columns that a query would have, whatever its values.
     pub(super) async fn plan(&mut self, sql: &Arc<str>, types: &[Type]) -> Result<Arc<Columns>> {
         let Self { reading, settings, .. } = &*self;
-        let describe = |request| async { reading.door.engine.describe(reading, request).await?.schema };
+        let engine = reading.door.engine.for_drivers();
+        let describe = |request| async { engine.describe(reading, request).await?.schema };
         let plan = |text| ask(reading, settings, Bound::with_samples(sql, types, &text), describe);
         let schema = if types.is_empty() { plan(Param::Null).await } else { with_some_text(plan).await }?;
         Columns::of(&schema)
@@ -68,9 +69,10 @@ impl Session<'_> {
         formats: &Formats,
     ) -> Result<Rows> {
         let (began, sql, has_parameters) = (self.begin_work()?, bound.sql.clone(), !bound.values.is_empty());
-        let (reading, door) = (&self.reading, &self.reading.door);
+        let (reading, door) = (&self.reading.for_statement(), &self.reading.door);
+        let engine = door.engine.for_drivers();
         let mut answer =
-            ask(reading, &self.settings, bound, |request| door.engine.query(reading, request)).await?;
+            ask(reading, &self.settings, bound, |request| engine.query(reading, request)).await?;
         answer.hold_back().await?;
         let (mut columns, mut places) = (Columns::of(&answer.schema)?, None);
         if let Some(mut told) = told.map(Mutex::lock) {
@@ -92,6 +94,6 @@ impl Session<'_> {
             }
         }
         door.traffic.answered(Kind::Query, StatusCode::OK, began.elapsed());
-        Rows::new(&door.env, answer, columns, places, formats)
+        Rows::new(reading.clone(), answer, columns, places, formats)
     }
 }
