@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use serde::de::{self, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Number;
@@ -79,9 +80,25 @@ impl Param {
             b'n' => Self::Null,
             b't' | b'f' => Self::Boolean(json == "true"),
             b'"' => Self::Text(serde_json::from_str(json)?),
+            _ if let Some(kind) = long_decimal(json) => Self::Typed(json.into(), kind),
             _ => Self::Number(serde_json::from_str(json)?),
         })
     }
+}
+
+/// The decimal that holds a number which is too long for an integer or a float.
+fn long_decimal(number: &str) -> Option<ParamType> {
+    /// The most that a float is printed with.
+    const FLOAT_DIGITS: usize = 17;
+    let unsigned = number.strip_prefix('-').unwrap_or(number);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let digits = whole.trim_start_matches('0').len() + fraction.len();
+    let is_long = match fraction.is_empty() {
+        true => number.parse::<i64>().is_err() && number.parse::<u64>().is_err(),
+        false => [whole, fraction].concat().trim_matches('0').len() > FLOAT_DIGITS,
+    };
+    (is_long && digits <= DECIMAL128_MAX_PRECISION.into() && !number.contains(char::is_alphabetic))
+        .then_some(ParamType::Decimal { digits: digits as u8, places: fraction.len() as u8 })
 }
 
 impl Params {
