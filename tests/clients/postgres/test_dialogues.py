@@ -120,7 +120,7 @@ def test_no_change_outlives_its_client(
     cluster: Cluster, farm: str, queued: int
 ) -> None:
     """So many statements behind the first are more than the node reads ahead."""
-    first = f"INSERT INTO task VALUES (({ENDLESS}))"
+    first = f"INSERT INTO task {ENDLESS}"
     texts = [first] + [f"INSERT INTO task VALUES ({n:40})" for n in range(queued)]
 
     def wait_until_running(count: int) -> None:

@@ -72,7 +72,7 @@ def test_what_is_written_out_is_bounded(connection: Any, grown: str) -> None:
 def test_patterns_pick_the_rows_that_they_pick_in_postgres(connection: Any) -> None:
     draw, letters = random.Random(17), "a%_/\\"
     words = ["".join(it) for it in itertools.product(letters, repeat=2)]
-    fill = "INSERT OR IGNORE INTO word SELECT unnest(%s::text[])"
+    fill = "INSERT INTO word SELECT unnest(%s::text[]) AS w ON CONFLICT DO NOTHING"
     with started_postgres() as address, psycopg.connect(address) as postgres:
         for link in connection, postgres:
             link.execute("CREATE TABLE word (id text PRIMARY KEY)")
