@@ -9,13 +9,13 @@ use std::time::Duration;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 use windlass_base::DatabaseId;
-use windlass_catalog::{Catalog, Change};
+use windlass_catalog::{Catalog, Change, Scope};
 use windlass_feed::{Cursor, Everything, Feeds, Line, Request};
 use windlass_ingest::{Outcome, Receiver};
 use windlass_log::Log;
 
 use super::course::Course;
-use super::pending::{Erasure, Pending};
+use super::pending::{Erasure, Pending, Subject};
 use super::{cursor_at, series_of};
 use crate::{Error, Result, refused, unavailable};
 
@@ -136,7 +136,9 @@ impl Merge<'_> {
             let request = Request { database: self.database, cursor: Some(cursor), ..Request::default() };
             let page = self.feeds.read(request, &Everything).await?;
             for pending in &mut *pending {
-                page.lines(0).try_for_each(|line| overtake(pending, line))?;
+                page.lines(0)
+                    .enumerate()
+                    .try_for_each(|(at, line)| overtake(pending, line, page.scope_of_line(at)))?;
             }
             *cursor = page.cursor().into();
             if page.has_caught_up {
@@ -146,7 +148,7 @@ impl Merge<'_> {
     }
 }
 
-fn overtake(pending: &mut Pending, line: Line<'_>) -> Result<()> {
+fn overtake(pending: &mut Pending, line: Line<'_>, scope: Option<Scope>) -> Result<()> {
     let event: Value = match line {
         Line::Row(row) => {
             let series = || series_of(&row).unwrap_or_default();
@@ -158,8 +160,8 @@ fn overtake(pending: &mut Pending, line: Line<'_>) -> Result<()> {
     };
     let (text, unnamed) =
         (|key| event[key].as_str(), || refused("the primary has dropped many fields at once"));
-    let table = text("table").unwrap_or_default();
-    let (field, is_final) = (text("field").unwrap_or_default(), event["final"] == true);
+    let [table, field, to] = ["table", "field", "to"].map(|key| text(key).unwrap_or_default());
+    let subject = Subject { table, scope: scope.unwrap_or(Scope::Cluster) };
     let rows = || {
         let time = |key, open| text(key).map_or(Ok(open), nanoseconds);
         let tags = event["tags"].as_object().into_iter().flatten();
@@ -167,23 +169,17 @@ fn overtake(pending: &mut Pending, line: Line<'_>) -> Result<()> {
         Result::<_>::Ok(Erasure::of_rows(time("first", i64::MIN)?..=time("last", i64::MAX)?, tags))
     };
     match text("event").unwrap_or_default() {
-        "drop_table" if is_final => pending.drop_table(table),
-        "drop_table" => pending.erase(table, Erasure::Table),
-        "undrop_table" => pending.take_back(table, &Erasure::Table),
-        "rename_field" => pending.rename_field(table, field, text("to")),
+        "drop_table" => pending.drop_table(subject),
+        "undrop_table" => pending.undrop_table(subject),
+        "rename_field" => pending.rename_field(subject, field, to),
         "drop_fields" => {
             let fields =
                 event["fields"].as_array().filter(|it| event["count"] == it.len()).ok_or_else(unnamed)?;
-            for field in fields.iter().filter_map(Value::as_str) {
-                match is_final {
-                    true => pending.rename_field(table, field, None),
-                    false => pending.erase(table, Erasure::Field(field.into())),
-                }
-            }
+            fields.iter().filter_map(Value::as_str).for_each(|field| pending.drop_field(subject, field));
         }
-        "undrop_field" => pending.take_back(table, &Erasure::Field(field.into())),
-        "delete" => pending.erase(table, rows()?),
-        "undelete" => pending.take_back(table, &rows()?),
+        "undrop_field" => pending.undrop_field(subject, field),
+        "delete" => pending.erase(subject, rows()?),
+        "undelete" => pending.take_back(subject, &rows()?),
         _ => {}
     }
     Ok(())

@@ -1,17 +1,31 @@
 //! The stranded points that nothing at the new primary has overtaken so far. This does no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use windlass_base::ColumnKind;
+use windlass_base::{ColumnKind, TableId};
+use windlass_catalog::Scope;
 use windlass_line::{Clock, Line, Precision, first_line, next_line, spell};
 
 use crate::{Result, refused};
 
 #[derive(Default)]
-pub(super) struct Pending(BTreeMap<String, Table>);
+pub(super) struct Pending {
+    tables: BTreeMap<String, Table>,
+    /// By ID, since an undrop may give them any name. Those without points are listed too.
+    dropped: BTreeMap<TableId, Table>,
+    dropped_fields: BTreeSet<Scope>,
+}
+
+/// What an event is about: a table or one of its fields.
+#[derive(Clone, Copy)]
+pub(super) struct Subject<'a> {
+    /// The table's name, or its last if it is dropped.
+    pub table: &'a str,
+    pub scope: Scope,
+}
 
 /// By time, and then by the start of the line.
 type Table = BTreeMap<i64, BTreeMap<Vec<u8>, Row>>;
@@ -21,6 +35,7 @@ struct Row {
     /// By name, each as `,name=value`.
     tags: BTreeMap<String, Vec<u8>>,
     fields: BTreeMap<String, Point>,
+    dropped: BTreeMap<Scope, Point>,
 }
 
 struct Point {
@@ -30,13 +45,12 @@ struct Point {
     erasures: Vec<Arc<Erasure>>,
 }
 
-/// What a delete or a drop covers of its table.
+/// The rows that a delete covers.
 #[derive(PartialEq)]
-pub(super) enum Erasure {
-    Table,
-    Field(String),
-    /// Each tag is spelt as in [`Row::tags`], or must be absent.
-    Rows(RangeInclusive<i64>, Vec<(String, Option<Vec<u8>>)>),
+pub(super) struct Erasure {
+    times: RangeInclusive<i64>,
+    /// Each is spelt as in [`Row::tags`], or must be absent.
+    tags: Vec<(String, Option<Vec<u8>>)>,
 }
 
 impl Erasure {
@@ -46,7 +60,7 @@ impl Erasure {
             let mut tag = Vec::new();
             (name.to_owned(), spell::tag(name, value, &mut tag).ok().map(|()| tag))
         };
-        Self::Rows(times, tags.map(wanted).collect())
+        Self { times, tags: tags.map(wanted).collect() }
     }
 }
 
@@ -89,8 +103,8 @@ impl Pending {
                 at = column.end;
             }
             series.extend(row.tags.values().flatten());
-            let rows = pending.0.entry(line.table.into()).or_default().entry(line.time).or_default();
-            let known = rows.entry(series).or_insert(Row { tags: row.tags, fields: BTreeMap::new() });
+            let rows = pending.tables.entry(line.table.into()).or_default().entry(line.time).or_default();
+            let known = rows.entry(series).or_insert(Row { tags: row.tags, ..Row::default() });
             known.fields.extend(row.fields);
             start = next_line(text, line.end);
         }
@@ -98,7 +112,7 @@ impl Pending {
     }
 
     pub fn rows(&self) -> usize {
-        self.0
+        self.tables
             .values()
             .flat_map(|table| table.values())
             .flat_map(|it| it.values())
@@ -114,54 +128,88 @@ impl Pending {
         series: impl FnOnce() -> Vec<u8>,
         fields: impl Iterator<Item = &'a str>,
     ) {
-        if let Some(row) = self.0.get_mut(table).and_then(|it| it.get_mut(&time)?.get_mut(&series())) {
+        if let Some(row) = self.tables.get_mut(table).and_then(|it| it.get_mut(&time)?.get_mut(&series())) {
             fields.for_each(|field| _ = row.fields.remove(field));
         }
     }
 
     /// Hides points until the same erasure is taken back.
-    pub fn erase(&mut self, table: &str, erasure: Erasure) {
+    pub fn erase(&mut self, subject: Subject<'_>, erasure: Erasure) {
         let erasure = Arc::new(erasure);
-        self.each_covered(table, &erasure, |point| point.erasures.push(erasure.clone()));
+        self.each_covered(subject, &erasure, |point| point.erasures.push(erasure.clone()));
     }
 
-    pub fn take_back(&mut self, table: &str, erasure: &Erasure) {
-        self.each_covered(table, erasure, |Point { erasures, .. }| {
+    pub fn take_back(&mut self, subject: Subject<'_>, erasure: &Erasure) {
+        self.each_covered(subject, erasure, |Point { erasures, .. }| {
             erasures.extract_if(.., |it| **it == *erasure).next();
         });
     }
 
-    fn each_covered(&mut self, table: &str, erasure: &Erasure, mut change: impl FnMut(&mut Point)) {
-        for (time, rows) in self.0.get_mut(table).into_iter().flatten() {
-            for Row { tags, fields } in rows.values_mut() {
-                match erasure {
-                    Erasure::Field(name) => fields.get_mut(name).into_iter().for_each(&mut change),
-                    Erasure::Rows(times, _) if !times.contains(time) => break,
-                    Erasure::Rows(_, wanted) if wanted.iter().any(|it| tags.get(&it.0) != it.1.as_ref()) => {}
-                    _ => fields.values_mut().for_each(&mut change),
-                }
+    fn each_covered(&mut self, subject: Subject<'_>, erasure: &Erasure, change: impl FnMut(&mut Point)) {
+        let in_time = self.table(subject).into_iter().flatten().filter(|it| erasure.times.contains(it.0));
+        let has_tags = |row: &&mut Row| erasure.tags.iter().all(|it| row.tags.get(&it.0) == it.1.as_ref());
+        let rows = in_time.flat_map(|it| it.1.values_mut()).filter(has_tags);
+        rows.flat_map(|row| row.fields.values_mut().chain(row.dropped.values_mut())).for_each(change);
+    }
+
+    fn table(&mut self, subject: Subject<'_>) -> Option<&mut Table> {
+        self.dropped.get_mut(&subject.scope.table()?.1).or_else(|| self.tables.get_mut(subject.table))
+    }
+
+    fn rows_of(&mut self, subject: Subject<'_>) -> impl Iterator<Item = &mut Row> {
+        self.table(subject).into_iter().flat_map(|it| it.values_mut()).flat_map(|it| it.values_mut())
+    }
+
+    /// A second drop, which makes the first final, leaves alone whatever has the name by then.
+    pub fn drop_table(&mut self, subject: Subject<'_>) {
+        if let Some((_, id)) = subject.scope.table() {
+            self.dropped.entry(id).or_insert_with(|| self.tables.remove(subject.table).unwrap_or_default());
+        }
+    }
+
+    pub fn undrop_table(&mut self, subject: Subject<'_>) {
+        let dropped = subject.scope.table().and_then(|(_, id)| self.dropped.remove(&id));
+        let (table, name) =
+            (self.tables.entry(subject.table.into()).or_default(), spelt(spell::table, subject.table));
+        for (time, rows) in dropped.into_iter().flatten() {
+            for Row { tags, fields, dropped } in rows.into_values() {
+                let series = name.iter().chain(tags.values().flatten()).copied().collect();
+                let row =
+                    table.entry(time).or_default().entry(series).or_insert(Row { tags, ..Row::default() });
+                row.fields.extend(fields);
+                row.dropped.extend(dropped);
             }
         }
     }
 
-    pub fn drop_table(&mut self, table: &str) {
-        self.0.remove(table);
+    /// Like [`Self::drop_table`]. Many fields that go for good at once have their table as the subject.
+    pub fn drop_field(&mut self, subject: Subject<'_>, name: &str) {
+        if subject.scope.column().is_none() || self.dropped_fields.insert(subject.scope) {
+            self.rows_of(subject)
+                .for_each(|row| row.dropped.extend(Some(subject.scope).zip(row.fields.remove(name))));
+        }
     }
 
-    /// With no new name, drops it.
-    pub fn rename_field(&mut self, table: &str, from: &str, to: Option<&str>) {
-        for row in
-            self.0.get_mut(table).into_iter().flat_map(|it| it.values_mut()).flat_map(|it| it.values_mut())
-        {
-            let value = row.fields.remove(from);
-            row.fields.extend(to.map(String::from).zip(value));
+    pub fn undrop_field(&mut self, subject: Subject<'_>, name: &str) {
+        self.dropped_fields.remove(&subject.scope);
+        for row in self.rows_of(subject) {
+            row.fields.extend(row.dropped.remove(&subject.scope).map(|point| (name.into(), point)));
+        }
+    }
+
+    pub fn rename_field(&mut self, subject: Subject<'_>, from: &str, to: &str) {
+        for row in self.rows_of(subject) {
+            let point = row.fields.remove(from);
+            row.fields.extend(point.map(|point| (to.into(), point)));
         }
     }
 
     /// Takes out the first rows, of about so many points.
     pub fn take_first(&mut self, points: usize) -> Self {
-        let (mut taken, mut count) = (Self::default(), 0);
-        for (name, table) in &mut self.0 {
+        let dropped = self.dropped.keys().map(|&id| (id, Table::new())).collect();
+        let (mut taken, mut count) =
+            (Self { dropped, dropped_fields: self.dropped_fields.clone(), ..Self::default() }, 0);
+        for (name, table) in &mut self.tables {
             while count < points
                 && let Some(mut rows) = table.first_entry()
             {
@@ -170,7 +218,13 @@ impl Pending {
                     continue;
                 };
                 count += row.points().count();
-                taken.0.entry(name.clone()).or_default().entry(*rows.key()).or_default().insert(series, row);
+                taken
+                    .tables
+                    .entry(name.clone())
+                    .or_default()
+                    .entry(*rows.key())
+                    .or_default()
+                    .insert(series, row);
             }
         }
         taken
@@ -179,7 +233,7 @@ impl Pending {
     /// With `apart`, each field has a line of its own, and so is not refused for another's fault.
     pub fn lines(&self, apart: bool) -> Vec<u8> {
         let mut out = Vec::new();
-        for (time, rows) in self.0.values().flatten() {
+        for (time, rows) in self.tables.values().flatten() {
             for (series, row) in rows {
                 for fields in
                     Vec::from_iter(row.points()).chunks(if apart { 1 } else { super::FIELDS_PER_LINE })
