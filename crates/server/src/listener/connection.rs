@@ -39,6 +39,7 @@ struct State {
     /// How many of them have not been read to their end.
     arriving: usize,
     is_streaming: bool,
+    is_in_doubt: bool,
     order: Option<Order>,
     task: Waker,
 }
@@ -51,6 +52,7 @@ impl Connection {
             requests: 0,
             arriving: 0,
             is_streaming: false,
+            is_in_doubt: false,
             order: None,
             task: Waker::noop().clone(),
         };
@@ -109,14 +111,21 @@ impl Connection {
         })
         .await;
         let (is_streaming, since) = {
-            let state = self.state.lock();
+            let mut state = self.state.lock();
+            state.is_in_doubt = true;
             (state.is_streaming, state.since)
         };
         let has_gone =
             if is_streaming { since.elapsed() > HALF_CLOSE_WITHIN } else { self.is_abandoned().await };
         if !has_gone {
+            self.state.lock().is_in_doubt = false;
             pending().await
         }
+    }
+
+    /// Whether [`Self::hung_up`] has seen the client close, and has yet to learn if it still reads.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.state.lock().is_in_doubt
     }
 
     /// Whether nobody waits for the answer. Ask only before it begins.

@@ -163,6 +163,11 @@ impl Port {
         let mut serving = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         let mut hung_up = pin!(connection.hung_up());
         poll_fn(|context| {
+            // The request stands still meanwhile. If it is a change, its client may have sent a later one elsewhere.
+            let verdict = hung_up.as_mut().poll(context);
+            if connection.is_in_doubt() {
+                return verdict.map(Ok);
+            }
             // A request that has arrived is read first, since it withdraws an order to close.
             while serving.as_mut().poll(context)?.is_pending() {
                 match connection.take_order(context) {
