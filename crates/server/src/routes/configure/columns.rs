@@ -11,7 +11,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 use windlass_base::ColumnKind;
-use windlass_catalog::{Change, ColumnSet, Hint, Note, Scope, TableSchema};
+use windlass_catalog::{Catalog, Change, ColumnSet, Hint, Note, Scope, TableSchema};
 use windlass_door::commit;
 use windlass_node::Session;
 
@@ -66,11 +66,11 @@ pub(super) async fn remove(
         return Err(ApiError::invalid("give either a field or a pattern to match"));
     }
     let mut dropped = 1;
-    let change = |schema: &TableSchema| {
+    let change = |schema: &TableSchema, catalog: &Catalog| {
         let (database, table) = (schema.database, schema.id);
         let Some(pattern) = &pattern else {
             let column = column_named(schema, field.as_deref().unwrap_or_default())?.id;
-            return Ok(Change::DropField { database, table, column });
+            return Ok(vec![Change::DropField { database, table, column }]);
         };
         let fields = schema.columns().filter(|column| column.kind != ColumnKind::Tag);
         let columns: ColumnSet = fields.filter(|it| matches(pattern, it.name)).map(|it| it.id).collect();
@@ -81,7 +81,13 @@ pub(super) async fn remove(
                 schema.name
             )));
         }
-        Ok(Change::DropFields { database, table, columns })
+        let earlier =
+            catalog.database(database).into_iter().flat_map(|it| it.hidden()).filter(|(scope, it)| {
+                let is_field = scope.column().is_some() && scope.table() == Some((database, table));
+                now && is_field && matches(pattern, &it.name) && schema.column(&*it.name).is_none()
+            });
+        let purges = earlier.map(|(scope, it)| Change::Purge { scope, until: it.until });
+        Ok(purges.chain([Change::DropFields { database, table, columns }]).collect())
     };
     match change_fields(&server, &db, &table, change, now).await {
         Err(missing) if now && missing.status == StatusCode::NOT_FOUND => {
@@ -104,9 +110,14 @@ pub(super) fn matches(pattern: &str, name: &str) -> bool {
 
 pub(super) async fn rename(State(server): Shared, Document(order): Document<Renaming>) -> ApiResult<()> {
     let Renaming { db, table, field, new_name: name } = order;
-    let change = |schema: &TableSchema| {
+    let change = |schema: &TableSchema, _: &Catalog| {
         let column = column_named(schema, &field)?.id;
-        Ok(Change::RenameField { database: schema.database, table: schema.id, column, name: name.clone() })
+        Ok(vec![Change::RenameField {
+            database: schema.database,
+            table: schema.id,
+            column,
+            name: name.clone(),
+        }])
     };
     change_fields(&server, &db, &table, change, true).await.map(drop)
 }
@@ -117,7 +128,7 @@ async fn change_fields(
     server: &Server,
     database: &str,
     table: &str,
-    mut change: impl FnMut(&TableSchema) -> ApiResult<Change>,
+    mut change: impl FnMut(&TableSchema, &Catalog) -> ApiResult<Vec<Change>>,
     at_once: bool,
 ) -> ApiResult<Destroyed> {
     let mut lookups = 0..MAX_LOOKUPS;
@@ -127,8 +138,8 @@ async fn change_fields(
         })?;
         let (session, catalog) = server.door.fresh().await?;
         let (table, sequence) = (table_named(&session, &catalog, database, table).await?, catalog.sequence());
-        let change = match change(&table) {
-            Ok(change) => change,
+        let changes = match change(&table, &catalog) {
+            Ok(changes) => changes,
             Err(missing) => break (session, table, Err(missing)),
         };
         let hint = Hint::ResolvedAt { sequence }.on(table.database);
@@ -137,7 +148,7 @@ async fn change_fields(
             catalog.is_table_gone_since(table.database, table.id, sequence)
                 || catalog.columns_changed_since(table.database, table.id, sequence).next().is_some()
         };
-        match destroy(server, &session, vec![hint, change], at_once).await {
+        match destroy(server, &session, [vec![hint], changes].concat(), at_once).await {
             Err(refusal) if refusal.status == StatusCode::NOT_FOUND && was_overtaken() => {}
             destroyed => break (session, table, Ok(destroyed?)),
         }

@@ -118,8 +118,11 @@ pub(super) async fn remove(
         let dropped = drop_family(&server, &db, keep_tokens, now).await?;
         let is_left =
             |id| dropped.catalog.hidden(Scope::Database(id)).is_some_and(|it| goes_with(&it.name, &db));
-        // Another drop came first, so this one is of what that has left under the name.
-        if now && before.family(&db).any(|it| is_left(it.id)) {
+        // Only policies were there, which an agent has made anew.
+        let was_dropped =
+            before.database_named(&db).is_none() && before.dropped_databases().any(|(_, it)| *it.name == *db);
+        // Or another drop came first. Either way this one is of what is left under the name.
+        if now && (was_dropped || before.family(&db).any(|it| is_left(it.id))) {
             purge(&server, Dropped { db: db.clone(), ..Dropped::default() }, missing).await?
         } else {
             dropped

@@ -7,3 +7,12 @@ its rows.
 
 Cause: crates/server/src/routes/configure/databases.rs, `remove`. A listed policy counts as the family being there, so only that is destroyed and nothing is
 purged.
+
+## Fix
+
+It also destroys the dropped database if only policies are listed. The final drop of a listed database still spares a policy that was dropped earlier,
+since that is how a name is cleared for an undrop.
+
+## Tests
+
+The script.
