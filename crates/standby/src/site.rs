@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use windlass_base::{ClusterId, Env};
-use windlass_blob::Bucket;
+use windlass_blob::{Bucket, RESTORED_KEY};
 use windlass_catalog::SiteNode;
 use windlass_catalog::records::CLOSURE;
 use windlass_catalog::wire::Wire;
@@ -104,6 +104,12 @@ impl Site {
         let head = match Head::read(bucket).await? {
             Some((head, _)) => head,
             None if config.standby_of.is_empty() => return Ok(None),
+            // A restored cluster is a primary. A standby that has lost its head still has its manifests.
+            None if bucket.get(RESTORED_KEY).await?.is_some()
+                && !bucket.has_any(crate::DIRECTORY).await? =>
+            {
+                return Ok(None);
+            }
             None => self.0.found(log.cluster).await?,
         };
         if head.standby.is_none() {

@@ -13,3 +13,11 @@ After a switch, the new primary is stopped, backed up, restored into an empty bu
 
 A backup leaves out `site/head` (crates/backup/src/lib.rs:173). Without a head, `stand_by` (crates/standby/src/site.rs:107) goes on to found a standby, and
 `found` (site.rs:199) refuses a bucket that has a catalog, even one with a restore's note.
+
+## Fix
+
+A bucket that has a restore's note and nothing under `site/` is a primary's.
+
+## Tests
+
+The script.
