@@ -92,9 +92,11 @@ impl Pass {
         Tokens::new(&self.request().sql, None)?.query_of_view(&self.request().sql)
     }
 
-    /// Checks that the sender could read `view` if it had this name.
-    pub async fn check_view(&self, database: &Database, name: &str, view: &StoredView) -> Result<()> {
-        general::plan_view(&Home::named(&self.0, &database.name)?, name, view, &self.0).await.map(drop)
+    /// Checks that the sender could read `view` if it had this name, and gives its columns.
+    pub async fn check_view(&self, database: &Database, name: &str, view: &StoredView) -> Result<SchemaRef> {
+        general::plan_view(&Home::named(&self.0, &database.name)?, name, view, &self.0)
+            .await
+            .map(|plan| plan.schema().inner().clone())
     }
 
     /// Runs a query that is made of parts of [`Self::statement`].
