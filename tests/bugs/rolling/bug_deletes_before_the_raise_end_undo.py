@@ -3,7 +3,7 @@
 Kind: loss
 Promise: E19, PA1 and PA8, "`windlass undelete` takes it back within `--undo-window`" (docs/managing-data.md). 0.8.0 keeps it
 Takes: plain use: a clean-up of 20,000 series in the last 4,096 entries before the raise
-Shows: always
+Shows: in each round whose horizon stays at its first cut
 Trigger: On 0.7.0, 21 InfluxQL statements delete 990 series each from `crm`. The node is upgraded and the level raised. Rows of `plant` are deleted by mistake,
     with a day to undo that, and `crm` gets one delete with `--now`. The node is restarted, only so that the janitor's half-hourly pass comes at once.
     The control has 19 statements.
@@ -18,21 +18,28 @@ import urllib.parse
 from finding import CONTROL, conclude
 from rig import LAST, NEW, START, need, site, within
 
-with site("--flush-interval", "2s", binary=LAST) as plant:
-    plant.save("plant", f"turbine,id=a kw=1 {START}\nturbine,id=b kw=1 {START}")
-    for table in range(19 if CONTROL else 21):
-        plant.save("crm", "\n".join(f"visit{table},customer={name} pages=1i {START}" for name in ["kept", *(f"c{n}" for n in range(990))]))
-        path = "/query?" + urllib.parse.urlencode({"db": "crm", "q": f"DELETE FROM visit{table} WHERE customer =~ /^c/"})
-        need(within(90, lambda path=path: plant.call("POST", path)[0] == 200), "the clean-up was refused")
-    plant.cluster.restart(plant.node, NEW)
-    need(within(20, lambda: plant.call("POST", "/api/upgrade/finalize")[0] == 200 and plant.cluster.level() >= 90), "the level did not rise")
-    need(within(20, lambda: plant.metric("past_seconds") > 3), "no past is kept")
-    need(plant.must("POST", "/api/v3/delete", {"db": "plant", "table": "turbine", "tags": {"id": "a"}})["undo_until"], "no undo was offered")
-    plant.must("POST", "/api/v3/delete", {"db": "crm", "table": "visit0", "tags": {"customer": "kept"}, "now": True})
-    time.sleep(15)
-    plant.cluster.restart(plant.node, NEW)
-    time.sleep(8)
-    status, answer = plant.call("POST", "/api/v3/undelete", {"db": "plant", "table": "turbine"})
-    shown = len(plant.rows("plant", "SELECT id FROM turbine"))
+# If the horizon moves past its first cut at once, nothing is recorded. That is a race, so such a round is given up.
+for _ in range(60):
+    with site("--flush-interval", "2s", binary=LAST) as plant:
+        plant.save("plant", f"turbine,id=a kw=1 {START}\nturbine,id=b kw=1 {START}")
+        for table in range(19 if CONTROL else 21):
+            plant.save("crm", "\n".join(f"visit{table},customer={name} pages=1i {START}" for name in ["kept", *(f"c{n}" for n in range(990))]))
+            path = "/query?" + urllib.parse.urlencode({"db": "crm", "q": f"DELETE FROM visit{table} WHERE customer =~ /^c/"})
+            need(within(90, lambda path=path: plant.call("POST", path)[0] == 200), "the clean-up was refused")
+        plant.cluster.restart(plant.node, NEW)
+        need(within(20, lambda: plant.call("POST", "/api/upgrade/finalize")[0] == 200 and plant.cluster.level() >= 90), "the level did not rise")
+        need(within(20, lambda: plant.metric("past_seconds") > 3), "no past is kept")
+        if plant.log().count('CUTS "h"') > 1:
+            continue
+        need(plant.must("POST", "/api/v3/delete", {"db": "plant", "table": "turbine", "tags": {"id": "a"}})["undo_until"], "no undo was offered")
+        plant.must("POST", "/api/v3/delete", {"db": "crm", "table": "visit0", "tags": {"customer": "kept"}, "now": True})
+        time.sleep(15)
+        plant.cluster.restart(plant.node, NEW)
+        time.sleep(8)
+        status, answer = plant.call("POST", "/api/v3/undelete", {"db": "plant", "table": "turbine"})
+        shown = len(plant.rows("plant", "SELECT id FROM turbine"))
+        break
+else:
+    need(False, "the horizon moved in every round")
 
 conclude(shown != 2, f"the undelete in the other database got {status} {answer}, and its table has {shown} of 2 rows")
