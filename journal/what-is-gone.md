@@ -28,4 +28,4 @@ their window, or were taken back. It waits 5 s longer than `undelete` does, so t
 ## Left as it is
 
 - Under a rollup, a restore from before a final shortening lacks the figures of scrubbed rows that had not been rolled up. Keeping those rows would break `--now`.
-- Rows that were unflushed at a final shortening under a rollup get a later stamp, so the scrub leaves their segment. No restore shows them.
+- A final delete does not reach a dropped *database* of the same name, which may have been another tenant's.

@@ -45,9 +45,11 @@ pub enum Happening {
         name: Arc<str>,
     },
     Deleted(RowDelete),
-    /// The rows of these are on their way back, by the graft with this ID.
+    /// The rows of these are on their way back, by the graft with this ID. Release 0.8.0 tells of that at once. So does
+    /// any other if that release was running, or a consumer that changes nodes would hear of it twice or never.
     Undeleting {
         graft: u64,
+        is_told_at_end: bool,
         deletes: Vec<RowDelete>,
     },
     /// A copy is being filled, by the graft with this ID.
@@ -76,12 +78,14 @@ impl Happened {
     /// It goes by envelopes, so an entry of any level will do.
     pub fn in_entry(entry: &Entry) -> Result<Vec<Self>, DecodeError> {
         let (mut all, mut dropping) = (Vec::new(), Vec::new());
+        let mut is_marked = false;
         entry.for_each_record(|record, _| {
+            let is_told_at_end = std::mem::replace(&mut is_marked, record.id == records::TOLD_AT_END);
             if record.id == records::GRAFT
                 && let Some(Graft { id, source, kind: GraftKind::Undelete { table, deletes }, .. }) =
                     Graft::read(&record.to_record())
             {
-                let what = Happening::Undeleting { graft: id, deletes };
+                let what = Happening::Undeleting { graft: id, is_told_at_end, deletes };
                 all.push(Self { sequence: entry.sequence, scope: Scope::Table(source, table), what });
             }
             let what = Happening::of(entry.sequence, record, &mut dropping)?;

@@ -288,7 +288,11 @@ impl Clock {
         let count = self.weigh(recorded.as_ref());
         let is_due = |new: &Record| {
             recorded.as_ref().is_none_or(|old| match new.time > old.time {
-                true => distance(new.time, old.time) > age || old.lacks_machine_of(new),
+                true => {
+                    distance(new.time, old.time) > age
+                        || old.lacks_machine_of(new)
+                        || new.is_no_stop && !old.is_no_stop
+                }
                 false => distance(new.time, old.time) > TOLERANCE,
             })
         };
@@ -320,7 +324,13 @@ impl Clock {
         let (state, uptime) = (self.state.lock(), self.env.uptime());
         let lags = state.sources.all_joined_after_jump(self.first_join(&state, &self.log.current()));
         let (time, unconfirmed) = state.sources.count()?;
-        Some(Record { time, unconfirmed, uptimes: uptime.filter(|_| !lags).into_iter().collect() })
+        let is_no_stop = !lags && state.sources.jump_ahead().is_some();
+        Some(Record {
+            time,
+            unconfirmed,
+            is_no_stop,
+            uptimes: uptime.filter(|_| !lags).into_iter().collect(),
+        })
     }
 
     fn weigh(&self, recorded: Option<&Record>) -> Option<i64> {

@@ -18,6 +18,9 @@ pub(super) struct Record {
     pub time: i64,
     /// How much of it rests only on jumps of the wall clocks.
     pub unconfirmed: i64,
+    /// The wall clocks are far ahead of it, and its author knows that the cluster did not stand still for so long. It comes
+    /// last, where releases before 0.8.1 pass over it.
+    pub is_no_stop: bool,
     /// What the uptime of each machine was, or would have been, at `time`. The last to record comes first.
     pub uptimes: Vec<Uptime>,
 }
@@ -72,7 +75,9 @@ pub(super) fn encode(seal: Seal, record: Option<&Record>, nonce: u64) -> Vec<u8>
     seal.wrap(|body| {
         body.put_option(record.map(|it| it.time), Writer::put_i64);
         body.put_u64(nonce);
-        if let Some(record) = record.filter(|it| it.unconfirmed != 0 || !it.uptimes.is_empty()) {
+        if let Some(record) =
+            record.filter(|it| it.unconfirmed != 0 || it.is_no_stop || !it.uptimes.is_empty())
+        {
             body.put_i64(record.unconfirmed);
             // Each is marked as present, and the list ends at a mark that is not.
             for uptime in record.uptimes.iter().map(Some).chain([None]) {
@@ -81,6 +86,7 @@ pub(super) fn encode(seal: Seal, record: Option<&Record>, nonce: u64) -> Vec<u8>
                     body.put_u64(uptime.elapsed.as_nanos() as u64);
                 });
             }
+            body.extend(record.is_no_stop.then_some(1));
         }
     })
 }
@@ -95,7 +101,7 @@ pub(super) fn decode(seal: Seal, object: Option<&Object>) -> Option<Record> {
         Ok::<_, DecodeError>(Uptime { boot: body.u64()?, elapsed: Duration::from_nanos(body.u64()?) })
     };
     let uptimes = std::iter::from_fn(|| body.option(uptime).ok()?).collect();
-    Some(Record { time, unconfirmed, uptimes })
+    Some(Record { time, unconfirmed, is_no_stop: body.rest().first() == Some(&1), uptimes })
 }
 
 #[cfg(test)]
@@ -106,7 +112,7 @@ mod tests {
 
     #[test]
     fn the_record_is_pinned() {
-        let plain = Record { time: 258, unconfirmed: 0, uptimes: Vec::new() };
+        let plain = Record { time: 258, unconfirmed: 0, is_no_stop: false, uptimes: Vec::new() };
         let uptimes = [5, 9].map(|boot| Uptime { boot, elapsed: Duration::from_nanos(6) }).to_vec();
         let machine = |boot| [1, boot, 0, 0, 0, 0, 0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0];
         let more = [[4, 0, 0, 0, 0, 0, 0, 0].as_slice(), &machine(5), &machine(9), &[0]];
@@ -129,7 +135,7 @@ mod tests {
     }
 
     fn made(second: i64, by: Option<Uptime>) -> Record {
-        Record { time: second * SECOND, unconfirmed: 0, uptimes: by.into_iter().collect() }
+        Record { time: second * SECOND, unconfirmed: 0, is_no_stop: false, uptimes: by.into_iter().collect() }
     }
 
     #[test]

@@ -126,6 +126,9 @@ impl Sources {
             Steady::raise(&mut self.count, now);
             (self.is_unbroken, self.is_current) = (true, true);
         }
+        if record.is_no_stop {
+            (self.is_unbroken, self.is_current) = (true, true);
+        }
         // A count that is far ahead of the record may have made a jump that is not recorded yet.
         let is_ahead = self.count.is_some_and(|count| distance(count.now(), record.time) > TOLERANCE);
         self.unconfirmed = record.unconfirmed.max(if is_ahead { self.unconfirmed } else { 0 });
@@ -242,7 +245,7 @@ impl Sources {
         !self.is_current && self.jump_ahead().is_some() && !self.all_joined_after_jump(first_join)
     }
 
-    fn jump_ahead(&self) -> Option<i64> {
+    pub fn jump_ahead(&self) -> Option<i64> {
         self.jump.as_ref().filter(|jump| jump.forward).map(|jump| jump.to.now())
     }
 
@@ -334,7 +337,7 @@ mod tests {
         for wall in [HOUR, YEAR] {
             let mut it = Sources::default();
             it.hear(
-                &Record { time: 0, unconfirmed: 0, uptimes: Vec::new() },
+                &Record { time: 0, unconfirmed: 0, is_no_stop: false, uptimes: Vec::new() },
                 Some(Duration::from_secs(3600)),
                 wall,
             );
@@ -345,12 +348,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_new_machine_takes_the_word_of_one_that_knows_a_jump_from_a_stop() {
+        let mut it = Sources::default();
+        it.hear_store(YEAR);
+        it.hear(&Record { time: 0, unconfirmed: 0, is_no_stop: true, uptimes: Vec::new() }, None, YEAR);
+        it.weigh(YEAR);
+        assert_eq!(it.shown(YEAR, YEAR), Some(0));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn an_uptime_that_passes_either_wall_clock_does_not_back_the_other() {
         for (store, wall) in [(0, HOUR), (HOUR, 0)] {
             let mut it = Sources::default();
             it.hear_store(store);
             it.hear(
-                &Record { time: 0, unconfirmed: 0, uptimes: Vec::new() },
+                &Record { time: 0, unconfirmed: 0, is_no_stop: false, uptimes: Vec::new() },
                 Some(Duration::from_secs(3000)),
                 wall,
             );

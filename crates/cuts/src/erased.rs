@@ -35,7 +35,7 @@ impl Gone<'_> {
 impl Erased {
     /// For the rows that are stamped `oldest` or later.
     pub fn new(catalog: &Arc<Catalog>, database: DatabaseId, oldest: Sequence) -> Self {
-        let found = catalog.database(database).filter(|it| it.last_erasure() > Some(oldest));
+        let found = catalog.database(database).filter(|it| it.erased_below() > Some(oldest));
         let expiries = found.into_iter().flat_map(|it| it.final_expiries()).collect();
         let finals = found.into_iter().flat_map(|it| it.finals()).map(|it| (it.table, it.delete));
         Self { catalog: catalog.clone(), database, deletes: HashMap::default(), expiries }.and(finals)
@@ -55,7 +55,7 @@ impl Erased {
     /// What no cut has any more, and may leave the store. What has merely expired was there at some cut.
     pub fn in_store(&self, table: TableId, stamp: Sequence) -> Gone<'_> {
         let database = self.catalog.database(self.database);
-        let bounds = self.expiries(table, stamp).filter_map(|it| Some(it.frees_before(database?, table)));
+        let bounds = self.expiries.iter().filter_map(|it| it.frees_before(database?, table, stamp));
         self.gone(table, stamp, bounds)
     }
 
@@ -65,11 +65,8 @@ impl Erased {
             let lengthened = it.expiries(table).filter(|it| stamp < it.0).map(|it| it.1);
             lengthened.chain([it.kept_from(table, now), it.open_from(Some(table))])
         });
-        self.gone(table, stamp, expired.chain(self.expiries(table, stamp).map(|it| it.before)))
-    }
-
-    fn expiries(&self, table: TableId, stamp: Sequence) -> impl Iterator<Item = &FinalExpiry> {
-        self.expiries.iter().filter(move |it| stamp < it.sequence && it.covers(table))
+        let shortened = self.expiries.iter().filter(|it| stamp < it.sequence && it.covers(table));
+        self.gone(table, stamp, expired.chain(shortened.map(|it| it.before)))
     }
 
     fn gone(&self, table: TableId, stamp: Sequence, bounds: impl Iterator<Item = i64>) -> Gone<'_> {

@@ -43,7 +43,7 @@ pub struct Cursor {
 pub(crate) struct Place {
     pub stream: StreamId,
     pub slot: u64,
-    /// How many of the database's rows in that slot have been dealt with, and the slot's
+    /// How many of the database's rows in that slot have been dealt with, and the slot's count or
     /// [order](crate::source::Plain::order) then. If a scrub has changed that, the slot is begun again.
     pub rows: (u32, u32),
 }

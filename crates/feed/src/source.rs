@@ -96,6 +96,20 @@ pub(crate) async fn read(
             if from > settled {
                 return Err(Error::forked());
             }
+            // The writer says nothing of the slots that it has freed, and may know of more than this node did.
+            let passed_over = (run.through - from.min(run.through))
+                .saturating_sub(run.pieces.chunk_by(|a, b| a.slot == b.slot).count() as u64);
+            if until != Until::Rows
+                && passed_over > 0
+                && node
+                    .log
+                    .fresh()
+                    .await?
+                    .stream(stream.id)
+                    .is_none_or(|now| now.freed != stream.freed || now.is_trimmed(from))
+            {
+                return Err(Error::Unavailable("the stream has just been trimmed".into()));
+            }
             stretch.through = run.through;
             if run.through >= settled {
                 (stretch.horizon, stretch.current_at) = (horizon, Some(began));

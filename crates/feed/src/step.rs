@@ -115,7 +115,7 @@ impl<C: Consumer> Walk<'_, C> {
             (self.cursor.sequence, self.cursor.hash) =
                 (outlook.catalog.sequence(), outlook.catalog.hash() as u32);
         }
-        let shares = self.shares(next.unwrap_or(outlook.catalog.sequence().next())).await;
+        let shares = self.shares(&outlook.database, next.unwrap_or(outlook.catalog.sequence().next())).await;
         if !shares.is_empty() {
             self.pass_rows(&outlook, &shares).await?;
             goes_on |= self.legs.iter().any(|leg| leg.tap.is_none() || !leg.ahead.pieces.is_empty());
@@ -159,7 +159,7 @@ impl<C: Consumer> Walk<'_, C> {
     }
 
     /// The next rows that are stamped below `end`, by their stamps.
-    async fn shares(&self, end: Sequence) -> Vec<Share> {
+    async fn shares(&self, database: &Database, end: Sequence) -> Vec<Share> {
         // A stream that has more to read keeps the others from running ahead of it.
         let behind = self.legs.iter().filter(|leg| leg.ahead.current_at.is_none());
         let end = behind.map(|leg| Sequence(leg.ahead.horizon.0.saturating_add(1))).fold(end, Ord::min);
@@ -176,7 +176,7 @@ impl<C: Consumer> Walk<'_, C> {
             let (place, count) = (self.legs[leg].place, piece.plain().len());
             let first = match place.rows {
                 _ if piece.stamp < self.cursor.since => count,
-                (passed @ 1.., order) if place.slot == piece.slot && order == piece.plain().order() => {
+                (passed @ 1.., order) if place.slot == piece.slot && order == seal_of(database, piece) => {
                     passed.min(count)
                 }
                 _ => 0,
@@ -219,12 +219,16 @@ impl<C: Consumer> Walk<'_, C> {
             let (leg, plain) = (&mut self.legs[*leg], piece.plain());
             while let Some(Found { number, row, table, .. }) = found.next_if(|it| it.at == at) {
                 if !self.page.has_room() {
-                    leg.place.rows = (number, plain.order());
+                    leg.place.rows = (number, seal_of(&outlook.database, piece));
                     return Ok(());
                 }
                 self.page.push_row(row, &table.schema);
             }
-            if rows.end == plain.len() { leg.pass() } else { leg.place.rows = (rows.end, plain.order()) }
+            if rows.end == plain.len() {
+                leg.pass()
+            } else {
+                leg.place.rows = (rows.end, seal_of(&outlook.database, piece))
+            }
         }
         Ok(())
     }
@@ -255,9 +259,14 @@ impl<C: Consumer> Walk<'_, C> {
         for (at, happened) in own.iter().enumerate() {
             // An undelete is told of when its rows are back, so that a query which follows the event has them.
             let happened = &match happened.what {
-                Happening::Undeleting { .. } => continue,
+                Happening::Undeleting { is_told_at_end: true, .. } => continue,
                 Happening::Grafted(graft) => {
-                    self.node.history.beginning(outlook.database.id, graft, entry).await?
+                    match self.node.history.beginning(outlook.database.id, graft, entry).await? {
+                        begun if matches!(begun.what, Happening::Undeleting { is_told_at_end: true, .. }) => {
+                            begun
+                        }
+                        _ => continue,
+                    }
                 }
                 _ => happened.clone(),
             };
@@ -298,6 +307,14 @@ impl<C: Consumer> Walk<'_, C> {
         (self.cursor.sequence, self.cursor.hash, self.cursor.since) = (entry, outlook.ahead.hashes[1], entry);
         Ok(())
     }
+}
+
+/// What a cursor within a piece keeps of it, to know it again. Where no scrub can have changed its order, that is the count of
+/// its rows, by which release 0.8.0 goes on too.
+fn seal_of(database: &Database, piece: &Piece) -> u32 {
+    let may_be_scrubbed = database.erased_below() > Some(piece.stamp)
+        || database.invalidated > piece.stamp && database.borrower().is_some();
+    if may_be_scrubbed { piece.plain().order() } else { piece.plain().len() }
 }
 
 /// A name can pass to another database, and the cursor does not go with it.

@@ -1,5 +1,7 @@
 //! The rules for [cuts and the past](crate::past).
 
+use std::sync::Arc;
+
 use windlass_base::{ColumnKind, DatabaseId, Sequence, TableId};
 
 use super::rules::BACKLOG;
@@ -8,11 +10,11 @@ use crate::past::{
     HORIZON, LAST_CUT, LAST_ERASURE, LAST_GIVEN_UP, LAST_SHORTENING, SETBACKS, setting, tombstone,
     undoable_note,
 };
-use crate::records::{CUTS, SetRules};
+use crate::records::{CUTS, SetRules, TOLD_AT_END};
 use crate::wire::Wire;
 use crate::{
-    Borrower, Change, Cut, Database, Final, FinalExpiry, Graft, GraftKind, PastChange, Record, Refusal,
-    RollupChange, RowDelete, RowFilter, Scope,
+    Borrower, Change, ColumnSet, Cut, Database, Final, FinalExpiry, Graft, GraftKind, PastChange, Record,
+    Refusal, RollupChange, RowDelete, RowFilter, Scope, TableSchema,
 };
 
 /// Each deletion takes away this many notes of those that can no longer be undone.
@@ -167,7 +169,29 @@ impl Draft<'_> {
         self.put_all(&notes)
     }
 
-    /// Makes a final deletion in the dropped tables of the same name too. The past and the feed show their rows under it.
+    /// The dropped tables that have a table's name. The past and the feed show their rows under it, so what is final reaches them.
+    fn namesakes(&mut self, database: DatabaseId, name: &str) -> Step<Vec<Arc<TableSchema>>> {
+        let found = self.database(database)?;
+        let dropped = found.hidden().filter(|it| it.0.column().is_none() && *it.1.name == *name);
+        dropped.filter_map(|it| it.0.table()).map(|(_, table)| self.existing_table(database, table)).collect()
+    }
+
+    /// Drops the fields that have the names of these from a table's namesakes.
+    pub(super) fn drop_from_namesakes(&mut self, table: &TableSchema, fields: &ColumnSet) -> Step {
+        for dropped in self.namesakes(table.database, &table.name)?.into_iter().filter(|it| it.id != table.id)
+        {
+            let named = fields
+                .ids()
+                .into_iter()
+                .flatten()
+                .filter_map(|id| dropped.column(table.column_by_id(id)?.name));
+            let columns: ColumnSet = named.filter(|it| it.kind != ColumnKind::Tag).map(|it| it.id).collect();
+            self.write_drop_of_fields(dropped, columns);
+        }
+        Ok(())
+    }
+
+    /// Makes a final deletion in a table's namesakes too.
     pub(super) fn delete_from_namesakes(
         &mut self,
         database: DatabaseId,
@@ -175,16 +199,17 @@ impl Draft<'_> {
         rows: &RowFilter,
         nonce: u64,
     ) -> Step {
-        let (schema, found) = (self.existing_table(database, table)?, self.database(database)?);
-        for (scope, _) in found.hidden().filter(|it| it.1.name == schema.name) {
-            let Scope::Table(_, namesake) = scope else { continue };
-            let dropped = self.existing_table(database, namesake)?;
+        let schema = self.existing_table(database, table)?;
+        for dropped in self.namesakes(database, &schema.name)? {
             let its_tag = |(id, value): &(_, String)| {
                 let column = dropped.column(schema.column_by_id(*id)?.name)?;
                 (column.kind == ColumnKind::Tag).then(|| (column.id, value.clone()))
             };
-            if let Some(tags) = rows.tags.iter().map(its_tag).collect() {
-                self.delete_rows(database, namesake, &RowFilter { tags, ..*rows }, nonce)?;
+            if let Some(tags) = rows.tags.iter().map(its_tag).collect()
+                && let Some(rows) =
+                    within_whole_buckets(&*self.database(database)?, dropped.id, RowFilter { tags, ..*rows })
+            {
+                self.delete_rows(database, dropped.id, &rows, nonce)?;
             }
         }
         Ok(())
@@ -215,8 +240,12 @@ impl Draft<'_> {
         if let Change::SetRetention { table, now, .. } = *change {
             let old = self.database(database)?;
             make(self)?;
-            let erased =
-                FinalExpiry::between([&old, &*self.database(database)?], table, self.catalog.sequence, now);
+            let erased = FinalExpiry::between(
+                [&old, &*self.database(database)?],
+                table,
+                (self.catalog.sequence, self.catalog.next.table),
+                now,
+            );
             self.put_all(&Vec::from_iter(erased.iter().map(|it| it.record(database))))?;
         } else {
             make(self)?;
@@ -245,7 +274,15 @@ impl Draft<'_> {
         }
         match &graft.kind {
             GraftKind::Restore => self.check_unfinished(database)?,
-            GraftKind::Undelete { table, deletes } => self.take_notes(database, *table, deletes)?,
+            GraftKind::Undelete { table, deletes } => {
+                self.take_notes(database, *table, deletes)?;
+                if self.catalog.roster().all(|it| it.version != "0.8.0") {
+                    self.put_all(&[Record {
+                        skip_safe: true,
+                        ..setting(TOLD_AT_END, Scope::Database(database), &[], None)
+                    }])?;
+                }
+            }
         }
         // It may be larger than a value: the limits on deletions bound it.
         let start = self.records.len();
@@ -293,4 +330,18 @@ impl Draft<'_> {
         name.filter(|name| self.check_free_name(name, false).is_ok())
             .map_or(Ok(()), |name| self.unhide(scope, &name))
     }
+}
+
+/// The rows less the closed buckets that they cut, whose raw rows have expired and whose figures cannot be divided.
+fn within_whole_buckets(database: &Database, table: TableId, mut rows: RowFilter) -> Option<RowFilter> {
+    while let Some((start, width)) =
+        database.rollups_of(table).find_map(|it| Some((it.closed_bucket_cut_by(table, &rows)?, it.width())))
+    {
+        match start < rows.first {
+            true => rows.first = start.checked_add(width)?,
+            false => rows.last = start.checked_sub(1)?,
+        }
+        (rows.first <= rows.last).then_some(())?;
+    }
+    Some(rows)
 }

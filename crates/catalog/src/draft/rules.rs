@@ -68,6 +68,7 @@ impl Draft<'_> {
         let schema = self.existing_table(database, table)?;
         if !self.database(database)?.rules(table).is_field_dropped(column) {
             field(&schema, column, "dropped")?;
+            self.drop_from_namesakes(&schema, &[column].into_iter().collect())?;
             self.remark_on_drop(&schema, [column].into_iter());
             self.write(Scope::Column(database, table, column), &DropField {});
         }
@@ -80,13 +81,19 @@ impl Draft<'_> {
         let is_dropped = |id| id < schema.next_column() && schema.column_by_id(id).is_none();
         let live = ids.filter(|&id| !is_dropped(id)).map(|id| field(&schema, id, "dropped").map(|it| it.id));
         let columns: ColumnSet = live.collect::<Result<_, _>>()?;
+        self.drop_from_namesakes(&schema, &columns)?;
+        self.write_drop_of_fields(schema, columns);
+        Ok(())
+    }
+
+    pub(super) fn write_drop_of_fields(&mut self, schema: Arc<TableSchema>, columns: ColumnSet) {
         self.remark_on_drop(&schema, columns.ids().into_iter().flatten());
+        let scope = Scope::Table(schema.database, schema.id);
         // Letting go of the schema spares a copy of it.
         drop(schema);
         if !columns.is_empty() {
-            self.write(Scope::Table(database, table), &DropFields { columns });
+            self.write(scope, &DropFields { columns });
         }
-        Ok(())
     }
 
     pub(super) fn rename_field(

@@ -244,10 +244,6 @@ fn is_copied(rollup: &Rollup, source: &Database) -> bool {
 }
 
 impl FinalExpiry {
-    fn is_of_one(&self) -> bool {
-        self.tables[0] == self.tables[1] && self.exempt.is_empty()
-    }
-
     fn sparing(&self, exempt: Vec<TableId>) -> Expiry {
         Expiry { sequence: self.sequence, before: self.before, exempt }
     }

@@ -1,5 +1,7 @@
 //! What a retention that was shortened for good has erased.
 
+use std::time::Duration;
+
 use windlass_base::{DatabaseId, Sequence, TableId};
 
 use super::{setting, tombstone};
@@ -31,23 +33,24 @@ wire_struct!(FinalExpiry { sequence, before, tables, exempt, follows });
 
 impl FinalExpiry {
     /// What the entry `sequence` erases by setting the period of a table, or with `None` of the database, at the time `now`.
+    /// The tables from `newer` on do not exist yet.
     pub(crate) fn between(
         [old, new]: [&Database; 2],
         table: Option<TableId>,
-        sequence: Sequence,
+        (sequence, newer): (Sequence, TableId),
         now: i64,
     ) -> Vec<Self> {
-        let kept =
-            |it: &Database| table.map_or(kept_from(it.retention, now), |table| it.kept_from(table, now));
-        let (before, follows) = (kept(new), old.last_final_shortening());
-        if before <= kept(old) {
+        let period = |it: &Database| {
+            table.map_or(it.retention, |table| it.retention_of(table)).unwrap_or(Duration::MAX)
+        };
+        let (before, follows) = (kept_from(Some(period(new)), now), old.last_final_shortening());
+        if period(new) >= period(old) {
             return Vec::new();
         } else if let Some(table) = table {
             return vec![Self { sequence, before, tables: [table; 2], exempt: Vec::new(), follows }];
         }
         let own = new.tables_with_rules().filter(|it| it.1.retention.is_some()).map(|it| it.0);
-        let (own, mut all, mut first) =
-            (Vec::from_iter(own.chain([TableId(u32::MAX)])), Vec::new(), TableId(0));
+        let (own, mut all, mut first) = (Vec::from_iter(own.chain([newer])), Vec::new(), TableId(0));
         for exempt in own.chunks(MAX_EXEMPT) {
             let last = exempt[exempt.len() - 1];
             all.push(Self { sequence, before, tables: [first, last], exempt: exempt.to_vec(), follows });
@@ -63,7 +66,7 @@ impl FinalExpiry {
 
     /// Those of an entry that has no records of them, given the catalogs on either side of it. The time `passed` has passed.
     pub fn in_entry(entry: &Entry, [old, new]: [&Catalog; 2], passed: i64) -> Vec<(DatabaseId, Self)> {
-        let mut all = Vec::new();
+        let (mut all, place) = (Vec::new(), (entry.sequence, new.next.table));
         for record in Records::new(&entry.records).flatten().filter(|it| it.id == SET_RETENTION) {
             if let Some(id) = record.scope.database()
                 && let (Some(old), Some(new)) = (old.database(id), new.database(id))
@@ -72,9 +75,7 @@ impl FinalExpiry {
                 // Under a rollup the record may have no time.
                 let now = if now == i64::MIN { entry.author.wall_time.min(passed) } else { now };
                 let table = record.scope.table().map(|it| it.1);
-                all.extend(
-                    Self::between([old, new], table, entry.sequence, now).into_iter().map(|it| (id, it)),
-                );
+                all.extend(Self::between([old, new], table, place, now).into_iter().map(|it| (id, it)));
             }
         }
         all
@@ -84,15 +85,22 @@ impl FinalExpiry {
         (self.tables[0]..=self.tables[1]).contains(&table) && self.exempt.binary_search(&table).is_err()
     }
 
-    /// The time before which a table's erased rows may leave the store. Its rollups must have taken over from them.
-    pub fn frees_before(&self, database: &Database, table: TableId) -> i64 {
+    /// The time before which a table's erased rows may leave an object that is stamped `stamp`. Its rollups must have taken
+    /// over from them. Until then they are merged into later objects, where no other row is as old.
+    pub fn frees_before(&self, database: &Database, table: TableId, stamp: Sequence) -> Option<i64> {
         let older = database.rollups_of(table).filter(|it| it.since <= self.sequence);
-        older.map(|it| self.taken_over_by(it, table)).fold(self.before, Ord::min)
+        let taken_over = older.map(|it| self.taken_over_by(it, table).min(self.before)).min();
+        taken_over.or((stamp < self.sequence).then_some(self.before)).filter(|_| self.covers(table))
     }
 
     /// It changes whenever [`Self::frees_before`] has moved on.
     pub fn progress<'a>(&'a self, database: &'a Database) -> impl Iterator<Item = i64> {
-        database.rollups().iter().map(|it| self.taken_over_by(it, self.tables[1]))
+        let table = if self.is_of_one() { self.tables[0] } else { TableId(u32::MAX) };
+        database.rollups().iter().map(move |it| self.taken_over_by(it, table))
+    }
+
+    pub(super) fn is_of_one(&self) -> bool {
+        self.tables[0] == self.tables[1] && self.exempt.is_empty()
     }
 
     fn taken_over_by(&self, rollup: &Rollup, table: TableId) -> i64 {
@@ -120,6 +128,12 @@ impl Database {
     pub fn final_expiries(&self) -> impl Iterator<Item = FinalExpiry> {
         let records = self.attachments.of_type(CUTS).filter(|it| it.key.starts_with(KEY));
         records.filter_map(|it| FinalExpiry::decode(&it.body).ok())
+    }
+
+    /// No object that is stamped this or later holds anything that was destroyed at once.
+    pub fn erased_below(&self) -> Option<Sequence> {
+        let (last, sealed) = (self.last_erasure()?, self.rollups().iter().map(|it| it.sealed_at).max());
+        sealed.filter(|_| self.final_expiries().next().is_some()).max(Some(last))
     }
 
     /// The last entry before `end` that shortened a period for good and has no [`FinalExpiry`] on record, as by release 0.8.0.

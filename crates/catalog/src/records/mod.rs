@@ -225,6 +225,8 @@ pub const RISEN: RecordId = RecordId(32_791);
 pub const LAST_WRITE: RecordId = RecordId(32_800);
 /// The ID of how long deletions have been offered their undo.
 pub const UNDO_OFFER: RecordId = RecordId(32_801);
+/// The ID of the word that the change feed tells of the next undelete when it ends.
+pub const TOLD_AT_END: RecordId = RecordId(32_802);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -306,6 +308,12 @@ pub const NOTES: &[RecordType] = &[
         name: "UNDO_OFFER",
         class: Class::Note,
         feature: "an offer to undo a deletion",
+    },
+    RecordType {
+        id: TOLD_AT_END,
+        name: "TOLD_AT_END",
+        class: Class::Note,
+        feature: "when the feed tells of an undelete",
     },
 ];
 

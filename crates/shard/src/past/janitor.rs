@@ -99,7 +99,7 @@ async fn keep_scrubbing(owner: &Owner, scrubbed: &Scrubbed) {
         // Reels may be older than the horizon, as after a switch of sites, so no erasure is too old.
         scrubs.retain(|&id, _| catalog.horizon().is_some() && catalog.database(id).is_some());
         let kept = catalog.databases().filter(|_| catalog.horizon().is_some());
-        for (database, due) in kept.filter_map(|it| Some((it, Scrub::new(it)?))) {
+        for (database, due) in kept.filter_map(|it| Some((it, Scrub::new(&catalog, it)?))) {
             if scrubs.get(&database.id).is_none_or(|it| !it.0.is_as_good_as(&due)) {
                 scrubs.remove(&database.id);
             }

@@ -27,8 +27,6 @@ use crate::{Error, Shards};
 
 /// An unfinished restore is destroyed after this long, and an unfinished undelete no longer holds the past back.
 const PATIENCE: Duration = Duration::from_secs(3600);
-/// The asking node stops waiting once the shards have failed it for this long.
-const FAILING_FOR: Duration = Duration::from_secs(60);
 /// How long a deletion waits for its shards to flush the WAL of an old release.
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(15);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -159,26 +157,13 @@ impl Shards {
         Ok(names)
     }
 
-    /// Has a database's shards carry out its grafts, and ends those. After an error the coordinator goes on trying.
+    /// [`Self::see_through`] for all of a database's grafts.
     pub async fn finish_grafts(&self, database: DatabaseId) -> Result<Arc<Catalog>, String> {
-        let (owner, mut failing_since) = (&*self.0, None);
-        let attempt = || async {
-            let query = owner.reader.begin().await.map_err(|error| error.to_string())?;
-            query.purge(database).await.map_err(|error| error.to_string())?;
-            let end = PastChange::EndGrafts { database, through: query.catalog().sequence() };
-            owner.log.commit(end).await.map_err(|error| error.to_string())
-        };
-        loop {
-            match attempt().await {
-                Err(_)
-                    if failing_since.get_or_insert_with(Instant::now).elapsed() < FAILING_FOR
-                        && owner.log.current().database(database).is_some() =>
-                {
-                    sleep(owner.env.jitter(RETRY_PAUSE)).await
-                }
-                outcome => return outcome,
-            }
+        let mut catalog = self.0.log.current();
+        for graft in Vec::from_iter(catalog.database(database).into_iter().flat_map(|it| it.grafts())) {
+            catalog = self.see_through(database, &graft).await?;
         }
+        Ok(catalog)
     }
 }
 

@@ -26,6 +26,8 @@ use crate::owner::Owner;
 /// How far one database's past has been scrubbed for its last erasure. A new coordinator begins again.
 pub(super) struct Scrub {
     erasure: Sequence,
+    /// Only what is stamped below this may hold erased rows.
+    below: Sequence,
     /// How far rollups had taken over from erased rows, which stay until then.
     taken_over: Vec<i64>,
     /// When it began, or last found anything.
@@ -41,13 +43,28 @@ pub(super) struct Scrub {
 }
 
 impl Scrub {
-    /// `None` if nothing was ever erased from the database.
-    pub fn new(database: &Database) -> Option<Self> {
+    /// `None` if nothing was ever erased from the database, or from one whose segments it shares.
+    pub fn new(catalog: &Catalog, database: &Database) -> Option<Self> {
         let (seen, judged, waiting, unnamed, garbage) = Default::default();
-        let erasure = database.last_erasure()?;
+        let of_lenders = database.borrower().and_then(|copy| {
+            let of_lender = |&id| catalog.database(id).map_or(copy.whole_since, |it| it.last_erasure());
+            copy.lenders.iter().filter_map(of_lender).max()
+        });
+        let (erasure, below) =
+            (database.last_erasure().max(of_lenders)?, database.erased_below().max(of_lenders)?);
         let taken_over =
             database.final_expiries().flat_map(|it| Vec::from_iter(it.progress(database))).collect();
-        Some(Self { erasure, taken_over, busy_at: Instant::now(), seen, judged, waiting, unnamed, garbage })
+        Some(Self {
+            erasure,
+            below,
+            taken_over,
+            busy_at: Instant::now(),
+            seen,
+            judged,
+            waiting,
+            unnamed,
+            garbage,
+        })
     }
 
     /// Whether it takes out all that a `later` one would.
@@ -73,7 +90,7 @@ impl Scrub {
                     marked.extend(keys::marked_segment(&listed.key));
                     continue;
                 }
-                Kept::Reel(reel) if reel.stamp < self.erasure => self.reel(owner, catalog, id, reel).await?,
+                Kept::Reel(reel) if reel.stamp < self.below => self.reel(owner, catalog, id, reel).await?,
                 Kept::Reel(_) => {}
                 Kept::Version { .. } | Kept::Parts { .. } | Kept::Instead { .. } => {
                     self.judged.extend(StandIns::among([kept.clone()].into_iter()).0.into_keys());
@@ -109,7 +126,7 @@ impl Scrub {
         for part in parts {
             self.seen.insert(part.file().key(database));
             let name = StandIns::name(database, &part);
-            if part.summary.stamp < self.erasure && !self.judged.contains(&name) {
+            if part.summary.stamp < self.below && !self.judged.contains(&name) {
                 self.waiting.insert(name, Part { visible: Region::ALL, ..part });
             }
         }

@@ -29,7 +29,7 @@ pub(in crate::past) async fn for_a_copy(
 ) -> Result<Vec<Part>, Error> {
     let Some(found) = catalog.database(database) else { return Ok(parts) };
     let may_be_left = |&entry: &Sequence| catalog.keeps(entry) || found.finals().next().is_some();
-    let Some(erasure) = found.last_erasure().filter(may_be_left) else { return Ok(parts) };
+    let Some(erasure) = found.erased_below().filter(may_be_left) else { return Ok(parts) };
     let stand_ins = StandIns::of(owner, database).await?;
     Cleaner { owner, catalog, database, tables, erasure, stand_ins }.all(parts).await
 }
@@ -90,7 +90,10 @@ pub(super) async fn without_erased(
         (part.visible.clone(), owner.handle(database, Part { visible: Region::ALL, ..part }));
     let rewrite = async {
         let waste = engine.waste(&segment.for_engine(), &keep).await?;
-        if !waste.masked && waste.expired_bytes == 0 {
+        // A shared segment may have tables that the copy lacks, and whose rows the lender has erased.
+        let has_foreign =
+            !segment.part.loans.is_empty() && engine.has_vanished_tables(&segment.for_engine()).await?;
+        if !waste.masked && waste.expired_bytes == 0 && !has_foreign {
             return Ok(None);
         }
         let _turn = owner.turns.compactions.wait().await;

@@ -138,3 +138,32 @@ async fn a_shortening_without_its_record_is_read_from_the_log() {
         assert_eq!(cluster.read(cluster.restore("db", None, at, name).await).await, points[1..]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_were_unflushed_at_a_final_shortening_leave_the_past_once_their_rollup_has_them() {
+    let (cluster, _nodes, table) =
+        scene(Config { undo_window: Duration::from_secs(8 * WINDOW), ..config() }).await;
+    let (every, now) = (Duration::from_secs(100), cluster.env.wall_nanos());
+    let terms = RollupTerms { name: "r".into(), every, tables: Vec::new(), retention: None };
+    cluster
+        .commit(Change::Rollup { database: table.database, change: RollupChange::Create { terms, now } })
+        .await;
+    cluster.write(table, &Vec::from_iter((0..500).map(|it| (7, now - 5000 * SECOND + it, 1)))).await;
+    cluster.commit(retain(table, Some(1000), now)).await;
+    pass(WINDOW).await;
+    let points = cluster.points_in_segments().await;
+    assert!(
+        !cluster.reels_have(7).await && !points.is_empty() && points.iter().all(|&it| it < 500),
+        "{points:?}"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_final_drop_of_a_field_reaches_a_dropped_table_of_the_same_name() {
+    let (cluster, _nodes, Table { database, id }) = scene(config()).await;
+    let scope = windlass_catalog::Scope::Table(database, id);
+    cluster.commit(Change::Hide { scope, until: i64::MAX, keep_tokens: true }).await;
+    let table = cluster.add_table("db", "t").await.id;
+    cluster.commit(Change::DropField { database, table, column: ColumnId(1) }).await;
+    assert!(cluster.client.log.current().database(database).unwrap().rules(id).is_field_dropped(ColumnId(1)));
+}

@@ -18,6 +18,31 @@ async fn a_lowering_is_refused_if_a_deletion_has_come_since_its_check() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_abandoned_lowering_leaves_the_past_whole_and_its_own_deletions_final() {
+    let (cluster, [_a, b], table) = scene(config()).await;
+    let stuck = cluster.table("stuck", &b).await;
+    cluster.write(table, &fleet(0, 1)).await;
+    cluster.commit(delete_device(table, 7)).await;
+    b.link.hold("put shard/");
+    cluster.write(stuck, &[(1, 1, 1)]).await;
+    let since = cluster.client.log.commit(DescentStep::Begin { to: LOWEST_LEVEL }).await.unwrap().sequence();
+    cluster.commit(delete_device(table, 8)).await;
+    pass(100).await;
+    cluster.write(table, &[(100, 0, 1)]).await;
+    let within = cluster.moment().await;
+    pass(200).await;
+    cluster.client.log.commit(DescentStep::Abandon { since }).await.unwrap();
+    b.link.release("put shard/");
+    let all = without(8, [fleet(0, 1), vec![(100, 0, 1)]].concat());
+    assert_eq!(
+        cluster.read(cluster.restore("db", None, within, "copy").await).await,
+        without(7, all.clone())
+    );
+    cluster.undelete(table).await.unwrap();
+    assert_eq!(cluster.read(table).await, all);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_longer_offer_and_a_lost_marker_leave_a_deletion_undoable() {
     let (cluster, _nodes, table) = scene(config()).await;
     cluster.write(table, &fleet(0, 1)).await;
