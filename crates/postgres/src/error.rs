@@ -22,7 +22,7 @@ const STATES: [(&[&str], &str); 19] = [
     (&["^the ", "' already exists"], "42P07"),
     (&["^cannot ", "' was not found"], "42P01"),
     (&["SQL syntax error"], "42601"),
-    (&["^a query only reads"], "0A000"),
+    (&["SQL only reads"], "0A000"),
     (&["No field named"], "42703"),
     (&["Invalid function"], "42883"),
     (&["column '", "' not found"], "42703"),
@@ -93,7 +93,7 @@ impl Error {
             self.message[..self.message.floor_char_boundary(MAX_MESSAGE_BYTES)].replace('\0', "\\0");
         let mut fields = vec![(b'S', severity), (b'V', severity), (b'C', self.state), (b'M', &message)];
         // By this, asyncpg and JDBC know to prepare the statement again.
-        fields.extend((message == CHANGED_RESULT).then_some((b'R', "RevalidateCachedQuery")));
+        fields.extend(message.starts_with(CHANGED_RESULT).then_some((b'R', "RevalidateCachedQuery")));
         ErrorResponse::new(fields.into_iter().map(|(key, value)| (key, value.into())).collect())
     }
 }

@@ -29,7 +29,8 @@ pub(crate) struct Presence {
 
 struct State {
     wait: Option<(Wait, Instant)>,
-    is_finishing: bool,
+    /// Since when the node is stopping.
+    finishing: Option<Instant>,
     ended: Option<Error>,
 }
 
@@ -44,7 +45,7 @@ impl Drop for Waiting<'_> {
 
 impl Presence {
     pub fn new() -> Self {
-        let state = Mutex::new(State { wait: None, is_finishing: false, ended: None });
+        let state = Mutex::new(State { wait: None, finishing: None, ended: None });
         Self { state, changed: Notify::new(), cancelled: Notify::new(), is_changing: false.into() }
     }
 
@@ -77,9 +78,10 @@ impl Presence {
         .await
     }
 
-    /// A node that is stopping begins no query or change.
-    pub fn check_not_stopping(&self) -> Result {
-        if self.state.lock().is_finishing { Err(stopping()) } else { Ok(()) }
+    /// Fails once the node has been stopping for longer than `grace`.
+    pub fn check_not_stopping(&self, grace: Duration) -> Result {
+        let is_over = self.state.lock().finishing.is_some_and(|since| since.elapsed() >= grace);
+        if is_over { Err(stopping()) } else { Ok(()) }
     }
 
     /// Resolves once the connection must close. One that `is_idle` does so as soon as the node stops.
@@ -88,7 +90,7 @@ impl Presence {
             let changed = self.changed.notified();
             let why = {
                 let state = self.state.lock();
-                state.ended.clone().or_else(|| (is_idle && state.is_finishing).then(stopping))
+                state.ended.clone().or_else(|| (is_idle && state.finishing.is_some()).then(stopping))
             };
             match why {
                 Some(why) => return why,
@@ -107,18 +109,18 @@ impl Occupant for Presence {
         let state = self.state.lock();
         let (wait, since) = state.wait?;
         Some((
-            if wait == Wait::InSession && state.is_finishing { Wait::BetweenRequests } else { wait },
+            if wait == Wait::InSession && state.finishing.is_some() { Wait::BetweenRequests } else { wait },
             since,
         ))
     }
 
     fn order(&self, order: Order) {
-        let is_finishing = self.state.lock().is_finishing;
+        let is_finishing = self.state.lock().finishing.is_some();
         match order {
             Order::Close if is_finishing => self.end(stopping()),
             Order::Close => self.end(Error::new("57P05", "the connection was idle for too long")),
             Order::Finish => {
-                self.state.lock().is_finishing = true;
+                self.state.lock().finishing.get_or_insert_with(Instant::now);
                 self.changed.notify_waiters();
             }
         }

@@ -20,7 +20,7 @@ const MAX_SAVEPOINTS: usize = 64;
 #[derive(Default)]
 pub(super) struct Transaction {
     /// It has had its `BEGIN`.
-    pub is_block: bool,
+    is_block: bool,
     pub has_failed: bool,
     /// It has begun a query or a change.
     pub has_worked: bool,

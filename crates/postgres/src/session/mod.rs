@@ -47,6 +47,8 @@ pub(crate) struct Session<'a> {
     portals: HashMap<String, Portal>,
     /// Outside a block, the statements up to the next `ReadyForQuery` are one.
     transaction: Option<Transaction>,
+    /// It has begun a query or a change since it last said that it was ready.
+    is_midway: bool,
 }
 
 impl<'a> Session<'a> {
@@ -69,6 +71,7 @@ impl<'a> Session<'a> {
             statements,
             portals,
             transaction: None,
+            is_midway: false,
         }
     }
 
@@ -193,6 +196,7 @@ impl<'a> Session<'a> {
 
     fn say_ready(&mut self) -> Result {
         self.end_implicit_transaction();
+        self.is_midway = false;
         if self.reported.as_ref().is_none_or(|told| told.values != self.settings.values) {
             let told = self.reported.replace(self.settings.clone());
             for (name, value) in self.settings.reported() {

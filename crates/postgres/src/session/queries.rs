@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use windlass_door::{Kind, StatusCode};
@@ -16,14 +16,18 @@ use crate::params::{Bound, with_some_text};
 use crate::rows::{Columns, Naming, Rows};
 use crate::types::{Formats, Type};
 
+/// At a node that stops, a transaction has this long to make the rest of its changes, since nothing undoes the first.
+const GRACE_AFTER_CHANGE: Duration = Duration::from_secs(10);
+
 impl Session<'_> {
     /// Comes before each query and change. Gives the time.
     fn begin_work(&mut self) -> Result<Instant> {
         let open = self.transaction();
         open.has_worked = true;
+        let grace = if open.changes > 0 { GRACE_AFTER_CHANGE } else { Duration::ZERO };
         // What was sent together is not left half done.
-        if open.is_block || open.changes == 0 {
-            self.presence.check_not_stopping()?;
+        if !std::mem::replace(&mut self.is_midway, true) {
+            self.presence.check_not_stopping(grace)?;
         }
         Ok(Instant::now())
     }
