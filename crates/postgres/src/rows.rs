@@ -56,11 +56,17 @@ impl Columns {
     /// Where each of these is in `schema`, if all are, and in types that can be sent as these.
     pub fn places_in(&self, schema: &Schema, naming: Naming) -> Option<Vec<usize>> {
         let fields = schema.fields();
+        // Equal values can give two columns one name, and then every expression gets PostgreSQL's.
+        let is_renamed =
+            self.names.iter().chain(fields.iter().map(|it| it.name())).any(|it| shown_name(it) != it);
         let is_same = |(name, field): (&String, &Arc<Field>)| {
             name == field.name()
                 || match naming {
                     Naming::Fixed => false,
                     Naming::ByValues => true,
+                    Naming::Both if is_renamed => {
+                        [name, field.name()].iter().any(|it| it.contains('(') || has_value(it))
+                    }
                     Naming::Both => has_value(name) && has_value(field.name()),
                 }
         };
@@ -107,7 +113,6 @@ impl Naming {
 fn has_value(name: &str) -> bool {
     const VALUES: [&str; 7] = ["Int64(", "Float64(", "Utf8(", "Boolean(", "Binary(", "Nano(", "make_array("];
     name.split(|it: char| !it.is_alphanumeric() && it != '_').any(|word| word == "NULL")
-        || shown_name(name) == "?column?"
         || VALUES.iter().any(|value| name.contains(value))
 }
 

@@ -275,7 +275,11 @@ impl Engine {
         let named = vec![(request.database.clone(), None)];
         let job = self.job(source, request, named)?;
         let admitted = job.admitted.clone();
-        job.run(async move { Tokens::new(&admitted.request.sql, None)?.any_statement().map(look) }).await
+        let seen = async move {
+            let Request { sql, params, .. } = &admitted.request;
+            Tokens::new(sql, Some(params))?.any_statement().map(look)
+        };
+        job.run(seen).await
     }
 
     /// Admits a query that the caller will plan and run. Its text is only listed, to those who may read all that is `named`.

@@ -189,6 +189,13 @@ def test_a_value_that_is_text_first_stays_text(drivers: dict[str, Driver]) -> No
             assert drivers[name](query, ["100"]) == [(1,)], (name, test)
 
 
+def test_columns_may_be_named_after_equal_values(drivers: dict[str, Driver]) -> None:
+    query = "SELECT *, round(x, $1), round(x, $2), extract($3 FROM at) FROM (SELECT 1.26 AS x, min(time) AS at FROM turbine)"
+    for places, right in (2, 1.26), (1, 1.3):
+        [row] = drivers["described"](query, [1, places, "year"])
+        assert row[2:] == (1.3, right, 2025)
+
+
 def test_the_offset_of_an_untyped_time_counts(drivers: dict[str, Driver]) -> None:
     query = "SELECT count(*) FROM turbine WHERE time >= $1"
     for text, count in [

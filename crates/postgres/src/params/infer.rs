@@ -24,7 +24,8 @@ pub(crate) async fn infer(
 ) -> Result<Vec<Type>> {
     let mut types = declared.to_vec();
     let (engine, open) = (reading.door.engine.uncounted(), declared.clone());
-    let request = Bound::plain(sql.clone()).request(&settings.database);
+    // The parser needs a value in `extract($1 FROM …)`.
+    let request = with_samples(sql, declared, &Param::Text("day".into())).request(&settings.database);
     let question = engine.inspect(reading, request, move |mut tree| Question::of(&mut tree, &open));
     if types.contains(&None)
         && let Some(Question { clues, target }) = unless_refused(question.await)?
@@ -61,6 +62,10 @@ fn or_text(kind: Option<Type>) -> Type {
     kind.unwrap_or(Scalar::Text.into())
 }
 
+fn with_samples(sql: &Arc<str>, declared: &[Option<Type>], text: &Param) -> Bound {
+    Bound::with_samples(sql, &Vec::from_iter(declared.iter().copied().map(or_text)), text)
+}
+
 /// What is wrong with a statement is said when it is planned as it was written.
 fn unless_refused<T>(outcome: Result<T, impl Into<Error>>) -> Result<Option<T>> {
     match outcome.map_err(Into::into) {
@@ -81,10 +86,8 @@ async fn probe(
         Question::of(tree, &open);
         Ok(())
     });
-    let types: Vec<_> = declared.iter().copied().map(or_text).collect();
     let attempt = |text: Param| {
-        let mut bound =
-            Bound { first_step: Some(as_question.clone()), ..Bound::with_samples(sql, &types, &text) };
+        let mut bound = Bound { first_step: Some(as_question.clone()), ..with_samples(sql, declared, &text) };
         bound.values.extend(SCALARS.iter().map(|it| (it.name.into(), sample(it.scalar, &text))));
         ask(reading, settings, bound, move |request| engine.probe(reading, request))
     };

@@ -61,7 +61,7 @@ fn argument_type(function: &str, index: usize, count: usize) -> Option<Type> {
         | ("split_part", 2)
         | ("ntile" | "from_unixtime", 0) => Scalar::Int8,
         ("to_timestamp", 0) if count == 1 => Scalar::Float8,
-        ("percentile_cont" | "approx_percentile_cont" | "sqrt" | "ln", 0) | ("power" | "pow", _) => {
+        ("percentile_cont" | "approx_percentile_cont" | "sqrt" | "ln" | "power" | "pow", 0 | 1) => {
             Scalar::Float8
         }
         ("lower" | "upper" | "length" | "starts_with" | "strpos" | "replace", _) => Scalar::Text,
