@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use windlass_base::obeys;
 use windlass_catalog::{AnnouncementId, Catalog, Fate, Intent, Receipt, Refusal};
@@ -50,6 +51,13 @@ impl Log {
         let receipt = Receipt::of(&intent, &catalog);
         loop {
             let id = AnnouncementId(self.0.env.random());
+            // A call that is dropped must not leave others waiting.
+            let ((ended, dropped), replica) = (oneshot::channel(), self.0.clone());
+            self.0.spawn(async move {
+                if dropped.await.is_err() {
+                    call_off(replica, vec![id]).await;
+                }
+            });
             let both = async {
                 let catalog = commit(Lane::Orders, id.begin(&announcement).into()).await?;
                 if !is_allowed(&catalog) {
@@ -63,6 +71,7 @@ impl Log {
                 commit(Lane::OwnRelease, intent).await
             };
             let outcome = both.await;
+            _ = ended.send(());
             if self.current().is_announced(id) {
                 self.0.spawn(call_off(self.0.clone(), vec![id]));
             }

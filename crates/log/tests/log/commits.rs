@@ -278,3 +278,22 @@ async fn an_order_is_put_by_the_release_that_took_it_even_beside_a_storm() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_order_that_is_dropped_holds_nobody_up() {
+    let cluster = Cluster::new(LogConfig::default());
+    let (nodes, mut dropped) = (cluster.start(3).await, 0);
+    for delay in (0..200).step_by(5) {
+        for asked in &nodes[..2] {
+            asked.commit(column("t", "c")).await.unwrap();
+            let doomed = table(asked, "t").await.unwrap();
+            let intent = Change::DropTable { database: doomed.database, table: doomed.id }.into();
+            let (what, patience) = ("a drop".into(), Duration::from_secs(10));
+            let order = asked.order(Order { intent, what, patience, now: &|| 0, is_allowed: &|_| true });
+            dropped += usize::from(tokio::time::timeout(Duration::from_millis(delay), order).await.is_err());
+            sleep(Duration::from_millis(500)).await;
+            assert_eq!(nodes[2].fresh().await.unwrap().announcements().count(), 0, "after {delay} ms");
+        }
+    }
+    assert!(dropped > 2);
+}
