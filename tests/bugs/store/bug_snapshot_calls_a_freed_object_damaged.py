@@ -23,10 +23,11 @@ with store("---+---") as processes:
     holder = processes[0]
     key, body = f"{processes.key_folder_on(4, processes[3])}object", b"x" * 200_000
     holder.save(key, body)
-    answers = []
-    need(soon(lambda: answers.append(holder.get(".snapshot/new")) or answers[-1][0] == 200, 10), f"no snapshot: {answers[-1]}")
-    path = f".snapshot/{answers[-1][1].decode()}/{key}"
-    need(soon(lambda: answers.append(holder.s3("DELETE", key)) or answers[-1][0] == 204, 10), f"the delete fails: {answers[-1]}")
+    need(soon(lambda: holder.get(".snapshot/new")[0] == 200, 10), "no snapshot")
+    status, name = holder.get(".snapshot/new")
+    need(status == 200, f"no second snapshot: {status} {name}")
+    path = f".snapshot/{name.decode()}/{key}"
+    need((deleted := holder.s3("DELETE", key))[0] == 204, f"the delete fails: {deleted}")
     # The log keeps its last few megabytes in memory.
     for _ in range(24):
         holder.save(f"{key}-filler", bytes(1 << 20))

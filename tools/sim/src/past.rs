@@ -89,9 +89,9 @@ async fn restore(sim: Sim, name: &'static str, time: i64) -> Result<(&'static st
     let ask = async move |session: Arc<Session>| {
         let prepared = session.shards.prepare_restore(TABLES[0].database, None, time, name).await;
         let prepared = prepared.map_err(|why| why.to_string())?;
-        let graft = PastChange::Graft { database: prepared.database, graft: prepared.graft };
+        let graft = PastChange::Graft { database: prepared.database, graft: prepared.graft.clone() };
         session.log.commit(graft).await.map_err(|why| why.to_string())?;
-        let catalog = session.shards.finish_grafts(prepared.database).await?;
+        let catalog = session.shards.see_through(prepared.database, &prepared.graft).await?;
         catalog.database_named(name).map(|_| (name, prepared.cut.sequence)).ok_or("called off".to_owned())
     };
     let answer = sim.on(sim.world.pick(&sim.nodes()), async move |it| timeout(PATIENCE, ask(it)).await).await;

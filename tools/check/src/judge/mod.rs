@@ -177,7 +177,7 @@ impl Judge {
             Event::RewindFailed { rewind, call, at, status, text } => {
                 self.count(format!("{rewind:?} failed with {status:?}"), 1);
                 if self.answers.must_succeed(call) {
-                    self.past.failed(*rewind, *at, *status, text, &mut breaches);
+                    self.past.failed(*rewind, [*at, call.start], *status, text, &mut breaches);
                 }
             }
             Event::Followed { consumer, call, is_first, rows, has_caught_up } => {

@@ -11,6 +11,7 @@ const SECOND: Time = 1_000_000;
 const MARGIN: Time = 2 * SECOND;
 /// Amid faults it restores to other times than those asked for.
 const UNTIMELY_RELEASE: &str = "0.8.0";
+pub(super) const UNKNOWN_STATE: &str = "the state at that time is not known";
 
 /// Stretches of time, of which the last may not have ended.
 #[derive(Default)]
@@ -60,12 +61,24 @@ impl Past {
         !(self.wrong_clocks.contain(at) || self.faults.contain(at) && self.untimely_members.outlast(at))
     }
 
-    /// Judges a request that went to a ready node of a calm cluster, and needed the past of time `at`.
-    pub fn failed(&self, rewind: Rewind, at: Time, status: Option<u16>, text: &str, breaches: &mut Breaches) {
+    /// Judges a request that went to a ready node of a calm cluster at `asked`, and needed the past of time `at`.
+    pub fn failed(
+        &self,
+        rewind: Rewind,
+        [at, asked]: [Time; 2],
+        status: Option<u16>,
+        text: &str,
+        breaches: &mut Breaches,
+    ) {
         let is_refusal = status.is_some_and(|it| it < 500);
         let may_be_gone = self.full_disks.outlast(at) || self.wrong_clocks.outlast(at);
-        let may_be_unknown = rewind == Rewind::Restore && self.faults.contain(at);
-        let lacks_level = self.low_levels.outlast(at) || self.lowerings.outlast(at);
+        let may_be_unknown = rewind == Rewind::Restore
+            && status == Some(409)
+            && text.contains(UNKNOWN_STATE)
+            && self.faults.contain(at);
+        // One that is abandoned keeps the past, but has made the deletes final.
+        let is_lowered = self.lowerings.outlast(if rewind == Rewind::Undelete { at } else { asked });
+        let lacks_level = self.low_levels.outlast(at) || is_lowered;
         if !(lacks_level || is_refusal && (may_be_gone || may_be_unknown)) {
             let what =
                 format!("{rewind:?} to {} failed with {status:?} while all was calm: {text}", clock(at));

@@ -1,6 +1,7 @@
 //! Each rule can fail: a sound history is doctored in one way, and exactly one promise must break.
 
 use super::Judge;
+use super::restores::UNKNOWN_STATE;
 use crate::event::Promise::*;
 use crate::event::*;
 use crate::keys::Table;
@@ -198,11 +199,14 @@ fn in_calm_a_restore_or_an_undelete_may_only_be_refused_and_only_for_a_cause() {
         let [begin, end] = cause;
         let at = s.wait(10).event(begin).wait(1).now;
         let call = s.event(end).event(Event::Calm).wait(10).call();
-        s.event(Event::RewindFailed { rewind, call, at, status: Some(code), text: String::new() })
+        s.event(Event::RewindFailed { rewind, call, at, status: Some(code), text: UNKNOWN_STATE.into() })
     }
     let (kill, nothing) = (|| [fault(), Event::Calm], || [Event::Calm, Event::Calm]);
     doctored(P8, |s, d| fails(s, pick(d, kill(), nothing()), Rewind::Restore, 409));
     doctored(P8, |s, d| fails(s, kill(), Rewind::Restore, pick(d, 409, 503)));
+    doctored(P8, |s, d| fails(s, kill(), Rewind::Restore, pick(d, 409, 400)));
+    let abandoned = || [Lowering::Ordered, Lowering::Abandoned].map(Event::Lowering);
+    doctored(P8, |s, d| fails(s, abandoned(), pick(d, Rewind::Undelete, Rewind::Restore), 409));
     doctored(P8, |s, d| {
         fails(s, pick(d, [true, false].map(Event::FullDisks), kill()), Rewind::Undelete, 409)
     });

@@ -35,7 +35,7 @@ pub enum Erasure {
     DropField,
     RenameField,
     DeleteRows,
-    /// A delete that is taken back, if the cluster offers that.
+    /// A delete that is taken back.
     Undelete,
     /// A delete that must reach the past too.
     FinalDelete,
@@ -163,9 +163,7 @@ impl Workload {
         .await?;
         self.compare(self.nodes.pick(), round, false).await;
         match (round.erasure, round.deleted.take()) {
-            (Erasure::Undelete, Some(deleted)) if deleted.is_undoable => {
-                self.undelete(round, deleted).await?
-            }
+            (Erasure::Undelete, Some(deleted)) => self.undelete(round, deleted).await?,
             (Erasure::FinalDelete, Some(deleted)) => self.look_in_the_past(round, &deleted).await,
             _ => {}
         }
@@ -176,9 +174,20 @@ impl Workload {
     async fn undelete(&self, round: &mut Round, deleted: Deleted) -> Result<(), Failure> {
         let body = json!({ "db": round.database, "table": round.table });
         let ask = async |node| {
+            if !deleted.is_undoable {
+                return Err(Failure {
+                    status: Some(200),
+                    retry_after: None,
+                    detail: "the delete offered no undo".into(),
+                });
+            }
             send(self.nodes.post(node, "/api/v3/undelete").json(&body).timeout(QUERY_TIMEOUT), 200).await
         };
-        self.rewind(Rewind::Undelete, deleted.at, ask).await?;
+        match self.rewind(Rewind::Undelete, deleted.at, ask).await {
+            // The judge knows whether an offer was due.
+            Err(_) if !deleted.is_undoable => return Ok(()),
+            answer => _ = answer?,
+        }
         for (place, mut fields) in deleted.rows {
             fields.extend(round.model.remove(&place).unwrap_or_default());
             round.model.insert(place, fields);
