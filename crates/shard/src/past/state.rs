@@ -79,7 +79,13 @@ impl Files<'_> {
         let Some(object) = self.past().manifest_at(database, shard, below).await? else {
             return if catalog.manifested().contains(shard) { Err(lost(&"it is missing")) } else { Ok(None) };
         };
-        let manifest = Manifest::decode(self.cluster, shard, &object).map_err(|why| lost(&why))?;
+        let manifest = match Manifest::decode(self.cluster, shard, &object) {
+            Ok(manifest) => manifest,
+            Err(why) => {
+                let version = self.past().version_at(database, shard, below).await?;
+                return Err(version.map_or_else(|| lost(&why), |key| PastError::lost(&key, &why)));
+            }
+        };
         let is_too_new = manifest.parts.iter().any(|part| part.newest_stamp() >= below);
         if is_too_new || manifest.is_outdated(catalog, database) {
             return Err(lost(&format!("its version from before entry {below} is missing")));
