@@ -6,7 +6,8 @@ Found by an independent tester of backups and repairs. `tests/bugs/recovery/bug_
 
 **Cause.** A pin did not hold back a graft's end, so manifests from before it went with a catalog from after it.
 
-**Fix.** `relies_on_a_flush` names every kind of change. It now also holds back the end of a graft, of a loan and of a lowering. See [the
+**Fix.** `relies_on_a_flush` names every kind of change. It now also holds back the end of a graft and of a loan. Holding back a lowering's
+end too was undone: that waits for backups by itself, and says so in its refusal. See [the
 design](../grafts-and-shared-segments.md).
 
 **Cost.** A restore or an undelete waits for the backup's last look. After ten minutes it gets 504, and finishes by itself.

@@ -6,7 +6,7 @@ use windlass_base::{ShardId, obeys};
 use super::{Draft, Step};
 use crate::records::{BORROWER, MANIFESTED, PIN, PROGRESS};
 use crate::wire::Wire;
-use crate::{Change, DescentStep, Intent, PastChange, Pin, PinId, PinKind, Record, Refusal, RollupChange};
+use crate::{Change, Intent, PastChange, Pin, PinId, PinKind, Record, Refusal, RollupChange};
 
 /// Whether an intent only puts or ends a pin that no member holds.
 pub(super) fn is_an_outsiders(intent: &Intent) -> bool {
@@ -27,10 +27,6 @@ pub(super) fn relies_on_a_flush(change: &Change) -> bool {
             | RollupChange::Unhide { .. }
             | RollupChange::Destroy { .. }
             | RollupChange::Close { .. } => false,
-        },
-        Descend(step) => match step {
-            DescentStep::Finish { .. } => true,
-            DescentStep::Begin { .. } | DescentStep::Report { .. } | DescentStep::Abandon { .. } => false,
         },
         Past(change) => match **change {
             PastChange::EndGrafts { .. } => true,
@@ -74,6 +70,7 @@ pub(super) fn relies_on_a_flush(change: &Change) -> bool {
         | SwitchToStream { .. }
         | EndGeneration { .. }
         | Asset { .. }
+        | Descend(_)
         | Hold
         | Resume
         | CreateToken(_)
