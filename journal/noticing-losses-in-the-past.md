@@ -22,3 +22,8 @@ of 0.8.0 clear it.
 
 Reading every kept manifest would take thousands of gets for each shard, so it goes by the markers. A damaged segment that a repair has given up stays in the bucket, and
 the next sweep marks it. It would then be reported a second time, so damage counts only where a merge made the marker, which then has a size.
+
+## An old copy of a manifest
+
+A note of each manifest's counter in the catalog would last for good, but a repair by 0.8.0 starts the counter anew and would leave the note to condemn its work.
+The kept versions need no new record. A manifest is old if it *equals* one of them that has a successor, which a rebuilt one does not. The price is that this lasts only for the undo window.

@@ -33,6 +33,9 @@ const CONTENTS: Contents = Contents {
     is_segment: audit::is_segment,
     marked_segment: audit::marked_segment,
     fault_in: audit::fault_in,
+    fault_of_manifest: |bucket, cluster, key| {
+        Box::pin(async move { Ok(audit::fault_of_manifest(&bucket, cluster, &key).await?) })
+    },
     needs: |backup| Box::pin(needs(backup)),
     pairing_of: |backup| Box::pin(pairing_of(backup)),
     last_run: |backup| Box::pin(last_run(backup)),

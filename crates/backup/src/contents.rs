@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ClusterId, Incarnation, Level};
 use windlass_blob::s3::CATALOG;
 use windlass_blob::{Bucket, OUTDATED};
@@ -15,7 +16,7 @@ use crate::look::{ASSETS, WAL};
 use crate::place::Files;
 use crate::source::{Listing, Source};
 use crate::take::{CATALOG_LOG, Run};
-use crate::{Backup, OBJECTS, read_copy};
+use crate::{Backup, CONCURRENT_COPIES, OBJECTS, read_copy};
 
 type Later<T> = LocalBoxFuture<'static, Result<T>>;
 type Pinned = Option<Box<dyn crate::Pin>>;
@@ -40,6 +41,8 @@ pub struct Contents {
     pub marked_segment: fn(&str) -> Option<String>,
     /// What an object's own checksums say against it.
     pub fault_in: fn(ClusterId, &str, &Bytes) -> Option<String>,
+    /// What a bucket's past says against the manifest that it has under a key.
+    pub fault_of_manifest: fn(Bucket, ClusterId, String) -> Later<Option<String>>,
     pub needs: fn(Backup) -> Later<Needs>,
     /// The cluster, and the level of its pairing. It fails if that cluster can have no segment store.
     pub pairing_of: fn(Backup) -> Later<(ClusterId, Level)>,
@@ -81,6 +84,7 @@ fn lasts_in_catalog(key: &str) -> bool {
 impl Run {
     /// Fills what `index` lacks from the copies that are held, and records the rest as gaps.
     pub(crate) async fn complete(&mut self, source: &Source, mut index: Index) -> Result<Candidate> {
+        self.refuse_old_manifests(source, &mut index).await?;
         // A page of a table without time is like a segment: it never changes, and its key has a random part.
         let contents = self.contents;
         let is_segment = |key: &str| (contents.is_segment)(key) || key.starts_with(ASSETS);
@@ -162,6 +166,28 @@ impl Run {
         let why = |key: &String| self.failures.get(key).or(faults.get(key)).cloned();
         let gaps = index.gaps().map(|key| (key.clone(), why(key).unwrap_or(format!("{key} is damaged"))));
         Ok(Candidate { gaps: gaps.collect(), index, has_members })
+    }
+
+    /// Makes a gap of each changed manifest that is an old copy.
+    async fn refuse_old_manifests(&mut self, source: &Source, index: &mut Index) -> Result<()> {
+        let sum_in = |index: &Index, key: &str| index.get(key).map(|it| it.sum);
+        let changed = index.0.keys().filter(|key| {
+            is_manifest(key)
+                && !self.failures.contains_key(*key)
+                && sum_in(index, key) != sum_in(&self.last, key)
+        });
+        let judge = async |key: &String| {
+            let fault =
+                (self.contents.fault_of_manifest)(source.main_bucket().clone(), self.cluster, key.clone());
+            anyhow::Ok(fault.await?.map(|why| (key.clone(), why)))
+        };
+        let faults: Vec<_> =
+            stream::iter(changed).map(judge).buffer_unordered(CONCURRENT_COPIES).try_collect().await?;
+        for (key, why) in faults.into_iter().flatten() {
+            index.0.insert(key.clone(), None);
+            self.failures.insert(key, why);
+        }
+        Ok(())
     }
 
     /// Keeps the last copy of each manifest that is lost. A restore must not take it for the newest, but a repair learns

@@ -36,6 +36,20 @@ impl Past<'_> {
         }
     }
 
+    /// The counters and keys of a shard's versions, oldest first.
+    pub async fn versions(
+        self,
+        database: DatabaseId,
+        shard: ShardId,
+    ) -> Result<Vec<(u64, String)>, StoreError> {
+        let listed = self.bucket.list(&keys::versions(database, shard), None).await?;
+        let versions = listed.into_iter().filter_map(|it| match Kept::parse(&it.key)? {
+            (_, Kept::Version { counter, .. }) => Some((counter, it.key)),
+            _ => None,
+        });
+        Ok(versions.collect())
+    }
+
     /// The key of the first stored version that was replaced under the entry `below` or a later one.
     pub async fn version_at(
         self,

@@ -29,7 +29,7 @@ impl Part {
     }
 
     /// One of this volume's parts, lent as the volume was.
-    pub(crate) fn lend_along(&self, listed: Self) -> Option<Self> {
+    pub fn lend_along(&self, listed: Self) -> Option<Self> {
         self.loans.iter().zip(self.summary.renumbered.iter()).try_fold(listed, |part, (loan, tables)| {
             Self { visible: part.visible.intersect(&loan.visible)?, ..part }.lent(loan.lender, tables)
         })

@@ -67,11 +67,21 @@ impl Manifests<'_> {
         {
             return self.read_newest(shard, catalog).await;
         }
+        self.unless_replaced(shard, || self.read_newest(shard, catalog)).await
+    }
+
+    /// What `read` gives of a shard's manifest, unless the past shows that to have been replaced.
+    pub async fn unless_replaced<F: Future<Output = Result<Option<Stored>, Error>>>(
+        self,
+        shard: ShardId,
+        read: impl Fn() -> F,
+    ) -> Result<Option<Stored>, Error> {
         let past = Past { bucket: self.bucket, cluster: self.cluster };
         let marked_by = |writer| past.marked(self.database, Some(writer));
         let mut suspect = None;
         loop {
-            let (stored, own) = futures::join!(self.read_newest(shard, catalog), marked_by(shard));
+            let (stored, own, versions) =
+                futures::join!(read(), marked_by(shard), past.versions(self.database, shard));
             // A sealed one is the last, and its heirs replace what it lists.
             let stored = match stored? {
                 Some(stored) if !stored.manifest.sealed => stored,
@@ -82,7 +92,9 @@ impl Manifests<'_> {
             let others = BTreeSet::from_iter(files.iter().map(|file| file.shard).filter(|&it| it != shard));
             let mut marked = own?;
             marked.extend(try_join_all(others.into_iter().map(marked_by)).await?.into_iter().flatten());
-            if !files.iter().any(|file| marked.contains(&file.key(self.database))) {
+            if !files.iter().any(|file| marked.contains(&file.key(self.database)))
+                && !self.is_followed_among(&stored.manifest, &versions?).await?
+            {
                 return Ok(Some(stored));
             }
             // Its owner may have changed it between the read and the listing.
@@ -91,6 +103,22 @@ impl Manifests<'_> {
                 return Err(Damage::unreadable(manifest_key(self.database, shard), why).into());
             }
         }
+    }
+
+    /// Whether a manifest is one of the kept `versions`, and its successor is too. That shows what no marker does: rows that
+    /// were grafted, and shared segments that were rewritten. A repair starts the counter anew, so that alone proves nothing.
+    async fn is_followed_among(
+        self,
+        manifest: &Manifest,
+        versions: &[(u64, String)],
+    ) -> Result<bool, StoreError> {
+        let is_followed =
+            |pair: &&[(u64, String)]| pair[0].0 == manifest.counter && pair[1].0 > manifest.counter;
+        let Some(pair) = versions.windows(2).rfind(is_followed) else { return Ok(false) };
+        let kept = self.bucket.get(&pair[0].1).await?;
+        Ok(kept.is_some_and(|it| {
+            Manifest::decode(self.cluster, manifest.shard, &it.body).is_ok_and(|it| it == *manifest)
+        }))
     }
 
     async fn read_unless_new(self, shard: ShardId, catalog: &Catalog) -> Result<Option<Stored>, Error> {

@@ -397,6 +397,10 @@ pub(crate) async fn replace(
     tenure.unswept.expect(&tenure.shard, &inputs);
     if tenure.commit(owner, edit, |_| {}).await == Ok(true) {
         warm::replaced(owner, tenure, &inputs);
+        // A shared segment gets no marker here.
+        if inputs.iter().any(|input| !input.part.loans.is_empty()) {
+            _ = tenure.keep_version(owner).await;
+        }
         owner.env.spawn(sweep::after_compaction(
             owner.clone(),
             tenure.shard.clone(),

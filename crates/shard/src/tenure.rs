@@ -166,6 +166,13 @@ impl Tenure {
         Ok(true)
     }
 
+    /// Keeps the manifest as a version, by which an old copy from before it is known.
+    pub async fn keep_version(&self, owner: &Owner) -> Result<(), Fenced> {
+        let stored = self.manifest.lock().await;
+        let stored = stored.as_ref().expect("only a claimed manifest is kept");
+        Box::pin(crate::past::keep::version(owner, self, &stored.manifest, &Edit::Touch)).await
+    }
+
     /// Waits until scans see every change of the manifest that the store had at the call.
     pub async fn shows_last_change(&self) {
         drop(self.manifest.lock().await);

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use tokio::sync::OnceCell;
 use windlass_base::{Env, Sequence, ShardId};
 use windlass_blob::{Bucket, Created, OUTDATED, UNCHECKED};
-use windlass_catalog::{Entry, LOWEST_LEVEL, SUPPORTED_LEVEL, Shard};
+use windlass_catalog::{Catalog, Entry, LOWEST_LEVEL, SUPPORTED_LEVEL, Shard};
 use windlass_log::stored::{BASE_KEY, DIRECTORY, PACK_DIRECTORY, ROOT_KEY, entry_key};
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{FileId, Inheritance, Manifest, Part, Rank};
@@ -25,6 +26,7 @@ pub(super) struct Copies<'a> {
     kinship: Kinship,
     /// The backup's last entry.
     newest: Option<Entry>,
+    catalog: OnceCell<Option<Catalog>>,
     pub replays: Replays,
 }
 
@@ -41,8 +43,19 @@ impl<'a> Copies<'a> {
             Kinship::Stranger => Err(Unfinished(
                 "the backup is of another cluster: it shares no entry or checkpoint with the bucket".into(),
             )),
-            kinship => Ok(Self { backup, kinship, newest, replays: Replays::default() }),
+            kinship => {
+                Ok(Self { backup, kinship, newest, catalog: OnceCell::new(), replays: Replays::default() })
+            }
         }
+    }
+
+    /// The backup's own catalog, unless that is damaged.
+    pub async fn catalog(&self, env: &Env) -> Result<Option<&Catalog>, Error> {
+        let read = async || match Census::take(env, self.backup).await {
+            Err(Error::Log(LogError::Halted(_))) => Ok(None),
+            then => then.map(|it| Some(it.catalog)),
+        };
+        Ok(self.catalog.get_or_try_init(read).await?.as_ref())
     }
 
     pub fn bucket(&self) -> &Bucket {
@@ -185,6 +198,12 @@ impl<'a> Copies<'a> {
         let mut copy = self.manifest(census, &manifest_key(shard.database, shard.id), shard.id).await?;
         copy.iter_mut().for_each(|copy| copy.pass_empty_flushes(&census.catalog, shard.database));
         let copy = copy.filter(|copy| !copy.is_outdated(&census.catalog, shard.database));
+        // Put back, a first one would be the very copy that its later versions show to be old.
+        if copy.as_ref().is_some_and(|it| it.counter == 1)
+            && census.files().past().versions(shard.database, shard.id).await?.iter().any(|it| it.0 > 1)
+        {
+            return Ok(None);
+        }
         let newest = self.newest.as_ref().filter(|_| self.kinship == Kinship::Continues);
         let Some(((copy, newest), database)) = copy.zip(newest).zip(census.catalog.database(shard.database))
         else {

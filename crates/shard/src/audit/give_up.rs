@@ -47,17 +47,20 @@ pub(super) async fn dependents(
 }
 
 /// What takes the place of a part that is unlisted.
-pub(super) enum Remains {
+pub(super) enum Remains<'a> {
     /// The tables that are intact in any of these copies of it.
     Damaged(Vec<Bytes>),
     /// The segments that a volume may have listed, or that a segment was rewritten into.
-    StandIns,
+    StandIns(Option<&'a Copies<'a>>),
+    /// These tables of it, which is intact.
+    Tables(BTreeSet<TableId>),
 }
 
 /// How answers may differ once [`Remains::StandIns`] replace a part. In no way for a volume whose listing can still be
 /// read, or for a segment that has none.
 pub(super) async fn doubts_without(
     census: &Census,
+    copies: Option<&Copies<'_>>,
     database: DatabaseId,
     lost: &Part,
 ) -> Result<Vec<String>, Error> {
@@ -66,7 +69,7 @@ pub(super) async fn doubts_without(
         let Some(stored) = census.manifests(database).read(holder).await? else { continue };
         let parts = census.volumes(database).flatten(stored.manifest.parts).await?;
         for part in parts.iter().filter(|part| part.file() == lost.file()) {
-            doubts.extend(rebuild::stand_ins(census, &shard, part, &parts).await?.1);
+            doubts.extend(rebuild::stand_ins(census, copies, &shard, part, &parts).await?.1);
         }
     }
     Ok(doubts.into_iter().collect())
@@ -103,7 +106,7 @@ pub(super) async fn unlist(
     census: &mut Census,
     database: DatabaseId,
     lost: &Part,
-    remains: Remains,
+    remains: Remains<'_>,
 ) -> Result<(), Error> {
     loop {
         let holders = holders(census, database, lost).await?;
@@ -118,8 +121,17 @@ pub(super) async fn unlist(
             next.forget_marks();
             for part in next.parts.clone().iter().filter(|part| part.file() == lost.file()) {
                 let outputs = match &remains {
-                    Remains::StandIns => rebuild::stand_ins(census, &shard, part, &parts).await?.0,
-                    Remains::Damaged(copies) => salvage(census, database, &next, part, copies).await?,
+                    Remains::StandIns(copies) => {
+                        rebuild::stand_ins(census, *copies, &shard, part, &parts).await?.0
+                    }
+                    Remains::Tables(tables) => {
+                        let object = intact(census, database, part).await?;
+                        salvage(census, database, &next, part, (object.as_slice(), |it| tables.contains(it)))
+                            .await?
+                    }
+                    Remains::Damaged(copies) => {
+                        salvage(census, database, &next, part, (copies, |_| true)).await?
+                    }
                 };
                 replace(&mut next, part, outputs);
                 if part.summary.rollup.is_none() {
@@ -182,18 +194,18 @@ async fn intact(census: &Census, database: DatabaseId, part: &Part) -> Result<Op
     Ok(segments::fault_of(census, part, object.body.clone()).await.is_none().then_some(object.body))
 }
 
-/// Stores each table of a part from the first of `copies` in which it is intact.
+/// Stores each wanted table of a part from the first of `copies` in which it is intact.
 async fn salvage(
     census: &Census,
     database: DatabaseId,
     holder: &Manifest,
     part: &Part,
-    copies: &[Bytes],
+    (copies, is_wanted): (&[Bytes], impl Fn(&TableId) -> bool),
 ) -> Result<Vec<Part>, Error> {
     let (mut outputs, mut taken) = (Vec::new(), BTreeSet::new());
     for copy in copies {
         let mut tables = segments::intact_tables(census, part, copy);
-        tables.retain(|&table| taken.insert(table));
+        tables.retain(|&table| is_wanted(&table) && taken.insert(table));
         if !tables.is_empty() {
             let listed = part.clone();
             let keep = Arc::new(move |table| listed.places(table).filter(|_| tables.contains(&table)));
@@ -255,7 +267,7 @@ pub(super) fn engine(census: &Census) -> Engine {
 }
 
 /// Stores what `engine` keeps of a part, for `holder` to list.
-async fn rewrite(
+pub(super) async fn rewrite(
     census: &Census,
     database: DatabaseId,
     holder: &Manifest,

@@ -4,7 +4,7 @@
 //! another table or field. Empty entries then take their places, which keeps later epochs above every claim. Those are
 //! put last, so a run that is cut short leaves nothing misfiled, and the next goes on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use windlass_base::{ColumnId, DatabaseId, Env, Sequence, TableId};
 use windlass_blob::{Bucket, Created, StoreError};
@@ -104,9 +104,13 @@ async fn give_up_misfiled(
             return Err(overtaken(&first).into());
         }
         for (key, (database, part)) in segments {
-            let rows = census.rows(database, |it| part.summary.tables.contains(&it), Some(part.summary.time));
+            let named =
+                named_tables(census, database, &key, &part).await?.filter(|_| part.summary.rollup.is_none());
+            let known = BTreeSet::from_iter(named.into_iter().flatten().filter(|it| it.1).map(|it| it.0));
+            let is_lost = |table| part.summary.tables.contains(&table) && !known.contains(&table);
+            let rows = census.rows(database, is_lost, Some(part.summary.time));
             if accept_loss {
-                give_up::unlist(census, database, &part, give_up::Remains::Damaged(Vec::new())).await?;
+                give_up::unlist(census, database, &part, give_up::Remains::Tables(known)).await?;
             }
             let found = finding(key, Vec::from_iter(rows), Object::Segment(database, Box::new(part)));
             tell(&found.damage.key, Some(&found), &outcome_of(accept_loss)(Vec::new()));
@@ -228,7 +232,7 @@ async fn misfiled_segments(
         .partition(|(_, (_, part))| part.summary.rollup.is_some());
     let mut misfiled = Vec::new();
     for (key, (database, part)) in raw {
-        if !names_only_known(census, database, &key, &part).await? {
+        if !named_tables(census, database, &key, &part).await?.is_some_and(|all| all.iter().all(|it| it.1)) {
             misfiled.push((key, (database, part)));
         }
     }
@@ -241,14 +245,15 @@ async fn misfiled_segments(
     Ok(spoiled.into_iter().chain(misfiled).collect())
 }
 
-/// A segment's stamp is that of its flush, and its rows may all be older. So it is read.
-async fn names_only_known(
+/// A segment's stamp is that of its flush, and its rows may all be older. So it is read, for its tables and for whether the
+/// catalog knows all that each names. `None` if it cannot be.
+async fn named_tables(
     census: &Census,
     database: DatabaseId,
     key: &str,
     part: &Part,
-) -> Result<bool, Error> {
-    let Some(object) = census.bucket.segments().get(key).await? else { return Ok(false) };
+) -> Result<Option<Vec<(TableId, bool)>>, Error> {
+    let Some(object) = census.bucket.segments().get(key).await? else { return Ok(None) };
     let tables = census.tables_of(database).unwrap_or_default();
     let is_known = |(id, highest): (TableId, Option<ColumnId>)| {
         census.catalog.is_table_dropped(database, id)
@@ -257,7 +262,7 @@ async fn names_only_known(
                 .is_ok_and(|at| highest < Some(tables[at].next_column()))
     };
     let named = part.summary.highest_columns(&object.body, census.catalog.cluster());
-    Ok(named.is_ok_and(|named| named.into_iter().all(is_known)))
+    Ok(named.ok().map(|named| named.into_iter().map(|it| (it.0, is_known(it))).collect()))
 }
 
 async fn later_segments(

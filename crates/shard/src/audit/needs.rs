@@ -14,6 +14,7 @@ use windlass_stream::slot::{self, SlotId};
 use super::census::Census;
 use super::{Depth, Object, Unfinished, check, is_segment, logs, slots};
 use crate::Error;
+use crate::claim::Manifests;
 use crate::layout::{
     WAL_ROOT, database_directory, database_of, manifest_key, parse_wal_key, shard_of_manifest,
 };
@@ -71,6 +72,20 @@ pub async fn needs(env: &Env, bucket: &Bucket) -> Result<Needs, Unfinished> {
     needs.lent.extend(lenders.difference(&unread).copied().map(database_directory));
     needs.lent.extend(census.is_behind.then(String::new));
     Ok(needs)
+}
+
+/// Why a manifest in the cluster's own bucket is an old copy. A backup has no past by which to tell.
+pub async fn fault_of_manifest(
+    bucket: &Bucket,
+    cluster: ClusterId,
+    key: &str,
+) -> Result<Option<String>, Unfinished> {
+    let Some((database, shard)) = database_of(key).zip(shard_of_manifest(key)) else { return Ok(None) };
+    let manifests = Manifests { bucket, cluster, database };
+    match manifests.unless_replaced(shard, || manifests.read(shard)).await {
+        Err(Error::Damage(damage)) => Ok(Some(format!("{key} {}", damage.fault))),
+        read => Ok(read.map(|_| None)?),
+    }
 }
 
 /// Whether an object is a slot that is not stamped below the last entry of `catalog`, or a seal that this does not know of.

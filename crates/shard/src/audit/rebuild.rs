@@ -6,7 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use windlass_base::{Epoch, Sequence, ShardId, TableId};
+use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, TableId};
+use windlass_blob::Listed;
 use windlass_catalog::records::MANIFEST_V2;
 use windlass_catalog::{Progress, Region, Shard};
 use windlass_manifest::{FileId, Manifest, Part, Rank, Unflushed};
@@ -16,12 +17,16 @@ use super::backed_up::retired;
 use super::census::Census;
 use super::copies::Copies;
 use crate::Error;
-use crate::layout::{WAL_ROOT, parse_wal_key};
+use crate::layout::{WAL_ROOT, parse_wal_key, shard_directory};
 use crate::wal::format::{self, Identity};
 
 const MAY_LACK: &str = "segments that were lost together with it cannot be noticed, so rows may be missing";
 pub(super) const MAY_SHOW_DELETED: &str =
     "rows that were deleted may show again, and would have to be deleted again";
+const MAY_LACK_LOANS: &str =
+    "it is of a restored database, and only a backup of it can tell which segments of its source it listed";
+const MAY_BE_LENDERS: &str = "its segments are looked for among its source's, so rows of that time may show which \
+                              the source had deleted before the restore, or was sent after it";
 const MAY_SHOW_OVERWRITTEN: &str =
     "the order of some segments is guessed, so a value that was overwritten may show again";
 const MAY_BE_REWRITTEN: &str = "its manifest seems to be an old copy, so the unlisted segments of its rank take its place; \
@@ -51,10 +56,7 @@ pub(super) async fn rebuild(
     known.retain(|part| part.volume.is_none());
     let (mut found, mut doubts) = find_parts(census, shard, &known, |_| true).await?;
     if known.is_empty() && census.catalog.database(shard.database).is_some_and(|it| it.borrower().is_some()) {
-        doubts.push(
-            "it is of a restored database, and only a backup of it can tell which segments of its source it listed"
-                .into(),
-        );
+        doubts.push(MAY_LACK_LOANS.into());
     }
     let (mut fetches, mut overtaken) = (Vec::new(), Vec::new());
     if let Some(copies) = copies.filter(|it| it.is_of_same_history()) {
@@ -149,25 +151,36 @@ async fn find_parts(
     known: &[Part],
     is_wanted: impl Fn(&FileId) -> bool,
 ) -> Result<(Vec<(Part, i64)>, Vec<String>), Error> {
-    let (cluster, mut parts, mut doubts) = (census.catalog.cluster(), Vec::new(), vec![MAY_LACK.to_owned()]);
+    let mut stored = Vec::new();
     for &writer in shard.ancestors.iter().chain([&shard.id]) {
-        for listed in census.stored_by(shard.database, writer).await? {
-            let Some(file) = FileId::parse(&listed.key).filter(&is_wanted) else { continue };
-            // If it is damaged, that is found once it is listed.
-            if known.iter().any(|it| it.file() == file) {
-                let listings = known.iter().filter(|it| it.file() == file);
-                parts.extend(listings.map(|it| (Part { rolled: None, ..it.clone() }, i64::MIN)));
-                continue;
+        stored.extend(census.stored_by(shard.database, writer).await?);
+    }
+    read_parts(census, stored, known, is_wanted).await
+}
+
+async fn read_parts(
+    census: &Census,
+    stored: Vec<Listed>,
+    known: &[Part],
+    is_wanted: impl Fn(&FileId) -> bool,
+) -> Result<(Vec<(Part, i64)>, Vec<String>), Error> {
+    let (cluster, mut parts, mut doubts) = (census.catalog.cluster(), Vec::new(), vec![MAY_LACK.to_owned()]);
+    for listed in stored {
+        let Some(file) = FileId::parse(&listed.key).filter(&is_wanted) else { continue };
+        // If it is damaged, that is found once it is listed.
+        if known.iter().any(|it| it.file() == file) {
+            let listings = known.iter().filter(|it| it.file() == file);
+            parts.extend(listings.map(|it| (Part { rolled: None, ..it.clone() }, i64::MIN)));
+            continue;
+        }
+        let Some(object) = census.bucket.segments().get(&listed.key).await? else { continue };
+        match census.env.compute(move || inspect(&object.body, cluster, file.segment)).await {
+            Ok(summary) if summary.is_volume() => {}
+            Ok(summary) => {
+                let summary = Summary { stamp: Sequence(file.epoch.0), rollup: file.rollup, ..summary };
+                parts.push((Part::new(file.shard, file.epoch, file.rank, summary), object.modified))
             }
-            let Some(object) = census.bucket.segments().get(&listed.key).await? else { continue };
-            match census.env.compute(move || inspect(&object.body, cluster, file.segment)).await {
-                Ok(summary) if summary.is_volume() => {}
-                Ok(summary) => {
-                    let summary = Summary { stamp: Sequence(file.epoch.0), rollup: file.rollup, ..summary };
-                    parts.push((Part::new(writer, file.epoch, file.rank, summary), object.modified))
-                }
-                Err(error) => doubts.push(format!("{} is left out, since {error}", listed.key)),
-            }
+            Err(error) => doubts.push(format!("{} is left out, since {error}", listed.key)),
         }
     }
     Ok((parts, doubts))
@@ -210,12 +223,13 @@ fn put_in_order(
 /// parts of its manifest.
 pub(super) async fn stand_ins(
     census: &Census,
+    copies: Option<&Copies<'_>>,
     shard: &Shard,
     lost: &Part,
     listed: &[Part],
 ) -> Result<(Vec<Part>, Vec<String>), Error> {
     match lost.volume {
-        Some(_) => contents(census, shard, lost, listed).await,
+        Some(_) => contents(census, copies, shard, lost, listed).await,
         None => rewrites(census, shard, lost, listed).await,
     }
 }
@@ -267,21 +281,70 @@ pub(super) async fn unlisted_beside(
 /// The segments that a lost volume may have listed.
 async fn contents(
     census: &Census,
+    copies: Option<&Copies<'_>>,
     shard: &Shard,
     volume: &Part,
     listed: &[Part],
 ) -> Result<(Vec<Part>, Vec<String>), Error> {
-    let listed: BTreeSet<_> = listed.iter().map(Part::file).collect();
-    let (mut parts, mut doubts) = find_parts(census, shard, &[], |_| true).await?;
-    parts.retain(|(part, _)| {
-        !listed.contains(&part.file())
+    let files: BTreeSet<_> = listed.iter().map(Part::file).collect();
+    let may_be_in_it = |part: &Part| {
+        !files.contains(&part.file())
             && part.rank <= volume.rank
             && part.summary.rollup == volume.summary.rollup
             && volume.summary.time.covers(part.summary.time)
-            && volume.writers().any(|writer| writer == part.shard)
-    });
-    let parts = put_in_order(census, shard, parts, &[], &mut doubts);
+            && if part.has_loans() {
+                volume.has_loans()
+            } else {
+                volume.writers().any(|writer| writer == part.shard)
+            }
+    };
+    let (mut parts, mut doubts) = match volume.file().lender {
+        Some(lender) => in_lenders_folders(census, lender, volume).await?,
+        None => find_parts(census, shard, &[], |_| true).await?,
+    };
+    parts.retain(|(part, _)| may_be_in_it(part));
+    let known = match copies.filter(|it| it.is_of_same_history()) {
+        Some(copies) => copies.parts_of(census, shard).await?,
+        None => Vec::new(),
+    };
+    let stored = Vec::from_iter(parts.iter().map(|it| &it.0).chain(listed).cloned());
+    let newer = Vec::from_iter(stored.iter().filter(|part| known.iter().all(|it| it.file() != part.file())));
+    let mut taken = Vec::new();
+    for part in
+        known.iter().filter(|part| may_be_in_it(part) && stored.iter().all(|it| it.file() != part.file()))
+    {
+        // Beneath its merge it does no harm, but above that it would hide later values.
+        let is_merged =
+            newer.iter().any(|it| may_share_rows(&it.summary, &part.summary) && it.rank <= part.rank);
+        // Once it is listed, one that is missing is mended from the backup, without the rows that were deleted since.
+        let is_missing =
+            census.bucket.segments().get_range(&part.file().key(shard.database), 0..1).await?.is_none();
+        if !is_merged && (is_missing || retired(census, shard.database, &part.summary).await?.is_empty()) {
+            taken.push(Part { rolled: None, ..part.clone() });
+        }
+    }
+    if volume.has_loans() && volume.loans.is_empty() && known.is_empty() {
+        doubts.push(MAY_LACK_LOANS.into());
+    }
+    parts.extend(taken.iter().map(|part| (part.clone(), i64::MIN)));
+    let parts = put_in_order(census, shard, parts, &taken, &mut doubts);
     Ok((parts.into_iter().map(|part| Part { visible: volume.visible.clone(), ..part }).collect(), doubts))
+}
+
+/// The segments of the shards that wrote a borrowed volume, lent as that was. The lender may have replaced any of them since.
+async fn in_lenders_folders(
+    census: &Census,
+    lender: DatabaseId,
+    volume: &Part,
+) -> Result<(Vec<(Part, i64)>, Vec<String>), Error> {
+    let mut stored = Vec::new();
+    for writer in BTreeSet::from_iter(Part { loans: Vec::new(), ..volume.clone() }.writers()) {
+        stored.extend(census.bucket.segments().list(&shard_directory(lender, writer)).await?);
+    }
+    let (parts, mut doubts) =
+        read_parts(census, stored, &[], |it| it.epoch <= volume.epoch && it.rank <= volume.rank).await?;
+    doubts.push(MAY_BE_LENDERS.into());
+    Ok((parts.into_iter().filter_map(|(part, at)| Some((volume.lend_along(part)?, at))).collect(), doubts))
 }
 
 pub(super) fn may_share_rows(a: &Summary, b: &Summary) -> bool {

@@ -16,6 +16,7 @@ use windlass_segment::{RangeReader, Recovered, Rival, Segment, SegmentError, Sum
 use super::backed_up::{erasing, retired};
 use super::census::Census;
 use super::copies::Copies;
+use super::figures;
 use super::give_up::{dependents, store};
 use super::reading::Read;
 use super::rebuild::may_share_rows;
@@ -69,7 +70,6 @@ impl<'a> Search<'a> {
             let backed_up = self.copies.parts_of(census, &shard).await?;
             // A segment never changes, so one that the backup lists has taken in none of the others.
             if lost.volume.is_none()
-                && lost.summary.rollup.is_none()
                 && backed_up.iter().all(|it| it.file() != lost.file())
                 && let Some(key) = self.in_shard(lost, holder, &shard, &backed_up).await?
             {
@@ -122,7 +122,10 @@ impl<'a> Search<'a> {
         shard: &Shard,
         backed_up: &[Part],
     ) -> Result<Option<String>, Error> {
-        let unflushed = self.unflushed(shard).await?;
+        let unflushed = match lost.summary.rollup {
+            None => Some(self.unflushed(shard).await?),
+            Some(_) => None,
+        };
         let mut done = Vec::new();
         // After a merge of shards, a segment may be listed once for each of several ranges.
         let is_due = |it: &Part, done: &[Region]| it.file() == lost.file() && !done.contains(&it.visible);
@@ -130,18 +133,39 @@ impl<'a> Search<'a> {
             && let Some(at) = manifest.parts.iter().position(|it| is_due(it, &done))
         {
             let (before, after) = manifest.parts.split_at(at);
-            let (around, unreadable) =
-                self.surroundings(&after[0], (before, after), backed_up, &unflushed).await?;
-            // Once it is mended it may have later values than the backup, which would be hidden.
-            if unreadable.is_some() && self.aside.is_some() {
-                return Ok(unreadable);
-            }
-            let outputs = self.sift(&manifest, &after[0], shard, around).await?;
+            let outputs = match &unflushed {
+                Some(unflushed) => {
+                    let (around, unreadable) =
+                        self.surroundings(&after[0], (before, after), backed_up, unflushed).await?;
+                    // Once it is mended it may have later values than the backup, which would be hidden.
+                    if unreadable.is_some() && self.aside.is_some() {
+                        return Ok(unreadable);
+                    }
+                    self.sift(&manifest, &after[0], shard, around).await?
+                }
+                None => self.final_figures(&manifest, &after[0], backed_up).await?,
+            };
             if outputs.is_empty() || self.list(&manifest, &after[0], outputs).await? {
                 done.push(after[0].visible.clone());
             }
         }
         Ok(None)
+    }
+
+    async fn final_figures(
+        &mut self,
+        manifest: &Manifest,
+        lost: &Part,
+        backed_up: &[Part],
+    ) -> Result<Vec<Part>, Error> {
+        let sources = figures::sources(self.census, self.copies, self.database, lost, backed_up).await?;
+        self.notes.extend(sources.first().map(|_| figures::TAKEN.into()));
+        match self.aside {
+            Some(_) => {
+                figures::store(self.census, self.copies, (self.database, manifest), lost, &sources).await
+            }
+            None => Ok(Vec::new()),
+        }
     }
 
     async fn unflushed(&mut self, shard: &Shard) -> Result<Arc<Replayed>, Error> {

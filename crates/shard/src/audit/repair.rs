@@ -185,12 +185,12 @@ impl Repair<'_> {
             Object::Manifest(shard) => return self.mend_manifest(census, copies, *shard).await,
             Object::Segment(database, part)
                 if (part.volume.is_some() || damaged.is_none())
-                    && let doubts = give_up::doubts_without(census, *database, part).await?
+                    && let doubts = give_up::doubts_without(census, copies, *database, part).await?
                     && (part.volume.is_some() || !doubts.is_empty()) =>
             {
                 let outcome = self.outcome(doubts.is_empty(), [doubts, notes].concat());
                 if !matches!(outcome, Outcome::Left(_)) {
-                    give_up::unlist(census, *database, part, Remains::StandIns).await?;
+                    give_up::unlist(census, *database, part, Remains::StandIns(copies)).await?;
                 }
                 return Ok(outcome);
             }

@@ -50,6 +50,9 @@ pub(crate) async fn carry_out(owner: &Owner, tenure: &Tenure) -> Result<(), Erro
                 return Ok(());
             }
         }
+        if tenure.keep_version(owner).await.is_err() {
+            return Ok(());
+        }
         tenure.grafted.lock().push(graft.id);
         owner.backlog.look_again(tenure);
         tenure.flushed.send_modify(|_| {});

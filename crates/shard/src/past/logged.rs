@@ -7,7 +7,7 @@ use tokio::time::sleep;
 use windlass_base::{DatabaseId, Epoch, Sequence, StreamId};
 use windlass_batch::Packed;
 use windlass_catalog::{Catalog, ShardRange};
-use windlass_cuts::{PastError, Piece, Rows};
+use windlass_cuts::{PastError, Piece, Rows, keys};
 use windlass_manifest::{Part, Rank};
 use windlass_segment::{Engine, Keep, Memtable};
 use windlass_stream::slot::{SlotId, directory};
@@ -82,7 +82,14 @@ impl<'a> Logged<'a> {
         loop {
             let catalog = owner.log.current();
             let Some(live) = catalog.stream(stream).filter(|it| !it.is_trimmed(from)) else {
-                return owner.past().rows(database, stream, from).await;
+                return match owner.past().rows(database, stream, from).await {
+                    // Within the horizon, nothing has expired.
+                    Err(PastError::Gone) if owner.log.fresh().await?.keeps(self.base.sequence()) => {
+                        let why = format!("it has no table of contents for slot {from}");
+                        Err(PastError::lost(&format!("{}s{stream}/", keys::ROOT), why))
+                    }
+                    rows => rows,
+                };
             };
             let fetched = owner.streams.follow(&catalog, live, &[Want { database, range, from }]).await;
             match fetched.and_then(|mut it| it.runs.swap_remove(0)) {

@@ -4,8 +4,9 @@ use windlass_blob::Backend;
 use windlass_cuts::keys::marked_segment;
 use windlass_shard::audit::{is_segment, needs};
 
-use crate::erasing::delete_device;
+use crate::erasing::{delete_device, retain};
 use crate::harness::{Cluster, Point, Table, fleet, pass};
+use crate::rollups::Plant;
 
 /// A cluster whose owner is gone, with its cache.
 struct Scene {
@@ -73,7 +74,7 @@ impl Drop for Scene {
 
 #[tokio::test(start_paused = true)]
 async fn an_answer_is_right_or_names_the_object_and_is_right_once_that_is_back() {
-    let mut refusals = 0;
+    let (mut refusals, mut wrong) = (0, Vec::new());
     for case in 0..2 * Scene::new().await.keys().await.len() {
         let scene = Scene::new().await;
         let (cluster, key, mut deletes) = (&scene.cluster, &scene.keys().await[case / 2], 2);
@@ -81,25 +82,23 @@ async fn an_answer_is_right_or_names_the_object_and_is_right_once_that_is_back()
         if case % 2 == 1 {
             cluster.put(key, intact.slice(..intact.len() / 2)).await;
         }
-        if is_segment(key) {
-            assert!(
-                cluster.verify().await.findings.iter().any(|it| it.damage.key == *key),
-                "verify passes {key}"
-            );
+        if is_segment(key) && cluster.verify().await.findings.iter().all(|it| it.damage.key != *key) {
+            wrong.push(format!("verify passes {key}"));
         }
         let b = cluster.node("b").await;
         cluster.assign_all(&b).await;
         pass(2).await;
-        // Without a witness, only the entry by which a version is missed is known.
+        // Of a version without a witness, and of a table of contents, only the place is known where one is missed.
         let names_it = |why: &str| {
-            why.contains(key) || key.contains("/version/") && why.contains("its version from before")
+            why.contains(key)
+                || key.contains("/version/") && why.contains("its version from before")
+                || key.starts_with("past/s1/") && why.contains("past/s1/")
         };
         for answer in scene.answers(&mut deletes).await {
             refusals += usize::from(answer.is_err());
-            assert!(
-                answer.as_ref().map_or_else(|why| names_it(why), |it| *it == scene.all),
-                "{key}: {answer:?}"
-            );
+            if !answer.as_ref().map_or_else(|why| names_it(why), |it| *it == scene.all) {
+                wrong.push(format!("without {key}: {:?}", answer.map(|it| it.len())));
+            }
         }
         cluster.put(key, intact).await;
         pass(20).await;
@@ -107,10 +106,12 @@ async fn an_answer_is_right_or_names_the_object_and_is_right_once_that_is_back()
         let schema =
             cluster.client.log.table_by_id(scene.table.database, scene.table.id).await.unwrap().unwrap();
         for answer in scene.answers(&mut (schema.undoable_deletes().count() as u32)).await {
-            assert_eq!(answer.as_ref(), Ok(&scene.all), "{key}");
+            if answer.as_ref() != Ok(&scene.all) {
+                wrong.push(format!("with {key} back: {:?}", answer.map(|it| it.len())));
+            }
         }
     }
-    assert!(refusals > 20, "only {refusals} refusals");
+    assert!(wrong.is_empty() && refusals > 20, "{refusals} refusals\n{}", wrong.join("\n"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -167,4 +168,60 @@ async fn a_repair_under_an_old_manifest_brings_back_no_deleted_row() {
         cluster.assign_all(&cluster.node("b").await).await;
         assert_eq!(cluster.read(table).await, left);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_from_before_a_graft_or_a_rewritten_loan_is_damage_that_a_repair_lifts() {
+    for is_of_copy in [false, true] {
+        let scene = Scene::new().await;
+        let (cluster, table) = (&scene.cluster, if is_of_copy { scene.copy } else { scene.table });
+        let b = cluster.node("b").await;
+        cluster.assign_all(&b).await;
+        pass(2).await;
+        let (backup, key) =
+            (cluster.back_up().await, windlass_shard::manifest_key(table.database, cluster.shard(table).id));
+        if is_of_copy {
+            cluster.commit(delete_device(table, 500)).await;
+            pass(40).await;
+        } else {
+            cluster.try_undelete(table).await.unwrap();
+        }
+        let rows = cluster.read(table).await;
+        cluster.kill(&b).await;
+        cluster.put(&key, backup.get(&key).await.unwrap().unwrap().body).await;
+        assert_eq!(
+            Vec::from_iter(cluster.verify().await.findings.into_iter().map(|it| it.damage.key)),
+            [key]
+        );
+        assert!(cluster.repair(Some(&backup), true).await.1.is_sound());
+        cluster.assign_all(&cluster.node("c").await).await;
+        assert_eq!(cluster.read(table).await, rows);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_takes_only_the_figures_that_were_final_in_the_backup_and_not_deleted_since() {
+    let (mut plant, nodes) = Plant::on(Cluster::with_window(0).await, None).await;
+    let table = plant.table;
+    plant.cluster.commit(retain(table, Some(1000), plant.now())).await;
+    plant.write_some(500).await;
+    pass(2000).await;
+    let sealed = plant.readings.clone();
+    plant.write_some(300).await;
+    pass(300).await;
+    let backup = plant.cluster.back_up().await;
+    plant.write_some(600).await;
+    pass(2000).await;
+    assert!(plant.delete(3, i64::MIN, i64::MAX).await);
+    pass(600).await;
+    for node in &nodes {
+        plant.cluster.kill(node).await;
+    }
+    for key in plant.cluster.segment_keys().await {
+        plant.cluster.lose(&key).await;
+    }
+    assert!(plant.cluster.repair(Some(&backup), true).await.1.is_sound());
+    plant.cluster.assign_all(&plant.cluster.node("c").await).await;
+    plant.readings.retain(|at, _| sealed.contains_key(at));
+    plant.check().await;
 }

@@ -22,6 +22,7 @@ const CONTENTS: Contents = Contents {
     stands_alone: |entry| entry == "a column",
     marked_segment: |_| None,
     is_segment: |_| false,
+    fault_of_manifest: |_, _, _| Box::pin(async { Ok(None) }),
     fault_in: |_, _, _| None,
     needs: |_| Box::pin(async { Ok(Default::default()) }),
     pairing_of: |_| unreachable!(),
