@@ -15,3 +15,6 @@ its writer had known, tables without time had a loader of their own, and values 
 **The guard.** `tests/cluster/round_trips.rs` compares seeded exports with their sources, the two loaders with each other, and nine forms of statement with a model.
 
 **Left as it is.** CSV has no types, so a text column of digits still needs `--strings`. Two stray quotes between rows that share nothing are taken for a text, and counted.
+
+**Tests that were replaced.** Six expectations held the old behaviour. A tester who had not written them found their replacements as strict, but for one that no
+longer loaded a text of several lines without a heading. It does again.

@@ -6,7 +6,8 @@ Script: `tests/bugs/postgres/bug_new_field_shifts_names_of_view.py`. Found by an
 
 **Cause.** Names were handed out by place, over a `*` that follows new columns.
 
-**Fix.** Such a view is refused when it is planned, so also one that is stored already. That covers names after an alias or a `WITH`, and
-views of views. A `UNION` of `*` is answered for as long as its columns line up.
+**Fix.** `CREATE VIEW` stores a query that lists the named columns before the rest, which 0.8.0 reads rightly too. An older such view is
+refused when it is planned, as are names after an alias or a `WITH`. A `UNION` of `*` is answered for as long as its columns line up. The
+first attempt refused the `CREATE` too, which failed the script's control.
 
-**Tests.** The script.
+**Tests.** The script, and `a_new_field_does_not_change_what_a_view_means`.

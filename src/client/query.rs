@@ -1,5 +1,6 @@
 //! `windlass query`: runs SQL and streams the result out.
 
+use std::collections::BTreeMap;
 use std::fs::{File, Permissions};
 use std::io::{ErrorKind, IsTerminal, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -7,7 +8,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use reqwest::Method;
-use serde_json::{Map, Value, json};
+use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
 
 use super::{Client, Connection, shell};
 
@@ -29,7 +31,7 @@ pub struct Args {
 
     /// The value of $NAME. What reads as a JSON number, boolean or string is one; the rest is text
     #[arg(long = "param", short, value_name = "NAME=VALUE", value_parser = parameter)]
-    params: Vec<(String, Value)>,
+    params: Vec<(String, Box<RawValue>)>,
 
     /// The query. Without one, it is read from standard input, or asked for at a terminal
     sql: Option<String>,
@@ -38,9 +40,13 @@ pub struct Args {
     connection: Connection,
 }
 
-fn parameter(text: &str) -> Result<(String, Value), &'static str> {
+/// A number is kept as its text, and so with all its digits.
+fn parameter(text: &str) -> Result<(String, Box<RawValue>), &'static str> {
     let (name, value) = text.split_once('=').ok_or("expected NAME=VALUE")?;
-    Ok((name.into(), serde_json::from_str(value).unwrap_or_else(|_| value.into())))
+    Ok((
+        name.into(),
+        serde_json::from_str(value).unwrap_or_else(|_| to_raw_value(value).expect("any text is JSON")),
+    ))
 }
 
 /// Everything about a query but its text.
@@ -48,7 +54,15 @@ pub struct Session {
     pub client: Client,
     pub database: Option<String>,
     pub format: String,
-    params: Map<String, Value>,
+    params: BTreeMap<String, Box<RawValue>>,
+}
+
+#[derive(Serialize)]
+struct Query<'a> {
+    db: &'a str,
+    q: &'a str,
+    format: &'a str,
+    params: &'a BTreeMap<String, Box<RawValue>>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -111,7 +125,7 @@ impl Session {
     }
 
     async fn start(&self, sql: &str) -> Result<reqwest::Response> {
-        let query = json!({"db": self.database()?, "q": sql, "format": self.format, "params": self.params});
+        let query = Query { db: self.database()?, q: sql, format: &self.format, params: &self.params };
         self.client.send(self.client.request(Method::POST, "/api/v3/query_sql").json(&query)).await
     }
 }

@@ -72,8 +72,7 @@ async fn a_failed_query_keeps_the_earlier_file_and_failed_output_is_no_panic() {
 #[tokio::test]
 async fn a_table_goes_out_and_comes_in_again_in_every_format() {
     let cluster = Fixture::start(1, &[]).await;
-    let lines = "# WINDLASS EXPORT\n\
-                 my\\ table,id=a\\,b f=1.0,i=-9007199254740993i,ok=true,s=\"x \\\"y\\\",\nz\" 1740787200000000001\n\
+    let lines = "my\\ table,id=a\\,b f=1.0,i=-9007199254740993i,ok=true,s=\"x \\\"y\\\",\nz\" 1740787200000000001\n\
                  my\\ table f=1e300 1740787201000000000\n";
     cluster.command(&["write", "-d", "first"], lines.as_bytes()).await.ok();
     let all = "SELECT * FROM \"my table\" ORDER BY time";
@@ -82,7 +81,10 @@ async fn a_table_goes_out_and_comes_in_again_in_every_format() {
         let file = format!("out.{format}");
         cluster.command(&["query", "-d", "first", "-o", &file, all], b"").await.ok();
         cluster.command(&[&["write", "-d", format, &file], flags].concat(), b"").await.ok();
-        assert_eq!(cluster.command(&["query", "-d", format, "-f", "lp", all], b"").await.ok(), lines);
+        assert_eq!(
+            cluster.command(&["query", "-d", format, "-f", "lp", all], b"").await.ok(),
+            format!("# WINDLASS EXPORT\n{lines}")
+        );
     }
     // The table now says which columns are tags and integers.
     let more = b"time;id;i\n2025-03-02;c;7\n2025-03-03;c;seven\n";

@@ -109,7 +109,7 @@ async fn both_loaders_make_the_same_of_a_cell() {
 
 #[tokio::test]
 async fn a_register_has_no_comment_or_header_for_a_row() {
-    let (cluster, file) = (with_database().await, "id,site\n#1,n\n# moved, see list\nID,Site\n\"# 2\",s\n");
+    let (cluster, file) = (with_database().await, "id,site\n# 1,n\n# moved\nID,Site\n\"# b\",s\n");
     let notes = cluster.load_table("a", &["--key=id"], file).await.stderr;
     assert!(
         notes.contains("passed over: 2, from line 3") && notes.contains("saved: 1, from line 2"),
@@ -117,10 +117,19 @@ async fn a_register_has_no_comment_or_header_for_a_row() {
     );
     assert_eq!(
         cluster.rows_of("db", "SELECT id FROM a ORDER BY id").await,
-        json!([{"id": "# 2"}, {"id": "#1"}])
+        json!([{"id": "# 1"}, {"id": "# b"}])
     );
     let refusal = cluster.load_table("a", &[], "id,site\nWT1,\"old\nWT2,n\nWT3,12\"\n").await.failed();
     assert!(refusal.contains("line 2: a quote"), "{refusal}");
+    assert!(
+        cluster
+            .load_table("a", &[], "id,site\n# moved, see list\n")
+            .await
+            .failed()
+            .contains("may be a comment")
+    );
+    cluster.load_table("a", &[], "id,site\n1,\"Hansen AS\n12, Main Street\"\n2,\"\"\n3,\"n\"\n").await.ok();
+    assert_eq!(cluster.count(0, "db", "a WHERE site LIKE 'Hansen%Street' OR site IS NULL").await, 2);
 }
 
 #[tokio::test]
@@ -195,4 +204,50 @@ async fn a_value_is_saved_alike_by_every_statement() {
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+#[tokio::test]
+async fn a_new_field_does_not_change_what_a_view_means() {
+    let cluster = with_database().await;
+    cluster.command(&["write", "-d", "db"], b"t,id=a kw=5 1\nu,id=a kw=5 1").await.ok();
+    for view in [
+        "plain AS SELECT * FROM t",
+        "named (device, power) AS SELECT * FROM plain -- all",
+        "listed AS WITH b AS (SELECT * FROM t UNION ALL SELECT * FROM t) SELECT kw FROM b UNION SELECT value FROM range(2)",
+        "shadow AS WITH t AS (SELECT 1 AS n) SELECT * FROM t AS x(a)",
+        "stacked AS SELECT * FROM t UNION ALL SELECT * FROM u",
+    ] {
+        cluster.rows_of("db", &format!("CREATE VIEW {view}")).await;
+    }
+    for query in ["SELECT * FROM t AS x(a, b, c)", "WITH x(a, b, c) AS (SELECT * FROM plain) SELECT b FROM x"]
+    {
+        assert!(
+            cluster
+                .sql(0, "db", &format!("CREATE VIEW v AS {query}"))
+                .await
+                .expect(400)
+                .text
+                .contains("places")
+        );
+    }
+    cluster.command(&["write", "-d", "db"], b"t,id=a il1=12 1\nu,id=a ul1=230 1").await.ok();
+    assert_eq!(
+        cluster.rows_of("db", "SELECT power, il1 FROM named").await,
+        json!([{"power": 5.0, "il1": 12.0}])
+    );
+    assert!(cluster.sql(0, "db", "SELECT kw FROM stacked").await.expect(400).text.contains("UNION"));
+}
+
+#[tokio::test]
+async fn a_statement_computes_what_its_query_alone_would() {
+    let cluster = with_database().await;
+    for statement in [
+        "CREATE TABLE a (id INT PRIMARY KEY, d DECIMAL(9, 2), ok BOOLEAN, day DATE)",
+        "INSERT INTO a (id, d) WITH k AS (SELECT 3.14159265358979323846 AS p) SELECT 1, 1 / p * 100000 FROM k",
+        "INSERT INTO a VALUES (2, arrow_cast('1.5', 'Utf8View'), 1::int, NULL::int)",
+    ] {
+        cluster.rows_of("db", statement).await;
+    }
+    let saved = cluster.rows_of("db", "SELECT d, ok, day FROM a ORDER BY id").await;
+    assert_eq!(saved, json!([{"d": 31830.99}, {"d": 1.5, "ok": true}]));
 }

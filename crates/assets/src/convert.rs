@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray, new_null_array};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Float64Type};
@@ -28,9 +28,13 @@ fn cast(values: &dyn Array, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
 }
 
 fn convert(values: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
-    use DataType::{Date32, Date64, Float64, Null, Timestamp, Utf8};
+    use DataType::{Boolean, Date32, Date64, Float64, Timestamp, Utf8};
     match (values.data_type(), wanted) {
         (given, _) if given == wanted => Ok(values.clone()),
+        _ if values.logical_null_count() == values.len() => Ok(new_null_array(wanted, values.len())),
+        (given, _) if given.is_string() && *given != Utf8 || given.is_numeric() && *wanted == Boolean => {
+            convert(&cast(values, &Utf8)?, wanted)
+        }
         (Utf8, _) if wanted.is_integer() => {
             let whole = values.as_string::<i32>().iter().map(|text| text.map(without_zero_fraction));
             cast(&StringArray::from_iter(whole), wanted)
@@ -67,7 +71,7 @@ fn convert(values: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError>
             convert(&cast(values, &Utf8)?, wanted)
         }
         (Timestamp(..) | Date64, Date32) => exactly(values, wanted),
-        (Null | Utf8, _) | (Timestamp(..) | Date32 | Date64, Timestamp(..)) => cast(values, wanted),
+        (Utf8, _) | (Timestamp(..) | Date32 | Date64, Timestamp(..)) => cast(values, wanted),
         (given, _) if given.is_numeric() && wanted.is_numeric() => cast(values, wanted),
         (given, Utf8) if !given.is_nested() => cast(values, wanted),
         (given, _) => Err(ArrowError::CastError(format!("it cannot take {given} without a cast"))),

@@ -8,8 +8,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, StringArray};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::sql::sqlparser::ast::{
-    self, CastKind, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgumentList, FunctionArguments,
-    Ident, Query, SelectItem, SetExpr, UnaryOperator, Value, VisitMut, VisitorMut,
+    self, BinaryOperator, CastKind, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgumentList,
+    FunctionArguments, Ident, Query, SelectItem, SetExpr, UnaryOperator, Value, VisitMut, VisitorMut,
+    visit_expressions,
 };
 
 /// None if `query` is no `VALUES`, or sorts them, for which the cells of a column must have one type.
@@ -73,7 +74,8 @@ pub(crate) fn quote_literal(value: &mut Expr, kind: &DataType) {
     }
 }
 
-/// Makes a decimal of each number that `query` selects as it is, if a float would lose some of its digits.
+/// Makes a decimal of each number that `query` selects as it is, if a float would lose some of its digits. Those of
+/// its subqueries stay floats if anything may be computed from them, since a decimal's quotient is cut.
 pub(crate) fn keep_long_numbers(query: &mut Query) {
     struct Keeper;
     impl VisitorMut for Keeper {
@@ -84,11 +86,22 @@ pub(crate) fn keep_long_numbers(query: &mut Query) {
             ControlFlow::Continue(())
         }
     }
-    let ControlFlow::Continue(()) = query.visit(&mut Keeper);
+    let computes = visit_expressions(&*query, |part| match part {
+        Expr::BinaryOp {
+            op: BinaryOperator::Multiply | BinaryOperator::Divide | BinaryOperator::BitwiseXor,
+            ..
+        } => ControlFlow::Break(()),
+        Expr::Function(Function { args: FunctionArguments::List(list), .. }) if !list.args.is_empty() => {
+            ControlFlow::Break(())
+        }
+        _ => ControlFlow::Continue(()),
+    });
+    if computes.is_break() { keep_in_rows(&mut query.body) } else { _ = query.visit(&mut Keeper) }
 }
 
 fn keep_in_rows(body: &mut SetExpr) {
     match body {
+        SetExpr::Query(inner) => keep_in_rows(&mut inner.body),
         SetExpr::SetOperation { left, right, .. } => {
             [left, right].into_iter().for_each(|it| keep_in_rows(it))
         }

@@ -195,9 +195,15 @@ impl<'a> Cutter<'a> {
         match end_of_line(text, self.export.is_influx1()) {
             End::At(length) => Ok(Some(length)),
             End::Unseen | End::InString if !ended => Ok(None),
-            End::Unseen if timestamp(text).is_some() => Ok(Some(text.len())),
+            // Only a time of 19 digits is sure to be whole.
+            End::Unseen if timestamp(text).is_some_and(|it| it.unsigned_abs() >= 10u64.pow(18)) => {
+                Ok(Some(text.len()))
+            }
             End::Unseen | End::InString => {
-                bail!("line {}: the export ends in the middle of this line", self.line_number())
+                bail!(
+                    "line {}: the export ends in the middle of this line, or lacks its last line end",
+                    self.line_number()
+                )
             }
             End::Lost => bail!("line {}: a string of the export lacks its closing quote", self.line_number()),
         }

@@ -1,7 +1,8 @@
-//! Which keys of a `GROUP BY` divide time, and where their groups can begin.
+//! The keys that divide time, and where their groups can begin.
 
 use arrow::array::timezone::Tz;
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use chrono::{Offset, TimeZone};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, lit};
@@ -9,7 +10,6 @@ use windlass_scan::{TimeBucket, TimeRange};
 
 use crate::functions::Buckets;
 use crate::gapfill::twins;
-use crate::general::{lower, names_field};
 use crate::mend::{keeps_order, unaliased};
 use crate::push::{Constants, DAY, HOUR, MINUTE, SECOND, common_grain, zone_grain};
 use crate::table::TIME_TYPE;
@@ -20,17 +20,6 @@ pub(super) const CLOCK: &str = "__clock";
 const ZONE_UNIT: i64 = 15 * MINUTE;
 /// A midnight, on a day that begins and ends no longer period.
 const SAMPLE: i64 = 20_103 * DAY;
-
-/// What a key does to the points.
-pub(super) enum Key {
-    /// It tells devices apart.
-    Device,
-    /// The same, but by a field, so one device is likely to go from group to group.
-    Field,
-    Time(TimeKey),
-    /// It depends on the time, and on something else or in a way that is not known.
-    Unclear,
-}
 
 /// A function of the time alone.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -92,77 +81,17 @@ impl TimeKey {
     }
 }
 
-/// Follows `key` and `time` down through `plan`, until one is a function of the other or they part.
-pub(super) fn classify(key: &Expr, time: &Expr, plan: &LogicalPlan) -> Key {
-    let time = instant(time, plan.schema());
-    if let Some(found) = TimeKey::of(&by_own_time(key, time, plan), time, plan.schema()) {
-        return Key::Time(found);
-    }
-    let shares_a_column = !key.column_refs().is_disjoint(&time.column_refs());
-    let has_all = |input: &LogicalPlan, time: &Expr| {
-        [key, time].iter().flat_map(|it| it.column_refs()).all(|column| input.schema().has_column(column))
-    };
-    let within = |input: &LogicalPlan, lower: &dyn Fn(&Expr) -> Option<Expr>| {
-        Some(classify(&lower(key)?, &lower(time)?, input))
-    };
-    let below = match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
-            let each = |input| within(input, &|expr| lower(expr.clone(), plan, input));
-            plan.inputs().into_iter().filter_map(each).reduce(|one, other| match (one, other) {
-                (Key::Time(one), Key::Time(other)) if one == other => Key::Time(one),
-                (Key::Device, Key::Device) => Key::Device,
-                (Key::Device | Key::Field, Key::Device | Key::Field) => Key::Field,
-                _ => Key::Unclear,
-            })
-        }
-        LogicalPlan::Aggregate(by) => within(&by.input, &|expr| {
-            let key_at = |column| by.group_expr.get(by.schema.maybe_index_of_column(column)?);
-            let swap = |so_far: Expr, column| {
-                Some(replaced(&so_far, &Expr::Column(Column::clone(column)), unaliased(key_at(column)?)))
-            };
-            expr.column_refs().into_iter().try_fold(expr.clone(), swap)
-        }),
-        LogicalPlan::TableScan(scan) if !shares_a_column && names_field(scan, key) => Some(Key::Field),
-        _ => {
-            let twins = time.try_as_col().map(|column| twins(column, plan)).unwrap_or_default();
-            [time.clone()].into_iter().chain(twins.into_iter().map(Expr::Column)).find_map(|time| {
-                Some(classify(key, &time, plan.inputs().into_iter().find(|it| has_all(it, &time))?))
-            })
-        }
-    };
-    let is_field = |column: &Column| match key {
-        Expr::Column(_) => is_made_for_each_point(column, plan),
-        _ => !matches!(classify(&Expr::Column(column.clone()), time, plan), Key::Device),
-    };
-    match below {
-        Some(found) => found,
-        None if shares_a_column => Key::Unclear,
-        None if key.column_refs().into_iter().any(is_field) => Key::Field,
-        None => Key::Device,
-    }
-}
-
-/// Whether `step` gives `column` a value that can differ from one point of a device to the next.
-fn is_made_for_each_point(column: &Column, step: &LogicalPlan) -> bool {
-    let is_among_last = |count: usize| {
-        let schema = step.schema();
-        schema.maybe_index_of_column(column).is_some_and(|at| at + count >= schema.fields().len())
-    };
-    match step {
-        LogicalPlan::Window(window) => is_among_last(window.window_expr.len()),
-        LogicalPlan::Aggregate(by) => is_among_last(by.aggr_expr.len()),
-        LogicalPlan::AsOfJoin(join) => {
-            join.right.schema().has_column(column)
-                && join.on.iter().all(|it| it.1.try_as_col() != Some(column))
-        }
-        _ => false,
-    }
-}
-
 /// The widest buckets that begin wherever one of either does.
 pub(super) fn finer(one: TimeBucket, other: TimeBucket) -> TimeBucket {
     let width = common_grain(one.width, other.width);
     TimeBucket { width: common_grain(width, one.origin % width - other.origin % width), origin: one.origin }
+}
+
+/// No zone keeps an offset for less than a few days, or has rules outside these years.
+fn changes_within(zone: &Tz, range: TimeRange) -> bool {
+    let [first, last] = [range.min, range.max].map(|end| end.clamp(0, 130 * 365 * DAY));
+    let offset = |time: i64| zone.timestamp_nanos(time).offset().fix();
+    (first..last).step_by(5 * DAY as usize).any(|time| offset(time) != offset(last))
 }
 
 struct Search {
@@ -183,10 +112,33 @@ impl Search {
             && let Some(shift) = self.shift(time)
         {
             let TimeBucket { width, origin } = self.cuts(expr, time)?;
-            return Some(TimeBucket { width: common_grain(width, shift), origin });
+            let grid = TimeBucket { width: common_grain(width, shift), origin };
+            // Clocks change at multiples of the shift from 1970, wherever the origin is.
+            let changes = TimeBucket { width: shift, origin: 0 };
+            return Some(if shift != 0 && self.meets_clock_change(expr) {
+                finer(grid, changes)
+            } else {
+                grid
+            });
         }
         let grids = operands.into_iter().map(|operand| self.grid(operand));
         grids.collect::<Option<Vec<_>>>()?.into_iter().reduce(finer)
+    }
+
+    /// Whether `expr` goes by the face of a clock that may be changed within the range.
+    fn meets_clock_change(&self, expr: &Expr) -> bool {
+        let (mut reads_face, mut may_change) = (false, false);
+        _ = expr.apply(|part| {
+            if let Expr::ScalarFunction(call) = part {
+                reads_face |= matches!(call.name(), "date_bin_wallclock" | "to_local_time" | "timezone");
+                may_change |= call.name() == "timezone";
+            }
+            if let Ok(DataType::Timestamp(_, Some(zone))) = part.get_type(&self.schema) {
+                may_change |= zone.parse::<Tz>().is_ok_and(|zone| changes_within(&zone, self.range));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        });
+        reads_face && may_change
     }
 
     /// If `expr` is the clock, perhaps moved or in a zone: what its distance from UTC is a multiple of.

@@ -4,12 +4,14 @@ use arrow::datatypes::DataType;
 use datafusion::common::Column;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::functions::expr_fn::coalesce;
-use datafusion::logical_expr::expr::{Exists, InSubquery, SetComparison};
+use datafusion::logical_expr::expr::{InList, InSubquery};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator};
 
 use super::range::{names, pairs_rows};
 use crate::gapfill::{Ends, twins};
+use crate::mend::subquery_of;
+use crate::push::Constants;
 
 /// How a refusal names a step whose rows would change if a range beneath it did.
 pub(super) fn place(step: &LogicalPlan) -> &'static str {
@@ -107,11 +109,7 @@ pub(super) fn takes_periods_from_rows(term: &Expr, time: &Expr) -> bool {
         if let Expr::InSubquery(InSubquery { expr, .. }) = part {
             found |= names(expr, time) && expr.try_as_col().is_none();
         }
-        if let Expr::Exists(Exists { subquery, .. })
-        | Expr::InSubquery(InSubquery { subquery, .. })
-        | Expr::SetComparison(SetComparison { subquery, .. })
-        | Expr::ScalarSubquery(subquery) = part
-        {
+        if let Some(subquery) = subquery_of(part) {
             let mut steps = vec![&*subquery.subquery];
             while let Some(step) = steps.pop() {
                 found |= step.expressions().iter().flat_map(split_conjunction).any(is_period);
@@ -121,4 +119,28 @@ pub(super) fn takes_periods_from_rows(term: &Expr, time: &Expr) -> bool {
         Ok(TreeNodeRecursion::Continue)
     });
     found
+}
+
+/// Whether `term` tests `time` only against single instants, and so leaves out no stretch that a course should skip.
+pub(super) fn picks_instants(term: &Expr, time: &Expr, constants: Constants) -> bool {
+    let is_null = |bound: &Expr| constants.value(bound).is_some_and(|it| it.is_null());
+    match term {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
+            picks_instants(left, time, constants) && picks_instants(right, time, constants)
+        }
+        Expr::Not(inner) => picks_instants(inner, time, constants),
+        _ if !names(term, time) => true,
+        Expr::BinaryExpr(it) if is_null(&it.left) || is_null(&it.right) => true,
+        Expr::Between(it) => is_null(&it.low) && is_null(&it.high),
+        Expr::BinaryExpr(BinaryExpr {
+            left,
+            op: Operator::Eq | Operator::NotEq | Operator::IsDistinctFrom | Operator::IsNotDistinctFrom,
+            right,
+        }) => **left == *time || **right == *time,
+        Expr::InList(InList { expr, .. })
+        | Expr::InSubquery(InSubquery { expr, .. })
+        | Expr::IsNull(expr)
+        | Expr::IsNotNull(expr) => **expr == *time,
+        _ => false,
+    }
 }

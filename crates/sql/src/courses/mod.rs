@@ -27,6 +27,7 @@ mod piece;
 mod pieces;
 mod range;
 mod rewrite;
+mod trace;
 
 pub(crate) use call::{Course, MAX_GAP, span};
 pub(crate) use node::Bridge;

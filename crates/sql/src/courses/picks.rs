@@ -1,54 +1,149 @@
 //! Conditions that pick points so that a course would come out wrong, since it bridges the others. They are refused.
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::expr::AggregateFunctionParams;
-use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, lit};
+use datafusion::common::{Column, ScalarValue};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, binary_expr, lit};
 
-use crate::general::lower;
-use crate::mend::unaliased;
+use super::grid::replaced;
+use super::trace::{Key, Rows, beneath, is_of, named_within};
+use crate::mend::{subquery_of, unaliased};
+use crate::push::Constants;
 
-/// Those of one call: its `FILTER`, and the tests of each `CASE` without an `ELSE` in its value.
-pub(super) fn own_conditions(call: &AggregateFunctionParams) -> Vec<&Expr> {
-    let mut found = Vec::from_iter(call.filter.as_deref());
-    _ = call.args[0].apply(|part| {
-        if let Expr::Case(case) = part
-            && case.else_expr.as_deref().is_none_or(|it| bare(it).as_literal().is_some_and(|it| it.is_null()))
-        {
-            found.extend(case.expr.as_deref().into_iter().chain(case.when_then_expr.iter().map(|it| &*it.0)));
+/// How many of a query's constants are tried as a state.
+const MAX_TRIED: usize = 16;
+
+/// The tests by which `value` is NULL for some points: those of a `FILTER`, of `nullif`, and of a `CASE` that can give NULL.
+pub(super) fn own_conditions(value: &Expr) -> Vec<&Expr> {
+    let (mut found, is_null) = (Vec::new(), |it: &Expr| bare(it).as_literal().is_some_and(|it| it.is_null()));
+    _ = value.apply(|part| {
+        match part {
+            Expr::Case(case)
+                if case.else_expr.as_deref().is_none_or(is_null)
+                    || case.when_then_expr.iter().any(|it| is_null(&it.1)) =>
+            {
+                found.extend(
+                    case.expr.as_deref().into_iter().chain(case.when_then_expr.iter().map(|it| &*it.0)),
+                );
+            }
+            Expr::AggregateFunction(call) => found.extend(call.params.filter.as_deref()),
+            Expr::ScalarFunction(call) if call.name() == "nullif" => found.push(part),
+            _ => {}
         }
         Ok(TreeNodeRecursion::Continue)
     });
     found
 }
 
+/// Whether the time says where `value` is NULL, here or in a step that computes a column of it.
+pub(super) fn is_blanked_by_time(value: &Expr, rows: &Rows) -> bool {
+    let goes_by_time = |condition: &Expr| {
+        let columns =
+            condition.column_refs().into_iter().cloned().map(Expr::Column).chain(named_within(condition));
+        columns
+            .filter(|it| is_of(it, rows.plan))
+            .any(|it| matches!(rows.classify(&it), Key::Time(_) | Key::Unclear))
+    };
+    let in_input = |below: Rows| {
+        let columns = value.column_refs().into_iter().map(|it| Expr::Column(it.clone()));
+        // As one expression, so that each step is visited once.
+        conjunction(columns.filter_map(|it| beneath(&it, rows.plan, below.plan)))
+            .is_some_and(|all| is_blanked_by_time(&all, &below))
+    };
+    own_conditions(value).into_iter().any(goes_by_time)
+        || rows.plan.inputs().into_iter().filter_map(|input| rows.within(input)).any(in_input)
+}
+
 /// What `duration_in` compares with its state, if `value` is such a comparison.
-pub(super) fn subject_of(value: &Expr) -> Option<&Expr> {
+fn subject_of(value: &Expr) -> Option<&Expr> {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, .. }) = bare(value) else { return None };
     Some(left)
 }
 
-/// Whether a condition on the way of `plan`'s rows leaves `subject` one value.
-pub(super) fn is_fixed_in(subject: &Expr, plan: &LogicalPlan) -> bool {
-    let condition = match plan {
-        LogicalPlan::Filter(filter) => Some(&filter.predicate),
-        LogicalPlan::Join(join) => join.filter.as_ref(),
-        _ => None,
+/// Whether a condition on the way of `rows` may leave only one state to `value`, which is that of a `duration_in`.
+pub(super) fn keeps_one_state(value: &Expr, rows: &Rows, constants: Constants) -> bool {
+    let Some(subject) = subject_of(value) else { return false };
+    if rows.conditions.iter().any(|it| fixes(it, subject)) || is_fixed_across_join(subject, rows) {
+        return true;
+    }
+    let in_input =
+        |input| Some(keeps_one_state(&beneath(value, rows.plan, input)?, &rows.within(input)?, constants));
+    let below = rows.plan.inputs().into_iter().filter_map(in_input).max();
+    below.unwrap_or_else(|| lets_other_state_pass(value, rows, constants) == Some(false))
+}
+
+/// Where a field finds its row of a register, a condition that fixes either fixes both.
+fn is_fixed_across_join(subject: &Expr, rows: &Rows) -> bool {
+    let Some((points, register)) = rows.sides() else { return false };
+    let links = rows.links(&points, register);
+    let codes =
+        Vec::from_iter(links.iter().filter(|it| it.equated().is_some()).flat_map(|it| it.changing.clone()));
+    let is_bound = |column: &Column| codes.contains(&column) || register.schema().has_column(column);
+    let fixes_one = |condition: &Expr| {
+        let mut columns = condition.column_refs().into_iter();
+        columns.any(|it| is_bound(it) && fixes(condition, &Expr::Column(it.clone())))
     };
-    let within = |input: &LogicalPlan| match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
-            lower(subject.clone(), plan, input).is_some_and(|subject| is_fixed_in(&subject, input))
+    !codes.is_empty()
+        && subject.column_refs().into_iter().all(is_bound)
+        && rows.conditions.iter().any(fixes_one)
+}
+
+/// Looks for a state that passes the conditions and is not the one asked for, among the query's constants and their
+/// neighbours. `None` if `value` is not of one column, or nothing picks among that column's values.
+fn lets_other_state_pass(value: &Expr, rows: &Rows, constants: Constants) -> Option<bool> {
+    let [column] = Vec::from_iter(value.column_refs())[..] else { return None };
+    let state = Some(Expr::Column(column.clone())).filter(|it| is_of(it, rows.plan) && is_closed(value))?;
+    let kind = state.get_type(rows.plan.schema()).ok()?;
+    let condition = conjunction(rows.conditions.iter().filter_map(|it| part_on(it, column)));
+    let condition = condition.or_else(|| own_conditions(value).first().map(|_| lit(true)))?;
+    let mut tried = literals_in(&condition);
+    if kind.is_string() {
+        tried.retain(|it| it.data_type().is_string());
+        // One text alone may be another spelling of the same state, as in `lower(state) = 'run'`.
+        if tried.len() == 1 {
+            tried.clear();
         }
-        _ => {
-            subject.column_refs().iter().all(|it| input.schema().has_column(it))
-                && is_fixed_in(subject, input)
+    }
+    tried.extend(literals_in(value));
+    let numbers = tried.iter().filter_map(|it| f64::try_from(it.cast_to(&DataType::Float64).ok()?).ok());
+    let neighbours =
+        Vec::from_iter(numbers.flat_map(|it| [it - 1.0, it + 1.0]).chain([0.0, 1.0]).map(ScalarValue::from));
+    let test = condition.and(!bare(value).clone());
+    let passes = |it: ScalarValue| constants.value(&replaced(&test, &state, &lit(it))) == Some(true.into());
+    Some(tried.iter().chain(&neighbours).filter_map(|it| it.cast_to(&kind).ok()).any(passes))
+}
+
+/// What `condition` asks of `column` alone, in the rows that none of its other branches lets pass.
+fn part_on(condition: &Expr, column: &Column) -> Option<Expr> {
+    match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
+            let parts = [left, right].into_iter().filter_map(|it| part_on(it, column));
+            parts.reduce(|left, right| binary_expr(left, *op, right))
         }
-    };
-    condition.is_some_and(|it| fixes(it, subject)) || plan.inputs().into_iter().any(within)
+        _ if !condition.column_refs().into_iter().eq([column]) => None,
+        // It may list one state.
+        Expr::InSubquery(test) if !test.negated => Some(lit(false)),
+        _ => is_closed(condition).then(|| condition.clone()),
+    }
+}
+
+/// Whether it has a value once its columns have.
+fn is_closed(expr: &Expr) -> bool {
+    !expr.contains_outer() && matches!(expr.exists(|part| Ok(subquery_of(part).is_some())), Ok(false))
+}
+
+fn literals_in(expr: &Expr) -> Vec<ScalarValue> {
+    let mut found = Vec::new();
+    _ = expr.apply(|part| {
+        found.extend(part.as_literal().filter(|it| found.len() < MAX_TRIED && !found.contains(*it)).cloned());
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found
 }
 
 /// Whether `condition` leaves `subject` one value.
-pub(super) fn fixes(condition: &Expr, subject: &Expr) -> bool {
+fn fixes(condition: &Expr, subject: &Expr) -> bool {
     let is_it = |expr: &Expr| bare(expr) == bare(subject);
     split_conjunction(condition).into_iter().any(|term| match term {
         _ if is_it(term) => true,

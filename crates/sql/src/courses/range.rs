@@ -12,8 +12,10 @@ use datafusion::logical_expr::{
 };
 use windlass_scan::TimeRange;
 
-use super::grid::{Key, TimeKey, by_own_time, classify, clock, instant, replaced};
-use super::hidden::{are_seamless, is_time, place, source, takes_periods_from_rows};
+use super::grid::{TimeKey, by_own_time, clock, instant, replaced};
+use super::hidden::{are_seamless, is_time, picks_instants, place, source, takes_periods_from_rows};
+use super::picks::own_conditions;
+use super::trace::{Key, classify, named_within};
 use crate::gapfill::{Ends, limits, twins};
 use crate::general::lower;
 use crate::push::{Constants, SECOND};
@@ -28,6 +30,8 @@ pub(super) struct Range {
     pub periods: Vec<TimeKey>,
     /// Whether others are left that name it, and so pick points.
     pub picks_points: bool,
+    /// Whether one of those may leave out whole stretches, whose edges are not known.
+    pub has_unknown_edges: bool,
     /// Whether each row of another table gives a start and an end.
     pub is_joined_to_periods: bool,
     /// The bounds that subqueries give. No row passes if one is NULL.
@@ -50,6 +54,7 @@ impl Range {
         ends: Ends::ALL,
         periods: Vec::new(),
         picks_points: false,
+        has_unknown_edges: false,
         is_joined_to_periods: false,
         computed: Vec::new(),
         hidden: None,
@@ -66,6 +71,7 @@ impl Range {
     /// Adds conditions that stay where they are. A range among them is hidden at `place`.
     fn add_kept(&mut self, other: &Self, place: Option<&'static str>) {
         self.picks_points |= other.picks_points;
+        self.has_unknown_edges |= other.has_unknown_edges;
         self.is_joined_to_periods |= other.is_joined_to_periods;
         let limits_time = other.ends != Ends::ALL || !other.periods.is_empty();
         self.hidden = self.hidden.or(other.hidden).or(place.filter(|_| limits_time));
@@ -81,6 +87,7 @@ impl Opener {
             lower(time.clone(), plan, input).map(|time| self.open(input, &time, bounds)).transpose()
         };
         let mut range = Range::ALL;
+        range.is_joined_to_periods = has_period_as_key(plan, time);
         match plan {
             LogicalPlan::Filter(filter) => {
                 let (input, mut range) = self.open(&filter.input, time, bounds)?;
@@ -108,7 +115,9 @@ impl Opener {
             | LogicalPlan::Distinct(Distinct::All(_))
                 if let Some(side) = side_of(time, plan) =>
             {
-                return self.open_side(plan, side, time, bounds);
+                let (opened, mut own) = self.open_side(plan, side, time, bounds)?;
+                own.add_kept(&range, None);
+                return Ok((opened, own));
             }
             LogicalPlan::Aggregate(by) if let Some(key) = as_key(time, by) => {
                 let (input, range) = self.open(&by.input, key, bounds)?;
@@ -205,7 +214,12 @@ impl Opener {
         let mut left = Vec::new();
         for term in split_conjunction(condition).into_iter().flat_map(halves) {
             let spelled = spelled_out(&term, time, plan, range);
-            range.is_joined_to_periods |= takes_periods_from_rows(&spelled, time);
+            let is_of_time = |column: &Expr| {
+                by_own_time(column, time, plan) != *time
+                    && matches!(classify(column, time, plan), Key::Time(_) | Key::Unclear)
+            };
+            range.is_joined_to_periods |=
+                takes_periods_from_rows(&spelled, time) || named_within(&term).iter().any(is_of_time);
             if pairs_rows(&spelled) || !self.take(&spelled, time, plan, range) {
                 left.push(term);
                 continue;
@@ -224,7 +238,7 @@ impl Opener {
 
     /// Adds `term` to `range`, and says whether that stands for it.
     fn take(&self, term: &Expr, time: &Expr, plan: &LogicalPlan, range: &mut Range) -> bool {
-        if !names(term, time) || matches!(term, Expr::IsNotNull(_)) {
+        if !names(term, time) || matches!(term, Expr::IsNotNull(it) if own_conditions(it).is_empty()) {
             return false;
         }
         let ends = time.try_as_col().map_or(Ends::ALL, |column| limits(term, column, self.constants));
@@ -256,6 +270,7 @@ impl Opener {
             range.hidden = Some("that shares an OR with another column");
         }
         range.picks_points = true;
+        range.has_unknown_edges |= !picks_instants(term, time, self.constants);
         false
     }
 }
@@ -273,10 +288,20 @@ fn spelled_out(term: &Expr, time: &Expr, plan: &LogicalPlan, range: &mut Range) 
             Key::Unclear if column.try_as_col().is_some_and(|it| is_time(it, plan)) => {
                 range.hidden = Some(OF_ANOTHER_TIME)
             }
-            Key::Device | Key::Field | Key::Unclear => {}
+            Key::Unclear => range.has_unknown_edges = true,
+            Key::Device | Key::Field => {}
         }
     }
     spelled
+}
+
+/// Whether `plan` is a join by `USING` on an hour, a date or the like.
+fn has_period_as_key(plan: &LogicalPlan, time: &Expr) -> bool {
+    let LogicalPlan::Join(join) = plan else { return false };
+    let keys = || join.on.iter().flat_map(|(left, right)| [left, right]);
+    let is_time_itself = |key: &Expr| names(&by_own_time(key, time, plan), time);
+    !keys().any(is_time_itself)
+        && keys().any(|key| matches!(classify(key, time, plan), Key::Time(_) | Key::Unclear))
 }
 
 /// The column that `time` is, if `by` groups by it. Leaving out its rows then changes no other group.
@@ -302,7 +327,7 @@ pub(super) fn pairs_rows(term: &Expr) -> bool {
 }
 
 /// `BETWEEN` as two comparisons.
-fn halves(term: &Expr) -> Vec<Expr> {
+pub(super) fn halves(term: &Expr) -> Vec<Expr> {
     match term.clone() {
         Expr::Between(Between { expr, negated: false, low, high }) => {
             vec![expr.clone().gt_eq(*low), expr.lt_eq(*high)]

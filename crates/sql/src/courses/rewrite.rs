@@ -10,15 +10,16 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, ExprSchemable, Extension, LogicalPlan, LogicalPlanBuilder, Operator, ident,
-    lit,
+    lit, when,
 };
 use windlass_scan::TimeBucket;
 
 use super::call::Call;
-use super::grid::{Key, TimeKey, classify, clock, finer, instant, replaced};
+use super::grid::{TimeKey, clock, finer, instant, replaced};
 use super::node::{Bridge, Role, Spec};
-use super::picks::{fixes, is_fixed_in, own_conditions, subject_of};
+use super::picks::{is_blanked_by_time, keeps_one_state};
 use super::range::{Bound, Opener, Range, filtered, names};
+use super::trace::{Key, Rows, classify};
 use super::{Course, Rule, Want};
 use crate::gapfill::Ends;
 use crate::mend::unaliased;
@@ -181,6 +182,13 @@ impl Rewriter {
                 self.name()
             );
         }
+        if range.has_unknown_edges {
+            return plan_err!(
+                "{} cannot find the edges of the times that a condition leaves out, and would count them: ask for one \
+                 range, or for the same periods of every device, with constant bounds in whole seconds",
+                self.name()
+            );
+        }
         let (mut roles, mut devices, mut grid) = (Vec::new(), Vec::new(), None);
         for key in &by.group_expr {
             let Some((time_key, own)) = self.as_time_key(key, by, range)? else {
@@ -310,10 +318,10 @@ impl Rewriter {
                 );
             }
             let value = &params.args[0];
-            let is_fixed = |state: &Expr| {
-                own_conditions(params).iter().any(|it| fixes(it, state)) || is_fixed_in(state, &by.input)
-            };
-            if subject_of(value).is_some_and(is_fixed) || by.group_expr.iter().any(|key| names(key, value)) {
+            let rows = Rows::new(&by.input, &self.time, Vec::from_iter(params.filter.as_deref().cloned()));
+            if keeps_one_state(value, &rows, self.constants)
+                || by.group_expr.iter().any(|key| names(key, value))
+            {
                 return plan_err!(
                     "{name} needs the points at which the value changes, so it cannot be filtered or grouped by a \
                      field or tag that it follows"
@@ -326,9 +334,9 @@ impl Rewriter {
     /// All calls share one range, so one would bridge the times that only it leaves out.
     fn check_own_conditions(&self, by: &Aggregate) -> Result<()> {
         for (call, AggregateFunction { params, .. }) in &self.calls {
-            let columns = own_conditions(params).into_iter().flat_map(Expr::column_refs);
-            let mut keys = columns.map(|it| classify(&Expr::Column(it.clone()), &self.time, &by.input));
-            if keys.any(|key| matches!(key, Key::Time(_) | Key::Unclear)) {
+            let value = params.args[0].clone();
+            let kept = params.filter.clone().map_or(Ok(value.clone()), |test| when(*test, value).end())?;
+            if is_blanked_by_time(&kept, &Rows::new(&by.input, &self.time, Vec::new())) {
                 return plan_err!(
                     "{} would bridge the times that a condition on time in its FILTER or CASE leaves out: put the \
                      condition in WHERE, or group by it",

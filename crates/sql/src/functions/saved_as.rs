@@ -52,7 +52,12 @@ impl ScalarUDFImpl for SavedAs {
         let [value, _, ColumnarValue::Scalar(column)] = &call.args[..] else {
             return plan_err!("{} takes the name of a column", self.name());
         };
-        let saved = windlass_assets::to_type(&value.to_array(1)?, call.return_type(), &column.to_string());
+        let mut given = value.to_array(1)?;
+        // A client that sends 1.1 in 32 bits means those digits.
+        if *given.data_type() == DataType::Float32 || given.data_type().is_nested() {
+            given = arrow::compute::cast(&given, &DataType::Utf8)?;
+        }
+        let saved = windlass_assets::to_type(&given, call.return_type(), &column.to_string());
         let saved = saved.map_err(crate::Error::from)?;
         Ok(match value {
             ColumnarValue::Scalar(_) => ScalarValue::try_from_array(&saved, 0)?.into(),

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    Query, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, Statement, TableAlias, TableFactor,
+    Expr, Query, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, Statement, TableAlias, TableFactor,
     TableWithJoins, Visit, Visitor,
 };
 
@@ -20,27 +20,30 @@ pub(super) fn check(
     plan: &LogicalPlan,
     named: usize,
     growing: BTreeSet<String>,
+    listed: &mut BTreeSet<String>,
 ) -> Result<bool> {
     let Statement::Query(query) = view else { return Ok(false) };
-    let mut stars = Stars { growing, are_combined: false };
+    let mut stars = Stars { growing, are_combined: false, listed };
     if query.visit(&mut stars).is_break() || stars.moves_within(&query.body, named) {
         return Err(Error::Invalid(
             "it names the columns of a time series by their places, which a new field would shift: list them in place of *".into(),
         ));
     }
     if stars.are_combined {
-        check_unions(plan)?;
+        check_unions(plan, stars.listed)?;
     }
     Ok(stars.moves_within(&query.body, usize::MAX))
 }
 
-struct Stars {
+struct Stars<'a> {
     growing: BTreeSet<String>,
     /// A branch of a set operation has such a `*`.
     are_combined: bool,
+    /// The columns that branches of set operations select by name, here and in the views that were planned before.
+    listed: &'a mut BTreeSet<String>,
 }
 
-impl Stars {
+impl Stars<'_> {
     /// Whether any of the first `count` columns can move.
     fn moves_within(&self, body: &SetExpr, count: usize) -> bool {
         match body {
@@ -61,6 +64,22 @@ impl Stars {
                     })
             }
             _ => false,
+        }
+    }
+
+    fn list(&mut self, body: &SetExpr) {
+        match body {
+            SetExpr::Query(inner) => self.list(&inner.body),
+            SetExpr::SetOperation { left, right, .. } => [left, right].iter().for_each(|it| self.list(it)),
+            SetExpr::Select(select) => {
+                self.listed.extend(select.projection.iter().filter_map(|item| match item {
+                    SelectItem::UnnamedExpr(Expr::Identifier(name))
+                    | SelectItem::ExprWithAlias { alias: name, .. } => Some(fold_case(name)),
+                    SelectItem::UnnamedExpr(Expr::CompoundIdentifier(parts)) => parts.last().map(fold_case),
+                    _ => None,
+                }))
+            }
+            _ => {}
         }
     }
 
@@ -98,7 +117,7 @@ fn alias_of(table: &TableFactor) -> Option<&TableAlias> {
     alias.as_ref()
 }
 
-impl Visitor for Stars {
+impl Visitor for Stars<'_> {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
@@ -107,10 +126,14 @@ impl Visitor for Stars {
                 return ControlFlow::Break(());
             } else if self.moves_within(&with.query.body, usize::MAX) {
                 self.growing.insert(fold_case(&with.alias.name));
+            } else {
+                self.growing.remove(&fold_case(&with.alias.name));
             }
         }
-        self.are_combined |=
-            matches!(*query.body, SetExpr::SetOperation { .. }) && self.moves_within(&query.body, usize::MAX);
+        if let SetExpr::SetOperation { .. } = *query.body {
+            self.are_combined |= self.moves_within(&query.body, usize::MAX);
+            self.list(&query.body);
+        }
         ControlFlow::Continue(())
     }
 
@@ -123,11 +146,11 @@ impl Visitor for Stars {
 }
 
 /// Tables that have the same columns may be stacked, for as long as they do.
-fn check_unions(plan: &LogicalPlan) -> Result<()> {
+fn check_unions(plan: &LogicalPlan, listed: &BTreeSet<String>) -> Result<()> {
     plan.apply_with_subqueries(|node| {
         let LogicalPlan::Union(union) = node else { return Ok(TreeNodeRecursion::Continue) };
         for at in 0..union.schema.fields().len() {
-            let names = BTreeSet::from_iter(union.inputs.iter().filter_map(|branch| selected(branch, at)));
+            let names = BTreeSet::from_iter(union.inputs.iter().filter_map(|branch| selected(branch, at)).filter(|it| !listed.contains(*it)));
             if names.len() > 1 {
                 let names = Vec::from_iter(names).join("' and '");
                 let why = format!("its UNION of * makes one column of '{names}': list the columns, or write UNION ALL BY NAME");

@@ -8,22 +8,20 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan};
 
 use super::resolve::Rollups;
-use super::scans::Source;
+use super::scans::{Source, lower};
 use crate::chartable;
 use crate::courses::with_range;
 use crate::functions::Buckets;
 use crate::mend::{buckets_of_unit, unaliased};
 use crate::push::Constants;
 
-/// Changes only the aggregates whose rows are those of the result. Anything computed from several would be wrong.
+/// Changes only the aggregates whose rows are those of the result. Anything computed from several, or chosen among them,
+/// would be wrong.
 pub(super) fn fit(plan: LogicalPlan, rollups: &Rollups, constants: Constants) -> Result<LogicalPlan> {
     let visit = |node| {
         Ok(match node {
-            LogicalPlan::Projection(_)
-            | LogicalPlan::SubqueryAlias(_)
-            | LogicalPlan::Filter(_)
-            | LogicalPlan::Sort(_)
-            | LogicalPlan::Limit(_) => Transformed::no(node),
+            LogicalPlan::Projection(_) | LogicalPlan::Sort(_) => Transformed::no(node),
+            LogicalPlan::Limit(ref limit) if !ranks_by_figures(&limit.input, None) => Transformed::no(node),
             LogicalPlan::Aggregate(mut by) => {
                 if let Some(rows) = fitted(&by, rollups, constants) {
                     by.input = Arc::new(rows);
@@ -34,6 +32,23 @@ pub(super) fn fit(plan: LogicalPlan, rollups: &Rollups, constants: Constants) ->
         })
     };
     Ok(plan.transform_down(visit)?.data)
+}
+
+/// Whether the order of `plan`'s rows goes first by an aggregate. `key` is that of a sort above it.
+fn ranks_by_figures(plan: &LogicalPlan, key: Option<Expr>) -> bool {
+    match plan {
+        LogicalPlan::Sort(sort) => {
+            ranks_by_figures(&sort.input, key.or_else(|| Some(sort.expr.first()?.expr.clone())))
+        }
+        LogicalPlan::Projection(step) => {
+            ranks_by_figures(&step.input, key.and_then(|it| lower(it, plan, &step.input)))
+        }
+        LogicalPlan::Aggregate(by) => {
+            let mut columns = key.iter().flat_map(Expr::column_refs);
+            columns.any(|it| by.schema.maybe_index_of_column(it) >= Some(by.group_expr.len()))
+        }
+        _ => key.is_some(),
+    }
 }
 
 fn fitted(by: &Aggregate, rollups: &Rollups, constants: Constants) -> Option<LogicalPlan> {

@@ -39,6 +39,8 @@ pub(crate) struct Resolver<'a> {
     views: usize,
     /// The views so far to which a write can add columns.
     growing: BTreeSet<TableReference>,
+    /// The columns that their set operations select by name.
+    listed: BTreeSet<String>,
 }
 
 /// All that the planner needs for the text of a statement or of one view.
@@ -55,7 +57,14 @@ pub(super) struct Resolved<'a> {
 
 impl<'a> Resolver<'a> {
     pub fn new(session: &'a Arc<Session>) -> Self {
-        Self { session, rollups: Rollups::new(), within: Vec::new(), views: 0, growing: BTreeSet::new() }
+        Self {
+            session,
+            rollups: Rollups::new(),
+            within: Vec::new(),
+            views: 0,
+            growing: BTreeSet::new(),
+            listed: BTreeSet::new(),
+        }
     }
 
     pub(super) async fn resolve(&mut self, parsed: &Parsed, home: &Home) -> Result<Resolved<'a>> {
@@ -209,7 +218,7 @@ impl<'a> Resolver<'a> {
         let parsed = Parsed::new(Tokens::new(&view.query, None)?.parse(&self.session.engine.state)?)?;
         let mut resolved = self.resolve(&parsed, home).await?;
         let plan = resolved.plan(&parsed, home, self.session).await?;
-        if places::check(&parsed.statement, &plan, view.columns.len(), resolved.growing)? {
+        if places::check(&parsed.statement, &plan, view.columns.len(), resolved.growing, &mut self.listed)? {
             self.growing.insert(home.full_name(PUBLIC, name));
         }
         Ok((with_names(plan, &view.columns)?, resolved.references))

@@ -105,7 +105,8 @@ pub(super) fn meet(purpose: Purpose, mut operands: Vec<Operand>) -> bool {
         it.kind.is_floating() && !(purpose == Purpose::Chosen && it.constant().is_some_and(fits_decimal))
     };
     if !operands.iter().any(is_float) {
-        let has_changed = operands.iter_mut().fold(false, |so_far, it| so_far | as_written(it));
+        let has_changed = operands.iter_mut().fold(false, |so_far, it| so_far | as_written(it))
+            | (purpose == Purpose::Chosen && unquote_fractions(&mut operands));
         return has_changed
             | (purpose == Purpose::Compared && beside_text(&mut operands) || widen(purpose, operands));
     }
@@ -136,6 +137,23 @@ fn beside_text(operands: &mut [Operand]) -> bool {
     let wide = DataType::Decimal256(DECIMAL256_MAX_PRECISION, DECIMAL128_MAX_SCALE);
     operands.iter_mut().filter(|_| applies).for_each(|it| it.wrap(|narrow| cast(narrow, wide.clone())));
     applies
+}
+
+/// Makes a decimal of each quoted number that has more places than those beside it. Whether there was one.
+fn unquote_fractions(operands: &mut [Operand]) -> bool {
+    let places =
+        |it: &Operand| if let DataType::Decimal128(_, places) = it.kind { Some(places) } else { None };
+    let Some(most) = operands.iter().filter_map(places).max() else { return false };
+    let unquote = |operand: &mut Operand| {
+        let text = operand.value.as_literal()?.try_as_str()??;
+        let places = i8::try_from(text.split_once('.')?.1.len()).ok().filter(|&it| it > most)?;
+        let digits = u8::try_from(text.len()).ok().filter(|&it| it <= DECIMAL128_MAX_PRECISION)?;
+        let exact = parse_decimal::<Decimal128Type>(text, digits, places).ok()?;
+        *operand.value = lit(ScalarValue::Decimal128(Some(exact), digits, places));
+        operand.kind = DataType::Decimal128(digits, places);
+        Some(())
+    };
+    operands.iter_mut().filter_map(unquote).count() > 0
 }
 
 /// A float becomes the decimal that it is shown as. Arrow multiplies it by a power of ten, and makes 1.00 of 1.005.

@@ -54,6 +54,7 @@ pub(crate) use intervals::parse as parse_interval;
 pub(crate) use kernel::kernel;
 pub(crate) use long_numbers::spell as spell_long_number;
 pub(crate) use namesakes::tell_apart as tell_namesakes_apart;
+pub(crate) use one_row::subquery_of;
 pub(crate) use operators::Operators;
 pub(crate) use percentile::{Overflow, estimate, estimated};
 pub(crate) use sliding::Wrapped;
@@ -98,6 +99,7 @@ const AFTER_COERCION: &[Rule] = &[
     comparisons::of_intervals,
     text::regex_with_backslash,
     text::negative_padding,
+    times::written_date,
     times::same_instant,
     times::fractional_seconds,
     zones::by_the_clock,

@@ -3,17 +3,20 @@
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 
-/// They give NULL for it, but DataFusion plans them with that type, and fails when they run or are compared.
-const UNPREPARED: [&str; 4] = ["floor", "ceil", "trunc", "to_hex"];
-
 fn is_null(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|kind| kind.is_null())
 }
 
+/// These calls give NULL for it, but DataFusion plans them with that type, and fails when they run or are compared.
 pub(super) fn folded(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     let Expr::ScalarFunction(call) = expr else { return Ok(None) };
-    let applies = UNPREPARED.contains(&call.name()) && call.args.iter().any(|it| is_null(it, schema));
-    Ok(applies.then(|| lit(ScalarValue::Null)))
+    let (value, result) = match (call.name(), &call.args[..]) {
+        ("floor" | "ceil" | "trunc", [value, ..]) => (value, ScalarValue::Float64(None)),
+        ("to_hex", [value]) => (value, ScalarValue::Utf8(None)),
+        ("date_part", [_, value]) => (value, ScalarValue::Int32(None)),
+        _ => return Ok(None),
+    };
+    Ok(is_null(value, schema).then(|| lit(result)))
 }
 
 /// `left || right`, if both are such a NULL, for which the planner finds no type.

@@ -99,7 +99,7 @@ impl OneRow {
     }
 }
 
-fn subquery_of(expr: &Expr) -> Option<&Subquery> {
+pub(crate) fn subquery_of(expr: &Expr) -> Option<&Subquery> {
     match expr {
         Expr::ScalarSubquery(subquery)
         | Expr::Exists(Exists { subquery, .. })
@@ -186,6 +186,7 @@ fn is_null_for_no_rows(plan: &LogicalPlan) -> bool {
             Expr::Alias(_) | Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::Literal(..) => false,
             Expr::Cast(_) | Expr::TryCast(_) | Expr::Negative(_) => false,
             Expr::BinaryExpr(it) => !it.op.is_numerical_operators(),
+            Expr::ScalarFunction(call) if call.name() == "nullif" => !call.args[0].any_column_refs(),
             Expr::ScalarFunction(call) => {
                 first_choice(call.name()).is_some() || call.name().starts_with("concat")
             }

@@ -6,13 +6,16 @@ use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::datatypes::DataType;
 use chrono::format::{Parsed, StrftimeItems, parse};
 use chrono::{DateTime, Utc};
-use datafusion::common::{DFSchema, Result, exec_err};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, Operator, binary_expr, cast, lit};
 
 use super::{kernel, type_of, with_arguments};
 
 /// Goes before the text, for a pattern to read the fields from that it lacks.
 const ZEROS: &str = "00:00|";
+
+/// A pattern that begins so reads no text. The next one is tried, or the error shows this.
+const UNFIT: &str = "(no time of day: each field needs the larger ones, and an hour of 12 needs AM or PM) ";
 
 pub(super) fn with_every_field(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     let Expr::ScalarFunction(call) = expr else { return Ok(None) };
@@ -34,14 +37,8 @@ pub(super) fn with_every_field(expr: &Expr, schema: &DFSchema) -> Result<Option<
 }
 
 fn completed(patterns: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
-    let complete = |pattern: &str| match start_of(pattern) {
-        Some(start) => Ok(format!("{start}{pattern}")),
-        None => exec_err!(
-            "the pattern '{pattern:.100}' gives no time of day: each field needs the larger ones, and %I needs %p"
-        ),
-    };
-    let each = patterns[0].as_string::<i32>().iter().map(|it| it.map(complete).transpose());
-    Ok(Arc::new(each.collect::<Result<StringArray>>()?))
+    let complete = |pattern: &str| format!("{}{pattern}", start_of(pattern).unwrap_or(UNFIT));
+    Ok(Arc::new(StringArray::from_iter(patterns[0].as_string::<i32>().iter().map(|it| it.map(complete)))))
 }
 
 /// What must stand before `pattern` to read [`ZEROS`]. `None` if zeros cannot make its time whole.

@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit, TimestampNanosecondType};
 use arrow::error::ArrowError;
+use chrono::Utc;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Operator, binary_expr, cast};
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Operator, TryCast, binary_expr, cast};
 
 use super::comparisons::{compares, is_interval};
 use super::operators::MULTIPLY_SPAN;
@@ -111,6 +114,24 @@ pub(super) fn text_in_utc(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
         }
         _ => None,
     })
+}
+
+/// Text with a time of day is the date that it begins with. Arrow would take that of its instant in UTC.
+pub(super) fn written_date(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    const DATE_BYTES: usize = "2025-03-01".len();
+    let (Expr::Cast(Cast { expr: text, field }) | Expr::TryCast(TryCast { expr: text, field })) = expr else {
+        return Ok(None);
+    };
+    if *field.data_type() != DataType::Date32 || type_of(text, schema) != DataType::Utf8 {
+        return Ok(None);
+    }
+    let run = |of: &[ArrayRef], _: &DataType| {
+        let date = |text| str::get(text, ..DATE_BYTES).filter(|_| string_to_datetime(&Utc, text).is_ok());
+        let dates = of[0].as_string::<i32>().iter().map(|text| text.and_then(date).or(text));
+        Ok(Arc::new(StringArray::from_iter(dates)) as _)
+    };
+    let cut = |text| Ok(Transformed::yes(kernel("written_date", DataType::Utf8, run, vec![text])));
+    Ok(Some(expr.clone().map_children(cut)?.data))
 }
 
 /// The operand and the type of a cast from a time without a zone to one with a zone. Arrow reads the operand as

@@ -2,8 +2,8 @@
 
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
-    DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments, GroupByExpr, Query,
-    Select, SelectItem, TableFactor,
+    DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+    FunctionArguments, GroupByExpr, Query, Select, SelectItem, TableFactor,
 };
 
 use super::last_part;
@@ -116,9 +116,12 @@ fn of_call(call: &Function, functions: &SessionState) -> Result<()> {
     let is_ranking = over.is_some() && functions.window_functions().contains_key(&name);
     let aggregates = functions.aggregate_functions().contains_key(&name) && !is_ranking;
     let is_scalar = functions.scalar_functions().contains_key(&name);
+    let is_star = |it: &FunctionArg| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::Wildcard));
+    let takes_star = matches!(args, FunctionArguments::List(list) if list.args.iter().any(is_star));
     let skips_nulls = matches!(&*name, "lag" | "lead" | "first_value" | "last_value" | "nth_value");
     refuse_any([
         (is_distinct && (is_scalar || is_ranking), "DISTINCT in this function"),
+        (is_distinct && takes_star, "DISTINCT *"),
         (is_ordered && (is_scalar || over.is_some()), "ORDER BY among this function's arguments"),
         (filter.is_some() && (is_scalar || is_ranking), "FILTER on this function"),
         (!within_group.is_empty() && is_scalar, "WITHIN GROUP on this function"),

@@ -1,7 +1,10 @@
 //! Courses, tolerances and `latest` in the forms that a query can take. `tests/clients/test_historian.py` checks their
 //! arithmetic against a model.
 
-use windlass_sql::Route;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use windlass_sql::{Error, Route};
 
 use crate::fake::Database;
 
@@ -309,5 +312,138 @@ async fn bad_arguments_are_named() {
     ] {
         let message = database.refusal(sql).await;
         assert!(message.contains(cause), "{sql}: {message}");
+    }
+}
+
+const DAY: &str = "time >= '2025-03-01' AND time < '2025-03-02'";
+const MODES: &str = "(VALUES (1, 'on', 0, 10), (2, 'off', 10, 30)) mode(code, label, low, high)";
+
+/// Every ten minutes for two days. The counter rises by one a minute, and the state changes every hour.
+fn two_days() -> Database {
+    let line = |n: usize| {
+        let (state, code, wind) = [("Run", 1, 4), ("Stop", 2, 12)][n / 6 % 2];
+        format!("m,id=a kwh={},state=\"{state}\",code={code}i,wind={wind} {}\n", n * 10, n * 600)
+    };
+    Database::new(&String::from_iter((0..=288).map(line)))
+}
+
+/// Whether it was answered, which must then be with `meant` as its first `v`.
+async fn is_right_or_refused(database: &Database, sql: &str, meant: f64) -> bool {
+    match database.try_json(sql).await {
+        Ok(rows) => assert_eq!(rows[0]["v"].as_f64().map(f64::round), Some(meant), "{sql}"),
+        Err(Error::Invalid(why))
+            if ["increase ", "duration_in ", "subquery can only"].iter().any(|it| why.contains(it)) =>
+        {
+            return false;
+        }
+        Err(other) => panic!("{sql}: {other}"),
+    }
+    true
+}
+
+#[tokio::test]
+async fn hours_are_counted_exactly_or_refused_however_they_are_picked() {
+    let (database, mut rng, mut answered) = (two_days(), StdRng::seed_from_u64(12), 0);
+    for _ in 0..300 {
+        let (end, start) = (rng.random_range(1..10), rng.random_range(12..23));
+        let at = |hour: i32, fraction: &str| format!("'2025-03-01T{hour:02}:00:00{fraction}'");
+        let hours =
+            format!("(SELECT value AS hour FROM range(24) WHERE value < {end} OR value >= {start}) h");
+        let tests = [
+            format!("hour < {end} OR hour >= {start}"),
+            format!("time < {} OR time >= {}", at(end, ""), at(start, "")),
+            format!("time NOT BETWEEN {} AND {}", at(end, ".25"), at(start, "")),
+            format!("time < {} OR time >= (SELECT min(time) + interval '{start} hours' FROM m)", at(end, "")),
+            format!("NOT (id = 'a' AND hour >= {end} AND hour < {start})"),
+            format!("to_unixtime(time) % 86400 / 3600 NOT BETWEEN {end} AND {start} - 1"),
+            format!("CASE id WHEN 'a' THEN hour < {end} OR hour >= {start} END"),
+            format!("EXISTS (SELECT 1 FROM {hours} WHERE h.hour = d.hour)"),
+            format!("(SELECT count(*) FROM {hours} WHERE h.hour = d.hour) > 0"),
+            format!("hour IN (SELECT hour FROM {hours})"),
+        ];
+        let test = tests.choose(&mut rng).unwrap();
+        let sources = [
+            format!("d WHERE ({test}) AND"),
+            format!("(SELECT * FROM d WHERE {test}) WHERE"),
+            format!("(SELECT *, {test} AS counts FROM d) WHERE counts AND"),
+            format!("(SELECT *, CASE WHEN {test} THEN 1 END AS mark FROM d) WHERE mark IS NOT NULL AND"),
+            format!("(SELECT id, time, CASE WHEN {test} THEN kwh END AS kwh FROM d) WHERE"),
+            format!("(SELECT id, time, CASE WHEN NOT ({test}) THEN NULL ELSE kwh END AS kwh FROM d) WHERE"),
+            format!(
+                "(SELECT id, time, max(kwh) FILTER (WHERE {test}) AS kwh FROM d GROUP BY id, time) WHERE"
+            ),
+            format!(
+                "(SELECT DISTINCT ON (id, time) id, time, kwh, {test} AS counts FROM d) WHERE counts AND"
+            ),
+            format!("d JOIN {hours} USING (hour) WHERE"),
+            format!("{hours} NATURAL JOIN d WHERE"),
+            format!("d, {hours} WHERE d.hour = h.hour AND"),
+        ];
+        let sql = format!(
+            "WITH d AS (SELECT *, date_part('hour', time) AS hour FROM m) SELECT increase(kwh) AS v FROM {} {DAY} GROUP BY id",
+            sources.choose(&mut rng).unwrap()
+        );
+        answered +=
+            usize::from(is_right_or_refused(&database, &sql, f64::from(60 * (end + 24 - start))).await);
+    }
+    assert!(answered >= 15, "{answered}");
+}
+
+#[tokio::test]
+async fn what_a_field_looks_up_names_no_device() {
+    const ASSETS: &str = "(VALUES ('a', 'north', 1)) asset(id, label, least)";
+    let database = two_days();
+    for (rows, is_answered) in [
+        (format!("m, {MODES} WHERE m.code = mode.code AND"), false),
+        (format!("{MODES} JOIN m ON wind BETWEEN low AND high WHERE"), false),
+        ("m JOIN (VALUES (1, 5), (2, 6)) a(code, k) USING (code) JOIN (VALUES (5, 'x'), (6, 'y')) b(k, label) USING (k) WHERE".into(), false),
+        (format!("m, LATERAL (SELECT label FROM {MODES} WHERE mode.code = m.code) l WHERE"), false),
+        ("(SELECT *, unnest(string_to_array(state, ' ')) AS label FROM m) WHERE".into(), false),
+        ("(SELECT DISTINCT ON (time) time, id, kwh, state AS label FROM m) WHERE".into(), false),
+        (format!("m JOIN {ASSETS} USING (id) WHERE wind > least AND"), true),
+        (format!("(SELECT *, (SELECT max(label) FROM {ASSETS} WHERE asset.id = m.id) AS label FROM m) WHERE"), true),
+        ("(SELECT *, unnest(string_to_array(id, ' ')) AS label FROM m) WHERE".into(), true),
+    ] {
+        let sql = format!("SELECT increase(kwh) AS v FROM {rows} {DAY} GROUP BY id, label");
+        assert_eq!(is_right_or_refused(&database, &sql, 1440.0).await, is_answered, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_state_may_be_filtered_only_if_another_passes_too() {
+    let (database, joined) = (two_days(), format!("m JOIN {MODES} USING (code)"));
+    for (call, rows, test, is_answered) in [
+        ("state, 'Run'", "m", "state IN ('Run', 'Stop')", true),
+        ("state, 'Run'", "m", "lower(state) = 'run' OR lower(state) = 'stop'", true),
+        ("state, 'Run'", "m", "state IS NOT NULL AND state NOT LIKE 'Bad%'", true),
+        ("nullif(state, ''), 'Run'", "m", "true", true),
+        ("code, 1", "m", "code BETWEEN 1 AND 2", true),
+        ("wind > 9, true", "m", "wind > 0", true),
+        ("code, 1", &joined, "label <> 'unknown'", true),
+        ("state, 'Run'", "m", "left(state, 1) = 'R'", false),
+        ("state, 'Run'", "m", "state = 'Run' OR id = 'b'", false),
+        ("code, 1", "m", "code > 0 AND code < 2", false),
+        ("code, 1", "m", "code IN (SELECT 1)", false),
+        ("wind > 9, true", "m", "wind > 10", false),
+        ("code, 1", &joined, "label = 'on'", false),
+    ] {
+        let sql = format!(
+            "SELECT duration_in({call}) / 3600 AS v FROM {rows} WHERE {DAY} AND ({test}) GROUP BY id"
+        );
+        assert_eq!(is_right_or_refused(&database, &sql, 12.0).await, is_answered, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn a_condition_that_leaves_out_no_stretch_is_answered() {
+    let database = two_days();
+    for test in [
+        "NULL IS NULL OR time >= NULL",
+        "time <= '9999-12-31'",
+        "time <> '2025-03-01T01:00:00' OR id = 'b'",
+        "time IN (SELECT time FROM m WHERE code = 1)",
+    ] {
+        let sql = format!("SELECT increase(kwh) AS v FROM m WHERE {DAY} AND ({test})");
+        assert!(is_right_or_refused(&database, &sql, 1440.0).await, "{sql}");
     }
 }

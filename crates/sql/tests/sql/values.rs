@@ -16,6 +16,7 @@ async fn no_value_passes_through_a_narrower_type() {
         ("SELECT p < '1.104', p = '1.104', p = '1.100', p IN ('1.104', 3), p BETWEEN '1101e-3' AND 2, p = id, p IN (SELECT id FROM t) \
           FROM (SELECT id, '1.10'::decimal(9, 2) AS p FROM t)", "true,false,true,false,false,false,false"),
         ("SELECT * FROM (VALUES (8), ('007'), (NULL), (1 + 1))", "8 007 \"\" 2"),
+        ("SELECT sum(floor(NULL)), 1", ",1"),
         ("SELECT floor(NULL) > 1, trunc(NULL) > 1, to_hex(NULL) = 'a', NULL || NULL", ",,,"),
     ]).await;
 }
@@ -28,7 +29,8 @@ async fn a_pattern_gives_a_time_with_all_its_fields() {
         ("SELECT to_unixtime('1970-01-01 2 PM', '%F %I %p'), to_timestamp('2025-03-01 -02:00', '%F %:z')", "50400,02:00:00"),
         ("SELECT to_timestamp('2025-03-01', '%F'), to_timestamp('2025-03-01 14:30:05.5', '%F %T%.f'), to_timestamp('1740787260', '%s')", "00:00:00,14:30:05.500,00:01:00"),
         ("SELECT to_timestamp('2025-03-01T14:30:05+01:00', '%+'), to_timestamp('2025-03-01 14 Europe/Oslo', '%F %H %Z')", "13:30:05,13:00:00"),
-        ("SELECT to_timestamp('2025-03-01 02:30', '%F %I:%M')", "!%I needs %p"),
+        ("SELECT to_timestamp('2025-03-01 02:30', '%F %I:%M')", "!AM or PM"),
+        ("SELECT to_timestamp('2025-03-01 02:30', '%F %I:%M', '%F %H:%M')", "02:30:00"),
         ("SELECT to_timestamp('2025-03-01 30', '%F %M')", "!larger ones"),
     ]).await;
 }

@@ -101,6 +101,9 @@ impl<'a> Csv<'a> {
         // Why rows are bad, while they are under another header.
         let (mut other_header, mut has_had_rows) = (None, false);
         while records.next(&mut row, |row, text| self.is_one_row(row, text, &mut times))? {
+            if layout.quotes_freely {
+                row.drop_empty_texts();
+            }
             let mut line = Line::Other;
             if row.is_blank() {
                 continue;

@@ -29,6 +29,7 @@ pub struct Layout {
     pub width: usize,
     /// How many lines that are not empty come before the header.
     pub preamble: usize,
+    pub quotes_freely: bool,
 }
 
 impl Layout {
@@ -43,8 +44,15 @@ impl Layout {
                 let Some(time) = Header::time_columns(&names(header), &args.table.time) else { continue };
                 let named =
                     (0..header.width()).rfind(|&at| !header.word(at).is_empty()).map_or(0, |at| at + 1);
-                let mut layout =
-                    Self { delimiter, header: header.clone(), time, named, width: header.width(), preamble };
+                let mut layout = Self {
+                    delimiter,
+                    header: header.clone(),
+                    time,
+                    named,
+                    width: header.width(),
+                    preamble,
+                    quotes_freely: quotes_freely(rows),
+                };
                 let below: Vec<_> = rows[preamble + 1..]
                     .iter()
                     .filter(|row| named > 1 && layout.covers(row) && times.reads(&row.time(&layout.time)))
@@ -132,6 +140,11 @@ impl Layout {
 pub fn names(header: &Row) -> Vec<String> {
     let name = |at| if header.word(at).is_empty() { "" } else { header.cell(at).0 };
     (0..header.width()).map(|at| name(at).into()).collect()
+}
+
+/// Whether a file has quotes that it could do without. Its writer then puts them round a missing value too.
+pub fn quotes_freely(head: &[Row]) -> bool {
+    head.iter().any(|row| row.has_spare_quotes)
 }
 
 pub fn is_hashed(row: &Row) -> bool {

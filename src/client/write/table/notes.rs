@@ -40,7 +40,7 @@ impl Notes {
         let counted = [
             (Occurrences(header.preamble as u64, 1), "lines above the header, which were passed over"),
             (self.comments, "comments and repeated headers, which were passed over"),
-            (self.hashed, "rows that begin with # and no blank, which were saved"),
+            (self.hashed, "rows that begin with #, which were saved"),
             (self.markers, "cells such as NaN or N/A, which were taken as empty"),
             (self.valueless, "rows without any value, which were passed over"),
             (self.nameless, "rows with a value in a column without a name, which was not saved"),

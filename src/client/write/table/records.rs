@@ -31,15 +31,13 @@ pub struct Records<R> {
     text: Vec<u8>,
     start: usize,
     line: u64,
-    /// The file has shown quotes that it could do without. Its writer then puts them round a missing value too.
-    quotes_freely: bool,
 }
 
 impl<R: Read> Records<R> {
     /// A byte-order mark overrules `encoding`.
     pub fn new(input: R, encoding: Option<&'static Encoding>, delimiter: u8) -> Self {
         let decoder = Some(encoding.unwrap_or(UTF_8).new_decoder());
-        Self { input, decoder, delimiter, text: Vec::new(), start: 0, line: 1, quotes_freely: false }
+        Self { input, decoder, delimiter, text: Vec::new(), start: 0, line: 1 }
     }
 
     /// Reads the next row, if there is one. One of several lines stands only if `is_one_row` says so of it and its text.
@@ -68,10 +66,6 @@ impl<R: Read> Records<R> {
                     }
                     if let (Some(problem), Fate::Data) = (stray, &row.fate) {
                         row.fate = Fate::Bad(problem.into());
-                    }
-                    self.quotes_freely |= row.has_spare_quotes;
-                    if self.quotes_freely {
-                        row.drop_empty_texts();
                     }
                     (self.start, self.line) = (self.start + length, self.line + breaks + 1);
                     return Ok(true);

@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 
-use super::layout::{DELIMITERS, head, names};
+use super::layout::{DELIMITERS, head, names, quotes_freely};
 use super::records::{Records, outer_lines};
 use super::row::{Fate, Row};
 use super::{Args, Header, Sheet, Visitor, input};
@@ -17,6 +17,7 @@ pub struct Register<'a> {
     delimiter: u8,
     header: Header,
     header_line: u64,
+    quotes_freely: bool,
 }
 
 impl<'a> Register<'a> {
@@ -34,7 +35,8 @@ impl<'a> Register<'a> {
             has_semicolons: delimiter == b';',
             preamble: 0,
         };
-        Ok(Self { path, args, delimiter, header, header_line: first.line })
+        let quotes_freely = quotes_freely(&head(path, args, delimiter)?);
+        Ok(Self { path, args, delimiter, header, header_line: first.line, quotes_freely })
     }
 
     /// Two stray quotes can enclose whole rows. The lines of both are then rows by themselves, and alike in some column.
@@ -45,17 +47,31 @@ impl<'a> Register<'a> {
                 |at| first.agrees_with(&last, at) || are_of_one_series(first.word(at), last.word(at));
             first.width() == width && last.width() == width && (0..width).any(are_alike)
         };
-        row.width() == width && !outer_lines(text, self.delimiter).is_some_and(are_rows)
+        row.width() == width
+            && (self.is_prose(row, text) || !outer_lines(text, self.delimiter).is_some_and(are_rows))
     }
 
-    /// A key may begin with `#`, but hardly with a blank after that. In a file of one column, it may equal its name.
-    fn is_comment(&self, row: &Row) -> bool {
-        let names = &self.header.names;
-        let is_header = names.len() > 1
-            && row.width() == names.len()
-            && row.words().zip(names).all(|(word, name)| word.eq_ignore_ascii_case(name.trim()));
-        is_header || !row.starts_quoted && row.word(0).starts_with("# ") && !row.has_line_break()
+    /// Whether a blank follows each delimiter within the quotes, as in an address, and none that before them.
+    fn is_prose(&self, row: &Row, text: &[u8]) -> bool {
+        let mut after_each =
+            row.words().flat_map(|cell| cell.split(char::from(self.delimiter)).skip(1)).peekable();
+        after_each.peek().is_some()
+            && after_each.all(|rest| rest.starts_with(' '))
+            && !text.windows(3).any(|it| it == [self.delimiter, b' ', b'"'])
     }
+
+    /// In a file of one column, a key may equal its name.
+    fn is_header(&self, row: &Row) -> bool {
+        let names = &self.header.names;
+        names.len() > 1
+            && row.width() == names.len()
+            && row.words().zip(names).all(|(word, name)| word.eq_ignore_ascii_case(name.trim()))
+    }
+}
+
+/// A name may well be `#12` or `# 1 pump`.
+fn begins_as_comment(row: &Row) -> bool {
+    !row.starts_quoted && row.word(0).strip_prefix("# ").is_some_and(|it| !it.starts_with(char::is_numeric))
 }
 
 /// Whether they differ only in their digits, as `WT1` and `WT12` do.
@@ -74,8 +90,15 @@ impl Sheet for Register<'_> {
             Records::new(input::open(self.path, progress)?, self.args.table.encoding, self.delimiter);
         let mut row = Row::default();
         while records.next(&mut row, |row, text| self.is_one_row(row, text))? {
-            if self.is_comment(&row) {
+            if self.is_header(&row)
+                || begins_as_comment(&row) && row.width() == 1 && self.header.names.len() > 1
+            {
                 row.fate = Fate::Comment;
+            } else if begins_as_comment(&row) {
+                row.fate =
+                    Fate::Bad("it may be a comment or a row: remove it, or quote its first cell".into());
+            } else if self.quotes_freely {
+                row.drop_empty_texts();
             }
             if row.line > self.header_line && !row.is_blank() && visit(&row).is_break() {
                 break;
