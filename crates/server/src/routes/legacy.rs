@@ -1,5 +1,6 @@
 //! `/query`, of InfluxDB 1, and what its names for databases mean.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,10 +12,12 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tokio::time::timeout;
 use windlass_base::DatabaseId;
+use windlass_catalog::records::CUTS;
 use windlass_catalog::{Catalog, Change};
 use windlass_door::{Caller, Kind, Policy, Reading, on_behalf_of, write_target};
 use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters, RefusedRows, WriteTarget};
 use windlass_ingest::Target;
+use windlass_node::Session;
 use windlass_sql::Source;
 
 use super::Shared;
@@ -59,6 +62,20 @@ fn failure(error: impl Into<ApiError>) -> Failure {
     Failure { status: status.as_u16(), message }
 }
 
+/// Waits until each of these deletions could be taken back, and gives the change that holds every node to that.
+async fn offer_of_undo(session: &Session, changes: &[Change]) -> ApiResult<Option<Change>> {
+    let deleted_from = |it: &Change| {
+        if let Change::DeleteRows { database, table, .. } = *it { Some((database, table)) } else { None }
+    };
+    let (tables, mut offer) = (BTreeSet::from_iter(changes.iter().filter_map(deleted_from)), None);
+    if !session.undo_window.is_zero() && session.log.current().level() >= CUTS.level() {
+        for (database, table) in tables {
+            offer = Some(session.shards.offer_undo(database, table).await.map_err(ApiError::unavailable)?.1);
+        }
+    }
+    Ok(offer)
+}
+
 /// What one caller's statements may change.
 struct Managing {
     server: Arc<Server>,
@@ -91,8 +108,9 @@ impl Host for Managing {
             .map_err(failure)
     }
 
-    async fn commit(&self, changes: Vec<Change>) -> Outcome<()> {
+    async fn commit(&self, mut changes: Vec<Change>) -> Outcome<()> {
         let (session, _) = self.server.door.before_change().await.map_err(failure)?;
+        changes.extend(offer_of_undo(&session, &changes).await.map_err(failure)?);
         let work = create::commit(&self.server, &session, changes);
         on_behalf_of(&self.server.door, &self.reading.caller, self.reading.address, work)
             .await
