@@ -1,6 +1,6 @@
 //! One client's connection: what it is doing, and whether the client is still there.
 
-use std::future::{pending, poll_fn};
+use std::future::poll_fn;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker};
@@ -19,8 +19,12 @@ use super::socket::{Peer, Stream};
 /// A client that has only finished sending acknowledges a byte within this.
 const PROBE_PATIENCE: Duration = Duration::from_secs(1);
 const PROBE_POLL: Duration = Duration::from_millis(5);
-/// Such a client closes its side right after its request. One that does so later than this has left.
+/// Such a client closes its side right after its request. One that waits for longer than this has given up.
+const HALF_CLOSE_GAP: Duration = Duration::from_millis(100);
+/// The same from the request's arrival, for when the answer has begun and the kernel no longer tells the gap.
 const HALF_CLOSE_WITHIN: Duration = Duration::from_secs(1);
+/// Nothing wakes a reader for a close behind unread bytes, or for a reset after a close.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub(crate) struct Connection {
     pub client: SocketAddr,
@@ -40,6 +44,8 @@ struct State {
     arriving: usize,
     is_streaming: bool,
     is_in_doubt: bool,
+    /// The client has closed its side at once, and has been sent a byte.
+    is_probed: bool,
     order: Option<Order>,
     task: Waker,
 }
@@ -53,6 +59,7 @@ impl Connection {
             arriving: 0,
             is_streaming: false,
             is_in_doubt: false,
+            is_probed: false,
             order: None,
             task: Waker::noop().clone(),
         };
@@ -100,16 +107,13 @@ impl Connection {
 
     /// Resolves once the client of an HTTP/1 request has gone. HTTP/2 says so itself.
     pub(super) async fn hung_up(&self) {
-        poll_fn(|context| {
-            let state = self.state.lock();
-            let is_watched = state.requests > state.arriving && state.can_probe();
-            drop(state);
-            if !is_watched || self.tls().is_some_and(|tls| tls.lock().poll_end(context).is_pending()) {
-                return Poll::Pending;
+        loop {
+            poll_fn(|context| self.poll_stir(context)).await;
+            if self.has_closed().await {
+                break;
             }
-            self.stream.lock().poll_end(context)
-        })
-        .await;
+            sleep(LOOK_EVERY).await;
+        }
         let (is_streaming, since) = {
             let mut state = self.state.lock();
             state.is_in_doubt = true;
@@ -119,8 +123,32 @@ impl Connection {
             if is_streaming { since.elapsed() > HALF_CLOSE_WITHIN } else { self.is_abandoned().await };
         if !has_gone {
             self.state.lock().is_in_doubt = false;
-            pending().await
+            while self.peer() != Peer::Gone {
+                sleep(LOOK_EVERY).await;
+            }
         }
+    }
+
+    fn poll_stir(&self, context: &mut Context<'_>) -> Poll<()> {
+        let state = self.state.lock();
+        let is_watched = state.requests > state.arriving && state.can_probe();
+        drop(state);
+        match self.tls() {
+            _ if !is_watched => Poll::Pending,
+            Some(tls) => tls.lock().poll_has_ended(context).map(drop),
+            None => self.stream.lock().poll_stir(context),
+        }
+    }
+
+    /// Whether the client has ended its side of TCP or, under HTTP/1, of TLS.
+    async fn has_closed(&self) -> bool {
+        let tls = self.tls().filter(|_| self.state.lock().can_probe());
+        let has_ended = |context: &mut Context<'_>| {
+            Poll::Ready(
+                tls.as_ref().is_some_and(|tls| tls.lock().poll_has_ended(context) == Poll::Ready(true)),
+            )
+        };
+        self.peer() != Peer::Open || poll_fn(has_ended).await
     }
 
     /// Whether [`Self::hung_up`] has seen the client close, and has yet to learn if it still reads.
@@ -131,23 +159,34 @@ impl Connection {
     /// Whether nobody waits for the answer. Ask only before it begins.
     ///
     /// A client that has gone and one that has closed only its sending side, as `nc` does, send the same packet.
-    /// So the answer's first byte is sent ahead, which the one resets and the other acknowledges.
+    /// One that waited before it closed has gone. For any other the answer's first byte is sent ahead, which the one
+    /// resets and the other acknowledges. That alone would not do, since a proxy acknowledges it for both.
     pub async fn is_abandoned(&self) -> bool {
-        if self.peer() == Peer::Open {
+        if !self.has_closed().await {
             return false;
         }
-        let can_probe = self.state.lock().can_probe();
-        if !(can_probe && self.send_ahead()) {
-            return true;
-        }
-        let sent = Instant::now();
-        loop {
+        let began = Instant::now();
+        while began.elapsed() < PROBE_PATIENCE {
+            let (can_probe, is_probed) = {
+                let state = self.state.lock();
+                (state.can_probe(), state.is_probed)
+            };
             match self.peer() {
-                Peer::Finished { has_taken_all: true } => return false,
-                Peer::Finished { .. } if sent.elapsed() < PROBE_PATIENCE => sleep(PROBE_POLL).await,
-                _ => return true,
+                // It has ended TLS. One that still reads closes its side of TCP next.
+                Peer::Open => {}
+                Peer::Finished { has_taken_all: true, .. } if is_probed => return false,
+                Peer::Finished { .. } if is_probed => {}
+                Peer::Finished { lingered, .. }
+                    if lingered <= HALF_CLOSE_GAP && can_probe && self.send_ahead() =>
+                {
+                    self.state.lock().is_probed = true;
+                    continue;
+                }
+                Peer::Finished { .. } | Peer::Gone => break,
             }
+            sleep(PROBE_POLL).await;
         }
+        true
     }
 
     fn peer(&self) -> Peer {

@@ -165,7 +165,7 @@ impl Port {
         poll_fn(|context| {
             // The request stands still meanwhile. If it is a change, its client may have sent a later one elsewhere.
             let verdict = hung_up.as_mut().poll(context);
-            if connection.is_in_doubt() {
+            if verdict.is_ready() || connection.is_in_doubt() {
                 return verdict.map(Ok);
             }
             // A request that has arrived is read first, since it withdraws an order to close.

@@ -26,12 +26,9 @@ impl Session {
         self.is_ahead
     }
 
-    /// Ready once the client has ended its side of the session, and nothing that it sent is unread.
-    pub fn poll_end(&mut self, context: &mut Context<'_>) -> Poll<()> {
-        match Pin::new(&mut self.tls).poll_fill_buf(context) {
-            Poll::Ready(Ok([]) | Err(_)) => Poll::Ready(()),
-            _ => Poll::Pending,
-        }
+    /// Ready with true once the client has ended its side of the session, and with false while something that it sent is unread.
+    pub fn poll_has_ended(&mut self, context: &mut Context<'_>) -> Poll<bool> {
+        Pin::new(&mut self.tls).poll_fill_buf(context).map(|read| matches!(read, Ok([]) | Err(_)))
     }
 }
 

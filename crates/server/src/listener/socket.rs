@@ -25,6 +25,8 @@ pub(super) enum Peer {
     /// It sends no more. Only a byte sent to it can tell whether it still reads.
     Finished {
         has_taken_all: bool,
+        /// From its last byte to its last packet, which is its close until something is sent to it.
+        lingered: Duration,
     },
     Gone,
 }
@@ -57,7 +59,12 @@ impl Stream {
             )
         };
         match (status, info.tcpi_state) {
-            (0, CLOSE_WAIT) => Peer::Finished { has_taken_all: info.tcpi_unacked == 0 },
+            (0, CLOSE_WAIT) => Peer::Finished {
+                has_taken_all: info.tcpi_unacked == 0,
+                lingered: Duration::from_millis(
+                    info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv).into(),
+                ),
+            },
             (0, state) if state != ESTABLISHED => Peer::Gone,
             _ => Peer::Open,
         }
@@ -81,12 +88,9 @@ impl Stream {
         self.resets = set_socket_linger(&self.tcp, Some(Duration::ZERO)).is_ok();
     }
 
-    /// Ready once the client has closed its side, and nothing that it sent is unread.
-    pub fn poll_end(&self, context: &mut Context<'_>) -> Poll<()> {
-        match self.tcp.poll_peek(context, &mut ReadBuf::new(&mut [0])) {
-            Poll::Ready(Ok(0) | Err(_)) => Poll::Ready(()),
-            _ => Poll::Pending,
-        }
+    /// Ready once the client has closed its side, or while something that it sent is unread.
+    pub fn poll_stir(&self, context: &mut Context<'_>) -> Poll<()> {
+        self.tcp.poll_peek(context, &mut ReadBuf::new(&mut [0])).map(drop)
     }
 
     fn poll_send(
