@@ -65,11 +65,20 @@ impl Course {
     pub fn has_dropped(&self, database: &str, catalog: &Catalog) -> bool {
         let is_gone = |id| catalog.database(id).is_none_or(|it| it.is_hidden());
         [database, family_of(database)].into_iter().any(|name| {
-            // A long list is cut short.
-            let may_list =
-                |list: &String| list.ends_with('…') || format!(", {list}, ").contains(&format!(", {name}, "));
+            let may_list = |list: &String| {
+                is_cut_list_of(family_of(name), list)
+                    || format!(", {list}, ").contains(&format!(", {name}, "))
+            };
             self.names.iter().any(|(&id, last)| **last == *name && is_gone(id))
                 || self.destroyed.iter().any(may_list)
         })
     }
+}
+
+/// A deed's long list of names is cut short. Those of one drop are all of one family.
+fn is_cut_list_of(family: &str, list: &str) -> bool {
+    list.strip_suffix('…').is_some_and(|start| {
+        family.starts_with(start)
+            || start.strip_prefix(family).is_some_and(|rest| rest.starts_with(['/', ',']))
+    })
 }
