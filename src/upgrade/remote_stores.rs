@@ -77,10 +77,15 @@ impl RemoteStores {
     ) -> Result<Option<String>> {
         let restart = async |process: &Remote<'_>, release| {
             let stopped = |error| anyhow!(Untouched(format!("{error:#}")));
-            let run = process.last_report().await.map(|it| it.store_run());
-            announce(run, release == Release::New).await.map_err(stopped)?;
+            // One that has failed goes back at once. The store may save nothing without it.
+            if release == Release::New || process.report().await.is_ok_and(|it| it.is_ready) {
+                let run = process.last_report().await.map(|it| it.store_run());
+                announce(run, release == Release::New).await.map_err(stopped)?;
+            }
             let restarted = process.restart(release).await;
-            announce(None, false).await.map_err(stopped)?;
+            if restarted.as_ref().err().is_none_or(|error| error.is::<Untouched>()) {
+                announce(None, false).await.map_err(stopped)?;
+            }
             restarted
         };
         roll_stores(&self.processes(release), watch, restart).await
