@@ -6,8 +6,7 @@ Script: `tests/bugs/standby/bug_switch_passes_bucket_without_older_entry.py`. Fo
 
 A standby never fetches again a lost entry from before its checkpoint. A switch takes its bucket for whole, and the new primary cannot be backed up.
 
-Tokens are made until the standby has a checkpoint. Its store loses entry 50, which the primary has. A sweep and a switch follow. The control loses the
-checkpoint's successor.
+Tokens are made until the standby has a checkpoint. Its store loses entry 50, which the primary has. A sweep and a switch follow. The control loses nothing.
 
 ## Cause
 

@@ -4,8 +4,8 @@ Kind: other
 Promise: a standby "fetches again what its store loses", and in a switch it "first checks that its bucket is whole" (docs/standby.md)
 Takes: a rare fault: the standby's store loses an object
 Shows: 3 of 3, on 0.8.0 too
-Trigger: Tokens are made until the standby has a checkpoint. Its store loses entry 50, which the primary has. A sweep and a switch follow. The control loses the
-    checkpoint's successor.
+Trigger: Tokens are made until the standby has a checkpoint. Its store loses entry 50, which the primary has. A sweep and a switch follow. The control loses
+    nothing.
 Cause: `restock_catalog` (crates/standby/src/mirror/stock.rs:111) looks only for the entries after the checkpoint, but `backup` and `verify` need all.
 Siblings: Seen with entry 1. By reading, a pack under `catalog/history/`.
 """
@@ -40,7 +40,8 @@ with pair() as (east, west):
     for _ in range(3):
         make_token()
     west.catch_up()
-    rig_of("backup").main_bucket(west).delete(f"catalog/log/{checkpointed() + 1 if CONTROL else 50:020}")
+    if not CONTROL:
+        rig_of("backup").main_bucket(west).delete(f"catalog/log/{50:020}")
     time.sleep(12)
     print(west.must("standby", "switch"))
     done = west.command("backup", "kept")
