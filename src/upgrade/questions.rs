@@ -21,6 +21,7 @@ const DATABASES: &str = "/api/v3/configure/database?format=json";
 /// How many databases are looked at to find those with shards on given nodes.
 const MOST_SEARCHED: usize = 256;
 const AT_ONCE: usize = 8;
+const NAMES_AT_ONCE: usize = 1000;
 /// For tables that have rows, among however many that have none.
 const LONGEST_SEARCH: Duration = Duration::from_secs(30);
 /// The queries cover this many seconds, which end at least this long before a table's newest row, where writes still arrive.
@@ -117,9 +118,16 @@ pub async fn about_first(client: &Client, databases: Vec<String>, count: usize) 
 /// Tries the names in random order, since any may be that of a view, a table without time or an empty one.
 async fn about(client: &Client, database: &str) -> Option<Vec<Question>> {
     let tables = "SELECT table_name FROM information_schema.tables WHERE table_schema = 'iox'";
-    for table in shuffled(column(&ask(client, database, tables).await, "table_name")) {
-        if let Some(questions) = about_table(client, database, &table).await {
-            return Some(questions);
+    for first in (0..).step_by(NAMES_AT_ONCE) {
+        let page = format!("{tables} LIMIT {NAMES_AT_ONCE} OFFSET {first}");
+        let names = shuffled(column(&ask(client, database, &page).await, "table_name"));
+        for table in &names {
+            if let Some(questions) = about_table(client, database, table).await {
+                return Some(questions);
+            }
+        }
+        if names.len() < NAMES_AT_ONCE {
+            break;
         }
     }
     None

@@ -12,3 +12,7 @@ The cut-off site gets a point in a new database. The new primary drops another o
 
 `Course::has_dropped` (crates/standby/src/stranded/course.rs:70) learns the names of a final drop from its deed, which is cut short, and takes a list that
 ends in `…` to hold every name.
+
+**Fix.** A deed's list of names that was cut short counts only against its own family of databases. No release had this bug.
+
+**Test.** `tests/bugs/standby/bug_rejoin_takes_other_drop_for_its_own.py`.

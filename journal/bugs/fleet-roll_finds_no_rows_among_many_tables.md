@@ -11,3 +11,7 @@ A database has 100,000 tables with rows, and the command reaches the cluster ove
 ## Cause
 
 `about` (src/upgrade/questions.rs:119) asks for all names, where 0.8.0 had `LIMIT 1000`. A reply that takes over 3 s counts as an empty list.
+
+**Fix.** The names are fetched a thousand at a time, until a table has rows. No release had this bug.
+
+**Test.** `tests/bugs/fleet/bug_roll_finds_no_rows_among_many_tables.py`.
