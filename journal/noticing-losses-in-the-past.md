@@ -12,6 +12,9 @@ In 0.8.0 what was not seen counted as fine: a lost slot read as expired, and a l
 
 A new writer finds those places as kept slots that no table of contents covers. A writer of 0.8.0 trims them, as before.
 
+At first the place was kept for the whole undo window. An independent tester showed two costs: a standby that lacks the slot stops following, and the slots that repeat
+its index keep erased rows. So it is kept for six minutes, which is what a cursor is promised. Both costs remain for that long, and each new writer starts the time anew.
+
 ## A lost version
 
 Counters cannot show the gap, since claims keep no version. A witness for every version would add a put to each flush. But the next version is as good, or has a

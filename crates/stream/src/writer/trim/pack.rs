@@ -29,7 +29,8 @@ const READS_AT_ONCE: usize = 8;
 const PUTS_AT_ONCE: usize = 4;
 /// A round that takes longer is begun again.
 const PATIENCE: Duration = Duration::from_secs(60);
-/// A lost slot's place is kept for as long as the past reaches it, and for as long as a feed's cursor lasts in any case.
+/// A lost slot's place is kept for as long as a feed's cursor must last. No longer, since a standby cannot get past it, and
+/// no erasure reaches the slots that stay beside it.
 const LOST_KEPT_FOR: Duration = Duration::from_secs(360);
 /// A round looks for so many lost slots again.
 const LOST_AT_ONCE: usize = 32;
@@ -49,7 +50,6 @@ pub(super) struct Packer {
 struct Lost {
     slot: u64,
     at: Instant,
-    under: Sequence,
 }
 
 /// Consecutive slots, which get one table of contents.
@@ -73,8 +73,7 @@ impl Packer {
             return true;
         }
         // A lowering waits for the floor, and then deletes the past.
-        let is_needed = |it: &Lost| catalog.keeps(it.under) || it.at.elapsed() < LOST_KEPT_FOR;
-        self.lost.retain(|it| is_needed(it) && catalog.descent().is_none());
+        self.lost.retain(|it| it.at.elapsed() < LOST_KEPT_FOR && catalog.descent().is_none());
         let (known, end) = (self.next.unwrap_or(floor), writer.settled());
         // Slots that are about to leave the cache are packed early, unless the puts would cost more than the gets.
         let cached = writer.feed.lock().index.newest(node.config.cache_bytes as u64 / 2);
@@ -108,8 +107,8 @@ impl Packer {
         self.lost.iter().map(|it| it.slot)
     }
 
-    fn note_lost(&mut self, writer: &Writer, slot: u64) {
-        self.lost.push_back(Lost { slot, at: Instant::now(), under: writer.node.log.current().sequence() });
+    fn note_lost(&mut self, slot: u64) {
+        self.lost.push_back(Lost { slot, at: Instant::now() });
     }
 
     /// Finds out how far earlier writers have come, and what they had to pass over.
@@ -122,7 +121,7 @@ impl Packer {
                 runs[runs.partition_point(|run| run.end <= *slot)..].iter().any(|run| run.contains(slot))
             };
             let lost = stream.kept(stream.trimmed_to()).filter(|slot| *slot >= first && !is_packed(slot));
-            lost.for_each(|slot| self.note_lost(writer, slot));
+            lost.for_each(|slot| self.note_lost(slot));
         }
         self.next = Some(next);
         Ok(())
@@ -159,7 +158,7 @@ impl Packer {
             let Some((stamp, pieces)) = slots.try_next().await?.flatten() else {
                 // It is lost, or a successor has trimmed it.
                 self.next = Some(run.restart(writer, slot, slot + 1).await?);
-                self.note_lost(writer, slot);
+                self.note_lost(slot);
                 continue;
             };
             // Otherwise a backlog that takes longer than a round would never be packed.
