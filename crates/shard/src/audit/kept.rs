@@ -41,7 +41,8 @@ pub(super) async fn check(
         }
         let checks = Vec::from_iter(segments.into_iter().map(|(key, bytes)| damage_of(census, key, bytes)));
         let found: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
-        let finding = |damage| Finding { damage, holds: Vec::new(), object: Object::Kept(database) };
+        let holds = Vec::from_iter(census.rows(database, |_| true, None));
+        let finding = |damage| Finding { damage, holds: holds.clone(), object: Object::Kept(database) };
         report.findings.extend(found.into_iter().flatten().map(finding));
     }
     Ok(())
