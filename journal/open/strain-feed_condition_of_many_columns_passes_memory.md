@@ -1,0 +1,9 @@
+# Feed condition of many columns passes memory
+
+Script: `tests/bugs/strain/bug_feed_condition_of_many_columns_passes_memory.py`. Found by an independent tester of 0.8.0.
+
+**How it shows.** Each consumer whose condition names thousands of columns makes the node hold over 100 MB that nothing counts, so twenty take it far past `--memory`.
+
+**Cause,** model-labelled and as of 0.8.0. crates/feed/src/step.rs:303 makes a frame of up to 4,096 rows times all the condition's names, on a thread that serves writes, before the condition becomes a query with a quota (crates/sql/src/condition.rs:131). A step is sized by its rows' plain bytes, where a NULL takes none.
+
+**Attempts.** None yet.
