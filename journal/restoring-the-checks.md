@@ -52,3 +52,10 @@ A reader who wrote none of it compared every test that had changed since 0.8.0 w
 
 Not done: simulations that lower the level beside restores and feeds; recording a migrated shard before its node is ready; showing that nine ported scripts fail without their fixes;
 and forcing the moment in `disks/cordon_fills_a_full_disk_to_its_last_byte` and `erasing/order_starves_under_old_coordinator`.
+
+## The release check of 0.8.0
+
+It ran on six cores with its lanes side by side, and was stopped after 80 minutes. `seeds`, `long_models`, `superset`, `faults`, `sites` and 11 upgrade stories passed. No lowering story and no script was reached.
+
+In `cluster_on_minio`, the short history check took 50 s to recover, with queries of 10 s and more. The same test took 48 s in a gate at a load of 88 on 24 cores, while nodes refused writes for memory.
+It passes on an idle machine. That starved cores are the cause is an inference.
