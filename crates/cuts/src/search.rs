@@ -1,8 +1,10 @@
 //! Finding the cut for a time, by bisecting the log.
 //!
 //! Dates rise within an *era*, which begins at the horizon or where the clocks were set back. The newest era that reaches
-//! back to a time has the say, since the present clocks are the ones to believe.
+//! back to a time has the say, since the present clocks are the ones to believe. But they may have been behind when that
+//! began, and mended since. So it has no say over an older era's cuts that may be dated rightly.
 
+use std::ops::RangeInclusive;
 use std::pin::pin;
 
 use futures::TryStreamExt;
@@ -28,38 +30,69 @@ pub struct Lull {
     pub next: Cut,
 }
 
+struct Era {
+    first: Cut,
+    end: Sequence,
+    /// Release 0.8.0 records no setback, so an era may have cuts with other dates than these. They are passed over.
+    dates: RangeInclusive<i64>,
+}
+
+/// Oldest first.
+fn eras(catalog: &Catalog) -> Vec<Era> {
+    let Some((horizon, last)) = catalog.horizon().zip(catalog.last_cut()) else { return Vec::new() };
+    let firsts = Vec::from_iter([horizon].into_iter().chain(catalog.setbacks()));
+    let newest = (last.sequence.next(), last.time.saturating_add(Cut::SKEW));
+    let ends = firsts[1..].iter().map(|next| (next.sequence, i64::MAX)).chain([newest]);
+    let era = |(&first, (end, latest)): (&Cut, _)| Era {
+        first,
+        end,
+        dates: first.time.saturating_sub(Cut::SKEW)..=latest,
+    };
+    firsts.iter().zip(ends).map(era).collect()
+}
+
 impl Past<'_> {
     /// The last cut of `catalog` that was made by the wall time `time`. `None` if that is before its horizon.
     pub async fn cut_at(self, catalog: &Catalog, time: i64) -> Result<Option<Cut>, PastError> {
-        let Some((horizon, last)) = catalog.horizon().zip(catalog.last_cut()) else { return Ok(None) };
+        let Some((_, last)) = catalog.horizon().zip(catalog.last_cut()) else { return Ok(None) };
         if last.time <= time {
             return Ok(Some(last));
         }
-        // Release 0.8.0 records no setback, so the newest era may have cuts from the future.
-        let (mut end, mut latest) = (last.sequence, last.time.saturating_add(Cut::SKEW));
-        for first in catalog.setbacks().into_iter().rev().chain([horizon]) {
-            if first.time <= time {
-                return self.bisect(first, end, time, latest).await.map(Some);
-            }
-            (end, latest) = (first.sequence, i64::MAX);
+        match eras(catalog).iter().rfind(|era| era.first.time <= time) {
+            Some(era) => self.bisect(era, time).await,
+            None => Ok(None),
         }
-        Ok(None)
+    }
+
+    /// The last cut that was made by `time`, and follows none that was made between then and `now`. What lies before it is
+    /// that old, whichever way the clocks were wrong.
+    pub async fn cut_lapsed(self, catalog: &Catalog, time: i64, now: i64) -> Result<Option<Cut>, PastError> {
+        let (eras, mut lapsed) = (eras(catalog), None);
+        let Some((newest, older)) = eras.split_last() else { return Ok(None) };
+        for era in older {
+            let found = self.bisect(era, time).await?;
+            lapsed = found.or(lapsed);
+            if self.bisect(era, now.saturating_add(Cut::SKEW)).await? != found {
+                return Ok(lapsed);
+            }
+        }
+        match catalog.last_cut().filter(|last| last.time <= time && newest.dates.contains(&last.time)) {
+            None => Ok(self.bisect(newest, time).await?.or(lapsed)),
+            last => Ok(last),
+        }
     }
 
     /// It probes the same entries wherever the era ends. So it finds the same cut each time, even among those of release
     /// 0.8.0, whose dates may fall.
-    async fn bisect(
-        self,
-        mut found: Cut,
-        mut end: Sequence,
-        time: i64,
-        latest: i64,
-    ) -> Result<Cut, PastError> {
-        let mut reached = 0;
+    async fn bisect(self, era: &Era, time: i64) -> Result<Option<Cut>, PastError> {
+        let (mut found, mut end, mut reached) = (era.first, era.end, 0);
+        if found.time > time {
+            return Ok(None);
+        }
         for bit in (0..=end.0.ilog2()).rev() {
             let probe = Sequence(reached | 1 << bit);
             if probe > found.sequence {
-                match self.first_cut(probe, end, latest).await? {
+                match self.first_cut(probe, end, &era.dates).await? {
                     Some(cut) if cut.time <= time => found = cut,
                     _ => {
                         end = end.min(probe);
@@ -69,7 +102,7 @@ impl Past<'_> {
             }
             reached = probe.0;
         }
-        Ok(found)
+        Ok(Some(found))
     }
 
     /// What the log has between a cut and a later time, unless that is within a second. A cut after the time must exist.
@@ -117,6 +150,12 @@ impl Past<'_> {
     /// The same, unless that cut was held up on its way until well after `time`, and may hold what was sent meanwhile.
     pub async fn cut_before(self, catalog: &Catalog, time: i64) -> Result<Option<Cut>, PastError> {
         let Some(cut) = self.cut_at(catalog, time).await? else { return Ok(None) };
+        for older in eras(catalog).iter().filter(|era| era.end <= cut.sequence && time - cut.time > PROMPT) {
+            if self.bisect(older, time).await?.is_some_and(|it| it.time > cut.time.saturating_add(Cut::SKEW))
+            {
+                return Err(PastError::Unproved("the clocks were set back, and have passed that time twice"));
+            }
+        }
         match HELD_UP.contains(&self.entry(cut.sequence).await?.author.wall_time.saturating_sub(time)) {
             true => Ok(self.cut_at(catalog, cut.time - 1).await?.or(Some(cut))),
             false => Ok(Some(cut)),
@@ -134,12 +173,12 @@ impl Past<'_> {
         self,
         from: Sequence,
         before: Sequence,
-        latest: i64,
+        dates: &RangeInclusive<i64>,
     ) -> Result<Option<Cut>, PastError> {
         let mut entries = pin!(read_entries(self.bucket, from, READS_AT_ONCE));
         for sequence in (from.0..before.0).map(Sequence) {
             let entry = entries.try_next().await?.ok_or_else(|| PastError::missing(&entry_key(sequence)))?;
-            if let Some(cut) = Cut::in_entry(&entry).filter(|it| it.time <= latest) {
+            if let Some(cut) = Cut::in_entry(&entry).filter(|it| dates.contains(&it.time)) {
                 return Ok(Some(cut));
             }
         }

@@ -20,7 +20,7 @@ use windlass_cuts::keys::{self, Kept};
 pub(super) use self::begin::begin;
 use super::lists::StandIns;
 use super::loans;
-use super::restore::{earliest, sealed};
+use super::restore::sealed;
 use super::scrub::{Scrub, unrecorded};
 use crate::Error;
 use crate::owner::Owner;
@@ -239,8 +239,7 @@ impl<'a> Janitor<'a> {
             .any(|it| it.finals().next().is_some() || it.final_expiries().next().is_some());
         if has_finals || self.left.is_none_or(|(tally, _)| tally.bytes > 0) {
             owner.clock.catch_up().await?;
-            self.move_horizon(earliest(owner, &*owner.log.fresh().await?), Some(owner.clock.for_undoing()))
-                .await?;
+            self.move_horizon().await?;
         }
         let first = self.pass(garbage, true, false).await?;
         let (mut tally, mut share) = (first, 2);
@@ -311,12 +310,12 @@ impl<'a> Janitor<'a> {
         Ok(log.commit(PastChange::Horizon { cut, now }).await.map(drop)?)
     }
 
-    /// With the present time, the grafts that are not overdue hold it back.
-    async fn move_horizon(&self, to: i64, now: Option<i64>) -> Result<(), Error> {
+    /// The grafts that are not overdue hold it back.
+    async fn move_horizon(&self) -> Result<(), Error> {
         let (owner, catalog) = (self.owner, self.owner.log.fresh().await?);
-        let Some(cut) = owner.past().cut_at(&catalog, to).await? else { return Ok(()) };
+        let Some(cut) = owner.lapsed_cut(&catalog).await? else { return Ok(()) };
         if catalog.horizon() != Some(cut) {
-            owner.log.commit(PastChange::Horizon { cut, now }).await?;
+            owner.log.commit(PastChange::Horizon { cut, now: Some(owner.clock.for_undoing()) }).await?;
         }
         Ok(())
     }

@@ -26,7 +26,8 @@ use std::sync::Arc;
 
 use windlass_base::DatabaseId;
 use windlass_catalog::records::CUTS;
-use windlass_cuts::Past;
+use windlass_catalog::{Catalog, Cut};
+use windlass_cuts::{Past, PastError};
 use windlass_log::LogError;
 use windlass_manifest::Part;
 
@@ -46,7 +47,7 @@ pub(crate) fn start(owner: &Arc<Owner>) {
         let clock = clock.clone();
         async move {
             clock.check_wall().await;
-            clock.for_tokens()
+            clock.for_cuts()
         }
     };
     let (env, written) = (&owner.env, owner.streams.written());
@@ -64,6 +65,11 @@ impl<'a> Files<'a> {
 impl Owner {
     pub fn past(&self) -> Past<'_> {
         self.files().past()
+    }
+
+    /// The cut before which nothing can be taken back any more.
+    async fn lapsed_cut(&self, catalog: &Catalog) -> Result<Option<Cut>, PastError> {
+        self.past().cut_lapsed(catalog, restore::earliest(self, catalog), self.clock.for_cuts()).await
     }
 
     /// A request's work is no task of the incarnation's, and would otherwise outlive it under a catalog that stands still.

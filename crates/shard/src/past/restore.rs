@@ -103,7 +103,7 @@ impl Shards {
         };
         let last =
             table.undoable_deletes().last().filter(|it| catalog.keeps(it.sequence)).ok_or_else(none)?;
-        let expired = owner.past().cut_at(&catalog, earliest(owner, &catalog)).await?;
+        let expired = owner.lapsed_cut(&catalog).await?;
         if expired.is_some_and(|cut| cut.sequence > last.sequence) {
             return Err(none());
         }
@@ -139,7 +139,7 @@ impl Shards {
     pub async fn tables_with_undoable_deletes(&self, most: usize) -> Result<Vec<String>, Error> {
         let (owner, mut names) = (&*self.0, Vec::new());
         let catalog = owner.log.fresh().await?;
-        let expired = owner.past().cut_at(&catalog, earliest(owner, &catalog)).await?;
+        let expired = owner.lapsed_cut(&catalog).await?;
         let is_kept = |entry| catalog.keeps(entry) && expired.is_none_or(|cut| cut.sequence <= entry);
         let mut erased = Vec::new();
         for database in catalog.databases() {

@@ -65,3 +65,30 @@ async fn after_the_clocks_were_ahead_times_on_either_side_are_restored_and_those
         cluster.env.cancel();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn cuts_by_clocks_that_were_behind_end_no_window_and_pass_for_no_earlier_time() {
+    for behind in [2 * WINDOW as i64, 400 * 86_400] {
+        let (cluster, _nodes, table) = scene(config()).await;
+        cluster.write(table, &fleet(0, 1)).await;
+        let before = cluster.moment().await;
+        cluster.write(table, &fleet(0, 2)).await;
+        pass(5).await;
+        let wrong = cluster.cut_ahead(-behind).await;
+        let horizon = || cluster.client.log.current().horizon().unwrap().sequence;
+        for reading in 3..6 {
+            cluster.write(table, &fleet(0, reading)).await;
+            pass(WINDOW / 4).await;
+            assert!(horizon() < wrong.sequence);
+        }
+        let refusal = cluster.begin_restore("db", None, before, "before").await.err();
+        assert!(
+            matches!(refusal, Some(Unrestored::Failed(Error::Past(PastError::Unproved(_))))),
+            "{refusal:?}"
+        );
+        pass(WINDOW / 2).await;
+        cluster.write(table, &fleet(0, 6)).await;
+        assert!(horizon() >= wrong.sequence);
+        cluster.env.cancel();
+    }
+}
