@@ -12,7 +12,7 @@ const PATH: &str = "/api/v3/configure/table";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// List a database's tables
+    /// List a database's tables and views
     List {
         /// The database
         #[arg(long, short, env = "WINDLASS_DB")]
@@ -115,7 +115,8 @@ async fn retain(client: &Client, InTable { db, table }: InTable, period: String,
 }
 
 pub async fn list(client: &Client, database: &str) -> Result<()> {
-    let rows: Vec<_> = client.json(client.request(Method::GET, PATH).query(&[("db", database)])).await?;
+    let rows: Vec<_> =
+        client.json(client.request(Method::GET, PATH).query(&[("db", database), ("all", "true")])).await?;
     print_rows(&rows, &["table"]);
     Ok(())
 }

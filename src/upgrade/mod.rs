@@ -131,7 +131,8 @@ fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
     };
     let members = view.nodes.iter().map(|node| {
         let role = if view.coordinator.as_ref() == Some(&node.name) { " (coordinator)" } else { "" };
-        row(&node.name, &node.version, &node.level, &format!("{}{role}", node.state), node.zone.as_deref())
+        let state = node.off_duty.as_ref().filter(|_| node.state == "active").unwrap_or(&node.state);
+        row(&node.name, &node.version, &node.level, &format!("{state}{role}"), node.zone.as_deref())
     });
     let absent =
         view.absent.iter().map(|it| row(&it.name, &it.version, &it.level, &it.state, it.zone.as_deref()));

@@ -14,7 +14,7 @@ import { fileURLToPath } from 'node:url';
 import { chromium } from 'playwright-core';
 
 const BINARY = process.env.WINDLASS_BINARY ?? fileURLToPath(new URL('../../target/debug/windlass', import.meta.url));
-const PORT = process.env.WINDLASS_TEST_PORT ?? '15050';
+export const PORT = process.env.WINDLASS_TEST_PORT ?? '15050';
 
 export const dir = mkdtempSync(join(tmpdir(), 'windlass-console-'));
 const restarted = [];
@@ -34,6 +34,17 @@ export function restart(name) {
 export async function roll(...flags) {
   const [code] = await once(spawn(BINARY, ['upgrade', 'roll', '--dir', dir, ...flags], { cwd: dir, stdio: 'ignore' }), 'exit');
   return code;
+}
+
+/** Runs a command at the cluster's first node, and gives what it prints. */
+export const command = (...words) => execFileSync(BINARY, [...words, '--url', url, '--token', cluster.token]).toString();
+
+/** Runs `windlass up`, and resolves to its process, the link that it prints, and its cluster. */
+export async function start(folder, port, ...flags) {
+  const child = spawn(BINARY, ['up', '--dir', folder, '--port', port, ...flags], { stdio: ['ignore', 'pipe', 'inherit'] });
+  let printed;
+  for await (const line of createInterface(child.stdout)) if ((printed = /http:\S+\/#\S+/.exec(line)?.[0])) break;
+  return [child, printed, JSON.parse(readFileSync(join(folder, 'cluster.json')))];
 }
 
 export const post = (path, body, node = url) => fetch(`${node}/${path}`, { method: 'POST', headers: { Authorization: `Bearer ${cluster.token}` }, body });
@@ -63,9 +74,7 @@ export async function explore() {
 }
 
 before(async () => {
-  up = spawn(BINARY, ['up', '--demo', '--dir', dir, '--port', PORT], { stdio: ['ignore', 'pipe', 'inherit'] });
-  for await (const line of createInterface(up.stdout)) if ((link = /http:\S+\/#\S+/.exec(line)?.[0])) break;
-  cluster = JSON.parse(readFileSync(join(dir, 'cluster.json')));
+  [up, link, cluster] = await start(dir, PORT, '--demo');
   url = named('node1').url;
   executablePath = process.env.CHROMIUM ?? execFileSync('sh', ['-c', 'command -v chromium']).toString().trim();
   browser = await chromium.launch({ executablePath });

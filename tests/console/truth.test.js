@@ -3,7 +3,7 @@
 import assert from 'node:assert/strict';
 import { afterEach, beforeEach, test } from 'node:test';
 import { setTimeout as sleep } from 'node:timers/promises';
-import { cluster, explore, named, page, post, runSql, url, write } from './fixture.js';
+import { cluster, command, explore, named, page, post, runSql, url, write } from './fixture.js';
 
 const ask = (path, method = 'GET') => fetch(`${url}/${path}`, { method, headers: { Authorization: `Bearer ${cluster.token}` } });
 const view = async () => (await ask('api/cluster')).json();
@@ -115,6 +115,80 @@ test('a roll back counts the nodes that have gone back', async () => {
   await page.waitForSelector('#upgrade:has-text("Stopping")');
   Object.assign(second, { state: 'active', version: '0.1.0', incarnation: second.incarnation + 1000 });
   await page.waitForSelector('#upgrade:has-text("Restarted 1 of 3")');
+});
+
+test('rows that are grouped by a boolean are apart', async () => {
+  await write('flags', 't,id=a v=1,ok=true 1\nt,id=b v=2,ok=false 1\nt,id=a v=3,ok=true 2\nt,id=b v=4,ok=false 2');
+  await explore();
+  await runSql('flags', 'SELECT time, ok, avg(v) AS v FROM t GROUP BY 1, 2');
+  assert.equal(await page.locator('#result-chart path.line').count(), 2);
+});
+
+test('views and tables without time are listed, counted, found and shown', async () => {
+  await write('mixed', 'series v=1 1');
+  command('query', '--db', 'mixed', 'CREATE TABLE owners (id BIGINT PRIMARY KEY, surname TEXT)');
+  command('query', '--db', 'mixed', "INSERT INTO owners VALUES (1, 'first')");
+  command('query', '--db', 'mixed', 'CREATE VIEW named AS SELECT surname FROM owners');
+  assert.equal(command('table', 'list', '--db', 'mixed'), 'series\nowners\nnamed\n');
+  await explore();
+  assert.equal(await page.textContent('#tree .database:has-text("mixed") small'), '3');
+  await page.fill('#search', 'surname');
+  await page.waitForSelector('#tree-note:has-text("2 tables and 2 columns found")');
+  await page.click('#tree .table:has-text("owners")');
+  await page.waitForSelector('#tree .column .name:text-is("id")');
+  await page.waitForSelector('#result td:text-is("first")');
+});
+
+test('a query from the history says that its database is gone', async () => {
+  await write('passing', 't v=1 1');
+  await explore();
+  await runSql('passing', 'SELECT 41');
+  await runSql('windfarm', 'SELECT 42');
+  await ask('api/v3/configure/database?db=passing', 'DELETE');
+  await explore();
+  await page.selectOption('#history', { label: 'passing: SELECT 41' });
+  assert.equal(await page.textContent('#database option:checked'), 'passing is gone: choose another');
+});
+
+test('rates are those of the last seconds, and the database that takes the most time is first', async () => {
+  const began = performance.now();
+  const totals = (queries, bytes, work) => {
+    const seconds = (performance.now() - began) / 1000;
+    return { queries: queries * seconds, written_bytes: bytes * seconds, query_seconds: work * seconds, write_cpu_seconds: 0 };
+  };
+  await answer('api/console/activity', () => ({ usage: { written: { ...usage(9, 1), ...totals(0, 9, 0) }, asked: { ...usage(0, 62), ...totals(300, 0, 1) } } }));
+  await show('activity');
+  await page.waitForSelector('#usage tr:first-child:has-text("asked") td:nth-child(4):text-matches("^(29|30)[0-9]$")');
+});
+
+test('Kill keeps the focus', async () => {
+  let seconds = 1;
+  await answer('api/console/activity', () => ({ queries: [{ id: 'q1', seconds, database: 'd', token: 't', node: 'n', memory_bytes: 0, text: 'SELECT 1' }] }));
+  await show('activity');
+  await page.focus('#queries button');
+  seconds = 7;
+  await page.waitForSelector('#queries td:text-is("7 s")');
+  await Promise.all([page.waitForRequest('**/api/queries/q1'), page.keyboard.press('Enter')]);
+});
+
+test('a level that is being lowered is not said to rise', async () => {
+  const lowered = await view();
+  lowered.upgrade.lowering = { to_level: 83 };
+  await answer('api/cluster', () => lowered);
+  await page.waitForSelector(`#upgrade:has-text("${lowered.committed_level} → 83"):not(:has-text("Rises"))`);
+});
+
+test('a change is refused with where to run it', async () => {
+  await explore();
+  await runSql('windfarm', 'INSERT INTO t (time, v) VALUES (now(), 1)');
+  assert.match(await page.textContent('#query-error'), /`windlass query`.*the console/);
+});
+
+test('cordoned nodes are not called active', async (context) => {
+  assert.equal((await ask('api/cordon?name=node2', 'PUT')).status, 200);
+  context.after(() => ask('api/cordon?name=node2', 'DELETE'));
+  await page.waitForSelector('#pulse.warn:text-is("2 of 3 nodes active, 1 cordoned")');
+  assert.match(command('upgrade', 'status'), /^node2 .* cordoned/m);
 });
 
 test('a query to a paused node goes to another', async (context) => {

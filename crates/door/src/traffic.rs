@@ -29,10 +29,10 @@ pub struct Second {
     points: u64,
     /// Answers of 500 and above.
     failures: u32,
-    /// Writes that got an answer from 400 to 499, and the lines that those listed.
+    /// Writes that got an error, and the lines that those listed.
     refused_writes: u32,
     refused_lines: u64,
-    /// Requests by latency bucket: bucket N took at most 2^(N/4) microseconds.
+    /// Acknowledged writes, and queries, by latency bucket: bucket N took at most 2^(N/4) microseconds.
     writes: BTreeMap<u8, u32>,
     queries: BTreeMap<u8, u32>,
 }
@@ -116,10 +116,12 @@ impl Traffic {
         };
         second.points += news(&self.points);
         second.refused_lines += news(&self.refused_lines);
-        second.refused_writes += u32::from(kind == Kind::Write && status.is_client_error());
         second.failures += u32::from(status.is_server_error());
-        let latencies = if kind == Kind::Write { &mut second.writes } else { &mut second.queries };
-        *latencies.entry(bucket).or_default() += 1;
+        *match kind {
+            Kind::Write if status.is_success() => second.writes.entry(bucket).or_default(),
+            Kind::Write => &mut second.refused_writes,
+            Kind::Query => second.queries.entry(bucket).or_default(),
+        } += 1;
     }
 
     pub fn now(&self) -> i64 {

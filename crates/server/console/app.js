@@ -67,12 +67,14 @@ function pulse(text, tone) {
 
 function showHealth({ nodes, absent, stale }) {
   const all = nodes.length + absent.length;
-  const active = nodes.filter((node) => node.state === 'active' && !traffic.hasFallenSilent(node.name)).length;
+  const active = nodes.filter((node) => node.state === 'active' && !node.off_duty && !traffic.hasFallenSilent(node.name)).length;
   const through = via.name ? `, seen through ${via.name}` : '';
   const counted = active === all ? plural(all, 'node') : `${active} of ${all} nodes`;
   const stores = store.failing ? `; the store has ${store.failing} down or full` : '';
+  const resting = [...Map.groupBy(nodes.filter((node) => node.off_duty), (node) => (node.off_duty === 'cordoned' ? 'cordoned' : 'sidelined'))];
+  const why = resting.map(([reason, some]) => `, ${some.length} ${reason}`).join('');
   if (stale) pulse('The store is not answering', 'bad');
-  else pulse(`${counted} active${through}${stores}`, active < all || stores ? 'warn' : '');
+  else pulse(`${counted} active${why}${through}${stores}`, active < all || stores ? 'warn' : '');
 }
 
 /** A cluster without a standby shows nothing. */
@@ -82,6 +84,10 @@ function showSite({ role, lag_seconds: lag, standbys, problem }) {
   const tone = role === 'superseded' ? 'bad' : lag === null || lag > USUAL_LAG_SECONDS ? 'warn' : '';
   const hidden = role === 'primary' && !standbys.length;
   Object.assign($('site'), { textContent: texts[role], className: `badge ${tone}`, title: problem ?? '', hidden });
+}
+
+function doubtSite() {
+  Object.assign($('site'), { textContent: "This site's state is unknown", className: 'badge warn', title: '' });
 }
 
 let refreshing = false;
@@ -100,7 +106,7 @@ async function view() {
 async function refresh() {
   if (refreshing || token.get() === null) return;
   refreshing = true;
-  get('api/standby', {}, TIMEOUT_MS).then(showSite, () => ($('site').hidden = true));
+  get('api/standby', {}, TIMEOUT_MS).then(showSite, doubtSite);
   try {
     known = await view();
     clusterPage.follow(known);

@@ -95,7 +95,8 @@ function showNodes(cluster, now) {
       cell(format.count(live ? over(RATE_SECONDS).points / RATE_SECONDS : NaN)),
       cell(format.millis(live ? traffic.percentile(over(MINUTE).writes, 0.99) : NaN)),
       cell(format.bytes(live ? reports.memory : NaN)),
-      cell(format.duration(now - Date.parse(node.joined_at) / 1000)));
+      // A standby's nodes never join.
+      cell(format.duration(now - (cluster.standby ? reports?.process : Date.parse(node.joined_at)) / 1000)));
   };
   const all = [...cluster.nodes, ...cluster.absent].sort(byName);
   const zones = [...new Set(all.map(zoneOf))].sort();
@@ -150,11 +151,11 @@ const PHASES = {
 const isUnderWay = (record) => record?.phase === 'rolling';
 
 /** What `upgrade roll` has recorded. A node of release 0.4.0 or earlier gives none. */
-function recordedRoll({ phase, summary, restarted, nodes, restarting, evidence }) {
+function recordedRoll({ phase, summary, restarted, nodes, restarting, evidence }, title) {
   const [word, tone] = PHASES[phase] ?? [phase, 'plain'];
   const now = restarting.length ? `Restarting ${restarting.join(', ')}.` : 'Comparing the restarted nodes with the others.';
   return html('div', { id: 'roll' },
-    html('h2', {}, 'Roll ', html('span', { class: `badge ${tone}` }, word)),
+    html('h2', {}, `${title} `, html('span', { class: `badge ${tone}` }, word)),
     isUnderWay({ phase }) && html('progress', { value: restarted, max: nodes }),
     html('p', { class: 'note' }, isUnderWay({ phase }) ? `${summary} ${now}` : summary),
     evidence.map((line) => html('p', { class: 'note error' }, line)));
@@ -165,7 +166,8 @@ function showUpgrade(cluster) {
   const newestFirst = nodes.toSorted((a, b) => b.level - a.level || b.version.localeCompare(a.version, 'en', { numeric: true }));
   const versions = [...Map.groupBy(newestFirst, (node) => node.version)];
   const fact = (name, value) => [html('dt', {}, name), html('dd', {}, value)];
-  const [pending, holds] = [upgrade.newest_level > committed, upgrade.holds ?? []];
+  const [pending, holds] = [upgrade.newest_level > committed && !upgrade.lowering, upgrade.holds ?? []];
+  const next = upgrade.lowering?.to_level ?? (pending && upgrade.newest_level);
   $('upgrade').replaceChildren(
     html('h2', {}, 'Upgrade'),
     html('div', { class: 'versions' }, versions.flatMap(([, members], index) =>
@@ -173,13 +175,13 @@ function showUpgrade(cluster) {
     html('div', { class: 'legend' }, versions.map(([version, members], index) =>
       html('span', {}, swatch(index), `${version} on ${format.plural(members.length, 'node')}`))),
     html('dl', {},
-      fact('Feature level', pending ? `${committed} → ${upgrade.newest_level}` : committed),
-      fact('Rises', held || holds.length ? 'on hold' : 'automatically'),
+      fact('Feature level', next ? `${committed} → ${next}` : committed),
+      !upgrade.lowering && fact('Rises', held || holds.length ? 'on hold' : 'automatically'),
       holds.length > 0 && fact('Held by', holds.map(({ name }) => name).join(', ')),
       pending && fact('Rollback', 'still possible'),
       pending && fact('Unlocks', upgrade.unlocks.join(', ') || 'nothing named')),
     ...(isUnderWay(upgrade.roll) ? [] : progress(cluster)).map((line) => html('p', { class: 'note' }, line)),
     ...holds.filter(({ reason }) => reason).map(({ name, reason }) => html('p', { class: 'note' }, `Hold ${name}: ${reason}`)),
-    ...(upgrade.roll ? [recordedRoll(upgrade.roll)] : []),
+    ...(upgrade.roll ? [recordedRoll(upgrade.roll, cluster.standby ? "The primary's roll" : 'Roll')] : []),
   );
 }

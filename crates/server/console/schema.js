@@ -15,8 +15,10 @@ const MAX_FOUND_COLUMNS = 500;
 const TYPING_MS = 250;
 /** For more lists of tables than this, one request brings them all. */
 const FEW_LISTS = 4;
+const DESCRIBE_MS = 30_000;
+const COLUMNS = "FROM information_schema.columns WHERE table_schema = 'iox'";
 
-/** Each is `{name, count, open, tables}`. A table is `{name, open, columns}`. Lists load when first needed. */
+/** Each is `{name, count, open, tables}`. A table is `{name, open, columns}`, with a `kind` unless it has series. Lists load when first needed. */
 let databases = [];
 let rows = [];
 let loaded = { at: 0 };
@@ -24,11 +26,12 @@ let loaded = { at: 0 };
 let found;
 
 const reporting = (action) => (...values) => action(...values).catch((error) => { $('tree-note').textContent = error.message; });
+const literal = (text) => `'${text.replaceAll("'", "''")}'`;
 const words = () => $('search').value.toLowerCase().split(/\s+/).filter(Boolean);
 
 /** What is open stays open. */
 export const load = oneAtATime(reporting(async () => {
-  const listed = await get('api/v3/configure/database');
+  const listed = (await get('api/v3/configure/database')).map((each) => ({ ...each, tables: each.tables + (each.other_tables ?? 0) }));
   const known = new Map(databases.map((database) => [database.name, database]));
   const isResized = new Set(listed.filter((each) => known.get(each['iox::database'])?.count !== each.tables).map((each) => each['iox::database']));
   // One table may have taken another's place, so the next search lists them all again.
@@ -50,15 +53,21 @@ export function follow({ sequence }) {
 async function loadTables(wanted) {
   const stale = wanted.filter((database) => database.isStale);
   const requests = stale.length > FEW_LISTS ? [{}] : stale.map(({ name }) => ({ db: name }));
-  const listed = Map.groupBy((await Promise.all(requests.map((params) => get('api/v3/configure/table', params)))).flat(), ({ db }) => db);
+  const listed = Map.groupBy((await Promise.all(requests.map((params) => get('api/v3/configure/table', { ...params, all: true })))).flat(), ({ db }) => db);
   for (const database of stale) {
     const known = new Map((database.tables ?? []).map((table) => [table.name, table]));
-    database.tables = (listed.get(database.name) ?? []).map(({ table: name }) => known.get(name) ?? { name });
+    database.tables = (listed.get(database.name) ?? []).map(({ table: name, kind }) => Object.assign(known.get(name) ?? { name }, { kind }));
     database.isStale = false;
   }
 }
 
 async function describe(database, table) {
+  if (table.kind) {
+    const text = `SELECT column_name, data_type ${COLUMNS} AND table_name = ${literal(table.name)} ORDER BY ordinal_position`;
+    const { rows: columns } = await query(database.name, text, AbortSignal.timeout(DESCRIBE_MS));
+    table.columns = columns.map(([name, type]) => ({ name, type }));
+    return;
+  }
   const [described] = await get('api/v3/configure/table', { db: database.name, table: table.name });
   Object.assign(table, described);
 }
@@ -84,9 +93,9 @@ const search = reporting(async (everywhere) => {
 /** Finds the columns whose names hold a word, if the other words are in their names or their tables'. */
 async function searchColumns(database, into) {
   const unmet = words().filter((word) => !database.name.toLowerCase().includes(word));
-  const holds = (text) => (word) => `strpos(lower(${text}), '${word.replaceAll("'", "''")}') > 0`;
+  const holds = (text) => (word) => `strpos(lower(${text}), ${literal(word)}) > 0`;
   const tests = [unmet.map(holds('column_name')).join(' OR '), ...unmet.map(holds("table_name || ' ' || column_name"))];
-  const text = `SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'iox' AND (${tests.join(') AND (')}) LIMIT ${MAX_FOUND_COLUMNS}`;
+  const text = `SELECT table_name, column_name ${COLUMNS} AND (${tests.join(') AND (')}) LIMIT ${MAX_FOUND_COLUMNS}`;
   const result = unmet.length ? await query(database.name, text, into.stop.signal).catch((error) => (into.stop.signal.aborted ? undefined : Promise.reject(error))) : undefined;
   if (!result?.rows.length) return;
   into.names.set(database.name, Map.groupBy(result.rows, ([table]) => table));

@@ -40,13 +40,14 @@ function remember() {
 }
 
 /** Another database never takes the place of a chosen one that is gone. */
-export function offer(names) {
-  const chosen = kept.db = $('database').value || kept.db;
+export function offer(names, chosen = $('database').value || kept.db) {
+  kept.db = chosen;
   const isGone = chosen && !names.includes(chosen);
   const options = [...(isGone ? [['', `${chosen} is gone: choose another`]] : []), ...names.map((name) => [name, name])];
-  if (options.map(([value]) => value).join('\n') === [...$('database').options].map(({ value }) => value).join('\n')) return;
-  $('database').replaceChildren(...options.map(([value, text]) => html('option', { value }, text)));
-  if (names.includes(chosen)) $('database').value = chosen;
+  if (JSON.stringify(options) !== JSON.stringify([...$('database').options].map(({ value, textContent }) => [value, textContent]))) {
+    $('database').replaceChildren(...options.map(([value, text]) => html('option', { value }, text)));
+  }
+  if (chosen) $('database').value = isGone ? '' : chosen;
 }
 
 const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
@@ -59,7 +60,8 @@ export function suggest(database, table, column) {
   const name = column && quoted(column.name);
   $('database').value = database;
   $('sql').value = (
-    !column ? ['SELECT *', from, 'ORDER BY time DESC', 'LIMIT 100']
+    table.kind ? [`SELECT ${name ?? '*'}`, from, 'LIMIT 100']
+    : !column ? ['SELECT *', from, 'ORDER BY time DESC', 'LIMIT 100']
     : NUMERIC_TYPES.includes(column.type) ? [
       `SELECT date_bin(interval '1 minute', time) AS time, avg(${name}) AS ${name}`,
       from, "WHERE time > now() - interval '1 hour'", 'GROUP BY 1', 'ORDER BY 1']
@@ -114,14 +116,14 @@ function toTable(rows, columns) {
 /** One series for each numeric column and each combination of the labels, if there is a time column. */
 function toSeries(rows, columns) {
   const of = (wanted) => [...columns.keys()].filter((index) => columns[index].kind === wanted);
-  const [times, values, texts] = ['time', 'number', 'text'].map(of);
+  const [times, values, texts, others] = ['time', 'number', 'text', 'other'].map(of);
   const time = times.find((index) => columns[index].name === 'time') ?? times[0];
   const instant = (text) => Date.parse(/(Z|[+-]\d\d:\d\d)$/.test(text) ? text : `${text}Z`);
   const timed = rows.filter((row) => Number.isFinite(instant(row[time])));
   const byLabels = (labels) => Map.groupBy(timed, (row) => JSON.stringify(labels.map((label) => row[label])));
-  // A text field is a label only where it tells apart rows of one time, as when they are grouped by it.
+  // A text field or a boolean is a label only where it tells apart rows of one time, as when they are grouped by it.
   const byTags = byLabels(texts.filter((index) => !columns[index].is_field));
-  const groups = [...byTags.values()].every((group) => new Set(group.map((row) => row[time])).size === group.length) ? byTags : byLabels(texts);
+  const groups = [...byTags.values()].every((group) => new Set(group.map((row) => row[time])).size === group.length) ? byTags : byLabels([...texts, ...others]);
   if (![...groups.values()].some((group) => group.length > 1)) return { series: [], count: 0 };
   const ordered = [...groups].sort(([a], [b]) => a.localeCompare(b, 'en', { numeric: true }));
   const all = values.flatMap((value) => ordered.filter(([, group]) => group.some((row) => row[value] !== null)).map((group) => [value, group]));
@@ -156,7 +158,8 @@ $('database').addEventListener('change', keep);
 $('history').addEventListener('change', () => {
   const { db, text } = kept.history[$('history').value];
   remember();
-  [$('database').value, $('sql').value] = [db, text];
+  offer([...$('database').options].map(({ value }) => value).filter(Boolean), db);
+  $('sql').value = text;
   keep();
 });
 $('download').addEventListener('click', () => save(new Blob([shown.sheet], { type: 'text/csv' })));

@@ -78,7 +78,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
             version: it.info.version,
             level: it.level.0,
             zone: None,
-            state: "left".into(),
+            state: "down".into(),
         });
     let absent = absent.chain(unseated).collect();
     // This run is not inherited. If the mark says so, the log has lost its end, and the numbers are used again.

@@ -28,9 +28,10 @@ use crate::error::{ApiError, ApiResult};
 const POLICY: &str =
     "default-src 'self'; connect-src *; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 /// What a page may ask of a node that did not serve it: each one's traffic, and all the rest once its own has died.
-const SHARED_PATHS: [&str; 7] = [
+const SHARED_PATHS: [&str; 8] = [
     "/api/traffic",
     "/api/cluster",
+    "/api/standby",
     "/api/console/",
     "/api/queries/",
     "/api/v3/configure/database",

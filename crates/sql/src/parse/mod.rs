@@ -203,7 +203,7 @@ fn only_reads(statement: &Statement) -> bool {
 pub(crate) fn read_only() -> Error {
     Error::Invalid(
         "a query only reads, with SELECT, EXPLAIN, SHOW TABLES or SHOW COLUMNS. The other statements are CREATE, DROP, \
-         INSERT, UPDATE, DELETE and TRUNCATE, which a GET does not run"
+         INSERT, UPDATE, DELETE and TRUNCATE. `windlass query` and a POST run those; the console and a GET do not"
             .into(),
     )
 }

@@ -58,6 +58,9 @@ pub(super) async fn list(
     databases.sort_by_key(|database| &database.name);
     let row = |database: &Arc<Database>| {
         let mut row = json!({"iox::database": database.name, "tables": database.table_count});
+        if let count @ 1.. = super::tables::other_tables(database).count() {
+            row["other_tables"] = count.into();
+        }
         if let Some(period) = database.shown_retention() {
             row["retention_period"] = Period(period).to_string().into();
         }

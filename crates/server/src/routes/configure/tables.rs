@@ -57,19 +57,30 @@ struct Field {
 pub(super) struct Selection {
     db: Option<String>,
     table: Option<String>,
+    /// With views and tables without time.
+    #[serde(default)]
+    all: bool,
 }
 
 #[derive(Serialize)]
 struct Listed {
     db: Arc<str>,
     table: Arc<str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    kind: Option<&'static str>,
+}
+
+/// The names of what a query can read besides the tables of series, each with its kind.
+pub(super) fn other_tables(database: &Database) -> impl Iterator<Item = (Arc<str>, &'static str)> {
+    let views = database.view_names().map(|name| (name.into(), "view"));
+    database.asset_tables().map(|table| (table.name[..].into(), "table without time")).chain(views)
 }
 
 /// Lists every table, those of `db`, or the one `table` in full.
 pub(super) async fn list(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
-    Parameters(Selection { db, table }): Parameters<Selection>,
+    Parameters(Selection { db, table, all }): Parameters<Selection>,
 ) -> ApiResult {
     let (session, catalog) = server.door.fresh().await?;
     let rights = caller.confirm(&session, &catalog)?;
@@ -87,14 +98,18 @@ pub(super) async fn list(
     databases.sort_by(|a, b| a.name.cmp(&b.name));
     let listings = stream::iter(databases).map(|database| tables_of(&session, database));
     let directories: Vec<_> = listings.buffered(CONCURRENT_LISTINGS).try_collect().await?;
-    let tables = directories.into_iter().flat_map(|(db, directory)| {
-        directory.into_names().map(move |table| Listed { db: db.clone(), table })
+    let tables = directories.into_iter().flat_map(move |(database, directory)| {
+        let others = Vec::from_iter(
+            other_tables(&database).take_while(|_| all).map(|(name, kind)| (name, Some(kind))),
+        );
+        let names = directory.into_names().map(|name| (name, None)).chain(others);
+        names.map(move |(table, kind)| Listed { db: database.name.clone(), table, kind })
     });
     Ok(json_list(String::new(), tables, ""))
 }
 
-async fn tables_of(session: &Session, database: Arc<Database>) -> ApiResult<(Arc<str>, Directory)> {
-    Ok((database.name.clone(), patiently(session.log.tables(database.id)).await?))
+async fn tables_of(session: &Session, database: Arc<Database>) -> ApiResult<(Arc<Database>, Directory)> {
+    Ok((database.clone(), patiently(session.log.tables(database.id)).await?))
 }
 
 async fn describe(session: &Session, catalog: &Catalog, database: &str, name: &str) -> ApiResult {

@@ -1,0 +1,49 @@
+// What the console shows at a standby, and at its primary.
+
+import assert from 'node:assert/strict';
+import { once } from 'node:events';
+import { join } from 'node:path';
+import { test } from 'node:test';
+import { PORT, cluster, dir, named, page, post, start, url } from './fixture.js';
+
+test('two sites', async (context) => {
+  const [child, , { processes }] = await start(join(dir, 'west'), Number(PORT) + 1000, '--standby-of', dir);
+  context.after(() => child.kill() && once(child, 'exit'));
+  const [first, , third] = processes.filter(({ role }) => role === 'node');
+  await page.goto(`${first.url}/#token=${cluster.token}`);
+
+  await context.test('writes that get 503 count as refused, and have no time of acknowledgement', async () => {
+    for (let count = 0; count < 7; count++) assert.equal((await post('api/v3/write_lp?db=windfarm', 't v=1', first.url)).status, 503);
+    await page.waitForSelector('#nodes-note:has-text("7 writes refused")');
+    assert.equal(await page.textContent('#figure-write'), '–');
+  });
+
+  await context.test("a standby's nodes have their ages, and a killed one is down", async () => {
+    assert.match(await page.textContent(`#nodes tr:has-text("${first.name}") td:last-child`), /^\d+ (s|min)$/);
+    process.kill(third.pid, 'SIGKILL');
+    await page.waitForSelector(`#nodes tr:has(td:not([title]):text-is("${third.name}")) .badge.bad:text-is("down")`);
+  });
+
+  await context.test("a standby says that a roll is the primary's", async () => {
+    const view = await (await fetch(`${first.url}/api/cluster`, { headers: { Authorization: `Bearer ${cluster.token}` } })).json();
+    view.upgrade.roll = { phase: 'rolling', summary: '', restarted: 1, nodes: 3, restarting: ['node2'], evidence: [] };
+    await page.route('**/api/cluster*', (route) => route.fulfill({ json: view }));
+    await page.waitForSelector(`#roll h2:has-text("The primary's roll")`);
+    await page.unrouteAll({ behavior: 'ignoreErrors' });
+  });
+
+  await context.test('a page that has left its own node learns that its site is superseded', async () => {
+    await page.goto(`${url}/#token=${cluster.token}`);
+    await page.waitForSelector('#site:has-text("The standby")');
+    process.kill(named('node1').pid, 'SIGKILL');
+    await page.waitForSelector('#pulse:has-text("seen through")');
+    const promotion = await post('api/standby/promote', '', first.url);
+    assert.equal(promotion.status, 200, await promotion.text());
+    await page.waitForSelector('#site.bad:text-is("This site is superseded")');
+  });
+
+  await context.test('a site that gives no state is not shown as well', async () => {
+    await page.route('**/api/standby*', (route) => route.abort());
+    await page.waitForSelector('#site.warn:has-text("unknown")');
+  });
+});
