@@ -29,6 +29,9 @@ pub async fn undelete(
         let tags = tags.map(|(name, value)| format!(" --tag {name}={}", value.as_str().unwrap_or_default()));
         println!("took back: delete {table}{}", String::from_iter(times.chain(tags)));
     }
+    if let Some(lack) = answer["incomplete"].as_str() {
+        println!("{lack}");
+    }
     Ok(())
 }
 

@@ -78,7 +78,7 @@ async fn edits(
         (GraftKind::Undelete { table, deletes }, _) => {
             let undelete =
                 Undelete::new((owner, tenure), (catalog, database), *table, deletes, &list.deletes);
-            Box::pin(undelete.edits(list.parts, below)).await
+            Box::pin(undelete.edits(list.parts, graft)).await
         }
         // A copy gains no loan once it is whole.
         (GraftKind::Restore, Some(borrower))

@@ -107,8 +107,22 @@ pub(super) async fn undelete(
             "the past was given up meanwhile, so only some of the rows may be back",
         ));
     }
+    let shortfall = catalog.database(database).and_then(|it| it.shortfall_of(&graft));
     let GraftKind::Undelete { deletes, .. } = graft.kind else { unreachable!("an undelete was prepared") };
-    Ok(Json(json!({"undeleted": Vec::from_iter(deletes.iter().map(|it| describe(&table, it)))})))
+    let mut answer = json!({"undeleted": Vec::from_iter(deletes.iter().map(|it| describe(&table, it)))});
+    if let Some(it) = shortfall {
+        let lack = format!(
+            "the rows are back, but the buckets that a rollup has closed since the deletion may lack them: {}",
+            it.why
+        );
+        if it.is_on_offer {
+            return Err(ApiError::conflict(format!(
+                "{lack}; take it back once more, after putting that back if you can"
+            )));
+        }
+        answer["incomplete"] = lack.into();
+    }
+    Ok(Json(answer))
 }
 
 async fn finish(session: &Session, database: DatabaseId, graft: &Graft) -> ApiResult<Arc<Catalog>> {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use windlass_base::{Sequence, TableId};
-use windlass_catalog::{Catalog, Database, RowDelete};
+use windlass_base::TableId;
+use windlass_catalog::{Catalog, Database, Graft, RowDelete};
 use windlass_cuts::PastError;
 use windlass_manifest::{Edit, Part, Rank};
 use windlass_scan::TimeRange;
@@ -62,12 +62,16 @@ impl<'a> Undelete<'a> {
         }
     }
 
-    /// `past` holds the table as it was below an entry, which has the deletions.
-    pub async fn edits(&self, past: Vec<Part>, below: Sequence) -> Result<Vec<Edit>, Error> {
+    /// `past` holds the table as it was before the deletions.
+    pub async fn edits(&self, past: Vec<Part>, graft: &Graft) -> Result<Vec<Edit>, Error> {
         let (mut rows, mut figures) = (Vec::new(), Vec::new());
         let write = async {
             self.write_rows(past.clone(), &mut rows).await?;
-            Box::pin(self.write_figures(past, below, &mut figures)).await
+            match Box::pin(self.write_figures(past, graft.below, &mut figures)).await {
+                // No backup has a reel, so the rows must not wait for one.
+                Err(error) if error.is_lasting() => self.fall_short(graft, error).await,
+                written => written,
+            }
         };
         if let Err(error) = write.await {
             // No manifest was ever asked to list these.
@@ -79,6 +83,16 @@ impl<'a> Undelete<'a> {
             Edit::Beneath { parts: rows },
             Edit::RollUp { inputs: Vec::new(), rolled: Vec::new(), parts: figures },
         ])
+    }
+
+    async fn fall_short(&self, graft: &Graft, error: Error) -> Result<(), Error> {
+        let (log, id) = (&self.owner.log, self.database.id);
+        let catalog = log.fresh().await?;
+        if let Some(database) = catalog.database(id).filter(|_| super::is_pending(&catalog, id, graft)) {
+            tracing::error!(shard = %self.tenure.shard.id, %error, "an undelete cannot compute a rollup's closed buckets");
+            log.commit(graft.fall_short(database, error.to_string())).await?;
+        }
+        Ok(())
     }
 
     async fn write_rows(&self, past: Vec<Part>, outputs: &mut Vec<Part>) -> Result<(), Error> {
