@@ -7,13 +7,12 @@ In 0.8.0 what was not seen counted as fine: a lost slot read as expired, and a l
 | Option | Outcome |
 |---|---|
 | Write the reel from memory | The writer does so already. After a crash only owners have the rows, and not as they were logged |
-| Record the gap in a table of contents | The feed could name the slot, but putting it back would not help, and 0.8.0 could not read the record |
-| **Keep its place in the stream** | Chosen. No new format: the runs around it are freed, as for a stuck shard. The feed, `verify` and `repair` already know such slots |
+| Keep its place in the stream | Tried, since it needs no new format. An independent tester showed four costs: a standby stops, backups lack an object, the slots that repeat its index keep erased rows, and a new writer packs those again. Keeping it for six minutes only shortened them |
+| Record the gap in a table of contents | 0.8.0 could not read the record, and would fail every database's feed there |
+| **Record it under a key of its own, and trim** | Chosen. 0.8.0 passes the key over, and a lowering deletes it with its folder |
 
-A new writer finds those places as kept slots that no table of contents covers. A writer of 0.8.0 trims them, as before.
-
-At first the place was kept for the whole undo window. An independent tester showed two costs: a standby that lacks the slot stops following, and the slots that repeat
-its index keep erased rows. So it is kept for six minutes, which is what a cursor is promised. Both costs remain for that long, and each new writer starts the time anew.
+The gap names the databases that may have had rows in the slot, by its own head or by those that repeat its index, so others' feeds and restores pass it. It was wrongly thought that
+putting the slot back could then not help. The writer watches the key, and packs what appears there without the rows that have been erased since.
 
 ## A lost version
 

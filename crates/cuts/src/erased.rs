@@ -6,6 +6,8 @@ use windlass_base::{DatabaseId, HashMap, Sequence, TableId};
 use windlass_batch::{Form, Packed, Row, RowsBuilder, SeriesKey};
 use windlass_catalog::{Catalog, FinalExpiry, RowDelete};
 
+use crate::Reel;
+
 /// What a catalog has destroyed of one database: by final deletions, drops and shorter periods.
 pub struct Erased {
     catalog: Arc<Catalog>,
@@ -79,8 +81,19 @@ impl Erased {
         }
     }
 
+    /// Takes what a catalog has destroyed out of a reel, and returns whether that was anything.
+    pub fn scrub(catalog: &Arc<Catalog>, reel: &mut Reel) -> bool {
+        let (erased, mut has_changed) = (Self::new(catalog, reel.database, reel.id.stamp), false);
+        reel.pieces.retain_mut(|piece| {
+            let Some(left) = erased.remove_from(piece.stamp, &piece.rows) else { return true };
+            (piece.rows, has_changed) = (left, true);
+            !piece.rows.is_empty()
+        });
+        has_changed
+    }
+
     /// What is left of some rows for the store, unless that is all of them.
-    pub fn remove_from(&self, stamp: Sequence, rows: &Packed) -> Option<Packed> {
+    fn remove_from(&self, stamp: Sequence, rows: &Packed) -> Option<Packed> {
         let Some(database) = self.catalog.database(self.database) else { return Some(Packed::default()) };
         let mut tables = HashMap::default();
         let mut takes = |row: Row<'_>| {

@@ -7,6 +7,7 @@
 //! past/DATABASE/parts/UNTIL-ID                     a list of parts that is no manifest
 //! past/DATABASE/instead/NAME.UNTIL                 the parts that stand in for one with erased rows
 //! past/sSTREAM/END-FIRST                           which reels hold a run of slots
+//! past/sSTREAM/END.GENERATION                      the gap that the slot before END has left
 //! past/catalog/root/SEQUENCE, past/catalog/packs/  anchors
 //! ```
 
@@ -14,7 +15,7 @@ use std::ops::Range;
 
 use windlass_base::{DatabaseId, Sequence, ShardId, StreamId};
 
-use crate::ReelId;
+use crate::{GapId, ReelId};
 
 pub const ROOT: &str = "past/";
 /// Empty. It says that the horizon has been found to lie within the life of this bucket, which spares looking again.
@@ -82,11 +83,36 @@ pub(crate) fn contents(stream: StreamId, slots: &Range<u64>) -> String {
     format!("{}{:020}-{}", contents_of(stream), slots.end, slots.start)
 }
 
-/// The stream and the slots of a table of contents.
+pub fn gap(GapId { stream, generation, slot }: GapId) -> String {
+    format!("{}{:020}.{generation}", contents_of(stream), slot + 1)
+}
+
+/// A table of contents, or a gap, as its key describes it.
+pub(crate) struct Table {
+    pub stream: StreamId,
+    pub slots: Range<u64>,
+    pub gap: Option<GapId>,
+}
+
+impl Table {
+    pub fn parse(key: &str) -> Option<Self> {
+        let (stream, name) = key.strip_prefix(BEFORE_CONTENTS)?.split_once('/')?;
+        let stream = StreamId(stream.parse().ok()?);
+        if let Some([end, generation]) = numbers(name, '.') {
+            let slot = end.checked_sub(1)?;
+            return Some(Self { stream, slots: slot..end, gap: Some(GapId { stream, generation, slot }) });
+        }
+        numbers(name, '-').map(|[end, first]| Self { stream, slots: first..end, gap: None })
+    }
+
+    pub fn key(&self) -> String {
+        self.gap.map_or_else(|| contents(self.stream, &self.slots), gap)
+    }
+}
+
+/// The stream and the slots of a table of contents, or of a gap.
 pub fn parse_contents(key: &str) -> Option<(StreamId, Range<u64>)> {
-    let (stream, name) = key.strip_prefix(ROOT)?.strip_prefix('s')?.split_once('/')?;
-    let [end, first] = numbers(name, '-')?;
-    Some((StreamId(stream.parse().ok()?), first..end))
+    Table::parse(key).map(|it| (it.stream, it.slots))
 }
 
 pub(crate) fn anchor(sequence: Sequence) -> String {

@@ -16,6 +16,7 @@
 mod anchor;
 mod cutter;
 mod erased;
+mod gap;
 pub mod keys;
 mod reel;
 mod search;
@@ -25,6 +26,7 @@ use std::collections::BTreeSet;
 
 pub use cutter::{CUT_EVERY, keep_cutting, make};
 pub use erased::{Erased, Gone};
+pub use gap::{Gap, GapId};
 pub use reel::{Piece, Reel, ReelId, Rows};
 pub use search::Lull;
 use windlass_base::{ClusterId, DecodeError, Seal, SealError};

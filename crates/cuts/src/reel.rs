@@ -20,8 +20,8 @@ use windlass_blob::StoreError;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, ShardRange, wire_struct};
 
-use crate::keys::{self, Kept};
-use crate::{FormatError, Past, PastError, seal};
+use crate::keys::{self, Kept, Table};
+use crate::{FormatError, Gap, Past, PastError, seal};
 
 const REEL: &[u8; 4] = b"WLRE";
 const CONTENTS: &[u8; 4] = b"WLRC";
@@ -150,17 +150,35 @@ impl Contents {
 impl Past<'_> {
     /// Some of a database's rows in a stream, from a slot on that is trimmed, or whose stream is closed. It always gets further.
     pub async fn rows(self, database: DatabaseId, stream: StreamId, from: u64) -> Result<Rows, PastError> {
-        let mut runs = self.packed_after(stream, from).await?;
+        self.rows_below(database, (stream, from), Sequence(u64::MAX)).await
+    }
+
+    /// [`Self::rows`], but it may pass over lost rows that are not stamped `below` an entry.
+    pub async fn rows_below(
+        self,
+        database: DatabaseId,
+        (stream, from): (StreamId, u64),
+        below: Sequence,
+    ) -> Result<Rows, PastError> {
+        let mut tables = self.packed_after(stream, from).await?;
         // A stream that was about to be closed may have taken more rows after all. Only the caller knows that it was.
-        let is_end = runs.iter().all(|run| run.start <= from);
-        runs.retain(|run| run.end < u64::MAX || is_end && run.start == from);
+        let is_end = tables.iter().all(|it| it.slots.start <= from);
+        tables.retain(|it| it.slots.end < u64::MAX || is_end && it.slots.start == from);
+        tables.sort_by_key(|it| (it.slots.end == u64::MAX, it.gap.is_some()));
         let mut rows = Rows { through: from, stamp: Sequence(0), pieces: Vec::new() };
         for _ in 0..CONTENTS_AT_ONCE {
-            let Some(slots) = runs.iter().find(|run| run.contains(&rows.through)) else { break };
-            let key = keys::contents(stream, slots);
-            let Some(object) = self.bucket.get(&key).await? else { break };
-            let Contents { stamp, reels, .. } = Contents::read(self.cluster, stream, slots, &object.body)
-                .map_err(|why| PastError::lost(&key, why))?;
+            let Some(table) = tables.iter().find(|it| it.slots.contains(&rows.through)) else { break };
+            let (key, slots) = (table.key(), &table.slots);
+            let Some((Contents { stamp, reels, .. }, gap)) = self.contents(table).await? else {
+                if table.gap.is_some() && rows.through == from {
+                    return Err(StoreError::Unavailable(format!("{key} may have just been filled")).into());
+                }
+                break;
+            };
+            if let Some(gap) = gap.filter(|it| it.stamp < below && it.lacking.contains(&database)) {
+                let lost = || PastError::lost(&gap.slot_key, "it is missing or damaged");
+                return if rows.through > from { Ok(rows) } else { Err(lost()) };
+            }
             let own = reels.into_iter().filter(|(of, id)| *of == database && id.end > rows.through);
             if let Some((_, id)) = own.min_by_key(|(_, id)| id.first) {
                 let Some(Reel { mut pieces, .. }) = self.reel(database, id).await? else {
@@ -178,6 +196,21 @@ impl Past<'_> {
         if rows.through > from { Ok(rows) } else { Err(PastError::Gone) }
     }
 
+    /// With the gap, if it is one.
+    async fn contents(self, table: &Table) -> Result<Option<(Contents, Option<Gap>)>, PastError> {
+        let (&Table { stream, ref slots, gap }, key) = (table, table.key());
+        if let Some(id) = gap {
+            let slots = [slots.start, slots.end];
+            let of = |gap: Gap| {
+                (Contents { stream, slots, stamp: gap.stamp, reels: gap.reels.clone() }, Some(gap))
+            };
+            return Ok(self.gap(id).await?.map(of));
+        }
+        let Some(object) = self.bucket.get(&key).await? else { return Ok(None) };
+        let read = Contents::read(self.cluster, stream, slots, &object.body);
+        Ok(Some((read.map_err(|why| PastError::lost(&key, why))?, None)))
+    }
+
     pub async fn reel(self, database: DatabaseId, id: ReelId) -> Result<Option<Reel>, PastError> {
         let key = Kept::Reel(id).key(database);
         let Some(object) = self.bucket.segments().get(&key).await? else { return Ok(None) };
@@ -188,58 +221,56 @@ impl Past<'_> {
 
     /// For each stream, the keys of the tables of contents that reach back to an entry, newest first, each with those of its reels.
     pub async fn runs_since(self, catalog: &Catalog, since: Sequence) -> Result<Vec<Runs>, PastError> {
-        let listed = self.bucket.list(keys::ROOT, Some(keys::BEFORE_CONTENTS)).await?;
-        let mut all = Vec::from_iter(listed.iter().filter_map(|it| keys::parse_contents(&it.key)));
-        all.sort_by_key(|(stream, slots)| Reverse((*stream, slots.end, slots.start)));
+        let mut all = self.tables(None).await?;
+        all.sort_by_key(|it| (Reverse((it.stream, it.slots.end, it.slots.start)), it.gap.is_some()));
         // Only the last end of a stream that did close is true.
-        all.dedup_by_key(|(stream, slots)| {
+        all.dedup_by_key(|Table { stream, slots, .. }| {
             (*stream, slots.end, (slots.end < u64::MAX).then_some(slots.start))
         });
-        all.retain(|(stream, slots)| slots.end < u64::MAX || catalog.has_closed(*stream));
-        let reads =
-            Vec::from_iter(all.chunk_by(|a, b| a.0 == b.0).map(|runs| self.read_back_to(runs, since)));
+        all.retain(|it| it.slots.end < u64::MAX || catalog.has_closed(it.stream));
+        let reads = Vec::from_iter(
+            all.chunk_by(|a, b| a.stream == b.stream).map(|runs| self.read_back_to(runs, since)),
+        );
         stream::iter(reads).buffered(STREAMS_AT_ONCE).try_collect().await
     }
 
-    async fn read_back_to(
-        self,
-        listed: &[(StreamId, Range<u64>)],
-        since: Sequence,
-    ) -> Result<Runs, PastError> {
+    async fn read_back_to(self, listed: &[Table], since: Sequence) -> Result<Runs, PastError> {
         let mut runs = Vec::new();
-        for (stream, slots) in listed {
-            let key = keys::contents(*stream, slots);
-            let Some(object) = self.bucket.get(&key).await? else { break };
-            let Contents { stamp, reels, .. } = Contents::read(self.cluster, *stream, slots, &object.body)
-                .map_err(|why| PastError::lost(&key, why))?;
-            runs.push((key, reels.into_iter().map(|(database, id)| Kept::Reel(id).key(database)).collect()));
-            if stamp < since && slots.end < u64::MAX {
+        for table in listed {
+            let Some((Contents { stamp, reels, .. }, _)) = self.contents(table).await? else { break };
+            runs.push((
+                table.key(),
+                reels.into_iter().map(|(database, id)| Kept::Reel(id).key(database)).collect(),
+            ));
+            if stamp < since && table.slots.end < u64::MAX {
                 break;
             }
         }
         Ok(runs)
     }
 
-    /// The first slot from `from` on that is in no table of contents.
+    /// The first slot from `from` on that has neither a table of contents nor a gap.
     pub async fn packed_to(self, stream: StreamId, from: u64) -> Result<u64, StoreError> {
         let runs = self.packed_after(stream, from).await?;
-        let ended = runs.iter().filter(|run| run.end < u64::MAX);
+        let ended = runs.iter().map(|it| &it.slots).filter(|run| run.end < u64::MAX);
         Ok(ended.fold(from, |next, run| if run.contains(&next) { run.end } else { next }))
     }
 
-    /// The runs of a stream's slots that have a table of contents, by their ends.
-    pub async fn packed(self, stream: StreamId) -> Result<Vec<Range<u64>>, StoreError> {
-        let listed = self.bucket.list(&keys::contents_of(stream), None).await?;
-        let runs = listed.iter().filter_map(|it| Some(keys::parse_contents(&it.key)?.1));
-        Ok(runs.filter(|run| run.end < u64::MAX).collect())
+    /// All those of one stream, or of every one.
+    pub(crate) async fn tables(self, stream: Option<StreamId>) -> Result<Vec<Table>, StoreError> {
+        let listed = match stream {
+            Some(stream) => self.bucket.list(&keys::contents_of(stream), None).await?,
+            None => self.bucket.list(keys::ROOT, Some(keys::BEFORE_CONTENTS)).await?,
+        };
+        Ok(listed.iter().filter_map(|it| Table::parse(&it.key)).collect())
     }
 
     /// The first runs that end after a slot, by their ends. Those of rival writers may overlap.
-    async fn packed_after(self, stream: StreamId, slot: u64) -> Result<Vec<Range<u64>>, StoreError> {
+    async fn packed_after(self, stream: StreamId, slot: u64) -> Result<Vec<Table>, StoreError> {
         let folder = keys::contents_of(stream);
         let after = format!("{folder}{:020}", slot.saturating_add(1));
         let listed = self.bucket.list_some(&folder, Some(&after)).await?;
-        Ok(listed.iter().filter_map(|it| Some(keys::parse_contents(&it.key)?.1)).collect())
+        Ok(listed.iter().filter_map(|it| Table::parse(&it.key)).collect())
     }
 
     /// Puts a new reel where segments go, or in the main bucket if that is slow.

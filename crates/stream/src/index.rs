@@ -291,6 +291,10 @@ impl Index {
             .map(move |lane| lane.from(from).map(|it| it.slot))
     }
 
+    pub fn of(&self, slot: u64) -> Option<SlotIndex> {
+        SlotIndex::decode(&self.slots.get(&slot)?.1).ok()
+    }
+
     /// Each slot's index, encoded, the newest first.
     pub fn encoded(&self) -> impl Iterator<Item = &[u8]> {
         self.slots.values().rev().map(|(_, index)| &index[..])

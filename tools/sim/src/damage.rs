@@ -42,14 +42,17 @@ impl Sim {
         Some(Spoiled { key: key.into(), tier, intact, garbled })
     }
 
-    /// Puts an object back, unless the cluster has replaced it or trimmed its stream past it.
+    /// Puts an object back, unless the cluster has replaced it or trimmed its stream past it and left no gap.
     pub async fn mend(&self, Spoiled { key, tier, intact, garbled }: Spoiled) {
         let objects = self.world.store.tier(tier);
         let catalog = self.catalog();
         let is_trimmed = |id: SlotId| catalog.stream(id.stream).is_none_or(|it| it.is_trimmed(id.slot));
-        if !SlotId::parse(&key).is_some_and(is_trimmed)
-            && objects.get(&key, None).await.ok().map(|it| it.body) == garbled
-        {
+        let found = objects.get(&key, None).await.ok().map(|it| it.body);
+        let is_missed = match SlotId::parse(&key).filter(|&id| is_trimmed(id)) {
+            Some(id) => objects.get(&windlass_cuts::keys::gap(id.into()), None).await.is_ok(),
+            None => found == garbled,
+        };
+        if is_missed {
             tracing::info!(target: "sim", "mending {key}");
             objects.put(&key, intact, Condition::Always).await.expect("memory does not fail");
         }

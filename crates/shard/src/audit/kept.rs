@@ -26,6 +26,7 @@ pub(super) async fn check(
     if census.catalog.horizon().is_none() || census.is_behind {
         return Ok(());
     }
+    report.findings.extend(super::gaps::check(census).await?);
     let folders = census.files().past().folders().await?;
     let databases = folders.iter().filter_map(|it| keys::database_of(it));
     for database in Vec::from_iter(databases.filter(|&id| census.catalog.database(id).is_some())) {

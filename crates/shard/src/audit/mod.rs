@@ -10,6 +10,7 @@ mod backed_up;
 mod census;
 mod copies;
 mod figures;
+mod gaps;
 mod give_up;
 mod history;
 mod kept;

@@ -14,8 +14,8 @@ use super::reading::{Read, folder_of};
 use super::rebuild::{self, Rebuilt};
 use super::recover::Search;
 use super::{
-    Depth, Finding, Object, Report, SetAside, Unfinished, ancestors, backed_up, give_up, logs, lost_end,
-    segments, slots, verify_with,
+    Depth, Finding, Object, Report, SetAside, Unfinished, ancestors, backed_up, gaps, give_up, logs,
+    lost_end, segments, slots, verify_with,
 };
 use crate::layout::manifest_key;
 use crate::{Error, Fault};
@@ -117,6 +117,11 @@ impl Repair<'_> {
         finding: &Finding,
     ) -> Result<Outcome, Error> {
         let key = &finding.damage.key;
+        if let Object::Slot(id) = finding.object
+            && gaps::is_trimmed(census, id)
+        {
+            return gaps::mend(census, copies, finding, id).await;
+        }
         if let Some(copy) = in_other_tier(census, finding).await? {
             self.bucket.segments().put(key, copy).await?;
             return Ok(Outcome::Derived);

@@ -104,6 +104,8 @@ async fn keep_scrubbing(owner: &Owner, scrubbed: &Scrubbed) {
                 scrubs.remove(&database.id);
             }
             let (scrub, again) = scrubs.entry(database.id).or_insert((due, Instant::now()));
+            // The next look tries again.
+            _ = scrub.look_for_unread(owner, database.id).await;
             if scrub.busy_at.elapsed() > (interval * SCRUB_INTERVALS).max(REELS_KEPT_FOR)
                 && Instant::now() < *again
             {

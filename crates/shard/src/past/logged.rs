@@ -82,7 +82,7 @@ impl<'a> Logged<'a> {
         loop {
             let catalog = owner.log.current();
             let Some(live) = catalog.stream(stream).filter(|it| !it.is_trimmed(from)) else {
-                return match owner.past().rows(database, stream, from).await {
+                return match owner.past().rows_below(database, (stream, from), self.below).await {
                     // Within the horizon, nothing has expired.
                     Err(PastError::Gone) if owner.log.fresh().await?.keeps(self.base.sequence()) => {
                         let why = format!("it has no table of contents for slot {from}");

@@ -5,19 +5,22 @@
 //! Only segments that their database has let go of are scrubbed. An owner rewrites the others, which so come here later.
 
 mod rewrite;
+mod unread;
 pub(super) mod unrecorded;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use tokio::time::Instant;
-use windlass_base::{DatabaseId, HashSet, Sequence};
+use windlass_base::{DatabaseId, HashMap, HashSet, Sequence};
+use windlass_blob::Version;
 use windlass_catalog::{Catalog, Database, Region};
 use windlass_cuts::keys::{self, Kept};
 use windlass_cuts::{Erased, PastError, ReelId};
 use windlass_manifest::Part;
 
 pub(super) use self::rewrite::for_a_copy;
+use self::unread::Unread;
 use super::lists::{List, StandIns};
 use super::loans;
 use crate::Error;
@@ -32,8 +35,11 @@ pub(super) struct Scrub {
     taken_over: Vec<i64>,
     /// When it began, or last found anything.
     pub busy_at: Instant,
-    /// The keys of the reels and lists that it has read, and of the segments that those name.
+    /// The keys of the lists that it has read, and of the segments that those name.
     seen: HashSet<String>,
+    /// The reels that it has found clean. A writer that was paused may put one again, and so may an operator.
+    reels: HashMap<String, Version>,
+    unread: Unread,
     /// The parts that it has judged, and those that their database may still list.
     judged: HashSet<u128>,
     waiting: BTreeMap<u128, Part>,
@@ -45,7 +51,7 @@ pub(super) struct Scrub {
 impl Scrub {
     /// `None` if nothing was ever erased from the database, or from one whose segments it shares.
     pub fn new(catalog: &Catalog, database: &Database) -> Option<Self> {
-        let (seen, judged, waiting, unnamed, garbage) = Default::default();
+        let (seen, reels, unread, judged, waiting, unnamed, garbage) = Default::default();
         let of_lenders = database.borrower().and_then(|copy| {
             let of_lender = |&id| catalog.database(id).map_or(copy.whole_since, |it| it.last_erasure());
             copy.lenders.iter().filter_map(of_lender).max()
@@ -60,6 +66,8 @@ impl Scrub {
             taken_over,
             busy_at: Instant::now(),
             seen,
+            reels,
+            unread,
             judged,
             waiting,
             unnamed,
@@ -70,6 +78,17 @@ impl Scrub {
     /// Whether it takes out all that a `later` one would.
     pub fn is_as_good_as(&self, later: &Self) -> bool {
         (self.erasure, &self.taken_over) == (later.erasure, &later.taken_over)
+    }
+
+    /// Takes up those segments again that it could not read, and that are back.
+    pub async fn look_for_unread(&mut self, owner: &Owner, database: DatabaseId) -> Result<(), Error> {
+        let found = |part: &Part| {
+            let name = StandIns::name(database, part);
+            self.judged.remove(&name);
+            self.waiting.insert(name, part.clone());
+            self.busy_at = Instant::now();
+        };
+        Ok(self.unread.look(&owner.bucket, found).await?)
     }
 
     /// Scrubs what has joined the past since the last call.
@@ -90,8 +109,15 @@ impl Scrub {
                     marked.extend(keys::marked_segment(&listed.key));
                     continue;
                 }
-                Kept::Reel(reel) if reel.stamp < self.below => self.reel(owner, catalog, id, reel).await?,
-                Kept::Reel(_) => {}
+                Kept::Reel(reel) => {
+                    if reel.stamp < self.below
+                        && self.reels.get(&listed.key) != Some(&listed.version)
+                        && !self.reel(owner, catalog, id, reel).await?
+                    {
+                        self.reels.insert(listed.key, listed.version);
+                    }
+                    continue;
+                }
                 Kept::Version { .. } | Kept::Parts { .. } | Kept::Instead { .. } => {
                     self.judged.extend(StandIns::among([kept.clone()].into_iter()).0.into_keys());
                     self.note(id, List::parts(owner, id, &kept).await?);
@@ -111,7 +137,9 @@ impl Scrub {
             }
             let Some((name, part)) = due.pop() else { break };
             if !self.judged.contains(&name) {
-                self.part(owner, catalog, id, name, part).await?;
+                let scrubbed = self.part(owner, catalog, id, name, part.clone()).await;
+                let is_unread = rewrite::unless_unreadable(scrubbed)?.is_none();
+                self.unread.note(part.file().key(id), part, is_unread);
             }
             self.waiting.remove(&name);
             self.judged.insert(name);
@@ -132,33 +160,25 @@ impl Scrub {
         }
     }
 
+    /// Returns whether it was written again.
     async fn reel(
         &mut self,
         owner: &Owner,
         catalog: &Arc<Catalog>,
         database: DatabaseId,
         id: ReelId,
-    ) -> Result<(), Error> {
+    ) -> Result<bool, Error> {
         let mut reel = match owner.past().reel(database, id).await {
             Ok(Some(reel)) => reel,
-            Ok(None) | Err(PastError::Lost { .. }) => return Ok(()),
+            Ok(None) | Err(PastError::Lost { .. }) => return Ok(false),
             Err(error) => return Err(error.into()),
         };
         let (catalog, key) = (catalog.clone(), reel.key());
-        let scrub = move || {
-            let (erased, mut has_changed) = (Erased::new(&catalog, database, id.stamp), false);
-            reel.pieces.retain_mut(|piece| {
-                let Some(left) = erased.remove_from(piece.stamp, &piece.rows) else { return true };
-                (piece.rows, has_changed) = (left, true);
-                !piece.rows.is_empty()
-            });
-            has_changed.then(|| reel.encode(catalog.cluster()))
-        };
-        if let Some(object) = owner.env.compute(scrub).await {
-            owner.bucket.segments().put(&key, object).await?;
-            self.busy_at = Instant::now();
-        }
-        Ok(())
+        let scrub = move || Erased::scrub(&catalog, &mut reel).then(|| reel.encode(catalog.cluster()));
+        let Some(object) = owner.env.compute(scrub).await else { return Ok(false) };
+        owner.bucket.segments().put(&key, object).await?;
+        self.busy_at = Instant::now();
+        Ok(true)
     }
 
     async fn part(
@@ -170,7 +190,7 @@ impl Scrub {
         part: Part,
     ) -> Result<(), Error> {
         if part.volume.is_some() {
-            self.note(database, rewrite::contents(owner, database, part).await?.unwrap_or_default());
+            self.note(database, rewrite::contents(owner, database, part).await?);
         } else if let Some(instead) = rewrite::without_erased(owner, catalog, database, &[], part).await? {
             // They keep its stamp, so nothing else would tell that they are clean.
             self.judged.extend(instead.iter().map(|part| StandIns::name(database, part)));

@@ -132,6 +132,48 @@ async fn one_repair_mends_every_user_of_a_segment_or_lets_it_go() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_slot_that_is_lost_before_it_is_packed_costs_only_its_own_past_until_a_repair() {
+    for case in 0..4 {
+        let (is_damaged, has_backup, cluster) = (case & 1 == 1, case & 2 == 2, Cluster::new().await);
+        let a = cluster.node("a").await;
+        let tables = [cluster.table("db", &a).await, cluster.table("other", &a).await];
+        pass(2).await;
+        let before = cluster.moment().await;
+        cluster.write(tables[0], &fleet(1, 1)).await;
+        let key = cluster.keys("wal/").await.pop().unwrap();
+        cluster.write(tables[1], &fleet(1, 1)).await;
+        let (at, backup) = (cluster.moment().await, cluster.back_up().await);
+        let all = cluster.read(tables[0]).await;
+        cluster.read(tables[1]).await;
+        a.shards.flush_all().await;
+        cluster.kill(&a).await;
+        let intact = cluster.lose(&key).await;
+        if is_damaged {
+            cluster.put(&key, intact.slice(..intact.len() - 1)).await;
+        }
+        cluster.assign_all(&cluster.node("b").await).await;
+        pass(60).await;
+        let restored = async |source, at| {
+            let copy = cluster.try_restore(source, at, &format!("copy{}", cluster.env.random())).await?;
+            Ok::<_, String>(cluster.read(copy).await)
+        };
+        assert!(!cluster.keys("wal/").await.contains(&key));
+        assert_eq!(needs(&cluster.env, &cluster.bucket()).await.unwrap().faults, [].into());
+        assert_eq!(restored("other", at).await, Ok(all.clone()));
+        assert_eq!(restored("db", before).await, Ok(Vec::new()));
+        assert_eq!(
+            Vec::from_iter(cluster.verify().await.findings.into_iter().map(|it| it.damage.key)),
+            [&*key]
+        );
+        assert!(cluster.repair(has_backup.then_some(&backup), false).await.1.is_sound());
+        match restored("db", at).await {
+            Ok(rows) => assert!(has_backup && rows == all),
+            Err(why) => assert!(!has_backup && why.contains(&key), "{why}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_without_its_manifest_may_need_all_that_its_lender_has_replaced() {
     let scene = Scene::new().await;
     let (cluster, shard) = (&scene.cluster, scene.cluster.shard(scene.copy));

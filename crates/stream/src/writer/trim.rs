@@ -6,6 +6,7 @@
 //! A shard that cannot be flushed holds the floor, but only its own slots: the runs between and after them are *freed*,
 //! in the same way. Its slots stay under their keys, where its next owner, `verify` and `repair` look for them.
 
+mod lost;
 mod pack;
 mod progress;
 
@@ -17,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use windlass_base::{HashSet, obeys};
 use windlass_catalog::{Catalog, Change, Stream};
 
+use self::lost::Lost;
 use self::pack::Packer;
 use self::progress::Noted;
 use super::Writer;
@@ -56,14 +58,13 @@ impl Writer {
                 tracing::error!(key = lost.key(), "the store has lost a slot; its rows are being flushed");
                 lost_before = lost.slot + 1;
             }
-            let (mut needed, catalog) = self.needed(&holes, lost_before);
+            let (needed, catalog) = self.needed(&holes, lost_before);
             let Some(known) = catalog.stream(stream) else { return };
             if obeys("Slots are packed before they are trimmed")
                 && !packer.pack(self, known, needed.reach(known)).await
             {
                 continue;
             }
-            needed.stuck.extend(packer.lost());
             let (floor, runs, until) = (needed.floor(), needed.runs_to_free(known), needed.reach(known));
             let raise = (floor > known.floor).then_some(Change::RaiseFloor { stream, generation, floor });
             let free = (!runs.is_empty()).then_some(Change::FreeSlots { stream, generation, runs });
@@ -88,15 +89,19 @@ impl Writer {
             }
             self.forget_trimmed(&now, &catalog);
             let trimmed = deleted.kept(now.trimmed_to()).filter(|&slot| now.is_trimmed(slot));
-            if self.delete(trimmed.map(|slot| SlotId::of(&self.stream, slot).key()).collect()).await {
+            if self
+                .delete(trimmed.map(|slot| SlotId::of(&self.stream, slot).key()).collect(), &packer.lost)
+                .await
+            {
                 deleted = now.clone();
             }
             // The batches that a failed writer left in doubt are asked about here.
             let is_spent = !catalog.is_stream_used(stream)
                 && (!self.generation.follows_seal || began.elapsed() >= AFTERLIFE)
                 && catalog.standing_streams().all(|standing| standing.id != stream)
+                && (!packer.lost.is_any_awaited() || catalog.descent().is_some())
                 && now.floor == self.intake.lock().next_slot;
-            if (is_spent || patrol_due <= Instant::now()) && self.patrol(&now).await {
+            if (is_spent || patrol_due <= Instant::now()) && self.patrol(&now, &packer.lost).await {
                 patrol_due = Instant::now() + PATROL_EVERY;
                 if is_spent
                     && Packer::close(self, now.floor).await
@@ -175,14 +180,14 @@ impl Writer {
     }
 
     /// Deletes whatever is trimmed or never settled, but for seals: a stalled writer could win a key that was freed.
-    async fn patrol(&self, stream: &Stream) -> bool {
+    async fn patrol(&self, stream: &Stream, lost: &Lost) -> bool {
         let Some(mut dead) = self.list_dead(stream).await else { return false };
         // A seal is known by its size, and a listing has no checksum.
         if !dead.is_empty() {
             let Some(again) = self.list_dead(stream).await else { return false };
             dead = &dead & &again;
         }
-        self.delete(dead.into_iter().collect()).await
+        self.delete(dead.into_iter().collect(), lost).await
     }
 
     async fn list_dead(&self, stream: &Stream) -> Option<BTreeSet<String>> {
@@ -195,7 +200,8 @@ impl Writer {
         Some(slots.map(|it| it.key).filter(|key| SlotId::parse(key).is_some_and(is_dead)).collect())
     }
 
-    async fn delete(&self, keys: Vec<String>) -> bool {
+    async fn delete(&self, mut keys: Vec<String>, lost: &Lost) -> bool {
+        keys.retain(|key| !lost.has(key));
         let deleted = self.node.bucket.delete_all(&keys).await;
         deleted.inspect_err(|error| tracing::warn!(%error, "cannot delete a stream's old slots yet")).is_ok()
     }

@@ -84,7 +84,7 @@ fn a_lost_slot_or_reel_stops_the_feed_until_it_is_back() {
 
 /// No writer has it in memory, so its rows can get into no reel.
 #[test]
-fn a_slot_that_is_lost_after_its_flush_is_not_trimmed_until_it_is_back_or_no_cursor_needs_it() {
+fn a_slot_that_is_lost_after_its_flush_is_named_until_it_is_back_and_holds_no_other() {
     for (restarts, comes_back) in [(1, true), (2, true), (1, false)] {
         play(async |sim| {
             let (stage, cursor) = scene(sim).await;
@@ -101,6 +101,7 @@ fn a_slot_that_is_lost_after_its_flush_is_not_trimmed_until_it_is_back_or_no_cur
                 sleep(Duration::from_mins(2)).await;
                 let failed = times_after(&stage, &cursor).await;
                 assert!(matches!(&failed, Err(Error::Lost(why)) if why.contains(&lost.key)), "{failed:?}");
+                assert_eq!(stage.slots().await, []);
             }
             if comes_back {
                 stage.mend(lost).await;

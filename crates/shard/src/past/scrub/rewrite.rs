@@ -56,27 +56,24 @@ impl Cleaner<'_> {
             Some(_) => Some(self.all(stand_ins.apply(owner, database, vec![part.clone()]).await?).await?),
             None if part.summary.stamp >= erasure => None,
             None if part.volume.is_some() => {
-                let within = contents(owner, database, part.clone()).await?.unwrap_or_default();
+                let within =
+                    unless_unreadable(contents(owner, database, part.clone()).await)?.unwrap_or_default();
                 Some(self.all(within.clone()).await?).filter(|clean| *clean != within)
             }
-            None => without_erased(owner, catalog, database, tables, part.clone()).await?,
+            None => unless_unreadable(without_erased(owner, catalog, database, tables, part.clone()).await)?
+                .flatten(),
         };
         let rolled = part.rolled;
         Ok(instead.unwrap_or_else(|| vec![part]).into_iter().map(|it| Part { rolled, ..it }).collect())
     }
 }
 
-/// The parts that a volume lists, unless it cannot be read.
-pub(super) async fn contents(
-    owner: &Owner,
-    database: DatabaseId,
-    part: Part,
-) -> Result<Option<Vec<Part>>, Error> {
-    let read = volume::contents(owner.cluster, &owner.handle(database, part), &Region::ALL).await;
-    unless_unreadable(read.map(Some).map_err(Error::from))
+/// The parts that a volume lists.
+pub(super) async fn contents(owner: &Owner, database: DatabaseId, part: Part) -> Result<Vec<Part>, Error> {
+    Ok(volume::contents(owner.cluster, &owner.handle(database, part), &Region::ALL).await?)
 }
 
-/// The parts that take a segment's place, with its stamp. `None` if it has no erased rows, or cannot be read.
+/// The parts that take a segment's place, with its stamp. `None` if it has no erased rows.
 /// Nothing is deleted from the tables that are `spared`, which rise.
 pub(super) async fn without_erased(
     owner: &Owner,
@@ -88,34 +85,31 @@ pub(super) async fn without_erased(
     let (engine, keep) = scrubber(owner, catalog, database, spared.to_vec(), part.summary.stamp);
     let (visible, segment) =
         (part.visible.clone(), owner.handle(database, Part { visible: Region::ALL, ..part }));
-    let rewrite = async {
-        let waste = engine.waste(&segment.for_engine(), &keep).await?;
-        // A shared segment may have tables that the copy lacks, and whose rows the lender has erased.
-        let has_foreign =
-            !segment.part.loans.is_empty() && engine.has_vanished_tables(&segment.for_engine()).await?;
-        if !waste.masked && waste.expired_bytes == 0 && !has_foreign {
-            return Ok(None);
-        }
-        let _turn = owner.turns.compactions.wait().await;
-        let (mut merge, mut instead) = (engine.compact(vec![segment.for_engine()], keep), Vec::new());
-        while let Some(built) = merge.next().await? {
-            let stored = lists::store(owner, database, built, segment.part.rank).await?;
-            instead.push(Part { visible: visible.clone(), ..stored });
-        }
-        instead.sort_by_key(|part| part.summary.id);
-        owner.cache.remove(&segment.key).await;
-        Ok(Some(instead))
-    };
-    unless_unreadable(rewrite.await)
+    let waste = engine.waste(&segment.for_engine(), &keep).await?;
+    // A shared segment may have tables that the copy lacks, and whose rows the lender has erased.
+    let has_foreign =
+        !segment.part.loans.is_empty() && engine.has_vanished_tables(&segment.for_engine()).await?;
+    if !waste.masked && waste.expired_bytes == 0 && !has_foreign {
+        return Ok(None);
+    }
+    let _turn = owner.turns.compactions.wait().await;
+    let (mut merge, mut instead) = (engine.compact(vec![segment.for_engine()], keep), Vec::new());
+    while let Some(built) = merge.next().await? {
+        let stored = lists::store(owner, database, built, segment.part.rank).await?;
+        instead.push(Part { visible: visible.clone(), ..stored });
+    }
+    instead.sort_by_key(|part| part.summary.id);
+    owner.cache.remove(&segment.key).await;
+    Ok(Some(instead))
 }
 
 /// Whoever needs a lost object is told of it then.
-fn unless_unreadable<T>(read: Result<Option<T>, Error>) -> Result<Option<T>, Error> {
+pub(super) fn unless_unreadable<T>(read: Result<T, Error>) -> Result<Option<T>, Error> {
     match read {
         Err(Error::Segment(SegmentError::Gone | SegmentError::Damaged(_) | SegmentError::Refused(_))) => {
             Ok(None)
         }
-        read => read,
+        read => read.map(Some),
     }
 }
 
