@@ -372,6 +372,11 @@ impl Log {
         self.judge(Lane::Orders, database, intents).await
     }
 
+    /// From then on it believes no key of an entry without looking for its pack.
+    pub fn has_asked_to_leave(&self) -> bool {
+        self.0.chain.identity.is_leaving.load(SeqCst)
+    }
+
     async fn judge(
         &self,
         lane: Lane,

@@ -248,7 +248,11 @@ impl Sim {
             for (id, instance) in instances.iter().filter(|(_, it)| !it.process.is_dead()) {
                 let Some(session) = instance.node.session() else { continue };
                 let next = session.log.current().sequence().next();
-                if session.log.halt().is_none() && freed.borrow().contains(&next) {
+                // One that has asked to leave may be gone before it reads so, and looks for packs from then on.
+                if session.log.halt().is_none()
+                    && !session.log.has_asked_to_leave()
+                    && freed.borrow().contains(&next)
+                {
                     self.world
                         .violate(format_args!("P2: entry {next} is freed, and node {id} has yet to read it"));
                     return std::future::pending().await;
