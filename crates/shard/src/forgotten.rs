@@ -56,12 +56,9 @@ async fn find(owner: &Owner, database: DatabaseId) -> Result<Option<Vec<FileId>>
     // Their folders hold all of the history.
     let spared = lineage(&owner.log.current(), database);
     let spared = spared.into_iter().map(|shard| shard_directory(database, shard)).collect();
-    let mut listed = owner.bucket.segments().list_outside(&database_directory(database), &spared).await?;
-    if !listed.is_empty() {
-        let marked = crate::past::keep::marked(owner, database, None).await?;
-        listed.retain(|it| !marked.contains(&it.key));
-    }
-    let mut files: Vec<_> = listed.iter().filter_map(|listed| FileId::parse(&listed.key)).collect();
+    let (tiers, folder) = (owner.bucket.segments(), database_directory(database));
+    let mut files =
+        crate::past::keep::unmarked(owner, database, None, || tiers.list_outside(&folder, &spared)).await?;
     if files.is_empty() {
         return Ok(Some(files));
     }

@@ -277,9 +277,8 @@ pub(crate) async fn present(
 }
 
 async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {
-    let listed = owner.bucket.segments().list(&shard_directory(database, shard)).await?;
-    let marked = keep::marked(owner, database, Some(shard)).await?;
-    Ok(listed.iter().filter(|it| !marked.contains(&it.key)).filter_map(|it| FileId::parse(&it.key)).collect())
+    let (tiers, folder) = (owner.bucket.segments(), shard_directory(database, shard));
+    Ok(keep::unmarked(owner, database, Some(shard), || tiers.list(&folder)).await?)
 }
 
 /// Deletes segments that a manifest may once have listed, and that no scan of this node's `shard` reads. Only the inputs

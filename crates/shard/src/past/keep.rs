@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use windlass_base::{DatabaseId, ShardId, insist, obeys};
-use windlass_blob::StoreError;
+use windlass_blob::{Listed, StoreError};
 use windlass_catalog::PastChange;
 use windlass_catalog::records::CUTS;
 use windlass_cuts::keys::Kept;
@@ -40,7 +40,7 @@ pub(crate) async fn version(
         match put {
             // A full store still lets a manifest be replaced, which may be what frees its space.
             Err(error) if error.is_full() => {
-                owner.log.commit(PastChange::Restart { time: owner.clock.for_tokens() }).await?;
+                owner.log.commit(PastChange::Restart { time: owner.clock.for_cuts() }).await?;
                 tracing::warn!("the store is full, so the past has been given up");
                 Ok::<_, Error>(())
             }
@@ -66,6 +66,23 @@ pub(crate) async fn segments(owner: &Owner, database: DatabaseId, files: &[FileI
     let mark = || owner.past().mark(database, &keys, catalog.sequence(), bytes);
     insist(&owner.env, "mark replaced segments", mark).await;
     true
+}
+
+/// The segments of a listing that have no marker. The janitor deletes a segment and then its marker, so one that has none
+/// counts only if it is still there afterwards.
+pub(crate) async fn unmarked<F: Future<Output = Result<Vec<Listed>, StoreError>>>(
+    owner: &Owner,
+    database: DatabaseId,
+    writer: Option<ShardId>,
+    list: impl Fn() -> F,
+) -> Result<Vec<FileId>, StoreError> {
+    let before = BTreeSet::from_iter(list().await?.into_iter().filter_map(|it| FileId::parse(&it.key)));
+    if before.is_empty() {
+        return Ok(Vec::new());
+    }
+    let marked = marked(owner, database, writer).await?;
+    let after = list().await?.into_iter().filter(|it| !marked.contains(&it.key));
+    Ok(after.filter_map(|it| FileId::parse(&it.key)).filter(|it| before.contains(it)).collect())
 }
 
 /// The keys of the segments that are only the janitor's business.

@@ -1,9 +1,10 @@
 //! Telling a past that this bucket holds from one that only its catalog names, as after the restore of a backup.
 
 use windlass_base::Sequence;
-use windlass_blob::last_inherited;
+use windlass_blob::{RESTORED_KEY, last_inherited};
 use windlass_catalog::{Cut, PastChange};
 use windlass_cuts::keys;
+use windlass_log::stored::{entry_key, history_key};
 
 use crate::Error;
 use crate::owner::Owner;
@@ -22,23 +23,34 @@ pub(in crate::past) async fn begin(owner: &Owner) -> Result<(), Error> {
     Ok(bucket.put(keys::BEGUN, Default::default()).await?)
 }
 
-/// The first entry by a node that joined on this bucket, if the horizon lies before that.
+/// The first entry that was made on this bucket, if a restore has filled it and the horizon lies before that.
+///
+/// An entry must show that in two ways: its author joined later than the backup's, and the store dates it after the restore.
+/// Earlier releases' restores name too few of those authors or none, and a store's processes differ about the time.
 async fn first_entry_here(owner: &Owner) -> Result<Option<Cut>, Error> {
-    let (catalog, past) = (owner.log.current(), owner.past());
-    let Some((inherited, horizon)) =
-        last_inherited(&owner.bucket, owner.cluster).await?.zip(catalog.horizon())
-    else {
+    let (catalog, past, bucket) = (owner.log.current(), owner.past(), &owner.bucket);
+    let inherited = last_inherited(bucket, owner.cluster).await?;
+    let restored = bucket.get(RESTORED_KEY).await?.map(|it| it.modified);
+    let is_here = |sequence| async move {
+        let stored = match bucket.get(&entry_key(sequence)).await? {
+            Some(entry) => Some(entry.modified),
+            None => bucket.get(&history_key(sequence)).await?.map(|pack| pack.modified),
+        };
+        Ok::<_, Error>(stored > restored && Some(past.entry(sequence).await?.author.incarnation) > inherited)
+    };
+    let Some(horizon) = catalog.horizon().filter(|_| inherited.is_some() || restored.is_some()) else {
         return Ok(None);
     };
-    if past.entry(horizon.sequence).await?.author.incarnation > inherited {
+    if is_here(horizon.sequence).await? {
         return Ok(None);
     }
-    let (mut elsewhere, mut here) = (horizon.sequence, past.entry(catalog.sequence()).await?);
-    while elsewhere.next() < here.sequence {
-        match past.entry(Sequence(elsewhere.0.midpoint(here.sequence.0))).await? {
-            entry if entry.author.incarnation > inherited => here = entry,
-            entry => elsewhere = entry.sequence,
-        }
+    let (mut elsewhere, mut here) = (horizon.sequence, catalog.sequence());
+    while elsewhere.next() < here {
+        let middle = Sequence(elsewhere.0.midpoint(here.0));
+        *if is_here(middle).await? { &mut here } else { &mut elsewhere } = middle;
     }
-    Ok(Some(Cut { sequence: here.sequence, time: here.author.wall_time.min(owner.clock.for_cuts()) }))
+    Ok(Some(Cut {
+        sequence: here,
+        time: past.entry(here).await?.author.wall_time.min(owner.clock.for_cuts()),
+    }))
 }
