@@ -24,7 +24,7 @@ use crate::disk::{FileId, Position, sealed};
 use crate::group::survey::Account;
 use crate::layout::{GroupId, Layout, Slot};
 use crate::peer::link;
-use crate::peer::message::{Ask, Health, Profile, Reply, Request, ToGroup, Word};
+use crate::peer::message::{Ask, Claim, Health, Introduction, Profile, Reply, Request, Run, ToGroup, Word};
 use crate::raft::{Append, Ballot, Entry, LogId, ORIGIN, Vote, VoteRequest, VoteResponse};
 use crate::roster::{Generation, Roster, Stored};
 use crate::seating::{Change, Seating};
@@ -179,6 +179,7 @@ fn samples() -> Vec<(&'static str, Vec<u8>)> {
     samples.extend(stamped_samples());
     samples.extend(parting_samples());
     samples.extend(level_3_samples());
+    samples.extend(run_samples());
     samples
 }
 
@@ -203,6 +204,18 @@ fn parting_samples() -> Vec<(&'static str, Vec<u8>)> {
     let request = |ask| ("request", round_trip(&Request::Group(GroupId(1), ToGroup::Ask(ask))));
     let requests = [Ask::Ticket, Ask::Keep(5, word), Ask::Vouch(word)].map(request);
     requests.into_iter().chain([("reply", round_trip(&Reply::Ticket(5)))]).collect()
+}
+
+fn run_samples() -> Vec<(&'static str, Vec<u8>)> {
+    let run = Run { generation: Generation(1), number: 2, id: link::RunId(3) };
+    let of = |claim| Box::new(Introduction { run, claim, known: vec![(Slot(1), run)], ticket: 5 });
+    let stamp = Stamp { store: 7, slot: Slot(1), group: GroupId(2) };
+    vec![
+        ("request", round_trip(&Request::Group(GroupId(1), ToGroup::Meet(of(Claim::Succeeds(run)))))),
+        ("reply", round_trip(&Reply::Met(of(Claim::NotYet)))),
+        ("reply", round_trip(&Reply::Met(of(Claim::AsBefore)))),
+        ("mark", Mark { floor: id(7), ..Mark::default() }.sealed(Some(stamp))),
+    ]
 }
 
 fn level_3_samples() -> Vec<(&'static str, Vec<u8>)> {
@@ -233,7 +246,7 @@ fn level_2_samples() -> Vec<(&'static str, Vec<u8>)> {
         Reply::Account(Account { vote: VOTE, last: id(1), had: id(3), committed: id(2), forgetful: true }),
         Reply::Remains(Box::default(), vec![head]),
     ];
-    let mark = Mark { applied: id(7), synced: AT, forgetful: true, keeps_files: false };
+    let mark = Mark { applied: id(7), synced: AT, forgetful: true, keeps_files: false, floor: ORIGIN };
     let mut samples = vec![("mark", mark.sealed(None))];
     samples.extend(asks.map(|ask| ("request", round_trip(&Request::Group(GroupId(1), ask)))));
     samples.extend(replies.iter().map(|reply| ("reply", round_trip(reply))));

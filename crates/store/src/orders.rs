@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
+use futures::future::join_all;
 
 use crate::LEVEL;
 use crate::command::{Command, Operation, Outcome, Query, Refusal};
@@ -72,7 +73,7 @@ async fn prepare(router: &Router, key: &str) -> anyhow::Result<Option<Command>> 
     let slot = |index: &str| index.parse().map(Slot).context("a process is named by its --index");
     match (key.strip_prefix(RETIRE), key.strip_prefix(TRUST)) {
         (Some(index), _) => retire(router, slot(index)?).await,
-        (_, Some(index)) => check_trust(router, slot(index)?).map(|()| None),
+        (_, Some(index)) => check_trust(router, slot(index)?).await.map(|()| None),
         _ if key == RAISE => raise(router).map(Some),
         _ if key.starts_with(REST) => Ok(None),
         _ => bail!("{FOLDER} is reserved for orders to the store"),
@@ -90,10 +91,11 @@ fn rest(router: &Router, zone: &str) -> Result<(), Refusal> {
     Ok(())
 }
 
-fn check_trust(router: &Router, slot: Slot) -> anyhow::Result<()> {
+async fn check_trust(router: &Router, slot: Slot) -> anyhow::Result<()> {
     let peers = &router.peers;
     ensure!(slot == peers.me, "this is process {}; name process {slot} in --store", peers.me);
-    let is_whole = router.groups.all().iter().all(|group| group.has_recovered() || group.could_be_trusted());
+    let groups = router.groups.all();
+    let is_whole = !join_all(groups.iter().map(|group| group.could_be_trusted())).await.contains(&false);
     ensure!(
         peers.has_joined(slot) && is_whole,
         "process {slot} needs both of its peers, since its disk is empty, damaged, old or at a new address, or a seat is passing"

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::sleep;
 
 use crate::beat::next_beat;
-use crate::disk::patiently;
+use crate::disk::{memo, patiently};
 use crate::group::Group;
 use crate::group::storage::{Storage, blocking};
 use crate::layout::GroupId;
@@ -119,6 +119,7 @@ impl Replicas {
         // Seats that an old disk has brought back can name holders that have nothing.
         passed.retain(|id| roster.end_of_joined() == 0 || self.peers.is_kept_by_most(*id));
         for id in &passed {
+            _ = self.peers.stamp(*id).map(memo::remove);
             let folder = folder(&self.dir, *id);
             if let Err(error) = blocking(move || delete(&folder)).await {
                 tracing::warn!("cannot delete the files of group {id} yet: {error}");

@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use super::stamp::{Stamp, is_foreign};
 use super::{FOREIGN, FileId, Position, patiently, report_damage, room, sync_dir};
-use crate::codec::{Codec, codec, encode, take};
+use crate::codec::{Codec, encode, take};
 use crate::raft::{LogId, ORIGIN};
 
 const COPIES_AT: [usize; 2] = [0, 4096];
@@ -28,8 +28,9 @@ pub struct Mark {
     pub forgetful: bool,
     /// Its files may hold bodies that no checkpoint names, so none is freed until it has every chunk again.
     pub keeps_files: bool,
+    /// The replica may have acknowledged entries up to this one, and its log has not got there. 0.8.0 and earlier drop it.
+    pub floor: LogId,
 }
-codec!(struct Mark { applied, synced, forgetful, keeps_files });
 
 impl Default for Mark {
     fn default() -> Self {
@@ -38,14 +39,19 @@ impl Default for Mark {
             synced: Position::start_of(FileId::Log(0)),
             forgetful: false,
             keeps_files: false,
+            floor: ORIGIN,
         }
     }
 }
 
 impl Mark {
     pub fn sealed(&self, stamp: Option<Stamp>) -> Vec<u8> {
-        let mut bytes = encode(self);
-        bytes.extend(stamp.iter().flat_map(|stamp| encode(&stamp.digest())));
+        let mut bytes = encode(&((self.applied, self.synced), (self.forgetful, self.keeps_files)));
+        // A replica has its stamp before it has a floor.
+        if let Some(stamp) = stamp {
+            bytes.extend(encode(&stamp.digest()));
+            bytes.extend(Some(self.floor).filter(|it| *it > ORIGIN).iter().flat_map(encode));
+        }
         [encode(&(bytes.len() as u32, crc32fast::hash(&bytes))), bytes].concat()
     }
 
@@ -53,7 +59,9 @@ impl Mark {
     fn unseal(mut bytes: Bytes) -> Option<(Self, Option<u64>)> {
         let (len, sum) = <(u32, u32)>::get(&mut bytes).ok()?;
         let mut bytes = take(&mut bytes, len as usize).ok().filter(|bytes| crc32fast::hash(bytes) == sum)?;
-        Some((Self::get(&mut bytes).ok()?, u64::get(&mut bytes).ok()))
+        let ((applied, synced), (forgetful, keeps_files)) = Codec::get(&mut bytes).ok()?;
+        let (stamp, floor) = (u64::get(&mut bytes).ok(), LogId::get(&mut bytes).unwrap_or(ORIGIN));
+        Some((Self { applied, synced, forgetful, keeps_files, floor }, stamp))
     }
 
     pub fn load(path: &Path, own: Option<Stamp>) -> io::Result<Option<Self>> {

@@ -11,7 +11,7 @@ use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::stamp::Stamp;
-use crate::codec::{codec, decode, encode};
+use crate::codec::{Codec, codec, encode};
 use crate::layout::Slot;
 use crate::raft::{Ballot, LogId};
 
@@ -30,14 +30,14 @@ pub struct Memo {
 }
 codec!(struct Memo { standing, company });
 
-/// Among whom a replica ran, and the last ticket that it had from each.
+/// Among whom a replica ran, the last ticket that it had from each, and the floor that it had yet to reach.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Company {
     pub members: u128,
-    pub seating: u64,
+    pub floor: LogId,
     pub tickets: Vec<(Slot, u64)>,
 }
-codec!(struct Company { members, seating, tickets });
+codec!(struct Company { members, floor, tickets });
 
 fn path(stamp: Stamp) -> PathBuf {
     format!("{FOLDER}/windlass-store-{:016x}", stamp.digest()).into()
@@ -46,12 +46,23 @@ fn path(stamp: Stamp) -> PathBuf {
 impl Memo {
     /// Any user may have put something there, but none knows the tickets.
     pub fn read(stamp: Stamp) -> Option<Self> {
+        Some(Self::open(stamp)?.0)
+    }
+
+    /// The memo of a process that still runs is locked, and says nothing of a copy of its disk.
+    fn open(stamp: Stamp) -> Option<(Self, File)> {
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
-        let file = File::options().read(true).custom_flags(flags.bits() as i32).open(path(stamp)).ok()?;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .custom_flags(flags.bits() as i32)
+            .open(path(stamp))
+            .ok()?;
         let mut bytes = Vec::new();
-        file.take(MOST_BYTES).read_to_end(&mut bytes).ok()?;
-        let (sum, memo): (u64, Self) = decode(bytes.into()).ok()?;
-        (sum == xxh3_64(&encode(&memo))).then_some(memo)
+        file.try_lock_shared().ok()?;
+        (&file).take(MOST_BYTES).read_to_end(&mut bytes).ok()?;
+        let (sum, memo): (u64, Self) = Codec::get(&mut bytes.into()).ok()?;
+        (sum == xxh3_64(&encode(&memo))).then_some((memo, file))
     }
 
     fn write(&self, file: &File) -> io::Result<()> {
@@ -86,9 +97,20 @@ impl MemoPad {
         remove(stamp)?;
         *open = None;
         let (memo, file) = (Memo { standing: *standing, company }, File::create_new(path(stamp))?);
+        file.try_lock()?;
         memo.write(&file)?;
         *open = Some((memo, file));
         Ok(())
+    }
+
+    /// Drops tickets from this run's memo, or from the one that an earlier run has left.
+    pub fn strike(&self, stamp: Stamp, is_void: impl Fn(&Company, Slot) -> bool) -> io::Result<()> {
+        let (_, open) = &mut *self.0.lock();
+        let mut left = if open.is_none() { Memo::open(stamp) } else { None };
+        let Some((memo, file)) = open.as_mut().or(left.as_mut()) else { return Ok(()) };
+        let company = memo.company.clone();
+        memo.company.tickets.retain(|(giver, _)| !is_void(&company, *giver));
+        memo.write(file)
     }
 }
 

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use crate::layout::Slot;
+use crate::peer::Sender;
 use crate::peer::link::Link;
 use crate::peer::message::{Reply, Request};
 use crate::roster::Generation;
@@ -44,13 +45,14 @@ impl Caller {
     /// Answers one request, and returns the next.
     async fn answer(&mut self, (generation, request): Received) -> io::Result<Received> {
         let Router { peers, groups, .. } = &*self.router;
+        let sender = Sender { slot: self.slot, generation, run: self.link.run };
         let answer = |group, message| async move {
             match groups.get_even_former(group) {
-                Some(group) => group.answer(message).await,
+                Some(group) => group.answer(sender, message).await,
                 None => Reply::Declined,
             }
         };
-        let reply = peers.answer((self.slot, generation), request, answer).await;
+        let reply = peers.answer(sender, request, answer).await;
         let is_large = reply.1.holds_a_state();
         self.link.send_message(reply, is_large).await?;
         self.link.receive().await

@@ -4,17 +4,24 @@ use super::Group;
 use super::log::Rejected;
 use super::storage::blocking;
 use crate::body::Body;
-use crate::peer::Disk;
-use crate::peer::message::{Reply, ToGroup};
+use crate::peer::message::{Ask, Reply, ToGroup};
+use crate::peer::{Disk, Sender};
 use crate::raft::{Append, Vote};
 use crate::state::State;
 
 impl Group {
-    pub async fn answer(&self, message: ToGroup) -> Reply {
+    pub async fn answer(&self, from: Sender, message: ToGroup) -> Reply {
+        let needs_a_seat = message.needs_a_seat();
+        let counts = || !needs_a_seat || self.listens_to(from);
         let reply = match message {
+            ToGroup::Meet(theirs) => return Reply::Met(self.welcome(from.slot, &theirs).into()),
+            _ if !counts() => None,
             ToGroup::Survey => {
-                self.parting.lock().forget();
+                self.note_survey(from);
                 self.answers_surveys().then(|| self.standing())
+            }
+            ToGroup::Ask(ask @ (Ask::Ticket | Ask::Keep(..) | Ask::Vouch(_))) => {
+                self.answer_as_keeper(from.slot, &ask)
             }
             ToGroup::Ask(ask) => Some(Box::pin(self.tell(ask)).await),
             ToGroup::Execute(operation) => {
@@ -41,7 +48,8 @@ impl Group {
                 Some(Reply::Done)
             }
         };
-        reply.unwrap_or(Reply::Declined)
+        // Meanwhile, another thread may have promised a later run not to listen to this one.
+        reply.filter(|_| counts()).unwrap_or(Reply::Declined)
     }
 
     fn standing(&self) -> Reply {

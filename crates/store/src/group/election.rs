@@ -12,7 +12,7 @@ use super::Group;
 use super::silence::SILENT_AFTER;
 use crate::beat::next_beat;
 use crate::layout::Slot;
-use crate::peer::message::{Reply, Request, ToGroup};
+use crate::peer::message::{Reply, ToGroup};
 use crate::raft::{Ballot, LogId, Vote, VoteRequest, VoteResponse};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -69,7 +69,7 @@ impl Group {
     /// first asks its leader, for as long as that process counts as up. One that has restarted answers too, but no longer leads.
     pub(super) async fn leader_is_only_slow(&self) -> bool {
         let Some(leader) = self.leader().filter(|leader| *leader != self.peers.me) else { return false };
-        let reply = self.peers.call(leader, Request::Group(self.id, ToGroup::Confirm)).await;
+        let reply = self.call(leader, ToGroup::Confirm).await;
         matches!(reply, Ok(Reply::Standing { vote, .. }) if vote == self.storage.vote())
     }
 
@@ -123,7 +123,7 @@ impl Group {
 
     /// Whether another replica grants the vote, which with this one's is a majority.
     async fn canvass(&self, request: VoteRequest, trial: bool) -> bool {
-        let ask = |slot| self.peers.call(slot, Request::Group(self.id, ToGroup::Vote { request, trial }));
+        let ask = |slot| self.call(slot, ToGroup::Vote { request, trial });
         let mut answers: FuturesUnordered<_> = self.others().map(ask).collect();
         let is_alone = answers.is_empty();
         while let Some(answer) = answers.next().await {

@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use super::Group;
 use crate::beat::next_beat;
 use crate::layout::Slot;
-use crate::peer::message::{Reply, Request, ToGroup};
+use crate::peer::message::{Reply, ToGroup};
 use crate::raft::{Append, Ballot, Entry, Vote};
 
 /// A follower gets a heartbeat at each beat of this, unless it has only just been sent something.
@@ -215,6 +215,6 @@ impl Feed {
     }
 
     async fn call(&self, message: ToGroup) -> Option<Reply> {
-        self.group.peers.call(self.follower, Request::Group(self.group.id, message)).await.ok()
+        self.group.call(self.follower, message).await.ok()
     }
 }

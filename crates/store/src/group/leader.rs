@@ -13,7 +13,7 @@ use super::Group;
 use crate::command::{Operation, Outcome, Proposal, Query, Refusal};
 use crate::layout::Slot;
 use crate::metrics::METRICS;
-use crate::peer::message::{Reply, Request, ToGroup};
+use crate::peer::message::{Reply, ToGroup};
 use crate::raft::Ballot;
 use crate::state::State;
 
@@ -143,10 +143,13 @@ impl Group {
         let replicas = &self.replicas();
         // Looked at before the vote, which recovery may still be about to raise.
         let recovered = self.takes_part();
-        let (role, ballot) = match self.leading() {
+        let (mut role, ballot) = match self.leading() {
             Ok(ballot) => (if replicas.len() == 1 { Role::Sole } else { Role::Leader }, ballot),
             Err(_) => (if recovered { Role::Voter } else { Role::Recovering }, self.storage.vote().leader_id),
         };
+        if *self.outlived.lock() == Some(ballot) {
+            role = Role::Recovering;
+        }
         let (members, slot) = (self.peers.members_digest(replicas), self.peers.me.0);
         Standing { members, slot, ballot: (ballot.term, ballot.node_id.0), role }
     }
@@ -159,7 +162,7 @@ impl Group {
             if slot != first && self.peers.is_up(first) {
                 sleep(ASK_SECOND_AFTER).await;
             }
-            let reply = self.peers.call(slot, Request::Group(self.id, ToGroup::Confirm)).await;
+            let reply = self.call(slot, ToGroup::Confirm).await;
             matches!(reply, Ok(Reply::Standing { vote, .. }) if vote.leader_id <= ballot).then_some(slot)
         };
         let mut answers: FuturesUnordered<_> = self.others().map(ask).collect();

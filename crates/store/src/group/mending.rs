@@ -204,12 +204,7 @@ impl Group {
                 Reply::Sizes(blocking(move || sizes::count(&state)).await)
             }
             Ask::Body(id) => Reply::Chunk(self.storage.body_of(id).await),
-            Ask::Ticket => Reply::Ticket(self.parting.lock().ticket()),
-            Ask::Keep(ticket, word) => {
-                self.parting.lock().keep(ticket, word);
-                Reply::Done
-            }
-            Ask::Vouch(word) => self.vouch(word),
+            Ask::Ticket | Ask::Keep(..) | Ask::Vouch(_) => Reply::Declined,
         }
     }
 }

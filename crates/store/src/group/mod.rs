@@ -8,6 +8,7 @@ mod feed;
 mod fence;
 mod leader;
 mod log;
+mod meeting;
 mod mending;
 mod parting;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod recovery;
 mod resuming;
 mod rivals;
 mod room;
+mod runs;
 mod scrub;
 mod silence;
 mod space;
@@ -37,8 +39,9 @@ use self::space::Space;
 use self::storage::Storage;
 use crate::command::ChunkId;
 use crate::layout::{GroupId, Slot};
+use crate::peer::link::THIS_RUN;
 use crate::peer::{Disk, Peers, Unfetched, piece_together};
-use crate::raft::{LogId, ORIGIN, Vote};
+use crate::raft::{Ballot, LogId, ORIGIN, Vote};
 
 const LONGEST_WAIT_FOR_WRITES: Duration = Duration::from_millis(100);
 
@@ -52,7 +55,10 @@ pub struct Group {
     seated_at: Option<u64>,
     has_recovered: AtomicBool,
     floor: Mutex<LogId>,
-    parting: Mutex<parting::Parting>,
+    /// Locked before anything else, and while the memo's tickets change.
+    runs: Mutex<runs::Runs>,
+    /// A ballot whose leader's run has been succeeded. A client cannot tell, so this replica must not confirm it.
+    outlived: Mutex<Option<Ballot>>,
     /// Why recovery cannot end without an operator.
     trouble: Mutex<Option<String>>,
     /// Held shared by each write and exclusively by a hand-over or a pause, so no write is caught in one.
@@ -92,7 +98,8 @@ impl Group {
             seated_at,
             has_recovered: AtomicBool::new(false),
             floor: Mutex::new(ORIGIN),
-            parting: Mutex::default(),
+            runs: Mutex::new(runs::Runs::new(peers.me, *THIS_RUN)),
+            outlived: Mutex::default(),
             trouble: Mutex::default(),
             writing: Arc::default(),
             abandon_writes: tokio::sync::Notify::new(),
@@ -115,15 +122,15 @@ impl Group {
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         self.storage.log.lock().writer.stamp = self.peers.stamp(self.id);
         while self.take_seats() {
-            tokio::select! {
+            let unsurveyed = tokio::select! {
                 recovered = self.recover() => recovered?,
                 () = self.seats_change() => continue,
-            }
+            };
             self.has_recovered.store(true, Ordering::Relaxed);
             return tokio::select! {
                 result = self.run_raft() => result,
                 result = Space::new(&self).run() => result,
-                never = self.keep_memo() => never,
+                never = self.keep_memo(unsurveyed) => never,
                 result = self.storage.scrub() => Ok(result?),
                 result = self.storage.keep_marking() => Ok(result?),
             };

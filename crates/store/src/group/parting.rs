@@ -2,8 +2,9 @@
 //!
 //! `recovery` asks both others because the disk may be an old copy, which says that it stopped cleanly too. So a replica
 //! that stops leaves word of where it stands with exactly one other, which keeps that in memory. A disk that stands just
-//! there has forgotten nothing, provided that no process has had a say in that seat since. Any such process has first
-//! surveyed the keeper, or has claimed the word, and either makes the keeper forget it.
+//! there has forgotten nothing, provided that no process has had a say in that seat since, and no newcomer in another. Any
+//! such process has first surveyed the keeper, or has claimed the word, and either makes the keeper forget it. One that
+//! started on the operator's word has done neither, and the keeper hears of it from whichever replica it [meets](super::meeting) first.
 //!
 //! Word that is held up on its way could arrive after that. So it bears a ticket, which the keeper changes as it forgets.
 //! A keeper of 0.6.0 or earlier gives none.
@@ -11,24 +12,23 @@
 use futures::future::join_all;
 
 use super::Group;
-use super::survey::Survey;
+use super::runs::Stage;
 use crate::layout::Slot;
 use crate::peer::message::{Ask, Reply, Word};
 use crate::raft::Vote;
 
-/// The keeper's side.
+/// What a keeper has for one other seat.
 pub struct Parting {
+    pub members: u128,
     ticket: u64,
     word: Option<Word>,
 }
 
-impl Default for Parting {
-    fn default() -> Self {
-        Self { ticket: rand::random(), word: None }
-    }
-}
-
 impl Parting {
+    pub fn among(members: u128) -> Self {
+        Self { members, ticket: rand::random(), word: None }
+    }
+
     pub fn ticket(&self) -> u64 {
         self.ticket
     }
@@ -40,7 +40,7 @@ impl Parting {
     }
 
     pub fn forget(&mut self) -> Option<Word> {
-        std::mem::take(self).word
+        std::mem::replace(self, Self::among(self.members)).word
     }
 }
 
@@ -65,8 +65,9 @@ impl Group {
         }
         // Nothing lets it take part again without this lock.
         std::mem::forget(self.installing.lock().await);
+        self.runs.lock().stage = Stage::Parted;
+        let keeper = self.meet_all().await.into_iter().find_map(|slot| self.runs.lock().ticket_of(slot));
         // Whoever claims the word passes through one replica alone, so the other's ticket would still bear the memo out.
-        let keeper = self.tickets().await.into_iter().next();
         let keeper = self.remove_memo().ok().and(keeper);
         let end = {
             let log = &mut *self.storage.log.lock();
@@ -82,24 +83,28 @@ impl Group {
         }
     }
 
-    /// The account of the replica that vouches for this disk, if one does. This must come before any survey.
-    pub(super) async fn claim_word(&self) -> Option<Survey> {
-        let word = self.word()?;
-        let ask = |slot: Slot| async move {
-            let Reply::Account(account) = self.peers.ask(slot, self.id, Ask::Vouch(word)).await? else {
-                return None;
-            };
-            Some(Survey { others: vec![(slot, account)], witness: None })
-        };
-        join_all(self.others().map(ask)).await.into_iter().flatten().next()
+    /// Whether a replica vouches for this disk. This must come before any survey.
+    pub(super) async fn claim_word(&self) -> bool {
+        let Some(word) = self.word_if_not_old() else { return false };
+        let ask = |slot| self.peers.ask(slot, self.id, Ask::Vouch(word));
+        join_all(self.others().map(ask)).await.iter().any(|it| matches!(it, Some(Reply::Account(_))))
     }
 
-    /// As the keeper, answers a claim.
-    pub(super) fn vouch(&self, claimed: Word) -> Reply {
-        let is_current = |own: Word| (own.members, own.seating) == (claimed.members, claimed.seating);
-        match self.parting.lock().forget() == Some(claimed) && self.word().is_some_and(is_current) {
-            true => Reply::Account(self.own_account()),
-            false => Reply::Declined,
+    pub(super) fn answer_as_keeper(&self, from: Slot, ask: &Ask) -> Option<Reply> {
+        let mut runs = self.runs.lock();
+        let parting = runs.parting(from, self.members());
+        match *ask {
+            Ask::Keep(ticket, word) => {
+                parting.keep(ticket, word);
+                Some(Reply::Done)
+            }
+            // Seats may have passed in other groups since.
+            Ask::Vouch(claimed) => {
+                let kept = Word { seating: claimed.seating, ..parting.forget()? };
+                (kept == claimed && self.word()?.members == claimed.members)
+                    .then(|| Reply::Account(self.own_account()))
+            }
+            _ => Some(Reply::Ticket(parting.ticket())),
         }
     }
 }
@@ -112,7 +117,7 @@ mod tests {
     #[test]
     fn word_is_good_once_and_not_if_it_arrives_after_a_survey() {
         let word = Word { slot: Slot(1), ballot: ORIGIN.leader_id, last: ORIGIN, members: 0, seating: 0 };
-        let mut parting = Parting::default();
+        let mut parting = Parting::among(0);
         let ticket = parting.ticket();
         parting.keep(ticket, word);
         assert_eq!((parting.forget(), parting.forget()), (Some(word), None));

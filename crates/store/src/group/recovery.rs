@@ -14,8 +14,9 @@
 //!
 //! Replicas answer while they are recovering themselves, so three that lost power together all start.
 //! `survey` has the rules for a group in which a seat passes, `parting` those after a clean stop, `resuming` those after a
-//! crash, and `rivals` those for a disk that an accepted loss has given up.
+//! crash, `runs` those for a copy whose original still runs, and `rivals` those for a disk that an accepted loss has given up.
 
+use std::io;
 use std::time::{Duration, SystemTime};
 
 use anyhow::bail;
@@ -23,7 +24,8 @@ use anyhow::bail;
 use super::Group;
 use super::survey::{Account, Survey};
 use crate::layout::Slot;
-use crate::raft::{LogId, Vote};
+use crate::peer::message::Run;
+use crate::raft::{LogId, ORIGIN, Vote};
 
 const ASK_EVERY: Duration = Duration::from_millis(25);
 
@@ -76,31 +78,32 @@ impl Group {
         !self.must_wait(&Survey { others, witness: self.witness_account().await })
     }
 
-    pub(super) async fn recover(&self) -> anyhow::Result<()> {
+    /// Returns the replicas that it has done without.
+    pub(super) async fn recover(&self) -> anyhow::Result<Vec<Slot>> {
         if self.own_account().forgetful {
             self.storage.change_mark(|mark| mark.forgetful = true).await?;
         }
-        self.peers
-            .until(|| self.replicas().len() == 1 || self.others().any(|slot| self.peers.is_up(slot)))
-            .await;
-        // A memo that this run could not replace would vouch for a copy of today's disk later.
-        let mut vouched = match self.agrees_with_memo().await && self.remove_memo().is_ok() {
-            true => self.survey_of_one().await,
-            false => self.claim_word().await,
-        };
+        let vouched_after = self.find_voucher().await?;
+        self.runs.lock().begin_to_claim(self.peers.generation());
         while self.peers.waits_for_seats() || !self.has_current_seats() {
             tokio::time::sleep(ASK_EVERY).await;
         }
-        let survey = loop {
-            let Some(survey) = self.survey().await.or(vouched.take()) else {
-                if self.peers.is_disk_trusted() {
-                    vouched = self.survey_of_one().await;
-                }
+        let (survey, has_heard_all, is_vouched_for) = loop {
+            let forerunner = self.runs.lock().forerunner();
+            let (mut survey, is_vouched_for) = (self.survey().await, vouched_after == Some(forerunner));
+            let has_heard_all = survey.is_some();
+            if !has_heard_all && (is_vouched_for || self.peers.is_disk_trusted()) {
+                survey = self.survey_of_one().await;
+            }
+            let Some(survey) = survey else {
                 tokio::time::sleep(ASK_EVERY).await;
                 continue;
             };
             if !self.must_wait(&survey) && self.mend(&survey).await? && self.settle_rivalry(&survey).await? {
-                break survey;
+                if self.runs.lock().settle(forerunner) {
+                    break (survey, has_heard_all, is_vouched_for);
+                }
+                continue;
             }
             if let Some(trouble) = self.trouble().filter(|_| survey.others.is_empty()) {
                 bail!("there is no other replica, and in {trouble}");
@@ -108,9 +111,12 @@ impl Group {
             tokio::time::sleep(RETRY_EVERY).await;
         };
         *self.trouble.lock() = None;
-        _ = self.remove_memo();
-        let floor = self.floor_given(&survey);
+        let (found, inherited) = (self.floor_given(&survey), self.inherited_floor());
+        let floor = if has_heard_all { found } else { found.max(inherited) };
         *self.floor.lock() = floor;
+        // The disk that last ran has forgotten no more than it had then, however far behind it is.
+        self.store_floor(if is_vouched_for { floor.min(inherited) } else { floor }).await?;
+        _ = self.remove_memo();
         let accounts = survey.accounts().chain(survey.witness).chain([self.own_account()]);
         let ballot = accounts.map(|account| account.vote.leader_id).fold(floor.leader_id, Ord::max);
         let ballot = if self.most_have_forgotten(&survey) {
@@ -122,7 +128,29 @@ impl Group {
         // may have forgotten entries that it sent out.
         let voted = self.storage.log.lock().set_vote(Vote { leader_id: ballot, committed: false });
         self.storage.synced(voted).await;
-        Ok(())
+        Ok(self.others().filter(|slot| survey.others.iter().all(|(heard, _)| heard != slot)).collect())
+    }
+
+    /// Whether a memo or a parting word shows this disk to be the one that last ran, and the latest run that this holds for.
+    async fn find_voucher(&self) -> io::Result<Option<Run>> {
+        let has_ticket = || self.others().any(|slot| self.runs.lock().ticket_of(slot).is_some());
+        while self.replicas().len() > 1 && self.meet_all().await.is_empty() && !has_ticket() {
+            tokio::time::sleep(ASK_EVERY).await;
+        }
+        let forerunner = self.runs.lock().forerunner();
+        self.store_floor(self.inherited_floor()).await?;
+        // A memo that this run could not replace would vouch for a copy of today's disk later.
+        let is_vouched_for = self.agrees_with_memo() && self.remove_memo().is_ok() || self.claim_word().await;
+        Ok(is_vouched_for.then_some(forerunner))
+    }
+
+    /// Leaves `floor` to the next run, unless the log has reached it.
+    async fn store_floor(&self, floor: LogId) -> io::Result<()> {
+        let floor = if floor > self.storage.standing().1 { floor } else { ORIGIN };
+        if floor == self.storage.mark.lock().floor {
+            return Ok(());
+        }
+        self.storage.change_mark(|mark| mark.floor = floor).await
     }
 
     /// Records why this replica cannot start, for the log and for `/ready`.
@@ -154,7 +182,7 @@ impl Group {
 
     /// Returns once this replica's own log has reached the floor. The floor may be an entry that was
     /// never committed and that its holder then loses; any later survey is as good, so it is repeated.
-    pub(super) async fn reach_floor(&self) {
+    pub(super) async fn reach_floor(&self) -> io::Result<()> {
         while !self.reaches_floor(Some(self.storage.log.lock().last())) {
             tokio::time::sleep(ASK_EVERY).await;
             if let Some(survey) = self.survey().await.filter(|survey| !self.must_wait(survey)) {
@@ -164,5 +192,8 @@ impl Group {
             }
         }
         *self.trouble.lock() = None;
+        self.store_floor(ORIGIN).await?;
+        self.write_memo(&self.runs.lock());
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Group;
 use crate::layout::Slot;
-use crate::peer::message::{Request, ToGroup};
+use crate::peer::message::ToGroup;
 
 /// A leader that is well sends each follower something every 100 ms.
 pub const SILENT_AFTER: Duration = Duration::from_millis(150);
@@ -74,7 +74,7 @@ impl Group {
     }
 
     async fn answers(&self, slot: Slot) -> bool {
-        let question = self.peers.call(slot, Request::Group(self.id, ToGroup::Confirm));
+        let question = self.call(slot, ToGroup::Confirm);
         matches!(timeout(QUESTION_TIMEOUT, question).await, Ok(Ok(_)))
     }
 

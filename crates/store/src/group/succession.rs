@@ -10,7 +10,7 @@ use super::election::TRIAL_TIMEOUT;
 use crate::beat::next_beat;
 use crate::layout::Slot;
 use crate::peer::Disk;
-use crate::peer::message::{Reply, Request, ToGroup};
+use crate::peer::message::{Reply, ToGroup};
 
 /// The longest that writes are held up for a hand-over, at each of its two steps.
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(400);
@@ -45,9 +45,7 @@ impl Group {
         let handed = timeout(HAND_OVER_TIMEOUT, async {
             self.until_matched(successor, || self.storage.log.lock().last().index).await;
             let (from, last) = self.storage.standing();
-            let request =
-                Request::Group(self.id, ToGroup::HandOver { from, to: successor, last: Some(last) });
-            _ = self.peers.call(successor, request).await;
+            _ = self.call(successor, ToGroup::HandOver { from, to: successor, last: Some(last) }).await;
             while self.storage.vote().leader_id == ballot {
                 sleep(POLL).await;
             }
@@ -130,7 +128,7 @@ impl Group {
     /// Whether this replica has a longer log than the other survivor, or as long a one and the earlier place.
     async fn is_next_in_line(&self) -> bool {
         let Some(other) = self.others().find(|slot| self.peers.is_up(*slot)) else { return false };
-        let reply = self.peers.call(other, Request::Group(self.id, ToGroup::Confirm)).await;
+        let reply = self.call(other, ToGroup::Confirm).await;
         let Ok(Reply::Standing { last, .. }) = reply else { return false };
         let comes_first = self.replicas().iter().copied().find(|slot| [other, self.peers.me].contains(slot));
         (self.storage.log.lock().last(), comes_first == Some(self.peers.me)) > (last, false)

@@ -12,9 +12,10 @@
 use futures::future::join_all;
 
 use super::Group;
+use super::meeting::Met;
 use crate::layout::Slot;
 pub use crate::peer::message::Account;
-use crate::peer::message::{Ask, Reply, Request, ToGroup};
+use crate::peer::message::{Ask, Reply, ToGroup};
 use crate::raft::{LogId, ORIGIN, Vote, VoteRequest};
 
 impl Account {
@@ -53,12 +54,14 @@ impl Group {
     }
 
     pub(super) async fn account_of(&self, slot: Slot) -> Option<Account> {
-        let account = match self.peers.ask(slot, self.id, Ask::Account).await {
-            Some(Reply::Account(account)) => account,
+        // A witness that has restarted claims no seat.
+        let counts = |sender| self.listens_to(sender) || !self.replicas().contains(&slot);
+        let account = match self.peers.ask_whom(slot, self.id, Ask::Account).await {
+            Some((sender, Reply::Account(account))) if counts(sender) => account,
             _ if self.peers.takes_asks(slot) => return None,
             // A binary of level 1 tells only where its log ends, and only a process that has joined.
             _ if !self.peers.has_joined(slot) && self.peers.is_up(slot) => self.storage.blank_account(),
-            _ => match self.peers.call(slot, Request::Group(self.id, ToGroup::Survey)).await {
+            _ => match self.call(slot, ToGroup::Survey).await {
                 Ok(Reply::Standing { vote, last }) => {
                     Account { vote, last, had: last, committed: ORIGIN, forgetful: false }
                 }
@@ -102,7 +105,8 @@ impl Group {
     }
 
     pub(super) async fn standing_of(&self, slot: Slot) -> Option<(Vote, LogId)> {
-        match self.peers.call(slot, Request::Group(self.id, ToGroup::Survey)).await {
+        self.meet(slot).await.filter(|met| *met != Met::Declines)?;
+        match self.call(slot, ToGroup::Survey).await {
             Ok(Reply::Standing { vote, last }) => Some((vote, last)),
             _ => None,
         }
@@ -135,7 +139,7 @@ impl Group {
     pub(super) async fn trial_vote_of(&self, slot: Slot, last: LogId) -> Option<Vote> {
         let request =
             VoteRequest { vote: self.storage.blank_account().vote, last: Some(last), handed_over_by: None };
-        match self.peers.call(slot, Request::Group(self.id, ToGroup::Vote { request, trial: true })).await {
+        match self.call(slot, ToGroup::Vote { request, trial: true }).await {
             Ok(Reply::Voted(response)) => Some(response.vote),
             _ => None,
         }

@@ -14,7 +14,7 @@ use super::election::TRIAL_TIMEOUT;
 use super::storage::ENTRY_OVERHEAD;
 use crate::command::{ChunkId, Command, Operation, Outcome, Query};
 use crate::layout::Slot;
-use crate::peer::message::{Reply, Request, ToGroup};
+use crate::peer::message::{Reply, ToGroup};
 
 /// The log in memory is trimmed to this size,
 const KEEP_BYTES: usize = 8 << 20;
@@ -59,7 +59,7 @@ impl Group {
                 sleep(2 * CATCH_UP_POLL).await;
             }
         }
-        self.reach_floor().await;
+        self.reach_floor().await?;
         let target = loop {
             match self.leader_position().await {
                 Some(index) => break index,
@@ -81,8 +81,8 @@ impl Group {
     async fn leader_position(&self) -> Option<u64> {
         let ask = Operation::Read(Query::Position);
         let reply = match self.leader()? {
-            leader if leader == self.peers.me => self.answer(ToGroup::Execute(ask)).await,
-            leader => self.peers.call(leader, Request::Group(self.id, ToGroup::Execute(ask))).await.ok()?,
+            leader if leader == self.peers.me => Reply::Outcome(self.execute(ask).await.ok()?),
+            leader => self.call(leader, ToGroup::Execute(ask)).await.ok()?,
         };
         if let Reply::Outcome(Outcome::Position(index)) = reply { Some(index) } else { None }
     }

@@ -16,7 +16,7 @@ use windlass_tls::Secrets;
 
 use super::joining::SHORTEST_SECRET;
 use super::message::{Health, Profile, Reply, Request};
-use super::{Disk, Listed, Own, Peers};
+use super::{Disk, Listed, Own, Peers, Sender};
 use crate::beat::next_beat;
 use crate::disk::sealed::{self, Loaded};
 use crate::disk::{report_damage, stamp};
@@ -226,10 +226,11 @@ impl Peers {
             1 => Request::Greet(ours, health),
             _ => Request::GreetSeated(ours.clone(), ours.seating, health),
         };
-        let (generation, roster, health, profile) = match self.exchange(slot, greeting).await? {
-            (generation, Reply::Greeted(roster, health)) => (generation, roster, health, None),
-            (generation, Reply::GreetedSeated(theirs, health, profile)) => {
-                (generation, Roster { seating: theirs.1, ..theirs.0 }, health, Some(*profile))
+        let (Sender { generation, .. }, roster, health, profile) = match self.exchange(slot, greeting).await?
+        {
+            (sender, Reply::Greeted(roster, health)) => (sender, roster, health, None),
+            (sender, Reply::GreetedSeated(theirs, health, profile)) => {
+                (sender, Roster { seating: theirs.1, ..theirs.0 }, health, Some(*profile))
             }
             _ => bail!("it declined our greeting"),
         };

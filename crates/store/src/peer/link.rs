@@ -4,6 +4,7 @@
 //! no task stands between a caller and its socket. A frame is a length, a CRC-32 and the bytes.
 
 use std::io::{self, IoSlice};
+use std::sync::LazyLock;
 
 use bytes::{BufMut, Bytes};
 use futures::FutureExt;
@@ -12,7 +13,7 @@ use sha2::Sha256;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use windlass_tls::{Secrets, write_pieces};
 
-use crate::codec::{Codec, decode, encode, encode_pieces};
+use crate::codec::{Codec, codec, decode, encode, encode_pieces};
 use crate::group::storage::blocking;
 use crate::layout::Slot;
 use crate::tls::Tls;
@@ -39,8 +40,29 @@ pub type Stream = BufReader<Box<dyn Io>>;
 type Nonce = [u8; 16];
 type Proof = [u8; 32];
 
-/// The stream and, if this end dialed, the store's level at that time, which says how it is encrypted.
-pub struct Link(Stream, u16);
+/// If both nonces begin with this, each proof is followed by a [`RunId`]. To 0.8.0 and earlier it is a nonce like any other.
+const NAMES_ITS_RUN: [u8; 5] = *b"WLRUN";
+
+/// Drawn at random at each start of a process, so a copy of its disk has another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RunId(pub u64);
+codec!(struct RunId { 0 });
+
+pub static THIS_RUN: LazyLock<RunId> = LazyLock::new(|| RunId(rand::random()));
+
+pub struct Link {
+    stream: Stream,
+    /// If this end dialed, the store's level at that time, which says how it is encrypted.
+    level: u16,
+    /// Of the process at the other end, unless that is of 0.8.0 or earlier.
+    pub run: Option<RunId>,
+}
+
+fn nonce() -> Nonce {
+    let mut nonce: Nonce = rand::random();
+    nonce[..NAMES_ITS_RUN.len()].copy_from_slice(&NAMES_ITS_RUN);
+    nonce
+}
 
 fn invalid(problem: impl ToString) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, problem.to_string())
@@ -80,7 +102,7 @@ impl Link {
     ) -> io::Result<Self> {
         let mut secrets = secrets.all().iter().peekable();
         loop {
-            let link = Self(tls.connect(address, level).await?, level);
+            let link = Self { stream: tls.connect(address, level).await?, level, run: None };
             match link.prove(secrets.next().expect("there is a secret"), me, expected).await {
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput && secrets.peek().is_some() => {}
                 dialed => return dialed,
@@ -90,8 +112,8 @@ impl Link {
 
     async fn prove(self, secret: &str, me: Slot, expected: Slot) -> io::Result<Self> {
         let mut link = self;
-        let ours = (me, rand::random::<Nonce>());
-        link.0.write_all(&PREAMBLE).await?;
+        let ours = (me, nonce());
+        link.stream.write_all(&PREAMBLE).await?;
         link.send(&ours).await?;
         let theirs: (Slot, Nonce) = link.receive_within(MAX_HANDSHAKE_FRAME).await?;
         if theirs.0 != expected {
@@ -100,30 +122,39 @@ impl Link {
         link.send(&proof(secret, ours, theirs, true)).await?;
         let proof: Option<Proof> = link.receive_within(MAX_HANDSHAKE_FRAME).await?;
         check(mac(secret, theirs, ours, false), proof.unwrap_or_default())?;
-        Ok(link)
+        link.trade_runs(theirs.1).await
+    }
+
+    async fn trade_runs(mut self, theirs: Nonce) -> io::Result<Self> {
+        if theirs.starts_with(&NAMES_ITS_RUN) {
+            self.send(&*THIS_RUN).await?;
+            self.run = Some(self.receive_within(MAX_HANDSHAKE_FRAME).await?);
+        }
+        Ok(self)
     }
 
     /// Returns the link and the slot of the process that dialed.
     pub async fn accept(stream: Stream, secrets: &Secrets, me: Slot) -> io::Result<(Self, Slot)> {
-        let mut link = Self(stream, 0);
-        if link.0.read_u64().await?.to_be_bytes() != PREAMBLE {
+        let mut link = Self { stream, level: 0, run: None };
+        if link.stream.read_u64().await?.to_be_bytes() != PREAMBLE {
             return Err(invalid("it is not a store process"));
         }
         let theirs: (Slot, Nonce) = link.receive_within(MAX_HANDSHAKE_FRAME).await?;
-        let ours = (me, rand::random::<Nonce>());
+        let ours = (me, nonce());
         link.send(&ours).await?;
         // Ours comes second, so that a stranger gets nothing to try guesses against.
         let shown: Proof = link.receive_within(MAX_HANDSHAKE_FRAME).await?;
         let secret =
             secrets.all().iter().find(|secret| check(mac(secret, theirs, ours, true), shown).is_ok());
         link.send(&secret.map(|secret| proof(secret, ours, theirs, false))).await?;
-        secret.map(|_| (link, theirs.0)).ok_or_else(|| invalid("it tried another --replica-secret"))
+        secret.ok_or_else(|| invalid("it tried another --replica-secret"))?;
+        Ok((link.trade_runs(theirs.1).await?, theirs.0))
     }
 
     /// Whether an idle link is still open, and as a store at `level` would dial it. Catching a closed one before a
     /// write is sent spares an unknown outcome.
     pub fn is_fit(&mut self, level: u16) -> bool {
-        self.1 == level && self.0.fill_buf().now_or_never().is_none()
+        self.level == level && self.stream.fill_buf().now_or_never().is_none()
     }
 
     async fn send<T: Codec>(&mut self, value: &T) -> io::Result<()> {
@@ -141,8 +172,11 @@ impl Link {
     }
 
     async fn write(&mut self, pieces: Vec<Bytes>) -> io::Result<()> {
-        write_pieces(&mut self.0, &mut pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>())
-            .await
+        write_pieces(
+            &mut self.stream,
+            &mut pieces.iter().map(|piece| IoSlice::new(piece)).collect::<Vec<_>>(),
+        )
+        .await
     }
 
     pub async fn receive<T: Codec + Send + 'static>(&mut self) -> io::Result<T> {
@@ -150,7 +184,7 @@ impl Link {
     }
 
     async fn receive_within<T: Codec + Send + 'static>(&mut self, limit: usize) -> io::Result<T> {
-        let (len, sum) = (self.0.read_u32_le().await? as usize, self.0.read_u32_le().await?);
+        let (len, sum) = (self.stream.read_u32_le().await? as usize, self.stream.read_u32_le().await?);
         if len > limit {
             return Err(invalid("it does not speak the store's protocol; is TLS on at one end only?"));
         }
@@ -158,7 +192,7 @@ impl Link {
         while frame.len() < len {
             let missing = len - frame.len();
             frame.reserve(missing.min(READ_STEP));
-            if self.0.read_buf(&mut (&mut frame).limit(missing)).await? == 0 {
+            if self.stream.read_buf(&mut (&mut frame).limit(missing)).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }

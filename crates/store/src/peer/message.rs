@@ -1,5 +1,6 @@
 //! What store processes say to each other. Each frame is the sender's generation and one of these.
 
+use super::link::RunId;
 use crate::balance::sizes::Sizes;
 use crate::body::Body;
 use crate::codec::codec;
@@ -7,7 +8,7 @@ use crate::command::{ChunkId, Operation, Outcome, Refusal};
 use crate::disk::replay::EntryHead;
 use crate::layout::{GroupId, Slot};
 use crate::raft::{Append, Ballot, LogId, Vote, VoteRequest, VoteResponse};
-use crate::roster::Roster;
+use crate::roster::{Generation, Roster};
 use crate::seating::Seating;
 use crate::state::State;
 
@@ -33,9 +34,42 @@ pub struct Word {
     pub ballot: Ballot,
     pub last: LogId,
     pub members: u128,
+    /// Only a keeper of 0.8.0 or earlier looks at this.
     pub seating: u64,
 }
 codec!(struct Word { slot, ballot, last, members, seating });
+
+/// One start of a process in a seat. A later one is greater, and the default stands for none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Run {
+    pub generation: Generation,
+    pub number: u64,
+    pub id: RunId,
+}
+codec!(struct Run { generation, number, id });
+
+/// On what ground a run asks to be listened to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Claim {
+    NotYet,
+    /// It takes the place of this run, or of any earlier one.
+    Succeeds(Run),
+    /// The holder of the other's seat has listened to it before.
+    AsBefore,
+}
+codec!(enum Claim { 1 => NotYet, 2 => Succeeds(run), 3 => AsBefore });
+
+/// What each of two replicas tells the other when they meet. `group::runs` has the rules.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Introduction {
+    pub run: Run,
+    pub claim: Claim,
+    /// The runs that the sender listens to.
+    pub known: Vec<(Slot, Run)>,
+    /// The sender's ticket for the other's seat.
+    pub ticket: u64,
+}
+codec!(struct Introduction { run, claim, known, ticket });
 
 /// How a process is doing, by its own account.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -83,6 +117,11 @@ impl Request {
         matches!(self, Self::Group(_, ToGroup::Snapshot { .. }))
     }
 
+    /// Whether only a process that names its run understands it.
+    pub fn is_about_runs(&self) -> bool {
+        matches!(self, Self::Group(_, ToGroup::Meet(_)))
+    }
+
     /// The group whose log it adds to. Such requests have a link of their own, which that log's thread can serve.
     pub fn feeds(&self) -> Option<GroupId> {
         match self {
@@ -119,6 +158,7 @@ pub enum ToGroup {
         end: u32,
     },
     Ask(Ask),
+    Meet(Box<Introduction>),
 }
 codec!(enum ToGroup {
     1 => Survey,
@@ -130,6 +170,7 @@ codec!(enum ToGroup {
     7 => Execute(operation),
     8 => Fetch { chunk, start, end },
     9 => Ask(ask),
+    10 => Meet(introduction),
 });
 
 impl ToGroup {
@@ -182,6 +223,7 @@ pub enum Reply {
     GreetedSeated(Box<(Roster, Seating)>, Health, Box<Profile>),
     Sizes(Sizes),
     Ticket(u64),
+    Met(Box<Introduction>),
 }
 codec!(enum Reply {
     1 => Greeted(roster, health),
@@ -199,6 +241,7 @@ codec!(enum Reply {
     13 => GreetedSeated(roster, health, profile),
     14 => Sizes(sizes),
     15 => Ticket(ticket),
+    16 => Met(introduction),
 });
 
 impl Reply {

@@ -21,7 +21,7 @@ use windlass_tls::Secrets;
 
 pub use self::health::Disk;
 use self::health::Own;
-use self::link::{Link, Stream};
+use self::link::{Link, RunId, Stream};
 use self::message::{Ask, Health, Profile, Reply, Request, ToGroup};
 use crate::body::BLOCK;
 use crate::command::{ChunkId, Operation};
@@ -74,6 +74,16 @@ pub enum CallError {
     NotSent(io::Error),
     #[error("no reply: {0}")]
     NoReply(io::Error),
+    #[error("its release does not know the request")]
+    TooOld,
+}
+
+/// The process that a request or a reply came from.
+#[derive(Clone, Copy)]
+pub struct Sender {
+    pub slot: Slot,
+    pub generation: Generation,
+    pub run: Option<RunId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -183,7 +193,7 @@ impl Peers {
         listed.or_else(|| self.roster.lock().members.get(slot.index()).map(|member| member.address.clone()))
     }
 
-    fn generation(&self) -> Generation {
+    pub fn generation(&self) -> Generation {
         self.roster.lock().generation(self.me)
     }
 
@@ -208,17 +218,22 @@ impl Peers {
 
     /// Asks a process about its disk, even if it or this one has not joined yet.
     pub async fn ask(&self, slot: Slot, group: GroupId, ask: Ask) -> Option<Reply> {
+        Some(self.ask_whom(slot, group, ask).await?.1)
+    }
+
+    /// The same, and tells who answered.
+    pub async fn ask_whom(&self, slot: Slot, group: GroupId, ask: Ask) -> Option<(Sender, Reply)> {
         let request = self.takes_asks(slot).then_some(Request::Group(group, ToGroup::Ask(ask)))?;
-        let (generation, reply) = self.exchange_while_up(slot, request).await.ok()?;
+        let (sender, reply) = self.exchange_while_up(slot, request).await.ok()?;
         let is_as_greeted = match self.has_joined(slot) {
-            true => generation == self.roster.lock().generation(slot),
-            false => generation == Generation(0),
+            true => sender.generation == self.roster.lock().generation(slot),
+            false => sender.generation == Generation(0),
         };
-        is_as_greeted.then_some(reply)
+        is_as_greeted.then_some((sender, reply))
     }
 
     /// Whether both this process and the one in `slot` are the ones the roster names.
-    fn is_current(&self, slot: Slot, generation: Generation) -> bool {
+    fn is_current(&self, Sender { slot, generation, .. }: Sender) -> bool {
         let roster = self.roster.lock();
         roster.generation(slot) == generation && generation.min(roster.generation(self.me)) > Generation(0)
     }
@@ -261,15 +276,25 @@ impl Peers {
 
     /// Calls a process that is up, and gives up as soon as it no longer is, or has been replaced.
     pub async fn call(&self, slot: Slot, request: Request) -> Result<Reply, CallError> {
-        let (generation, reply) = self.exchange_while_up(slot, request).await?;
-        if self.is_current(slot, generation) { Ok(reply) } else { Err(CallError::NoReply(down(slot))) }
+        self.call_if(slot, request, |_| true).await
     }
 
-    async fn exchange_while_up(
+    /// The same, but only a reply from a process that `counts` is one.
+    pub async fn call_if(
         &self,
         slot: Slot,
         request: Request,
-    ) -> Result<(Generation, Reply), CallError> {
+        counts: impl FnOnce(Sender) -> bool,
+    ) -> Result<Reply, CallError> {
+        let (sender, reply) = self.exchange_while_up(slot, request).await?;
+        if self.is_current(sender) && counts(sender) {
+            Ok(reply)
+        } else {
+            Err(CallError::NoReply(down(slot)))
+        }
+    }
+
+    async fn exchange_while_up(&self, slot: Slot, request: Request) -> Result<(Sender, Reply), CallError> {
         if !self.is_up(slot) {
             return Err(CallError::NotSent(down(slot)));
         }
@@ -284,20 +309,25 @@ impl Peers {
         }
     }
 
-    async fn exchange(&self, slot: Slot, request: Request) -> Result<(Generation, Reply), CallError> {
+    async fn exchange(&self, slot: Slot, request: Request) -> Result<(Sender, Reply), CallError> {
         let _turn = self.wait_turn(slot, &request).await;
         let (feeds, is_large) = (request.feeds(), request.holds_a_state());
         let (address, mut link) = self.link_to(slot, feeds).await.map_err(CallError::NotSent)?;
-        // A frame that was not sent whole fails its checksum, so it has no effect.
-        link.send_message((self.generation(), request), is_large).await.map_err(CallError::NotSent)?;
-        let reply = link.receive().await.map_err(CallError::NoReply)?;
+        let reply = if request.is_about_runs() && link.run.is_none() {
+            Err(CallError::TooOld)
+        } else {
+            // A frame that was not sent whole fails its checksum, so it has no effect.
+            link.send_message((self.generation(), request), is_large).await.map_err(CallError::NotSent)?;
+            let (generation, reply) = link.receive().await.map_err(CallError::NoReply)?;
+            Ok((Sender { slot, generation, run: link.run }, reply))
+        };
         if let Some(pool) = self.pools.lock().get_mut(&slot).filter(|pool| pool.address == address) {
-            pool.heard = Some(Instant::now());
+            pool.heard = reply.is_ok().then(Instant::now).or(pool.heard);
             if pool.idle.len() < MAX_IDLE_LINKS {
                 pool.idle.push((feeds, link));
             }
         }
-        Ok(reply)
+        reply
     }
 
     async fn wait_turn(&self, slot: Slot, request: &Request) -> Option<OwnedSemaphorePermit> {
@@ -343,7 +373,7 @@ impl Peers {
     /// Answers a request of the process in `from`, if that is fit to make it. `answer` stands for the groups.
     pub async fn answer<F: Future<Output = Reply>>(
         &self,
-        (from, generation): (Slot, Generation),
+        sender @ Sender { slot: from, generation, .. }: Sender,
         request: Request,
         answer: impl FnOnce(GroupId, ToGroup) -> F,
     ) -> (Generation, Reply) {
@@ -355,10 +385,8 @@ impl Peers {
             Request::Group(group, ask @ ToGroup::Ask(_)) => answer(group, ask).await,
             Request::Group(group, message) => {
                 let needs_a_seat = message.needs_a_seat();
-                let is_fit = || {
-                    self.is_current(from, generation)
-                        && (!needs_a_seat || self.replicas(group).contains(&from))
-                };
+                let is_fit =
+                    || self.is_current(sender) && (!needs_a_seat || self.replicas(group).contains(&from));
                 let reply = if is_fit() { answer(group, message).await } else { Reply::Declined };
                 // Meanwhile, another thread may have promised the sender's successor not to listen to it.
                 if needs_a_seat && !is_fit() { Reply::Declined } else { reply }

@@ -4,9 +4,10 @@ use std::fs;
 
 use windlass_blob::s3::S3;
 use windlass_blob::{Backend, BackendError, Condition};
-use windlass_store::orders::{REST, STATUS, TRUST};
+use windlass_store::orders::{REST, RETIRE, STATUS, TRUST};
 
 use crate::cluster::{Cluster, bucket_at, copy_folder, eventually};
+use crate::relay::interpose;
 use crate::{check_samples, put_samples};
 
 /// With process 2 dead, and samples 0 to 29.
@@ -67,6 +68,54 @@ async fn after_a_power_cut_two_of_three_serve_on_the_operators_word() {
     order(&cluster, 0, &format!("{TRUST}0")).await.unwrap();
     put_samples(&cluster.bucket(), 30..40).await;
     check_samples(&cluster.bucket(), 0..40).await;
+}
+
+#[tokio::test]
+async fn a_keeper_that_was_away_hears_of_a_trusted_run_that_has_ended() {
+    let mut cluster = Cluster::new(3);
+    let cut = interpose(&mut cluster).await;
+    cluster.start_all().await;
+    let (dir, old) = (cluster.processes[0].dir.clone(), cluster.root.path().join("old"));
+    // Process 1 is the first of the others in the catalog's group, and so keeps the word.
+    cluster.stop(0).await;
+    copy_folder(&dir, &old);
+    cut.send_replace(Some(1));
+    cluster.start(0);
+    eventually("it is trusted", async || order(&cluster, 0, &format!("{TRUST}0")).await.is_ok()).await;
+    cluster.ready(0).await;
+    cluster.cut_power(0).await;
+    cut.send_replace(None);
+    put_samples(&bucket_at(&cluster.args([1])), 0..12).await;
+    cluster.kill(2).await;
+    fs::remove_dir_all(&dir).and_then(|()| fs::rename(old, &dir)).unwrap();
+    cluster.start(0);
+    eventually("it runs", async || cluster.page(0, "/health").await.is_some()).await;
+    for _ in 0..3 {
+        assert!(order(&cluster, 0, "catalog/key").await.is_err(), "it must not have a say");
+    }
+}
+
+#[tokio::test]
+async fn a_crashed_process_serves_beside_a_peer_that_the_third_has_surveyed_meanwhile() {
+    let mut cluster = two_of_three().await;
+    cluster.kill(0).await;
+    cluster.start(2);
+    cluster.ready(2).await;
+    cluster.kill(2).await;
+    restart(&mut cluster).await;
+    check_samples(&cluster.bucket(), 0..30).await;
+}
+
+#[tokio::test]
+async fn a_parting_word_outlasts_a_change_of_seating_that_leaves_its_group_alone() {
+    let mut cluster = Cluster::new(3);
+    cluster.add_ring(3);
+    cluster.start_all().await;
+    cluster.kill(5).await;
+    cluster.stop(4).await;
+    order(&cluster, 1, &format!("{RETIRE}2")).await.unwrap();
+    cluster.start(4);
+    cluster.ready(4).await;
 }
 
 #[tokio::test]
