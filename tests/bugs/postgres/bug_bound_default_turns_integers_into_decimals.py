@@ -3,16 +3,16 @@
 Kind: wrong
 Promise: Q7, `/` of two integers drops the remainder; a parameter whose type is open "has that of the column or value that it meets" (docs/postgres.md)
 Takes: plain use
-Trigger: The default is sent as text without a type, as by node-postgres. The control writes 0 in the statement. 0.8.0 had all three right.
+Trigger: The default is sent as text without a type, as by node-postgres. The control writes `'0'` in the statement. 0.8.0 had all three right.
 Cause: An unsigned field is `numeric` on this port, and `decimal` (crates/postgres/src/params/decode.rs) keeps a whole number a decimal.
-Siblings: `coalesce(sum(n), $1)` of a signed field makes a float field too.
+Siblings: `coalesce(sum(n), $1)` of a signed field makes a float field too. A literal 0 without quotes divides rightly, and has the other two faults.
 """
 
 import psycopg
 from finding import CONTROL
 from rig import DB, column, connect, plant, report
 
-WORD, BOUND = ("coalesce(word, 0)", None) if CONTROL else ("coalesce(word, %s)", ["0"])
+WORD, BOUND = ("coalesce(word, '0')", None) if CONTROL else ("coalesce(word, %s)", ["0"])
 
 faults = []
 with plant() as cluster, connect(cluster) as link:
