@@ -44,3 +44,12 @@ Test writes of the judge's own do not help: the faulty parser may be wrong only 
 writes, which passes roll 2.
 
 What is left is which way to be wrong. Turning roll 1 back costs a second roll, and no request fails. Passing roll 2 leaves wrong values in the data. The judge does the first.
+
+## Second attempt: ask the feed
+
+The proof holds, but asks too much. Its faulty parser is caught only if a late line happens to land in the ten seconds that are asked about, and passes in every other roll.
+Giving up that chance costs little. A wrong *owner*, which the check exists for, can be told from a correction by the change feed, since that comes from the streams.
+[That is built](../bugs/upgrade-correction_or_delete_is_blamed_despite_the_feed.md), and fixes every roll from 0.8.0 on.
+
+The script rolls from 0.6.0, whose level has no feed, and it still shows. Serving the feed below its level would need the old writers to keep and hand out their slots, which they do not.
+Asking fresh questions does not help either: the wrong owner's values would become the new baseline.

@@ -3,6 +3,7 @@
 pub mod access;
 mod binaries;
 mod comparisons;
+mod corrections;
 mod counters;
 mod fleet;
 mod ledger;

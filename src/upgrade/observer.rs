@@ -9,10 +9,12 @@ use rand::seq::IndexedRandom;
 use reqwest::Method;
 use serde_json::Value;
 use tokio::time::sleep;
+use windlass_catalog::records::FEED;
 use windlass_roll::{Baseline, Figures, Latencies, Question, Tally, Window};
 use windlass_server::api::{ClusterView, NodeView};
 
 use super::comparisons::Comparisons;
+use super::corrections::{Correction, Corrections};
 use super::counters::Counters;
 use super::fleet::Fleet;
 use super::overwrites::{Overwrites, Owners};
@@ -46,7 +48,15 @@ struct Known {
     /// Who owned the shards in the last window.
     tenure: Owners,
     overwrites: Overwrites,
+    corrections: Corrections,
     comparisons: Comparisons,
+}
+
+impl Known {
+    fn has_changed<'a>(&self, replies: impl Iterator<Item = &'a Reply>) -> bool {
+        let mut answers = replies.filter_map(|reply| reply.rows.as_ref());
+        self.answer.as_ref().is_some_and(|then| answers.any(|now| difference(now, then).is_some()))
+    }
 }
 
 pub struct Observer {
@@ -146,6 +156,10 @@ impl Observer {
         let can_be_asked = |node: &&NodeView| node.state == "active" && fleet.client.may_tell(&node.url);
         let (trial, others): (Vec<_>, Vec<_>) =
             members.iter().filter(can_be_asked).partition(|node| is_on_trial(node));
+        let has_feed = fleet.view.committed_level >= FEED.level().0;
+        let with_feed = self.known.iter().filter(|_| has_feed);
+        let beginnings =
+            join_all(with_feed.map(|it| Corrections::from_now(&fleet.client, &it.question))).await;
         let rounds = (0..ROUNDS).map(|number| {
             let [trial, other] = [&trial, &others].map(|nodes| nodes.choose(&mut rand::rng()).copied());
             self.round(fleet, number, trial, other)
@@ -156,6 +170,7 @@ impl Observer {
         // Asked last, so that no answer of a new owner is taken for its predecessor's.
         let mut owned = self.follow_owners(fleet, &is_on_trial).await;
         self.look_for_overwrites(&rounds);
+        self.look_for_corrections(&fleet.client, &rounds, beginnings).await;
         let visits = rounds.iter().flat_map(|round| [&round.other, &round.trial]).flatten();
         let answered = visits.filter(|visit| visit.query.status.or(visit.ping.status).is_some());
         self.heard.extend(answered.map(|visit| visit.node.url.clone()));
@@ -200,9 +215,7 @@ impl Observer {
     async fn find_outdated(&self, client: &Client, rounds: &[Round<'_>]) -> Vec<usize> {
         let checks = self.known.iter().enumerate().map(async |(index, known)| {
             let is_refused = replies(rounds, index).any(Reply::is_refusal);
-            let mut answers = replies(rounds, index).filter_map(|reply| reply.rows.as_ref());
-            let has_changed =
-                known.answer.as_ref().is_some_and(|then| answers.any(|now| difference(now, then).is_some()));
+            let has_changed = known.has_changed(replies(rounds, index));
             let was_erased =
                 async || questions::last_erasure(client, &known.question).await > known.last_erasure;
             (known.is_outdated.load(Relaxed) || (is_refused || has_changed) && was_erased().await)
@@ -321,6 +334,30 @@ impl Observer {
                 asked.filter_map(|round| round.other.as_ref().or(round.trial.as_ref())?.query.rows.as_ref());
             known.overwrites.look(known.tenure, known.answer.as_ref(), answers);
         }
+    }
+
+    /// The feed is read only where an answer has changed, and only from the beginning of the last window in which it had not.
+    async fn look_for_corrections(
+        &mut self,
+        client: &Client,
+        rounds: &[Round<'_>],
+        beginnings: Vec<Option<Corrections>>,
+    ) {
+        let looks =
+            self.known.iter_mut().zip(beginnings).enumerate().map(async |(index, (known, beginning))| {
+                if known.has_changed(replies(rounds, index)) {
+                    match known.corrections.find(client, &known.question).await {
+                        Some(Correction::Written) => known.overwrites.note(),
+                        Some(Correction::Deleted) => known.is_outdated.store(true, Relaxed),
+                        None => {}
+                    }
+                } else if let Some(beginning) = beginning
+                    && replies(rounds, index).any(|reply| reply.rows.is_some())
+                {
+                    known.corrections = beginning;
+                }
+            });
+        join_all(looks).await;
     }
 
     /// A watch that began with nodes on trial has no window from before, but the earlier release still owns shards.

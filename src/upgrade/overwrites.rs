@@ -30,6 +30,11 @@ impl Overwrites {
         self.are_seen
     }
 
+    /// The feed has shown one.
+    pub fn note(&mut self) {
+        self.are_seen = true;
+    }
+
     /// Takes a window's answers in their order. `expected` is the one from before the roll, if that stood still.
     pub fn look<'a>(
         &mut self,

@@ -25,7 +25,7 @@ const NAMES_AT_ONCE: usize = 1000;
 /// For tables that have rows, among however many that have none.
 const LONGEST_SEARCH: Duration = Duration::from_secs(30);
 /// The queries cover this many seconds, which end at least this long before a table's newest row, where writes still arrive.
-const SPAN_SECONDS: i64 = 10;
+pub const SPAN_SECONDS: i64 = 10;
 const SETTLED_SECONDS: i64 = 5;
 /// Floats are summed in another order by each node, so they may differ by this share of the largest in their row.
 const FLOAT_TOLERANCE: f64 = 1e-6;
@@ -99,7 +99,7 @@ fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-fn stamp(time: NaiveDateTime) -> String {
+pub fn stamp(time: NaiveDateTime) -> String {
     time.format("'%Y-%m-%dT%H:%M:%S%.9fZ'").to_string()
 }
 

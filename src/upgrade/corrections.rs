@@ -1,0 +1,77 @@
+//! Asks the change feed whether clients have changed a question's rows. The answers alone cannot tell one correction from
+//! an owner that has begun to answer wrongly, but the feed comes from the streams, and passes through no owner.
+
+use chrono::{DateTime, TimeDelta};
+use reqwest::Method;
+use serde_json::Value;
+use tokio::time::timeout;
+use windlass_roll::Question;
+
+use super::questions::{PATIENCE, SPAN_SECONDS, stamp};
+use crate::client::Client;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Correction {
+    Written,
+    Deleted,
+}
+
+/// A place in the feed, before which no client has changed the rows since their answer was known.
+#[derive(Default)]
+pub struct Corrections(Option<String>);
+
+struct Page {
+    lines: Vec<Value>,
+    cursor: String,
+    has_caught_up: bool,
+}
+
+impl Corrections {
+    /// `None` if the feed does not answer.
+    pub async fn from_now(client: &Client, question: &Question) -> Option<Self> {
+        Some(Self(Some(page(client, question, "").await?.cursor)))
+    }
+
+    /// Reads on for a few seconds at most. A later call goes on from there.
+    pub async fn find(&mut self, client: &Client, question: &Question) -> Option<Correction> {
+        let (cursor, mut found) = (self.0.as_mut()?, None);
+        let read = async {
+            while let Some(page) = page(client, question, cursor).await {
+                found = found.max(page.lines.iter().filter_map(|line| correction(question, line)).max());
+                *cursor = page.cursor;
+                if page.has_caught_up {
+                    break;
+                }
+            }
+        };
+        _ = timeout(PATIENCE, read).await;
+        found
+    }
+}
+
+fn correction(question: &Question, line: &Value) -> Option<Correction> {
+    match line["event"].as_str() {
+        Some("delete" | "undelete") => Some(Correction::Deleted),
+        Some(_) => None,
+        None => line["fields"].get(question.columns.first()?).map(|_| Correction::Written),
+    }
+}
+
+async fn page(client: &Client, question: &Question, cursor: &str) -> Option<Page> {
+    // The question's start is rounded down.
+    let start = DateTime::from_timestamp(question.from, 0)?.naive_utc();
+    let span = format!(
+        "time >= {} AND time < {}",
+        stamp(start),
+        stamp(start + TimeDelta::seconds(SPAN_SECONDS + 1))
+    );
+    let keys =
+        [("db", &*question.database), ("table", &question.table), ("where", &span), ("cursor", cursor)];
+    let answer =
+        client.send(client.request(Method::GET, "/api/feed").query(&keys).timeout(PATIENCE)).await.ok()?;
+    let has_caught_up = answer.headers().get("Windlass-Caught-Up").is_some_and(|it| it == "true");
+    let body = answer.bytes().await.ok()?;
+    let mut lines: Vec<Value> =
+        serde_json::Deserializer::from_slice(&body).into_iter().collect::<Result<_, _>>().ok()?;
+    Some(Page { cursor: lines.pop()?["cursor"].as_str()?.into(), lines, has_caught_up })
+}
