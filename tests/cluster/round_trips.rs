@@ -219,23 +219,41 @@ async fn a_new_field_does_not_change_what_a_view_means() {
     ] {
         cluster.rows_of("db", &format!("CREATE VIEW {view}")).await;
     }
-    for query in ["SELECT * FROM t AS x(a, b, c)", "WITH x(a, b, c) AS (SELECT * FROM plain) SELECT b FROM x"]
-    {
-        assert!(
-            cluster
-                .sql(0, "db", &format!("CREATE VIEW v AS {query}"))
-                .await
-                .expect(400)
-                .text
-                .contains("places")
-        );
+    let by_place = [
+        "SELECT b FROM t AS x(a, b, c)",
+        "SELECT b FROM db.public.t x(a, b, c) WHERE a <> 'é'",
+        "SELECT b FROM latest('t') AS x(a, b, c)",
+        "WITH x(a, b, c) AS (SELECT * FROM plain) SELECT b FROM x",
+        "WITH t AS (SELECT * FROM t) SELECT b FROM t x(a, b, c)",
+        "SELECT b FROM (SELECT * FROM t JOIN u ON t.id = u.id) x(a, c, d, e, b, f)",
+        "SELECT b FROM (SELECT * FROM t LEFT JOIN u USING (id, time)) x(a, c, d, b)",
+        "SELECT b FROM (WITH t AS (SELECT 1) SELECT * FROM t) o, t x(a, b, c)",
+        "SELECT kw AS b FROM (SELECT * FROM s ORDER BY 2 DESC LIMIT 1)",
+        "SELECT kw AS b FROM (SELECT 0, s.* FROM db.public.s ORDER BY 3 DESC LIMIT 1)",
+        "SELECT sum(kw) - 1 AS b FROM (SELECT DISTINCT ON (1) * FROM s)",
+    ];
+    cluster.command(&["write", "-d", "db"], b"s,id=a kw=5 1\ns,id=b kw=1 1").await.ok();
+    for (at, query) in by_place.iter().enumerate() {
+        cluster.rows_of("db", &format!("CREATE VIEW v{at} AS {query}")).await;
     }
+    cluster.rows_of("db", "CREATE VIEW sorted AS SELECT * FROM s ORDER BY 2 DESC LIMIT 1").await;
+    cluster.rows_of("db", "CREATE VIEW apart AS SELECT * FROM t EXCEPT SELECT * FROM u").await;
+    cluster.command(&["write", "-d", "db"], b"s,id=a amps=3 1\ns,id=b amps=3 1").await.ok();
     cluster.command(&["write", "-d", "db"], b"t,id=a il1=12 1\nu,id=a ul1=230 1").await.ok();
     assert_eq!(
         cluster.rows_of("db", "SELECT power, il1 FROM named").await,
         json!([{"power": 5.0, "il1": 12.0}])
     );
     assert!(cluster.sql(0, "db", "SELECT kw FROM stacked").await.expect(400).text.contains("UNION"));
+    assert!(cluster.sql(0, "db", "SELECT kw FROM apart").await.expect(400).text.contains("EXCEPT"));
+    assert_eq!(cluster.rows_of("db", "SELECT id, amps FROM sorted").await, json!([{"id": "a", "amps": 3.0}]));
+    for (at, query) in by_place.iter().enumerate() {
+        assert_eq!(
+            cluster.rows_of("db", &format!("SELECT b FROM v{at}")).await,
+            json!([{"b": 5.0}]),
+            "{query}"
+        );
+    }
 }
 
 #[tokio::test]
