@@ -219,7 +219,7 @@ impl Formula {
     }
 }
 
-fn is_arithmetic(operator: Operator) -> bool {
+pub(crate) fn is_arithmetic(operator: Operator) -> bool {
     !operator.is_comparison()
         && !matches!(operator, Operator::And | Operator::Or | Operator::Matches | Operator::NotMatches)
 }

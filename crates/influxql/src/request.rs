@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
+use windlass_catalog::Change;
 use windlass_sql::{Body, Error, Job, Named, Params};
 
 use crate::output::{Epoch, Json, Layout, encode};
@@ -196,7 +197,7 @@ impl Runner {
 
     async fn erase(&self, statement: Arc<Erase>) -> Outcome<()> {
         let mut is_fenced = statement.keeps_terms;
-        for _ in 0..MAX_ERASURE_PLANS {
+        for attempt in 0..MAX_ERASURE_PLANS {
             let before = self.host.catalog().await?;
             let reach = erase::reach(&statement, self.database(), &before);
             // Only `DROP MEASUREMENT` voids every write under way. The others take what they find, and leave an empty table alone.
@@ -206,14 +207,27 @@ impl Runner {
             let ((job, databases), planned) = (self.begin()?, statement.clone());
             let is_relative = statement.condition.as_ref().is_some_and(erase::names_now);
             let now = if is_relative { self.host.present_time().await? } else { job.now() };
-            let found = job.run(async move { erase::changes(&planned, &databases, now).await }).await;
+            // Drops that keep coming count as having come before this statement, or a long search would never end.
+            let yields_to_drops = attempt > 0;
+            let host = yields_to_drops.then(|| self.host.clone());
+            let found = job
+                .run(async move { erase::changes(&planned, &databases, now, host.as_deref()).await })
+                .await;
             let after = self.host.catalog().await?;
             let is_outdated = reach.iter().any(|&id| after.invalidated_since(id, before.sequence()));
-            let (changes, searched) = match found {
+            let (mut changes, mut searched) = match found {
                 // The search of a table that is dropped meanwhile fails as any query of it does.
                 Err(Error::Unavailable(_)) if is_outdated => continue,
                 found => found?,
             };
+            if yields_to_drops {
+                let stays = |database, table| !erase::is_dropped(&after, database, table);
+                searched.retain(|&(database, table)| stays(database, table));
+                changes.retain(|change| match *change {
+                    Change::DeleteRows { database, table, .. } => stays(database, table),
+                    _ => true,
+                });
+            }
             // Policies are looked up one by one, so a drop meanwhile may have hidden only some of them.
             let is_dropped =
                 reach.iter().any(|&id| after.tables_invalidated_since(id, before.sequence(), []));

@@ -1,6 +1,6 @@
 //! Times in conditions, and the buckets of `GROUP BY time`.
 
-use chrono::{DateTime, MappedLocalTime, NaiveDate, NaiveDateTime, TimeZone};
+use chrono::{DateTime, MappedLocalTime, NaiveDate, NaiveDateTime, Offset, TimeZone};
 use chrono_tz::{GapInfo, Tz};
 use windlass_scan::{TimeBucket, TimeRange};
 use windlass_sql::Result;
@@ -93,7 +93,10 @@ impl Clock {
         }
         let midnight = || NaiveDate::parse_from_str(text, "%Y-%m-%d").ok()?.and_hms_opt(0, 0, 0);
         let local = NaiveDateTime::parse_from_str(&text.replace('T', " "), "%Y-%m-%d %H:%M:%S%.f");
-        Some(instants(self.zone.unwrap_or(Tz::UTC), local.ok().or_else(midnight)?)?.0)
+        let (local, zone) = (local.ok().or_else(midnight)?, self.zone.unwrap_or(Tz::UTC));
+        // Where clocks repeat or skip it, InfluxDB's instant is the one that two such guesses lead to.
+        let by_offset_at = |guess| local.checked_sub_offset(zone.offset_from_utc_datetime(&guess).fix());
+        by_offset_at(by_offset_at(local)?)?.and_utc().timestamp_nanos_opt()
     }
 }
 

@@ -92,11 +92,16 @@ impl Pass {
         Tokens::new(&self.request().sql, None)?.query_of_view(&self.request().sql)
     }
 
-    /// Checks that the sender could read `view` if it had this name, and gives its columns.
-    pub async fn check_view(&self, database: &Database, name: &str, view: &StoredView) -> Result<SchemaRef> {
-        general::plan_view(&Home::named(&self.0, &database.name)?, name, view, &self.0)
-            .await
-            .map(|plan| plan.schema().inner().clone())
+    /// Checks that the sender could read `view` if it had this name, and gives it in a form that new columns cannot mislead.
+    pub async fn view_to_store(
+        &self,
+        database: &Database,
+        name: &str,
+        view: StoredView,
+    ) -> Result<StoredView> {
+        let (home, now) = (Home::named(&self.0, &database.name)?, self.view().catalog().sequence());
+        let stored = (now, Box::pin(general::tied(&home, name, view, &self.0)).await?);
+        general::plan_view(&home, name, &stored, &self.0).await.map(|_| stored.1)
     }
 
     /// Runs a query that is made of parts of [`Self::statement`].

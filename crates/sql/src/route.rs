@@ -16,7 +16,7 @@ use crate::direct::{self, Direct, Simple};
 use crate::general::{self, Names, Physical, Plain};
 use crate::parse::Parsed;
 use crate::session::{MAX_PLANS, Session, unsettled};
-use crate::{Answer, Begun, Format, Frames, Result, explain};
+use crate::{Answer, Begun, Format, Frames, Result, explain, met_new_field};
 
 /// A direct query whose scan returns no more than this is finished on the caller's thread.
 const INLINE_FRAME_BYTES: usize = 256 << 10;
@@ -119,11 +119,11 @@ impl Query {
     pub async fn start_general(&self) -> Result<(Physical, Batches)> {
         for _ in 0..MAX_PLANS {
             let physical = match self.plan_general().await {
-                Err(error) if error == unsettled() => continue,
+                Err(error) if [unsettled(), met_new_field()].contains(&error) => continue,
                 planned => planned?,
             };
-            // Sizing up its parts has met the tag, so the scans that start now would not be told of it.
-            if self.session.met_new_tag.swap(false, Relaxed) {
+            // Sizing up its parts has met the column, so the scans that start now would not be told of it.
+            if self.session.met_new_column.swap(false, Relaxed) {
                 continue;
             }
             let Some(batches) = physical.start(&self.session).await? else { continue };

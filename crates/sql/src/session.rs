@@ -6,12 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use datafusion::execution::runtime_env::RuntimeEnv;
+use parking_lot::Mutex;
 use windlass_assets::Shelf;
-use windlass_base::ColumnKind;
+use windlass_base::TableId;
 use windlass_catalog::TableSchema;
-use windlass_scan::{Column, Formula, Predicate, Scan, Test};
+use windlass_scan::Scan;
 
 use crate::engine::Shared;
+use crate::overtaken::{check_new_fields, reads_dropped, without_new_tags};
 use crate::push::Constants;
 use crate::running::{Entry, Ticket};
 use crate::{Error, Format, Frames, Result, Route, View};
@@ -46,8 +48,10 @@ pub(crate) struct Session {
     pub runtime: OnceLock<Arc<RuntimeEnv>>,
     /// Whether a scan has found its table changed.
     pub was_overtaken: AtomicBool,
-    /// Whether one has left out the series of a new tag.
-    pub met_new_tag: AtomicBool,
+    /// Whether one has met a new column that the plan would have read.
+    pub met_new_column: AtomicBool,
+    /// The tables whose every column the result shows.
+    pub shown_whole: Mutex<Vec<TableId>>,
     /// Whether an earlier plan has found its rows or groups too many to hold.
     pub must_spill: AtomicBool,
 }
@@ -73,7 +77,8 @@ impl Session {
             may_read_own,
             runtime: Default::default(),
             was_overtaken: false.into(),
-            met_new_tag: false.into(),
+            met_new_column: false.into(),
+            shown_whole: Mutex::default(),
             must_spill: false.into(),
         }
     }
@@ -84,8 +89,8 @@ impl Session {
         Ok(Shelf::new(bucket, self.view.catalog().cluster(), self.engine.asset_pages.clone()))
     }
 
-    /// Scans a table when it is too late to plan again. Only the drop of the table, or of a field that the scan reads,
-    /// stops it: columns go by their IDs, and series that have a new tag are left out.
+    /// Scans a table when it is too late to plan again. Columns go by their IDs, and series that have a new tag are left out.
+    /// It fails at the drop of the table or of a field that it reads, and at a new field that the result would show.
     pub async fn scan_alike(&self, planned: &TableSchema, scan: &Scan) -> Result<Frames> {
         let (own_filters, mut scan) = (scan.filters.len(), Cow::Borrowed(scan));
         for _ in 0..MAX_PLANS {
@@ -94,11 +99,17 @@ impl Session {
             if self.was_overtaken.fetch_or(frames.is_none(), Relaxed) || frames.is_none() {
                 let current = self.view.table_in(planned.database, &planned.name).await?;
                 let current = current.filter(|it| it.id == planned.id && !reads_dropped(&scan, planned, it));
-                let absent = without_new_tags(planned, &*current.ok_or_else(unsettled)?);
+                let current = current.ok_or_else(unsettled)?;
+                let absent = without_new_tags(planned, &current);
                 if scan.filters.len() != own_filters + absent.len() {
-                    self.met_new_tag.store(true, Relaxed);
+                    self.met_new_column.store(true, Relaxed);
                     scan.to_mut().filters.splice(own_filters.., absent);
                     continue;
+                }
+                let has_grown = current.next_column() > planned.next_column();
+                if has_grown && frames.is_some() && self.shown_whole.lock().contains(&planned.id) {
+                    self.met_new_column.store(true, Relaxed);
+                    Box::pin(check_new_fields(&*self.view, &scan, planned, &current, |_| true)).await?;
                 }
             }
             if let Some(frames) = frames {
@@ -117,21 +128,6 @@ impl Session {
         let new = || self.engine.spills.lock().runtime(self.engine.limits.query_memory_bytes);
         self.runtime.get_or_init(new).clone()
     }
-}
-
-fn reads_dropped(scan: &Scan, planned: &TableSchema, current: &TableSchema) -> bool {
-    let is_dropped =
-        |it: Column| planned.column_by_id(it.id).is_some() && current.column_by_id(it.id).is_none();
-    let mut found = scan.formulas.iter().flat_map(Formula::fields).any(is_dropped);
-    scan.for_each_input(&mut |column| found |= is_dropped(column));
-    found
-}
-
-/// Leaves out the series that have a tag which a plan does not know. They were all written after its query began, and
-/// would pass for others.
-pub fn without_new_tags(planned: &TableSchema, current: &TableSchema) -> Vec<Predicate> {
-    let new = current.columns().filter(|it| it.kind == ColumnKind::Tag && it.id >= planned.next_column());
-    new.map(|tag| Predicate::Test(Column::tag(tag.id), Test::IsNull)).collect()
 }
 
 pub(crate) fn unsettled() -> Error {

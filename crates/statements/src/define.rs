@@ -9,8 +9,7 @@ use windlass_catalog::records::{ASSET_TABLE, VIEW, record_type};
 use windlass_catalog::{AssetChange, AssetColumn, AssetSchema, AssetType, RecordId, StoredView};
 use windlass_sql::{Error, Result, fold_case, refuse_any};
 
-use crate::spell::quoted;
-use crate::target::{Holder, Target};
+use crate::target::Holder;
 use crate::{Context, Step, invalid};
 
 pub(crate) const ONLY_TABLES_AND_VIEWS: &str =
@@ -49,24 +48,8 @@ impl Context {
         };
         let columns = columns.iter().map(|column| fold_case(&column.name)).collect();
         let view = StoredView { columns, query: self.pass.query_of_view()?.into() };
-        let view = self.checked(&target, view).await?;
+        let view = self.pass.view_to_store(&target.database, &target.name, view).await?;
         Ok(target.effect(COMMAND, 0, Some(AssetChange::PutView { replaces, view })))
-    }
-
-    /// Names cannot go by place over the `*` of a time series. They are then tied to the columns that it has now.
-    async fn checked(&self, target: &Target, view: StoredView) -> Result<StoredView> {
-        let (database, name) = (&target.database, &target.name);
-        let refusal = match self.pass.check_view(database, name, &view).await {
-            Err(refusal @ Error::Invalid(_)) if !view.columns.is_empty() => refusal,
-            outcome => return outcome.map(|_| view),
-        };
-        let unnamed = StoredView { columns: Vec::new(), query: view.query };
-        let schema = self.pass.check_view(database, name, &unnamed).await?;
-        let named = schema.fields().get(..view.columns.len()).ok_or(refusal)?;
-        let named = Vec::from_iter(named.iter().map(|field| quoted(field.name()))).join(", ");
-        let query = format!("SELECT {named}, * EXCLUDE ({named}) FROM ({})", unnamed.query);
-        let tied = StoredView { columns: view.columns, query };
-        self.pass.check_view(database, name, &tied).await.map(|_| tied)
     }
 
     pub(crate) async fn create_table(&self, mut table: CreateTable) -> Step {

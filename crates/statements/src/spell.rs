@@ -3,12 +3,9 @@
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use windlass_catalog::{AssetSchema, AssetType, StoredView};
+pub use windlass_sql::quoted_name as quoted;
 
 use crate::define::kind_of;
-
-pub fn quoted(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
-}
 
 pub fn create_table(name: &str, schema: &AssetSchema) -> String {
     let columns = schema.columns.iter().map(|column| {

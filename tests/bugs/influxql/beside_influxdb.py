@@ -1,7 +1,7 @@
 """Prints the statements over several sources that Windlass and InfluxDB 1.6 answer differently.
 
     export PYTHONPATH=tests/bugs:tests/clients INFLUXD=... WINDLASS_BINARY=...
-    unshare -n sh -c 'ip link set lo up; python tests/bugs/influxql/beside_influxdb.py names pages counts selectors'
+    unshare -n sh -c 'ip link set lo up; python tests/bugs/influxql/beside_influxdb.py names pages counts selectors kinds clocks'
 
 Run it before and after a change, since some of the differences are meant.
 """
@@ -11,6 +11,7 @@ import json
 import sys
 import urllib.parse
 from collections.abc import Iterator
+from datetime import datetime
 from typing import Any
 
 from cluster import http
@@ -21,7 +22,13 @@ POINTS = [
     *['a v=1,state="ok"', 'a state="idle"', "a v=7", "b,host=w,state=ok v=2", "b,host=x,state=test v=3", "b,host=y v=4", "c,host=w v=5,state=9"],
     *[f"cpu,host={host},site={site} v={v}" for v, (host, site) in enumerate(["an", "bs", "cn", "ds", "as", "en"], 1)],
     *["cpu,host=aa,site=n other=1", "cpu,site=s v=9", "mem,host=b v=1", "mem,host=f v=8", "mem,host=g v=9"],
+    *["whole v=4i", "whole v=5i"],
 ]
+# The zone, and a day on which its clocks change.
+CHANGES = [("Europe/Oslo", "2025-03-30"), ("Europe/Oslo", "2025-10-26"), ("Europe/London", "2025-03-30"), ("Europe/London", "2025-10-26")]
+CHANGES += [("America/New_York", "2025-03-09"), ("America/New_York", "2025-11-02"), ("Australia/Lord_Howe", "2025-04-06"), ("America/Havana", "2025-03-09")]
+TIMED = [f"clock v=1 {int(datetime.fromisoformat(day + 'T00:00Z').timestamp()) + step * 600}" for _, day in CHANGES for step in range(-90, 90)]
+TIMED += [f"tied,id={device} on={device != odd} {T0 + odd * 60}" for device in range(3) for odd in range(4)]
 
 
 def names() -> Iterator[str]:
@@ -65,6 +72,20 @@ def selectors() -> Iterator[str]:
     yield from [f"SELECT {call} FROM {inner}" for call in ("elapsed(v, 1s)", "integral(v)", "difference(v)")]
 
 
+def kinds() -> Iterator[str]:
+    sources = ["whole", "whole, cpu", "whole, (SELECT v FROM cpu)", "cpu, (SELECT v FROM whole)", "(SELECT v FROM whole, cpu)"]
+    tests = ["v / 2 = 2", "v / 2 = 2.5", "v::integer / 2 = 2", "v::field / 2 = 2", "10 / v > 2", "abs(v) / 2 = 2", "v % 2 = 1", "v & 1 = 1", "v = 5"]
+    for column, source, test in itertools.product(["v", "count(v)"], sources, tests):
+        yield f"SELECT {column} FROM {source} WHERE {test}"
+    for call, group in itertools.product(['first("on")', 'last("on")', 'first("on"), count("on")', "first(*)"], ["", "GROUP BY time(1m)", "GROUP BY id"]):
+        yield f"SELECT {call} FROM tied WHERE time >= {T0}s AND time < {T0 + 240}s {group}"
+
+
+def clocks() -> Iterator[str]:
+    for (zone, day), hour, minute in itertools.product(CHANGES, range(5), (0, 30, 40)):
+        yield f"SELECT count(v) FROM clock WHERE time < '{day} {hour:02}:{minute:02}:00' tz('{zone}')"
+
+
 def ask(statement: str) -> Any:
     status, said = http(f"{url}/query?{urllib.parse.urlencode({'db': DB, 'epoch': 's', 'q': statement})}", "", b"")
     result = json.loads(said)["results"][0] if status == 200 else {"error": str(status)}
@@ -77,10 +98,10 @@ def shown(answer: Any) -> Any:
 
 with influxdb() as url, started() as rig:
     ask(f"CREATE DATABASE {DB}")
-    lines = [f"{point} {T0 + second}" for second, point in enumerate(POINTS)]
+    lines = [f"{point} {T0 + second}" for second, point in enumerate(POINTS)] + TIMED * bool({"kinds", "clocks"} & set(sys.argv))
     assert http(f"{url}/write?db={DB}&precision=s", "", "\n".join(lines).encode())[0] == 204
     rig.write(lines)
-    statements = [statement for kind in (names, pages, counts, selectors) if kind.__name__ in sys.argv[1:] for statement in kind()]
+    statements = [statement for kind in (names, pages, counts, selectors, kinds, clocks) if kind.__name__ in sys.argv[1:] for statement in kind()]
     for statement in statements:
         theirs, ours = shown(ask(statement)), shown(rig.ask(statement))
         if not same(theirs, ours):

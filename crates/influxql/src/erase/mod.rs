@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use terms::names_now;
 use windlass_base::{DatabaseId, Sequence, TableId};
-use windlass_catalog::{Catalog, Change, Hint, MAX_DELETES_PER_DATABASE, family_of};
+use windlass_catalog::{Catalog, Change, Hint, MAX_DELETES_PER_DATABASE, Scope, family_of};
 use windlass_scan::TimeRange;
 use windlass_sql::{Error, Result};
 
@@ -26,11 +26,12 @@ pub(crate) fn reach(erase: &Erase, database: &str, catalog: &Catalog) -> Vec<Dat
 }
 
 /// All that a statement erases, and the tables that it has searched for series. The changes must be committed together,
-/// since the catalog may yet refuse any of them.
+/// since the catalog may yet refuse any of them. A table whose search fails is passed over if `host` then has it as dropped.
 pub(crate) async fn changes(
     erase: &Erase,
     databases: &Databases,
     now: i64,
+    host: Option<&dyn Host>,
 ) -> Result<(Vec<Change>, Vec<(DatabaseId, TableId)>)> {
     let condition = Clock { now, zone: None }.condition(erase.condition.as_ref())?;
     if erase.whole_series && condition.range != TimeRange::ALL {
@@ -50,9 +51,14 @@ pub(crate) async fn changes(
             continue;
         }
         searched.extend((!may_hide_rows(&table)).then_some((database, id)));
-        let filters = row_filters(&table, &condition, &tests).await?;
+        let filters = row_filters(&table, &condition, &tests).await;
+        if let (Err(Error::Unavailable(_)), Some(host)) = (&filters, host)
+            && host.catalog().await.is_ok_and(|catalog| is_dropped(&catalog, database, id))
+        {
+            continue;
+        }
         let deletion = |rows| Change::DeleteRows { database, table: id, rows, nonce };
-        changes.extend(filters.into_iter().map(deletion));
+        changes.extend(filters?.into_iter().map(deletion));
         if changes.len() > MAX_DELETES_PER_DATABASE {
             return Err(invalid(format!(
                 "more than {MAX_DELETES_PER_DATABASE} values of tags match in all: name fewer measurements at a time"
@@ -60,6 +66,11 @@ pub(crate) async fn changes(
         }
     }
     Ok((changes, searched))
+}
+
+/// Whether for good or not.
+pub(crate) fn is_dropped(catalog: &Catalog, database: DatabaseId, table: TableId) -> bool {
+    catalog.is_table_dropped(database, table) || catalog.hidden(Scope::Table(database, table)).is_some()
 }
 
 /// In one commit, which fails with 404 if one of their tables has lost its name since the entry `resolved_at`.
@@ -94,7 +105,9 @@ pub(crate) fn was_hidden_between(
         ));
     }
     let was_undeleted = before.database(database).is_some_and(|then| then.undeleting(table).is_some());
-    Ok(was_undeleted || now.may_have_hidden_rows(table, before.sequence()))
+    let has_returned =
+        after.is_table_gone_since(database, table, before.sequence()) && !is_dropped(after, database, table);
+    Ok(was_undeleted || has_returned || now.may_have_hidden_rows(table, before.sequence()))
 }
 
 /// Each once.

@@ -6,7 +6,7 @@ use windlass_base::ColumnKind;
 use windlass_sql::Result;
 
 use crate::invalid;
-use crate::syntax::{Expr, Reference, Select};
+use crate::syntax::{Cast, Expr, Pattern, Reference, Select};
 use crate::value::{Text, is_number};
 
 const MAX_COLUMNS: usize = 2_000;
@@ -26,6 +26,21 @@ pub(super) fn is_time(expr: &Expr) -> bool {
 
 pub(super) fn has_wildcard(expr: &Expr) -> bool {
     matches!(innermost(expr).1, Expr::Wildcard(_) | Expr::Regex(_))
+}
+
+/// The fields that `select` would read, whether or not they exist.
+pub(super) fn sought(select: &Select) -> Vec<Pattern> {
+    let shown = select.fields.iter().map(|(expr, _)| expr);
+    let many = shown.clone().filter_map(|expr| match innermost(expr).1 {
+        Expr::Wildcard(cast) if *cast != Cast::To(ColumnKind::Tag) => Some(Pattern::All),
+        Expr::Regex(regex) => Some(Pattern::Regex(regex.clone())),
+        _ => None,
+    });
+    let mut sought = Vec::from_iter(many);
+    for mut expr in shown.chain(&select.condition).cloned() {
+        expr.visit_columns(&mut |column| sought.push(Pattern::Name(column.name.clone())));
+    }
+    sought
 }
 
 /// The first argument of nested calls, and the function that takes it.

@@ -15,7 +15,7 @@ use windlass_base::ColumnKind;
 use windlass_catalog::TableSchema;
 use windlass_sql::Result;
 
-use crate::formula::Formula;
+use crate::formula::{Formula, is_arithmetic};
 use crate::index_names::{self, SERIES_KEY, TAG_KEY, TAG_VALUE};
 use crate::invalid;
 use crate::output::{Column, Layout};
@@ -105,6 +105,8 @@ impl Plan {
             }
             tables.sort_by(|a, b| a.identity().cmp(&b.identity()));
             tables.dedup_by(|a, b| a.identity() == b.identity());
+            let sought: Arc<[_]> = fields::sought(select).into();
+            tables.iter_mut().for_each(|table| table.sought = sought.clone());
             Self::over(tables, subqueries, select, inner, outer.descending.is_some())
         }
         .boxed()
@@ -150,6 +152,7 @@ impl Plan {
         if let Some(mut rest) = plan.condition.rest.take() {
             plan.settle_index_names(&mut rest)?;
             rest.visit_columns(&mut |column| plan.settle_cast(column));
+            plan.widen_operands(&mut rest);
             plan.condition.rest = Some(rest);
         }
         let fields = fields::expand(select, &plan.wildcard_columns(select), is_inner)?;
@@ -181,6 +184,25 @@ impl Plan {
             Cast::Nothing if is_field && self.tables.iter().any(lacks_field) => Cast::Field,
             cast => cast,
         };
+    }
+
+    /// A condition computes with a field as a float in every source, if it is one in any. What it only compares keeps
+    /// its kind, so that owners can test it.
+    fn widen_operands(&self, condition: &mut Expr) {
+        match condition {
+            Expr::Binary(left, operator, right) if !is_arithmetic(*operator) => {
+                [left, right].into_iter().for_each(|side| self.widen_operands(side))
+            }
+            Expr::Column(_) => {}
+            computed => computed.visit_columns(&mut |column| {
+                let kinds = self.kinds_of(column);
+                let is_mixed = kinds.contains(&ColumnKind::Float)
+                    && kinds.iter().any(|&kind| kind != ColumnKind::Float && is_number(kind));
+                if is_mixed && !matches!(column.cast, Cast::To(_)) {
+                    column.cast = Cast::To(ColumnKind::Float);
+                }
+            }),
+        }
     }
 
     /// Leaves out the rows between the ranges of time that a statement around this one names. A function of

@@ -53,7 +53,15 @@ impl Found {
         let Self { view, name, rollup, replans } = self;
         let schema =
             view.table(&name).await?.filter(|table| rollup.as_ref().is_none_or(|it| it.covers(table.id)));
-        Ok(schema.map(|schema| Table { view, schema, name, rollup, now: i64::MAX, replans }))
+        Ok(schema.map(|schema| Table {
+            view,
+            schema,
+            name,
+            rollup,
+            now: i64::MAX,
+            sought: Arc::default(),
+            replans,
+        }))
     }
 }
 

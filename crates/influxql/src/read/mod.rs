@@ -22,11 +22,11 @@ use windlass_quota::claim;
 use windlass_scan::{
     Column, Datum, Formula, Frame, Merger, Output, Predicate, Scan, SortKey, Test, Top, Vector,
 };
-use windlass_sql::{Error, Frames, Result, View, check_exact, listable, without_new_tags};
+use windlass_sql::{Error, Frames, Result, View, check_exact, check_new_fields, listable, without_new_tags};
 
 use crate::output::Key;
 use crate::plan::position;
-use crate::syntax::{Cast, Reference};
+use crate::syntax::{Cast, Pattern, Reference};
 use crate::value::{Text, Value, text};
 
 /// How many tables are loaded or listed side by side.
@@ -73,6 +73,8 @@ pub(crate) struct Table {
     pub rollup: Option<Arc<Rollup>>,
     /// The statement's, once it is known.
     pub now: i64,
+    /// The fields that the statement would have read, had they been there when it was planned.
+    pub sought: Arc<[Pattern]>,
     replans: Replans,
 }
 
@@ -158,28 +160,29 @@ impl Table {
         Ok(())
     }
 
-    /// Starts a scan that has no series with a tag which this table's schema lacks.
+    /// Starts a scan that has no series with a tag which this table's schema lacks, and no row with such a field that is sought.
     async fn start(&self, mut scan: Scan) -> Result<Frames> {
-        let (own_filters, mut known) = (scan.filters.len(), self.schema.clone());
+        let (own_filters, planned) = (scan.filters.len(), &*self.schema);
         for _ in 0..MAX_SCANS {
             let frames = self.view.scan(&scan).await?;
             // Another scan of the statement may have been the one to be told of a newer schema.
-            let current = self.view.table(&self.name).await?.filter(|it| it.id == known.id);
+            let current = self.view.table(&self.name).await?.filter(|it| it.id == planned.id);
             let current = current.ok_or_else(|| Error::Unavailable(format!("{} was dropped", self.name)))?;
-            if current.version == known.version
+            if current.version == planned.version
                 && let Some(frames) = frames
             {
                 return Ok(frames);
             }
             self.replans.meet_newer_schema()?;
-            let absent = without_new_tags(&self.schema, &current);
+            let absent = without_new_tags(planned, &current);
             if own_filters + absent.len() == scan.filters.len()
                 && let Some(frames) = frames
             {
+                let is_sought = |name: &str| self.sought.iter().any(|it| it.matches(name));
+                Box::pin(check_new_fields(&*self.view, &scan, planned, &current, is_sought)).await?;
                 return Ok(frames);
             }
             scan.filters.splice(own_filters.., absent);
-            known = current;
         }
         Err(outdated())
     }

@@ -2,15 +2,18 @@
 //!
 //! A `SELECT` that has sent nothing yet is planned again. Any other statement goes on by the columns that it knows,
 //! and leaves out the series that have a new tag: those were all written after it began, and would pass for others.
+//! It fails only at a row with a new field that it would have read.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 
-use windlass_sql::Error;
+use windlass_sql::{Error, met_new_field};
 
 /// Each throws away the work so far.
-const MAX_REPLANS: u8 = 2;
+const MAX_REPLANS: u8 = 64;
+/// So many of them are made for any change. The rest are for where the statement would fail.
+const EAGER_REPLANS: u8 = 2;
 
 /// How many more times one statement may be planned.
 #[derive(Clone, Default)]
@@ -28,12 +31,13 @@ impl Replans {
 
     /// Fails if the statement should be planned again.
     pub(super) fn meet_newer_schema(&self) -> Result<(), Error> {
-        if self.0.load(Relaxed) > 0 { Err(outdated()) } else { Ok(()) }
+        if self.0.load(Relaxed) > MAX_REPLANS - EAGER_REPLANS { Err(outdated()) } else { Ok(()) }
     }
 
     /// Uses one up, if that is what `error` asks for.
     pub fn take(&self, error: &Error) -> bool {
-        *error == outdated() && self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
+        [outdated(), met_new_field()].contains(error)
+            && self.0.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
     }
 }
 

@@ -59,6 +59,9 @@ impl Run<'_> {
             stored => stored.is_none().then_some(None),
         });
         let plain = plain.collect::<Option<_>>().filter(|_| filter.rest.is_empty())?;
+        if self.breaks_ties_itself(table, active) {
+            table.tags().for_each(|tag| _ = position(&mut group_by, tag.id));
+        }
         let (mut aggregates, mut formulas, mut calls) = (Vec::new(), Vec::new(), Vec::new());
         for &call in active {
             let planned = &self.plan.calls[call];
@@ -117,6 +120,17 @@ impl Run<'_> {
             None => vec![(filter.range, None)],
         };
         Some(Partials { group_by, aggregates, formulas, buckets, keys, plain, calls })
+    }
+
+    /// Owners give a tie between series to the greater value, and `first` of booleans gives it to `false`. Beside an
+    /// `integral` the series must stay together, which has those that tie refused.
+    fn breaks_ties_itself(self, table: &Table, active: &[usize]) -> bool {
+        let stored = active
+            .iter()
+            .map(|&call| &self.plan.calls[call])
+            .filter_map(|planned| Some((planned.call.reducer.as_ref()?, table.column(&planned.input)?.kind)));
+        stored.clone().any(|call| matches!(call, (Reducer::First, ColumnKind::Boolean)))
+            && !stored.clone().any(|call| matches!(call, (Reducer::Integral(_), _)))
     }
 }
 

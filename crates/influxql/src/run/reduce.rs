@@ -78,6 +78,9 @@ pub(super) struct Reduction<'a> {
 /// Less if `a` is the better of the two.
 fn rank(reducer: &Reducer, a: &Point, b: &Point) -> Ordering {
     let order = match reducer {
+        Reducer::First if matches!((&a.value, &b.value), (Value::Boolean(_), Value::Boolean(_))) => {
+            a.time.cmp(&b.time).then_with(|| a.value.cmp(&b.value))
+        }
         Reducer::First => a.time.cmp(&b.time).then_with(|| b.value.cmp(&a.value)),
         Reducer::Last => b.time.cmp(&a.time).then_with(|| b.value.cmp(&a.value)),
         Reducer::Max | Reducer::Top { lowest: false, .. } => b.value.cmp(&a.value),

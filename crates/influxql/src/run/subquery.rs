@@ -10,7 +10,7 @@ use windlass_sql::Result;
 use super::{Run, run};
 use crate::formula::Formula;
 use crate::output::{Key, Series, Sink};
-use crate::plan::{PlannedCall, Reducer};
+use crate::plan::{PlannedCall, Reducer, position};
 use crate::read::{Collector, Wanted};
 use crate::syntax::Cast;
 use crate::time::starting_at;
@@ -23,6 +23,8 @@ struct Feed<'a> {
     tags: Vec<usize>,
     columns: Vec<Option<(usize, Cast)>>,
     condition: Option<Formula>,
+    /// The slots that the condition reads as another kind. Each has one more slot for that.
+    casts: Vec<(usize, ColumnKind)>,
 }
 
 impl Run<'_> {
@@ -66,6 +68,7 @@ impl Run<'_> {
                 .rest
                 .clone()
                 .map(|rest| starting_at(rest, &|time| inner.dates_back_to(time)));
+            let mut casts = Vec::new();
             let condition = condition.map(|mut rest| {
                 // A subquery's columns and tags are found by name alone.
                 rest.visit_columns(&mut |column| {
@@ -78,11 +81,18 @@ impl Run<'_> {
                     (slot, ColumnKind::Tag) if slot < layout.columns.len() => {
                         Some((slot, ColumnKind::String))
                     }
+                    (slot, stored)
+                        if let Cast::To(kind) = column.cast
+                            && kind != stored =>
+                    {
+                        Some((layout.columns.len() + tags.len() + position(&mut casts, (slot, kind)), kind))
+                    }
                     found => Some(found),
                 })
             });
             let outer_tags = self.tags.iter().filter_map(|tag| tags.binary_search(tag).ok()).collect();
-            let mut feed = Feed { collector, tags: outer_tags, columns, condition: condition.transpose()? };
+            let mut feed =
+                Feed { collector, tags: outer_tags, columns, condition: condition.transpose()?, casts };
             run(inner, &tags, self.paging, range, self.now, &mut feed).await?;
         }
         Ok(())
@@ -101,6 +111,9 @@ impl Sink for Feed<'_> {
         for (time, values) in series.rows() {
             inner.clear();
             inner.extend(values.iter().cloned().chain(tags.iter().cloned().map(Value::Text)));
+            for &(slot, kind) in &self.casts {
+                inner.push(inner[slot].clone().cast(kind)?);
+            }
             if self.condition.as_ref().map_or(Ok(true), |condition| condition.holds(time, &inner))? {
                 outer.clear();
                 for column in &self.columns {

@@ -62,6 +62,8 @@ impl Filler<'_> {
                 filled.push(Point::new(start, value));
             }
         }
+        // A subquery dates the bucket that the range cuts before that range, so newest first it comes last.
+        filled.extend(points);
         Ok(filled)
     }
 

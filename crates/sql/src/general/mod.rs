@@ -22,6 +22,7 @@ mod room;
 mod runs;
 mod scans;
 mod spill;
+mod ties;
 mod tolerance;
 
 use std::borrow::Cow;
@@ -46,6 +47,8 @@ pub(crate) use physical::Physical;
 pub(crate) use plain::Plain;
 pub(crate) use scans::{lower, names_field};
 pub(crate) use spill::{ScratchFile, Spills};
+pub(crate) use ties::tied;
+use windlass_base::Sequence;
 use windlass_catalog::StoredView;
 
 use self::resolve::{Resolver, Rollups};
@@ -110,6 +113,9 @@ pub(crate) async fn plan_and(
 ) -> Result<LogicalPlan> {
     let (mut resolver, home) = (Resolver::new(session), Home::own(session));
     let mut resolved = resolver.resolve(parsed, &home).await?;
+    if parsed.survey.uses_every_column {
+        *session.shown_whole.lock() = Vec::from_iter(resolved.places(parsed, 0).result.tables.into_keys());
+    }
     let complete = |plan| complete(plan, &resolver.rollups);
     match resolved.plan(parsed, &home, session).await.and_then(complete) {
         Err(refusal @ Error::Invalid(_)) => {
@@ -124,11 +130,10 @@ pub(crate) async fn plan_and(
 pub(crate) async fn plan_view(
     home: &Home,
     name: &str,
-    view: &StoredView,
+    (since, view): &(Sequence, StoredView),
     session: &Arc<Session>,
 ) -> Result<LogicalPlan> {
-    let (plan, _) = Resolver::new(session).view(home, name, view).await?;
-    analyse(plan, session)
+    analyse(Resolver::new(session).view(home, name, view, Some(*since)).await?.plan, session)
 }
 
 /// Plans a query of one table that has only a name and columns. Gives the plan as it was written, and as it would run.

@@ -1,69 +1,110 @@
-//! Views that go by the places of columns. Under `*`, a new tag or field of a time series moves those after it.
+//! Queries that go by the places of columns. Under `*`, a new tag or field of a time series moves those after it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Query, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, Statement, TableAlias, TableFactor,
-    TableWithJoins, Visit, Visitor,
+    Distinct, Expr, GroupByExpr, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind,
+    SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, Value, Visit, Visitor,
+    WildcardAdditionalOptions,
 };
+use datafusion::sql::sqlparser::tokenizer::Location;
+use windlass_base::TableId;
+use windlass_catalog::TableSchema;
 
-use crate::parse::{LATEST, last_part};
+use crate::mend::is_set_operation;
+use crate::parse::{given_to_latest, last_part};
 use crate::{Error, Result, fold_case};
 
-/// Refuses a view whose meaning a new column could change, and says whether its own columns can move. It gives `named` of
-/// them names, and `growing` are the tables and views whose columns can.
-pub(super) fn check(
-    view: &Statement,
-    plan: &LogicalPlan,
-    named: usize,
-    growing: BTreeSet<String>,
-    listed: &mut BTreeSet<String>,
-) -> Result<bool> {
-    let Statement::Query(query) = view else { return Ok(false) };
-    let mut stars = Stars { growing, are_combined: false, listed };
-    if query.visit(&mut stars).is_break() || stars.moves_within(&query.body, named) {
-        return Err(Error::Invalid(
-            "it names the columns of a time series by their places, which a new field would shift: list them in place of *".into(),
-        ));
-    }
-    if stars.are_combined {
-        check_unions(plan, stars.listed)?;
-    }
-    Ok(stars.moves_within(&query.body, usize::MAX))
+/// How the columns of a table or query move when writes add some.
+#[derive(Clone, Default)]
+pub(super) struct Growth {
+    /// The time series whose new columns it would show. If there is none, nothing moves.
+    pub tables: BTreeMap<TableId, Arc<TableSchema>>,
+    /// Where the text names the tables and views by which those come in.
+    pub mentions: BTreeSet<Location>,
+    /// How many of its first columns stay in their places, at least.
+    fixed: usize,
+    /// Whether they are just those of one time series.
+    pub is_plain: bool,
 }
 
-struct Stars<'a> {
-    growing: BTreeSet<String>,
-    /// A branch of a set operation has such a `*`.
-    are_combined: bool,
-    /// The columns that branches of set operations select by name, here and in the views that were planned before.
-    listed: &'a mut BTreeSet<String>,
+impl Growth {
+    pub fn of(table: &Arc<TableSchema>) -> Self {
+        Self { tables: [(table.id, table.clone())].into(), is_plain: true, ..Self::default() }
+    }
+
+    /// As other texts see it, which name it as a view.
+    pub fn unmentioned(self) -> Self {
+        Self { mentions: BTreeSet::new(), ..self }
+    }
+
+    /// Of columns that come from all of `parts`, in whatever way.
+    fn mixed(parts: impl IntoIterator<Item = Self>) -> Self {
+        let both = |mut all: Self, next: Self| {
+            all.tables.extend(next.tables);
+            all.mentions.extend(next.mentions);
+            Self { fixed: 0, is_plain: false, ..all }
+        };
+        parts.into_iter().reduce(both).unwrap_or_default()
+    }
 }
 
-impl Stars<'_> {
-    /// Whether any of the first `count` columns can move.
-    fn moves_within(&self, body: &SetExpr, count: usize) -> bool {
-        match body {
-            SetExpr::Query(inner) => self.moves_within(&inner.body, count),
-            SetExpr::SetOperation { left, right, .. } => {
-                [left, right].iter().any(|it| self.moves_within(it, count))
-            }
-            SetExpr::Select(select) => {
-                let grows =
-                    |only: Option<String>| select.from.iter().any(|it| self.any_grows(it, only.as_deref()));
-                count > 0 && select.projection.is_empty() && grows(None)
-                    || select.projection.iter().take(count).any(|item| match item {
-                        SelectItem::Wildcard(_) => grows(None),
-                        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(of), _) => {
-                            grows(last_part(of))
-                        }
-                        _ => false,
-                    })
-            }
-            _ => false,
+/// The tables and views of a statement that can grow, by their names and by the texts that are given to `latest`.
+#[derive(Clone, Default)]
+pub(super) struct Growing {
+    pub named: BTreeMap<String, Growth>,
+    pub latest: BTreeMap<String, Growth>,
+}
+
+impl Growing {
+    /// Tables of several databases can share a name.
+    pub fn add(&mut self, name: &str, growth: Growth) {
+        let namesake = self.named.remove(name);
+        self.named.insert(name.into(), Growth::mixed(namesake.into_iter().chain([growth])));
+    }
+}
+
+/// Something goes by the places of the first `count` of some columns, which can move.
+pub(super) struct Reliance {
+    pub count: usize,
+    /// The planner insists that there are just so many, as after an alias.
+    pub is_exact: bool,
+    pub growth: Growth,
+}
+
+/// What a statement does with columns that can move.
+#[derive(Default)]
+pub(super) struct Places {
+    growing: Growing,
+    /// For each `WITH` that is being visited, what the names meant outside it.
+    outside: Vec<BTreeMap<String, Growth>>,
+    /// The `WITH` queries that are yet to be visited, by their addresses.
+    definitions: BTreeMap<usize, TableAlias>,
+    pub result: Growth,
+    pub reliances: Vec<Reliance>,
+    /// A branch of a set operation has such columns.
+    pub are_combined: bool,
+    /// The columns that branches of set operations select by name.
+    pub listed: BTreeSet<String>,
+}
+
+impl Places {
+    /// A view gives `named` of the statement's columns names.
+    pub fn of(statement: &Statement, named: usize, growing: Growing) -> Self {
+        let mut places = Self { growing, ..Self::default() };
+        let ControlFlow::Continue(()) = statement.visit(&mut places);
+        places.rely(places.result.clone(), named, false);
+        places
+    }
+
+    fn rely(&mut self, growth: Growth, count: usize, is_exact: bool) {
+        if !growth.tables.is_empty() && (count > growth.fixed || is_exact && count > 0) {
+            self.reliances.push(Reliance { count, is_exact, growth });
         }
     }
 
@@ -82,31 +123,94 @@ impl Stars<'_> {
             _ => {}
         }
     }
+}
 
-    /// Of these tables, or of the one that goes by the name `only`.
-    fn any_grows(&self, from: &TableWithJoins, only: Option<&str>) -> bool {
-        let mut tables = [&from.relation].into_iter().chain(from.joins.iter().map(|join| &join.relation));
-        tables.any(|table| {
+impl Growing {
+    /// Has the names of `query`'s `WITH` mean its queries.
+    fn enter(&mut self, query: &Query) {
+        for with in query.with.iter().flat_map(|with| &with.cte_tables) {
+            self.named.insert(fold_case(&with.alias.name), self.of_query(&with.query));
+        }
+    }
+
+    fn of_query(&self, query: &Query) -> Growth {
+        if query.with.is_none() {
+            return self.of_body(&query.body);
+        }
+        let mut within = self.clone();
+        within.enter(query);
+        within.of_body(&query.body)
+    }
+
+    fn of_body(&self, body: &SetExpr) -> Growth {
+        match body {
+            SetExpr::Query(inner) => self.of_query(inner),
+            SetExpr::SetOperation { left, right, .. } => {
+                let branches = [left, right].map(|it| self.of_body(it));
+                let fixed = branches.iter().filter(|it| !it.tables.is_empty()).map(|it| it.fixed).min();
+                Growth { fixed: fixed.unwrap_or(0), ..Growth::mixed(branches) }
+            }
+            SetExpr::Select(select) => self.of_select(select),
+            _ => Growth::default(),
+        }
+    }
+
+    fn of_select(&self, select: &Select) -> Growth {
+        let star = |only: Option<String>, options: &WildcardAdditionalOptions| {
+            let all = Growth::mixed(select.from.iter().flat_map(|it| self.of_joined(it, only.as_deref())));
+            if *options == Default::default() { all } else { Growth { fixed: 0, is_plain: false, ..all } }
+        };
+        let items = Vec::from_iter(select.projection.iter().map(|item| match item {
+            SelectItem::Wildcard(options) => star(None, options),
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(of), options) => {
+                star(last_part(of), options)
+            }
+            _ => Growth::default(),
+        }));
+        match items.iter().position(|it| !it.tables.is_empty()) {
+            Some(first) => Growth { fixed: first + items[first].fixed, ..Growth::mixed(items) },
+            None if items.is_empty() => star(None, &Default::default()),
+            None => Growth::default(),
+        }
+    }
+
+    /// Of each of these tables, or of the one that goes by the name `only`.
+    fn of_joined(&self, from: &TableWithJoins, only: Option<&str>) -> Vec<Growth> {
+        let tables = [&from.relation].into_iter().chain(from.joins.iter().map(|join| &join.relation));
+        let each = tables.flat_map(|table| {
             let name = match (alias_of(table), table) {
                 (Some(alias), _) => Some(fold_case(&alias.name)),
                 (_, TableFactor::Table { name, .. }) => last_part(name),
-                (_, TableFactor::NestedJoin { table_with_joins, .. }) => {
-                    return self.any_grows(table_with_joins, only);
-                }
                 _ => None,
             };
-            (only.is_none() || only == name.as_deref()) && self.table_moves_within(table, usize::MAX)
-        })
+            match table {
+                _ if only.is_none() || only == name.as_deref() => vec![self.of_table(table)],
+                TableFactor::NestedJoin { table_with_joins, .. } => self.of_joined(table_with_joins, only),
+                _ => Vec::new(),
+            }
+        });
+        each.collect()
     }
 
-    fn table_moves_within(&self, table: &TableFactor, count: usize) -> bool {
+    fn of_table(&self, table: &TableFactor) -> Growth {
         match table {
-            _ if count == 0 => false,
-            TableFactor::Table { name, args, .. } => last_part(name)
-                .is_some_and(|it| if args.is_some() { it == LATEST } else { self.growing.contains(&it) }),
-            TableFactor::Derived { subquery, .. } => self.moves_within(&subquery.body, count),
-            TableFactor::NestedJoin { table_with_joins, .. } => self.any_grows(table_with_joins, None),
-            _ => false,
+            TableFactor::Table { name, args, .. } => {
+                let known = match args {
+                    Some(_) => given_to_latest(table).and_then(|it| self.latest.get(&it)),
+                    None => last_part(name).and_then(|it| self.named.get(&it)),
+                };
+                let mut growth = known.cloned().unwrap_or_default();
+                // A `WITH` query has its own.
+                if growth.mentions.is_empty() && !growth.tables.is_empty() {
+                    growth.mentions.extend(name.0.first().and_then(|it| Some(it.as_ident()?.span.start)));
+                }
+                growth
+            }
+            TableFactor::Derived { subquery, .. } => self.of_query(subquery),
+            TableFactor::NestedJoin { table_with_joins, .. } => {
+                Growth::mixed(self.of_joined(table_with_joins, None))
+            }
+            _ => Growth::default(),
         }
     }
 }
@@ -117,43 +221,87 @@ fn alias_of(table: &TableFactor) -> Option<&TableAlias> {
     alias.as_ref()
 }
 
-impl Visitor for Stars<'_> {
-    type Break = ();
+/// The highest place that `keys` name by its number.
+fn highest<'e>(keys: impl IntoIterator<Item = &'e Expr>) -> usize {
+    let place = |key: &Expr| match key {
+        Expr::Nested(inner) => highest([&**inner]),
+        Expr::Value(value) if let Value::Number(digits, _) = &value.value => digits.parse().unwrap_or(0),
+        _ => 0,
+    };
+    keys.into_iter().map(place).max().unwrap_or(0)
+}
 
-    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
-        for with in query.with.iter().flat_map(|with| &with.cte_tables) {
-            if self.moves_within(&with.query.body, with.alias.columns.len()) {
-                return ControlFlow::Break(());
-            } else if self.moves_within(&with.query.body, usize::MAX) {
-                self.growing.insert(fold_case(&with.alias.name));
-            } else {
-                self.growing.remove(&fold_case(&with.alias.name));
-            }
-        }
-        if let SetExpr::SetOperation { .. } = *query.body {
-            self.are_combined |= self.moves_within(&query.body, usize::MAX);
-            self.list(&query.body);
+impl Visitor for Places {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Infallible> {
+        if let Some(with) = &query.with {
+            self.outside.push(self.growing.named.clone());
+            self.definitions.extend(with.cte_tables.iter().map(|it| (address(&it.query), it.alias.clone())));
         }
         ControlFlow::Continue(())
     }
 
-    fn post_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
-        match self.table_moves_within(table, alias_of(table).map_or(0, |alias| alias.columns.len())) {
-            true => ControlFlow::Break(()),
-            false => ControlFlow::Continue(()),
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Infallible> {
+        let result = self.growing.of_body(&query.body);
+        if let SetExpr::SetOperation { .. } = *query.body {
+            self.are_combined |= !result.tables.is_empty();
+            self.list(&query.body);
         }
+        let sorted_by = query.order_by.as_ref().map_or(0, |order| match &order.kind {
+            OrderByKind::All(_) => usize::MAX,
+            OrderByKind::Expressions(keys) => highest(keys.iter().map(|key| &key.expr)),
+        });
+        self.rely(result.clone(), sorted_by, false);
+        if query.with.is_some() {
+            self.growing.named = self.outside.pop().expect("it was entered");
+        }
+        if let Some(alias) = self.definitions.remove(&address(query)) {
+            self.rely(result.clone(), alias.columns.len(), true);
+            self.growing.named.insert(fold_case(&alias.name), result.clone());
+        }
+        self.result = result;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Infallible> {
+        let groups = if let GroupByExpr::Expressions(keys, _) = &select.group_by { &keys[..] } else { &[] };
+        let distinct = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
+        if let count @ 1.. = highest(groups.iter().chain(distinct)) {
+            self.rely(self.growing.of_select(select), count, false);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Infallible> {
+        // An alias that is not in the text lists the keys of a join.
+        let is_list = |alias: &&TableAlias| !alias.columns.is_empty() && alias.name.span.start.line > 0;
+        if let Some(alias) = alias_of(table).filter(is_list) {
+            self.rely(self.growing.of_table(table), alias.columns.len(), true);
+        }
+        ControlFlow::Continue(())
     }
 }
 
-/// Tables that have the same columns may be stacked, for as long as they do.
-fn check_unions(plan: &LogicalPlan, listed: &BTreeSet<String>) -> Result<()> {
+fn address(query: &Query) -> usize {
+    std::ptr::from_ref(query).addr()
+}
+
+/// Tables that have the same columns may be stacked or compared, for as long as they do.
+pub(super) fn check_sets(plan: &LogicalPlan, listed: &BTreeSet<String>) -> Result<()> {
     plan.apply_with_subqueries(|node| {
-        let LogicalPlan::Union(union) = node else { return Ok(TreeNodeRecursion::Continue) };
-        for at in 0..union.schema.fields().len() {
-            let names = BTreeSet::from_iter(union.inputs.iter().filter_map(|branch| selected(branch, at)).filter(|it| !listed.contains(*it)));
+        let (operation, advice) = match node {
+            LogicalPlan::Union(_) => ("UNION", ", or write UNION ALL BY NAME"),
+            LogicalPlan::Join(join) if is_set_operation(join) => ("EXCEPT or INTERSECT", ""),
+            _ => return Ok(TreeNodeRecursion::Continue),
+        };
+        for at in 0..node.schema().fields().len() {
+            let names = node.inputs().into_iter().filter_map(|branch| selected(branch, at));
+            let names = BTreeSet::from_iter(names.filter(|it| !listed.contains(*it)));
             if names.len() > 1 {
                 let names = Vec::from_iter(names).join("' and '");
-                let why = format!("its UNION of * makes one column of '{names}': list the columns, or write UNION ALL BY NAME");
+                let why =
+                    format!("its {operation} of * makes one column of '{names}': list the columns{advice}");
                 return Err(Error::Invalid(why).into());
             }
         }

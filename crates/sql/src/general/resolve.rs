@@ -11,11 +11,12 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use windlass_base::{DatabaseId, HashSet, RollupId};
+use windlass_base::{DatabaseId, HashSet, RollupId, Sequence};
 use windlass_catalog::{Rollup, StoredView, TableSchema};
 
 use super::current::{self, Query};
-use super::{Names, first_plan, hints, places, scans};
+use super::places::{Growing, Growth, Places, Reliance, check_sets};
+use super::{Names, first_plan, hints, scans, ties};
 use crate::assets::AssetSource;
 use crate::home::Home;
 use crate::parse::{Parsed, Survey, Tokens};
@@ -37,8 +38,8 @@ pub(crate) struct Resolver<'a> {
     /// The views that are being planned, the innermost last.
     within: Vec<TableReference>,
     views: usize,
-    /// The views so far to which a write can add columns.
-    growing: BTreeSet<TableReference>,
+    /// How a write can add columns to the views so far.
+    growing: BTreeMap<TableReference, Growth>,
     /// The columns that their set operations select by name.
     listed: BTreeSet<String>,
 }
@@ -51,8 +52,14 @@ pub(super) struct Resolved<'a> {
     by_field: Vec<(String, TableReference, scans::Source)>,
     /// How many tables it refers to, counting those in its views.
     references: usize,
-    /// The tables and views that it names to which a write can add columns.
-    growing: BTreeSet<String>,
+    growing: Growing,
+}
+
+pub(super) struct PlannedView {
+    pub plan: LogicalPlan,
+    /// How many tables it refers to.
+    references: usize,
+    pub reliances: Vec<Reliance>,
 }
 
 impl<'a> Resolver<'a> {
@@ -62,7 +69,7 @@ impl<'a> Resolver<'a> {
             rollups: Rollups::new(),
             within: Vec::new(),
             views: 0,
-            growing: BTreeSet::new(),
+            growing: BTreeMap::new(),
             listed: BTreeSet::new(),
         }
     }
@@ -85,11 +92,12 @@ impl<'a> Resolver<'a> {
         let tables = try_join_all(loads.collect::<Vec<_>>()).await?;
 
         let (mut names, mut by_field, mut weights) = (Names::new(session), Vec::new(), BTreeMap::new());
-        let mut growing = BTreeSet::new();
+        let mut growing = Growing::default();
         for (((name, given_to_latest), home), table) in wanted.into_iter().zip(homes).zip(&tables) {
             if let Some(text) = given_to_latest {
                 home.check_readable(session)?;
                 let Some(table) = table else { continue };
+                growing.latest.insert(text.clone(), Growth::of(table));
                 let (source, name) =
                     (|| self.measurement(table, survey, None), home.full_name(PUBLIC, &table.name));
                 names.latest.insert(text.clone(), current::of(name.clone(), source()?, survey, false)?);
@@ -101,8 +109,9 @@ impl<'a> Resolver<'a> {
             let weight = weights.entry(name.table().to_owned()).or_insert(1);
             // A failure counts only once the planner asks, since the name may be that of a `WITH` query.
             let found = self.source(&name, &home, table.as_ref(), survey, weight).await;
-            if table.is_some() || self.growing.contains(&home.full_name(PUBLIC, name.table())) {
-                growing.insert(name.table().to_owned());
+            let of_view = self.growing.get(&home.full_name(PUBLIC, name.table())).cloned();
+            if let Some(growth) = of_view.or(table.as_ref().map(Growth::of)) {
+                growing.add(name.table(), growth);
             }
             names.tables.extend(found.transpose().map(|found| (name, found)));
         }
@@ -135,8 +144,9 @@ impl<'a> Resolver<'a> {
                 Some(table) => provider_as_source(table),
                 None => return Ok(None),
             },
-            _ if let Some((_, view)) = home.database().and_then(|it| it.view(name.table())) => {
-                let (plan, references) = self.view(home, name.table(), &view).await?;
+            _ if let Some((since, view)) = home.database().and_then(|it| it.view(name.table())) => {
+                let PlannedView { plan, references, .. } =
+                    self.view(home, name.table(), &view, Some(since)).await?;
                 *weight = references.max(*weight);
                 Arc::new(Query(plan))
             }
@@ -178,13 +188,14 @@ impl<'a> Resolver<'a> {
         })
     }
 
-    /// The plan of a view of `home`, and how many tables it refers to.
-    pub fn view<'s>(
+    /// Plans a view of `home`, which was stored at the entry `since` unless it is new.
+    pub(super) fn view<'s>(
         &'s mut self,
         home: &'s Home,
         name: &'s str,
         view: &'s StoredView,
-    ) -> BoxFuture<'s, Result<(LogicalPlan, usize)>> {
+        since: Option<Sequence>,
+    ) -> BoxFuture<'s, Result<PlannedView>> {
         let planning = async move {
             let full_name = home.full_name(PUBLIC, name);
             self.views += 1;
@@ -196,7 +207,7 @@ impl<'a> Resolver<'a> {
                 )));
             }
             self.within.push(full_name);
-            let planned = self.plan_view(home, name, view).await;
+            let planned = self.plan_view(home, name, view, since).await;
             self.within.pop();
             planned.map_err(|error| match error {
                 Error::Invalid(_) | Error::DatabaseNotFound(_) => {
@@ -213,19 +224,29 @@ impl<'a> Resolver<'a> {
         home: &Home,
         name: &str,
         view: &StoredView,
-    ) -> Result<(LogicalPlan, usize)> {
+        since: Option<Sequence>,
+    ) -> Result<PlannedView> {
         guard::check()?;
         let parsed = Parsed::new(Tokens::new(&view.query, None)?.parse(&self.session.engine.state)?)?;
         let mut resolved = self.resolve(&parsed, home).await?;
         let plan = resolved.plan(&parsed, home, self.session).await?;
-        if places::check(&parsed.statement, &plan, view.columns.len(), resolved.growing, &mut self.listed)? {
-            self.growing.insert(home.full_name(PUBLIC, name));
+        let Places { result, reliances, are_combined, listed, .. } =
+            resolved.places(&parsed, view.columns.len());
+        since.map_or(Ok(()), |since| ties::check(&reliances, &self.session.view.catalog(), since))?;
+        self.listed.extend(listed);
+        if are_combined {
+            check_sets(&plan, &self.listed)?;
         }
-        Ok((with_names(plan, &view.columns)?, resolved.references))
+        self.growing.insert(home.full_name(PUBLIC, name), result.unmentioned());
+        Ok(PlannedView { plan: with_names(plan, &view.columns)?, references: resolved.references, reliances })
     }
 }
 
 impl Resolved<'_> {
+    pub fn places(&self, parsed: &Parsed, named: usize) -> Places {
+        Places::of(&parsed.statement, named, self.growing.clone())
+    }
+
     /// What the SQL planner makes of the text.
     pub async fn plan(&mut self, parsed: &Parsed, home: &Home, session: &Session) -> Result<LogicalPlan> {
         let Parsed { statement, survey } = parsed;

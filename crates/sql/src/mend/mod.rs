@@ -57,6 +57,7 @@ pub(crate) use namesakes::tell_apart as tell_namesakes_apart;
 pub(crate) use one_row::subquery_of;
 pub(crate) use operators::Operators;
 pub(crate) use percentile::{Overflow, estimate, estimated};
+pub(crate) use sets::is_set_operation;
 pub(crate) use sliding::Wrapped;
 pub(crate) use using::{FILTERED, MERGED_KEYS, UsingJoins};
 pub(crate) use zones::{buckets_of_unit, is_by_the_clock, keeps_order};

@@ -7,12 +7,16 @@ use datafusion::common::{Column, JoinType, NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder};
 
+/// Whether it stands for `EXCEPT` or `INTERSECT`.
+pub(crate) fn is_set_operation(join: &Join) -> bool {
+    matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftSemi)
+        && join.null_equality == NullEquality::NullEqualsNull
+}
+
 /// Numbers the copies of each row on both sides, and matches those numbers too.
 pub(super) fn count_copies(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Join(join) = &node else { return Ok(Transformed::no(node)) };
-    let is_set_operation = matches!(join.join_type, JoinType::LeftAnti | JoinType::LeftSemi)
-        && join.null_equality == NullEquality::NullEqualsNull;
-    if !is_set_operation || matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) {
+    if !is_set_operation(join) || matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_))) {
         return Ok(Transformed::no(node));
     }
     let numbered = |side: &LogicalPlan, name: &str| {

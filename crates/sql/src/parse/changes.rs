@@ -37,23 +37,33 @@ impl Tokens<'_> {
         parameters::fill(&mut statement, params).map(|()| statement)
     }
 
+    /// Of the first closing one after `place`.
+    pub fn end_of_next_bracket(&self, place: Location) -> Option<Location> {
+        self.tokens
+            .iter()
+            .find(|it| it.token == Token::RParen && it.span.start >= place)
+            .map(|it| it.span.end)
+    }
+
     /// The part of `sql`, which is a `CREATE VIEW`, after its `AS`. A tree that is printed does not always read back the same.
     pub fn query_of_view<'s>(&self, sql: &'s str) -> Result<&'s str> {
         if !self.placeholders.is_empty() {
             return Err(Error::Invalid("a view cannot have parameters".into()));
         }
-        let offset = |Location { line, column }| {
-            let start: usize = sql.split_inclusive('\n').take(line as usize - 1).map(str::len).sum();
-            start + sql[start..].chars().take(column as usize - 1).map(char::len_utf8).sum::<usize>()
-        };
         let is_before = |token: &Token| !matches!(token, Token::Word(word) if word.keyword == Keyword::AS);
         let rest = self.tokens.iter().skip_while(|it| is_before(&it.token)).skip(1);
         let span = rest
             .filter(|it| it.token != Token::SemiColon)
             .map(|it| it.span)
             .reduce(|all, next| all.union(&next));
-        Ok(span.map_or("", |span| &sql[offset(span.start)..offset(span.end)]))
+        Ok(span.map_or("", |span| &sql[offset_in(sql, span.start)..offset_in(sql, span.end)]))
     }
+}
+
+/// In bytes.
+pub(crate) fn offset_in(sql: &str, Location { line, column }: Location) -> usize {
+    let start: usize = sql.split_inclusive('\n').take(line as usize - 1).map(str::len).sum();
+    start + sql[start..].chars().take(column as usize - 1).map(char::len_utf8).sum::<usize>()
 }
 
 #[test]

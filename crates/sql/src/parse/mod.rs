@@ -24,6 +24,7 @@ use std::sync::Arc;
 
 pub use arrays::array_items;
 pub use changes::is_change;
+pub(crate) use changes::offset_in;
 pub use clauses::refuse_any;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{Expr, Statement};
@@ -35,8 +36,8 @@ pub(crate) use names::own_exprs;
 pub(crate) use readings::read_otherwise;
 pub(crate) use rewrite::rewrite;
 pub(crate) use scopes::{Misread, NAMED};
-pub use survey::fold_case;
-pub(crate) use survey::{LATEST, Survey, last_part};
+pub(crate) use survey::{LATEST, Survey, given_to_latest, last_part};
+pub use survey::{fold_case, quoted_name};
 pub(crate) use tolerance::TOLERANCE;
 
 use crate::guard::claim;

@@ -44,9 +44,23 @@ pub fn fold_case(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
 
+/// The identifier that the planner reads as `name`.
+pub fn quoted_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
 /// A table's or a function's name without its schema.
 pub(crate) fn last_part(name: &ObjectName) -> Option<String> {
     name.0.last()?.as_ident().map(fold_case)
+}
+
+/// The text in `latest('TABLE')`.
+pub(crate) fn given_to_latest(table: &TableFactor) -> Option<String> {
+    let TableFactor::Table { name, args: Some(call), .. } = table else { return None };
+    let [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(text)))] = &call.args[..] else {
+        return None;
+    };
+    text.value.clone().into_string().filter(|_| last_part(name).is_some_and(|name| name == LATEST))
 }
 
 impl Survey {
@@ -137,12 +151,7 @@ impl Visitor for Survey {
     }
 
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
-        if let TableFactor::Table { name, args: Some(call), .. } = table
-            && last_part(name).is_some_and(|name| name == LATEST)
-            && let [FunctionArg::Unnamed(FunctionArgExpr::Expr(Expr::Value(name)))] = &call.args[..]
-        {
-            self.latest.extend(name.value.clone().into_string());
-        }
+        self.latest.extend(given_to_latest(table));
         self.uses_every_column |= match table {
             TableFactor::Table { alias, .. } => alias.as_ref().is_some_and(|alias| !alias.columns.is_empty()),
             TableFactor::Derived { .. } => false,

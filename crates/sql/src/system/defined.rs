@@ -96,7 +96,7 @@ async fn columns_of(name: Arc<str>, home: Home, session: Arc<Session>) -> Result
                 [Some(kind), None, None],
             ));
         }
-    } else if let Some((_, view)) = home.database().and_then(|it| it.view(&name)) {
+    } else if let Some(view) = home.database().and_then(|it| it.view(&name)) {
         let schema = match plan_view(&home, &name, &view, &session).await {
             Err(Error::Invalid(_) | Error::Denied(_)) => return Ok(rows),
             plan => Plain::new(plan?.schema().inner()).0,
