@@ -80,29 +80,49 @@ pub async fn run(args: Args) -> Result<()> {
         None => std::io::read_to_string(std::io::stdin())?,
     };
     let Some(path) = args.output else { return session.print(&sql).await };
-    save(session.start(&sql).await?, &path).await.with_context(|| path.display().to_string())
+    // First, since a statement may change something.
+    let output = Output::open(&path).with_context(|| path.display().to_string())?;
+    let has_draft = matches!(output, Output::Draft(..));
+    let saving =
+        async { output.save(session.start(&sql).await?).await.with_context(|| path.display().to_string()) };
+    tokio::select! {
+        saved = saving => saved,
+        _ = tokio::signal::ctrl_c(), if has_draft => bail!("cancelled"),
+    }
 }
 
-/// An earlier file is replaced only by a whole result.
-async fn save(response: reqwest::Response, path: &Path) -> Result<()> {
-    let earlier = std::fs::metadata(path).ok();
-    if earlier.as_ref().is_some_and(|earlier| !earlier.is_file()) {
-        // A device or a named pipe cannot be replaced, and has no contents to keep.
-        return copy(response, File::create(path)?).await;
+enum Output {
+    /// A device or a named pipe cannot be replaced, and has no contents to keep.
+    Device(File),
+    /// An earlier file is replaced only by a whole result.
+    Draft(tempfile::NamedTempFile, PathBuf),
+}
+
+impl Output {
+    fn open(path: &Path) -> Result<Self> {
+        let earlier = std::fs::metadata(path).ok();
+        if earlier.as_ref().is_some_and(|earlier| !earlier.is_file()) {
+            return Ok(Self::Device(File::create(path)?));
+        }
+        // A link keeps pointing at the result.
+        let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
+        let draft = tempfile::Builder::new()
+            .prefix(".windlass-")
+            .permissions(earlier.map_or(Permissions::from_mode(0o666), |earlier| earlier.permissions()))
+            .tempfile_in(path.parent().context("it is a folder")?)?;
+        Ok(Self::Draft(draft, path))
     }
-    // A link keeps pointing at the result.
-    let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    let mut draft = tempfile::Builder::new()
-        .prefix(".windlass-")
-        .permissions(earlier.map_or(Permissions::from_mode(0o666), |earlier| earlier.permissions()))
-        .tempfile_in(path.parent().context("it is a folder")?)?;
-    tokio::select! {
-        copied = copy(response, &mut draft) => copied?,
-        _ = tokio::signal::ctrl_c() => bail!("cancelled"),
+
+    async fn save(self, response: reqwest::Response) -> Result<()> {
+        match self {
+            Self::Device(file) => copy(response, file).await,
+            Self::Draft(mut draft, path) => {
+                copy(response, &mut draft).await?;
+                draft.as_file().sync_all()?;
+                Ok(draft.persist(&path).map(drop)?)
+            }
+        }
     }
-    draft.as_file().sync_all()?;
-    draft.persist(&path)?;
-    Ok(())
 }
 
 impl Session {

@@ -58,6 +58,8 @@ struct Cutter<'a> {
     is_skipping: bool,
     /// The first line whose end was guessed. Any line after it may be the text of its string.
     doubted_line: Option<u64>,
+    /// How many lines in a row have ended as those of an export do.
+    exported_lines: usize,
 }
 
 impl<'a> Cutter<'a> {
@@ -77,6 +79,7 @@ impl<'a> Cutter<'a> {
             quote_due: None,
             is_skipping: false,
             doubted_line: None,
+            exported_lines: 0,
         }
     }
 
@@ -168,7 +171,7 @@ impl<'a> Cutter<'a> {
             let start = text.len() - unmarked.len() + blanks;
             let is_data = !b"#\n".contains(&text[start]) && !self.export.is_defining();
             let end = match is_data {
-                true if self.export.has_heading() => {
+                true if self.export.has_heading() || ended && self.may_end_export(&text[start..]) => {
                     self.length_in_export(&text[start..], ended)?.map(|length| start + length)
                 }
                 true => skip_whole_line(text, start).or_else(|| {
@@ -188,6 +191,11 @@ impl<'a> Cutter<'a> {
             }
             at = end;
         }
+    }
+
+    /// Whether `rest` is the unended last line of what seems to be an export without a heading.
+    fn may_end_export(&self, rest: &[u8]) -> bool {
+        self.exported_lines >= TELLING_POINTS && memchr::memchr2(b'\n', b'\r', rest).is_none()
     }
 
     /// Of the line that `text` starts with, if that is whole.
@@ -214,6 +222,8 @@ impl<'a> Cutter<'a> {
     }
 
     fn add(&mut self, line: &[u8]) -> Result<()> {
+        let has_nanos = matches!(line.last_chunk::<21>(), Some([b' ', time @ .., b'\n']) if time.iter().all(u8::is_ascii_digit));
+        self.exported_lines = if has_nanos { self.exported_lines + 1 } else { 0 };
         if self.rewriter.needs_nanos(line) {
             self.flush()?;
             self.rewriter.give_nanos();

@@ -21,7 +21,8 @@ use super::notes::{Guesses, Notes};
 use super::number::{Decimal, is_missing};
 use super::register::check_shape;
 use super::row::{Fate, Form};
-use super::time::{Reader, Written};
+use super::time::{Reader, Written, has_doubtful_century};
+use super::totals::Totals;
 use super::{Args, Header, Keys, Sheet, Steps, ahead, value};
 use crate::client::write::{RowChunks, Step};
 
@@ -40,7 +41,12 @@ pub fn read(
     let schema = reading.schema.clone();
     let whole = known.unwrap_or(&schema);
     let mut keys = Keys::new(database, table, &schema, whole);
-    reading.batches(sheet, progress, |lines, texts| check(&schema, whole, lines, texts, &mut keys))?;
+    let mut totals = Totals::default();
+    reading.batches(sheet, progress, |lines, texts| {
+        totals.add(lines, texts);
+        check(&schema, whole, lines, texts, &mut keys)
+    })?;
+    totals.check()?;
     if known.is_none() {
         steps(Step::CreateTable { database: database.into(), statement: create_table(table, &schema) })?;
     }
@@ -176,6 +182,15 @@ impl<'a> Reading<'a> {
             _ if word.is_empty() => column.append_null(),
             (.., Some(reader)) => {
                 let time = match reader.read(word).ok_or("is not a time")? {
+                    Written::Local(time) if has_doubtful_century(time, word) => {
+                        return Err("may be in either of two centuries: write its year with four digits");
+                    }
+                    Written::Instant(_)
+                        if kind == AssetType::Date
+                            && let Some(shown) = reader.on_its_clock(word) =>
+                    {
+                        shown
+                    }
                     Written::Instant(nanos) => DateTime::from_timestamp_nanos(nanos).naive_utc(),
                     Written::Local(day) if kind == AssetType::Date => day,
                     Written::Local(time) => time

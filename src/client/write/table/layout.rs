@@ -42,8 +42,7 @@ impl Layout {
         for (delimiter, rows) in DELIMITERS.into_iter().zip(&heads) {
             for (preamble, header) in rows.iter().enumerate().take(HEAD_LINES) {
                 let Some(time) = Header::time_columns(&names(header), &args.table.time) else { continue };
-                let named =
-                    (0..header.width()).rfind(|&at| !header.word(at).is_empty()).map_or(0, |at| at + 1);
+                let named = header.filled();
                 let mut layout = Self {
                     delimiter,
                     header: header.clone(),

@@ -23,6 +23,7 @@ mod row;
 #[cfg(test)]
 mod tests;
 mod time;
+mod totals;
 mod units;
 mod value;
 mod zone;

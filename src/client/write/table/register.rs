@@ -17,6 +17,8 @@ pub struct Register<'a> {
     delimiter: u8,
     header: Header,
     header_line: u64,
+    /// The cells of a row. Some programs end each with a delimiter, so there may be more than names.
+    width: usize,
     quotes_freely: bool,
 }
 
@@ -26,22 +28,26 @@ impl<'a> Register<'a> {
         for delimiter in DELIMITERS.into_iter().rev() {
             firsts.extend(head(path, args, delimiter)?.into_iter().next().map(|first| (delimiter, first)));
         }
-        let (delimiter, first) =
+        let (delimiter, mut first) =
             firsts.into_iter().max_by_key(|(_, first)| first.width()).context("the file is empty")?;
         check_shape(&first, first.width())?;
+        first.truncate(first.filled());
         let header = Header {
             kinds: vec![None; first.width()],
             names: names(&first),
             has_semicolons: delimiter == b';',
             preamble: 0,
         };
-        let quotes_freely = quotes_freely(&head(path, args, delimiter)?);
-        Ok(Self { path, args, delimiter, header, header_line: first.line, quotes_freely })
+        let rows = head(path, args, delimiter)?;
+        // Only if all have it. In some, an empty last cell may have been pushed there by a stray delimiter.
+        let widths = rows.iter().skip(1).map(Row::width).filter(|&width| width >= first.width());
+        let (width, quotes_freely) = (widths.min().unwrap_or(first.width()), quotes_freely(&rows));
+        Ok(Self { path, args, delimiter, header, header_line: first.line, width, quotes_freely })
     }
 
     /// Two stray quotes can enclose whole rows. The lines of both are then rows by themselves, and alike in some column.
     fn is_one_row(&self, row: &Row, text: &[u8]) -> bool {
-        let width = self.header.names.len();
+        let width = if row.width() == self.width { self.width } else { self.header.names.len() };
         let are_rows = |[first, last]: [Row; 2]| {
             let are_alike =
                 |at| first.agrees_with(&last, at) || are_of_one_series(first.word(at), last.word(at));
@@ -90,6 +96,9 @@ impl Sheet for Register<'_> {
             Records::new(input::open(self.path, progress)?, self.args.table.encoding, self.delimiter);
         let mut row = Row::default();
         while records.next(&mut row, |row, text| self.is_one_row(row, text))? {
+            if row.width() == self.width && row.filled() <= self.header.names.len() {
+                row.truncate(self.header.names.len());
+            }
             if self.is_header(&row)
                 || begins_as_comment(&row) && row.width() == 1 && self.header.names.len() > 1
             {

@@ -61,8 +61,19 @@ impl Row {
         self.cells.extend(&other.cells);
     }
 
+    /// Keeps its first cells.
+    pub fn truncate(&mut self, width: usize) {
+        self.cells.truncate(width);
+        self.text.truncate(self.cells.last().map_or(0, |&(end, _)| end));
+    }
+
     pub fn width(&self) -> usize {
         self.cells.len()
+    }
+
+    /// How many cells it has, up to the last that is not empty.
+    pub fn filled(&self) -> usize {
+        (0..self.width()).rfind(|&at| !self.word(at).is_empty()).map_or(0, |at| at + 1)
     }
 
     pub fn bytes(&self) -> usize {

@@ -4,7 +4,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::LazyLock;
 
 use chrono::format::{Item, Parsed, StrftimeItems, parse_and_remainder};
-use chrono::{Datelike, Days, FixedOffset, NaiveDate, NaiveDateTime, NaiveTime};
+use chrono::{DateTime, Datelike, Days, FixedOffset, NaiveDate, NaiveDateTime, NaiveTime};
 use windlass_line::Precision;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -118,6 +118,15 @@ impl Reader {
         self.last_time.1
     }
 
+    /// The date and the time of day that `text` shows before its offset, if it has one.
+    pub fn on_its_clock(&mut self, text: &str) -> Option<NaiveDateTime> {
+        self.last_offset = Default::default();
+        let Written::Instant(nanos) = self.parse(text)? else { return None };
+        DateTime::from_timestamp_nanos(nanos)
+            .naive_utc()
+            .checked_add_offset(FixedOffset::east_opt(self.last_offset.1)?)
+    }
+
     fn parse(&mut self, text: &str) -> Option<Written> {
         let may_be_date = self.precision == Precision::Auto;
         let compact = || compact_date(text).filter(|_| may_be_date || text.parse::<f64>().is_err());
@@ -163,7 +172,9 @@ impl Reader {
         let mut dates = readings(&self.dates, text)
             .filter_map(|(parsed, rest)| Some((parsed.to_naive_date().ok()?, rest)));
         // A year of two digits must not pass for one of four.
-        let (date, rest) = dates.find(|(date, rest)| date.year() >= 1000 && ends_date(rest))?;
+        let has_full_year = text.bytes().take_while(u8::is_ascii_digit).count() == 4;
+        let (date, rest) =
+            dates.find(|(date, rest)| (has_full_year || date.year() >= 1000) && ends_date(rest))?;
         self.last = (text[..text.len() - rest.len()].into(), date);
         Some((date, rest))
     }
@@ -185,6 +196,13 @@ impl Reader {
         })?;
         (self.precision != Precision::Auto || LIKELY.contains(&nanos)).then_some(nanos)
     }
+}
+
+/// Whether `time` was read from a year of two digits that spreadsheets put a century earlier.
+pub fn has_doubtful_century(time: NaiveDateTime, text: &str) -> bool {
+    let is_written = |year: i32| text.contains(&year.to_string());
+    // 24:00 on the last day of a year is in the next.
+    (2050..2069).contains(&time.year()) && !is_written(time.year()) && !is_written(time.year() - 1)
 }
 
 /// `14:30`, `14:30:00` or that with a fraction, and what follows. The general parser takes ten times as long.

@@ -1,0 +1,18 @@
+"""An export as `lp` that was cut within a value loads, and saves the first digits as a reading of now.
+
+Kind: loss
+Promise: "An export that ends in the middle of a line stops the load" (docs/cli.md)
+Takes: an ordinary fault
+Trigger: the export has no heading, and lacks its last 24 bytes. The control is whole.
+Cause: Only a heading made the loader look at the end of the last line.
+"""
+
+from finding import CONTROL
+from rig import START, export, one_node, report, rows, save, write
+
+with one_node() as cluster:
+    save(cluster, *(f"t kw=1234 {START + second}" for second in range(10)))
+    lines = export(cluster, "SELECT * FROM t", "lp")
+    done = write(cluster, lines if CONTROL else lines[:-24], db="copy")
+    short = rows(cluster, "SELECT * FROM t WHERE kw <> 1234", "copy")
+report({"copy": repr(short) if short or (done.returncode == 0) != CONTROL else ""})
