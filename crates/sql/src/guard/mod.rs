@@ -10,6 +10,7 @@
 //! - [`functions`] stands before every function that makes text or lists, since those can be nested.
 //! - [`slow`] stands in for the functions that can compute for hours on one row.
 //! - [`patterns`] stands in for `LIKE` and regular expressions that are large.
+//! - [`repeats`] stands before the functions that find every match in a long text.
 //! - [`joins`] stands inside the condition of a join, which can run for hours without a row to show.
 //! - [`windows`] stands inside the window functions whose results grow with the square of their rows.
 
@@ -18,6 +19,7 @@ mod joins;
 mod needs;
 mod patterns;
 mod planning;
+mod repeats;
 mod size;
 mod slow;
 mod steps;

@@ -15,6 +15,7 @@ use datafusion::physical_expr::create_physical_expr;
 use regex_syntax::ast::{self, Ast, RepetitionKind, RepetitionRange};
 
 use super::check;
+use super::repeats::{Rehearsal, searches_repeatedly};
 use super::size::sizes;
 use crate::Error;
 use crate::mend::kernel;
@@ -91,7 +92,7 @@ pub fn check_match(regex: &str, text: &str) -> crate::Result<()> {
 }
 
 /// The rows, in runs that take a moment each. `patterns` has one for each row, or one for all.
-fn slices(syntax: Syntax, texts: &ArrayRef, patterns: &ArrayRef) -> Result<Vec<Range<usize>>> {
+fn slices(syntax: Syntax, texts: &ArrayRef, patterns: &ArrayRef, repeats: bool) -> Result<Vec<Range<usize>>> {
     let patterns = cast(patterns, &DataType::Utf8)?;
     let mut patterns = patterns.as_string::<i32>().iter();
     let (mut slices, mut start, mut done, mut last) = (Vec::new(), 0, 0, (None, 0));
@@ -99,7 +100,7 @@ fn slices(syntax: Syntax, texts: &ArrayRef, patterns: &ArrayRef) -> Result<Vec<R
         if let Some(pattern) = patterns.next().filter(|pattern| *pattern != last.0) {
             last = (pattern, pattern.map_or(0, |pattern| syntax.parts(pattern)));
         }
-        let work = work(last.1, bytes)?;
+        let work = work(last.1, bytes)?.max(if repeats { bytes * bytes / 2 } else { 0 });
         if done + work > SLICE_WORK && row > start {
             slices.push(start..row);
             (start, done) = (row, 0);
@@ -134,10 +135,16 @@ pub(super) fn invoke_if_large(
     let (true, [texts, patterns, ..]) = (function.name().starts_with("regexp_"), &call.args[..]) else {
         return Ok(None);
     };
-    if matches!(patterns, ColumnarValue::Scalar(it) if has_few_parts(Syntax::Regex, it)) {
+    let repeats = searches_repeatedly(function.name(), &call.args);
+    if !repeats && matches!(patterns, ColumnarValue::Scalar(it) if has_few_parts(Syntax::Regex, it)) {
         return Ok(None);
     }
-    let slices = slices(Syntax::Regex, &texts.to_array(call.number_rows)?, &patterns.to_array(1)?)?;
+    let texts = texts.to_array(call.number_rows)?;
+    let slices = slices(Syntax::Regex, &texts, &patterns.to_array(1)?, repeats)?;
+    if repeats {
+        let mut rehearsal = Rehearsal::new(function.name(), call);
+        sizes(&texts).into_iter().enumerate().try_for_each(|(row, bytes)| rehearsal.of_row(row, bytes))?;
+    }
     if slices.len() == 1 {
         return Ok(None);
     }
@@ -188,7 +195,7 @@ pub(crate) fn guard_match(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
             &Default::default(),
         )?;
         let patterns = constant.as_ref().map_or_else(|| Ok(arguments[1].clone()), ScalarValue::to_array)?;
-        in_turn(slices(syntax, &arguments[0], &patterns)?, |rows| {
+        in_turn(slices(syntax, &arguments[0], &patterns, false)?, |rows| {
             test.evaluate(&batch.slice(rows.start, rows.len()))
         })
     };
