@@ -15,6 +15,7 @@
 **Rejected.** Refusing every condition on a state would have refused `state IN ('Run', 'Stop')`, which is right. Refusing every field that meets a register
 would have refused `kw > rated / 10` beside a join by tags.
 
-**What it costs.** Sampling by `to_unixtime(time) % 600 = 0`, and a join by `USING (hour)` that happens to cover every hour, were right and now get 400.
+**What it costs.** Sampling by `to_unixtime(time) % 600 = 0`, and a join by `USING (hour)` that happens to cover every hour, were right, and at first got 400. Both are answered again:
+the one picks instants, and the other is checked as its rows pass.
 
 **The guard.** `tests/sql/historian.rs` picks random hours in 110 spellings. Its first run found one that the fix had missed: `EXISTS` in a `CASE`.

@@ -59,6 +59,7 @@ pub use error::{Error, Result};
 pub use guard::check_match;
 pub use job::Job;
 pub use limits::Limits;
+pub use mend::{endless, finite};
 pub use oversight::{Ask, Report, RunningQuery};
 pub use overtaken::{check_new_fields, met_new_field, without_new_tags};
 pub use params::{Param, ParamType, Params};

@@ -121,6 +121,7 @@ fn of_types() -> String {
 
 fn needs_translating(sql: &str) -> bool {
     let (mut buffer, mut is_macro, mut reads_time) = ([0; MAX_WORD_BYTES], false, false);
+    let mut lists_rows = false;
     lexemes(sql).any(|lexeme| {
         let follows_macro = std::mem::take(&mut is_macro);
         let text = lexeme.text.trim_matches('"');
@@ -130,7 +131,10 @@ fn needs_translating(sql: &str) -> bool {
         let word = str::from_utf8(word).unwrap_or_default();
         is_macro = DEFINITIONS.macros.contains_key(word) || rewrite::OF_SESSION.contains(&word);
         reads_time |= matches!(word, "to_timestamp" | "to_date");
+        lists_rows |= word == "values" && !windlass_sql::is_change(sql);
         follows_macro && word == "("
+            || lists_rows && lexeme.placeholder().is_some()
+            || word == "bytea"
             || KEYWORDS.contains(&word)
             || DEFINITIONS.views.contains_key(word)
             || reads_time && word.contains("yyyy")

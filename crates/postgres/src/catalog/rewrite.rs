@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
     Array, BinaryOperator, DataType, Expr, Function, FunctionArguments, Ident, ObjectName, Query, Select,
-    Statement, TableAlias, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut, visit_relations,
+    SetExpr, Statement, TableAlias, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut, visit_relations,
 };
 use windlass_sql::CATALOG;
 
@@ -181,6 +181,11 @@ fn cast(value: &Expr, to: &DataType) -> Option<Expr> {
     let is_name = text_of(value).is_some_and(|it| it.parse::<u32>().is_err())
         || matches!(value, Expr::Value(it) if matches!(it.value, Value::Placeholder(_)));
     let to = to.to_string().to_ascii_lowercase();
+    if to.trim_start_matches("pg_catalog.") == "bytea"
+        && let Some(digits) = text_of(value).as_deref().and_then(|it| it.strip_prefix(r"\x"))
+    {
+        return Some(Expr::value(Value::HexStringLiteral(digits.into())));
+    }
     let template = match to.trim_start_matches("pg_catalog.") {
         "regclass" if is_name => "windlass_table_oid(parse_ident(x)[-1])",
         "regtype" if is_name => "to_regtype(x)",
@@ -202,6 +207,23 @@ fn cast(value: &Expr, to: &DataType) -> Option<Expr> {
     Some(expression(template, &[value]))
 }
 
+/// A parameter beside a number in `VALUES` is read as a number, which the column has been described as. Bare, the engine
+/// would take `007` for a code, and make the column text.
+fn numbers_in_values(body: &mut SetExpr) {
+    let rows = match body {
+        SetExpr::SetOperation { left, right, .. } => {
+            return [left, right].into_iter().for_each(|it| numbers_in_values(it));
+        }
+        SetExpr::Values(values) => &mut values.rows,
+        _ => return,
+    };
+    for cell in rows.iter_mut().flat_map(|row| &mut row.content) {
+        if matches!(cell, Expr::Value(it) if matches!(it.value, Value::Placeholder(_))) {
+            *cell = Expr::Nested(cell.clone().into());
+        }
+    }
+}
+
 impl VisitorMut for Rewriter {
     type Break = Stop;
 
@@ -213,6 +235,9 @@ impl VisitorMut for Rewriter {
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Stop> {
+        if !self.is_change {
+            numbers_in_values(&mut query.body);
+        }
         if self.is_of_catalog {
             prune::query(query);
             shape::mend_order(query);

@@ -2,7 +2,7 @@
 
 use bytes::Buf;
 use chrono::{DateTime, NaiveDate, NaiveTime, SecondsFormat};
-use windlass_sql::{Param, ParamType, array_items};
+use windlass_sql::{Param, ParamType, array_items, endless, finite};
 
 use crate::types::{EPOCH_DAYS, EPOCH_MICROS, Scalar, Type};
 
@@ -49,16 +49,6 @@ pub(super) fn is_only_text(bytes: &[u8]) -> bool {
 /// Without any time of day or zone after it, which PostgreSQL passes over.
 fn day_of(text: &str) -> &str {
     text.split([' ', 'T', 't']).next().unwrap_or(text)
-}
-
-/// The first or the last day that drivers have, which they send as infinity. Either is past all times.
-fn endless(is_past: bool) -> &'static str {
-    if is_past { "0001-01-01" } else { "9999-12-31" }
-}
-
-fn finite(text: &str) -> &str {
-    let is_endless = text.trim_start_matches(['-', '+']).eq_ignore_ascii_case("infinity");
-    if is_endless { endless(text.starts_with('-')) } else { text }
 }
 
 /// A time as the engine reads it. JDBC writes a day's start as `2025-03-01 +01`.

@@ -136,11 +136,38 @@ pub(super) fn picks_instants(term: &Expr, time: &Expr, constants: Constants) -> 
             left,
             op: Operator::Eq | Operator::NotEq | Operator::IsDistinctFrom | Operator::IsNotDistinctFrom,
             right,
-        }) => **left == *time || **right == *time,
-        Expr::InList(InList { expr, .. })
-        | Expr::InSubquery(InSubquery { expr, .. })
-        | Expr::IsNull(expr)
-        | Expr::IsNotNull(expr) => **expr == *time,
+        }) => [left, right].iter().any(|side| tells_instants(side, time)),
+        Expr::InList(InList { expr, .. }) => tells_instants(expr, time),
+        Expr::InSubquery(InSubquery { expr, .. }) | Expr::IsNull(expr) | Expr::IsNotNull(expr) => {
+            **expr == *time
+        }
         _ => false,
+    }
+}
+
+/// Whether each value of `expr` stands for single instants: it is `time`, or samples it as `to_unixtime(time) % 600` does.
+fn tells_instants(expr: &Expr, time: &Expr) -> bool {
+    match uncast(expr) {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Modulo, right }) if !right.any_column_refs() => {
+            match uncast(left) {
+                Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
+                    ("to_unixtime", [counted]) => counted == time,
+                    ("date_part", [Expr::Literal(unit, _), counted]) => {
+                        counted == time && unit.to_string().eq_ignore_ascii_case("epoch")
+                    }
+                    _ => false,
+                },
+                counted => counted == time,
+            }
+        }
+        _ => expr == time,
+    }
+}
+
+/// `expr` without its casts to numbers.
+fn uncast(expr: &Expr) -> &Expr {
+    match expr {
+        Expr::Cast(cast) if cast.field.data_type().is_numeric() => uncast(&cast.expr),
+        other => other,
     }
 }

@@ -19,6 +19,7 @@
 mod bridge;
 mod calendar;
 mod call;
+mod covered;
 mod grid;
 mod hidden;
 mod node;
@@ -33,5 +34,5 @@ pub(crate) use call::{Course, MAX_GAP, span};
 pub(crate) use node::Bridge;
 pub(crate) use piece::{Measure, Piece, Point, Rule, end_of, sort};
 pub(crate) use pieces::Want;
-pub(crate) use range::with_range;
+pub(crate) use range::{needs_match, with_range};
 pub(crate) use rewrite::rewrite;

@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 };
 use windlass_scan::TimeRange;
 
+use super::covered::is_check;
 use super::grid::{TimeKey, by_own_time, clock, instant, replaced};
 use super::hidden::{are_seamless, is_time, picks_instants, place, source, takes_periods_from_rows};
 use super::picks::own_conditions;
@@ -89,6 +90,13 @@ impl Opener {
         let mut range = Range::ALL;
         range.is_joined_to_periods = has_period_as_key(plan, time);
         match plan {
+            LogicalPlan::Filter(Filter { predicate, input: join, .. })
+                if is_check(predicate)
+                    && let Some(side) = side_of(time, join) =>
+            {
+                let (join, range) = self.open_side(join, side, time, bounds)?;
+                return Ok((filtered(join, Some(predicate.clone()))?, range));
+            }
             LogicalPlan::Filter(filter) => {
                 let (input, mut range) = self.open(&filter.input, time, bounds)?;
                 let left = self.without_range(&filter.predicate, time, plan, &mut range)?;
@@ -296,7 +304,7 @@ fn spelled_out(term: &Expr, time: &Expr, plan: &LogicalPlan, range: &mut Range) 
 }
 
 /// Whether `plan` is a join by `USING` on an hour, a date or the like.
-fn has_period_as_key(plan: &LogicalPlan, time: &Expr) -> bool {
+pub(super) fn has_period_as_key(plan: &LogicalPlan, time: &Expr) -> bool {
     let LogicalPlan::Join(join) = plan else { return false };
     let keys = || join.on.iter().flat_map(|(left, right)| [left, right]);
     let is_time_itself = |key: &Expr| names(&by_own_time(key, time, plan), time);
@@ -311,7 +319,7 @@ fn as_key<'a>(time: &Expr, by: &'a Aggregate) -> Option<&'a Expr> {
 }
 
 /// Whether a join leaves out each row of that side which matches none.
-fn needs_match(join: JoinType, side: usize) -> bool {
+pub(crate) fn needs_match(join: JoinType, side: usize) -> bool {
     use JoinType::{Inner, Left, LeftSemi, Right, RightSemi};
     matches!((join, side), (Inner | LeftSemi | RightSemi, _) | (Left, 1) | (Right, 0))
 }

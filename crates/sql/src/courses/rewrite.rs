@@ -15,9 +15,10 @@ use datafusion::logical_expr::{
 use windlass_scan::TimeBucket;
 
 use super::call::Call;
+use super::covered::checked;
 use super::grid::{TimeKey, clock, finer, instant, replaced};
 use super::node::{Bridge, Role, Spec};
-use super::picks::{is_blanked_by_time, keeps_one_state};
+use super::picks::{is_blanked_by_time, keeps_one_state, own_conditions};
 use super::range::{Bound, Opener, Range, filtered, names};
 use super::trace::{Key, Rows, classify};
 use super::{Course, Rule, Want};
@@ -99,6 +100,8 @@ impl Rewriter {
     /// those tell what happened at their edges, and one on an outer row, which the optimiser cannot lift past a bridge.
     fn plan(&self, by: &Aggregate) -> Result<LogicalPlan> {
         let (rows, mut lifted) = self.without_outer_row(&by.input)?;
+        let rows =
+            self.with_joins_checked(&rows, by.group_expr.iter().chain(lifted.iter().map(|it| &it.0)))?;
         let (_, range) = self.opener.open(&rows, &self.time, &[])?;
         let periods = range.periods.iter().map(|period| replaced(&period.value, &clock(), &self.time));
         lifted.extend(periods.map(|period| (period, lit(true))));
@@ -129,6 +132,17 @@ impl Rewriter {
             only.push(first_value(Expr::Column(column), Vec::new()).alias(name));
         }
         kept.aggregate(Vec::<Expr>::new(), only)?.project(outputs)?.build()
+    }
+
+    fn with_joins_checked<'e>(
+        &'e self,
+        rows: &LogicalPlan,
+        keys: impl Iterator<Item = &'e Expr>,
+    ) -> Result<LogicalPlan> {
+        let calls = || self.calls.iter().map(|(_, call)| &call.params);
+        let own = calls().flat_map(|it| own_conditions(&it.args[0]).into_iter().chain(it.filter.as_deref()));
+        let values = Vec::from_iter(calls().map(|it| it.args[0].clone()));
+        checked(&Rows::new(rows, &self.time, Vec::new()), &Vec::from_iter(keys.chain(own).cloned()), &values)
     }
 
     /// `rows` without their conditions `own = outer`, and the two sides of each.

@@ -70,7 +70,7 @@ pub(super) fn classify(key: &Expr, time: &Expr, plan: &LogicalPlan) -> Key {
 /// The rows of one step on the points' way.
 pub(super) struct Rows<'a> {
     pub plan: &'a LogicalPlan,
-    time: Expr,
+    pub time: Expr,
     /// What they must meet, here or further up.
     pub conditions: Vec<Expr>,
 }

@@ -2,14 +2,16 @@
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, JoinType, ScalarValue};
+use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::{
     Between, BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit,
 };
 use windlass_scan::TimeRange;
 
 use super::ends::Ends;
+use super::implied::spelled_out;
 use super::twins::twins;
+use crate::courses::needs_match;
 use crate::mend::{is_by_the_clock, keeps_order};
 use crate::push::{Constants, DAY, HOUR, MINUTE, times_that_pass};
 use crate::table::TIME_TYPE;
@@ -115,11 +117,16 @@ impl Search {
         };
         let under = |condition: Option<&Expr>| {
             let twins = twins(column, plan);
+            let condition = condition.map(|it| spelled_out(it, &twins, plan, self.constants));
             condition.iter().map(|it| self.limits(it, &twins, false)).fold(in_inputs(&twins), Ends::intersect)
         };
         match plan {
             LogicalPlan::Filter(filter) => under(Some(&filter.predicate)),
-            LogicalPlan::Join(join) if join.join_type == JoinType::Inner => under(join.filter.as_ref()),
+            LogicalPlan::Join(join)
+                if needs_match(join.join_type, join.right.schema().has_column(column).into()) =>
+            {
+                under(join.filter.as_ref())
+            }
             LogicalPlan::Projection(select) => self.range(&select.expr[index], &select.input),
             LogicalPlan::Distinct(Distinct::On(on)) => self.range(&on.select_expr[index], &on.input),
             LogicalPlan::Unnest(step) => self.of_column(

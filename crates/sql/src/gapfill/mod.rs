@@ -16,6 +16,7 @@ mod bounds;
 mod ends;
 mod fill;
 mod gather;
+mod implied;
 mod node;
 mod rewrite;
 mod twins;

@@ -1,16 +1,29 @@
 //! Times run from 1677 to 2262. A bound beyond them, such as `'9999-12-31'` or `now() - interval '1000 years'`, stands
 //! for no bound.
 
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::cast;
 use arrow::compute::kernels::cast_utils::string_to_datetime;
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, Int64Type, TimeUnit};
 use chrono::{DateTime, Months, TimeDelta, Utc};
-use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Between, BinaryExpr, Expr, Operator, binary_expr, lit};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err};
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Operator, TryCast, binary_expr, lit};
 
 use super::comparisons::compares;
-use super::type_of;
-use crate::push::Constants;
+use super::{kernel, type_of};
+use crate::push::{Constants, DAY, SECOND};
+
+/// The first or the last day that drivers have, which they send as infinity. Either is past all times.
+pub fn endless(is_past: bool) -> &'static str {
+    if is_past { "0001-01-01" } else { "9999-12-31" }
+}
+
+/// The text of a date or a time, with such a day for `infinity`.
+pub fn finite(text: &str) -> &str {
+    let is_endless = text.trim_start_matches(['-', '+']).eq_ignore_ascii_case("infinity");
+    if is_endless { endless(text.starts_with('-')) } else { text }
+}
 
 pub(super) fn bound(expr: &Expr, schema: &DFSchema, constants: Constants) -> Result<Option<Expr>> {
     let nearest = |bound: &Expr, time: &Expr| {
@@ -103,7 +116,36 @@ fn instant(time: &Expr, constants: Constants) -> Option<DateTime<Utc>> {
             ScalarValue::Date32(days) => {
                 DateTime::UNIX_EPOCH.checked_add_signed(TimeDelta::try_days(days?.into())?)
             }
-            text => string_to_datetime(&Utc, text.try_as_str()??).ok(),
+            text => string_to_datetime(&Utc, finite(text.try_as_str()??)).ok(),
         },
     }
+}
+
+/// A time in a coarser unit reaches the ends of the calendar, where reading a zone's clock would panic.
+pub(super) fn on_the_calendar(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let is_coarse = |it: &Expr| matches!(type_of(it, schema), DataType::Timestamp(unit, Some(_)) if unit != TimeUnit::Nanosecond);
+    let operands = match expr {
+        Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) => std::slice::from_ref(&**expr),
+        Expr::ScalarFunction(call) => &call.args,
+        _ => return Ok(None),
+    };
+    if !operands.iter().any(is_coarse) || matches!(type_of(expr, schema), DataType::Timestamp(..)) {
+        return Ok(None);
+    }
+    let run = |of: &[ArrayRef], _: &DataType| {
+        let seconds = cast(&cast(&of[0], &DataType::Timestamp(TimeUnit::Second, None))?, &DataType::Int64)?;
+        let near = DateTime::<Utc>::MIN_UTC.timestamp() + DAY / SECOND
+            ..DateTime::<Utc>::MAX_UTC.timestamp() - DAY / SECOND;
+        match seconds.as_primitive::<Int64Type>().iter().flatten().find(|it| !near.contains(it)) {
+            Some(far) => exec_err!("{far} seconds from 1970 are out of range for a time in a zone"),
+            None => Ok(of[0].clone()),
+        }
+    };
+    let check = |it: Expr| {
+        Ok(match is_coarse(&it) {
+            true => Transformed::yes(kernel("on_the_calendar", type_of(&it, schema), run, vec![it])),
+            false => Transformed::no(it),
+        })
+    };
+    Ok(Some(expr.clone().map_children(check)?.data))
 }

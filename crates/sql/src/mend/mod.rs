@@ -35,6 +35,7 @@ mod times;
 mod units;
 mod unsigned;
 mod using;
+mod values;
 mod windows;
 mod zones;
 
@@ -49,6 +50,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Window};
+pub use distant::{endless, finite};
 pub(crate) use integers::{CHECKED_PRODUCT, divisions};
 pub(crate) use intervals::parse as parse_interval;
 pub(crate) use kernel::kernel;
@@ -85,6 +87,8 @@ const BEFORE_COERCION: &[Rule] = &[
     times::text_in_utc,
     times::written_zone_cast,
     zones::local_origin,
+    zones::local_dates,
+    percentile::of_short_floats,
     windows::frame_units,
     windows::frame_bounds,
     windows::unsigned_range,
@@ -106,6 +110,7 @@ const AFTER_COERCION: &[Rule] = &[
     zones::by_the_clock,
     zones::truncated,
     zones::frame_on_the_clock,
+    distant::on_the_calendar,
 ];
 const AFTER_PUSH_DOWN: &[Rule] = &[
     ends::as_first_value,
@@ -135,7 +140,8 @@ fn coerce(
     quotes: &Quotes,
 ) -> Result<LogicalPlan> {
     let plan = upwards(plan, &mut defaults::keep_labels)?.data;
-    let plan = upwards(plan, &mut one_row::out_of_on)?.data;
+    let plan =
+        upwards(plan, &mut |node| one_row::out_of_on(node)?.transform_data(values::lift_subqueries))?.data;
     let unquote = |expr: &Expr, schema: &DFSchema| quotes.in_expr(expr, schema);
     let rules: Vec<&AnyRule> =
         [&unquote as &AnyRule].into_iter().chain(BEFORE_COERCION.iter().map(|rule| rule as _)).collect();
@@ -153,6 +159,7 @@ fn coerce(
                 None => Ok(Transformed::no(node)),
             })?
             .transform_data(decimals::between_inputs)?
+            .transform_data(zones::local_keys)?
             .transform_data(namesakes::in_union)?
             .transform_data(retype::union)?
             .transform_data(one_row::in_join)?

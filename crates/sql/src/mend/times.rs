@@ -127,7 +127,8 @@ pub(super) fn written_date(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr
     }
     let run = |of: &[ArrayRef], _: &DataType| {
         let date = |text| str::get(text, ..DATE_BYTES).filter(|_| string_to_datetime(&Utc, text).is_ok());
-        let dates = of[0].as_string::<i32>().iter().map(|text| text.and_then(date).or(text));
+        let dates =
+            of[0].as_string::<i32>().iter().map(|text| text.and_then(date).or(text.map(super::finite)));
         Ok(Arc::new(StringArray::from_iter(dates)) as _)
     };
     let cut = |text| Ok(Transformed::yes(kernel("written_date", DataType::Utf8, run, vec![text])));

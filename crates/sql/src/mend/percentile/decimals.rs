@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Decimal256Array};
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Decimal256Array};
 use arrow::compute::cast;
 use arrow::compute::kernels::cast_utils::parse_decimal;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, i256};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, Decimal256Type, i256,
+};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
@@ -24,7 +26,11 @@ pub(in crate::mend) fn of_decimals(
 ) -> Result<Transformed<LogicalPlan>> {
     replace_calls(node, |call, schema, calls| {
         let ("median" | "percentile_cont", [value, rest @ ..]) = aggregate_call(call)? else { return None };
-        let DataType::Decimal128(digits, places) = type_of(value, schema) else { return None };
+        let (DataType::Decimal128(digits, places) | DataType::Decimal256(digits, places)) =
+            type_of(value, schema)
+        else {
+            return None;
+        };
         let share = rest.first().map_or(Some(0.5.into()), |it| constants.value(it))?;
         let ScalarValue::Float64(Some(share @ 0.0..=1.0)) = share.cast_to(&DataType::Float64).ok()? else {
             return None;
@@ -33,7 +39,7 @@ pub(in crate::mend) fn of_decimals(
         let more = share.len().saturating_sub("0.".len()).min(MAX_PLACES) as u8;
         let whole = 10i128.pow(more.into());
         let mut part = parse_decimal::<Decimal128Type>(&share, more + 1, more as i8).ok()?;
-        let (digits, places) = (digits + more, places + more as i8);
+        let (digits, places) = (DECIMAL256_MAX_PRECISION.min(digits + more), places + more as i8);
         let wide = DataType::Decimal256(digits, places);
         let kind = if digits > DECIMAL128_MAX_PRECISION {
             wide.clone()
@@ -51,8 +57,12 @@ pub(in crate::mend) fn of_decimals(
         }
         list.func = array_agg_udaf();
         let run = move |lists: &[ArrayRef], kind: &DataType| {
-            let each = lists[0].as_list::<i32>().iter().map(|values| percentile(&values?, part, whole));
-            let results: ArrayRef = Arc::new(Decimal256Array::from_iter(each).with_data_type(wide.clone()));
+            let each = lists[0]
+                .as_list::<i32>()
+                .iter()
+                .map(|it| it.map_or(Ok(None), |it| percentile(&it, part, whole)));
+            let results: ArrayRef =
+                Arc::new(each.collect::<Result<Decimal256Array>>()?.with_data_type(wide.clone()));
             Ok(cast(&results, kind)?)
         };
         Some(kernel(
@@ -65,11 +75,15 @@ pub(in crate::mend) fn of_decimals(
 }
 
 /// The one at `part / whole`, times `whole`.
-fn percentile(values: &ArrayRef, part: i128, whole: i128) -> Option<i256> {
-    let mut values = Vec::from_iter(values.as_primitive::<Decimal128Type>().iter().flatten());
-    let place = values.len().checked_sub(1)? as i128 * part;
+fn percentile(values: &ArrayRef, part: i128, whole: i128) -> Result<Option<i256>> {
+    let mut values = match values.as_primitive_opt::<Decimal128Type>() {
+        Some(narrow) => Vec::from_iter(narrow.iter().flatten().map(i256::from_i128)),
+        None => Vec::from_iter(values.as_primitive::<Decimal256Type>().iter().flatten()),
+    };
+    let Some(last) = values.len().checked_sub(1) else { return Ok(None) };
+    let place = last as i128 * part;
     let (_, &mut below, above) = values.select_nth_unstable((place / whole) as usize);
     let (above, weight) = (above.iter().copied().min().unwrap_or(below), place % whole);
-    let weighed = |value, weight| i256::from_i128(value) * i256::from_i128(weight);
-    Some(weighed(below, whole - weight) + weighed(above, weight))
+    let weighed = |value: i256, weight| value.mul_checked(i256::from_i128(weight));
+    Ok(Some(weighed(below, whole - weight)?.add_checked(weighed(above, weight)?)?))
 }

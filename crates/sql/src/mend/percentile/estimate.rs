@@ -40,6 +40,17 @@ pub(in crate::mend) fn by_sketch(expr: &Expr, schema: &DFSchema) -> Result<Optio
     Ok(Some(Expr::AggregateFunction(call)))
 }
 
+/// Floats of 32 bits would be left to DataFusion's own estimate.
+pub(in crate::mend) fn of_short_floats(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let is_short = |(value, _)| type_of(value, schema) == DataType::Float32;
+    let (true, Expr::AggregateFunction(call)) = (estimated(expr).is_some_and(is_short), expr) else {
+        return Ok(None);
+    };
+    let mut call = call.clone();
+    call.params.args[0] = datafusion::logical_expr::cast(call.params.args[0].clone(), DataType::Float64);
+    Ok(Some(Expr::AggregateFunction(call)))
+}
+
 /// It takes floats, or the texts of sketches.
 pub(crate) fn estimate(share: f64) -> Arc<AggregateUDF> {
     Arc::new(Estimate { share: share.to_bits(), signature: Signature::any(1, Volatility::Immutable) }.into())

@@ -20,7 +20,7 @@ use datafusion::logical_expr::{
 use windlass_scan::rank_of_float;
 
 pub(super) use self::decimals::of_decimals;
-pub(super) use self::estimate::by_sketch;
+pub(super) use self::estimate::{by_sketch, of_short_floats};
 pub(crate) use self::estimate::{estimate, estimated};
 use self::groups::{OfAll, OfGroups, state_item};
 pub(crate) use self::values::Overflow;
