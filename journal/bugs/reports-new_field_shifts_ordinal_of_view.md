@@ -4,7 +4,7 @@ Script: `tests/bugs/reports/bug_new_field_shifts_ordinal_of_view.py`. Found by a
 
 **How it showed.** The view of the strongest device gave the weakest. 0.8.0 has it too.
 
-**Cause.** Only lists of names and unions were checked, and not numbers in `ORDER BY`, `GROUP BY` or `DISTINCT ON`, or `EXCEPT` and `INTERSECT`.
+**Cause.** Only lists of names and unions were checked, and not numbers in `ORDER BY` or `GROUP BY`, or `EXCEPT` and `INTERSECT`.
 
 **Fix.** One pass finds all that goes by place. `CREATE VIEW` then puts a list of columns in the place of each table concerned, which 0.8.0 reads rightly too. So lists of names after an alias or a `WITH` are no longer refused.
 

@@ -230,7 +230,7 @@ async fn a_new_field_does_not_change_what_a_view_means() {
         "SELECT b FROM (WITH t AS (SELECT 1) SELECT * FROM t) o, t x(a, b, c)",
         "SELECT kw AS b FROM (SELECT * FROM s ORDER BY 2 DESC LIMIT 1)",
         "SELECT kw AS b FROM (SELECT 0, s.* FROM db.public.s ORDER BY 3 DESC LIMIT 1)",
-        "SELECT sum(kw) - 1 AS b FROM (SELECT DISTINCT ON (1) * FROM s)",
+        "SELECT max(kw) AS b FROM (SELECT * FROM s GROUP BY 1, 2, 3)",
     ];
     cluster.command(&["write", "-d", "db"], b"s,id=a kw=5 1\ns,id=b kw=1 1").await.ok();
     for (at, query) in by_place.iter().enumerate() {

@@ -43,7 +43,7 @@ pub(super) fn checked(rows: &Rows, deciding: &[Expr], values: &[Expr]) -> Result
             let run = |found: &[ArrayRef], _: &DataType| match found[0].as_boolean().false_count() {
                 0 => Ok(found[0].clone()),
                 _ => exec_err!(
-                    "a course cannot find the edges of periods that come from a join, and this one leaves some points \
+                    "increase and its like cannot find the edges of periods that come from a join, and this one leaves some points \
                      out: group by date_bin in a subquery, and join that to the periods"
                 ),
             };

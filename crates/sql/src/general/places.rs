@@ -8,9 +8,8 @@ use std::sync::Arc;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    Distinct, Expr, GroupByExpr, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind,
-    SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, Value, Visit, Visitor,
-    WildcardAdditionalOptions,
+    Expr, GroupByExpr, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
+    Statement, TableAlias, TableFactor, TableWithJoins, Value, Visit, Visitor, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use windlass_base::TableId;
@@ -266,8 +265,7 @@ impl Visitor for Places {
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Infallible> {
         let groups = if let GroupByExpr::Expressions(keys, _) = &select.group_by { &keys[..] } else { &[] };
-        let distinct = if let Some(Distinct::On(keys)) = &select.distinct { &keys[..] } else { &[] };
-        if let count @ 1.. = highest(groups.iter().chain(distinct)) {
+        if let count @ 1.. = highest(groups) {
             self.rely(self.growing.of_select(select), count, false);
         }
         ControlFlow::Continue(())
