@@ -141,11 +141,6 @@ impl Catalog {
         self.roster.get(name).map(|entry| entry.incarnation)
     }
 
-    /// The latest incarnation of any node, forgotten or not.
-    pub fn last_run(&self) -> Option<Incarnation> {
-        Some(Incarnation(self.next.incarnation.0 - 1)).filter(|it| it.0 > 0)
-    }
-
     /// Whether this incarnation was a member and no longer is. False for one newer than this snapshot.
     pub fn has_departed(&self, incarnation: Incarnation) -> bool {
         incarnation < self.next.incarnation && !self.members.contains_key(&incarnation)

@@ -18,8 +18,8 @@ use windlass_base::{DatabaseId, Sequence, ShardId, StreamId};
 use crate::{GapId, ReelId};
 
 pub const ROOT: &str = "past/";
-/// Empty. It says that the horizon has been found to lie within the life of this bucket, which spares looking again.
-pub const BEGUN: &str = "past/catalog/begun";
+/// Empty. Either says that this bucket holds the past that its catalog names. There are two, so that one may be lost.
+pub const BEGUN: [&str; 2] = ["past/catalog/begun", "past/catalog/kept"];
 /// All keys of the past after this are tables of contents.
 pub(crate) const BEFORE_CONTENTS: &str = "past/s";
 pub(crate) const ANCHORS: &str = "past/catalog/root/";

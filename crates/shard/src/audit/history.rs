@@ -32,7 +32,7 @@ pub async fn cluster_of(bucket: &Bucket) -> Result<Option<ClusterId>, Unfinished
     Ok(newest(bucket).await?.map(|entry| entry.cluster))
 }
 
-/// The cluster, and the latest run of any of its nodes, as far as the log can be read.
+/// The cluster, and the latest run of any node on its roster, as far as the log can be read.
 pub async fn last_run(bucket: &Bucket) -> Result<Option<(ClusterId, Incarnation)>, Unfinished> {
     let Some(cluster) = cluster_of(bucket).await? else { return Ok(None) };
     let mut catalog = match checkpointed(bucket).await? {
@@ -48,7 +48,7 @@ pub async fn last_run(bucket: &Bucket) -> Result<Option<(ClusterId, Incarnation)
     {
         catalog = next;
     }
-    Ok(catalog.last_run().map(|last| (cluster, last)))
+    Ok(catalog.roster().map(|node| node.incarnation).max().map(|last| (cluster, last)))
 }
 
 /// Entries that are missing or damaged on either side are passed over.

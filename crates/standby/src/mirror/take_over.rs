@@ -146,6 +146,7 @@ impl Mirror {
         let puts = manifests.into_iter().map(|(key, version, body)| self.put_over(key, version, body));
         stream::iter(Vec::from_iter(puts)).buffer_unordered(2 * REQUESTS_AT_ONCE).try_collect::<()>().await?;
         put_all(bucket, seals_in(&catalog)).await?;
+        put_all(bucket, keys::BEGUN.map(|key| (key.into(), Bytes::new())).into()).await?;
         bucket.put(&key, entry).await?;
         let open = |head: &mut Head| {
             head.standby.take_if(|it| it.stage == stage);

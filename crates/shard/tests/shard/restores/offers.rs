@@ -51,7 +51,7 @@ async fn a_longer_offer_and_a_lost_marker_leave_a_deletion_undoable() {
         .commit_all(vec![delete_device(table, 7), Change::offer_undo(Duration::from_secs(3 * WINDOW), until)])
         .await;
     pass(2 * WINDOW).await;
-    cluster.store.delete(windlass_cuts::keys::BEGUN).await.unwrap();
+    cluster.store.delete(windlass_cuts::keys::BEGUN[0]).await.unwrap();
     cluster.undelete(table).await.unwrap();
     assert_eq!(cluster.read(table).await, fleet(0, 1));
     pass(3 * WINDOW).await;
