@@ -22,6 +22,16 @@ guessed. The usual request pays one `getsockopt`, after its time in the queue an
 This narrows the exception for abandoned writes and does not remove it: a client can still leave just after the check, or sit behind a proxy
 that keeps the connection open. Under TLS a byte cannot be slipped into the stream, so there any FIN counts as gone.
 
+### Through a proxy
+
+A proxy's kernel acknowledges that byte for a client that has gone. The first cure took any client that had waited 0.1 s before its FIN for gone. That
+refused late half-closes, which 0.8.0 answered. And the gap cannot be measured: TLS's `close_notify` is data, and the tail of a large body waits behind
+the window together with the FIN.
+
+The proxy does learn the truth, from its own client's reset, and then closes. So the node now sends all seven bytes of `HTTP/1.` one by one, and a later one
+meets the reset. They are spread over the time since the client was last sent anything, from 0.1 to 1 s, since no client gives up in less than its round trip.
+That is what a half-closed request now waits. A proxy that ignores its client's reset still defeats it.
+
 ## An export over HTTP/1.0
 
 HTTP/1.0 has no chunks, so the end of the connection is the end of the answer, and nginx speaks it by default. Resetting the connection when

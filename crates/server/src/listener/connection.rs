@@ -14,15 +14,13 @@ use tokio::time::sleep;
 use windlass_door::slots::{Occupant, Order, Wait};
 
 use super::secure::Session;
-use super::socket::{Peer, Stream};
+use super::socket::{FIRST_BYTES, Peer, Stream};
 
-/// A client that has only finished sending acknowledges a byte within this.
-const PROBE_PATIENCE: Duration = Duration::from_secs(1);
+/// The longest round trip to a client that is allowed for. One that has only finished sending does so within this.
+const ROUND_TRIP: Duration = Duration::from_secs(1);
+/// The time that a proxy gets to find out that its client has gone, if that one never waited.
+const SHORTEST_PROBE: Duration = Duration::from_millis(100);
 const PROBE_POLL: Duration = Duration::from_millis(5);
-/// Such a client closes its side right after its request. One that waits for longer than this has given up.
-const HALF_CLOSE_GAP: Duration = Duration::from_millis(100);
-/// The same from the request's arrival, for when the answer has begun and the kernel no longer tells the gap.
-const HALF_CLOSE_WITHIN: Duration = Duration::from_secs(1);
 /// Nothing wakes a reader for a close behind unread bytes, or for a reset after a close.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
@@ -44,10 +42,17 @@ struct State {
     arriving: usize,
     is_streaming: bool,
     is_in_doubt: bool,
-    /// The client has closed its side at once, and has been sent a byte.
-    is_probed: bool,
+    probe: Option<Probe>,
     order: Option<Order>,
     task: Waker,
+}
+
+/// The sending of [`FIRST_BYTES`], one by one, to a client that has closed its side.
+#[derive(Clone, Copy)]
+struct Probe {
+    sent: usize,
+    pause: Duration,
+    next: Instant,
 }
 
 impl Connection {
@@ -59,7 +64,7 @@ impl Connection {
             arriving: 0,
             is_streaming: false,
             is_in_doubt: false,
-            is_probed: false,
+            probe: None,
             order: None,
             task: Waker::noop().clone(),
         };
@@ -119,8 +124,7 @@ impl Connection {
             state.is_in_doubt = true;
             (state.is_streaming, state.since)
         };
-        let has_gone =
-            if is_streaming { since.elapsed() > HALF_CLOSE_WITHIN } else { self.is_abandoned().await };
+        let has_gone = if is_streaming { since.elapsed() > ROUND_TRIP } else { self.is_abandoned().await };
         if !has_gone {
             self.state.lock().is_in_doubt = false;
             while self.peer() != Peer::Gone {
@@ -159,34 +163,44 @@ impl Connection {
     /// Whether nobody waits for the answer. Ask only before it begins.
     ///
     /// A client that has gone and one that has closed only its sending side, as `nc` does, send the same packet.
-    /// One that waited before it closed has gone. For any other the answer's first byte is sent ahead, which the one
-    /// resets and the other acknowledges. That alone would not do, since a proxy acknowledges it for both.
+    /// So the answer's first bytes are sent ahead, which the one resets and the other acknowledges. A proxy acknowledges
+    /// them for both, until its own client's reset has reached it. So they are spread over as long as the client has waited,
+    /// since none gives up in less than a round trip.
     pub async fn is_abandoned(&self) -> bool {
         if !self.has_closed().await {
             return false;
         }
-        let began = Instant::now();
-        while began.elapsed() < PROBE_PATIENCE {
-            let (can_probe, is_probed) = {
-                let state = self.state.lock();
-                (state.can_probe(), state.is_probed)
-            };
+        let mut deadline = Instant::now() + ROUND_TRIP;
+        loop {
             match self.peer() {
+                Peer::Gone => return true,
                 // It has ended TLS. One that still reads closes its side of TCP next.
                 Peer::Open => {}
-                Peer::Finished { has_taken_all: true, .. } if is_probed => return false,
-                Peer::Finished { .. } if is_probed => {}
-                Peer::Finished { lingered, .. }
-                    if lingered <= HALF_CLOSE_GAP && can_probe && self.send_ahead() =>
-                {
-                    self.state.lock().is_probed = true;
-                    continue;
+                Peer::Finished { has_taken_all, unanswered } => {
+                    let pause = unanswered.clamp(SHORTEST_PROBE, ROUND_TRIP) / (FIRST_BYTES.len() as u32 - 1);
+                    let first = Probe { sent: 0, pause, next: Instant::now() };
+                    let Probe { sent, pause, next } = self.state.lock().probe.unwrap_or(first);
+                    match FIRST_BYTES.get(sent) {
+                        None if has_taken_all => return false,
+                        Some(&byte) if next <= Instant::now() => {
+                            if !self.send_ahead(byte) {
+                                return true;
+                            }
+                            let now = Instant::now();
+                            self.state.lock().probe =
+                                Some(Probe { sent: sent + 1, pause, next: now + pause });
+                            deadline = now + ROUND_TRIP;
+                            continue;
+                        }
+                        _ => {}
+                    }
                 }
-                Peer::Finished { .. } | Peer::Gone => break,
+            }
+            if Instant::now() > deadline {
+                return true;
             }
             sleep(PROBE_POLL).await;
         }
-        true
     }
 
     fn peer(&self) -> Peer {
@@ -197,10 +211,12 @@ impl Connection {
         self.tls.get()?.upgrade()
     }
 
-    fn send_ahead(&self) -> bool {
+    fn send_ahead(&self, byte: u8) -> bool {
         let is_blocked = self.stream.lock().blocked_since.is_some();
         !is_blocked
-            && self.tls().map_or_else(|| self.stream.lock().send_ahead(), |tls| tls.lock().send_ahead())
+            && self
+                .tls()
+                .map_or_else(|| self.stream.lock().send_ahead(byte), |tls| tls.lock().send_ahead(byte))
     }
 }
 

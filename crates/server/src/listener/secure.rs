@@ -9,21 +9,21 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
-use super::socket::{FIRST_BYTE, Socket};
+use super::socket::Socket;
 
 pub(super) struct Session {
     tls: TlsStream<Socket>,
-    /// The first byte of the next answer has gone out already.
-    is_ahead: bool,
+    /// How many bytes of the next answer have gone out already.
+    ahead: usize,
 }
 
 impl Session {
-    /// Sends [`FIRST_BYTE`] in a record of its own. No earlier answer may still be going out.
-    pub fn send_ahead(&mut self) -> bool {
+    /// Sends a byte of the next answer in a record of its own. No earlier answer may still be going out.
+    pub fn send_ahead(&mut self, byte: u8) -> bool {
         let context = &mut Context::from_waker(Waker::noop());
-        self.is_ahead = self.is_ahead
-            || matches!(Pin::new(&mut self.tls).poll_write(context, FIRST_BYTE), Poll::Ready(Ok(1)));
-        self.is_ahead
+        let is_sent = matches!(Pin::new(&mut self.tls).poll_write(context, &[byte]), Poll::Ready(Ok(1)));
+        self.ahead += usize::from(is_sent);
+        is_sent
     }
 
     /// Ready with true once the client has ended its side of the session, and with false while something that it sent is unread.
@@ -37,7 +37,7 @@ pub(super) struct Secure(pub Arc<Mutex<Session>>);
 
 impl Secure {
     pub fn new(tls: TlsStream<Socket>) -> Self {
-        Self(Arc::new(Mutex::new(Session { tls, is_ahead: false })))
+        Self(Arc::new(Mutex::new(Session { tls, ahead: 0 })))
     }
 }
 
@@ -62,8 +62,8 @@ impl AsyncWrite for Secure {
         parts: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let mut session = self.0.lock();
-        if std::mem::take(&mut session.is_ahead) {
-            return Poll::Ready(Ok(FIRST_BYTE.len()));
+        if let sent @ 1.. = std::mem::take(&mut session.ahead) {
+            return Poll::Ready(Ok(sent));
         }
         Pin::new(&mut session.tls).poll_write_vectored(context, parts)
     }

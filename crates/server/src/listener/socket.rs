@@ -16,7 +16,7 @@ use tokio::net::TcpStream;
 use super::Connection;
 
 /// Every answer of HTTP/1 begins with this.
-pub(super) const FIRST_BYTE: &[u8] = b"H";
+pub(super) const FIRST_BYTES: &[u8] = b"HTTP/1.";
 
 /// The client's end of a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,8 +25,9 @@ pub(super) enum Peer {
     /// It sends no more. Only a byte sent to it can tell whether it still reads.
     Finished {
         has_taken_all: bool,
-        /// From its last byte to its last packet, which is its close until something is sent to it.
-        lingered: Duration,
+        /// At most how long it has waited: from the last byte that it was sent to its last packet, which is its close. Its own
+        /// last byte would not do, since that may be TLS's close or have been held up together with it.
+        unanswered: Duration,
     },
     Gone,
 }
@@ -35,14 +36,14 @@ pub(super) struct Stream {
     tcp: TcpStream,
     /// Since when the client has not been taking what is sent to it.
     pub blocked_since: Option<Instant>,
-    /// The first byte of the next answer has gone out already.
-    is_ahead: bool,
+    /// How many bytes of the next answer have gone out already.
+    ahead: usize,
     resets: bool,
 }
 
 impl Stream {
     pub fn new(tcp: TcpStream) -> Self {
-        Self { tcp, blocked_since: None, is_ahead: false, resets: false }
+        Self { tcp, blocked_since: None, ahead: 0, resets: false }
     }
 
     pub fn peer(&self) -> Peer {
@@ -61,8 +62,8 @@ impl Stream {
         match (status, info.tcpi_state) {
             (0, CLOSE_WAIT) => Peer::Finished {
                 has_taken_all: info.tcpi_unacked == 0,
-                lingered: Duration::from_millis(
-                    info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv).into(),
+                unanswered: Duration::from_millis(
+                    info.tcpi_last_data_sent.saturating_sub(info.tcpi_last_ack_recv).into(),
                 ),
             },
             (0, state) if state != ESTABLISHED => Peer::Gone,
@@ -70,10 +71,11 @@ impl Stream {
         }
     }
 
-    /// Sends [`FIRST_BYTE`]. No earlier answer may still be going out.
-    pub fn send_ahead(&mut self) -> bool {
-        self.is_ahead = self.is_ahead || send(&self.tcp, FIRST_BYTE, SendFlags::NOSIGNAL).is_ok();
-        self.is_ahead
+    /// Sends the next of [`FIRST_BYTES`]. No earlier answer may still be going out.
+    pub fn send_ahead(&mut self, byte: u8) -> bool {
+        let is_sent = send(&self.tcp, &[byte], SendFlags::NOSIGNAL).is_ok();
+        self.ahead += usize::from(is_sent);
+        is_sent
     }
 
     /// Has the kernel say that there is something to read only once there are this many bytes, or no more will fit.
@@ -97,8 +99,8 @@ impl Stream {
         &mut self,
         send: impl FnOnce(Pin<&mut TcpStream>) -> Poll<io::Result<usize>>,
     ) -> Poll<io::Result<usize>> {
-        if std::mem::take(&mut self.is_ahead) {
-            return Poll::Ready(Ok(1));
+        if let sent @ 1.. = std::mem::take(&mut self.ahead) {
+            return Poll::Ready(Ok(sent));
         }
         let sent = send(Pin::new(&mut self.tcp));
         self.blocked_since = sent.is_pending().then(|| self.blocked_since.unwrap_or_else(Instant::now));
