@@ -13,6 +13,7 @@
 //! | no majority | enough for one | resigns, since its own links are bad |
 //! | no majority | too few | resigns if the silent show signs of life, and otherwise evicts those that none reaches |
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,7 +29,7 @@ use crate::Membership;
 use crate::blind::Blind;
 use crate::heartbeat::Pulse;
 use crate::liveness::sidelined::are_left_to_steward;
-use crate::majority::show_life;
+use crate::majority::{show_life, votes};
 use crate::probe::{Answer, Pong};
 use crate::watched::Detours;
 
@@ -71,13 +72,6 @@ struct Roll {
     present: Members,
     silent: Members,
     gone: Members,
-}
-
-impl Roll {
-    /// Members proved dead do not count against us.
-    fn is_majority(&self) -> bool {
-        self.present.len() + 1 > self.silent.len()
-    }
 }
 
 impl Detector {
@@ -139,6 +133,17 @@ impl Detector {
         let me = self.me;
         let earlier = catalog.members().rev().filter(move |member| member.incarnation < me);
         earlier.chain(catalog.members().rev().filter(move |member| member.incarnation > me))
+    }
+
+    /// How this node, those who are `present` and any `more` compare to the silent. Members proved dead do not count.
+    fn weigh(&self, Roll { present, silent, .. }: &Roll, more: &[Arc<Member>]) -> Ordering {
+        let catalog = self.log.current();
+        votes(&catalog, present.iter().chain(more).chain(catalog.member(self.me)))
+            .cmp(&votes(&catalog, silent))
+    }
+
+    fn is_majority(&self, roll: &Roll) -> bool {
+        self.weigh(roll, &[]).is_gt()
     }
 
     fn leaves_to_steward(&self, member: &Member) -> bool {
@@ -243,7 +248,7 @@ impl Detector {
         roll.silent.retain(|member| !self.leaves_to_steward(member));
         roll.present.retain(|member| !(catalog.is_sidelined(self.me) && self.leaves_to_steward(member)));
         self.evict(&roll.gone, "a later run answers at its address").await;
-        if roll.is_majority() {
+        if self.is_majority(&roll) {
             self.judge_in_majority(roll, suspects, accused, hold).await;
         } else {
             self.judge_in_minority(roll).await;
@@ -256,9 +261,15 @@ impl Detector {
         let is_suspect = |member: &Arc<Member>| suspects.contains(&member.incarnation);
         let (timing, stride, mut place) =
             (self.node.timing, (catalog.members().len() / FIRST_ROLL).max(1), 0);
+        let mut workers = 0;
         let (sample, mut rest): (Members, Members) = self.others(catalog).cloned().partition(|member| {
             place += 1;
-            place <= FIRST_ROLL || place % stride == 0 || is_suspect(member)
+            let is_worker = !catalog.is_query_node(member);
+            workers += usize::from(is_worker);
+            place <= FIRST_ROLL
+                || is_worker && workers <= FIRST_ROLL
+                || place % stride == 0
+                || is_suspect(member)
         });
         if rest.is_empty() {
             return self.call_roll(sample, timing.second_opinion()).await;
@@ -441,7 +452,7 @@ impl Detector {
         let everyone = [&first.present[..], &first.silent[..]].concat();
         // A call does not show that its sender can use the store, and one that reads the catalog through peers may not know.
         // So calls outweigh only a smaller side.
-        let is_outnumbered = first.silent.len() > first.present.len() + 1;
+        let is_outnumbered = self.weigh(&first, &[]).is_lt();
         if self.node.prober.take_callers().into_iter().any(was_silent) && is_outnumbered {
             // They reach us but we do not reach them, so they see nothing wrong and will never evict us.
             return self.resign_unless_reached(everyone, "it cannot reach nodes that reach it").await;
@@ -455,14 +466,14 @@ impl Detector {
         let (pulse, mut roll, testimony) = futures::join!(watch, again, testimony);
         roll.silent
             .retain(|member| was_silent(member.incarnation) && !self.node.prober.has_answered_late(member));
-        if pulse == Pulse::Unknown || roll.is_majority() {
+        if pulse == Pulse::Unknown || self.is_majority(&roll) {
             return;
         }
-        let reached =
-            roll.silent.extract_if(.., |member| testimony.contains(&(member.clone(), true))).count();
-        if roll.present.len() + 1 + reached > roll.silent.len() {
+        let reached: Members =
+            roll.silent.extract_if(.., |member| testimony.contains(&(member.clone(), true))).collect();
+        if self.weigh(&roll, &reached).is_gt() {
             // The witnesses have a majority, and judge the rest. With one bad link, we have one too once they have.
-            if reached > 1 {
+            if reached.len() > 1 {
                 self.resign_unless_reached(everyone, "it cannot reach several nodes that others can").await;
             }
             return;
@@ -478,7 +489,7 @@ impl Detector {
 
     /// A sign of life may come from nodes that woke after the last roll call, so they are called once more.
     async fn resign_unless_reached(&self, everyone: Members, reason: &str) {
-        if !self.call_roll(everyone, self.node.timing.second_opinion()).await.is_majority() {
+        if !self.is_majority(&self.call_roll(everyone, self.node.timing.second_opinion()).await) {
             self.resign(reason).await;
         }
     }

@@ -14,6 +14,7 @@ use windlass_catalog::{Ailment, Catalog, Member};
 
 use super::message::{Finding, Request};
 use super::{Liveness, Members, panel};
+use crate::majority::votes;
 
 /// A larger cluster is judged by a sample, to which the judges can keep connections.
 const MAX_ROLL: usize = 256;
@@ -29,7 +30,9 @@ pub(super) fn roll(catalog: &Catalog, first: Incarnation) -> Members {
     let mut members: Members =
         catalog.members().filter(|it| !catalog.is_sidelined(it.incarnation)).cloned().collect();
     if members.len() > MAX_ROLL {
-        members.sort_by_cached_key(|it| (it.incarnation != first, Hasher::default().hash_one(&it.name)));
+        members.sort_by_cached_key(|it| {
+            (it.incarnation != first, catalog.is_query_node(it), Hasher::default().hash_one(&it.name))
+        });
         members.truncate(MAX_ROLL);
     }
     members
@@ -101,10 +104,11 @@ impl Liveness {
         }
         others.iter().for_each(|it| drop(self.probe(it)));
         let is_present = |it: &Arc<Member>| self.link(it).lock().has_answered_since(began);
+        let all = votes(&catalog, others.iter().chain(catalog.member(self.me)));
         let missing = loop {
             sleep(self.patience() / 10).await;
             let missing: Members = others.iter().filter(|it| !is_present(it)).cloned().collect();
-            if missing.len() <= others.len().div_ceil(2) {
+            if 2 * votes(&catalog, &missing) <= all {
                 break missing;
             } else if began.elapsed() > self.patience() * 4 {
                 return None;
@@ -112,7 +116,8 @@ impl Liveness {
         };
         let mut patience = self.patience().max(began.elapsed() * SLOWNESS_ALLOWED);
         // Either half of an even split may decide, and the log takes the first verdict. That should be the steward's side.
-        if missing.len() * 2 > others.len() && missing.iter().any(|it| catalog.is_steward(it.incarnation)) {
+        if 2 * votes(&catalog, &missing) == all && missing.iter().any(|it| catalog.is_steward(it.incarnation))
+        {
             patience *= 2;
         }
         let witnesses = panel(&catalog, |it| it.incarnation != self.me && is_present(it));

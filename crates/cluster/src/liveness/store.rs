@@ -83,10 +83,20 @@ impl Liveness {
                 trials_left.insert(member.incarnation, left);
             }
             let is_due = trials_left.values().any(|&it| it == 0);
-            if is_due && self.can_spare(&members) {
+            if is_due && self.can_do_without(&members) {
                 self.sideline(&members, Ailment::Storeless).await;
             }
         }
+    }
+
+    /// The last members outside a cordon go however many they are, since it holds for as long as one is left.
+    fn can_do_without(&self, storeless: &Members) -> bool {
+        let catalog = self.log.current();
+        let mut left = catalog
+            .workers()
+            .filter(|it| !catalog.is_sidelined(it.incarnation) && !storeless.contains(it))
+            .peekable();
+        self.can_spare(storeless) || left.peek().is_some() && left.all(|it| catalog.is_cordoned(it))
     }
 
     pub(super) async fn grant_recusal(&self, member: Arc<Member>) -> bool {
@@ -97,6 +107,8 @@ impl Liveness {
             asked.retain(|&it, at| at.elapsed() < BETWEEN_TRIALS * 4 && !catalog.is_sidelined(it));
             asked.keys().filter_map(|&it| catalog.member(it)).cloned().collect()
         };
-        !members.is_empty() && self.can_spare(&members) && self.sideline(&members, Ailment::Storeless).await
+        !members.is_empty()
+            && self.can_do_without(&members)
+            && self.sideline(&members, Ailment::Storeless).await
     }
 }

@@ -26,8 +26,8 @@ const BETWEEN_RETURNS: Duration = Duration::from_millis(500);
 struct Watch {
     /// The points of work that another order would have saved.
     missed: f64,
-    /// A wanted tag that no table was found to have.
-    unknown: Option<String>,
+    /// How many tables it had when all were last looked at. No sample shows those of a database that is not busy.
+    tables: u32,
 }
 
 impl Steward {
@@ -92,7 +92,8 @@ impl Steward {
                 .iter()
                 .flat_map(|it| &it.tables)
                 .any(|it| order.group_of(it.0).is_none());
-            let is_new = database.partition_tag() != Some(tag) && watch.unknown != wish;
+            let is_new = database.partition_tag() != Some(tag);
+            let has_strays = has_strays || watch.tables != database.table_count;
             Some(choice)
                 .filter(|_| is_new || has_strays && database.table_count as usize <= Order::MAX_TABLES)
         } else {
@@ -110,7 +111,7 @@ impl Steward {
         }
         let groups = choice.groups(&self.schemas(database.id, &tables).await?);
         let is_due = groups != order.groups();
-        watch.unknown = wish.filter(|_| !is_due);
+        watch.tables = database.table_count;
         Ok(is_due.then_some(groups))
     }
 
