@@ -5,6 +5,13 @@ Script: `tests/bugs/known/bug_prepared_statement_between_older_nodes.py`. It is 
 
 It takes `flightsql-dbapi`, one statement that is run twice, and a balancer that spreads calls, which 0.5.0 and 0.6.0 document as unsupported.
 
+## Ways that were weighed
+
+| A new node would | Why it fails |
+|---|---|
+| Push an older node's values out, by binding 1,024 statements of its own there | It cannot tell when. The script's calls are milliseconds apart, and a push between a sound binding and its run fails that run |
+| Give out handles for which older nodes keep no values | The script's handle comes from an older node. And a client that moves to one during a roll would fail until it prepares again |
+
 ## Proof that no fix exists
 
 **All calls reach nodes of 0.5.0 or 0.6.0, as in the script.** Node A is sent values, node B later ones, and A the run, with the handle and nothing else.

@@ -60,6 +60,11 @@ impl AtTheirUrls {
 
 #[async_trait]
 impl OlderNodes for AtTheirUrls {
+    fn are_there(&self) -> bool {
+        let is_older = |it: &std::sync::Arc<Member>| windlass_roll::keeps_bindings_to_itself(&it.version);
+        self.node.session().is_some_and(|it| it.log.current().members().any(is_older))
+    }
+
     async fn call(&self, method: &str, headers: &HeaderMap, message: &[u8]) -> Vec<Vec<u8>> {
         let (Some(session), Some(token)) = (self.node.session(), headers.get(AUTHORIZATION)) else {
             return Vec::new();

@@ -19,16 +19,14 @@ use crate::service::{CLOSE, Flight};
 /// The members of those releases.
 #[async_trait]
 pub trait OlderNodes: Send + Sync {
+    fn are_there(&self) -> bool;
+
     /// Makes a Flight call at each, with the token in `headers`. Returns the messages of those that replied with one.
     async fn call(&self, method: &str, headers: &HeaderMap, message: &[u8]) -> Vec<Vec<u8>>;
 }
 
 impl Flight {
     pub(crate) async fn clear_older_nodes(&self, handle: Bytes, headers: &MetadataMap) {
-        // It takes the handle that holds its values, so it need not wait for this.
-        if headers.get("user-agent").is_some_and(|agent| agent.as_bytes().starts_with(b"ADBC")) {
-            return;
-        }
         let close = ActionClosePreparedStatementRequest { prepared_statement_handle: handle };
         self.call_older("DoAction", headers, Action::new(CLOSE, close.as_any().encode_to_vec())).await;
     }

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tonic::metadata::MetadataMap;
 use tonic::{Status, Streaming};
-use windlass_sql::{Params, is_change};
+use windlass_sql::{Error, Params, is_change};
 
 use crate::parameters::params;
 use crate::service::{Flight, command};
@@ -55,7 +55,12 @@ impl Flight {
         headers: &MetadataMap,
     ) -> Result<Bytes, Status> {
         let QueryTicket { statement, binding, .. } = QueryTicket::decode(&handle)?;
-        binding.map_or(Ok(()), |it| self.engine.spend(it)).map_err(status)?;
+        if let Some(binding) = binding {
+            self.engine
+                .spend(&*self.source, &database(headers).unwrap_or_default(), binding)
+                .await
+                .map_err(status)?;
+        }
         let Some(statement) = statement else { return Ok(handle) };
         let bound =
             self.engine.take_binding(&*self.source, &database(headers)?, statement).await.map_err(status)?;
@@ -114,21 +119,27 @@ impl Flight {
         if is_update {
             return self.update(ticket.into_request(headers)?).await;
         }
+        let (source, database) = (&*self.source, database(headers).unwrap_or_default());
+        ticket.is_for_older_nodes = self.older.as_ref().is_some_and(|it| it.are_there());
         if let Some(id) = ticket.statement.take() {
-            // A client that takes the new handle needs no catalog for it.
-            let view = self.source.enter(&database(headers).unwrap_or_default()).await;
-            self.engine.keep_binding(
-                id,
-                ticket.clone().encode(),
-                view.ok().map(|it| it.catalog()).as_deref(),
-            );
-            self.clear_older_nodes(handle, headers).await;
+            let kept = self.engine.keep_binding(source, &database, id, ticket.clone().encode()).await;
+            if !takes_new_handle(headers) {
+                if let Err(error @ Error::Unavailable(_)) = kept {
+                    return Err(status(error));
+                }
+                self.clear_older_nodes(handle, headers).await;
+            }
         }
-        ticket.binding = Some(self.engine.env().random());
+        ticket.binding = Some(self.engine.allow_one_run(source, &database).await);
         let bound = ticket.encode();
         let result = DoPutPreparedStatementResult { prepared_statement_handle: Some(bound.into()) };
         Ok(PutResult { app_metadata: result.encode_to_vec().into() })
     }
+}
+
+/// Whether the client is known to go on with the handle that holds its values.
+fn takes_new_handle(headers: &MetadataMap) -> bool {
+    headers.get("user-agent").is_some_and(|agent| agent.as_bytes().starts_with(b"ADBC"))
 }
 
 pub(crate) fn schema_bytes(schema: &Schema) -> Result<Bytes, Status> {

@@ -31,7 +31,7 @@ mod upkeep;
 pub use handover::Handover;
 pub use members::NodeReply;
 pub use message::SegmentInfo;
-pub use mirror::{Moment, Moments};
+pub use mirror::{Moment, Moments, Seating};
 pub use query::{Frames, Pusher, Query, Reader};
 pub use reach::{named_values, shards_for};
 use windlass_log::LogError;

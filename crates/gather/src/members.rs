@@ -36,6 +36,10 @@ impl Reader {
         self.ask_members(self.nodes(), request).await
     }
 
+    pub fn other_nodes(&self) -> Vec<Arc<Member>> {
+        self.nodes().into_iter().filter(|it| it.incarnation != self.log.incarnation()).collect()
+    }
+
     pub async fn ask_members(&self, members: Vec<Arc<Member>>, request: Bytes) -> Vec<NodeReply> {
         let calls = members.into_iter().map(|member| {
             let request = request.clone();

@@ -21,6 +21,17 @@ pub trait Moment: Send + Sync {
 
     /// The site's running nodes, this one among them. They are no members of the catalog.
     fn nodes(&self) -> &[Arc<Member>];
+
+    fn seating(&self) -> Seating;
+}
+
+/// What a standby knows of its nodes' coming and going, in place of the catalog's roster.
+#[derive(Clone, Copy)]
+pub struct Seating {
+    /// It rises whenever one goes other than in the planned way.
+    pub losses: u64,
+    /// Whether the others count this one.
+    pub is_seated: bool,
 }
 
 /// Gives the newest cut that this node knows.
@@ -43,6 +54,11 @@ impl Reader {
 
     pub(crate) fn moment(&self) -> Option<Arc<dyn Moment>> {
         self.moments.as_ref().map(|newest| newest())
+    }
+
+    /// `None` at a primary.
+    pub fn seating(&self) -> Option<Seating> {
+        self.moment().map(|it| it.seating())
     }
 
     /// The nodes of this site.

@@ -94,7 +94,7 @@ impl Server {
             let grace = stop.await;
             tracing::info!(?grace, "draining");
             server.door.begin_to_drain();
-            tokio::join!(server.door.node.hand_over(), tokio::time::sleep(grace));
+            tokio::join!(server.hand_over(), tokio::time::sleep(grace));
         };
         tokio::select! {
             never = listener.accept(&server.door.env, &server.door.slots, Routes::new(server.clone())) => match never {},
@@ -116,12 +116,20 @@ impl Server {
         tracing::info!("drained");
     }
 
+    /// A standby's node is asked for no values once it has left its seat. If it cannot spend them, it keeps that until it is missed.
+    async fn hand_over(&self) {
+        if self.door.node.session().is_none_or(|it| !it.log.is_mirror()) || self.spend_bindings().await {
+            self.door.node.hand_over().await;
+        }
+    }
+
     /// Whether the node may leave in the planned way, which tells the others that no values of a prepared statement were lost.
     async fn spend_bindings(&self) -> bool {
-        match self.door.node.session() {
-            _ if !self.door.engine.holds_bindings() => true,
-            Some(session) => self.door.engine.spend_bindings(&session.reader, session.incarnation).await,
-            None => false,
-        }
+        let (engine, Some(session)) = (&self.door.engine, self.door.node.session()) else {
+            return !self.door.engine.holds_bindings();
+        };
+        let are_spent = engine.spend_bindings(&session.reader).await;
+        engine.hand_over_runs(&session.reader).await;
+        are_spent
     }
 }

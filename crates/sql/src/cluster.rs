@@ -98,6 +98,10 @@ impl View for ClusterView {
         outside(self.query.reader().ask_every_node(ask)).await
     }
 
+    fn reader(&self) -> Option<&Reader> {
+        Some(self.query.reader())
+    }
+
     async fn segments(&self) -> Result<Vec<SegmentInfo>> {
         Ok(outside(self.query.segments(self.database)).await?)
     }

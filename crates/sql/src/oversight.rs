@@ -38,6 +38,14 @@ pub enum Ask {
     Unbind {
         run: u64,
     },
+    /// Takes the one run of the values that a handle holds. Nodes before release 0.8.1 do not answer this, nor the next.
+    Run {
+        binding: u64,
+    },
+    /// Hands over the runs that a leaving node has left.
+    KeepRuns {
+        bindings: Vec<u64>,
+    },
 }
 
 /// One node's answer, or all of them together.
@@ -59,6 +67,15 @@ pub struct Report {
     /// Whether an earlier run had taken any of them.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_spent: bool,
+    /// The age of the oldest of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) bound_ago: Option<Duration>,
+    /// The least age of any values that a node with none may have had.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) forgotten_ago: Option<Duration>,
+    /// Whether any node had the run that was asked for.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) had_run: bool,
     /// Why each of these nodes is left out.
     pub silent_nodes: BTreeMap<String, String>,
 }
@@ -91,7 +108,21 @@ impl Report {
                 serde_json::from_slice(&reply).map_err(|_| "it does not know the question".into())
             };
             match reply.and_then(read) {
-                Ok(Self { queries, usage, usage_by_id, bindings, bound_after, is_spent, .. }) => {
+                Ok(Self {
+                    queries,
+                    usage,
+                    usage_by_id,
+                    bindings,
+                    bound_after,
+                    is_spent,
+                    bound_ago,
+                    forgotten_ago,
+                    had_run,
+                    ..
+                }) => {
+                    all.had_run |= had_run;
+                    all.bound_ago = all.bound_ago.max(bound_ago);
+                    all.forgotten_ago = all.forgotten_ago.into_iter().chain(forgotten_ago).min();
                     all.is_spent |= is_spent;
                     all.bound_after.extend(bound_after);
                     all.bindings.extend(bindings);
@@ -142,7 +173,18 @@ impl Engine {
                     report.is_spent = binding.is_spent;
                     report.bindings.push(binding.bound);
                     report.bound_after.push(binding.departures);
+                    report.bound_ago = Some(binding.at.elapsed());
+                } else {
+                    report.forgotten_ago = self.shared.bindings.forgotten_age(&statement);
                 }
+            }
+            Ask::Run { binding } => {
+                entries.clear();
+                report.had_run = self.shared.spent.take(binding);
+            }
+            Ask::KeepRuns { bindings } => {
+                entries.clear();
+                bindings.into_iter().for_each(|it| self.shared.spent.allow(it));
             }
             Ask::Unbind { run } => {
                 entries.clear();

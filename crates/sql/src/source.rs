@@ -159,4 +159,9 @@ pub trait View: Send + Sync {
     async fn ask_every_node(&self, _ask: Bytes) -> Vec<NodeReply> {
         Vec::new()
     }
+
+    /// The way to those nodes, if there are any.
+    fn reader(&self) -> Option<&windlass_gather::Reader> {
+        None
+    }
 }
