@@ -173,7 +173,12 @@ async fn a_standby_follows_through_kills_and_a_cut_link_and_neither_site_keeps_g
     listed.sort();
     assert_eq!(sites.keys(1, "shard/").await, listed);
     assert!(sites.keys(1, "wal/").await.len() < 20);
-    assert_eq!(sites.keys(1, "site/").await.len(), 1 + DATABASES as usize);
+    let (manifests, others): (Vec<_>, Vec<_>) =
+        sites.keys(1, "site/").await.into_iter().partition(|it| it.starts_with("site/manifests/"));
+    assert_eq!(
+        (manifests.len(), others),
+        (DATABASES as usize, vec!["site/head".into(), "site/spare".into()])
+    );
 }
 
 #[tokio::test(start_paused = true)]
