@@ -1,11 +1,14 @@
 //! Who made each administrative change.
 //!
 //! A deed is committed in one intent with its change, so neither is ever there without the other. The log keeps
-//! all of them for good, and every node holds the latest.
+//! all of them for good, and every node holds the latest. It holds as many older ones besides, shared out by token, so that no
+//! token can push the others' out of sight.
 //!
 //! That also makes a change take effect once. An intent whose deed is held has been granted, whatever has become of its
 //! effect since. A copy is never judged so late that its deed could have been forgotten: its sender gives up in time
 //! by its own catalog, and the coordinator sends it back if that catalog is more than a turn behind.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
@@ -13,7 +16,7 @@ use crate::records::DEED;
 use crate::wire::Wire;
 use crate::{Catalog, Change, Intent, RawRecord, Record, Scope, wire_struct};
 
-/// How many deeds every node holds, and every checkpoint's root.
+/// How many of the latest deeds every node holds, and every checkpoint's root.
 pub const MAX_DEEDS: usize = 1000;
 /// How many more deeds than its sender the coordinator may have when it judges a signed intent.
 pub(crate) const DEEDS_PER_TURN: u64 = 250;
@@ -105,14 +108,26 @@ impl Catalog {
         self.attachments.of_type(DEED).last().map_or(0, |record| number(&record.key))
     }
 
-    /// The records that add a new deed and forget the oldest.
+    /// The records that add a new deed and forget an old one.
     pub(crate) fn records_of_deed(&self, deed: &Deed) -> Vec<Record> {
         let held: Vec<_> = self.attachments.of_type(DEED).collect();
         let key = [self.deed_count() + 1, deed.nonce].map(u64::to_be_bytes).concat();
         let (key, body) = (key.into(), deed.encode().into());
         let new = Record { id: DEED, skip_safe: false, tombstone: false, scope: Scope::Cluster, key, body };
-        let oldest = &held[..(held.len() + 1).saturating_sub(MAX_DEEDS)];
-        let forget = |&record: &&Record| Record { tombstone: true, body: Bytes::new(), ..record.clone() };
-        [new].into_iter().chain(oldest.iter().map(forget)).collect()
+        let forget = |record: &Record| Record { tombstone: true, body: Bytes::new(), ..record.clone() };
+        [new].into_iter().chain(to_forget(&held, &deed.token).map(forget)).collect()
     }
+}
+
+/// The oldest of the token that has most, once that has [`MAX_DEEDS`] or all have twice as many. It is none of the latest.
+fn to_forget<'a>(held: &[&'a Record], author: &str) -> Option<&'a Record> {
+    let older = held.get(..held.len().checked_sub(MAX_DEEDS)? + 1)?;
+    let token_of = |record: &'a Record| {
+        let start = <((u64, i64), &str)>::take(&mut windlass_base::Reader::new(&record.body));
+        start.map_or("", |it| it.1)
+    };
+    let mut counts = BTreeMap::from([(author, 1)]);
+    held.iter().for_each(|it| *counts.entry(token_of(it)).or_default() += 1);
+    let (count, oldest) = older.iter().rev().map(|it| (counts[token_of(it)], *it)).max_by_key(|it| it.0)?;
+    (count > MAX_DEEDS || held.len() >= 2 * MAX_DEEDS).then_some(oldest)
 }

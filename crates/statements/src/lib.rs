@@ -16,6 +16,7 @@ mod turns;
 mod values;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::{Int64Array, RecordBatch};
 pub use arrow::datatypes::SchemaRef;
@@ -26,7 +27,7 @@ pub use datafusion::sql::sqlparser::ast::ObjectName;
 use datafusion::sql::sqlparser::ast::Statement;
 use futures::{FutureExt, StreamExt, stream};
 pub use spell::{create_table, create_view, quoted, type_name, type_named};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use windlass_base::Env;
 use windlass_catalog::{Change, Database, Deed};
 use windlass_sql::{Answer, Engine, Error, Job, Pass, Permit, Request, Result, Source, View, count_schema};
@@ -34,6 +35,9 @@ use windlass_sql::{Answer, Engine, Error, Job, Pass, Permit, Request, Result, So
 use crate::series::Points;
 use crate::target::Target;
 use crate::turns::{Contender, Queues};
+
+/// How long a failure is held back in order to note it in the audit trail.
+const SEQUEL_PATIENCE: Duration = Duration::from_millis(500);
 
 /// One caller's way to the cluster.
 #[async_trait]
@@ -179,17 +183,24 @@ impl Statements {
                 }
                 Err(_) => continue,
             };
-            let deed = Change::Record(effect.deed(env, &*host));
+            let deed = effect.deed(env, &*host);
             let Effect { command, target, rows, mut changes, points } = effect;
             if !changes.is_empty() || points.is_some() {
-                changes.push(deed);
+                changes.push(Change::Record(deed.clone()));
                 if !host.commit(changes, job.permit()).await? {
                     contender.lost_after(began.elapsed()).await;
                     continue;
                 }
             }
-            if let Some(points) = points {
-                points.write(env, &*host, &target.database).await?;
+            if let Some(points) = points
+                && let Err(error) = points.write(env, &*host, &target.database).await
+            {
+                // Its deed comes first, so that no row is without one. This needs no permit, whose loss may be the cause.
+                let (nonce, time, action) =
+                    (env.random(), env.wall_nanos(), format!("{} failed", deed.action));
+                let sequel = Change::Record(Deed { nonce, time, action, ..deed });
+                _ = timeout(SEQUEL_PATIENCE, host.commit(vec![sequel], None)).await;
+                return Err(error);
             }
             return Ok(Done { command, rows, job });
         }
