@@ -97,6 +97,8 @@ pub async fn restore(
 
 async fn open(env: &Env, backup: Backup) -> Result<Arc<Session>> {
     let bucket = Bucket::new(env, Arc::new(Sandbox::new(env, backup)));
+    // As in any restored bucket, the node then does without the other sites, one of which may have superseded this one.
+    bucket.put(windlass_blob::RESTORED_KEY, "sandbox".into()).await?;
     let mut config =
         NodeConfig::new("restore".into(), String::new(), env!("CARGO_PKG_VERSION").into(), NODE_MEMORY);
     config.log.create = false;

@@ -56,7 +56,7 @@ pub struct Args {
     pub migrate: bool,
 
     /// Make an empty bucket a standby site of the cluster at these URLs. It needs that cluster's peer secret
-    #[arg(long, env = "WINDLASS_STANDBY_OF", value_name = "URLS", value_delimiter = ',', value_parser = crate::standby::discover::url)]
+    #[arg(long, env = "WINDLASS_STANDBY_OF", hide_env_values = true, value_name = "URLS", value_delimiter = ',', value_parser = crate::standby::discover::url)]
     pub standby_of: Vec<String>,
 
     #[command(flatten)]

@@ -2,6 +2,7 @@
 
 pub mod discover;
 mod rejoin;
+mod tenants;
 
 use anyhow::{Context, Result};
 use reqwest::Method;

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use windlass_line::{Clock, Line, Precision, first_line, next_line};
 use windlass_server::api::sites::{LinesView, MergedView, SiteView, StrandedDatabase, StrandedView};
 
+use super::tenants::Tenants;
 use crate::client::write::OWN_HEADING;
 use crate::client::{Client, reason};
 
@@ -142,7 +143,11 @@ async fn hand_over(args: &Args, client: &Client, stranded: &StrandedView) -> Res
         None => println!("This site has no rows that the primary lacks."),
     }
     if !args.no_merge && !chunks.is_empty() {
-        merge(&client.at(&args.of), stranded.term, &all, chunks, file("-unplaced.lp")).await?;
+        let primary = client.at(&args.of);
+        let tenants = Tenants::of(client, &stranded.new_tokens, &primary)
+            .await
+            .context("the sites' tokens cannot be compared; run this again")?;
+        merge(&primary, &tenants, stranded.term, &all, chunks, file("-unplaced.lp")).await?;
     }
     if !stranded.changes.is_empty() {
         println!("These changes were made only here, and are not applied at the primary:");
@@ -182,6 +187,7 @@ async fn save<'a>(
 
 async fn merge(
     primary: &Client,
+    tenants: &Tenants,
     term: u32,
     all: &RowFile,
     chunks: Vec<Chunk<'_>>,
@@ -191,6 +197,12 @@ async fn merge(
     // Each ranks below those that were sent before it.
     for (StrandedDatabase { name, shared_id }, place) in chunks.into_iter().rev() {
         let chunk = all.read(place)?;
+        if shared_id.is_none() && tenants.may_differ(name) {
+            unplaced.append(name, &chunk)?;
+            first_reason
+                .get_or_insert("the sites have given a new database's name to different tokens".into());
+            continue;
+        }
         let mut pieces = vec![chunk.as_str()];
         while let Some(lines) = pieces.pop() {
             let request = || {
@@ -207,9 +219,12 @@ async fn merge(
                 },
                 answer => answer.context("the primary did not take the rows; run this again")?,
             };
-            let merged =
-                answer.unwrap_or_else(|why| MergedView { written: 0, left: lines.into(), reason: Some(why) });
-            unplaced.append(name, &merged.left)?;
+            let merged = answer.unwrap_or_else(|why| MergedView {
+                left: lines.into(),
+                reason: Some(why),
+                ..Default::default()
+            });
+            unplaced.append(merged.renamed.as_ref().unwrap_or(name), &merged.left)?;
             (written, first_reason) = (written + merged.written, first_reason.or(merged.reason));
         }
     }

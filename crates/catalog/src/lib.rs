@@ -49,6 +49,7 @@ mod rules;
 mod schema;
 mod shard;
 mod site;
+mod sought;
 mod state;
 mod stream;
 mod token;
@@ -98,6 +99,7 @@ pub use rules::{
 pub use schema::{Column, TableSchema};
 pub use shard::{Manifested, Position, Shard, ShardRange};
 pub use site::{Closure, Promotion, Reach, SiteChange, SiteId, SiteNode, Standby};
+pub use sought::{SeriesTest, SeriesText, Sought, SoughtRows};
 pub use state::Catalog;
 pub use stream::{Destination, Generation, Handoff, HomePlan, Homes, Route, Stream, StreamPlan};
 pub use token::{Grant, MAX_TOKENS, Terms, Token, TokenHash};

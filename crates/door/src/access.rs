@@ -29,6 +29,8 @@ const NOT_VALID: &str = "the token is not valid for this cluster";
 const EXPIRED: &str = "the token has expired";
 /// A write whose body or turn took longer than this reads the log's tail again.
 const CONFIRMED_FOR: Duration = Duration::from_millis(500);
+/// The most lag at which a standby waits for its next cut before it refuses a token.
+const STANDBY_PATIENCE: Duration = Duration::from_secs(4);
 
 #[derive(Clone)]
 pub enum Caller {
@@ -43,7 +45,7 @@ pub enum Confirm {
     Now,
     /// By [`crate::Reading`], on the read that every query makes anyway.
     WhenReading,
-    /// As `Now`, once the site is known to take writes. Another may lack a new token, and its 401 would not send the client on.
+    /// As `Now`, once the site is known to take writes.
     ForChange,
 }
 
@@ -72,13 +74,28 @@ impl Door {
             if confirm == Confirm::ForChange { self.open_session().await } else { self.session().await };
         let token = match session?.log.current().token(&hash) {
             Some(token) if confirm == Confirm::WhenReading => Some(token),
-            _ => self.fresh().await?.1.token(&hash),
+            _ => self.look_up(&hash).await?,
         };
         let token = token.ok_or_else(|| refuse(NOT_VALID))?;
         if token.terms.expires_at.is_some() && token.has_expired(token_time(&*self.session().await?).await) {
             return Err(refuse(EXPIRED));
         }
         Ok(Caller::Scoped(Permit::new(token)))
+    }
+
+    /// `None` only if the primary has no such token. Another site may lack a new one, and its 401 would not send the client on.
+    async fn look_up(&self, hash: &TokenHash) -> Result<Option<Token>> {
+        let (session, catalog) = self.fresh().await?;
+        match catalog.token(hash) {
+            None if session.log.is_mirror() => match self.node.site().catches_up(STANDBY_PATIENCE).await {
+                true => Ok(self.fresh().await?.1.token(hash)),
+                false => Err(Error::unavailable(
+                    "this standby does not know the token, and is too far behind its primary to tell whether it is new",
+                )),
+            },
+            None if catalog.is_superseded() => Err(superseded()),
+            token => Ok(token),
+        }
     }
 
     /// [`Caller::confirm`], by a read of the log's tail that began at most `age` ago.
@@ -111,9 +128,7 @@ impl Caller {
     pub fn rights<'a>(&self, catalog: &'a Catalog) -> Result<Rights<'a>> {
         let Self::Scoped(permit) = self else { return Ok(Rights { catalog, token: None }) };
         if catalog.is_superseded() {
-            return Err(Error::unavailable(format!(
-                "{SUPERSEDED} and learns of no revocation, so only the nodes' own token works here"
-            )));
+            return Err(superseded());
         }
         Ok(Rights { catalog, token: Some(permit.confirm(catalog)?) })
     }
@@ -162,6 +177,12 @@ impl Rights<'_> {
     fn lacking(&self, grant: fn(&Token, &str) -> bool, database: &str) -> Option<&Token> {
         self.token.as_ref().filter(|token| !self.catalog.is_granted(database, |name| grant(token, name)))
     }
+}
+
+fn superseded() -> Error {
+    Error::unavailable(format!(
+        "{SUPERSEDED} and learns of no revocation, so only the nodes' own token works here"
+    ))
 }
 
 fn forbidden(token: &Token, action: &str) -> Error {

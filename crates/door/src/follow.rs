@@ -7,7 +7,7 @@ use serde::Deserialize;
 use windlass_base::ColumnKind;
 use windlass_catalog::{Catalog, TableSchema};
 use windlass_feed::{Consumer, Page, Request};
-use windlass_node::Session;
+use windlass_node::{SUPERSEDED, Session};
 use windlass_scan::Frame;
 use windlass_sql::{Condition, Source};
 
@@ -64,7 +64,14 @@ impl Reading {
             None => None,
         };
         let follower = Follower { reading: self, session: &session, database, condition };
-        session.feeds.read(request, &follower).await
+        let page = session.feeds.read(request, &follower).await?;
+        // The last line is the cursor.
+        match page.has_caught_up && page.lines(0).len() <= 1 && session.log.current().is_superseded() {
+            true => {
+                Err(Error::unavailable(format!("{SUPERSEDED}, and has no more changes: follow the primary")))
+            }
+            false => Ok(page),
+        }
     }
 }
 

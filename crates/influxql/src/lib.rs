@@ -19,6 +19,8 @@ mod read;
 mod request;
 mod run;
 mod show;
+#[allow(dead_code)]
+mod sought;
 mod syntax;
 mod time;
 mod value;
@@ -31,7 +33,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 pub use request::Parameters;
 use windlass_base::DatabaseId;
-use windlass_catalog::{Catalog, Change, Refusal, policy_database};
+use windlass_catalog::{Catalog, Change, Refusal, SoughtRows, policy_database};
 use windlass_sql::{Answer, Engine, Error, Job, Named, Params, Request, Result, Source};
 
 use crate::output::{Batches, Layout, Series, Sink, encode};
@@ -86,6 +88,12 @@ pub trait Host: Send + Sync {
 
     /// Makes all of the changes, or none.
     async fn commit(&self, changes: Vec<Change>) -> Outcome<()>;
+
+    /// As [`Catalog::may_lack_stranded_rows`].
+    fn may_lack_stranded_rows(&self) -> bool;
+
+    /// Notes what the last statement was to erase.
+    async fn note_sought(&self, rows: Vec<SoughtRows>) -> Outcome<()>;
 
     /// The present, in nanoseconds since 1970, whatever this node's own clock says.
     async fn present_time(&self) -> Outcome<i64>;

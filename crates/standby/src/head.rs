@@ -1,18 +1,31 @@
 //! The object that says which site a bucket is, and whether it is the primary. A cluster that never had a standby has none.
+//!
+//! A bucket that lost it would pass for a primary's. So each change that matters is also made in a *spare*, from which it is put back.
+
+use std::pin::pin;
+use std::sync::LazyLock;
+use std::time::Duration;
 
 use bytes::Bytes;
-use windlass_base::{ClusterId, Env, Seal};
+use futures::TryStreamExt;
+use regex::Regex;
+use windlass_base::{ClusterId, Env, Seal, Sequence};
 use windlass_blob::{Bucket, Created, Swapped, Version};
 use windlass_catalog::records::STANDBY;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Reach, SiteId, SiteNode, wire_enum, wire_struct};
+use windlass_catalog::{Promotion, Reach, SiteId, SiteNode, wire_enum, wire_struct};
+use windlass_log::stored::read_entries;
 
-use crate::cut::Cut;
+use crate::cut::{Cut, REQUESTS_AT_ONCE};
 use crate::{Result, refused, unavailable};
 
 /// Everything under this belongs to one site, and to no backup.
 pub const DIRECTORY: &str = "site/";
 pub(crate) const KEY: &str = "site/head";
+pub(crate) const SPARE_KEY: &str = "site/spare";
+/// What the counter gains whenever a node may have been lost. Its upper half so counts those times.
+const LOSS: u64 = 1 << 32;
+const SPARE_PATIENCE: Duration = Duration::from_secs(1);
 const MAGIC: [u8; 4] = *b"WSIT";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,7 +105,17 @@ wire_struct!(Held { number, cut, asked_at });
 wire_enum!(Stage { 1 => Clearing, 2 => Following, 3 => TakingOver(entry) });
 wire_enum!(Order { 1 => Promote, 2 => Switch { nonce } });
 
+/// Any token may read a site's URLs and its problem.
+pub(crate) fn without_passwords(text: &str) -> String {
+    static USER: LazyLock<Regex> = LazyLock::new(|| Regex::new("://[^/]*@").expect("it is valid"));
+    USER.replace_all(text, "://").into()
+}
+
 impl Source {
+    pub fn found(urls: &[String], address: String) -> Self {
+        Self { urls: urls.iter().map(|it| without_passwords(it)).collect(), addresses: vec![address] }
+    }
+
     pub fn of(nodes: &[SiteNode]) -> Self {
         let (urls, addresses) =
             nodes.iter().map(|it| (it.info.url.clone(), it.info.peer_address.clone())).unzip();
@@ -103,7 +126,24 @@ impl Source {
 impl Head {
     /// Whether a bucket is a standby's. No command but a node can read one.
     pub async fn is_standby(bucket: &Bucket) -> Result<bool> {
-        Ok(Self::read(bucket).await?.is_some_and(|(head, _)| head.standby.is_some()))
+        let head = match Self::read_at(bucket, KEY).await? {
+            Some((head, _)) => Some(head),
+            None => Self::from_spare(bucket).await?,
+        };
+        Ok(head.is_some_and(|it| it.standby.is_some()))
+    }
+
+    /// How often a node has left its seat other than in the planned way.
+    pub(crate) fn losses(&self) -> u64 {
+        self.counter / LOSS
+    }
+
+    /// Counts one, if any of the seats that were up is so no longer, other than that of `leaver`.
+    pub(crate) fn count_loss(&mut self, before: &[Seat], leaver: Option<u64>) {
+        let is_up = |run| self.standby.iter().flat_map(|it| &it.seats).any(|it| it.run == run && it.is_up);
+        if before.iter().any(|it| it.is_up && Some(it.run) != leaver && !is_up(it.run)) {
+            self.counter += LOSS;
+        }
     }
 
     pub fn decode(object: &[u8]) -> Result<Self> {
@@ -125,8 +165,63 @@ impl Head {
         object.into()
     }
 
+    async fn read_at(bucket: &Bucket, key: &str) -> Result<Option<(Self, Version)>> {
+        bucket.get(key).await?.map(|it| Ok((Self::decode(&it.body)?, it.version))).transpose()
+    }
+
+    /// Puts it back first, if the store has lost it.
     pub(crate) async fn read(bucket: &Bucket) -> Result<Option<(Self, Version)>> {
-        bucket.get(KEY).await?.map(|it| Ok((Self::decode(&it.body)?, it.version))).transpose()
+        if let found @ Some(_) = Self::read_at(bucket, KEY).await? {
+            return Ok(found);
+        }
+        let Some(mut head) = Self::from_spare(bucket).await? else { return Ok(None) };
+        tracing::error!("the store has lost {KEY}, which is put back from {SPARE_KEY}");
+        // Beyond what any running node has seen, though the spare may have missed the last changes.
+        head.counter += 16 * LOSS;
+        if let Created::Won(_) = bucket.create(KEY, head.encode(0)).await? {
+            head.keep_spare(bucket).await;
+        }
+        Self::read_at(bucket, KEY).await
+    }
+
+    /// A spare may be from before a takeover, which the log then shows.
+    async fn from_spare(bucket: &Bucket) -> Result<Option<Self>> {
+        let Some((mut head, _)) = Self::read_at(bucket, SPARE_KEY).await? else { return Ok(None) };
+        if let Some(Standing { shown: Some(shown), .. }) = &head.standby
+            && promotion_after(bucket, shown.cut.rows.sequence, head.site).await?.is_some()
+        {
+            head.standby = None;
+        }
+        Ok(Some(head))
+    }
+
+    /// Without what only concerns running nodes.
+    fn spare(&self) -> Self {
+        let lasting =
+            |it| Standing { seats: Vec::new(), leader: None, next: None, order: None, problem: None, ..it };
+        Self { standby: self.standby.clone().map(lasting), ..*self }
+    }
+
+    /// Brings the spare up to this head. A failure stops nothing, and the next change or start tries again.
+    pub(crate) async fn keep_spare(&self, bucket: &Bucket) {
+        let keep = async {
+            loop {
+                let body = self.spare().encode(0);
+                let is_later = |it: Self| it.site == self.site && it.counter >= self.counter;
+                let is_kept = match bucket.get(SPARE_KEY).await? {
+                    Some(old) if Self::decode(&old.body).is_ok_and(is_later) => true,
+                    Some(old) => matches!(bucket.swap(SPARE_KEY, &old.version, body).await?, Swapped::Won(_)),
+                    None => matches!(bucket.create(SPARE_KEY, body).await?, Created::Won(_)),
+                };
+                if is_kept {
+                    return Result::<()>::Ok(());
+                }
+            }
+        };
+        let kept = tokio::time::timeout(SPARE_PATIENCE, keep).await;
+        if kept != Ok(Ok(())) {
+            tracing::warn!(?kept, "cannot store {SPARE_KEY}");
+        }
     }
 
     /// Gives the bucket a head unless it has one, and returns the one that it has.
@@ -136,9 +231,15 @@ impl Head {
         cluster: ClusterId,
         standby: Option<Standing>,
     ) -> Result<Self> {
+        if let Some((head, _)) = Self::read(bucket).await? {
+            return Ok(head);
+        }
         let head = Self { cluster, site: SiteId(env.random()), counter: 1, standby };
         match bucket.create(KEY, head.encode(env.random())).await? {
-            Created::Won(_) => Ok(head),
+            Created::Won(_) => {
+                head.keep_spare(bucket).await;
+                Ok(head)
+            }
             Created::Lost(other) => Self::decode(&other.body),
         }
     }
@@ -152,11 +253,31 @@ impl Head {
         loop {
             let (mut head, version) =
                 Self::read(bucket).await?.ok_or_else(|| refused(format!("{KEY} is missing")))?;
+            let lasting = |it: &Self| (it.spare().standby, it.losses());
+            let before = lasting(&head);
             change(&mut head)?;
             head.counter += 1;
             if let Swapped::Won(_) = bucket.swap(KEY, &version, head.encode(env.random())).await? {
+                if lasting(&head) != before {
+                    head.keep_spare(bucket).await;
+                }
                 return Ok(head);
             }
         }
     }
+}
+
+/// That by which `site` has taken over since the entry `shown`, if it has.
+pub(crate) async fn promotion_after(
+    bucket: &Bucket,
+    shown: Sequence,
+    site: SiteId,
+) -> Result<Option<Promotion>> {
+    let mut entries = pin!(read_entries(bucket, shown.next(), REQUESTS_AT_ONCE));
+    while let Some(entry) = entries.try_next().await? {
+        if let Some(promotion) = Promotion::in_entry(&entry).filter(|it| it.site == site) {
+            return Ok(Some(promotion));
+        }
+    }
+    Ok(None)
 }

@@ -1,16 +1,13 @@
-//! What an operator can order. A standby's orders go into its head, so any leader carries them out.
+//! What an operator can order. A standby's orders go into its head, so any leader that ran when they were given carries them out.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
 use windlass_base::Sequence;
 use windlass_catalog::{Catalog, Entry, Promotion, Reach, SiteChange, SiteId};
-use windlass_log::stored::{entry_key, read_entries};
+use windlass_log::stored::entry_key;
 
-use crate::cut::REQUESTS_AT_ONCE;
-use crate::head::{Head, Order, Source, Stage, Standing};
+use crate::head::{Head, Order, Source, Stage, Standing, promotion_after};
 use crate::message::{Request, contents};
 use crate::primary::REPORT_PATIENCE;
 use crate::{Mirror, Result, Site, refused, unavailable};
@@ -41,38 +38,24 @@ impl Site {
                 _ => Ok(None),
             };
         };
-        let give = |it: &mut Standing| {
-            it.shown.as_ref().ok_or_else(|| refused("this standby has not finished its first copy"))?;
-            it.order = if order == Order::Promote { Some(order) } else { it.order.or(Some(order)) };
-            Ok(())
-        };
-        mirror.update(give).await?;
         let shown = mirror.standing(|it| it.shown.as_ref().map_or(Sequence(0), |it| it.cut.rows.sequence));
-        let is_at_work = |it: &Standing| it.order.is_some() && it.seats.iter().any(|seat| seat.is_up);
-        mirror.wait_for(|head| !head.standby.as_ref().is_some_and(is_at_work)).await;
-        if mirror.standing(|it| it.order.is_some() && !is_at_work(it)) {
-            return Err(refused(
-                "all of this site's nodes are stopping: it goes on with the order once one runs again",
-            ));
+        // One that was there already may end because it has lapsed.
+        let is_left_over = mirror.read_head().await.is_ok() && mirror.standing(|it| it.order.is_some());
+        give(&mirror, order).await?;
+        if is_left_over && mirror.standing(|it| it.shown.is_some()) {
+            give(&mirror, order).await?;
         }
         match mirror.standing(|it| it.shown.is_some().then(|| it.problem.clone())) {
             Some(why) => Err(refused(format!(
                 "this site has not taken over: {}. If the primary is lost, run `windlass standby promote`",
                 why.as_deref().unwrap_or("it did not catch up in time")
             ))),
-            None => self.promotion_after(shown, mirror.id).await,
+            // From the bucket, since a node that is stopping never joins.
+            None => match promotion_after(&self.0.bucket, shown, mirror.id).await? {
+                None => Err(refused("this site has been told to rejoin meanwhile")),
+                promotion => Ok(promotion),
+            },
         }
-    }
-
-    /// From the bucket, since a node that is stopping never joins.
-    async fn promotion_after(&self, shown: Sequence, site: SiteId) -> Result<Option<Promotion>> {
-        let mut entries = pin!(read_entries(&self.0.bucket, shown.next(), REQUESTS_AT_ONCE));
-        while let Some(entry) = entries.try_next().await? {
-            if let Some(promotion) = Promotion::in_entry(&entry).filter(|it| it.site == site) {
-                return Ok(Some(promotion));
-            }
-        }
-        Err(refused("this site has been told to rejoin meanwhile"))
     }
 
     /// Stops counting a standby, or all of them. One that still runs comes back.
@@ -103,7 +86,7 @@ impl Site {
         if report.standby.is_some() {
             return Err(refused(format!("{url} is of a standby, and not of the primary")));
         }
-        let source = Source { urls: vec![url.to_owned()], addresses: vec![contact.peer_address] };
+        let source = Source::found(&[url.to_owned()], contact.peer_address);
         let catalog = match (self.0.primary(), self.0.mirror()) {
             (Some(primary), _) => {
                 primary.hear_of(&report.promotions).await?;
@@ -176,6 +159,24 @@ impl Site {
             Ok(())
         };
         Head::update(&self.0.env, &self.0.bucket, change).await.map(drop)
+    }
+}
+
+/// Returns once no order stands.
+async fn give(mirror: &Mirror, order: Order) -> Result<()> {
+    let put = |it: &mut Standing| {
+        it.shown.as_ref().ok_or_else(|| refused("this standby has not finished its first copy"))?;
+        it.order = if order == Order::Promote { Some(order) } else { it.order.or(Some(order)) };
+        Ok(())
+    };
+    mirror.update(put).await?;
+    let is_at_work = |it: &Standing| {
+        it.order.is_some() && (!mirror.is_retired() || it.seats.iter().any(|seat| seat.is_up))
+    };
+    mirror.wait_for(|head| !head.standby.as_ref().is_some_and(is_at_work)).await;
+    match mirror.standing(|it| it.order.is_some() && !is_at_work(it)) {
+        true => Err(refused("all of this site's nodes are stopping: give the order again once one runs")),
+        false => Ok(()),
     }
 }
 

@@ -8,23 +8,24 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, select_ok};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{ClusterId, Env};
 use windlass_blob::{Bucket, RESTORED_KEY};
-use windlass_catalog::SiteNode;
 use windlass_catalog::records::CLOSURE;
 use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, SiteNode};
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{Network, Service};
 use windlass_stream::Streams;
 
-use crate::head::{Head, Source, Standing};
+use crate::head::{self, Head, Source, Standing};
 use crate::message::{Reply, Request};
 use crate::primary::{self, Primary};
 use crate::{Error, Mirror, Result, refused, unavailable};
 
 /// How many requests for objects a node works on at once, at either end. Each holds about 32 MiB at most.
 const TRANSFERS_AT_ONCE: usize = 4;
+const LAG_POLL: Duration = Duration::from_millis(50);
 
 /// What any node says of itself to anybody, so that a standby can begin to talk to it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -102,7 +103,10 @@ impl Site {
             return if config.standby_of.is_empty() { Ok(None) } else { Err(refused(why)) };
         }
         let head = match Head::read(bucket).await? {
-            Some((head, _)) => head,
+            Some((head, _)) => {
+                head.keep_spare(bucket).await;
+                head
+            }
             None if config.standby_of.is_empty() => return Ok(None),
             // A restored cluster is a primary. A standby that has lost its head still has its manifests.
             None if bucket.get(RESTORED_KEY).await?.is_some()
@@ -136,8 +140,34 @@ impl Site {
         }
         match Head::read(&self.0.bucket).await? {
             Some((head, _)) => Ok(head.standby.is_none() && !primary::step_down(&self.0, &head, log).await?),
-            None => Ok(true),
+            None => self.check_no_standby(&log.current()).await.map(|()| true),
         }
+    }
+
+    /// For a bucket with neither a head nor a spare, of which release 0.8.0 keeps none.
+    async fn check_no_standby(&self, catalog: &Catalog) -> Result<()> {
+        let address = &self.0.me.info.peer_address;
+        let is_listed = catalog.standbys().flat_map(|it| it.nodes).any(|it| it.info.peer_address == *address);
+        match is_listed && self.0.bucket.has_any(crate::DIRECTORY).await? {
+            true => Err(refused(format!(
+                "this standby's store has lost {}: start it on an empty bucket",
+                head::KEY
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether this site has, within `patience`, all that the primary had acknowledged before the call.
+    pub async fn catches_up(&self, patience: Duration) -> bool {
+        let began = Instant::now();
+        while let Some(mirror) = self.0.mirror() {
+            match mirror.lag().map(|it| it.0) {
+                Some(lag) if lag <= began.elapsed() => return true,
+                Some(lag) if lag < patience => sleep(LAG_POLL).await,
+                _ => break,
+            }
+        }
+        false
     }
 
     /// Serves standbys until `scope` ends. When this returns, the node knows of any promotion that it can hear of.
@@ -162,7 +192,7 @@ impl Site {
         Some(Contact { cluster, peer_address: self.0.me.info.peer_address.clone() })
     }
 
-    /// Has a standby's other nodes do without this one, which is stopping.
+    /// Has a standby's other nodes do without this one, which is stopping in the planned way.
     pub async fn retire(&self) {
         if let Some(mirror) = self.0.mirror() {
             mirror.retire().await;
@@ -196,7 +226,10 @@ impl Shared {
     pub async fn discover(&self, urls: &[String]) -> Result<Contact> {
         let discover = self.config.discover.as_ref().filter(|_| !urls.is_empty());
         let discover = discover.ok_or_else(|| unavailable("no URL of the primary is known"))?;
-        Ok(select_ok(urls.iter().cloned().map(&*discover.0)).await.map_err(Error::Unavailable)?.0)
+        Ok(select_ok(urls.iter().cloned().map(&*discover.0))
+            .await
+            .map_err(|why| unavailable(head::without_passwords(&why)))?
+            .0)
     }
 
     /// Makes an empty bucket a standby's.
@@ -211,7 +244,7 @@ impl Shared {
         self.network.identify(cluster, self.me.level);
         // The bucket is not given away on the word of a stranger.
         self.call(&peer_address, &Request::Report, primary::REPORT_PATIENCE).await?;
-        let source = Source { urls: self.config.standby_of.clone(), addresses: vec![peer_address] };
+        let source = Source::found(&self.config.standby_of, peer_address);
         Head::found(&self.env, &self.bucket, cluster, Some(Standing { source, ..Standing::default() })).await
     }
 

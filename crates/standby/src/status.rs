@@ -5,6 +5,7 @@ use std::time::Duration;
 use windlass_catalog::{Closure, Promotion, SiteId, SiteNode};
 
 use crate::Site;
+use crate::head::without_passwords;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -68,7 +69,7 @@ impl Site {
                     as_of: it.shown.as_ref().map(|it| it.cut.as_of),
                 }],
                 promotion,
-                primary_urls: it.source.urls.clone(),
+                primary_urls: it.source.urls.iter().map(|it| without_passwords(it)).collect(),
                 problem: it.problem.clone(),
             }));
         }

@@ -59,6 +59,9 @@ pub struct StrandedView {
     pub databases: Vec<StrandedDatabase>,
     /// For people. None is applied at the primary.
     pub changes: Vec<String>,
+    /// The names of the tokens that those have made.
+    #[serde(default)]
+    pub new_tokens: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,10 +78,13 @@ pub struct LinesView {
     pub cursor: Option<String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct MergedView {
     pub written: usize,
     /// The lines that could not be placed.
     pub left: String,
     pub reason: Option<String>,
+    /// The database's name at the primary, if that is another by now.
+    #[serde(default)]
+    pub renamed: Option<String>,
 }

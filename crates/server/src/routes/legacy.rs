@@ -10,11 +10,12 @@ use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use windlass_base::DatabaseId;
 use windlass_catalog::records::CUTS;
-use windlass_catalog::{Catalog, Change};
-use windlass_door::{Caller, Kind, Policy, Reading, on_behalf_of, write_target};
+use windlass_catalog::{Catalog, Change, Sought, SoughtRows};
+use windlass_door::{CATALOG_PATIENCE, Caller, Kind, Policy, Reading, on_behalf_of, write_target};
 use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters, RefusedRows, WriteTarget};
 use windlass_ingest::Target;
 use windlass_node::Session;
@@ -50,7 +51,11 @@ async fn answer(server: &Arc<Server>, reading: Reading, request: Request) -> Api
         given = form::<Parameters>(&small_body(server, request).await?).map_err(ApiError::invalid)?.or(given);
     }
     let influxql = InfluxQl { engine: server.door.engine.clone(), source: Arc::new(reading.clone()) };
-    let host = Arc::new(Managing { server: server.clone(), reading: reading.for_statement() });
+    let host = Arc::new(Managing {
+        server: server.clone(),
+        reading: reading.for_statement(),
+        nonce: Mutex::default(),
+    });
     let body = influxql.json(host, given, is_post).await.map_err(|Failure { status, message }| {
         ApiError::new(StatusCode::from_u16(status).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR), message)
     })?;
@@ -80,6 +85,19 @@ async fn offer_of_undo(session: &Session, changes: &[Change]) -> ApiResult<Optio
 struct Managing {
     server: Arc<Server>,
     reading: Reading,
+    /// That of the last deletes, until their statement has been noted.
+    nonce: Mutex<Option<u64>>,
+}
+
+impl Managing {
+    async fn note(&self, sought: Vec<Sought>) -> Outcome<()> {
+        let notes = Vec::from_iter(sought.into_iter().map(Sought::note));
+        let commit = async { self.server.door.session().await.ok()?.log.commit(notes).await.ok() };
+        match timeout(CATALOG_PATIENCE, commit).await {
+            Ok(Some(_)) => Ok(()),
+            _ => Err(failure(ApiError::unknown_outcome("the statement could not be noted: send it again"))),
+        }
+    }
 }
 
 #[async_trait]
@@ -111,10 +129,22 @@ impl Host for Managing {
     async fn commit(&self, mut changes: Vec<Change>) -> Outcome<()> {
         let (session, _) = self.server.door.before_change().await.map_err(failure)?;
         changes.extend(offer_of_undo(&session, &changes).await.map_err(failure)?);
+        *self.nonce.lock() = changes
+            .iter()
+            .find_map(|it| if let Change::DeleteRows { nonce, .. } = *it { Some(nonce) } else { None });
         let work = create::commit(&self.server, &session, changes);
         on_behalf_of(&self.server.door, &self.reading.caller, self.reading.address, work)
             .await
             .map_err(failure)
+    }
+
+    fn may_lack_stranded_rows(&self) -> bool {
+        self.server.door.node.session().is_none_or(|it| it.log.current().may_lack_stranded_rows())
+    }
+
+    async fn note_sought(&self, rows: Vec<SoughtRows>) -> Outcome<()> {
+        let nonce = self.nonce.lock().take();
+        self.note(rows.into_iter().map(|rows| Sought::Rows(SoughtRows { nonce, ..rows })).collect()).await
     }
 
     async fn present_time(&self) -> Outcome<i64> {
@@ -127,11 +157,15 @@ impl Host for Managing {
     }
 
     async fn drop_database(&self, name: &str) -> Outcome<()> {
+        let before = self.server.door.session().await.map_err(failure)?.log.current();
         let work = drop_family(&self.server, name, false, false);
         on_behalf_of(&self.server.door, &self.reading.caller, self.reading.address, work)
             .await
-            .map(drop)
-            .map_err(failure)
+            .map_err(failure)?;
+        if before.may_lack_stranded_rows() && before.family(name).next().is_none() {
+            self.note(vec![Sought::Database(name.into())]).await?;
+        }
+        Ok(())
     }
 
     async fn write_target(&self, database: &str, policy: Option<&str>) -> Outcome<WriteTarget> {

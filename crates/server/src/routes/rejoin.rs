@@ -59,6 +59,11 @@ async fn meet(
             .into_iter()
             .map(|(name, id)| StrandedDatabase { name, shared_id: id.map(|it| it.0) })
             .collect(),
+        new_tokens: deeds
+            .iter()
+            .filter(|it| it.action == "create token")
+            .map(|it| it.detail.clone())
+            .collect(),
         changes: deeds.into_iter().map(order).chain(assets).collect(),
     })))
 }
@@ -96,13 +101,18 @@ async fn merge(
     let (session, text) =
         (server.door.open_session().await?, server.door.bodies.read(false, request.into_body()).await?);
     let (log, feeds, receiver) = (&session.log, &session.feeds, &session.receiver);
+    let (shared, (_, catalog)) = (into.shared_id.map(DatabaseId), server.door.fresh().await?);
+    let renamed =
+        shared.and_then(|id| catalog.database(id)).filter(|it| !it.is_hidden() && *it.name != *into.db);
+    let renamed = renamed.map(|it| it.name.to_string());
+    let database = renamed.as_deref().unwrap_or(&into.db);
     let merge = Merge {
         log,
         feeds,
         receiver,
         term: into.term,
-        database: &into.db,
-        shared: into.shared_id.map(DatabaseId),
+        database,
+        shared,
         is_allowed: &|catalog| caller.confirm(&session, catalog).is_ok(),
     };
     let merged = merge.lines(&text).await;
@@ -110,12 +120,13 @@ async fn merge(
     caller.confirm(&session, &log.current())?;
     let merged = merged.map_err(failed)?;
     if merged.written > 0 {
-        note_deed(log, "merge stranded rows", &into.db, format!("{} rows", merged.written)).await;
+        note_deed(log, "merge stranded rows", database, format!("{} rows", merged.written)).await;
     }
     Ok(Json(MergedView {
         written: merged.written,
         left: String::from_utf8_lossy(&merged.left).into(),
         reason: merged.reason,
+        renamed,
     }))
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use windlass_blob::RESTORED_KEY;
 
 use super::Mirror;
 use super::copy::TRANSFER_PATIENCE;
@@ -44,7 +45,11 @@ impl Mirror {
         }
         // Its nodes may all have moved.
         source.urls.truncate(TRIED);
-        match self.site.discover(&[&source.urls[..], &self.site.config.standby_of].concat()).await {
+        // After a rejoin that setting may name a deposed primary, which only a cut would show up.
+        if self.standing(|it| it.shown.is_some()) || self.site.bucket.get(RESTORED_KEY).await?.is_none() {
+            source.urls.extend_from_slice(&self.site.config.standby_of);
+        }
+        match self.site.discover(&source.urls).await {
             Ok(contact) => self.call_patiently(&contact.peer_address, request).await,
             Err(error) => Err(failure.unwrap_or(error)),
         }

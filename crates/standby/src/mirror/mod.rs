@@ -1,10 +1,12 @@
 //! A node of a standby site.
 
 mod copy;
+mod entries;
 mod follow;
 mod link;
 mod needs;
 mod reels;
+mod room;
 mod seats;
 mod seed;
 mod stock;
@@ -25,7 +27,7 @@ use windlass_blob::pairing::{self, Pairer};
 use windlass_catalog::records::SEGMENT_STORE;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Member, MemberState, NodeInfo, Shard, SiteId, SiteNode};
-use windlass_gather::{Moment, Moments};
+use windlass_gather::{Moment, Moments, Seating};
 use windlass_log::{Log, LogConfig, LogError};
 
 pub(crate) use self::copy::is_segment;
@@ -52,6 +54,8 @@ pub struct Mirror {
     /// At the leader: when each run was last heard, and the oldest cut that it was reading.
     beats: Mutex<BTreeMap<u64, (Instant, u64)>>,
     is_retired: AtomicBool,
+    /// When this node saw the head's order come. `None` if that was before it started.
+    ordered_at: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -67,6 +71,7 @@ pub(crate) struct Shown {
     pub held: Held,
     pub catalog: Arc<Catalog>,
     nodes: Vec<Arc<Member>>,
+    seating: Seating,
 }
 
 impl Moment for Shown {
@@ -80,6 +85,10 @@ impl Moment for Shown {
 
     fn nodes(&self) -> &[Arc<Member>] {
         &self.nodes
+    }
+
+    fn seating(&self) -> Seating {
+        self.seating
     }
 }
 
@@ -109,6 +118,7 @@ impl Mirror {
             whole_until: Mutex::default(),
             beats: Mutex::default(),
             is_retired: false.into(),
+            ordered_at: Mutex::default(),
         });
         env.spawn(mirror.clone().keep_seat());
         env.spawn(mirror.clone().beat());
@@ -123,11 +133,16 @@ impl Mirror {
     /// Waits for the site's first cut, and gives a log that has come as far as the newest.
     pub async fn log(self: &Arc<Self>) -> Result<Log> {
         self.wait_for(|head| head.standby.as_ref().is_some_and(|it| it.shown.is_some())).await;
-        let open = || {
+        let open = async || {
+            let first = self.first_after_checkpoint().await?;
+            let last = self.standing(|it| it.shown.as_ref().map(|it| it.cut.rows.sequence));
+            self.restock_entries(first..=last.unwrap_or_default()).await?;
             let weak = Arc::downgrade(self);
             let lead = move |log| Box::pin(Self::catch_up(weak.clone(), log)) as _;
             let (bucket, config) = (self.site.bucket.clone(), self.config.clone());
             Log::open_mirror(&self.env, bucket, config, Incarnation(self.run), Box::new(lead))
+                .await
+                .map_err(Error::from)
         };
         let log = self.log.get_or_try_init(open).await?;
         log.fresh().await?;
@@ -178,13 +193,18 @@ impl Mirror {
         if self.shown().is_some_and(|it| it.counter >= head.counter) {
             return Ok(());
         }
-        log.read_through(held.cut.rows.sequence).await?;
+        if log.read_through(held.cut.rows.sequence).await.is_err() {
+            self.restock_entries(log.current().sequence().next()..=held.cut.rows.sequence).await?;
+            log.read_through(held.cut.rows.sequence).await?;
+        }
         let catalog =
             log.catalog_at(held.cut.rows.sequence).ok_or_else(|| unavailable("a later cut has come"))?;
         let others = seats.iter().filter(|it| it.is_up && it.node.info.name != self.site.me.info.name);
         let nodes =
             others.map(|it| (&it.node, it.run)).chain([(&self.site.me, self.run)]).map(as_member).collect();
-        let shown = Arc::new(Shown { counter: head.counter, held: held.clone(), catalog, nodes });
+        let is_seated = seats.iter().any(|it| it.is_up && it.run == self.run);
+        let seating = Seating { losses: head.losses(), is_seated };
+        let shown = Arc::new(Shown { counter: head.counter, held: held.clone(), catalog, nodes, seating });
         let mut shows = self.shown.lock();
         if shows.newest.as_ref().is_none_or(|it| it.counter < head.counter) {
             shows.all.retain(|it| it.strong_count() > 0);
@@ -210,6 +230,10 @@ impl Mirror {
         self.head.send_if_modified(|known| {
             let is_newer = head.counter > known.counter;
             if is_newer {
+                let order = |head: &Head| head.standby.as_ref().and_then(|it| it.order);
+                if order(&head) != order(known) {
+                    *self.ordered_at.lock() = Some(Instant::now());
+                }
                 *known = Arc::new(head);
             }
             is_newer
@@ -219,7 +243,11 @@ impl Mirror {
 
     pub(crate) async fn update(&self, change: impl Fn(&mut Standing) -> Result<()>) -> Result<()> {
         let of_standby = |head: &mut Head| {
-            change(head.standby.as_mut().ok_or_else(|| unavailable("this site is the primary"))?)
+            let standing = head.standby.as_mut().ok_or_else(|| unavailable("this site is the primary"))?;
+            let seats = standing.seats.clone();
+            change(standing)?;
+            head.count_loss(&seats, self.is_retired().then_some(self.run));
+            Ok(())
         };
         self.note(Head::update(&self.env, &self.site.bucket, of_standby).await?);
         Ok(())

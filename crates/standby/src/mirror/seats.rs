@@ -113,8 +113,13 @@ impl Mirror {
                 biased;
                 () = self.wait_for(|head| !leads(head)) => {}
                 never = self.lead() => match never {},
+                never = self.make_room() => match never {},
             }
         }
+    }
+
+    pub(crate) fn is_retired(&self) -> bool {
+        self.is_retired.load(Relaxed)
     }
 
     pub(crate) async fn retire(&self) {

@@ -25,7 +25,7 @@ impl Mirror {
         let bucket = &self.site.bucket;
         sleep(TIME_TO_NOTICE).await;
         let stays = |key: &str| {
-            key == head::KEY
+            [head::KEY, head::SPARE_KEY].contains(&key)
                 || !key.contains('/')
                 || ["cluster/", windlass_assets::ROOT].iter().any(|it| key.starts_with(it))
                 || is_segment(key) && !key.ends_with("/manifest")

@@ -3,24 +3,20 @@
 //! Running nodes have much of it in memory, so a loss may show only once they join. In a switch that is after the primary
 //! has handed over. So the bucket is checked at each sweep, and before the primary is asked to yield.
 
-use std::pin::pin;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::TryStreamExt;
 use windlass_base::{DatabaseId, HashMap, HashSet, Sequence};
 use windlass_blob::Listed;
 use windlass_blob::pairing::SEGMENTS;
-use windlass_catalog::{Catalog, Entry};
-use windlass_log::stored::{self, entry_key, read_entries, read_root};
+use windlass_catalog::Catalog;
+use windlass_log::stored::{PACK_DIRECTORY, read_root};
 use windlass_manifest::FileId;
 use windlass_shard::ManifestCopy;
 
 use super::follow::{Progress, STAGED};
 use super::seed::packs_of;
 use super::{Mirror, Shown};
-use crate::cut::{REQUESTS_AT_ONCE, put_all};
-use crate::message::{Request, contents};
+use crate::message::Request;
 use crate::{Result, unavailable};
 
 /// How the bucket stands to a cut.
@@ -91,12 +87,12 @@ impl Mirror {
         }
     }
 
-    /// Fetches again the lost entries after the checkpoint, and fails if that is not whole.
+    /// Fetches again the lost entries, and fails unless a node could start on the catalog.
     pub(super) async fn restock_catalog(self: &Arc<Self>, shown: &Shown) -> Result<()> {
         let (bucket, level, last) = (&self.site.bucket, self.config.level, shown.catalog.sequence());
         let root = read_root(bucket, level).await?;
         let here: HashSet<_> =
-            bucket.list(stored::DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
+            bucket.list(PACK_DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
         if let Some((root, version)) = &root
             && let Some((key, _)) = packs_of(root).into_iter().find(|(key, _)| !here.contains(key))
         {
@@ -105,42 +101,18 @@ impl Mirror {
                 false => lost(&key),
             });
         }
-        let mut catalog =
-            root.map_or_else(|| Catalog::empty(self.cluster), |it| Catalog::clone(&it.0.catalog));
-        if (catalog.sequence().0 + 1..=last.0).all(|it| here.contains(&entry_key(Sequence(it)))) {
-            return Ok(());
+        let checkpoint = root.map_or(Sequence(0), |it| it.0.sequence()).min(last);
+        self.restock_entries(checkpoint.next()..=last).await?;
+        // Only backups need those. If the primary has lost one too, taking over makes nothing worse.
+        if let Err(error) = self.restock_entries(Sequence(1)..=checkpoint).await {
+            tracing::warn!(%error, "the catalog's history is not whole");
+            self.ask_primary(&Request::Report).await?;
         }
-        let mut fetched = Vec::new();
-        while catalog.sequence() < last {
-            let mut entries = pin!(read_entries(bucket, catalog.sequence().next(), REQUESTS_AT_ONCE));
-            while let Some(entry) = entries.try_next().await?.filter(|it| it.sequence <= last) {
-                catalog = catalog.apply(&entry, level)?;
-            }
-            let next = catalog.sequence().next();
-            if next <= last {
-                tracing::error!(key = entry_key(next), "the standby's store has lost an entry");
-                let object = self.entry_again(next).await?;
-                catalog = catalog.apply(&Entry::decode(object.clone())?, level)?;
-                fetched.push((entry_key(next), object));
-            }
-        }
-        if catalog.hash() != shown.catalog.hash() {
-            return Err(lost(&entry_key(last)));
-        }
-        self.update_as_leader(|_| {}).await?;
-        put_all(bucket, fetched).await
-    }
-
-    async fn entry_again(self: &Arc<Self>, sequence: Sequence) -> Result<Bytes> {
-        if let Some(entry) = self.log().await?.held_entry(sequence) {
-            return Ok(entry.object);
-        }
-        let reply = self.ask_primary(&Request::Entries { first: sequence, last: sequence }).await?;
-        contents!(reply, Entries)?.pop().ok_or_else(|| lost(&entry_key(sequence)))
+        Ok(())
     }
 }
 
-fn lost(key: &str) -> crate::Error {
+pub(super) fn lost(key: &str) -> crate::Error {
     unavailable(format!("the standby's store has lost {key}"))
 }
 

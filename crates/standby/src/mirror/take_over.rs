@@ -29,11 +29,36 @@ const CAUGHT_UP: Duration = Duration::from_secs(3);
 const SWITCH_PATIENCE: Duration = Duration::from_secs(25);
 /// For the reels that were made just before the primary yielded.
 const LAST_REELS_PATIENCE: Duration = Duration::from_secs(2);
+/// An order that has not been carried out for this long is not carried out at all.
+const ORDER_LAPSES: Duration = Duration::from_secs(120);
+/// In place of a manifest that is lost. Without any, its shard could pass for an empty one.
+const LOST_MANIFEST: &str = "lost at the standby";
 
 impl Mirror {
+    /// Ends an order that is old, or older than this node. Whoever gave it has been told that it failed, and the primary may
+    /// long have been back.
+    async fn has_lapsed(&self, order: Order) -> Result<bool> {
+        if self.ordered_at.lock().is_some_and(|it| it.elapsed() < ORDER_LAPSES) {
+            return Ok(false);
+        }
+        self.call_off(order, "the order was interrupted, and must be given again").await.map(|()| true)
+    }
+
+    async fn call_off(&self, order: Order, why: &str) -> Result<()> {
+        self.update_as_leader(|it| {
+            if it.stage == Stage::Following && it.order.take_if(|it| *it == order).is_some() {
+                it.problem = Some(why.into());
+            }
+        })
+        .await
+    }
+
     /// Writes the entry by which this site takes over as of its cut.
     pub(super) async fn promote(self: &Arc<Self>) -> Result<()> {
         let shown = self.newest().await?;
+        if self.has_lapsed(Order::Promote).await? {
+            return Ok(());
+        }
         // Unlike a switch it goes on regardless, since `repair` can mend only a primary's bucket.
         if let Err(error) = self.restock_catalog(&shown).await {
             tracing::error!(%error, "the catalog may need a repair once this site has taken over");
@@ -57,6 +82,9 @@ impl Mirror {
 
     /// Has the primary hand over, or else ends the order and says why.
     pub(super) async fn switch(self: &Arc<Self>, progress: &mut Progress, nonce: u64) -> Result<()> {
+        if self.has_lapsed(Order::Switch { nonce }).await? {
+            return Ok(());
+        }
         self.bring_reels_ahead(progress).await;
         let (mut failure, mut is_ready) =
             (unavailable("it has not caught up"), self.make_ready(progress).await.is_ok());
@@ -70,13 +98,7 @@ impl Mirror {
             Ok(()) => "it did not catch up in time, and the primary takes writes again".to_owned(),
             Err(_) => failure.to_string(),
         };
-        self.update_as_leader(|it| {
-            if it.stage == Stage::Following && it.order.take_if(|it| *it == Order::Switch { nonce }).is_some()
-            {
-                it.problem = Some(problem.clone());
-            }
-        })
-        .await
+        self.call_off(Order::Switch { nonce }, &problem).await
     }
 
     /// Succeeds once the primary has decided, one way or the other.
@@ -167,14 +189,24 @@ impl Mirror {
             catalog.shards().flat_map(|it| it.ancestors.iter().map(|&id| (it.database, id))).collect();
         let all = ancestors.into_iter().chain(catalog.shards().map(|it| (it.database, it.id)));
         let reads = all.map(|(database, shard)| async move {
+            let key = manifest_key(database, shard);
+            let version = bucket.get(&key).await?.map(|it| it.version);
             let mut manifest = match rows.manifest_of(shard) {
-                Some(copy) => copy.read(bucket, self.cluster).await?,
+                Some(copy) => match copy.read(bucket, self.cluster).await {
+                    // The other shards serve, and `repair` can mend only a primary's bucket.
+                    Err(_) if bucket.get(&copy.key()).await?.is_none() => {
+                        tracing::error!(
+                            key,
+                            "a manifest is lost: run `windlass repair` once this site has taken over"
+                        );
+                        return Ok((key, version, LOST_MANIFEST.into()));
+                    }
+                    read => read?,
+                },
                 // Every shard gets its own, so its ancestors' only have to be there.
                 None => Manifest { sealed: true, ..Manifest::empty(shard) },
             };
             manifest.counter += 1;
-            let key = manifest_key(database, shard);
-            let version = bucket.get(&key).await?.map(|it| it.version);
             Ok((key, version, manifest.encode(self.cluster).into()))
         });
         stream::iter(Vec::from_iter(reads)).buffer_unordered(2 * REQUESTS_AT_ONCE).try_collect().await

@@ -71,11 +71,16 @@ impl Primary {
     }
 }
 
-/// The answer to a standby whose log ends at `after`, if the next entry makes it the primary.
+/// The answer to a standby whose log ends at `after`, if the next entry makes it the primary and is the last. After any
+/// other, this site has been promoted back.
 pub(crate) async fn handed_over(bucket: &Bucket, to: SiteId, after: Sequence) -> Result<Option<Reply>> {
-    let entry = pin!(read_entries(bucket, after.next(), REQUESTS_AT_ONCE)).try_next().await?;
+    let mut entries = pin!(read_entries(bucket, after.next(), REQUESTS_AT_ONCE));
     let is_its = |promotion: Promotion| promotion.site == to && promotion.from.is_some();
-    Ok(entry.filter(|it| Promotion::in_entry(it).is_some_and(is_its)).map(|it| Reply::HandedOver(it.object)))
+    let Some(entry) = entries.try_next().await?.filter(|it| Promotion::in_entry(it).is_some_and(is_its))
+    else {
+        return Ok(None);
+    };
+    Ok(entries.try_next().await?.is_none().then_some(Reply::HandedOver(entry.object)))
 }
 
 /// Makes a site that has handed over a standby, as of that entry. Returns whether it has.

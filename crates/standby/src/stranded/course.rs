@@ -6,9 +6,12 @@ use std::sync::Arc;
 use windlass_base::{DatabaseId, Sequence};
 use windlass_catalog::records::{CREATE_DATABASE, DEED, DROP_DATABASE};
 use windlass_catalog::wire::{Reader, Wire};
-use windlass_catalog::{Catalog, Deed, Entry, Happened, Happening, Promotion, Records, Scope, family_of};
+use windlass_catalog::{
+    Catalog, Deed, Entry, Happened, Happening, Promotion, Records, Scope, Sought, family_of,
+};
 use windlass_log::Log;
 
+use super::statements::Step;
 use crate::Result;
 
 const ENTRY_BYTES_AT_ONCE: usize = 4 << 20;
@@ -18,6 +21,7 @@ pub(super) struct Course {
     pub created: BTreeSet<DatabaseId>,
     /// Oldest first.
     pub deeds: Vec<Deed>,
+    pub steps: Vec<Step>,
     /// The last name of each database that an entry has named.
     names: BTreeMap<DatabaseId, Arc<str>>,
     /// A final drop has no name. For an older database, this is the list of names in its deed.
@@ -45,17 +49,21 @@ impl Course {
                     self.names.insert(id, Wire::take(&mut Reader::new(record.body))?);
                 }
                 (DROP_DATABASE, Scope::Database(id)) => destroys_unnamed |= !self.names.contains_key(&id),
-                _ => {}
+                _ => self.steps.extend(Sought::read(&record).map(Step::Sought)),
             }
         }
         if destroys_unnamed {
             self.destroyed.extend(self.deeds[earlier_deeds..].iter().map(|it| it.database.clone()));
         }
-        for Happened { scope, what, .. } in Happened::in_entry(entry)? {
-            if let (Scope::Database(id), Happening::Dropped { name, .. } | Happening::Undropped { name }) =
-                (scope, what)
-            {
-                self.names.insert(id, name);
+        for happened in Happened::in_entry(entry)? {
+            match (happened.scope, &happened.what) {
+                (Scope::Database(id), Happening::Dropped { name, .. } | Happening::Undropped { name }) => {
+                    self.names.insert(id, name.clone());
+                    self.steps.push(Step::Happened(happened));
+                }
+                (_, Happening::TableCreated | Happening::ColumnsAdded(_) | Happening::Deleted(_)) => {}
+                (Scope::Table(..), _) => self.steps.push(Step::Happened(happened)),
+                _ => {}
             }
         }
         Ok(())
@@ -71,6 +79,7 @@ impl Course {
             };
             self.names.iter().any(|(&id, last)| **last == *name && is_gone(id))
                 || self.destroyed.iter().any(may_list)
+                || self.steps.iter().any(|it| matches!(it, Step::Sought(Sought::Database(it)) if it == name))
         })
     }
 }

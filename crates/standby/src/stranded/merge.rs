@@ -16,7 +16,7 @@ use windlass_log::Log;
 
 use super::course::Course;
 use super::pending::{Erasure, Pending, Subject};
-use super::{cursor_at, series_of};
+use super::{cursor_at, series_of, statements};
 use crate::{Error, Result, refused, unavailable};
 
 const DROPPED: &str = "the primary has dropped that database";
@@ -51,7 +51,7 @@ impl Merge<'_> {
     /// It ranks these lines below those of earlier calls too. So the last lines go first, and any may be sent again.
     pub async fn lines(&self, text: &[u8]) -> Result<Merged> {
         let (mut rest, mut merged) = (Pending::parse(text)?, Merged::default());
-        let mut cursor = self.start().await?;
+        let mut cursor = self.start(&mut rest).await?;
         self.catch_up(&mut cursor, &mut [&mut rest]).await?;
         loop {
             let mut slice = rest.take_first(POINTS_PER_WRITE);
@@ -72,13 +72,13 @@ impl Merge<'_> {
             .ok_or_else(|| refused("the token no longer holds"))
     }
 
-    async fn start(&self) -> Result<String> {
+    async fn start(&self, pending: &mut Pending) -> Result<String> {
         let mut catalog = self.log.fresh().await?;
         let fork = catalog.promotions().find(|it| it.term == self.term);
         let fork = fork.ok_or_else(|| refused(format!("this site has had no promotion {}", self.term)))?;
+        let course = Course::read(self.log, &fork, &catalog).await?;
         if self.shared.is_none() {
             // The name is all that ties the two sites' databases together, so it must have meant no other.
-            let course = Course::read(self.log, &fork, &catalog).await?;
             if course.has_dropped(self.database, &catalog) {
                 return Err(refused(DROPPED));
             }
@@ -95,6 +95,7 @@ impl Merge<'_> {
         if found.grafts().next().is_some() {
             return Err(unavailable("the primary is taking a deletion from that database back"));
         }
+        statements::apply(&course.steps, self.log, (self.database, found.id), pending).await?;
         cursor_at(self.log, &fork, found.id).await
     }
 

@@ -5,6 +5,7 @@
 mod course;
 mod merge;
 mod pending;
+mod statements;
 
 use std::io::Write;
 use std::time::Duration;
@@ -77,7 +78,11 @@ pub async fn survey(log: &Log, streams: &Streams) -> Result<Stranded> {
     let unsettled = |_| unavailable("this site has writes in flight, which its store has yet to answer");
     let all = Vec::from_iter(catalog.databases().map(|it| it.id));
     timeout(SETTLE_PATIENCE, streams.fence(&all)).await.map_err(unsettled)?;
-    let Course { created, deeds, .. } = Course::read(log, &fork, &catalog).await?;
+    let Course { created, mut deeds, .. } = Course::read(log, &fork, &catalog).await?;
+    // The rows of an `INSERT` into a time series are stranded rows like any others.
+    let is_asset =
+        |it: &Deed| catalog.database_named(&it.database).is_none_or(|of| of.asset_table(&it.table).is_some());
+    deeds.retain(|it| !it.action.starts_with("insert") || is_asset(it));
     let listed = || catalog.listed_databases();
     let databases =
         listed().map(|it| (it.name.to_string(), Some(it.id).filter(|id| !created.contains(id)))).collect();

@@ -11,6 +11,8 @@ use windlass_line::{Clock, Line, Precision, first_line, next_line, spell};
 
 use crate::{Result, refused};
 
+const CLOCK: Clock = Clock { precision: Precision::Nanoseconds, now: 0 };
+
 #[derive(Default)]
 pub(super) struct Pending {
     tables: BTreeMap<String, Table>,
@@ -65,6 +67,15 @@ impl Erasure {
 }
 
 impl Row {
+    fn tag_values(&self) -> BTreeMap<String, String> {
+        // A tag's value is spelt like a field's name.
+        let value = |name, tag: &[u8]| {
+            let line = [b"t ", &tag[spelt(spell::name, name).len() + 2..], b"=1"].concat();
+            Some(Line::parse(&line, 0, CLOCK).ok()?.columns.pop()?.name.into_owned())
+        };
+        self.tags.iter().filter_map(|(name, tag)| Some((name.clone(), value(name, tag)?))).collect()
+    }
+
     /// The names and values of those that are not erased.
     fn points(&self) -> impl Iterator<Item = (&String, &[u8])> {
         self.fields.iter().filter(|it| it.1.erasures.is_empty()).map(|(name, it)| (name, &it.value[..]))
@@ -82,8 +93,7 @@ impl Pending {
     pub fn parse(text: &[u8]) -> Result<Self> {
         let (mut pending, mut start) = (Self::default(), first_line(text));
         while let Some(mut at) = start {
-            let line = Line::parse(text, at, Clock { precision: Precision::Nanoseconds, now: 0 })
-                .map_err(refused)?;
+            let line = Line::parse(text, at, CLOCK).map_err(refused)?;
             let (mut series, mut row) = (spelt(spell::table, &line.table), Row::default());
             at += series.len();
             for column in line.columns {
@@ -118,6 +128,25 @@ impl Pending {
             .flat_map(|it| it.values())
             .filter(|it| it.points().next().is_some())
             .count()
+    }
+
+    pub fn table_names(&self) -> Vec<String> {
+        self.tables.keys().cloned().collect()
+    }
+
+    /// Takes away the rows at these times whose tags are meant.
+    pub fn remove(
+        &mut self,
+        table: &str,
+        times: RangeInclusive<i64>,
+        is_meant: impl Fn(&BTreeMap<String, String>) -> bool,
+    ) {
+        let mut verdicts = BTreeMap::<Vec<u8>, bool>::new();
+        for (_, rows) in self.tables.get_mut(table).into_iter().flatten().filter(|it| times.contains(it.0)) {
+            rows.retain(|series, row| {
+                !*verdicts.entry(series.clone()).or_insert_with(|| is_meant(&row.tag_values()))
+            });
+        }
     }
 
     /// Takes away the points that a row has written. Most rows are passed over without a look at their `series`.
