@@ -84,10 +84,10 @@ def state() -> list[object]:
 
 with small() as cluster:
     operator, port = User(cluster), urlsplit(cluster.nodes[0].url).port
-    need(operator.call("POST", "/api/v3/write_lp?db=plant", "t v=0i 0\nspare,s=a v=0i 0")[0] == 204, "a write")
+    need(operator.write("plant", "t v=0i 0\nspare,s=a v=0i 0") == 204, "a write")
     rows(operator, "plant", "CREATE TABLE asset (id BIGINT PRIMARY KEY)")
     rows(operator, "plant", "INSERT INTO asset VALUES (0)")
-    user, waiting = User(cluster, token(cluster, "doomed", "--operator")), {}
+    user, waiting = token(cluster, "doomed", "--operator"), {}
     for sql in SQL:
         waiting[f"Flight: {sql}"] = over_flight(sql.format(n=len(waiting) + 1))
         waiting[f"PostgreSQL: {sql}"] = over_postgres("SELECT 1", sql.format(n=len(waiting) + 1))
