@@ -3,6 +3,7 @@
 mod assets;
 mod family;
 mod lines;
+mod moving;
 mod one_database;
 mod pin;
 mod sandbox;
@@ -13,14 +14,14 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use chrono::{DateTime, FixedOffset};
-use windlass_backup::{Backup, BackupArgs, Contents, Copied, Needs, Place};
+use windlass_backup::{Backup, BackupArgs, Contents, Copied, Needs, OldBucket, Place};
 use windlass_base::{ClusterId, Env, Incarnation, Level, Reader};
 use windlass_blob::Bucket;
 use windlass_blob::s3::S3Args;
 use windlass_catalog::records::SEGMENT_STORE;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, RawRecord, RecordId};
-use windlass_shard::audit::{self, Kinship};
+use windlass_shard::audit::{self, Depth, Kinship, Repair};
 
 use crate::bucket::{WhichBuckets, cluster_in, refuse_standby};
 use crate::client::Connection;
@@ -28,8 +29,10 @@ use crate::verify::backup::BackupBackend;
 
 const CONTENTS: Contents = Contents {
     cluster_after: |last, bucket| Box::pin(cluster_after(last, bucket)),
+    fault_shown_by: |last, bucket| Box::pin(fault_shown_by(last, bucket)),
     stands_alone,
     pin: |bucket| Box::pin(pin::take(bucket)),
+    close_if_still: |bucket, cluster| Box::pin(moving::close_if_still(bucket, cluster)),
     is_segment: audit::is_segment,
     marked_segment: audit::marked_segment,
     fault_in: audit::fault_in,
@@ -108,11 +111,19 @@ pub struct TakeArgs {
     /// Only show the times of the backups that are kept so
     #[arg(long, conflicts_with = "keep")]
     list: bool,
+    /// Only give up a move through this place, and let nodes start on the bucket that its last backup has closed
+    #[arg(long, conflicts_with_all = ["keep", "list"])]
+    reopen: bool,
     #[command(flatten)]
     ends: Args,
 }
 
-pub async fn backup(TakeArgs { keep, list, ends }: TakeArgs) -> Result<()> {
+pub async fn backup(TakeArgs { keep, list, reopen, ends }: TakeArgs) -> Result<()> {
+    if reopen {
+        moving::reopen(&ends.bucket.main.connect()?).await?;
+        println!("the bucket is open to nodes; it lacks whatever has been written to another store since");
+        return windlass_backup::give_up_move(&ends.place_alone()?).await;
+    }
     if list {
         let dates = Backup::dates(&ends.place_alone()?).await?;
         dates.into_iter().for_each(|date| println!("{}", humantime::format_rfc3339_seconds(date)));
@@ -186,6 +197,18 @@ async fn cluster_after(last: Option<Backup>, bucket: Bucket) -> Result<ClusterId
     bail!("{why}; back up to a new place")
 }
 
+async fn fault_shown_by(last: Backup, bucket: Bucket) -> Result<Option<String>> {
+    let look = Repair {
+        env: &Env::system(),
+        bucket: &bucket,
+        backup: Some(&as_bucket(last)),
+        depth: Depth::Listings,
+        accept_loss: false,
+        set_aside: &|_| unreachable!("a look sets nothing aside"),
+    };
+    Ok(look.find_cut_off_slot().await?.map(|finding| finding.to_string()))
+}
+
 async fn needs(backup: Backup) -> Result<Needs> {
     let audit::Needs { keys, faults, catalog_fault, unknown, lent, has_members } =
         audit::needs(&Env::system(), &as_bucket(backup)).await?;
@@ -236,9 +259,19 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     family::restore(backup, &database, &name, args.connection.open()?, args.ends.accept_loss).await
 }
 
-fn report(Copied { objects, bytes, unchanged, rescued }: Copied) {
+fn report(Copied { objects, bytes, unchanged, rescued, old_bucket }: Copied) {
     let rest = if unchanged > 0 { format!("; {unchanged} were there already") } else { String::new() };
     println!("copied {objects} objects, {}{rest}", ByteSize(bytes));
+    match old_bucket {
+        OldBucket::Untouched | OldBucket::InUse => {}
+        OldBucket::Closed => {
+            println!("this is the last backup of a move, so the bucket is now closed to nodes")
+        }
+        OldBucket::StaysOpen => eprintln!(
+            "warning: the old bucket cannot be closed, since it or the backup's place may not be written to; see to it \
+             that no node runs on it after the last backup"
+        ),
+    }
     if rescued > 0 {
         eprintln!(
             "warning: the bucket has lost or damaged {rescued} objects, of which the backup keeps its earlier copies; \

@@ -127,7 +127,7 @@ pub async fn repair(RepairArgs { backup, mut accept_loss, set_aside, common }: R
             "the catalog is still damaged ({why}); give --backup one that has that object, or let a running node mend it"
         );
     }
-    let left = report.findings.len();
+    let left = report.findings.len() + repair.take_cut_off_slots(print_outcome).await?.len();
     ensure!(
         left == 0,
         "{left} of the objects could not be mended; give --backup one that has them, or --accept-loss"

@@ -32,10 +32,14 @@ const CHECKPOINT_ROOT: &str = "catalog/checkpoint/root";
 pub struct Contents {
     /// The cluster in a bucket. It fails if there is none, or if its history does not go on from the last backup's.
     pub cluster_after: fn(Option<Backup>, Bucket) -> Later<ClusterId>,
+    /// Why the last backup has rows that a bucket lacks, though that looks sound without them.
+    pub fault_shown_by: fn(Backup, Bucket) -> Later<Option<String>>,
     /// Whether an entry of the catalog's log is as true of the manifests and the WAL from before it as of later ones.
     pub stands_alone: fn(Bytes) -> bool,
     /// Pins a bucket, unless its level is too low.
     pub pin: fn(Bucket) -> Later<Pinned>,
+    /// Closes a bucket to nodes unless one runs on it, and says whether it has.
+    pub close_if_still: fn(Bucket, ClusterId) -> Later<bool>,
     pub is_segment: fn(&str) -> bool,
     /// For the key of a marker, that of the segment which its database has replaced.
     pub marked_segment: fn(&str) -> Option<String>,

@@ -8,6 +8,7 @@
 //! | `index2.partial` | What an unfinished backup has copied so far |
 //! | `index2.suspects` | The keys whose copies a check has found damaged, and which the next run takes anew |
 //! | `incoming/KEY` | A newer form of an object that the last finished backup still needs |
+//! | `moving` | The name of a restore that has been prepared from it, and not finished |
 //! | `dated/` | The indexes of earlier backups, and their forms of the objects that change |
 
 mod contents;
@@ -15,6 +16,7 @@ mod dated;
 mod fetch;
 mod index;
 mod look;
+mod moving;
 mod pinned;
 mod place;
 mod rest;
@@ -31,14 +33,18 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use windlass_base::Env;
 use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
-use windlass_blob::{Bucket, INHERITED_KEY, OUTDATED, RESTORE_MARKER, RESTORED_KEY, StoreError, pairing};
+use windlass_blob::{
+    Bucket, INHERITED_KEY, LANDMARKS, OUTDATED, RESTORE_MARKER, RESTORED_KEY, StoreError, pairing,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::contents::{Contents, Needs};
 use self::index::{Entry, Index};
+pub use self::moving::{OldBucket, give_up_move};
 pub use self::pinned::{Pin, Renewal};
 use self::place::Files;
 pub use self::place::Place;
+pub use self::rest::has_heartbeat;
 pub use self::restore::restore;
 pub use self::take::backup;
 
@@ -82,6 +88,7 @@ pub struct Copied {
     pub unchanged: usize,
     /// Objects that the bucket has lost or damaged, and of which the backup keeps its earlier copies.
     pub rescued: usize,
+    pub old_bucket: OldBucket,
 }
 
 /// A finished backup, to read from.
@@ -100,13 +107,18 @@ impl Backup {
     }
 
     /// Every key that the bucket had, in order, even if its object could not be copied.
+    /// The landmarks that an earlier release has copied are left out, since they may be newer than the rest.
     pub fn keys(&self) -> impl Iterator<Item = &str> {
-        self.index.0.keys().map(String::as_str)
+        self.index.0.keys().map(String::as_str).filter(|key| !key.starts_with(LANDMARKS))
     }
 
     /// `None` unless the bucket had the key. It is 0 if the index does not say.
     pub fn size_of(&self, key: &str) -> Option<u64> {
-        self.index.0.get(key).map(|entry| entry.map_or(0, |entry| entry.size))
+        self.index
+            .0
+            .get(key)
+            .filter(|_| !key.starts_with(LANDMARKS))
+            .map(|entry| entry.map_or(0, |entry| entry.size))
     }
 
     /// An intact object, checked against the index.
@@ -175,7 +187,7 @@ fn is_left_out(key: &str) -> bool {
 /// Keys that are about a bucket or a backup, and that no cluster would take for its own. A starting node leaves trials even in
 /// an emptied bucket that it then refuses, which must still count as empty. Consoles make keys for folders.
 fn counts_for_nothing(key: &str) -> bool {
-    ["cluster/trial-", OUTDATED].iter().any(|start| key.starts_with(start))
+    ["cluster/trial-", LANDMARKS, OUTDATED].iter().any(|start| key.starts_with(start))
         || key.ends_with('/')
         || pairing::is_own(key)
         || [pairing::MARK, RESTORE_MARKER, RESTORED_KEY, INHERITED_KEY, rest::STILL_RUNNING].contains(&key)

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::time::{Instant, sleep};
+use windlass_blob::Bucket;
 
+use crate::counts_for_nothing;
 use crate::look::WAL;
 use crate::source::{HINTS, Source};
 use crate::take::{CATALOG_LOG, Run};
@@ -18,6 +20,23 @@ pub(crate) const STILL_RUNNING: &str = "cluster/ran-during-the-backup";
 /// A node that outlives the writer of the heartbeat has evicted it, and taken over, in about half of this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
+
+/// Whether a node soon shows that it runs on a bucket.
+pub async fn has_heartbeat(bucket: &Bucket) -> Result<bool> {
+    let (first, began) = (bucket.list(HINTS, None).await?, Instant::now());
+    while began.elapsed() < LONGEST_SILENCE {
+        sleep(LOOK_EVERY).await;
+        if bucket
+            .list(HINTS, None)
+            .await?
+            .iter()
+            .any(|it| !counts_for_nothing(&it.key) && !first.contains(it))
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
 
 impl Run {
     /// Whether the bucket has gone on from what was copied, or does so soon.

@@ -21,7 +21,7 @@ use crate::rest::STILL_RUNNING;
 use crate::source::is_hint;
 use crate::{
     Backup, BackupArgs, CONCURRENT_COPIES, Copied, NOTE_PROGRESS_EVERY, connect, counts_for_nothing,
-    describe_failures, is_left_out, read_copy,
+    describe_failures, is_left_out, moving, read_copy,
 };
 
 /// In the marker, a key that begins with this is the restore's name, which all its runs share. It has the checksum of the
@@ -146,6 +146,9 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     let stays_unfinished = prepare || (!failures.is_empty() && !args.accept_loss);
     if stays_unfinished {
         bucket.put(RESTORE_MARKER, note(&done)).await?;
+        if prepare {
+            copied.old_bucket = moving::begin(&backup.files, &name).await;
+        }
     } else {
         // An older form of a lost object would be taken for the right one.
         delete(&bucket, &not_put).await?;
@@ -154,6 +157,7 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         }
         bucket.put(RESTORED_KEY, name.clone().into()).await?;
         bucket.delete(RESTORE_MARKER).await?;
+        moving::end(&backup.files, &name).await;
     }
     let outcome = if stays_unfinished {
         "The bucket holds all the rest, but no node starts on it. Run this again once that is mended, or with \

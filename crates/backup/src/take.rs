@@ -16,6 +16,7 @@ use crate::contents::{Candidate, WHOLE_CATALOG};
 use crate::fetch::{Fetched, Fetcher};
 use crate::index::{Entry, Index, stamp};
 use crate::look::WAL;
+use crate::moving::OldBucket;
 use crate::place::Files;
 use crate::rest::STILL_RUNNING;
 use crate::source::{Listing, Source, is_hint};
@@ -59,6 +60,7 @@ pub async fn backup(args: &BackupArgs) -> Result<Copied> {
     ensure!(!is_being_restored(live.main_bucket()).await?, "the bucket holds an unfinished restore");
     let _lock = files.lock()?;
     let mut run = Run::resume(files, args, &live).await?;
+    let old_bucket = run.close_if_moved(&live).await?;
     let taken = run.take(args, &live).await;
     let noted = run.note_progress().await;
     let Candidate { mut index, gaps, has_members } = taken?;
@@ -73,17 +75,27 @@ pub async fn backup(args: &BackupArgs) -> Result<Copied> {
             if old_gaps.is_empty() { "whole " } else { "" }
         );
     }
+    if !run.last.0.is_empty()
+        && !args.accept_loss
+        && let Some(why) =
+            (args.contents.fault_shown_by)(run.view(&run.last), live.main_bucket().clone()).await?
+    {
+        bail!(
+            "{why}\nOnly the last backup has its rows, and so stays in force. Run `windlass repair --backup` with it and \
+             then this again, back up to a new place, or give --accept-loss"
+        );
+    }
     let is_rescued = |key: &&String| run.failures.contains_key(*key) || !run.listed.contains(*key);
     let (rescued, unchanged) =
         (index.0.keys().filter(is_rescued).count(), index.0.len().saturating_sub(run.copied.objects));
     run.keep_outdated(&mut index).await?;
-    if run.is_left_behind(&live, has_members).await? {
+    if old_bucket == OldBucket::InUse || run.is_left_behind(&live, has_members).await? {
         run.files.write(&format!("{OBJECTS}{STILL_RUNNING}"), Bytes::new()).await?;
         index.0.insert(STILL_RUNNING.into(), Some(Entry::of(&[], &Version("".into()))));
     }
     run.finish(&index, args.keep).await?;
     ensure!(gaps.is_empty(), "{}The backup holds all the rest", describe_failures(&gaps));
-    Ok(Copied { unchanged, rescued, ..run.copied })
+    Ok(Copied { unchanged, rescued, old_bucket, ..run.copied })
 }
 
 /// Refuses a place whose files the cluster, or another backup, would take for its own.

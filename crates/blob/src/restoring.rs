@@ -14,6 +14,9 @@ pub const RESTORED_KEY: &str = "cluster/restored";
 /// A restore leaves here the cluster's ID and the latest incarnation in the backup, as text. No backup holds it.
 pub const INHERITED_KEY: &str = "cluster/inherited";
 
+/// The folder of the objects that say how far this very bucket has come. No backup holds them.
+pub const LANDMARKS: &str = "cluster/landmarks/";
+
 /// Notes that the incarnations up to `last` ran on another bucket, where their nodes may still be running.
 pub async fn note_inherited(
     bucket: &Bucket,

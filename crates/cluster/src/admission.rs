@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use tokio::time::sleep;
 use windlass_base::{Env, Incarnation};
-use windlass_catalog::{Catalog, Member};
-use windlass_log::{Log, LogError};
+use windlass_catalog::{Catalog, Member, Refusal};
+use windlass_log::landmark::{Landmarks, MOVED};
+use windlass_log::{CommitError, Log, LogError};
 use windlass_peer::Network;
 use windlass_shard::Files;
 use windlass_stream::newest_stamp;
@@ -71,6 +72,20 @@ pub(crate) async fn await_admission(
         }
     }
     Ok(dead)
+}
+
+/// Fails on a bucket that a move has closed. That evicts only those who had joined by then, so ask after a join too.
+pub(crate) async fn check_not_moved(node: &Membership, log: &Log) -> Result<(), CommitError> {
+    const WHY: &str = "this cluster has been moved to another store, and its last backup has closed this bucket. Give \
+                       --store the new one. To give the move up, run `windlass backup PLACE --reopen` with this one";
+    match Landmarks::new(&node.bucket, log.current().cluster())
+        .get::<i64>(MOVED)
+        .await
+        .map_err(LogError::from)?
+    {
+        Some(_) => Err(Refusal::Invalid(WHY.into()).into()),
+        None => Ok(()),
+    }
 }
 
 /// A join replaces the member of the same name. If that one is alive, our bucket may be a restored copy of a

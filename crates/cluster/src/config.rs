@@ -122,8 +122,9 @@ impl Timing {
         self.0 * 3
     }
 
+    /// A backup takes 10 s without one for a cluster that has stopped.
     pub fn heartbeat_interval(self) -> Duration {
-        self.0 * 3 / 4
+        (self.0 * 3 / 4).min(Duration::from_secs(2))
     }
 
     /// How long a minority waits for a majority, if there is one, to evict it.

@@ -7,7 +7,7 @@ use windlass_blob::Bucket;
 use windlass_log::{CommitError, Log};
 use windlass_shard::Shards;
 
-use crate::admission::await_admission;
+use crate::admission::{await_admission, check_not_moved};
 use crate::config::Timing;
 use crate::detector::Detector;
 use crate::heartbeat::Heartbeat;
@@ -55,7 +55,8 @@ impl Membership {
     ) -> Result<Incarnation, CommitError> {
         // Side by side, since each may have to watch the heartbeat for a while.
         let admission = async { Ok(await_admission(env, self, log, name, arrival).await?) };
-        let ((), mut dead) = futures::try_join!(migration::check(self, log), admission)?;
+        let ((), (), mut dead) =
+            futures::try_join!(check_not_moved(self, log), migration::check(self, log), admission)?;
         let (before, oldest) = (log.current(), OLDEST_RELEASE.1);
         if before.level() < oldest {
             dead.extend(before.members().map(|member| member.incarnation));
@@ -72,7 +73,8 @@ impl Membership {
             tracing::info!(from = %before.level(), to = %oldest, "migrated the cluster");
         }
         self.prober.set_standing(joined.as_ref().map_or(Standing::Outside, |me| Standing::Member(*me)));
-        joined
+        let me = joined?;
+        check_not_moved(self, log).await.map(|()| me)
     }
 
     /// Watches peers, and acts as the steward when its turn comes, until `env` is cancelled.

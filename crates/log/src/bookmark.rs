@@ -4,7 +4,7 @@
 //! remembers can show that. A restore puts a bucket back on purpose, and leaves a new mark in it to say so.
 
 use windlass_base::{ClusterId, Level, Seal, Sequence};
-use windlass_blob::{Bucket, RESTORED_KEY};
+use windlass_blob::{Bucket, RESTORED_KEY, StoreError};
 use windlass_catalog::wire::Wire;
 
 use crate::history::read_packed;
@@ -25,7 +25,7 @@ pub struct Bookmark {
     restored: Option<Vec<u8>>,
 }
 
-async fn last_restore(bucket: &Bucket) -> Result<Option<Vec<u8>>, LogError> {
+pub(crate) async fn last_restore(bucket: &Bucket) -> Result<Option<Vec<u8>>, StoreError> {
     Ok(bucket.get(RESTORED_KEY).await?.map(|mark| mark.body.into()))
 }
 

@@ -10,6 +10,7 @@
 //! | `share` | bounds what a large cluster reads from the store |
 //! | `outbox`, `route`, `exchange` | batch a node's intents, find who will commit them, and send them there |
 //! | `order` | announces an operator's order before it is carried out |
+//! | `landmark` | names the last order's entry, so that its loss is noticed |
 //! | `wish` | merges the nodes' requests for new columns on their way |
 //! | `inbox`, `coordinator` | queue and judge everybody's intents, and put them as one entry |
 //! | `push` | spreads new entries through a tree |
@@ -35,6 +36,7 @@ mod exchange;
 mod handle;
 mod history;
 mod inbox;
+pub mod landmark;
 mod message;
 mod mirror;
 mod open;

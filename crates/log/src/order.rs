@@ -34,11 +34,19 @@ pub struct Order<'a> {
 impl Log {
     /// Like [`Self::commit`]. Once the call has ended or is dropped, the order takes nothing that is written, shown or
     /// ordered afterwards: it is carried out before those, or never. This node's release judges it, whichever coordinates.
+    ///
+    /// It succeeds only once a [landmark](crate::landmark) names its entry, so that no loss undoes it in silence.
     pub async fn order(&self, order: Order<'_>) -> Result<Arc<Catalog>, CommitError> {
+        let patience = order.patience;
+        let catalog = self.carry_out(order).await?;
+        timeout(patience, self.vouch_for(catalog.sequence())).await.unwrap_or_else(|_| Err(late()))?;
+        Ok(catalog)
+    }
+
+    async fn carry_out(&self, order: Order<'_>) -> Result<Arc<Catalog>, CommitError> {
         let Order { intent, what, patience, now, is_allowed } = order;
         let commit = async |lane: Lane, intent: Intent| {
-            let late = || Err(LogError::Unavailable("the store is not answering".into()).into());
-            timeout(patience, self.commit_in(lane, intent)).await.unwrap_or_else(|_| late())
+            timeout(patience, self.commit_in(lane, intent)).await.unwrap_or_else(|_| Err(late().into()))
         };
         let (catalog, deadline) = (self.current(), Instant::now() + patience);
         let announcement = catalog.announcement_of(&intent, &what, now());
@@ -112,6 +120,10 @@ impl Log {
             }
         }
     }
+}
+
+fn late() -> LogError {
+    LogError::Unavailable("the store is not answering".into())
 }
 
 /// Runs on every member, since the coordinator may be of a release that knows no announcements.

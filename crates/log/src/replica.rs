@@ -14,6 +14,7 @@ use windlass_peer::Network;
 use crate::blocks::Blocks;
 use crate::chain::Chain;
 use crate::inbox::Inbox;
+use crate::landmark::LastOrder;
 use crate::outbox::Outbox;
 use crate::repair::Repairs;
 use crate::schemas::BLOCK_SHARE;
@@ -36,6 +37,7 @@ pub(crate) struct Replica {
     pub outbox: Outbox,
     pub inbox: Inbox,
     pub work: Work,
+    pub last_order: LastOrder,
     /// The keys of the entries before this one may be freed.
     pub promised: AtomicU64,
 }
@@ -52,6 +54,7 @@ impl Replica {
     ) -> Self {
         Self {
             env: env.clone(),
+            last_order: LastOrder::new(&bucket, root.catalog.cluster()),
             bucket,
             network,
             chain: Chain::new(env, &config, root, last),

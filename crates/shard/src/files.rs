@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use windlass_base::{ClusterId, DatabaseId, Env, Sequence, insist};
+use windlass_base::{ClusterId, DatabaseId, Env, Sequence, ShardId, StreamPosition, insist};
 use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::{Catalog, Shard};
 use windlass_log::LogError;
+use windlass_log::landmark::{LAST_ORDER, Landmarks};
 use windlass_manifest::Manifest;
 
 use crate::claim::{Manifests, Stored};
@@ -36,8 +37,6 @@ pub struct Files<'a> {
 struct Witnesses {
     /// The newest entry that one names, and its key.
     newest: Option<(Sequence, String)>,
-    /// Whether a repair could put empty entries in the place of lost ones.
-    can_be_filled: bool,
     has_damage: bool,
 }
 
@@ -57,18 +56,17 @@ impl Files<'_> {
         Ok(listed.into_iter().map(|listed| listed.key).collect())
     }
 
-    /// The newest entry that the shards' objects show to have existed, with the key of one that does.
+    /// The newest entry that the shards' objects or the last order show to have existed, with the key of one that does.
     pub async fn newest_entry(self, catalog: &Catalog) -> Result<Option<(Sequence, String)>, StoreError> {
         let unborn = self.of_unborn_database(catalog).await?.map(|key| (catalog.sequence().next(), key));
-        let certain = unborn.max(self.newest_in_wals().await?);
-        let Witnesses { newest, can_be_filled, has_damage } = self.ask_manifests(catalog).await;
-        let names_later = newest.as_ref().is_some_and(|(entry, _)| *entry > catalog.sequence());
-        if can_be_filled || !names_later && !has_damage {
-            return Ok(certain.max(newest));
+        let (in_wals, ordered) = futures::try_join!(self.newest_in_wals(), self.last_order())?;
+        let Witnesses { newest, has_damage } = self.ask_manifests(catalog).await;
+        let certain = unborn.max(in_wals).max(ordered).max(newest);
+        if !has_damage || certain.as_ref().is_some_and(|(entry, _)| *entry > catalog.sequence()) {
+            return Ok(certain);
         }
-        // A refusal would be for good if it rested on anything that a repair cannot take away, or cannot read.
         match audit::misfiled_segment(self.env, self.bucket, catalog.sequence()).await {
-            Ok(misfiled) => Ok(certain.max(misfiled)),
+            Ok(stray) => Ok(certain.max(stray)),
             // The node asks again. To join unchecked would give a lost table's ID, and so its rows, to the next new one.
             Err(error @ (Error::Store(_) | Error::Log(LogError::Unavailable(_)))) => {
                 Err(StoreError::Unavailable(format!(
@@ -80,6 +78,12 @@ impl Files<'_> {
                 Ok(certain)
             }
         }
+    }
+
+    /// The entry that the landmark of the orders names, with its key.
+    pub(crate) async fn last_order(self) -> Result<Option<(Sequence, String)>, StoreError> {
+        let entry = Landmarks::new(self.bucket, self.cluster).get(LAST_ORDER).await?;
+        Ok(entry.map(|entry| (entry, LAST_ORDER.into())))
     }
 
     /// The newest entry under which a batch in the last objects of an owner's WAL was resolved, with its object's key.
@@ -104,7 +108,7 @@ impl Files<'_> {
     }
 
     async fn ask_manifests(self, catalog: &Catalog) -> Witnesses {
-        let (mut newest, mut can_be_filled, mut has_damage) = (None, true, false);
+        let (mut newest, mut has_damage) = (None, false);
         let bucket = &self.bucket.with_patience(PATIENCE);
         let read = |shard: Arc<Shard>| async move {
             let manifests = Manifests { bucket, cluster: self.cluster, database: shard.database };
@@ -114,17 +118,15 @@ impl Files<'_> {
         let mut reads = stream::iter(shards).map(read).buffer_unordered(READS_AT_ONCE);
         while let Some((stored, shard)) = reads.next().await {
             match stored {
-                Ok(None) if shard.ancestors.is_empty() => {}
+                Ok(None) => {}
                 Ok(Some(Stored { manifest, .. })) => {
-                    can_be_filled &= !is_reshaped(catalog, &shard, &manifest);
-                    newest =
-                        newest.max(Some((manifest.newest_entry(), manifest_key(shard.database, shard.id))));
+                    let entry = entry_shown_by(catalog, &shard, &manifest);
+                    newest = newest.max(Some((entry, manifest_key(shard.database, shard.id))));
                 }
-                Ok(None) => can_be_filled = false,
-                Err(_) => (can_be_filled, has_damage) = (false, true),
+                Err(_) => has_damage = true,
             }
         }
-        Witnesses { newest, can_be_filled, has_damage }
+        Witnesses { newest, has_damage }
     }
 
     /// The key of a manifest or a segment of a database that `catalog` has never had. Unless the log has grown since,
@@ -151,9 +153,24 @@ pub(crate) fn is_unborn(catalog: &Catalog, database: DatabaseId) -> bool {
     catalog.database(database).is_none() && !catalog.is_database_dropped(database)
 }
 
-/// Whether a manifest shows that its shard was split, merged or given a new stream by an entry that `catalog` lacks.
+pub(crate) fn is_unborn_shard(catalog: &Catalog, shard: ShardId) -> bool {
+    catalog.heirs_of(shard).next().is_none() && !catalog.is_shard_dropped(shard)
+}
+
+/// Whether a place is in a stream to which `catalog` has not sent a shard yet.
+pub(crate) fn is_off_route(catalog: &Catalog, shard: &Shard, place: StreamPosition) -> bool {
+    place.stream > catalog.route(shard).map(|route| route.stream).unwrap_or_default()
+}
+
+/// Whether a manifest shows that its shard was split, merged or given another stream by an entry that `catalog` lacks.
 pub(crate) fn is_reshaped(catalog: &Catalog, shard: &Shard, manifest: &Manifest) -> bool {
-    let newest_stream = catalog.streams().map(|it| it.id).max();
-    manifest.shard == shard.id && manifest.sealed
-        || manifest.streamed.iter().any(|(_, place)| Some(place.stream) > newest_stream)
+    manifest.shard == shard.id
+        && (manifest.sealed
+            || manifest.streamed.iter().any(|&(_, place)| is_off_route(catalog, shard, place)))
+}
+
+/// The newest entry that a manifest on which `shard` depends shows to have existed.
+pub(crate) fn entry_shown_by(catalog: &Catalog, shard: &Shard, manifest: &Manifest) -> Sequence {
+    let reshaping = is_reshaped(catalog, shard, manifest).then(|| catalog.sequence().next());
+    manifest.newest_entry().max(reshaping.unwrap_or_default())
 }

@@ -35,6 +35,11 @@ pub(crate) fn database_of(key: &str) -> Option<DatabaseId> {
     Some(DatabaseId(key.strip_prefix(SHARD_ROOT)?.split_once('/')?.0.parse().ok()?))
 }
 
+/// The shard in whose folder a key lies.
+pub(crate) fn shard_of(key: &str) -> Option<ShardId> {
+    key.strip_prefix(SHARD_ROOT)?.split('/').nth(1)?.parse().ok().map(ShardId)
+}
+
 pub(crate) fn shard_of_manifest(key: &str) -> Option<ShardId> {
     database_of(key)?;
     key.strip_suffix("/manifest")?.rsplit_once('/')?.1.parse().ok().map(ShardId)

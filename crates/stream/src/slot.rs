@@ -15,6 +15,8 @@
 //! [`SUMMARY_SLOTS`] repeats all those since the last such, so that a new writer reads few heads. The second
 //! form adds the [`Trail`], which tells whose rows a longer run of lost slots held.
 
+pub mod landmark;
+
 use std::ops::Range;
 use std::time::Duration;
 

@@ -9,8 +9,9 @@ use tokio::time::{sleep, timeout};
 use windlass_base::{DatabaseId, Incarnation, ShardId, StreamId, obeys};
 use windlass_blob::{Created, StoreError};
 use windlass_catalog::{Catalog, Change, Progress, Stream};
+use windlass_log::landmark::Landmarks;
 
-use crate::slot::{self, SEAL_BYTES, SlotId, directory};
+use crate::slot::{self, SEAL_BYTES, SlotId, directory, landmark};
 use crate::streams::Node;
 use crate::writer::{MAX_IN_FLIGHT, level67};
 
@@ -21,6 +22,8 @@ const MAX_TURNS: usize = 8;
 pub(crate) const HEADS_TRIED: usize = 4;
 /// How many of the last slots in a listing are looked for. A slot that never landed is among the last that were in flight.
 const LAST_LISTED: usize = MAX_IN_FLIGHT + 1;
+/// A stream must get a writer even if its landmark has rotted.
+const LANDMARK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) const MANIFESTS_AT_ONCE: usize = 64;
 
@@ -110,8 +113,14 @@ async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> 
         let was_heard = settled > generation.first_slot && !catalog.has_departed(generation.writer);
         if was_heard { 0 } else { furthest_flushed(node, catalog, stream.id).await }
     };
+    let named = async {
+        let landmarks = Landmarks::new(&node.bucket, cluster);
+        let end = timeout(LANDMARK_PATIENCE, landmark::end(&landmarks, stream)).await;
+        end.ok().and_then(Result::ok).filter(|_| obeys("A lost slot is no end")).unwrap_or(0)
+    };
     let folder = directory(stream.id);
-    let (listed, flushed) = futures::join!(node.bucket.list(&folder, before.as_deref()), flushed);
+    let (listed, flushed, named) =
+        futures::join!(node.bucket.list(&folder, before.as_deref()), flushed, named);
     let listed = listed?;
     let listed = listed.iter().filter_map(|it| Some((SlotId::parse(&it.key)?, it.size == SEAL_BYTES)));
     let mut slots: Vec<_> = listed
@@ -127,7 +136,7 @@ async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> 
         last.into_iter().zip(are_denied).filter_map(|(slot, is_denied)| (!is_denied).then_some(slot)),
     );
     let first_hole = |from| (from..).find(|slot| slots.binary_search(slot).is_err()).expect("the list ends");
-    next = first_hole(next.max(flushed));
+    next = first_hole(next.max(flushed).max(named));
     // A slot that the store has lost looks like a hole, and a seal there would cut off all that came after it.
     let beyond = slots.iter().rev().take_while(|&&slot| slot > next && obeys("A lost slot is no end"));
     for &slot in beyond.take(HEADS_TRIED).collect::<Vec<_>>() {

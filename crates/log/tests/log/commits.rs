@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 use windlass_base::ColumnKind;
 use windlass_catalog::records::DROP_TABLE;
 use windlass_catalog::{Change, Departure, Entry, Records, Refusal};
+use windlass_log::landmark::{LAST_ORDER, Landmarks};
 use windlass_log::stored::read_entries;
 use windlass_log::{CommitError, Halt, LogConfig, LogError, Order};
 
@@ -277,6 +278,26 @@ async fn an_order_is_put_by_the_release_that_took_it_even_beside_a_storm() {
             assert_eq!(entries.iter().rfind(drops).unwrap().author.incarnation, judge.incarnation());
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_landmark_names_each_order_before_it_is_acknowledged() {
+    let cluster = Cluster::new(LogConfig::default());
+    let nodes = cluster.start(3).await;
+    let named =
+        async || Landmarks::new(&cluster.bucket, nodes[0].current().cluster()).get(LAST_ORDER).await.unwrap();
+    let give_orders = async |number: usize| {
+        for turn in 0..10 {
+            let (intent, patience) =
+                (column("t", &format!("c{number}-{turn}")).into(), Duration::from_secs(10));
+            let order = Order { intent, what: "a field".into(), patience, now: &|| 0, is_allowed: &|_| true };
+            let entry = nodes[number].order(order).await.unwrap().sequence();
+            assert!(named().await >= Some(entry));
+        }
+    };
+    futures::future::join_all((0..nodes.len()).map(give_orders)).await;
+    cluster.bucket.put(windlass_blob::RESTORED_KEY, "a restore".into()).await.unwrap();
+    assert_eq!(named().await, None, "one that a restore has copied is of another bucket");
 }
 
 #[tokio::test(start_paused = true)]

@@ -42,6 +42,8 @@ pub struct Surroundings {
     pub after: Vec<Segment>,
     /// Whether the backup lists one that the shard does not, and which cannot be read whole.
     pub has_gaps: bool,
+    /// Those of the backup that are known to have gone into no intact segment, whatever the traces say.
+    pub unmerged: Vec<SegmentId>,
 }
 
 /// Of two values whose order cannot be known, the one that will not show.
@@ -71,7 +73,7 @@ pub struct Recovery {
 impl Engine {
     /// Recovers the points of the `keep` series in `time`, without those that this engine erases.
     pub fn recover(&self, around: Surroundings, keep: Keep, time: TimeRange) -> Recovery {
-        let Surroundings { backed_up, before, after, has_gaps } = around;
+        let Surroundings { backed_up, before, after, has_gaps, unmerged } = around;
         let (first_intact, first_later) = (backed_up.len(), backed_up.len() + before.len());
         let mut segments = [backed_up, before, after].concat();
         // Nothing of these is written, so they may be newer than the engine's catalog.
@@ -79,7 +81,8 @@ impl Engine {
         let pass = |is_survey| {
             let ids: Vec<_> = segments.iter().map(|it| it.summary.id).collect();
             let is_backed_up = ids.iter().map(|id| ids[..first_intact].contains(id)).collect();
-            let sources = Sources { ids, is_backed_up, first_intact, first_later, has_gaps };
+            let is_unmerged = ids.iter().map(|id| unmerged.contains(id)).collect();
+            let sources = Sources { ids, is_backed_up, is_unmerged, first_intact, first_later, has_gaps };
             let sieve = Sieve { sources, time, is_survey, traces: HashSet::default(), rivals: Vec::new() };
             let mut compaction = self.compact(segments.clone(), keep.clone());
             if let Ok(state) = &mut compaction.state {
@@ -119,6 +122,7 @@ fn sieve_of(pass: &mut Compaction) -> &mut Sieve {
 struct Sources {
     ids: Vec<SegmentId>,
     is_backed_up: Vec<bool>,
+    is_unmerged: Vec<bool>,
     first_intact: usize,
     first_later: usize,
     has_gaps: bool,
@@ -202,7 +206,7 @@ impl Sieve {
     fn note_traces(&mut self, backed_up: &[Version], intact: &[Version]) {
         for held in intact.iter().filter(|it| !self.sources.is_backed_up[it.source]) {
             for version in backed_up {
-                if !version.is_erased {
+                if !version.is_erased && !self.sources.is_unmerged[version.source] {
                     self.traces.insert((self.sources.ids[held.source].set, version.source));
                 }
                 if version.value == held.value {

@@ -12,13 +12,14 @@ use windlass_catalog::records::CUTS;
 use windlass_catalog::{
     Catalog, PartState, PastDeletes, Region, SUPPORTED_LEVEL, Shard, ShardRange, TableSchema,
 };
+use windlass_log::landmark::Landmarks;
 use windlass_log::stored::{read_entries, replay_whole};
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{FileId, Inheritance, Manifest, Part};
 
 use super::{Finding, Object, Rows, history, strays};
 use crate::claim::Manifests;
-use crate::files::PATIENCE;
+use crate::files::{PATIENCE, entry_shown_by};
 use crate::layout::{manifest_key, shard_directory};
 use crate::volume::Volumes;
 use crate::{Damage, Error, Files};
@@ -32,13 +33,14 @@ type Contents = (Arc<Shard>, Result<Vec<Manifest>, Damage>);
 pub(super) struct Census {
     pub env: Env,
     pub bucket: Bucket,
+    pub landmarks: Landmarks,
     pub catalog: Catalog,
     pub catalog_fault: Option<String>,
     /// Whether the log has a hole or has lost its end, so that `catalog` does not say what the objects hold.
     pub is_behind: bool,
     /// Whether that is all that is wrong with the catalog, and no later entry is left.
     pub has_lost_end: bool,
-    /// The newest entry under which a manifest was claimed, or a segment, a slot or a batch written.
+    /// The newest entry under which a manifest was claimed, an order acknowledged, or a segment, a slot or a batch written.
     pub named: Sequence,
     /// From [`Self::heed_strays`].
     pub strays: Vec<(DatabaseId, Part)>,
@@ -85,6 +87,7 @@ impl Census {
         let (was_tiered, intact, contents) = (bucket.segments().are_tiered(), Mutex::default(), Vec::new());
         let mut census = Self {
             env,
+            landmarks: Landmarks::new(&bucket, catalog.cluster()),
             bucket,
             tables_as_of: catalog.sequence(),
             catalog,
@@ -122,10 +125,11 @@ impl Census {
         };
         let reads: Vec<_> = self.catalog.shards().map(|shard| self.read(shard.clone())).collect();
         self.contents = stream::iter(reads).buffered(READS_AT_ONCE).try_collect().await?;
-        self.named = self.sound().map(|(_, manifest)| manifest.newest_entry()).max().unwrap_or_default();
+        let shown = self.sound().map(|(shard, manifest)| entry_shown_by(&self.catalog, shard, manifest));
+        self.named = shown.max().unwrap_or_default();
         // A slot that cannot be had is a finding of its own.
         let cut = windlass_stream::newest_stamp(&self.bucket, self.catalog.cluster()).await.ok().flatten();
-        let cut = cut.max(self.files().newest_in_wals().await?);
+        let cut = cut.max(self.files().newest_in_wals().await?).max(self.files().last_order().await?);
         self.named = cut.map_or(self.named, |(stamp, _)| stamp.max(self.named));
         if self.files().of_unborn_database(&self.catalog).await?.is_some() {
             self.named = self.named.max(end.next());
@@ -140,6 +144,8 @@ impl Census {
             return Ok(());
         }
         self.strays = strays::find(self, bytes).await?;
+        self.named =
+            strays::newest_tenure(self).await?.map_or(self.named, |(entry, _)| entry.max(self.named));
         if !self.strays.is_empty() {
             self.named = self.named.max(end.next());
         }
@@ -151,7 +157,7 @@ impl Census {
         if self.named > self.catalog.sequence() && history::entry(&self.bucket, self.named).await?.is_none() {
             self.has_lost_end |= self.catalog_fault.is_none();
             self.catalog_fault.get_or_insert(format!(
-                "the log lacks entry {}, which a manifest or a slot names",
+                "the log lacks entry {}, which a manifest, a slot or a landmark names",
                 self.named
             ));
             self.is_behind = true;

@@ -1,5 +1,7 @@
 //! What a repair may take from a backup.
 
+mod cut_off;
+
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
@@ -132,7 +134,7 @@ impl<'a> Copies<'a> {
                 if own.await?.zip(copied.await?).is_none_or(|(own, copied)| own.hash() != copied.hash()) {
                     break;
                 }
-                // A seal that has taken the key stays.
+                // A seal that has taken the key stays, and `cut_off` sees to the rows.
                 if !matches!(census.bucket.create(&id.key(), copy).await?, Created::Won(_)) {
                     break;
                 }

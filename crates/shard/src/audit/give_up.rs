@@ -9,6 +9,7 @@ use windlass_base::{DatabaseId, Sequence, ShardId, TableId};
 use windlass_blob::Version;
 use windlass_catalog::records::CUTS;
 use windlass_catalog::{LOWEST_LEVEL, Shard};
+use windlass_cuts::keys::Kept;
 use windlass_manifest::{Edit, Manifest, Part};
 use windlass_scan::TimeRange;
 use windlass_segment::{Built, Delete, Engine, Erase, Keep};
@@ -165,6 +166,20 @@ pub(super) async fn put_manifest(
     Ok(())
 }
 
+/// Keeps a manifest that is about to get later rows, for the cuts up to `until`.
+pub(super) async fn keep_version(
+    census: &Census,
+    database: DatabaseId,
+    manifest: &Manifest,
+    until: Sequence,
+) -> Result<(), Error> {
+    if census.catalog.horizon().is_some() {
+        let kept = Kept::Version { shard: manifest.shard, until, counter: manifest.counter };
+        census.bucket.put(&kept.key(database), manifest.encode(census.catalog.cluster()).into()).await?;
+    }
+    Ok(())
+}
+
 /// Rewrites the segments from before a lowering, since the shard's next owner may be of a release that cannot read them.
 async fn rewrite_above_level(
     census: &Census,
@@ -175,7 +190,17 @@ async fn rewrite_above_level(
     if manifest.parts.iter().any(is_above) {
         manifest.parts = census.volumes(database).flatten(manifest.parts.clone()).await?;
     }
-    for part in manifest.parts.clone().iter().filter(|part| is_above(part) && part.volume.is_none()) {
+    rewrite_where(census, database, manifest, is_above).await
+}
+
+/// Has a manifest list, in the place of some segments, new ones of its own with the rows that it sees of them.
+pub(super) async fn rewrite_where(
+    census: &Census,
+    database: DatabaseId,
+    manifest: &mut Manifest,
+    is_due: impl Fn(&Part) -> bool,
+) -> Result<(), Error> {
+    for part in manifest.parts.clone().iter().filter(|part| is_due(part) && part.volume.is_none()) {
         let Some(object) = intact(census, database, part).await? else { continue };
         let same_stamp = Erase { sequence: part.summary.stamp, of_table: Arc::new(|_| Default::default()) };
         let (engine, listed) = (engine(census).erasing(same_stamp), part.clone());

@@ -34,7 +34,13 @@ pub async fn cluster_of(bucket: &Bucket) -> Result<Option<ClusterId>, Unfinished
 
 /// The cluster, and the latest run of any node on its roster, as far as the log can be read.
 pub async fn last_run(bucket: &Bucket) -> Result<Option<(ClusterId, Incarnation)>, Unfinished> {
-    let Some(cluster) = cluster_of(bucket).await? else { return Ok(None) };
+    let last = |it: Catalog| Some((it.cluster(), it.roster().map(|node| node.incarnation).max()?));
+    Ok(replayed(bucket).await?.and_then(last))
+}
+
+/// The catalog from the checkpoint on, as far as the log can be read.
+pub(super) async fn replayed(bucket: &Bucket) -> Result<Option<Catalog>, Error> {
+    let Some(cluster) = newest(bucket).await?.map(|entry| entry.cluster) else { return Ok(None) };
     let mut catalog = match checkpointed(bucket).await? {
         Some(catalog) => catalog,
         None => match BASE.read_root(bucket, SUPPORTED_LEVEL).await {
@@ -48,7 +54,7 @@ pub async fn last_run(bucket: &Bucket) -> Result<Option<(ClusterId, Incarnation)
     {
         catalog = next;
     }
-    Ok(catalog.roster().map(|node| node.incarnation).max().map(|last| (cluster, last)))
+    Ok(Some(catalog))
 }
 
 /// Entries that are missing or damaged on either side are passed over.

@@ -4,6 +4,8 @@
 //! another table or field. Empty entries then take their places, which keeps later epochs above every claim. Those are
 //! put last, so a run that is cut short leaves nothing misfiled, and the next goes on.
 
+mod reshaped;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use windlass_base::{ColumnId, DatabaseId, Env, Sequence, TableId};
@@ -13,18 +15,18 @@ use windlass_log::stored::entry_key;
 use windlass_manifest::Part;
 use windlass_stream::slot::{Head, SEAL_BYTES, SlotId, SlotIndex};
 
+use self::reshaped::Remains;
 use super::census::Census;
-use super::{Finding, Object, Outcome, Rows, add_rows, give_up, logs};
-use crate::files::{is_reshaped, is_unborn};
-use crate::layout::{SHARD_ROOT, WAL_ROOT, database_of, parse_wal_key};
+use super::{Finding, Object, Outcome, Rows, add_rows, give_up, logs, strays};
+use crate::layout::{WAL_ROOT, manifest_key, parse_wal_key};
 use crate::wal::format::Identity;
 use crate::{Damage, Error};
 
 const UNDONE: &str = "what the lost entries changed is undone: the databases, tables and fields that they made are gone \
                       with their rows, and a drop, deletion or revocation must be repeated";
 
-const UNBORN: &str = "the databases that the lost entries made are gone with their rows, and a drop, deletion or \
-                      revocation in those entries must be repeated";
+const TAKEN_BACK: &str = "its shard may have been split or merged under the lost entries, and takes back what its heirs \
+                          have flushed, except into the tables and fields that those entries made";
 
 /// A start reads no more than this of the segments whose manifests are damaged. A repair reads them all.
 const STRAY_BYTES_AT_START: u64 = 256 << 20;
@@ -41,27 +43,22 @@ pub(super) async fn give_up(
         return Ok(());
     }
     let outcome = outcome_of(accept_loss);
-    if let Some(why) = obstacle(census) {
-        tell(&first, None, &Outcome::Unknown(why.into()));
-        // These objects keep nodes from starting. So would a later slot, and nothing would be gained.
-        if later_slots(census, end).await?.is_empty() {
-            give_up_batches(census, end, accept_loss, tell).await?;
-            if let Some(key) = census.files().of_unborn_database(&census.catalog).await? {
-                if accept_loss {
-                    delete_unborn_databases(census).await?;
-                }
-                tell(&key, None, &outcome(vec![UNBORN.into()]));
-            }
-            give_up_misfiled(census, end, accept_loss, tell).await?;
-            give_up_strays(census, end, accept_loss, tell).await?;
-        }
-        return Ok(());
-    }
+    let remains = Remains::find(census).await?;
     give_up_batches(census, end, accept_loss, tell).await?;
-    if accept_loss {
-        delete_unborn_databases(census).await?;
+    for shard in remains.parents(census) {
+        check_end(census, end).await?;
+        if accept_loss {
+            remains.take_back(census, &shard, named.max(remains.kept_until)).await?;
+        }
+        let key = manifest_key(shard.database, shard.id);
+        let found = finding(key, Vec::from_iter(census.rows_of(shard.id)), Object::Manifest(shard.id));
+        tell(&found.damage.key, Some(&found), &outcome(vec![TAKEN_BACK.into()]));
     }
+    census.refresh().await?;
+    census.heed_strays(u64::MAX).await?;
+    let last = named.max(census.named).max(remains.kept_until);
     give_up_misfiled(census, end, accept_loss, tell).await?;
+    give_up_strays(census, end, accept_loss, tell).await?;
     for (id, index) in later_slots(census, end).await? {
         let mut holds = Vec::new();
         for part in &index.parts {
@@ -73,7 +70,10 @@ pub(super) async fn give_up(
         tell(&id.key(), Some(&finding(id.key(), holds, Object::Slot(id))), &outcome(Vec::new()));
     }
     if accept_loss {
-        fill(census, named).await?;
+        check_end(census, end).await?;
+        remains.delete(census).await?;
+        remains.return_to_routes(census).await?;
+        fill(census, last).await?;
     }
     tell(&first, None, &outcome(vec![UNDONE.into()]));
     Ok(())
@@ -98,11 +98,7 @@ async fn give_up_misfiled(
         && !segments.is_empty()
     {
         // They could be of a table that a running node has just made.
-        if let first = entry_key(end.next())
-            && census.bucket.get(&first).await?.is_some()
-        {
-            return Err(overtaken(&first).into());
-        }
+        check_end(census, end).await?;
         for (key, (database, part)) in segments {
             let named =
                 named_tables(census, database, &key, &part).await?.filter(|_| part.summary.rollup.is_none());
@@ -129,11 +125,8 @@ async fn give_up_strays(
     accept_loss: bool,
     tell: &mut impl FnMut(&str, Option<&Finding>, &Outcome),
 ) -> Result<(), StoreError> {
-    let first = entry_key(end.next());
     for (database, part) in census.strays.clone() {
-        if census.bucket.get(&first).await?.is_some() {
-            return Err(overtaken(&first));
-        }
+        check_end(census, end).await?;
         let key = part.file().key(database);
         if accept_loss {
             census.bucket.segments().delete_all(std::slice::from_ref(&key)).await?;
@@ -145,11 +138,17 @@ async fn give_up_strays(
     Ok(())
 }
 
+/// Fails if the log goes on after all.
+async fn check_end(census: &Census, end: Sequence) -> Result<(), StoreError> {
+    let first = entry_key(end.next());
+    census.bucket.get(&first).await?.map_or(Ok(()), |_| Err(overtaken(&first)))
+}
+
 fn overtaken(key: &str) -> StoreError {
     StoreError::Unavailable(format!("a running node has put {key}; run this again"))
 }
 
-/// The stamp and the key of a segment that [`give_up`] would give up, if the log ends at `end` and has lost entries.
+/// An entry after `end` that a segment of a shard without a sound manifest shows to be lost, with its key.
 pub(crate) async fn misfiled_segment(
     env: &Env,
     bucket: &Bucket,
@@ -167,9 +166,9 @@ pub(crate) async fn misfiled_segment(
     if !census.has_lost_end || census.catalog.sequence() != end {
         return Ok(None);
     }
-    let misfiled = misfiled_segments(&census, end).await?;
+    let tenure = strays::newest_tenure(&census).await?;
     let strays = census.strays.iter().map(|(database, part)| (end.next(), part.file().key(*database)));
-    Ok(misfiled.into_iter().map(|(key, (_, part))| (part.newest_stamp(), key)).chain(strays).max())
+    Ok(strays.chain(tenure).max())
 }
 
 /// Below the level of streams, an owner's batches go as slots do.
@@ -179,16 +178,14 @@ async fn give_up_batches(
     accept_loss: bool,
     tell: &mut impl FnMut(&str, Option<&Finding>, &Outcome),
 ) -> Result<(), StoreError> {
-    let (cluster, first) = (census.catalog.cluster(), entry_key(end.next()));
+    let cluster = census.catalog.cluster();
     for listed in census.bucket.list(WAL_ROOT, None).await? {
         if let Some((incarnation, slot)) = parse_wal_key(&listed.key)
             && let id = (Identity { cluster, incarnation, slot })
             && let Some(object) = census.bucket.get(&listed.key).await?
             && let Some((shards, rest)) = logs::without_later(end, id, &object.body)
         {
-            if census.bucket.get(&first).await?.is_some() {
-                return Err(overtaken(&first));
-            }
+            check_end(census, end).await?;
             if accept_loss {
                 census.bucket.put(&listed.key, rest).await?;
             }
@@ -199,25 +196,6 @@ async fn give_up_batches(
         }
     }
     Ok(())
-}
-
-/// A new database with the same IDs would find their manifests.
-async fn delete_unborn_databases(census: &Census) -> Result<(), StoreError> {
-    let listed = census.bucket.segments().list(SHARD_ROOT).await?.into_iter().map(|it| it.key);
-    let is_unborn = |key: &String| database_of(key).is_some_and(|id| is_unborn(&census.catalog, id));
-    census.bucket.segments().delete_all(&listed.filter(is_unborn).collect::<Vec<_>>()).await
-}
-
-/// Why the bucket would not be sound without those entries and rows. In the same cases only misfiled rows keep a node
-/// from starting: see [`crate::Files::newest_entry`].
-fn obstacle(census: &Census) -> Option<&'static str> {
-    if census.unknown().next().is_some() {
-        Some("a manifest is damaged too")
-    } else if census.sound().any(|(shard, it)| is_reshaped(&census.catalog, shard, it)) {
-        Some("a shard was split, merged or given a new stream under the lost entries")
-    } else {
-        None
-    }
 }
 
 /// The segments that may name a table, a column or a rollup which the lost entries made. Those of rollups come first,

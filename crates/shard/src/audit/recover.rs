@@ -7,22 +7,26 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use windlass_base::{DatabaseId, Sequence, ShardId, TableId};
-use windlass_blob::{Bucket, Version};
+use windlass_base::{DatabaseId, Sequence, ShardId, StreamPosition, TableId};
+use windlass_blob::{Bucket, StoreError, Version};
 use windlass_catalog::{Region, Shard, TableSchema};
 use windlass_manifest::{Manifest, Part, Rank};
-use windlass_segment::{RangeReader, Recovered, Rival, Segment, SegmentError, Summary, Surroundings};
+use windlass_scan::TimeRange;
+use windlass_segment::{
+    RangeReader, Recovered, Rival, Segment, SegmentError, SegmentId, Summary, Surroundings,
+};
 
 use super::backed_up::{erasing, retired};
 use super::census::Census;
 use super::copies::Copies;
 use super::figures;
-use super::give_up::{dependents, store};
+use super::give_up::{dependents, engine, keep_version, store};
 use super::reading::Read;
 use super::rebuild::may_share_rows;
 use super::segments::{self, intact_tables};
 use super::unflushed::{self, Replayed};
 use crate::Error;
+use crate::stream::Places;
 
 const FROM_INPUTS: &str = "the backup has earlier segments or slots that may have gone into it, whose rows are \
                            taken; what was written to it after the backup is lost";
@@ -47,8 +51,12 @@ pub(super) struct Search<'a> {
     aside: Option<&'a SetAside<'a>>,
     /// The tables of which nothing is lost.
     spared: BTreeSet<TableId>,
+    /// As in [`Surroundings`].
+    unmerged: Vec<SegmentId>,
     /// What the operator is to be told.
     pub notes: BTreeSet<String>,
+    /// How many points have two values whose order is not known.
+    pub rivals: usize,
 }
 
 impl<'a> Search<'a> {
@@ -58,7 +66,16 @@ impl<'a> Search<'a> {
         database: DatabaseId,
         aside: Option<&'a SetAside<'a>>,
     ) -> Self {
-        Self { census, copies, database, aside, spared: BTreeSet::new(), notes: BTreeSet::new() }
+        Self {
+            census,
+            copies,
+            database,
+            aside,
+            spared: BTreeSet::new(),
+            notes: BTreeSet::new(),
+            unmerged: Vec::new(),
+            rivals: 0,
+        }
     }
 
     /// Lists what the backup's earlier segments have of `lost` just before it, for when it has been given up. `remains` are
@@ -92,10 +109,75 @@ impl<'a> Search<'a> {
         if noted == Some(manifest.contents()) && self.copies.is_before_note(self.census, shard).await? {
             return Ok(());
         }
+        self.add_on_top(shard, manifest, missing).await.map(drop)
+    }
+
+    /// Has a shard list what its segments lack of the backup's slots, of which it has applied none from `from` on. Returns
+    /// the key of a segment that must be mended first.
+    pub async fn for_slots(&mut self, shard: &Shard, from: StreamPosition) -> Result<Option<String>, Error> {
+        let (census, unflushed) = (self.census, self.unflushed(shard).await?);
+        self.unmerged = unflushed.segments[unflushed.before(from)..].iter().map(|it| it.summary.id).collect();
+        while let Some((version, read)) = self.read(shard.id).await?.filter(|it| !it.1.sealed) {
+            let mut next = read.clone();
+            let unreadable = self.add_on_top(shard, &mut next, &[]).await?;
+            if unreadable.is_some() || next == read {
+                return Ok(unreadable);
+            }
+            keep_version(census, self.database, &read, census.catalog.sequence()).await?;
+            next.forget_marks();
+            census.check_pairing().await?;
+            if census.manifests(self.database).write(Some(&version), next).await?.is_some() {
+                return Ok(None);
+            }
+        }
+        Err(StoreError::Unavailable(format!("shard {} has just changed; run this again", shard.id)).into())
+    }
+
+    /// Whether the backup's slots from `from` on share a point with earlier ones that the shard has yet to flush. Those would
+    /// come to lie above them.
+    pub async fn overwrites_unflushed(&mut self, shard: &Shard, from: StreamPosition) -> Result<bool, Error> {
+        let (catalog, unflushed) = (&self.census.catalog, self.unflushed(shard).await?);
+        let Some((_, manifest)) = self.read(shard.id).await? else { return Ok(false) };
+        let mut places = Places::from_manifest(shard.range, &manifest);
+        catalog.route(shard).iter().for_each(|route| places.skip_trimmed(catalog, route));
+        let (earlier, later) = unflushed.segments.split_at(unflushed.before(from));
+        let mut points = [0; 2];
+        for (points, after) in
+            points.iter_mut().zip([&[], &earlier[unflushed.before(places.least().min(from))..]])
+        {
+            let around = Surroundings { backed_up: later.into(), after: after.into(), ..Default::default() };
+            let mut kept = engine(self.census).recover(
+                around,
+                Arc::new(|_| Some(windlass_batch::Places::ALL)),
+                TimeRange::ALL,
+            );
+            while let Some(Recovered::Segment(built)) = kept.next().await? {
+                *points += built.summary.points;
+            }
+        }
+        Ok(points[0] != points[1])
+    }
+
+    pub fn has_found_rows(&self) -> bool {
+        self.notes.contains(FROM_INPUTS)
+    }
+
+    /// The notes, where no segment was lost.
+    pub fn doubts(self) -> Vec<String> {
+        self.notes.into_iter().filter(|it| it != FROM_INPUTS).collect()
+    }
+
+    /// Returns the key of a listed segment that could not be asked for later values.
+    async fn add_on_top(
+        &mut self,
+        shard: &Shard,
+        manifest: &mut Manifest,
+        missing: &[Part],
+    ) -> Result<Option<String>, Error> {
         let unflushed = self.unflushed(shard).await?;
         let as_part = |it: &Segment| Part::new(shard.id, shard.epoch, Rank::NONE, it.summary.clone());
         let Some(mut all) = missing.first().cloned().or(unflushed.segments.first().map(as_part)) else {
-            return Ok(());
+            return Ok(None);
         };
         for summary in
             missing.iter().map(|it| &it.summary).chain(unflushed.segments.iter().map(|it| &it.summary))
@@ -109,10 +191,11 @@ impl<'a> Search<'a> {
             (self.census.env.random(), 0..=u64::MAX, Region::ALL);
         all.rank = manifest.parts.iter().map(|it| it.rank).fold(all.rank, Ord::max);
         let backed_up = self.copies.parts_of(self.census, shard).await?;
-        let (around, _) = self.surroundings(&all, (&manifest.parts, &[]), &backed_up, &unflushed).await?;
+        let (around, unreadable) =
+            self.surroundings(&all, (&manifest.parts, &[]), &backed_up, &unflushed).await?;
         let outputs = self.sift(manifest, &all, shard, around).await?;
         manifest.parts.extend(outputs);
-        Ok(())
+        Ok(unreadable)
     }
 
     async fn in_shard(
@@ -193,7 +276,7 @@ impl<'a> Search<'a> {
             before.iter().chain(after).any(|it| it.file() == part.file() && it.visible == part.visible)
         };
         let (mut around, mut unreadable) = (Surroundings::default(), None);
-        around.has_gaps = !unflushed.gaps.is_empty();
+        (around.has_gaps, around.unmerged) = (!unflushed.gaps.is_empty(), self.unmerged.clone());
         let unflushed =
             Vec::from_iter(unflushed.segments.iter().filter(|it| may_share_rows(&it.summary, &lost.summary)));
         if unflushed.is_empty() && backed_up.iter().filter(is_near).all(is_listed) {
@@ -299,6 +382,7 @@ impl<'a> Search<'a> {
                 }
             }
         }
+        self.rivals += rivals;
         if rivals > 0 {
             let place = place.unwrap_or_else(|| "a file, which --accept-loss writes".into());
             self.notes.insert(format!(

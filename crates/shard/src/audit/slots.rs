@@ -6,16 +6,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ClusterId, StreamId, StreamPosition};
+use windlass_blob::Created;
 use windlass_catalog::records::FEED;
 use windlass_catalog::{Shard, ShardRange, Stream};
 use windlass_stream::history::Holes;
-use windlass_stream::slot::{self, Head, Part, SlotId, SlotIndex};
+use windlass_stream::slot::{self, Head, Part, SlotId, SlotIndex, landmark};
 
 use super::census::{Census, READS_AT_ONCE};
 use super::reading::Read;
 use super::{Finding, Object, Report, Rows, add_rows};
 use crate::stream::Places;
-use crate::{Damage, Error};
+use crate::{Damage, Error, Files};
 
 /// The end of a stream's settled slots is taken from the heads of this many of its last.
 const LAST_HEADS: usize = 4;
@@ -48,14 +49,15 @@ pub(super) async fn check(
     Ok(())
 }
 
-/// Every slot before this must exist: those that a later one or a manifest says have settled, and those that follow with no gap.
+/// Every slot before this must exist: those that a later one, a manifest or its landmark says have settled, and those that follow with no gap.
 pub(super) async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
     let open = stream.current();
     let listed = census.bucket.list(&slot::directory(stream.id), None).await?;
     let slots =
         listed.iter().filter(|it| it.size != slot::SEAL_BYTES).filter_map(|it| SlotId::parse(&it.key));
     let slots: Vec<_> = slots.filter(|id| id.generation == open.number).collect();
-    let mut end = open.first_slot.max(stream.trimmed_to());
+    let mut end =
+        open.first_slot.max(stream.trimmed_to()).max(landmark::end(&census.landmarks, stream).await?);
     let places = census.sound().flat_map(|(_, manifest)| &manifest.streamed).map(|(_, place)| place);
     end = places.filter(|place| place.stream == stream.id).fold(end, |end, place| end.max(place.slot));
     for id in slots.iter().rev().take(LAST_HEADS) {
@@ -63,6 +65,20 @@ pub(super) async fn known_end(census: &Census, stream: &Stream) -> Result<u64, E
         end = end.max(head.map_or(0, |head| head.own.settled));
     }
     Ok(slots.iter().fold(end, |end, id| if id.slot == end { end + 1 } else { end }))
+}
+
+impl Files<'_> {
+    /// Stops the writers of all streams, from outside the cluster. The next node to run commits their ends.
+    pub async fn seal_streams(self) -> Result<(), Error> {
+        let census = Census::take(self.env, self.bucket).await?;
+        for stream in census.catalog.streams() {
+            let mut end = SlotId::of(stream, known_end(&census, stream).await?);
+            while let Created::Lost(_) = self.bucket.create(&end.key(), slot::seal(self.cluster)).await? {
+                end.slot += 1;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Slots are trimmed all the time, so what one held is worked out only when it has failed twice.

@@ -4,19 +4,36 @@
 //! has it. One that does shows that the log has lost its end, until that ID is given out again.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_base::{ColumnId, DatabaseId, TableId};
+use windlass_base::{ColumnId, DatabaseId, Sequence, TableId};
 use windlass_manifest::{FileId, Part};
 use windlass_segment::inspect;
 
 use super::census::Census;
 use super::reading::Read;
 use crate::Error;
+use crate::files::is_unborn_shard;
+use crate::layout::database_directory;
 
 /// Each is read whole.
 const SEGMENTS_AT_ONCE: usize = 4;
+
+/// The newest epoch in the keys of the segments of those shards' databases, as the entry that began it, with that key.
+pub(super) async fn newest_tenure(census: &Census) -> Result<Option<(Sequence, String)>, Error> {
+    let mut newest = None;
+    for database in BTreeSet::from_iter(census.unknown().map(|(shard, _)| shard.database)) {
+        let listed = census.bucket.segments().list(&database_directory(database)).await?;
+        let files = listed.into_iter().filter_map(|it| Some((FileId::parse(&it.key)?, it.key)));
+        // A standby that was promoted may have copied segments from beyond its cut.
+        let is_own =
+            |file: &FileId| census.catalog.site_term() == 0 || is_unborn_shard(&census.catalog, file.shard);
+        newest = newest
+            .max(files.filter(|it| is_own(&it.0)).map(|(file, key)| (Sequence(file.epoch.0), key)).max());
+    }
+    Ok(newest)
+}
 
 /// The segments of such shards that name an ID which the census's catalog has not given out, among their newest `bytes`.
 pub(super) async fn find(census: &Census, mut bytes: u64) -> Result<Vec<(DatabaseId, Part)>, Error> {

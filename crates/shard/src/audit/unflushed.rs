@@ -45,8 +45,17 @@ pub(super) struct Replayed {
     /// A flush takes whole objects, but may end at any. So each is kept apart, for a recovery to see which values it overwrote
     /// and which segments bear its trace. Each has its rows' stamp and their deleted rows, which the recovery leaves out.
     pub segments: Vec<Segment>,
+    /// For each slot, its place and how many of those came before it.
+    starts: Vec<(StreamPosition, usize)>,
     /// Why some may be missing, for the operator.
     pub gaps: Vec<String>,
+}
+
+impl Replayed {
+    /// How many of the segments are from before a place.
+    pub fn before(&self, place: StreamPosition) -> usize {
+        self.starts.iter().find(|it| it.0 >= place).map_or(self.segments.len(), |it| it.1)
+    }
 }
 
 pub(super) async fn of(census: &Census, copies: &Copies<'_>, shard: &Shard) -> Result<Arc<Replayed>, Error> {
@@ -56,7 +65,8 @@ pub(super) async fn of(census: &Census, copies: &Copies<'_>, shard: &Shard) -> R
         return Ok(known.unwrap_or_default());
     }
     let manifest = copies.contents_of(census, shard).await?.unwrap_or(Manifest::empty(shard.id));
-    let mut replay = Replay { census, copies, shard, segments: Vec::new(), damaged: Vec::new() };
+    let mut replay =
+        Replay { census, copies, shard, segments: Vec::new(), starts: Vec::new(), damaged: Vec::new() };
     for log in &manifest.logs {
         replay.wal(log).await?;
     }
@@ -71,7 +81,7 @@ pub(super) async fn of(census: &Census, copies: &Copies<'_>, shard: &Shard) -> R
             "it may have had rows of {count} slots that are not intact in the backup, from {first} on"
         ));
     }
-    let replayed = Arc::new(Replayed { segments: replay.segments, gaps });
+    let replayed = Arc::new(Replayed { segments: replay.segments, starts: replay.starts, gaps });
     by_shard.lock().insert(shard.id, replayed.clone());
     Ok(replayed)
 }
@@ -97,6 +107,7 @@ struct Replay<'a> {
     copies: &'a Copies<'a>,
     shard: &'a Shard,
     segments: Vec<Segment>,
+    starts: Vec<(StreamPosition, usize)>,
     /// The keys of the objects that may have had more rows of the shard than could be read.
     damaged: Vec<String>,
 }
@@ -153,6 +164,7 @@ impl Replay<'_> {
                     }
                 }
             }
+            self.starts.push((position(id), self.segments.len()));
             self.add(index.unwrap_or_default().stamp, rows).await;
             self.damaged.extend((!is_whole).then_some(key));
         }

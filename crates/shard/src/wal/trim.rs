@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use windlass_base::{Epoch, HashSet, Incarnation, ShardId};
+use windlass_blob::LANDMARKS;
 use windlass_catalog::Catalog;
-use windlass_stream::slot::{SEAL_BYTES, SlotId};
+use windlass_stream::slot::{SEAL_BYTES, SlotId, landmark};
 
 use crate::layout::{Slot, WAL_ROOT, parse_wal_key, wal_key};
 use crate::wal::format::{self, Identity};
@@ -34,7 +35,7 @@ async fn is_released(
     Ok(!heirs.is_empty() || catalog.is_shard_dropped(shard))
 }
 
-/// Deletes what is released of the WALs of departed members, and slots that landed after their stream was closed.
+/// Deletes what is released of the WALs of departed members, and the landmarks and late slots of closed streams.
 /// Returns whether they are all gone.
 pub async fn delete_departed_wals(files: Files<'_>, catalog: &Catalog) -> Result<bool, Error> {
     let mut wals = BTreeMap::<Incarnation, Vec<Slot>>::new();
@@ -42,7 +43,9 @@ pub async fn delete_departed_wals(files: Files<'_>, catalog: &Catalog) -> Result
     let is_closed = |id| catalog.stream(id).is_none() && catalog.streams().any(|newer| newer.id > id);
     let slots = listed.iter().filter(|it| it.size != SEAL_BYTES);
     let late = slots.filter(|it| SlotId::parse(&it.key).is_some_and(|slot| is_closed(slot.stream)));
-    files.delete(late.map(|it| it.key.clone()).collect()).await;
+    let landmarks = files.bucket.list(LANDMARKS, None).await?;
+    let spent = landmarks.iter().filter(|it| landmark::stream_of(&it.key).is_some_and(is_closed));
+    files.delete(late.chain(spent).map(|it| it.key.clone()).collect()).await;
     for listed in listed {
         if let Some((incarnation, slot)) =
             parse_wal_key(&listed.key).filter(|key| catalog.has_departed(key.0))

@@ -312,6 +312,24 @@ async fn the_loss_of_an_idle_streams_last_rows_is_noticed() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_loss_of_any_number_of_a_streams_last_slots_is_noticed_and_can_be_given_up() {
+    for left in 0..10 {
+        let (cluster, nodes, table) = trio(Config::default()).await;
+        cluster.write_singly(table, &rows(0..10)).await;
+        pass(1).await;
+        let lost = cluster.keys("wal/").await.split_off(left);
+        cluster.bucket().delete_all(&lost).await.unwrap();
+        let _heirs = start_cold(&cluster, &nodes, table).await;
+        assert!(cluster.try_read(table).await.unwrap().unwrap_err().to_string().contains(&lost[0]));
+        assert_eq!(cluster.repair(None, false).await.1.findings.len(), lost.len());
+        assert!(cluster.repair(None, true).await.1.is_sound());
+        pass(30).await;
+        assert_eq!(cluster.read(table).await, rows(0..10)[..left]);
+        cluster.env.cancel();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rows_whose_slots_vanish_under_their_writer_are_flushed() {
     let (cluster, nodes, table) = trio(Config::default()).await;
     cluster.write_singly(table, &rows(0..10)).await;

@@ -19,6 +19,8 @@ use crate::{check_samples, put_samples};
 const CONTENTS: Contents = Contents {
     pin: |_| Box::pin(async { Ok(None) }),
     cluster_after: |last, bucket| Box::pin(cluster_after(last, bucket)),
+    close_if_still: |_, _| Box::pin(async { Ok(true) }),
+    fault_shown_by: |_, _| Box::pin(async { Ok(None) }),
     stands_alone: |entry| entry == "a column",
     marked_segment: |_| None,
     is_segment: |_| false,

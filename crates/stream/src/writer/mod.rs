@@ -33,6 +33,7 @@ pub use self::text::{Parsed, Parser};
 pub(crate) use self::watched::WATCH_HELD;
 use crate::config::PING_PATIENCE;
 use crate::history::Holes;
+use crate::slot::landmark;
 use crate::streams::Node;
 use crate::succession;
 
@@ -49,6 +50,8 @@ pub(crate) struct Writer {
     feed: Mutex<Feed>,
     /// The first slot that has not settled.
     settled: watch::Sender<u64>,
+    /// The slot after the last that this generation has settled with rows, or 0.
+    end_of_rows: watch::Sender<u64>,
     /// There once the indexes of earlier generations have been read. A shard that may have had rows in one of these
     /// holes, and has not got past it, waits for it to be repaired.
     inheritance: watch::Sender<Option<Arc<Holes>>>,
@@ -76,6 +79,7 @@ impl Writer {
             stirred: Notify::new(),
             feed: Mutex::new(Feed::new(stream.floor)),
             settled: watch::Sender::new(generation.first_slot),
+            end_of_rows: watch::Sender::new(0),
             inheritance: watch::Sender::new(None),
             latest: watch::Sender::new(None),
             load_percent: AtomicU64::new(0),
@@ -87,7 +91,8 @@ impl Writer {
         writer.env.spawn(async move { it.run().await });
         let it = writer.clone();
         writer.env.spawn(async move {
-            futures::join!(it.inherit(), it.trim(), it.retire_when_due(), it.seek_relief_when_stuck())
+            let marks = landmark::keep(&it.node, it.id(), it.end_of_rows.subscribe());
+            futures::join!(it.inherit(), it.trim(), it.retire_when_due(), it.seek_relief_when_stuck(), marks)
         });
         writer
     }

@@ -1,0 +1,131 @@
+//! Small objects that name the newest of something.
+//!
+//! The log and the streams end at their first missing key, so the loss of their last objects would pass for an earlier end.
+//! A *landmark* lies under another prefix, and says how far one of them had come. It is put after what it names, so an old
+//! one is still true, and one that is missing or damaged only leaves that end unchecked.
+//!
+//! Each speaks of its own bucket alone. A backup leaves them out, and one that an older release has copied is known by
+//! the mark of the last restore, which it repeats.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Mutex, OnceCell};
+use windlass_base::{ClusterId, Level, Seal, Sequence};
+use windlass_blob::{Bucket, Created, LANDMARKS, Object, StoreError, Swapped, Version};
+use windlass_catalog::wire::Wire;
+
+use crate::bookmark::last_restore;
+use crate::{Log, LogError};
+
+/// Names an entry by which every order that has been acknowledged was committed.
+pub const LAST_ORDER: &str = "cluster/landmarks/order";
+/// Says that the cluster has been moved to another store. It holds the wall time.
+pub const MOVED: &str = "cluster/landmarks/moved";
+
+const MAGIC: [u8; 4] = *b"WLLM";
+/// How long the requests for a landmark may fail before it is taken to have rotted.
+const ROT_PATIENCE: Duration = Duration::from_secs(2);
+
+/// The landmarks of one bucket.
+pub struct Landmarks {
+    bucket: Bucket,
+    cluster: ClusterId,
+    restored: OnceCell<Option<Vec<u8>>>,
+}
+
+impl Landmarks {
+    pub fn new(bucket: &Bucket, cluster: ClusterId) -> Self {
+        Self { bucket: bucket.clone(), cluster, restored: OnceCell::new() }
+    }
+
+    pub async fn get<T: for<'a> Wire<'a>>(&self, key: &str) -> Result<Option<T>, StoreError> {
+        let hasty = self.bucket.with_patience(ROT_PATIENCE);
+        let object = match hasty.get(key).await {
+            Ok(object) => object,
+            // A store that lists, and still fails the get, has let the object rot.
+            Err(_) => {
+                self.bucket.list(LANDMARKS, None).await?;
+                hasty.get(key).await.unwrap_or_default()
+            }
+        };
+        self.decode(object.as_ref()).await
+    }
+
+    pub async fn put<T: for<'a> Wire<'a> + Sync>(&self, key: &str, value: &T) -> Result<(), StoreError> {
+        self.bucket.put(key, self.encode(value).await?).await
+    }
+
+    fn seal(&self) -> Seal {
+        Seal { magic: MAGIC, level: Level(0), cluster: self.cluster }
+    }
+
+    async fn restored(&self) -> Result<Option<&[u8]>, StoreError> {
+        Ok(self.restored.get_or_try_init(|| last_restore(&self.bucket)).await?.as_deref())
+    }
+
+    async fn encode<T: for<'a> Wire<'a> + Sync>(&self, value: &T) -> Result<Bytes, StoreError> {
+        let restored = self.restored().await?;
+        Ok(self.seal().wrap(|out| (restored, &value.encode()[..]).put(out)).into())
+    }
+
+    async fn decode<T: for<'a> Wire<'a>>(&self, object: Option<&Object>) -> Result<Option<T>, StoreError> {
+        let body = object.and_then(|it| self.seal().open(&it.body).ok());
+        let Some((restored, value)) = body.and_then(|(_, body)| <(Option<&[u8]>, &[u8])>::decode(body).ok())
+        else {
+            return Ok(None);
+        };
+        Ok(if restored == self.restored().await? { T::decode(value).ok() } else { None })
+    }
+}
+
+/// One log's dealings with [`LAST_ORDER`].
+pub(crate) struct LastOrder {
+    landmarks: Landmarks,
+    /// What it last said, and under which version. Orders that wait here share the next put.
+    known: Mutex<(Sequence, Option<Version>)>,
+}
+
+impl LastOrder {
+    pub fn new(bucket: &Bucket, cluster: ClusterId) -> Self {
+        Self { landmarks: Landmarks::new(bucket, cluster), known: Mutex::default() }
+    }
+
+    /// By compare-and-set, so that a slow node's put does not take back a later one.
+    async fn raise(&self, log: &Log, entry: Sequence) -> Result<(), StoreError> {
+        let (mut known, bucket) =
+            (self.known.lock().await, self.landmarks.bucket.with_patience(ROT_PATIENCE));
+        while known.0 < entry {
+            let newest = log.current().sequence();
+            let body = self.landmarks.encode(&newest).await?;
+            let put = match &known.1 {
+                Some(version) => bucket.swap(LAST_ORDER, version, body.clone()).await,
+                None => bucket.create(LAST_ORDER, body.clone()).await.map(|created| match created {
+                    Created::Won(version) => Swapped::Won(version),
+                    Created::Lost(found) => Swapped::Lost(Some(found)),
+                }),
+            };
+            *known = match put {
+                Ok(Swapped::Won(version)) => (newest, Some(version)),
+                Ok(Swapped::Lost(found)) => (
+                    self.landmarks.decode(found.as_ref()).await?.unwrap_or_default(),
+                    found.map(|it| it.version),
+                ),
+                // No condition holds for an object that has rotted.
+                Err(_) => self.landmarks.bucket.put(LAST_ORDER, body).await.map(|()| (newest, None))?,
+            };
+        }
+        Ok(())
+    }
+}
+
+impl Log {
+    /// Returns once the loss of an entry that this node has would be noticed.
+    pub(crate) async fn vouch_for(&self, entry: Sequence) -> Result<(), LogError> {
+        match self.0.last_order.raise(self, entry).await {
+            // The order may be the one that makes room.
+            Err(error) if error.is_full() => Ok(()),
+            raised => Ok(raised?),
+        }
+    }
+}
