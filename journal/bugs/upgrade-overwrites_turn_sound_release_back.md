@@ -17,3 +17,6 @@ Owners are now followed for each shard. As a set of nodes, a wrong owner that ga
 **What remains.** [Rare overwrites](../open/upgrade-one_correction_turns_sound_release_back.md).
 
 **Tests.** The scripts, of which the second first has a wrong release turned back under the same overwrites, and the tests in `overwrites.rs`.
+
+**It showed again,** once, under load. Owners were looked up only at a window's end, so the first window after a restart always counted as one with a move, and its answers
+were not looked at. A second change in it, or just after it, was so missed. Owners are now looked up at its beginning too. `overwrites.rs` has both cases.

@@ -156,6 +156,8 @@ impl Observer {
         let can_be_asked = |node: &&NodeView| node.state == "active" && fleet.client.may_tell(&node.url);
         let (trial, others): (Vec<_>, Vec<_>) =
             members.iter().filter(can_be_asked).partition(|node| is_on_trial(node));
+        let first_owners = self.owners(&fleet.client).await;
+        let first_runs = Vec::from_iter(first_owners.iter().map(|names| runs_of(fleet, names)));
         let has_feed = fleet.view.committed_level >= FEED.level().0;
         let with_feed = self.known.iter().filter(|_| has_feed);
         let beginnings =
@@ -168,7 +170,7 @@ impl Observer {
         // Whatever keeps every node from answering shows as failed test requests.
         _ = fleet.look().await;
         // Asked last, so that no answer of a new owner is taken for its predecessor's.
-        let mut owned = self.follow_owners(fleet, &is_on_trial).await;
+        let mut owned = self.follow_owners(fleet, &first_runs, &is_on_trial).await;
         self.look_for_overwrites(&rounds);
         self.look_for_corrections(&fleet.client, &rounds, beginnings).await;
         let visits = rounds.iter().flat_map(|round| [&round.other, &round.trial]).flatten();
@@ -299,24 +301,33 @@ impl Observer {
         Round { question: index, other, trial, differing }
     }
 
+    /// For each question, the owner of each of its database's shards.
+    async fn owners(&self, client: &Client) -> Vec<Vec<String>> {
+        let databases = BTreeSet::from_iter(self.known.iter().map(|known| &known.question.database));
+        let found = join_all(databases.iter().map(|database| questions::owners(client, database))).await;
+        let found = BTreeMap::from_iter(databases.into_iter().zip(found));
+        self.known.iter().map(|known| found[&known.question.database].clone()).collect()
+    }
+
     /// Notes whose shards have moved. Returns the numbers of the questions about databases with a shard on trial.
-    async fn follow_owners(&mut self, fleet: &Fleet, is_on_trial: impl Fn(&NodeView) -> bool) -> Vec<usize> {
-        let databases: BTreeSet<_> = self.known.iter().map(|known| known.question.database.clone()).collect();
-        let found =
-            join_all(databases.iter().map(|database| questions::owners(&fleet.client, database))).await;
-        let found: BTreeMap<_, _> = databases.iter().zip(found).collect();
+    /// `first_runs` owned them as the window began.
+    async fn follow_owners(
+        &mut self,
+        fleet: &Fleet,
+        first_runs: &[Vec<u64>],
+        is_on_trial: impl Fn(&NodeView) -> bool,
+    ) -> Vec<usize> {
+        let found = self.owners(&fleet.client).await;
         let (mut owned, has_begun) = (Vec::new(), fleet.view.nodes.iter().any(&is_on_trial));
         for (index, known) in self.known.iter_mut().enumerate() {
-            let names = &found[&known.question.database];
-            let owners: Vec<_> = names.iter().filter_map(|name| fleet.member(name)).collect();
-            let mut runs: Vec<_> = owners.iter().map(|node| node.incarnation).collect();
-            runs.sort_unstable();
+            let (names, runs) = (&found[index], runs_of(fleet, &found[index]));
             known.unmoved =
                 if runs == known.owners && !runs.is_empty() { known.unmoved.saturating_add(1) } else { 0 };
-            let is_owned = owners.into_iter().any(&is_on_trial);
+            let is_owned = names.iter().filter_map(|name| fleet.member(name)).any(&is_on_trial);
             let are_trusted = !is_owned && !runs.is_empty() && runs.len() == names.len();
             known.tenure = match known.unmoved {
                 _ if !has_begun || known.has_trusted_owners && are_trusted => Owners::Trusted,
+                0 if runs == first_runs[index] && !runs.is_empty() => Owners::New,
                 0 => Owners::Unknown,
                 _ => Owners::Unmoved,
             };
@@ -403,6 +414,12 @@ impl Observer {
         let changed: Vec<_> = tables.values().flatten().cloned().collect();
         if changed.len() * 2 > tables.len() { changed } else { Vec::new() }
     }
+}
+
+fn runs_of(fleet: &Fleet, names: &[String]) -> Vec<u64> {
+    let mut runs = Vec::from_iter(names.iter().filter_map(|name| Some(fleet.member(name)?.incarnation)));
+    runs.sort_unstable();
+    runs
 }
 
 /// Up to half of the questions are about databases that have shards on the `first` nodes to restart.

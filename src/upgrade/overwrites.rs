@@ -14,6 +14,8 @@ pub enum Owners {
     Trusted,
     /// Some were, and no shard moved.
     Unmoved,
+    /// Some shard had moved since the last window, and none did in this one.
+    New,
     #[default]
     Unknown,
 }
@@ -42,11 +44,10 @@ impl Overwrites {
         expected: Option<&Value>,
         answers: impl IntoIterator<Item = &'a Value>,
     ) {
-        if owners == Owners::Unknown {
+        if matches!(owners, Owners::New | Owners::Unknown) {
             self.last = None;
-            return;
         }
-        for now in answers {
+        for now in answers.into_iter().filter(|_| owners != Owners::Unknown) {
             let Some(then) = self.last.replace(now.clone()) else { continue };
             let is_first_change = expected.is_some_and(|expected| difference(expected, &then).is_none());
             self.are_seen |= size(&then) == size(now)
@@ -64,7 +65,7 @@ fn size(answer: &Value) -> (Option<usize>, Option<u64>) {
 mod tests {
     use serde_json::json;
 
-    use super::Owners::{Trusted, Unknown, Unmoved};
+    use super::Owners::{New, Trusted, Unknown, Unmoved};
     use super::*;
 
     /// Each answer is a count and a value. The expected one is `(9, 0)`.
@@ -82,6 +83,8 @@ mod tests {
     fn a_change_under_the_earlier_release_or_a_second_one_is_an_overwrite() {
         assert!(are_seen(&[(Trusted, &[(9, 0)]), (Trusted, &[(9, 1)])]));
         assert!(are_seen(&[(Unmoved, &[(9, 0), (9, 1), (9, 0)])]));
+        assert!(are_seen(&[(Trusted, &[(9, 0)]), (New, &[(9, 1), (9, 2)])]));
+        assert!(are_seen(&[(New, &[(9, 1)]), (Unmoved, &[(9, 2)])]));
         assert!(are_seen(&[(Unknown, &[(9, 1)]), (Unmoved, &[(9, 1)]), (Unmoved, &[(9, 2)])]));
     }
 
@@ -89,9 +92,10 @@ mod tests {
     fn a_wrong_owner_is_not_taken_for_overwrites() {
         let after_its_flush = [(Unmoved, &[(9, 0), (9, 1)][..]), (Unmoved, &[(9, 1)])];
         let shard_by_shard = [(Unmoved, &[(9, 1)][..]), (Unknown, &[(9, 1), (9, 2)]), (Unmoved, &[(9, 3)])];
+        let between_windows = [(New, &[(9, 1)][..]), (New, &[(9, 2)]), (Unmoved, &[(9, 2)])];
         let hands_back = [(Unmoved, &[(9, 1)][..]), (Unknown, &[(9, 1)]), (Trusted, &[(9, 0)])];
         let loses_rows = [(Unmoved, &[(8, 1), (7, 2), (6, 3)][..])];
-        for windows in [&after_its_flush[..], &shard_by_shard, &hands_back, &loses_rows] {
+        for windows in [&after_its_flush[..], &shard_by_shard, &between_windows, &hands_back, &loses_rows] {
             assert!(!are_seen(windows));
         }
     }
