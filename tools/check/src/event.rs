@@ -269,6 +269,10 @@ pub enum Event {
     Lowering(Lowering),
     /// Whether, from now on, any node's clock may differ from the checker's.
     WrongClocks(bool),
+    /// Whether, from now on, the store's does too, so that no process knows the checker's time.
+    AllClocksWrong(bool),
+    /// Most of the store's processes are being stopped, so nothing can commit until it is calm.
+    StoreStopped,
     /// Whether, from now on, any disk of the store may be full.
     FullDisks(bool),
     /// All faults are healed and every node serves again.

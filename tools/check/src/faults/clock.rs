@@ -57,6 +57,7 @@ impl Driver {
         .map(|(name, value)| (name.to_owned(), value));
         let kills: Vec<Harm> = victims.iter().cloned().map(Harm::Kill).collect();
         self.workload.history.record(Event::WrongClocks(true));
+        self.workload.history.record(Event::AllClocksWrong(shared));
         for wrong in [true, false] {
             self.inflict(&format!("WrongClock, {}", if wrong { offset } else { "mended" }), &kills).await?;
             for victim in victims {
@@ -74,6 +75,7 @@ impl Driver {
             }
             self.recover().await?;
             self.workload.history.record(Event::WrongClocks(wrong));
+            self.workload.history.record(Event::AllClocksWrong(wrong && shared));
             if wrong {
                 sleep(WRONG_FOR).await;
                 settle(&self.workload.nodes).await?;

@@ -212,6 +212,9 @@ impl Driver {
         self.ask(busy, chore);
         self.workload.burst(busy);
         sleep(Duration::from_millis(30).mul_f64(self.rng.unit().powi(2))).await;
+        if 2 * stopped.iter().filter(|name| self.rig.stores.contains(name)).count() > self.rig.stores.len() {
+            self.workload.history.record(Event::StoreStopped);
+        }
         self.rig.inflict(harms).await?;
         if self.rng.chance(FLUSHED_TAKEOVER_SHARE) {
             self.flush_throughout_takeover();

@@ -172,7 +172,8 @@ impl Judge {
             Event::Rewound { at, chains } => {
                 self.count("restores of the past checked".into(), 1);
                 let is_dated = self.answers.was_calm_since(*at) || self.past.is_dated_truly(*at);
-                restores::check(*at, chains, self.answers.timely && is_dated, &mut breaches);
+                let is_timed = self.answers.timely && is_dated && !self.past.all_clocks_wrong.contain(*at);
+                restores::check([self.past.last_chance_to_cut(*at), *at], chains, is_timed, &mut breaches);
             }
             Event::RewindFailed { rewind, call, at, status, text } => {
                 self.count(format!("{rewind:?} failed with {status:?}"), 1);
@@ -239,10 +240,13 @@ impl Judge {
                 self.feeds.lowering(now, *step, &mut breaches);
             }
             Event::WrongClocks(lasts) => self.past.wrong_clocks.set(now, *lasts),
+            Event::AllClocksWrong(lasts) => self.past.all_clocks_wrong.set(now, *lasts),
+            Event::StoreStopped => self.past.stopped_store.set(now, true),
             Event::FullDisks(lasts) => self.past.full_disks.set(now, *lasts),
             Event::Calm => {
                 self.answers.calm(now);
                 self.past.faults.set(now, false);
+                self.past.stopped_store.set(now, false);
             }
             Event::Stalled { who, millis, .. } => {
                 self.longest(

@@ -26,7 +26,7 @@ impl Periods {
         }
     }
 
-    fn contain(&self, time: Time) -> bool {
+    pub fn contain(&self, time: Time) -> bool {
         self.0.iter().any(|it| it.contains(&time))
     }
 
@@ -39,6 +39,9 @@ impl Periods {
 pub(super) struct Past {
     pub faults: Periods,
     pub wrong_clocks: Periods,
+    /// A restore's time is by the cluster's clocks.
+    pub all_clocks_wrong: Periods,
+    pub stopped_store: Periods,
     /// A full store and a lowering may each give up all that came before.
     pub full_disks: Periods,
     pub lowerings: Periods,
@@ -59,6 +62,11 @@ impl Past {
     /// Whether a restore to `at` must be within a second of that by the checker's clock, even if there was a fault.
     pub fn is_dated_truly(&self, at: Time) -> bool {
         !(self.wrong_clocks.contain(at) || self.faults.contain(at) && self.untimely_members.outlast(at))
+    }
+
+    /// That is `at`, unless the store was stopped then. No cut has the last second's writes before that.
+    pub fn last_chance_to_cut(&self, at: Time) -> Time {
+        self.stopped_store.0.iter().find(|it| it.contains(&at)).map_or(at, |it| at.min(it.start + MARGIN))
     }
 
     /// Judges a request that went to a ready node of a calm cluster at `asked`, and needed the past of time `at`.
@@ -87,8 +95,8 @@ impl Past {
     }
 }
 
-/// With `is_timed`, the state must also be within a second of `at`.
-pub(super) fn check(at: Time, chains: &[Chain], is_timed: bool, breaches: &mut Breaches) {
+/// With `is_timed`, the state must also be within a second of some time from `due` to `at`.
+pub(super) fn check([due, at]: [Time; 2], chains: &[Chain], is_timed: bool, breaches: &mut Breaches) {
     let last_sent = chains.iter().filter_map(|it| it.last_sent).max();
     let missed = chains.iter().filter_map(|it| it.acknowledged).min();
     let fault = match () {
@@ -98,7 +106,7 @@ pub(super) fn check(at: Time, chains: &[Chain], is_timed: bool, breaches: &mut B
         () if missed.zip(last_sent).is_some_and(|(missed, sent)| missed < sent) => {
             "has a line, and lacks one that was acknowledged before that was sent"
         }
-        () if is_timed && missed.is_some_and(|missed| missed + SECOND < at) => "is over a second too early",
+        () if is_timed && missed.is_some_and(|missed| missed + SECOND < due) => "is over a second too early",
         () if is_timed && last_sent.is_some_and(|sent| sent > at + SECOND) => "is over a second too late",
         () => return,
     };
@@ -115,7 +123,7 @@ fn a_restore_is_a_prefix_of_each_chain_and_of_all_together_and_in_time() {
     };
     let breaches = |at, chains: &[Chain], is_timed| {
         let mut breaches = Breaches::new();
-        check(at, chains, is_timed, &mut breaches);
+        check([at; 2], chains, is_timed, &mut breaches);
         breaches.len()
     };
     let sound = [chain(5, 2 * SECOND, 2 * SECOND + 20), chain(5, 2 * SECOND + 10, 2 * SECOND + 30)];
@@ -123,4 +131,12 @@ fn a_restore_is_a_prefix_of_each_chain_and_of_all_together_and_in_time() {
     assert_eq!(breaches(4 * SECOND, &sound, false), 0);
     assert_eq!(breaches(0, &[chain(6, 10, 20)], false), 1);
     assert_eq!(breaches(0, &[chain(5, 10, 20), chain(5, 21, 30)], false), 1);
+}
+
+#[test]
+fn only_a_restore_to_within_an_outage_of_the_store_may_be_of_its_beginning() {
+    let mut past = Past::default();
+    past.stopped_store.set(10 * SECOND, true);
+    past.stopped_store.set(20 * SECOND, false);
+    assert_eq!([9, 15, 23].map(|at| past.last_chance_to_cut(at * SECOND) / SECOND), [9, 10, 23]);
 }
