@@ -100,8 +100,7 @@ pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
             |is_one: fn(&Group) -> bool| groups.iter().filter(|it| is_one(it)).map(|it| it.id).collect();
         let (whole, held_up) = (ids(Group::is_whole), ids(|group| group.trouble().is_some()));
         let used = groups.iter().map(live).sum();
-        peers
-            .report_profile(|it| (it.used, it.free, it.caught_up, it.held_up) = (used, free, whole, held_up));
+        peers.report_profile(|it| (it.used, it.caught_up, it.held_up) = (used, whole, held_up));
         // Until it has recovered, its state may be of a history that was given up.
         if let Some(root) = router.groups.get(GroupId::ROOT).filter(|root| root.has_recovered()) {
             let State { level, seating, .. } = root.storage.applied.lock().state.clone();
@@ -109,7 +108,7 @@ pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
         }
 
         let snapshot_open = router.snapshots.any_in_use();
-        peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up, snapshot_open));
+        peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up && !hung, snapshot_open));
         next_beat(if caught_up { LOOK_EVERY } else { LOOK_WHILE_STARTING }).await;
     }
 }

@@ -29,6 +29,9 @@ const DRAIN_GRACE: Duration = Duration::from_millis(300);
 /// The longest wait in a drain for each of: new leaders, the requests in flight, and the last checkpoints.
 const STEP_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// A process that leaves leading to the others for longer than this is not stopping.
+pub const LONGEST_DRAIN: Duration = STEP_TIMEOUT.saturating_mul(3).saturating_add(DRAIN_GRACE);
+
 const SCRUB_ROSTER_EVERY: Duration = Duration::from_secs(600);
 
 /// A whole fleet may connect at once, and a dropped attempt is repeated only a second later.

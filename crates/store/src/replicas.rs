@@ -132,6 +132,8 @@ impl Replicas {
         let witnessed = change.filter(|it| it.from == me && self.get_even_former(it.group).is_none());
         let missing = seats.into_iter().filter(|id| !running.contains(id) && self.get(*id).is_none());
         for id in missing.chain(witnessed.map(|it| it.group)) {
+            // A witness may be getting its seat back.
+            self.open.write().remove(&id);
             let (dir, peers) = (self.dir.clone(), self.peers.clone());
             let seated_at = begun.filter(|it| it.group == id).map(|_| *version);
             let group = blocking(move || Group::open(id, folder(&dir, id), &peers, seated_at)).await?;

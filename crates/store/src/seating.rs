@@ -106,16 +106,25 @@ impl Seating {
         fit: impl Fn(GroupId, Slot) -> Zones,
     ) -> Option<Self> {
         let change = match self.change {
-            // The newcomer is itself to go. Only its own seat may pass meanwhile.
-            Some(Change { group, to, .. }) if self.leaving.contains(&to) || dead.contains(&to) => {
-                self.successor(layout, zones, &fit(group, to), group, to)
+            // The newcomer is itself to go. Only its own seat may pass meanwhile, if need be back to the witness.
+            Some(Change { group, from, to }) if self.leaving.contains(&to) || dead.contains(&to) => {
+                let (fit, back) = (fit(group, to), Change { group, from: to, to: from });
+                let onward = self.successor(
+                    layout,
+                    zones,
+                    &fit,
+                    (group, to),
+                    self.may_crowd(layout, zones, group, to),
+                );
+                onward.or(fit.contains_key(&from).then_some(back))
             }
             Some(_) => None,
             None => self.needed(layout, zones, dead, &fit).or_else(|| self.refilling(layout, zones, &fit)),
         }?;
+        let witness = self.change.map(|it| it.from).filter(|it| *it != change.to).unwrap_or(change.from);
         Some(self.then(|next| {
             next.pass(layout, change);
-            next.change = Some(Change { from: self.change.map_or(change.from, |it| it.from), ..change });
+            next.change = Some(Change { from: witness, ..change });
         }))
     }
 
@@ -139,12 +148,16 @@ impl Seating {
         fit: &dyn Fn(GroupId, Slot) -> Zones,
     ) -> Option<Change> {
         layout.groups().find_map(|group| {
-            let leaving = self
+            let going = self
                 .replicas(layout, group)
                 .into_iter()
-                .filter(|slot| self.leaving.contains(slot) || dead.contains(slot));
-            let mut seats = leaving.chain(self.crowded(layout, zones, group));
-            seats.find_map(|from| self.successor(layout, zones, &fit(group, from), group, from))
+                .filter(|slot| self.leaving.contains(slot) || dead.contains(slot))
+                .map(|from| (from, self.may_crowd(layout, zones, group, from)));
+            let mut seats =
+                going.chain(self.crowded(layout, zones, group).into_iter().map(|from| (from, false)));
+            seats.find_map(|(from, may_crowd)| {
+                self.successor(layout, zones, &fit(group, from), (group, from), may_crowd)
+            })
         })
     }
 
@@ -162,7 +175,10 @@ impl Seating {
                 .flat_map(|group| self.replicas(layout, group).into_iter().map(move |from| (group, from)));
             seats
                 .filter(|(_, from)| self.seats(layout, *from) > self.seats(layout, to) + 1)
-                .filter_map(|(group, from)| self.successor(layout, zones, &fit(group, from), group, from))
+                .filter_map(|(group, from)| {
+                    let may_crowd = self.may_crowd(layout, zones, group, from);
+                    self.successor(layout, zones, &fit(group, from), (group, from), may_crowd)
+                })
                 .find(|change| change.to == to)
         })
     }
@@ -173,28 +189,37 @@ impl Seating {
         let mut changes = layout
             .groups()
             .flat_map(seats)
-            .filter_map(|(group, from)| self.successor(layout, zones, zones, group, from));
+            .filter_map(|(group, from)| self.successor(layout, zones, zones, (group, from), false));
         changes.find(|it| self.seats(layout, it.from) > self.seats(layout, it.to) + 1)
     }
 
-    /// Gives a seat to the process with the fewest, in a zone that the group's other replicas are not in. A
-    /// process that leaves a store with too few zones for that is followed by any.
+    /// Gives a seat to the process with the fewest. Unless it `may_crowd`, that is in a zone without another replica.
     fn successor(
         &self,
         layout: &Layout,
         zones: &Zones,
         fit: &Zones,
-        group: GroupId,
-        from: Slot,
+        (group, from): (GroupId, Slot),
+        may_crowd: bool,
     ) -> Option<Change> {
-        let mut others = self.replicas(layout, group);
-        others.retain(|slot| *slot != from);
+        let others = self.beside(layout, group, from);
         let is_free = |slot: &&Slot| **slot != from && !others.contains(slot) && !self.leaving.contains(slot);
-        let is_apart = |slot: &&Slot| !shares_zone(zones, **slot, &others);
-        let any_will_do =
-            self.leaving.contains(&from) && !zones.keys().filter(is_free).any(|it| is_apart(&it));
-        let candidates = fit.keys().filter(is_free).filter(|slot| any_will_do || is_apart(slot));
+        let candidates =
+            fit.keys().filter(is_free).filter(|slot| may_crowd || !shares_zone(zones, **slot, &others));
         candidates.min_by_key(|slot| self.seats(layout, **slot)).map(|to| Change { group, from, to: *to })
+    }
+
+    /// Whether any process may follow `from`. The store must have none in a zone of its own, and the group may lose a zone only
+    /// by a retirement. A process that has not been heard has no known zone, and several such may be a whole zone.
+    fn may_crowd(&self, layout: &Layout, zones: &Zones, group: GroupId, from: Slot) -> bool {
+        let unheard = layout.slots().filter(|it| !zones.contains_key(it) && !self.leaving.contains(it));
+        let loses_nothing = shares_zone(zones, from, &self.beside(layout, group, from)) || unheard.eq([from]);
+        (loses_nothing || self.leaving.contains(&from))
+            && self.successor(layout, zones, zones, (group, from), false).is_none()
+    }
+
+    fn beside(&self, layout: &Layout, group: GroupId, slot: Slot) -> Vec<Slot> {
+        self.replicas(layout, group).into_iter().filter(|it| *it != slot).collect()
     }
 
     /// The root group holds little, and is not counted.
@@ -271,20 +296,47 @@ mod tests {
     }
 
     #[test]
+    fn one_of_two_zones_that_is_down_stays_in_every_group() {
+        let ((layout, zones), dead) = (store("ababab"), [1, 3, 5].map(Slot));
+        let seating = settle_without(&dead, Seating::default(), &layout, &zones);
+        assert!(
+            layout.groups().all(|group| seating.replicas(&layout, group).iter().any(|it| dead.contains(it)))
+        );
+    }
+
+    #[test]
+    fn a_dead_newcomers_seat_goes_back_to_the_witness_even_if_that_is_leaving() {
+        let (layout, zones) = store("abcabc");
+        let leaving = Seating::default().then(|it| it.leaving = vec![Slot(0)]);
+        let begun = leaving.next(&layout, &zones, &[], |_, _| zones.clone()).unwrap();
+        let living = |_, _| zones.clone().into_iter().filter(|(slot, _)| *slot != Slot(3)).collect();
+        let back = begun.next(&layout, &zones, &[Slot(3)], living).unwrap();
+        assert_eq!(back.change, Some(Change { group: GroupId::ROOT, from: Slot(3), to: Slot(0) }));
+        assert_eq!(back.next(&layout, &zones, &[Slot(3)], living), None);
+    }
+
+    #[test]
     fn a_dead_process_gives_up_the_seats_that_another_can_take_and_gets_them_back() {
         for (order, dead, is_freed) in [
             ("abcabc", &[0][..], true),
             ("----", &[2], true),
+            ("aaaaa", &[2], true),
+            ("ababab", &[2], true),
             ("abcabc", &[0, 3], false),
             ("---", &[1], false),
         ] {
             let ((layout, zones), dead) = (store(order), Vec::from_iter(dead.iter().copied().map(Slot)));
-            let seating = settle_without(&dead, Seating::default(), &layout, &zones);
+            let before = settle(Seating::default(), &layout, &zones);
+            let seating = settle_without(&dead, before.clone(), &layout, &zones);
             assert_eq!(
-                (seating.groups_on(&layout, dead[0]).is_empty(), seating.version > 0),
-                (is_freed, is_freed)
+                (seating.groups_on(&layout, dead[0]).is_empty(), seating != before),
+                (is_freed, is_freed),
+                "{order}"
             );
-            assert!(layout.groups().all(|group| seating.crowded(&layout, &zones, group).is_empty()));
+            let crowded = |it: &Seating| {
+                Vec::from_iter(layout.groups().map(|group| it.crowded(&layout, &zones, group).len()))
+            };
+            assert_eq!(crowded(&seating), crowded(&before), "{order}");
             let seating = settle(seating, &layout, &zones);
             assert!(layout.slots().all(|slot| seating.seats(&layout, slot) == 3), "{order}");
             assert_eq!(seating.replicas(&layout, GroupId::led_by(dead[0]))[0], dead[0], "{order}");

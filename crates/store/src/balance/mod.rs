@@ -51,6 +51,8 @@ struct Balancer {
     replace_after: Duration,
     /// Since when this process has not reached each of those that are down.
     down_since: BTreeMap<Slot, Instant>,
+    /// The same for those that are up, but leave leading to the others.
+    draining_since: BTreeMap<Slot, Instant>,
     count_at: Instant,
     reseat_at: Instant,
     merge_at: Instant,
@@ -67,6 +69,7 @@ pub async fn run(router: Arc<Router>, replace_after: Duration) -> anyhow::Result
         router,
         replace_after,
         down_since: BTreeMap::new(),
+        draining_since: BTreeMap::new(),
         count_at: Instant::now(),
         reseat_at: Instant::now(),
         merge_at: Instant::now(),
@@ -145,7 +148,7 @@ impl Balancer {
         Ok(true)
     }
 
-    /// The groups whose replicas are all ready and staying, and their disks.
+    /// The groups whose replicas have all caught up and are staying, and their disks.
     async fn survey(&self, map: Map) -> Survey {
         let (peers, roster) = (&self.router.peers, self.router.peers.roster());
         let disk = |slot| {
@@ -160,7 +163,8 @@ impl Balancer {
             let (replicas, is_changing) =
                 (roster.replicas(group), roster.seating.former_holder(group).is_some());
             let is_open = !is_changing
-                && replicas.iter().all(|slot| peers.is_ready(*slot) && disks.contains_key(slot))
+                && replicas.iter().all(|slot| peers.can_hold(*slot) && disks.contains_key(slot))
+                && replicas.iter().any(|slot| peers.is_ready(*slot))
                 && !unsettled.contains(&group);
             async move { Some((group, Holding { sizes: self.sizes(group).await?, replicas, is_open })) }
         };

@@ -7,6 +7,7 @@ use super::{Balancer, COUNT_EVERY, LOOK_EVERY};
 use crate::command::{Command, Operation, Outcome, Refusal};
 use crate::layout::{GroupId, Slot};
 use crate::peer::message::{Ask, Profile, Reply};
+use crate::process::LONGEST_DRAIN;
 use crate::raft::LogId;
 use crate::roster::Roster;
 use crate::seating::{Change, Seating, Zones};
@@ -35,8 +36,19 @@ impl Balancer {
 
     pub(super) fn note_who_is_down(&mut self) {
         let peers = &self.router.peers;
-        let since = |slot| (slot, self.down_since.get(&slot).copied().unwrap_or_else(Instant::now));
-        self.down_since = peers.roster().serving().filter(|slot| !peers.is_up(*slot)).map(since).collect();
+        let note = |known: &mut BTreeMap<Slot, Instant>, is_so: &dyn Fn(&Slot) -> bool| {
+            let since = |slot| (slot, known.get(&slot).copied().unwrap_or_else(Instant::now));
+            *known = peers.roster().serving().filter(is_so).map(since).collect();
+        };
+        note(&mut self.down_since, &|slot| !peers.is_up(*slot));
+        note(&mut self.draining_since, &|slot| peers.health(*slot).is_some_and(|it| it.draining));
+    }
+
+    /// Whether a process can be given a seat. It need not be able to lead.
+    fn can_follow(&self, slot: Slot) -> bool {
+        let peers = &self.router.peers;
+        let is_resting = self.draining_since.get(&slot).is_some_and(|since| since.elapsed() > LONGEST_DRAIN);
+        (peers.is_ready(slot) || is_resting && peers.can_hold(slot)) && !peers.is_low_on_space(slot)
     }
 
     fn dead(&self) -> Vec<Slot> {
@@ -72,22 +84,24 @@ impl Balancer {
         }
         // Counting a group is dear, so it waits until the group has been chosen. Then the choice is made again.
         let (zones, mut bytes) = (peers.zones(), BTreeMap::new());
+        // A newcomer whose disk has filled would never finish.
+        let mut dead = self.dead();
+        dead.extend(seating.change.map(|it| it.to).filter(|to| peers.is_low_on_space(*to)));
         loop {
             let fit = |group: GroupId, from: Slot| -> Zones {
                 let has_room =
                     |it: &Profile| it.free.saturating_sub(it.min_free) >= *bytes.get(&group).unwrap_or(&0);
                 let is_fit = |slot: Slot| {
-                    peers.is_ready(slot)
-                        && peers.can_lead(slot)
-                        && self
-                            .current(roster, slot)
-                            .is_some_and(|it| !it.held.contains(&group) && has_room(&it))
+                    // A witness takes its seat back with its files, as any replica may start on an old disk.
+                    let is_witness = seating.former_holder(group) == Some(slot);
+                    let is_free = |it: Profile| is_witness || !it.held.contains(&group) && has_room(&it);
+                    self.can_follow(slot) && self.current(roster, slot).is_some_and(is_free)
                 };
                 let mut staying = roster.replicas(group).into_iter().filter(|slot| *slot != from);
                 let can_change = staying.all(|slot| self.is_whole(roster, slot, group));
                 zones.clone().into_iter().filter(|(slot, _)| can_change && is_fit(*slot)).collect()
             };
-            let Some(next) = seating.next(layout, &zones, &self.dead(), fit) else {
+            let Some(next) = seating.next(layout, &zones, &dead, fit) else {
                 for (group, bytes) in bytes.iter().filter(|(_, bytes)| **bytes < u64::MAX) {
                     tracing::warn!(%group, "no process that may take a seat has room for its {bytes} bytes");
                     self.reseat_at = Instant::now() + COUNT_EVERY;

@@ -144,11 +144,16 @@ impl Group {
             self.storage.log.lock().takes_part = true;
             let stop = async {
                 self.seats_change().await;
+                let seats = self.peers.replicas(self.id);
                 let no_snapshot = self.installing.lock().await;
                 // Writes that are under way get a moment to end, and later ones wait for the next leader.
-                (no_snapshot, tokio::time::timeout(LONGEST_WAIT_FOR_WRITES, self.writing.write()).await)
+                (
+                    seats,
+                    no_snapshot,
+                    tokio::time::timeout(LONGEST_WAIT_FOR_WRITES, self.writing.write()).await,
+                )
             };
-            let _held = tokio::select! {
+            let (seats, _no_snapshot, _no_writes) = tokio::select! {
                 result = self.keep_up() => return result,
                 held = stop => held,
             };
@@ -159,7 +164,9 @@ impl Group {
                 log.set_vote(vote)
             };
             self.storage.synced(voted).await;
-            if !self.take_seats() {
+            // Even if the seat has passed back meanwhile, another has had the say in it.
+            *self.replicas.lock() = seats.into();
+            if !self.is_seated() {
                 return Ok(());
             }
         }

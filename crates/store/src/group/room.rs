@@ -28,9 +28,14 @@ impl Group {
             }
             _ => false,
         };
-        len == 0
-            || self.peers.have_room(self.peers.me, &self.replicas())
-            || (self.peers.has_room_for_small_puts() && makes_way())
+        if len == 0 || self.peers.have_room(self.peers.me, &self.replicas()) {
+            return true;
+        }
+        let is_taken = self.peers.have_room_for_small_puts(&self.replicas()) && makes_way();
+        if is_taken {
+            self.peers.note_small_put(len);
+        }
+        is_taken
     }
 
     /// As a follower, whether to append these entries. One that declines falls behind, and is then sent
@@ -50,7 +55,13 @@ impl Group {
         if !self.peers.is_out_of_space() || len == 0 {
             return true;
         }
-        let other_has_room = |slot| slot != request.vote.leader_id.node_id && self.peers.can_lead(slot);
+        let peers = &self.peers;
+        let is_roomier =
+            |slot| peers.has_room_for_small_puts(slot) && !peers.has_room_for_small_puts(peers.me);
+        let other_has_room = |slot| {
+            slot != request.vote.leader_id.node_id
+                && (peers.takes_bodies(slot) || peers.can_hold(slot) && is_roomier(slot))
+        };
         let committed = request.entries.partition_point(|entry| Some(entry.log_id) <= request.committed);
         !self.others().any(other_has_room) && bytes(&request.entries[..committed]) <= SMALL_BYTES
     }
@@ -63,9 +74,9 @@ impl Group {
         }
     }
 
-    /// A bulk load can use up all of `--min-free` between two of the monitor's looks.
+    /// A bulk load can use up all of `--min-free` between two of the monitor's looks, and small puts all that is left of it.
     fn look_before_taking(&self, bytes: usize) {
-        if bytes > SMALL_BYTES {
+        if bytes > SMALL_BYTES || bytes > 0 && self.peers.is_out_of_space() {
             _ = self.peers.look_at_room();
         }
     }

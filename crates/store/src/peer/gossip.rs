@@ -119,6 +119,7 @@ impl Peers {
                 dir: args.dir.clone(),
                 min_free: args.min_free.as_u64(),
                 free: u64::MAX,
+                small_put_bytes: 0,
                 disk: Disk::Well,
                 stopping: false,
                 rests_until: Instant::now(),
@@ -222,6 +223,7 @@ impl Peers {
 
     async fn greet(&self, slot: Slot) -> anyhow::Result<Health> {
         let (ours, health) = (self.roster(), *self.health.lock());
+        let small_put_bytes = self.own.lock().small_put_bytes;
         let greeting = match ours.level {
             1 => Request::Greet(ours, health),
             _ => Request::GreetSeated(ours.clone(), ours.seating, health),
@@ -242,6 +244,7 @@ impl Peers {
         self.note_snapshots(slot, health);
         self.first_seatings.lock().entry(slot).or_insert(roster.seating.version);
         self.profiles.lock().extend(profile.map(|profile| (slot, profile)));
+        self.pools.lock().entry(slot).or_default().small_put_bytes = small_put_bytes;
         match generation {
             Generation(0) => self.newcomers.lock().insert(slot),
             _ => self.newcomers.lock().remove(&slot),

@@ -28,6 +28,8 @@ pub struct Own {
     pub(super) dir: PathBuf,
     pub(super) min_free: u64,
     pub(super) free: u64,
+    /// Of all the puts that it has taken as a leader although most disks were full.
+    pub(super) small_put_bytes: u64,
     pub(super) disk: Disk,
     pub(super) stopping: bool,
     /// Until when it has been told to leave leading to the others.
@@ -87,6 +89,7 @@ impl Peers {
     pub fn look_at_room(&self) -> io::Result<u64> {
         let free = room::free_bytes(&self.own.lock().dir)?;
         METRICS.free_bytes.set(free as i64);
+        self.report_profile(|profile| profile.free = free);
         self.report_own(|own| {
             let (before, min_free) = (std::mem::replace(&mut own.free, free), own.min_free);
             match (before < min_free, free < min_free) {
@@ -129,10 +132,23 @@ impl Peers {
         own.free < own.min_free / 2
     }
 
-    /// Most of the second half is for the small puts without which a client cannot get rid of anything.
-    pub fn has_room_for_small_puts(&self) -> bool {
-        let own = self.own.lock();
-        own.free >= own.min_free / 8
+    /// Most of the second half is for the small puts without which a client cannot get rid of anything. Another process is
+    /// taken to have all those that were sent since it told of its room. One of level 1 never tells.
+    pub fn has_room_for_small_puts(&self, slot: Slot) -> bool {
+        let (free, min_free, sent) = {
+            let own = self.own.lock();
+            (own.free, own.min_free, own.small_put_bytes)
+        };
+        if slot == self.me {
+            return free >= min_free / 8;
+        }
+        let untold = sent.saturating_sub(self.pools.lock().get(&slot).map_or(0, |it| it.small_put_bytes));
+        self.is_up(slot)
+            && self.profile(slot).is_none_or(|it| it.free.saturating_sub(untold) >= it.min_free / 8)
+    }
+
+    pub fn note_small_put(&self, bytes: usize) {
+        self.own.lock().small_put_bytes += bytes as u64;
     }
 
     pub fn health(&self, slot: Slot) -> Option<Health> {
@@ -257,10 +273,25 @@ impl Peers {
         self.health(slot).is_some_and(|health| !health.draining && !health.low_on_space)
     }
 
-    /// Whether `leader` and enough others to make a majority have room for a put.
+    /// Whether a process has caught up and its disk is not hung. It may be resting.
+    pub fn can_hold(&self, slot: Slot) -> bool {
+        self.health(slot).is_some_and(|health| health.caught_up)
+    }
+
+    /// Whether a process can be counted on to append a body.
+    pub fn takes_bodies(&self, slot: Slot) -> bool {
+        self.health(slot).is_some_and(|health| !health.low_on_space && (health.caught_up || !health.draining))
+    }
+
+    /// Whether no lack of room keeps `leader` and enough others to make a majority from taking a put.
     pub fn have_room(&self, leader: Slot, replicas: &[Slot]) -> bool {
-        let roomy = |slot: &Slot| self.health(*slot).is_some_and(|health| !health.low_on_space);
-        roomy(&leader) && 2 * replicas.iter().filter(|slot| roomy(slot)).count() > replicas.len()
+        let is_any_low = replicas.iter().any(|slot| self.is_low_on_space(*slot));
+        !is_any_low || !self.is_low_on_space(leader) && is_most(replicas, |slot| self.takes_bodies(slot))
+    }
+
+    /// The same for a small put that this process leads.
+    pub fn have_room_for_small_puts(&self, replicas: &[Slot]) -> bool {
+        self.has_room_for_small_puts(self.me) && is_most(replicas, |slot| self.has_room_for_small_puts(slot))
     }
 
     /// Whether deleted chunks are to be kept for a snapshot. A backup fails rather than fill the disk.

@@ -76,6 +76,7 @@ codec!(struct Introduction { run, claim, known, ticket });
 pub struct Health {
     /// The highest level that its binary supports.
     pub level: u16,
+    /// It has caught up since it started, and its disk is not hung.
     pub caught_up: bool,
     /// It is stopping or resting, or its disk is slow or hung.
     pub draining: bool,

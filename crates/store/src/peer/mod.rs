@@ -50,6 +50,8 @@ struct Pool {
     heard: Option<Instant>,
     /// When it last greeted this process.
     greeted: Option<Instant>,
+    /// [`Own::small_put_bytes`] when it was asked for its latest profile.
+    small_put_bytes: u64,
     forwards: Arc<Semaphore>,
     fetches: Arc<Semaphore>,
 }
@@ -62,6 +64,7 @@ impl Default for Pool {
             idle: Vec::new(),
             heard: None,
             greeted: None,
+            small_put_bytes: 0,
             forwards: lane(),
             fetches: lane(),
         }

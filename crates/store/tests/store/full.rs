@@ -7,7 +7,9 @@ use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
 use futures::{StreamExt, stream};
+use windlass_blob::s3::S3;
 use windlass_blob::{Backend, BackendError, Condition};
+use windlass_store::orders::REST;
 
 use crate::cluster::{Cluster, eventually, logs};
 use crate::in_turn::InTurn;
@@ -69,6 +71,9 @@ async fn on_small_disks(count: usize) -> Option<(Cluster, Vec<SmallDisk>)> {
     for (process, disk) in cluster.processes.iter_mut().zip(&disks) {
         (process.dir, process.flags) =
             (disk.path.join("store"), vec![format!("--min-free={MIN_FREE_MIB}MiB")]);
+    }
+    for (process, zone) in cluster.processes.iter_mut().zip(["a", "b", "c"]) {
+        process.flags.push(format!("--zone={zone}"));
     }
     cluster.start_all().await;
     for disk in &disks {
@@ -240,4 +245,34 @@ async fn one_full_replica_is_carried_hears_of_deletes_and_catches_up() {
     eventually("repairs end", async || cluster.metric(0, "wanted_chunks").await == 0.0).await;
     cluster.kill(1).await;
     check(&cluster, 110..120).await;
+}
+
+#[tokio::test]
+async fn a_full_replica_takes_no_bodies_beside_one_that_rests() {
+    let Some((cluster, disks)) = on_small_disks(1).await else { return };
+    disks[0].fill_but_for(8 * MIB);
+    let resting = S3::new(&cluster.args([1])).unwrap();
+    for n in 0..100 {
+        let rests = async || resting.put(&format!("{REST}b"), "".into(), Condition::Always).await.is_ok();
+        eventually("process 1 rests", rests).await;
+        cluster.bucket().put(&key(n), noise(n, 100_000)).await.unwrap();
+    }
+    assert!(cluster.metric(0, "free_bytes").await > (6 * MIB) as f64);
+}
+
+#[tokio::test]
+async fn small_puts_leave_room_on_a_full_disk_beside_a_dead_process() {
+    let Some((mut cluster, disks)) = on_small_disks(1).await else { return };
+    cluster.kill(2).await;
+    disks[0].fill_but_for(8 * MIB);
+    eventually("process 0 leads nothing", async || cluster.metric(0, "leader").await == 0.0).await;
+    let (client, mut keys) = (cluster.client(), Vec::new());
+    let is_refused = async || {
+        keys.push(format!("catalog/log/{}", keys.len()));
+        let put = client.put(&keys[keys.len() - 1], noise(0, 100_000), Condition::Always).await;
+        put.is_err_and(|error| error.to_string().contains("disk is full"))
+    };
+    eventually("small puts are refused", is_refused).await;
+    assert!(keys.len() > 10 && cluster.metric(0, "free_bytes").await > (2 * MIB) as f64);
+    cluster.bucket().delete_all(&keys).await.unwrap();
 }
