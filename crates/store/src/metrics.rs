@@ -188,7 +188,7 @@ impl Metrics {
             "needs_operator",
             "1 for a group that cannot start without its disks or --accept-loss",
             "group",
-            each(&|it| it.trouble().is_some().into()),
+            each(&|it| (it.trouble().is_some() || router.peers.is_disputed()).into()),
         );
 
         let mut text = String::new();

@@ -107,6 +107,7 @@ pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
             peers.follow_root(level, &seating);
         }
 
+        peers.count_rivals();
         let snapshot_open = router.snapshots.any_in_use();
         peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up && !hung, snapshot_open));
         next_beat(if caught_up { LOOK_EVERY } else { LOOK_WHILE_STARTING }).await;

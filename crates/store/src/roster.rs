@@ -20,6 +20,7 @@ codec!(struct Generation { 0 });
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
     pub generation: Generation,
+    /// Empty if it is not known.
     pub address: String,
 }
 codec!(struct Member { generation, address });
@@ -112,6 +113,8 @@ impl Roster {
         for (ours, theirs) in self.members.iter_mut().zip(&other.members) {
             if theirs.generation > ours.generation {
                 *ours = theirs.clone();
+            } else if ours.address.is_empty() {
+                ours.address.clone_from(&theirs.address);
             }
         }
         if other.members.len() > self.members.len() {

@@ -147,7 +147,8 @@ impl Router {
 
     /// Whether this process should get traffic.
     pub fn is_ready(&self) -> bool {
-        let is_well = !self.peers.is_stopping() && self.peers.disk() != Disk::Hung;
+        let is_well =
+            !self.peers.is_stopping() && self.peers.disk() != Disk::Hung && !self.peers.is_disputed();
         let caught_up = self.peers.health(self.peers.me).is_some_and(|health| health.caught_up);
         is_well
             && caught_up

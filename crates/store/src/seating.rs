@@ -17,6 +17,11 @@ use crate::layout::{GroupId, Layout, Slot};
 /// There is a group for each process.
 const USUAL_SEATS: usize = 3;
 
+/// The bits of a version that count the changes.
+const COUNT: u64 = COUNTS_ALL - 1;
+/// Set if they include those of all earlier eras. 0.8.0 and earlier begin each era at none.
+const COUNTS_ALL: u64 = 1 << (u32::BITS - 2);
+
 /// The zone of each process that is fit to take a seat, if it was given one.
 pub type Zones = BTreeMap<Slot, Option<String>>;
 
@@ -53,6 +58,29 @@ impl Seating {
     /// Says that the map has been made again since.
     pub fn first_sound_version_of(era: u64) -> u64 {
         Self::first_version_of(era) | 1 << (u32::BITS - 1)
+    }
+
+    /// The same seats under `first`, which is one of those two, with their count of changes.
+    pub fn announced_at(&self, first: u64) -> Self {
+        Self { version: first | self.changes().map_or(0, |count| COUNTS_ALL | count), ..self.clone() }
+    }
+
+    /// How many changes there have been since the store began, if that is known.
+    fn changes(&self) -> Option<u64> {
+        (self.era() == 0 || self.version & COUNTS_ALL != 0).then_some(self.version & COUNT)
+    }
+
+    /// Whether the later of two seatings cannot have come from the earlier, because a loss was accepted without it. In one
+    /// history, no process stops leaving and no group stops having moved.
+    pub fn forks_from(&self, other: &Self) -> bool {
+        let (early, late) = if self.version < other.version { (self, other) } else { (other, self) };
+        let has_fewer_changes =
+            late.changes().zip(early.changes()).is_some_and(|(late, early)| late <= early);
+        let has_forgotten = has_fewer_changes
+            || !early.leaving.iter().all(|slot| late.leaving.contains(slot))
+            || !early.moved.keys().all(|group| late.moved.contains_key(group));
+        let would_unseat = !early.moved.is_empty() && early.moved != late.moved;
+        early.era() != late.era() && has_forgotten && would_unseat
     }
 
     /// A group's replicas, its usual leader first. Empty if the group is not in this layout.
@@ -293,6 +321,26 @@ mod tests {
         let seating = settle(seating, &layout, &zones);
         assert!(seating.is_retired(&layout, Slot(0)));
         assert_eq!(seating.groups_on(&layout, Slot(3)).len(), layout.groups().count());
+    }
+
+    #[test]
+    fn a_later_era_is_a_fork_only_if_it_began_without_a_change_of_seats() {
+        let (layout, zones) = store("------");
+        let mut history = vec![Seating::default()];
+        for dead in [&[Slot(1)][..], &[], &[Slot(1)], &[]] {
+            history.push(settle_without(dead, history[history.len() - 1].clone(), &layout, &zones));
+        }
+        for (at, base) in history.iter().enumerate() {
+            let late = base
+                .announced_at(Seating::first_version_of(7))
+                .announced_at(Seating::first_sound_version_of(7));
+            let later = settle_without(&[Slot(4)], late.clone(), &layout, &zones);
+            for (other, early) in history.iter().enumerate() {
+                let is_fork = other > at && early.moved != base.moved;
+                assert_eq!([late.forks_from(early), early.forks_from(&late)], [is_fork; 2], "{at} {other}");
+                assert!(other > at || !later.forks_from(early));
+            }
+        }
     }
 
     #[test]

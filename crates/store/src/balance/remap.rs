@@ -79,7 +79,7 @@ impl Balancer {
         let State { applied, seating, map, .. } = root.storage.applied.lock().state.clone();
         let (era, peers) = (applied.leader_id.era(), &self.router.peers);
         let announce = async |version| {
-            let next = Seating { version, ..root.storage.applied.lock().state.seating.clone() };
+            let next = root.storage.applied.lock().state.seating.announced_at(version);
             if root.write(Command::Seat(next.clone()).into()).await? == Outcome::Done {
                 peers.follow_root(peers.level(), &next);
             }

@@ -43,6 +43,9 @@ fn why_not_ready(router: &Router) -> String {
     if peers.disk() == Disk::Hung {
         return if peers.is_out_of_space() { "the disk is full\n" } else { "the disk is hung\n" }.into();
     }
+    if let Some(dispute) = peers.dispute() {
+        return format!("{dispute}\n");
+    }
     if let Some(trouble) = router.groups.all().iter().find_map(|group| group.trouble()) {
         return format!("in {trouble}\n");
     }
@@ -65,6 +68,8 @@ fn why_not_ready(router: &Router) -> String {
             .collect::<Vec<_>>()
     };
     let down: std::collections::BTreeSet<_> = router.groups.all().into_iter().flat_map(absent).collect();
-    let down: Vec<String> = down.into_iter().filter_map(|slot| peers.address(slot)).collect();
+    let name =
+        |slot| peers.address(slot).unwrap_or_else(|| format!("process {slot}, which --peers must name"));
+    let down: Vec<String> = down.into_iter().map(name).collect();
     if down.is_empty() { "catching up\n".into() } else { format!("waiting for {}\n", down.join(", ")) }
 }

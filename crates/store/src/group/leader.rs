@@ -77,6 +77,9 @@ impl Group {
     /// The ballot that this replica leads under, once it has applied an entry of that ballot. From then on
     /// its state holds every write that was ever acknowledged, since only leaders acknowledge, after applying.
     pub(super) fn leading(&self) -> Result<Ballot, Refusal> {
+        if self.peers.is_disputed() {
+            return Err(Refusal::NoMajority);
+        }
         let current = |ballot: &Ballot| self.storage.applied.lock().state.applied.leader_id == *ballot;
         self.as_leader().filter(current).ok_or_else(|| Refusal::NotLeader(self.leader()))
     }

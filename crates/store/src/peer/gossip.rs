@@ -92,6 +92,8 @@ impl Peers {
                 roster.members[me.index()].generation = Generation(0);
             }
             // A whole store may have moved, or been copied, and must not reach the processes at its old addresses.
+            // Those that --peers does not name are learned from the others.
+            let addresses = addresses.into_iter().chain(std::iter::repeat(String::new()));
             roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
         } else {
             let differing = roster
@@ -139,6 +141,8 @@ impl Peers {
             snapshots: Mutex::default(),
             newcomers: Mutex::default(),
             first_seatings: Mutex::default(),
+            rivals: Mutex::default(),
+            is_disputed: false.into(),
         }))
     }
 
@@ -205,7 +209,7 @@ impl Peers {
     fn note(&self, slot: Slot, health: anyhow::Result<Health>, last_problem: &mut Option<String>) {
         let problem = health.as_ref().err().map(|error| format!("{error:#}"));
         if problem != *last_problem {
-            let address = self.address(slot).unwrap_or_default();
+            let address = self.address(slot).unwrap_or_else(|| "no address".into());
             match &problem {
                 Some(problem) => tracing::warn!("cannot reach store process {slot} at {address}: {problem}"),
                 None => tracing::info!("reached store process {slot} at {address}"),
@@ -296,7 +300,8 @@ impl Peers {
         let mut merged = roster.clone();
         merged.merge(theirs)?;
         merged.drop_unstarted_rings(roster.members.len());
-        if Generation(0) < generation && generation < roster.generation(from) {
+        let is_replaced = Generation(0) < generation && generation < roster.generation(from);
+        if is_replaced {
             // A disk that has been replaced may be of a history that was given up.
             merged.seating = roster.seating.clone();
         }
@@ -317,6 +322,9 @@ impl Peers {
                 "another process has taken --index {}; to take it back, stop that one and delete roster* in --dir",
                 self.me
             ));
+        }
+        if !is_replaced {
+            self.check_history(from, &roster, theirs)?;
         }
         merged.members[self.me.index()] = roster.members[self.me.index()].clone();
         if merged != *roster {

@@ -7,7 +7,7 @@ use anyhow::ensure;
 
 use super::Peers;
 use crate::LEVEL;
-use crate::layout::Slot;
+use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Roster};
 use crate::seating::Seating;
 
@@ -32,9 +32,12 @@ impl Peers {
             let groups = roster.groups_on(self.me);
             let is_heard = |group: &_| roster.replicas(*group).into_iter().all(|slot| self.is_up(slot));
             // One that has moved has its roster, and any whole group would tell it of a replacement.
-            return Ok(
-                groups.iter().all(is_heard) || self.moved_from.is_some() && groups.iter().any(is_heard)
-            );
+            let hears_neighbours =
+                groups.iter().all(is_heard) || self.moved_from.is_some() && groups.iter().any(is_heard);
+            // One disk may be older than this ring, which would then take itself for a new one.
+            let knows_its_past =
+                self.is_replacement(self.me) || self.reach_majority(&roster.replicas(GroupId::ROOT));
+            return Ok(hears_neighbours && knows_its_past);
         }
         // An answer may have brought a seating since the roster was read.
         let hears_all = roster.serving().all(|slot| self.is_up(slot)) && self.roster() == roster;

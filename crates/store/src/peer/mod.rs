@@ -1,17 +1,18 @@
 //! The other store processes: calling them, and knowing who they are and how they are doing.
 
+mod forks;
 mod gossip;
 mod health;
 mod joining;
 pub mod link;
 pub mod message;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -141,6 +142,9 @@ pub struct Peers {
     newcomers: Mutex<HashSet<Slot>>,
     /// The version of the seating in each process's first reply to a greeting of this one.
     first_seatings: Mutex<HashMap<Slot, u64>>,
+    /// When each process of [another history](forks) was last heard.
+    rivals: Mutex<BTreeMap<Slot, Instant>>,
+    is_disputed: AtomicBool,
 }
 
 impl Peers {
@@ -193,7 +197,8 @@ impl Peers {
 
     pub fn address(&self, slot: Slot) -> Option<String> {
         let listed = self.listed.lock().get(&slot).filter(|it| it.is_tried).map(|it| it.address.clone());
-        listed.or_else(|| self.roster.lock().members.get(slot.index()).map(|member| member.address.clone()))
+        let stored = || self.roster.lock().members.get(slot.index()).map(|member| member.address.clone());
+        listed.or_else(stored).filter(|address| !address.is_empty())
     }
 
     pub fn generation(&self) -> Generation {
@@ -345,7 +350,8 @@ impl Peers {
     }
 
     async fn link_to(&self, slot: Slot, feeds: Option<GroupId>) -> io::Result<(String, Link)> {
-        let (address, level) = (self.address(slot).ok_or(io::ErrorKind::NotFound)?, self.level());
+        let unknown = || io::Error::other("this process has moved, and its --peers does not name that one");
+        let (address, level) = (self.address(slot).ok_or_else(unknown)?, self.level());
         {
             let mut pools = self.pools.lock();
             let Pool { address: to, idle: links, .. } = pools.entry(slot).or_default();

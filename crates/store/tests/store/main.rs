@@ -9,6 +9,7 @@ mod disks;
 #[cfg(target_os = "linux")]
 mod full;
 mod healing;
+mod histories;
 mod in_turn;
 mod linearizability;
 mod lookups;

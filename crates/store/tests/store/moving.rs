@@ -54,7 +54,7 @@ async fn order(cluster: &Cluster, key: &str) -> Result<(), String> {
     cluster.bucket().put(key, Bytes::new()).await.map_err(|error| error.to_string())
 }
 
-async fn retire(cluster: &Cluster, index: u16) {
+pub async fn retire(cluster: &Cluster, index: u16) {
     order(cluster, &format!("{}{index}", orders::RETIRE)).await.unwrap();
     let is_retired = async || {
         let status = cluster.bucket().get(orders::STATUS).await.unwrap().unwrap().body;
