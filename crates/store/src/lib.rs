@@ -27,6 +27,7 @@ mod peer;
 mod process;
 mod raft;
 mod replicas;
+mod returning;
 mod roster;
 mod router;
 mod routing;

@@ -67,6 +67,9 @@ impl Replicas {
 
     /// Joins the store, and runs the replicas. Returns only if the process must stop.
     pub async fn run(&self) -> anyhow::Result<()> {
+        if let Some(why) = self.peers.waits_for_a_ring() {
+            tracing::warn!("{why}");
+        }
         while !self.peers.has_joined(self.peers.me) {
             // The roster may still change. The replicas that are open when the process joins must be its own.
             let roster = self.peers.roster();

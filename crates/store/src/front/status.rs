@@ -43,8 +43,8 @@ fn why_not_ready(router: &Router) -> String {
     if peers.disk() == Disk::Hung {
         return if peers.is_out_of_space() { "the disk is full\n" } else { "the disk is hung\n" }.into();
     }
-    if let Some(dispute) = peers.dispute() {
-        return format!("{dispute}\n");
+    if let Some(why) = peers.dispute().or_else(|| peers.waits_for_a_ring()) {
+        return format!("{why}\n");
     }
     if let Some(trouble) = router.groups.all().iter().find_map(|group| group.trouble()) {
         return format!("in {trouble}\n");

@@ -18,6 +18,7 @@ use super::joining::SHORTEST_SECRET;
 use super::message::{Health, Profile, Reply, Request};
 use super::{Disk, Listed, Own, Peers, Sender};
 use crate::beat::next_beat;
+use crate::disk::reminder::Reminder;
 use crate::disk::sealed::{self, Loaded};
 use crate::disk::{report_damage, stamp};
 use crate::layout::{Layout, Slot};
@@ -115,6 +116,7 @@ impl Peers {
             secrets: secret.as_deref().map(Secrets::of_store),
             tls,
             roster_path: path,
+            reminder: Reminder::of(args),
             roster: Mutex::new(roster),
             health: Mutex::new(Health { level: LEVEL, ..Health::default() }),
             own: Mutex::new(Own {
@@ -313,15 +315,16 @@ impl Peers {
             known.address.clone_from(&sender.address);
             self.listed.lock().remove(&from);
         }
-        // A disk that has been replaced stays so, wherever it turns up.
+        // A disk that has been replaced stays so, wherever it turns up, unless `returning` lets it in.
         let own = self.own_member(&roster).generation;
-        if own == Generation(0) {
+        if own == Generation(0) || merged.generation(self.me) > own {
+            if own > Generation(0) && !self.may_return(&roster, theirs) {
+                self.leave_to_successor();
+            }
             self.last_generation.fetch_max(merged.generation(self.me).0, Ordering::Relaxed);
-        } else if merged.generation(self.me) > own {
-            halt(format_args!(
-                "another process has taken --index {}; to take it back, stop that one and delete roster* in --dir",
-                self.me
-            ));
+            if own > Generation(0) {
+                self.up.send_modify(|_| {});
+            }
         }
         if !is_replaced {
             self.check_history(from, &roster, theirs)?;
@@ -341,6 +344,7 @@ impl Peers {
         if let Err(error) = new.check_level() {
             halt(format_args!("{error}"));
         }
+        self.keep_reminder(&new);
         *roster = new;
         self.up.send_modify(|_| {});
         self.news.send_replace(());
@@ -349,6 +353,7 @@ impl Peers {
     /// Writes the roster again if a copy of it is damaged or gone.
     pub fn scrub_roster(&self) -> io::Result<()> {
         let roster = self.roster.lock();
+        self.keep_reminder(&roster);
         if roster.generation(self.me) > Generation(0) && !sealed::is_sound(&self.roster_path)? {
             self.save(&roster)?;
         }

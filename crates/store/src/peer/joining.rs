@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::ensure;
 
 use super::Peers;
-use crate::LEVEL;
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Roster};
 use crate::seating::Seating;
+use crate::{LEVEL, halt};
 
 pub const SHORTEST_SECRET: usize = 16;
 
@@ -27,6 +27,9 @@ impl Peers {
     /// A process joins once all that share a group with it have answered. A new store is founded only when every
     /// process has answered, and none remembers one.
     pub fn hears_enough_to_join(&self) -> anyhow::Result<bool> {
+        if self.waits_for_a_ring().is_some() {
+            return Ok(false);
+        }
         let roster = self.roster();
         if roster.store.is_some() && roster.members.iter().any(|it| it.generation > Generation(0)) {
             let groups = roster.groups_on(self.me);
@@ -60,6 +63,47 @@ impl Peers {
             );
         }
         Ok(hears_all)
+    }
+
+    /// Why this process must not help to found a store, if it must not.
+    pub fn waits_for_a_ring(&self) -> Option<String> {
+        let is_empty = self.profile(self.me).is_some_and(|it| it.held.is_empty());
+        let seems_new = is_empty && !self.has_joined(self.me) && !self.is_replacement(self.me);
+        let files = seems_new.then(|| self.reminder.find()).filter(|files| !files.is_empty())?;
+        Some(format!(
+            "--dir is empty, but was part of a store with more rings than --peers names; put the disk back, or start those \
+             rings; to found a new store instead, delete {}",
+            files.join(" and ")
+        ))
+    }
+
+    pub(super) fn keep_reminder(&self, roster: &Roster) {
+        if roster.end_of_joined() > self.named && roster.generation(self.me) > Generation(0) {
+            self.reminder.leave();
+        }
+    }
+
+    /// Whether this disk, which `theirs` shows to have been replaced, could be a volume that was only not mounted.
+    ///
+    /// From level 3 on, every accepted loss begins an era, so that two histories never have one name for different entries.
+    pub(super) fn may_return(&self, ours: &Roster, theirs: &Roster) -> bool {
+        let address = |roster: &Roster| roster.members.get(self.me.index()).map(|it| it.address.clone());
+        self.moved_from.is_none()
+            && ours.level >= 3
+            && address(ours) == address(theirs)
+            && ours.seating == theirs.seating
+    }
+
+    /// Whether this process has joined, and has heard that another has taken its slot since.
+    pub fn is_replaced(&self) -> bool {
+        (1..self.last_generation.load(Ordering::Relaxed)).contains(&self.generation().0)
+    }
+
+    pub fn leave_to_successor(&self) -> ! {
+        halt(format_args!(
+            "another process has taken --index {}; to take it back, stop that one and delete roster* in --dir",
+            self.me
+        ))
     }
 
     /// Takes the next step towards a generation, unless the roster is no longer `seen`.

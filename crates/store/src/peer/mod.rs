@@ -26,6 +26,7 @@ use self::link::{Link, RunId, Stream};
 use self::message::{Ask, Health, Profile, Reply, Request, ToGroup};
 use crate::body::BLOCK;
 use crate::command::{ChunkId, Operation};
+use crate::disk::reminder::Reminder;
 use crate::disk::stamp::Stamp;
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Member, Roster};
@@ -114,6 +115,7 @@ pub struct Peers {
     tls: Tls,
     roster_path: PathBuf,
     roster: Mutex<Roster>,
+    reminder: Reminder,
     health: Mutex<Health>,
     own: Mutex<Own>,
     /// The latest profile of each process that has sent one, and this one's.

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use windlass_blob::Backend;
+
 use crate::cluster::{Cluster, bucket_at, copy_folder, eventually};
 use crate::moving::retire;
 
@@ -79,4 +81,23 @@ async fn a_process_that_moves_learns_the_rings_that_it_does_not_name() {
     cluster.peers = first_ring.replace(&cluster.address(0), &cluster.address(moved));
     cluster.start(moved);
     cluster.ready(moved).await;
+}
+
+#[tokio::test]
+async fn a_first_ring_without_its_disks_founds_a_store_only_once_its_reminders_are_deleted() {
+    let (mut cluster, first_ring) = grown().await;
+    retire(&cluster, 2).await;
+    cluster.kill_all().await;
+    cluster.peers = first_ring;
+    for at in 0..3 {
+        fs::remove_dir_all(&cluster.processes[at].dir).unwrap();
+        cluster.start(at);
+    }
+    for at in 0..2 {
+        let files = async || Some(cluster.page(at, "/ready").await?.1.split_once("delete ")?.1.to_owned());
+        eventually("it names its reminder", async || files().await.is_some()).await;
+        assert!(cluster.client().get("catalog/key", None).await.is_err());
+        files().await.unwrap().trim().split(" and ").for_each(|path| fs::remove_file(path).unwrap());
+    }
+    cluster.ready(0).await;
 }
