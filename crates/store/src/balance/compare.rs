@@ -43,6 +43,9 @@ impl Balancer {
                 if known_era != era {
                     self.realign(root, group).await?;
                 }
+                if self.router.peers.level() == 2 && self.compared.get(&group) != Some(&(root_era, era)) {
+                    self.attest(root, group, root_era).await?;
+                }
                 Ok::<_, Refusal>(true)
             };
             match compared.await {
@@ -85,7 +88,7 @@ impl Balancer {
         if is_moving { Err(Refusal::Moving) } else { Ok(contents) }
     }
 
-    async fn map_has_all_of(&self, root: &Group, group: GroupId) -> Result<bool, Refusal> {
+    pub(super) async fn map_has_all_of(&self, root: &Group, group: GroupId) -> Result<bool, Refusal> {
         let own = self.contents_beside_map(root, group).await?;
         let map = root.storage.applied.lock().state.map.clone();
         let is_moving = own.gate.hidden.is_some() || own.gate.is_frozen();

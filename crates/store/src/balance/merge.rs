@@ -2,7 +2,7 @@
 //!
 //! From level 3 on this needs no clock. A [`Receipt`] shows which of a group's objects a move has taken away since, and
 //! those go. Of two values that are left, the one with the later [`Edition`] stays. Objects and moves from before level 3
-//! have neither, and for those the dates decide.
+//! have neither. For those an [attested](super::attest) group that has lost nothing has the later value, or else the dates decide.
 
 use std::collections::BTreeMap;
 
@@ -41,9 +41,17 @@ impl Contents {
         other: &'a Self,
     ) -> impl Fn(&(&String, &Object)) -> bool + use<'a> {
         let moved_until = own.values().map(|it| it.meta.modified).max().filter(|_| self.may_supersede(other));
+        let is_current = self.is_sound() && !other.is_sound() && self.attested >= other.attested.max(1);
         move |(key, object)| match moved_until {
+            _ if other.has_taken_since(object) => false,
+            _ if is_current
+                && own.contains_key(*key)
+                && object.meta.edition.is_none()
+                && !object.chunks.is_empty() =>
+            {
+                true
+            }
             None => false,
-            Some(_) if other.has_taken_since(object) => false,
             Some(_) if other.is_behind_map => true,
             Some(_) if object.meta.edition.is_some() => false,
             Some(until) => !own.contains_key(*key) && object.meta.modified < until,

@@ -1,6 +1,7 @@
 //! Keeps replicas in different zones, off processes that are leaving or dead, and disks evenly full. The process that leads
 //! the root group does this, one step at a time. Two that both think they lead can only waste each other's work.
 
+mod attest;
 mod compare;
 pub mod fences;
 mod forgotten;

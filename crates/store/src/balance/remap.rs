@@ -38,6 +38,8 @@ pub struct Contents {
     pub went_back_at: Option<ChunkId>,
     /// Whether the map is known to be true, so that this group has forgotten the moves that took its stray keys.
     pub is_behind_map: bool,
+    /// Rises with the root group's era in which it was last [attested](super::attest), and is 0 if it never was.
+    pub attested: u64,
 }
 
 impl Contents {
@@ -160,6 +162,7 @@ impl Balancer {
             gate: state.gate,
             receipts: state.receipts,
             is_behind_map: false,
+            attested: state.seating.version,
         };
         Ok(blocking(count).await)
     }
