@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use tokio::time::sleep;
 use windlass_base::{Env, Incarnation};
-use windlass_catalog::{Catalog, Member, Refusal};
+use windlass_catalog::records::QUERY_ROLE;
+use windlass_catalog::{Catalog, Member, Refusal, Scope};
 use windlass_log::landmark::{Landmarks, MOVED};
 use windlass_log::{CommitError, Log, LogError};
 use windlass_peer::Network;
@@ -41,9 +42,16 @@ pub(crate) async fn await_admission(
     arrival: Arrival,
 ) -> Result<Vec<Incarnation>, LogError> {
     spare_living_namesake(node, log, name).await;
+    // While no member can work, a node that can does not wait for their links.
+    let keeps_out = |member| {
+        let catalog = log.current();
+        catalog.workers().next().is_some()
+            || catalog.member(member).is_none()
+            || catalog.attachments().get(QUERY_ROLE, Scope::Cluster, name.as_bytes()).is_some()
+    };
     let all_dead = async {
         // A member that reads its own bucket, and leaves no sign in ours, runs the original of which ours is a copy.
-        while node.heartbeat.watch(node.timing.dead_cluster_wait(), |_| true).await != Pulse::Still
+        while node.heartbeat.watch(node.timing.dead_cluster_wait(), keeps_out).await != Pulse::Still
             || log.meets_running_member().await != Ok(false)
         {
             sleep(node.timing.probe_interval()).await;

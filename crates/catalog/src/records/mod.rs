@@ -227,6 +227,8 @@ pub const LAST_WRITE: RecordId = RecordId(32_800);
 pub const UNDO_OFFER: RecordId = RecordId(32_801);
 /// The ID of the word that the change feed tells of the next undelete when it ends.
 pub const TOLD_AT_END: RecordId = RecordId(32_802);
+/// The ID of what a statement was to erase, at a promoted site.
+pub const SOUGHT: RecordId = RecordId(32_820);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -315,6 +317,7 @@ pub const NOTES: &[RecordType] = &[
         class: Class::Note,
         feature: "when the feed tells of an undelete",
     },
+    RecordType { id: SOUGHT, name: "SOUGHT", class: Class::Note, feature: "what a statement was to erase" },
 ];
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.
