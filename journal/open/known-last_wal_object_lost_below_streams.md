@@ -11,11 +11,16 @@ The bucket was written by an earlier release, and this one has nothing else to g
 |---|---|
 | The last object | The owner died before that put |
 | One of the last eight | Eight puts can be under way at once. The owner died with that one outstanding, and had acknowledged none from there on |
-| A shard's first unflushed object | That object held only other shards' rows, which were flushed, and it was trimmed. A manifest's starting slot is only a lower bound |
+| A shard's first unflushed object, if another of that owner had flushed past it or left | That object held only other shards' rows, which were flushed, and it was trimmed. A manifest's starting slot is only a lower bound |
 
 To refuse all such buckets would be to refuse every cluster that crashed.
 
 ## Tried
+
+The other cases of a first object [are now noticed](../bugs/known-first_wal_object_lost_below_streams.md), among them the script's. Its last object is not.
+
+Release 0.6.0's trimming and the stored formats were read for any other witness of a last object. A manifest names only where unflushed rows begin, an object names only itself, and the
+catalog gets no entry for a write. A migration can tell that rows were left in a WAL, and now warns of it. Demanding consent there would tell no loss from none.
 
 While this release still wrote such WALs, a blank object after 5 s without a write was weighed, as on a stream. It would only have narrowed the hole, and
 no released writer puts one.

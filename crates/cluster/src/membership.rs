@@ -56,7 +56,7 @@ impl Membership {
         // Side by side, since each may have to watch the heartbeat for a while.
         let admission = async { Ok(await_admission(env, self, log, name, arrival).await?) };
         let ((), (), mut dead) =
-            futures::try_join!(check_not_moved(self, log), migration::check(self, log), admission)?;
+            futures::try_join!(check_not_moved(self, log), migration::check(env, self, log), admission)?;
         let (before, oldest) = (log.current(), OLDEST_RELEASE.1);
         if before.level() < oldest {
             dead.extend(before.members().map(|member| member.incarnation));

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use windlass_base::Level;
+use windlass_base::{Env, Level};
 use windlass_catalog::records::SEGMENT_STORE;
 use windlass_catalog::{Catalog, Change, Hold, Member, Refusal};
-use windlass_log::{CommitError, Log};
+use windlass_log::{CommitError, Log, LogError};
+use windlass_shard::{Error, Files};
 
 use crate::Membership;
 use crate::heartbeat::Pulse;
@@ -39,8 +40,8 @@ impl Membership {
     }
 }
 
-/// Returns once the cluster is one that this node may join, with [`changes`] if need be. Nothing is written.
-pub(crate) async fn check(node: &Membership, log: &Log) -> Result<(), CommitError> {
+/// Returns once the cluster is one that this node may join, with [`changes`] if need be. A refusal writes nothing.
+pub(crate) async fn check(env: &Env, node: &Membership, log: &Log) -> Result<(), CommitError> {
     let oldest = OLDEST_RELEASE.1;
     let mut catalog = log.current();
     while catalog.level() < oldest {
@@ -64,6 +65,7 @@ pub(crate) async fn check(node: &Membership, log: &Log) -> Result<(), CommitErro
             Sign::Stopped => {
                 let surveyed = std::mem::replace(&mut catalog, log.fresh().await?);
                 if catalog.members().all(|member| surveyed.member(member.incarnation).is_some()) {
+                    mark_losses(Files { env, bucket: &node.bucket, cluster: catalog.cluster() }).await?;
                     break;
                 }
             }
@@ -79,6 +81,21 @@ pub(crate) async fn check(node: &Membership, log: &Log) -> Result<(), CommitErro
         Membership::check_neighbour(&member.name, &member.version).map_err(Refusal::Invalid)?;
     }
     await_switches(node, log).await;
+    Ok(())
+}
+
+async fn mark_losses(files: Files<'_>) -> Result<(), LogError> {
+    match Box::pin(files.mark_lost_wal_objects()).await {
+        Ok(false) => {}
+        Ok(true) => tracing::warn!(
+            "the old nodes left rows in their WALs, which are replayed; if the store has lost one of a WAL's last eight \
+             objects, nothing can tell, so compare the last rows with their source"
+        ),
+        Err(Error::Log(error @ LogError::Unavailable(_))) => return Err(error),
+        Err(error) => {
+            tracing::warn!(%error, "cannot check that the old nodes' WALs have their first objects")
+        }
+    }
     Ok(())
 }
 

@@ -1,5 +1,7 @@
 //! Checking the WALs that owners wrote before there were streams, by the rule of [`crate::wal::replay`].
 
+mod front;
+
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
@@ -16,15 +18,19 @@ use crate::wal::format::{self, Identity, Logged};
 use crate::wal::replay::has_landed;
 use crate::{Damage, Error};
 
-pub(super) async fn check(census: &Census, report: &mut Report) -> Result<(), Error> {
-    let mut by_wal = BTreeMap::<Incarnation, Vec<(ShardId, Unflushed)>>::new();
+fn by_wal(census: &Census) -> BTreeMap<Incarnation, Vec<(ShardId, Unflushed)>> {
+    let mut by_wal = BTreeMap::<_, Vec<_>>::new();
     for (shard, manifest) in census.sound() {
         manifest
             .logs
             .iter()
             .for_each(|log| by_wal.entry(log.incarnation).or_default().push((shard.id, log.clone())));
     }
-    for (incarnation, logs) in by_wal {
+    by_wal
+}
+
+pub(super) async fn check(census: &Census, report: &mut Report) -> Result<(), Error> {
+    for (incarnation, logs) in by_wal(census) {
         check_wal(census, incarnation, &logs, report).await?;
     }
     Ok(())
@@ -42,10 +48,11 @@ async fn check_wal(
     let until = |log: &Unflushed| log.until.unwrap_or(last.0.next());
     let readers = |slot| logs.iter().filter(move |(_, log)| (log.from..until(log)).contains(&slot));
     let end = logs.iter().map(|(_, log)| until(log)).max().unwrap_or(from);
-    let slots = (first.0.0..end.0).map(Slot).filter(|&slot| readers(slot).next().is_some());
+    let start = front::kept_from(census, (incarnation, logs), first.0).await?;
+    let slots = (start.0..end.0).map(Slot).filter(|&slot| readers(slot).next().is_some());
     let get =
         |slot| async move { Ok::<_, Error>((slot, census.read_object(&wal_key(incarnation, slot)).await?)) };
-    let (mut objects, mut is_kept) = (stream::iter(slots).map(get).buffered(READS_AT_ONCE), false);
+    let (mut objects, mut is_kept) = (stream::iter(slots).map(get).buffered(READS_AT_ONCE), start < first.0);
     while let Some((slot, object)) = objects.try_next().await? {
         let (id, key) =
             (Identity { cluster: census.catalog.cluster(), incarnation, slot }, wal_key(incarnation, slot));
@@ -58,7 +65,9 @@ async fn check_wal(
         report.wal_objects += usize::from(object.is_some());
         match object {
             None if !is_kept => {}
-            None => hit.extend(readers(slot).filter(|(_, log)| has_landed(slot, until(log)))),
+            None => {
+                hit.extend(readers(slot).filter(|(_, log)| slot < first.0 || has_landed(slot, until(log))))
+            }
             Some((Err(error), _)) => {
                 (damage, hit) = (Damage::unreadable(&key, error), readers(slot).collect())
             }
