@@ -46,15 +46,9 @@ pub async fn run(args: Args) -> Result<()> {
         );
     }
     let client = connection.open()?.best_informed().await?;
-    let delete = |now: Option<bool>| {
-        let keys = json!({"db": db, "table": table, "start": start, "stop": stop, "tags": tags, "now": now});
-        order(&client, Method::POST, "/api/v3/delete", keys)
-    };
-    let answer = match delete(when.key()).await {
-        // Up to release 0.7.0 every deletion is final.
-        Err(refusal) if format!("{refusal:#}").contains("unknown field `now`") => delete(None).await?,
-        answer => answer?,
-    };
+    let keys =
+        json!({"db": db, "table": table, "start": start, "stop": stop, "tags": tags, "now": when.key()});
+    let answer = send_delete(&client, keys).await?;
     if when.key().is_some() {
         println!(
             "deleted the rows; this is final, but backups and databases that were restored earlier keep them"
@@ -63,4 +57,19 @@ pub async fn run(args: Args) -> Result<()> {
         report(&answer, "deleted the rows", &["undelete", "--db", &db, &table]);
     }
     Ok(())
+}
+
+pub async fn send_delete(
+    client: &crate::client::Client,
+    mut keys: serde_json::Value,
+) -> Result<serde_json::Value> {
+    let delete = |keys| order(client, Method::POST, "/api/v3/delete", keys);
+    match delete(keys.clone()).await {
+        // Up to release 0.7.0 every deletion is final.
+        Err(refusal) if format!("{refusal:#}").contains("unknown field `now`") => {
+            keys["now"].take();
+            delete(keys).await
+        }
+        answer => answer,
+    }
 }

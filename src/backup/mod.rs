@@ -21,7 +21,7 @@ use windlass_blob::s3::S3Args;
 use windlass_catalog::records::SEGMENT_STORE;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, RawRecord, RecordId};
-use windlass_shard::audit::{self, Depth, Kinship, Repair};
+use windlass_shard::audit::{self, Kinship};
 
 use crate::bucket::{WhichBuckets, cluster_in, refuse_standby};
 use crate::client::Connection;
@@ -106,7 +106,7 @@ impl Args {
 #[derive(clap::Args)]
 pub struct TakeArgs {
     /// From now on, keep each earlier backup in this place for so long, such as 30d. They share their segments
-    #[arg(long, value_name = "PERIOD", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "PERIOD", value_parser = period_to_keep)]
     keep: Option<std::time::Duration>,
     /// Only show the times of the backups that are kept so
     #[arg(long, conflicts_with = "keep")]
@@ -116,6 +116,11 @@ pub struct TakeArgs {
     reopen: bool,
     #[command(flatten)]
     ends: Args,
+}
+
+fn period_to_keep(text: &str) -> Result<std::time::Duration, String> {
+    windlass_door::refuse_ambiguous(text)?;
+    humantime::parse_duration(text).map_err(|error| error.to_string())
 }
 
 pub async fn backup(TakeArgs { keep, list, reopen, ends }: TakeArgs) -> Result<()> {
@@ -198,14 +203,8 @@ async fn cluster_after(last: Option<Backup>, bucket: Bucket) -> Result<ClusterId
 }
 
 async fn fault_shown_by(last: Backup, bucket: Bucket) -> Result<Option<String>> {
-    let look = Repair {
-        env: &Env::system(),
-        bucket: &bucket,
-        backup: Some(&as_bucket(last)),
-        depth: Depth::Listings,
-        accept_loss: false,
-        set_aside: &|_| unreachable!("a look sets nothing aside"),
-    };
+    let (env, last) = (Env::system(), as_bucket(last));
+    let look = crate::verify::look(&env, &bucket, Some(&last));
     Ok(look.find_cut_off_slot().await?.map(|finding| finding.to_string()))
 }
 

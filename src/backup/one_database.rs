@@ -198,9 +198,9 @@ impl Copy<'_> {
         for columns in rest.chunks(COLUMNS_PER_WRITE) {
             self.client.write_all(&self.name, lines::declaring(table, columns, any_field)?.into()).await?;
         }
-        let (start, stop) = ("1970-01-01T00:00:00Z", "1970-01-01T00:00:01Z");
-        let keys = json!({"db": self.name, "table": table.name, "start": start, "stop": stop});
-        change(self.client, Method::POST, "/api/v3/delete", keys).await
+        let (start, stop) = ("1970-01-01T00:00:00Z", "1970-01-01T00:00:00.000000001Z");
+        let keys = json!({"db": self.name, "table": table.name, "start": start, "stop": stop, "now": true});
+        crate::admin::rows::send_delete(self.client, keys).await.map(drop)
     }
 
     async fn read(&self, table: &TableSchema, steps: &mpsc::Sender<Result<Step>>) -> Result<()> {

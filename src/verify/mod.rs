@@ -14,7 +14,7 @@ use windlass_blob::pairing::{self, Pairer};
 use windlass_blob::s3::S3Args;
 use windlass_catalog::LOWEST_LEVEL;
 use windlass_catalog::records::SEGMENT_STORE;
-use windlass_shard::audit::{self, Depth, Finding, Outcome, Repair, Report, Rows};
+use windlass_shard::audit::{self, Depth, Finding, Outcome, Repair, Report, Rivals, Rows};
 
 use self::backup::BackupBackend;
 use crate::bucket::{WhichBuckets, cluster_in, refuse_standby};
@@ -56,13 +56,22 @@ fn depth(quick: bool) -> Depth {
     if quick { Depth::Listings } else { Depth::Contents }
 }
 
+/// A repair that is only asked what it finds.
+pub fn look<'a>(env: &'a Env, bucket: &'a Bucket, backup: Option<&'a Bucket>) -> Repair<'a> {
+    let set_aside = &|_: Rivals| unreachable!("a look sets nothing aside");
+    Repair { env, bucket, backup, depth: Depth::Listings, accept_loss: false, set_aside }
+}
+
 pub async fn verify(Args { backup, common }: Args) -> Result<()> {
     let env = Env::system();
     let Some(place) = backup else {
         let bucket = common.bucket.connect()?;
         refuse_standby(&bucket).await?;
         pairing::attach(&bucket).await?;
-        let report = audit::verify(&env, &bucket, depth(common.quick)).await?;
+        let mut report = audit::verify(&env, &bucket, depth(common.quick)).await?;
+        if !common.quick {
+            report.findings.extend(look(&env, &bucket, None).check_past(|_, _, _| {}).await?);
+        }
         print_report(&report);
         ensure!(report.is_sound(), "the bucket is damaged; `windlass repair` says what can be done");
         println!("the bucket is sound");
@@ -127,7 +136,10 @@ pub async fn repair(RepairArgs { backup, mut accept_loss, set_aside, common }: R
             "the catalog is still damaged ({why}); give --backup one that has that object, or let a running node mend it"
         );
     }
-    let left = report.findings.len() + repair.take_cut_off_slots(print_outcome).await?.len();
+    let mut left = report.findings.len() + repair.take_cut_off_slots(print_outcome).await?.len();
+    if !common.quick {
+        left += repair.check_past(print_outcome).await?.len();
+    }
     ensure!(
         left == 0,
         "{left} of the objects could not be mended; give --backup one that has them, or --accept-loss"

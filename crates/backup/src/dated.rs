@@ -96,7 +96,10 @@ pub(crate) async fn add(files: &Files, index: &Index, period: Option<Duration>) 
         }
         (None, None) => return Ok(BTreeSet::new()),
     };
-    let now = Duration::from_nanos(Env::system().wall_nanos().max(0) as u64).as_secs();
+    // Rounded up, so that none has a write from after its date. The wait keeps the next from sharing that.
+    let finished = Duration::from_nanos(Env::system().wall_nanos().max(0) as u64);
+    let now = finished.as_secs() + 1;
+    tokio::time::sleep(Duration::from_secs(now) - finished).await;
     if period > 0 {
         let changing =
             index.0.iter().filter_map(|(key, entry)| Some((key, (*entry)?))).filter(|it| may_change(it.0));

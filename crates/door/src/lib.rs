@@ -54,7 +54,7 @@ pub use crate::reading::Reading;
 use crate::referral::Referrals;
 pub use crate::revocation::end_revoked_queries;
 use crate::slots::Slots;
-pub use crate::times::{Period, timestamp};
+pub use crate::times::{Period, refuse_ambiguous, timestamp};
 pub use crate::tokens::Tokens;
 pub use crate::traffic::{Kind, Traffic};
 pub use crate::write::{Policy, Refused, Sender, Write, in_time, write_target};

@@ -13,15 +13,22 @@ const DAY_SECONDS: u64 = 24 * 3600;
 #[serde(try_from = "String")]
 pub struct Period(pub Duration);
 
+/// Whoever writes `6m` for six months would lose all but six minutes.
+pub fn refuse_ambiguous(period: &str) -> Result<(), String> {
+    match period
+        .split(|character: char| !character.is_alphabetic())
+        .any(|unit| unit.eq_ignore_ascii_case("m"))
+    {
+        true => Err(format!("the retention period {period} is ambiguous: write min or months")),
+        false => Ok(()),
+    }
+}
+
 impl TryFrom<String> for Period {
     type Error = String;
 
     fn try_from(text: String) -> Result<Self, String> {
-        // Whoever writes `6m` for six months would lose all but six minutes.
-        if text.split(|character: char| !character.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m"))
-        {
-            return Err(format!("the retention period {text} is ambiguous: write min or months"));
-        }
+        refuse_ambiguous(&text)?;
         match humantime::parse_duration(&text) {
             _ if text == FOREVER => Ok(Self(Duration::MAX)),
             Ok(period) if !period.is_zero() => Ok(Self(period)),

@@ -1,12 +1,14 @@
 //! Checking a whole segment without a manifest.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use windlass_base::{ClusterId, ColumnId, DecodeError, Sequence, TableId};
 use windlass_batch::SeriesKey;
 use windlass_scan::TimeRange;
 
 use crate::codec::run::Run;
 use crate::format::{GuideWriter, Root, TableEntry, TableIndex, bytes_at};
-use crate::{SegmentError, SegmentFormat, SegmentId, Summary};
+use crate::{Delete, Erasures, SegmentError, SegmentFormat, SegmentId, Summary};
 
 /// Checks every checksum in the segment `id`, which cover all its bytes. Returns its summary as its writer made it,
 /// except for what the segment does not hold: `bulk` is all of `time`, and the stamp is 0. Of a volume it gives
@@ -99,6 +101,35 @@ impl Summary {
             Ok((entry.table, tags.map(|tag| tag.0).chain(index.columns.iter().map(|column| column.0)).max()))
         };
         root_of(object, cluster, self)?.tables.iter().map(highest).collect()
+    }
+
+    /// For each table of its segment, what takes out the fields from `first` on, and the series with such a tag.
+    pub fn erasures_from(
+        &self,
+        object: &[u8],
+        cluster: ClusterId,
+        first: impl Fn(TableId) -> Option<ColumnId>,
+    ) -> Result<BTreeMap<TableId, Erasures>, SegmentError> {
+        const ALWAYS: Sequence = Sequence(u64::MAX);
+        let mut all = BTreeMap::new();
+        for entry in &root_of(object, cluster, self)?.tables {
+            let Some(first) = first(entry.table) else { continue };
+            let index = TableIndex::decode(bytes_at(object, entry.whole_index()), entry)?;
+            let later_tag = |series| SeriesKey::tags(index.key(series)).find(|tag| tag.0 >= first);
+            let delete = |(tag, value): (_, &str)| Delete {
+                sequence: ALWAYS,
+                time: TimeRange::ALL,
+                tags: vec![(tag, value.into())],
+            };
+            let deletes = BTreeSet::from_iter((0..index.series_count()).filter_map(later_tag))
+                .into_iter()
+                .map(delete)
+                .collect();
+            let dropped_columns =
+                index.columns.iter().filter(|it| it.0 >= first).map(|it| (it.0, ALWAYS)).collect();
+            all.insert(entry.table, Erasures { deletes, dropped_columns, ..Erasures::default() });
+        }
+        Ok(all)
     }
 }
 

@@ -10,10 +10,10 @@ use futures::future::try_join_all;
 use windlass_base::{ClusterId, Sequence};
 use windlass_blob::{Bucket, StoreError};
 
-use crate::slot::{ROT_PATIENCE, SEAL_BYTES, STREAMS, SlotId, WAL};
+use crate::slot::{ROT_PATIENCE, SEAL_BYTES, STREAMS, SlotId, WAL, landmark};
 use crate::succession::HEADS_TRIED;
 
-/// The newest entry under which a slot was cut, with that slot's key. This goes by the bucket alone, since the catalog
+/// The newest entry under which a slot was cut, with its key or its landmark's. This goes by the bucket alone, since the catalog
 /// may have lost the entry that opened a stream.
 pub async fn newest_stamp(
     bucket: &Bucket,
@@ -41,5 +41,9 @@ pub async fn newest_stamp(
         }
         Ok::<_, StoreError>(None)
     };
-    Ok(try_join_all(streams.into_values().map(last_stamp)).await?.into_iter().flatten().max())
+    let (by_slots, by_landmarks) = futures::try_join!(
+        try_join_all(streams.into_values().map(last_stamp)),
+        landmark::newest_stamp(bucket, cluster)
+    )?;
+    Ok(by_slots.into_iter().flatten().max().max(by_landmarks))
 }

@@ -1,6 +1,7 @@
 //! What a repair may take from a backup.
 
 mod cut_off;
+mod reels;
 
 use std::collections::BTreeSet;
 

@@ -53,8 +53,8 @@ pub(super) enum Remains<'a> {
     Damaged(Vec<Bytes>),
     /// The segments that a volume may have listed, or that a segment was rewritten into.
     StandIns(Option<&'a Copies<'a>>),
-    /// These tables of it, which is intact.
-    Tables(BTreeSet<TableId>),
+    /// Its [`known_rows`].
+    Known,
 }
 
 /// How answers may differ once [`Remains::StandIns`] replace a part. In no way for a volume whose listing can still be
@@ -125,14 +125,8 @@ pub(super) async fn unlist(
                     Remains::StandIns(copies) => {
                         rebuild::stand_ins(census, *copies, &shard, part, &parts).await?.0
                     }
-                    Remains::Tables(tables) => {
-                        let object = intact(census, database, part).await?;
-                        salvage(census, database, &next, part, (object.as_slice(), |it| tables.contains(it)))
-                            .await?
-                    }
-                    Remains::Damaged(copies) => {
-                        salvage(census, database, &next, part, (copies, |_| true)).await?
-                    }
+                    Remains::Known => known_rows(census, database, &next, part).await?,
+                    Remains::Damaged(copies) => salvage(census, database, &next, part, copies).await?,
                 };
                 replace(&mut next, part, outputs);
                 if part.summary.rollup.is_none() {
@@ -219,18 +213,36 @@ async fn intact(census: &Census, database: DatabaseId, part: &Part) -> Result<Op
     Ok(segments::fault_of(census, part, object.body.clone()).await.is_none().then_some(object.body))
 }
 
-/// Stores each wanted table of a part from the first of `copies` in which it is intact.
+/// Stores what an intact segment has of the tables, series and fields whose IDs the catalog has given out.
+pub(super) async fn known_rows(
+    census: &Census,
+    database: DatabaseId,
+    holder: &Manifest,
+    part: &Part,
+) -> Result<Vec<Part>, Error> {
+    let object = intact(census, database, part).await?.filter(|_| part.summary.rollup.is_none());
+    let Some(object) = object else { return Ok(Vec::new()) };
+    let first_unknown = |table| census.schema(database, table).map(|it| it.next_column());
+    let known = Arc::new(part.summary.erasures_from(&object, census.catalog.cluster(), first_unknown)?);
+    let (listed, erased) = (part.clone(), known.clone());
+    let of_table = Arc::new(move |table| erased.get(&table).cloned().unwrap_or_default());
+    let engine = engine(census).erasing(Erase { sequence: part.summary.stamp, of_table });
+    let keep = Arc::new(move |table| listed.places(table).filter(|_| known.contains_key(&table)));
+    rewrite(census, database, holder, &engine, (part, object), keep).await
+}
+
+/// Stores each table of a part from the first of `copies` in which it is intact.
 async fn salvage(
     census: &Census,
     database: DatabaseId,
     holder: &Manifest,
     part: &Part,
-    (copies, is_wanted): (&[Bytes], impl Fn(&TableId) -> bool),
+    copies: &[Bytes],
 ) -> Result<Vec<Part>, Error> {
     let (mut outputs, mut taken) = (Vec::new(), BTreeSet::new());
     for copy in copies {
         let mut tables = segments::intact_tables(census, part, copy);
-        tables.retain(|&table| is_wanted(&table) && taken.insert(table));
+        tables.retain(|&table| taken.insert(table));
         if !tables.is_empty() {
             let listed = part.clone();
             let keep = Arc::new(move |table| listed.places(table).filter(|_| tables.contains(&table)));

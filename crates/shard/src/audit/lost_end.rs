@@ -12,7 +12,7 @@ use windlass_base::{ColumnId, DatabaseId, Env, Sequence, TableId};
 use windlass_blob::{Bucket, Created, StoreError};
 use windlass_catalog::{Author, Draft, Limits, SUPPORTED_LEVEL};
 use windlass_log::stored::entry_key;
-use windlass_manifest::Part;
+use windlass_manifest::{Manifest, Part};
 use windlass_stream::slot::{Head, SEAL_BYTES, SlotId, SlotIndex};
 
 use self::reshaped::Remains;
@@ -24,6 +24,9 @@ use crate::{Damage, Error};
 
 const UNDONE: &str = "what the lost entries changed is undone: the databases, tables and fields that they made are gone \
                       with their rows, and a drop, deletion or revocation must be repeated";
+
+const KNOWN_ROWS: &str = "it loses the tables and fields that the lost entries made, and the series with a tag that they made; \
+                          a rollup's loses all its figures";
 
 const TAKEN_BACK: &str = "its shard may have been split or merged under the lost entries, and takes back what its heirs \
                           have flushed, except into the tables and fields that those entries made";
@@ -106,10 +109,10 @@ async fn give_up_misfiled(
             let is_lost = |table| part.summary.tables.contains(&table) && !known.contains(&table);
             let rows = census.rows(database, is_lost, Some(part.summary.time));
             if accept_loss {
-                give_up::unlist(census, database, &part, give_up::Remains::Tables(known)).await?;
+                give_up::unlist(census, database, &part, give_up::Remains::Known).await?;
             }
             let found = finding(key, Vec::from_iter(rows), Object::Segment(database, Box::new(part)));
-            tell(&found.damage.key, Some(&found), &outcome_of(accept_loss)(Vec::new()));
+            tell(&found.damage.key, Some(&found), &outcome_of(accept_loss)(vec![KNOWN_ROWS.into()]));
         }
         if !accept_loss {
             break;
@@ -124,16 +127,17 @@ async fn give_up_strays(
     end: Sequence,
     accept_loss: bool,
     tell: &mut impl FnMut(&str, Option<&Finding>, &Outcome),
-) -> Result<(), StoreError> {
+) -> Result<(), Error> {
     for (database, part) in census.strays.clone() {
         check_end(census, end).await?;
         let key = part.file().key(database);
         if accept_loss {
+            give_up::known_rows(census, database, &Manifest::empty(part.shard), &part).await?;
             census.bucket.segments().delete_all(std::slice::from_ref(&key)).await?;
         }
         let rows = census.rows(database, |it| part.summary.tables.contains(&it), Some(part.summary.time));
         let found = finding(key, Vec::from_iter(rows), Object::Segment(database, Box::new(part)));
-        tell(&found.damage.key, Some(&found), &outcome_of(accept_loss)(Vec::new()));
+        tell(&found.damage.key, Some(&found), &outcome_of(accept_loss)(vec![KNOWN_ROWS.into()]));
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use windlass_blob::{Bucket, StoreError};
+use windlass_cuts::keys::Kept;
 
 use super::census::{Census, READS_AT_ONCE};
 use super::is_segment;
@@ -28,7 +29,8 @@ pub(super) fn folder_of(key: &str) -> &str {
 
 impl Census {
     pub async fn read_object(&self, key: &str) -> Result<Read, Error> {
-        let get = async |bucket: &Bucket| match is_segment(key) {
+        let is_tiered = is_segment(key) || matches!(Kept::parse(key), Some((_, Kept::Reel(_))));
+        let get = async |bucket: &Bucket| match is_tiered {
             true => bucket.segments().get(key).await,
             false => bucket.get(key).await,
         };
@@ -38,9 +40,7 @@ impl Census {
             Ok(Some(object)) if !object.body.is_empty() => return Ok(Read::Found(object.body)),
             _ => {}
         }
-        for tier in
-            [&self.bucket].into_iter().chain(self.bucket.segments().store().filter(|_| is_segment(key)))
-        {
+        for tier in [&self.bucket].into_iter().chain(self.bucket.segments().store().filter(|_| is_tiered)) {
             if let Some(listed) = tier.list(folder_of(key), None).await?.iter().find(|it| it.key == key) {
                 match piece_together(tier, key, listed.size).await {
                     Ok(None) => {}

@@ -90,8 +90,12 @@ impl Files<'_> {
         if is_too_new || manifest.is_outdated(catalog, database) {
             return Err(lost(&format!("its version from before entry {below} is missing")));
         }
+        let is_copy = manifest.sealed && manifest.counter <= 1;
+        if is_copy && catalog.shard(shard).is_some() && catalog.manifested().contains(shard) {
+            return Err(lost(&"it was lost, and a repair has put an empty one in its place"));
+        }
         // One that ended unclaimed has only a copy of its parent's.
-        Ok(Some(manifest).filter(|it| !it.sealed || it.counter > 1))
+        Ok(Some(manifest).filter(|_| !is_copy))
     }
 
     /// The key of every segment and volume that a manifest of `database` needs.

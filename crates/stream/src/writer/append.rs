@@ -290,7 +290,7 @@ impl Writer {
                     pace.settled(slot.judges.len(), alone && !slot.judges.is_empty());
                     blank_due = (!slot.judges.is_empty()).then(|| Instant::now() + BLANK_AFTER);
                     if !slot.judges.is_empty() {
-                        self.end_of_rows.send_replace(slot.index.slot + 1);
+                        self.end_of_rows.send_replace((slot.index.slot + 1, slot.index.stamp));
                     }
                     self.settle(slot.index, &slot.plain_bytes, slot.object);
                     slot.judges.into_iter().for_each(|judge| _ = judge.send(Verdict::Saved));

@@ -50,8 +50,8 @@ pub(crate) struct Writer {
     feed: Mutex<Feed>,
     /// The first slot that has not settled.
     settled: watch::Sender<u64>,
-    /// The slot after the last that this generation has settled with rows, or 0.
-    end_of_rows: watch::Sender<u64>,
+    /// Of the slots that this generation has settled.
+    end_of_rows: watch::Sender<landmark::End>,
     /// There once the indexes of earlier generations have been read. A shard that may have had rows in one of these
     /// holes, and has not got past it, waits for it to be repaired.
     inheritance: watch::Sender<Option<Arc<Holes>>>,
@@ -79,7 +79,7 @@ impl Writer {
             stirred: Notify::new(),
             feed: Mutex::new(Feed::new(stream.floor)),
             settled: watch::Sender::new(generation.first_slot),
-            end_of_rows: watch::Sender::new(0),
+            end_of_rows: watch::Sender::default(),
             inheritance: watch::Sender::new(None),
             latest: watch::Sender::new(None),
             load_percent: AtomicU64::new(0),

@@ -138,7 +138,8 @@ impl Remains {
             let used = used.filter(|it| it.stream == stream.id).map(|it| it.slot).max().unwrap_or(0);
             let end = slots::known_end(census, stream).await?.max(used);
             // Those numbers must not be used again, though their slots may have been trimmed.
-            landmark::put(&census.landmarks, (stream.id, stream.current().number), end).await?;
+            landmark::put(&census.landmarks, (stream.id, stream.current().number), (end, catalog.sequence()))
+                .await?;
             ends.insert(stream.id, StreamPosition { stream: stream.id, slot: end });
         }
         for (shard, _) in Vec::from_iter(census.sound().filter(|(shard, it)| is_reshaped(catalog, shard, it)))
