@@ -232,7 +232,10 @@ impl Original {
         for expired in shared {
             let spared = self.renumbered(first).filter(|it| !expired.covers(it.0.id));
             let expiry = expired.sparing(spared.map(|it| it.1).collect());
-            rollups.iter_mut().for_each(|it| it.closed.close(&expiry));
+            for rollup in &mut rollups {
+                rollup.closed.close(&expiry);
+                rollup.newer_tables = at(self.tables.len());
+            }
             expiries.push(expiry);
         }
         DatabaseCopy { retention: then.shown_retention(), expiries, rollups, as_of: self.as_of }
