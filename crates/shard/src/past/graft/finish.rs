@@ -25,7 +25,7 @@ impl Shards {
             while is_pending(&owner.log.current(), database, graft) {
                 match attempt(owner, database, graft).await {
                     Ok(()) => {}
-                    Err(why) if !is_active(owner, &owner.log.current()) => return Err(why),
+                    Err(why) if is_stopping_in_a_backup(owner, &owner.log.current()) => return Err(why),
                     Err(why) if failing_since.get_or_insert_with(Instant::now).elapsed() >= FAILING_FOR => {
                         return Err(why);
                     }
@@ -51,7 +51,11 @@ async fn attempt(owner: &Owner, database: DatabaseId, graft: &Graft) -> Result<(
     owner.log.commit(end).await.map(drop).map_err(|error| error.to_string())
 }
 
-/// A node that is stopping waits for its requests.
+/// A node that is stopping waits for its requests, so those wait for no backup.
+fn is_stopping_in_a_backup(owner: &Owner, catalog: &Catalog) -> bool {
+    !is_active(owner, catalog) && catalog.is_being_copied()
+}
+
 fn is_active(owner: &Owner, catalog: &Catalog) -> bool {
     catalog.member(owner.me).is_some_and(|me| me.state == MemberState::Active)
 }
