@@ -28,4 +28,3 @@ their window, or were taken back. It waits 5 s longer than `undelete` does, so t
 ## Left as it is
 
 - Under a rollup, a restore from before a final shortening lacks the figures of scrubbed rows that had not been rolled up. Keeping those rows would break `--now`.
-- A final delete does not reach a dropped *database* of the same name, which may have been another tenant's.

@@ -15,6 +15,7 @@ pub struct Erased {
     /// In the log's order.
     deletes: HashMap<TableId, Vec<RowDelete>>,
     expiries: Vec<FinalExpiry>,
+    veils: Vec<FinalExpiry>,
 }
 
 /// What is gone of those rows of a table that have one stamp.
@@ -39,8 +40,9 @@ impl Erased {
     pub fn new(catalog: &Arc<Catalog>, database: DatabaseId, oldest: Sequence) -> Self {
         let found = catalog.database(database).filter(|it| it.erased_below() > Some(oldest));
         let expiries = found.into_iter().flat_map(|it| it.final_expiries()).collect();
+        let veils = found.into_iter().flat_map(|it| it.veils_in_force()).collect();
         let finals = found.into_iter().flat_map(|it| it.finals()).map(|it| (it.table, it.delete));
-        Self { catalog: catalog.clone(), database, deletes: HashMap::default(), expiries }.and(finals)
+        Self { catalog: catalog.clone(), database, deletes: HashMap::default(), expiries, veils }.and(finals)
     }
 
     /// Adds deletions that have become final since they were made.
@@ -67,7 +69,8 @@ impl Erased {
             let lengthened = it.expiries(table).filter(|it| stamp < it.0).map(|it| it.1);
             lengthened.chain([it.kept_from(table, now), it.open_from(Some(table))])
         });
-        let shortened = self.expiries.iter().filter(|it| stamp < it.sequence && it.covers(table));
+        let shortened =
+            self.expiries.iter().chain(&self.veils).filter(|it| stamp < it.sequence && it.covers(table));
         self.gone(table, stamp, expired.chain(shortened.map(|it| it.before)))
     }
 

@@ -10,6 +10,7 @@ mod expiries;
 mod family;
 mod hints;
 mod lowering;
+mod namesakes;
 mod partition;
 mod past;
 mod pins;
@@ -142,8 +143,10 @@ impl<'a> Draft<'a> {
         if intent.deed().is_some_and(|deed| self.catalog.holds_deed(deed.nonce)) {
             return Verdict::Granted;
         }
-        // A single change checks everything before it writes, so the common case copies nothing.
-        let before = (intent.changes.len() > 1).then(|| (self.catalog.clone(), self.records.len()));
+        // A single change checks everything before it writes, so the common case copies nothing. Only a period
+        // goes on to other tables.
+        let may_stop_midway = matches!(intent.changes[..], [_, _, ..] | [Change::SetRetention { .. }]);
+        let before = may_stop_midway.then(|| (self.catalog.clone(), self.records.len()));
         self.undo = before.as_ref().map(|_| HashMap::default());
         self.is_final = intent.changes.iter().any(|it| matches!(it.hint(), Some((_, Hint::Final))));
         let outcome = self.check_sender(sender, intent).and_then(|()| {

@@ -1,8 +1,6 @@
 //! The rules for [cuts and the past](crate::past).
 
-use std::sync::Arc;
-
-use windlass_base::{ColumnKind, DatabaseId, Sequence, TableId};
+use windlass_base::{DatabaseId, Sequence, TableId};
 
 use super::rules::BACKLOG;
 use super::{Draft, Step, within};
@@ -13,8 +11,8 @@ use crate::past::{
 use crate::records::{CUTS, SetRules, TOLD_AT_END};
 use crate::wire::Wire;
 use crate::{
-    Borrower, Change, ColumnSet, Cut, Database, Final, FinalExpiry, Graft, GraftKind, PastChange, Record,
-    Refusal, RollupChange, RowDelete, RowFilter, Scope, TableSchema,
+    Borrower, Change, Cut, Database, Final, FinalExpiry, Graft, GraftKind, PastChange, Record, Refusal,
+    RollupChange, RowDelete, Scope,
 };
 
 /// Each deletion takes away this many notes of those that can no longer be undone.
@@ -61,7 +59,7 @@ impl Draft<'_> {
         }
     }
 
-    fn put_all(&mut self, records: &[Record]) -> Step {
+    pub(super) fn put_all(&mut self, records: &[Record]) -> Step {
         records.iter().try_for_each(|record| self.attach(&record.as_raw()))
     }
 
@@ -169,52 +167,6 @@ impl Draft<'_> {
         self.put_all(&notes)
     }
 
-    /// The dropped tables that have a table's name. The past and the feed show their rows under it, so what is final reaches them.
-    fn namesakes(&mut self, database: DatabaseId, name: &str) -> Step<Vec<Arc<TableSchema>>> {
-        let found = self.database(database)?;
-        let dropped = found.hidden().filter(|it| it.0.column().is_none() && *it.1.name == *name);
-        dropped.filter_map(|it| it.0.table()).map(|(_, table)| self.existing_table(database, table)).collect()
-    }
-
-    /// Drops the fields that have the names of these from a table's namesakes.
-    pub(super) fn drop_from_namesakes(&mut self, table: &TableSchema, fields: &ColumnSet) -> Step {
-        for dropped in self.namesakes(table.database, &table.name)?.into_iter().filter(|it| it.id != table.id)
-        {
-            let named = fields
-                .ids()
-                .into_iter()
-                .flatten()
-                .filter_map(|id| dropped.column(table.column_by_id(id)?.name));
-            let columns: ColumnSet = named.filter(|it| it.kind != ColumnKind::Tag).map(|it| it.id).collect();
-            self.write_drop_of_fields(dropped, columns);
-        }
-        Ok(())
-    }
-
-    /// Makes a final deletion in a table's namesakes too.
-    pub(super) fn delete_from_namesakes(
-        &mut self,
-        database: DatabaseId,
-        table: TableId,
-        rows: &RowFilter,
-        nonce: u64,
-    ) -> Step {
-        let schema = self.existing_table(database, table)?;
-        for dropped in self.namesakes(database, &schema.name)? {
-            let its_tag = |(id, value): &(_, String)| {
-                let column = dropped.column(schema.column_by_id(*id)?.name)?;
-                (column.kind == ColumnKind::Tag).then(|| (column.id, value.clone()))
-            };
-            if let Some(tags) = rows.tags.iter().map(its_tag).collect()
-                && let Some(rows) =
-                    within_whole_buckets(&*self.database(database)?, dropped.id, RowFilter { tags, ..*rows })
-            {
-                self.delete_rows(database, dropped.id, &rows, nonce)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Makes a change, and notes if it destroys something before its time. The past is then scrubbed of that.
     pub(super) fn noting_erasure(&mut self, change: &Change, make: impl FnOnce(&mut Self) -> Step) -> Step {
         let (database, keys): (_, &[_]) = match *change {
@@ -247,13 +199,14 @@ impl Draft<'_> {
                 now,
             );
             self.put_all(&Vec::from_iter(erased.iter().map(|it| it.record(database))))?;
+            erased.first().map_or(Ok(()), |it| self.veil_namesakes(database, table, it.before))?;
         } else {
             make(self)?;
         }
         self.note_erasure(database, keys)
     }
 
-    fn note_erasure(&mut self, database: DatabaseId, keys: &[&[u8]]) -> Step {
+    pub(super) fn note_erasure(&mut self, database: DatabaseId, keys: &[&[u8]]) -> Step {
         let (scope, body) = (Scope::Database(database), self.catalog.sequence.encode());
         let found = self.catalog.database(database).filter(|_| self.catalog.horizon().is_some());
         let is_news =
@@ -330,18 +283,4 @@ impl Draft<'_> {
         name.filter(|name| self.check_free_name(name, false).is_ok())
             .map_or(Ok(()), |name| self.unhide(scope, &name))
     }
-}
-
-/// The rows less the closed buckets that they cut, whose raw rows have expired and whose figures cannot be divided.
-fn within_whole_buckets(database: &Database, table: TableId, mut rows: RowFilter) -> Option<RowFilter> {
-    while let Some((start, width)) =
-        database.rollups_of(table).find_map(|it| Some((it.closed_bucket_cut_by(table, &rows)?, it.width())))
-    {
-        match start < rows.first {
-            true => rows.first = start.checked_add(width)?,
-            false => rows.last = start.checked_sub(1)?,
-        }
-        (rows.first <= rows.last).then_some(())?;
-    }
-    Some(rows)
 }

@@ -133,7 +133,9 @@ impl Original {
     /// The raw rows that the cut's periods and the copy's rollups would not hide: those that a shorter period has erased
     /// since, and those that were closed by a rollup which is not copied.
     fn expired(&self, source: &Database) -> Vec<FinalExpiry> {
-        let mut all = Vec::from_iter(source.final_expiries().filter(|it| it.sequence > self.sequence));
+        let mut all = Vec::from_iter(
+            source.final_expiries().chain(source.veils_in_force()).filter(|it| it.sequence > self.sequence),
+        );
         let sequence = self.sequence.next();
         let closed = |before, tables, exempt| FinalExpiry { sequence, before, tables, exempt, follows: None };
         for rollup in self.database.rollups().iter().filter(|it| !is_copied(it, source)) {

@@ -12,6 +12,8 @@ use crate::{Catalog, Change, Database, Entry, Record, Records, Rollup, Scope, wi
 
 /// The start of their keys of [`CUTS`].
 const KEY: &[u8] = b"r";
+/// The same for [veils](Database::veils).
+const VEIL_KEY: &[u8] = b"n";
 /// So many fit into a value of the catalog. A database with more gets a record for each run of its tables.
 const MAX_EXEMPT: usize = 8192;
 
@@ -46,14 +48,37 @@ impl FinalExpiry {
         let (before, follows) = (kept_from(Some(period(new)), now), old.last_final_shortening());
         if period(new) >= period(old) {
             return Vec::new();
-        } else if let Some(table) = table {
-            return vec![Self { sequence, before, tables: [table; 2], exempt: Vec::new(), follows }];
         }
-        let own = new.tables_with_rules().filter(|it| it.1.retention.is_some()).map(|it| it.0);
-        let (own, mut all, mut first) = (Vec::from_iter(own.chain([newer])), Vec::new(), TableId(0));
-        for exempt in own.chunks(MAX_EXEMPT) {
+        let all = match table {
+            Some(table) => vec![Self::of_one(sequence, before, table)],
+            None => Self::of_all_but((sequence, newer), before, new.tables_with_periods().collect()),
+        };
+        all.into_iter().map(|it| Self { follows, ..it }).collect()
+    }
+
+    pub(crate) fn of_one(sequence: Sequence, before: i64, table: TableId) -> Self {
+        Self { sequence, before, tables: [table; 2], exempt: Vec::new(), follows: None }
+    }
+
+    /// For the tables before `newer` that are not `spared`.
+    pub(crate) fn of_all_but(
+        (sequence, newer): (Sequence, TableId),
+        before: i64,
+        mut spared: Vec<TableId>,
+    ) -> Vec<Self> {
+        let (mut all, mut first) = (Vec::new(), TableId(0));
+        spared.push(newer);
+        spared.sort_unstable();
+        spared.dedup();
+        for exempt in spared.chunks(MAX_EXEMPT) {
             let last = exempt[exempt.len() - 1];
-            all.push(Self { sequence, before, tables: [first, last], exempt: exempt.to_vec(), follows });
+            all.push(Self {
+                sequence,
+                before,
+                tables: [first, last],
+                exempt: exempt.to_vec(),
+                follows: None,
+            });
             first = TableId(last.0.saturating_add(1));
         }
         all
@@ -109,7 +134,20 @@ impl FinalExpiry {
     }
 
     pub(crate) fn record(&self, database: DatabaseId) -> Record {
-        let key = [KEY, &((self.sequence, self.before), self.tables).encode()].concat();
+        self.under(KEY, database)
+    }
+
+    pub(crate) fn veil(&self, database: DatabaseId) -> Record {
+        self.under(VEIL_KEY, database)
+    }
+
+    /// The change that takes a [veil](Database::veils) off the record.
+    pub fn lift(&self, database: DatabaseId) -> Change {
+        Change::Attach(tombstone(&self.veil(database)))
+    }
+
+    fn under(&self, start: &[u8], database: DatabaseId) -> Record {
+        let key = [start, &((self.sequence, self.before), self.tables).encode()].concat();
         setting(CUTS, Scope::Database(database), &key, Some(self.encode()))
     }
 
@@ -126,7 +164,27 @@ impl FinalExpiry {
 
 impl Database {
     pub fn final_expiries(&self) -> impl Iterator<Item = FinalExpiry> {
-        let records = self.attachments.of_type(CUTS).filter(|it| it.key.starts_with(KEY));
+        self.expiries_under(KEY)
+    }
+
+    /// What final periods have erased under the names that this database, or its tables, had before a drop. Restores and the
+    /// feed leave that out. It stays in the store, since an undrop brings back all that was dropped.
+    pub fn veils(&self) -> impl Iterator<Item = FinalExpiry> {
+        self.expiries_under(VEIL_KEY)
+    }
+
+    /// The [veils](Self::veils) of what is still dropped.
+    pub fn veils_in_force(&self) -> impl Iterator<Item = FinalExpiry> {
+        let is_dropped = |table| self.hidden().any(|it| it.0 == Scope::Table(self.id, table));
+        self.veils().filter(move |it| self.is_hidden() || it.is_of_one() && is_dropped(it.tables[0]))
+    }
+
+    pub(crate) fn tables_with_periods(&self) -> impl Iterator<Item = TableId> {
+        self.tables_with_rules().filter(|it| it.1.retention.is_some()).map(|it| it.0)
+    }
+
+    fn expiries_under(&self, start: &'static [u8]) -> impl Iterator<Item = FinalExpiry> {
+        let records = self.attachments.of_type(CUTS).filter(move |it| it.key.starts_with(start));
         records.filter_map(|it| FinalExpiry::decode(&it.body).ok())
     }
 

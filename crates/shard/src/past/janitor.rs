@@ -234,11 +234,10 @@ impl<'a> Janitor<'a> {
         room: Option<u64>,
     ) -> Result<(), Error> {
         let owner = self.owner;
-        let has_finals = owner
-            .log
-            .current()
-            .databases()
-            .any(|it| it.finals().next().is_some() || it.final_expiries().next().is_some());
+        let has_finals =
+            owner.log.current().databases().any(|it| {
+                it.finals().next().is_some() || it.final_expiries().chain(it.veils()).next().is_some()
+            });
         if has_finals || self.left.is_none_or(|(tally, _)| tally.bytes > 0) {
             owner.clock.catch_up().await?;
             self.move_horizon().await?;
@@ -534,8 +533,9 @@ impl Terms {
             then.rules(it.table).deletes.first().is_none_or(|first| first.sequence > it.delete.sequence)
         });
         let expiries = now.final_expiries().filter(|it| it.sequence < oldest).map(|it| it.forget(id));
+        let veils = now.veils().filter(|it| it.sequence < oldest).map(|it| it.lift(id));
         let intents: Vec<Intent> =
-            retired.map(|it| it.forget(id)).chain(expiries).map(Intent::from).collect();
+            retired.map(|it| it.forget(id)).chain(expiries).chain(veils).map(Intent::from).collect();
         if !intents.is_empty() {
             owner.log.commit_all(intents).await?;
         }

@@ -1,6 +1,6 @@
 //! What is gone for good from the past, and what is not.
 
-use windlass_catalog::{RollupChange, RollupTerms};
+use windlass_catalog::{RollupChange, RollupTerms, Scope};
 
 use super::*;
 
@@ -161,9 +161,43 @@ async fn rows_that_were_unflushed_at_a_final_shortening_leave_the_past_once_thei
 #[tokio::test(start_paused = true)]
 async fn the_final_drop_of_a_field_reaches_a_dropped_table_of_the_same_name() {
     let (cluster, _nodes, Table { database, id }) = scene(config()).await;
-    let scope = windlass_catalog::Scope::Table(database, id);
+    let scope = Scope::Table(database, id);
     cluster.commit(Change::Hide { scope, until: i64::MAX, keep_tokens: true }).await;
     let table = cluster.add_table("db", "t").await.id;
     cluster.commit(Change::DropField { database, table, column: ColumnId(1) }).await;
     assert!(cluster.client.log.current().database(database).unwrap().rules(id).is_field_dropped(ColumnId(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_final_reaches_a_restore_of_a_namesake_and_a_period_spares_its_undrop() {
+    for case in 0..6 {
+        let (cluster, _nodes, old) = scene(config()).await;
+        let now = cluster.env.wall_nanos();
+        let points = [(1, now - 2000 * SECOND, 1), (2, now, 2)];
+        cluster.write(old, &points).await;
+        let (at, kind) = (cluster.moment().await, ["rows", "table's period", "period"][case / 2]);
+        let scope = [Scope::Database(old.database), Scope::Table(old.database, old.id)][case % 2];
+        cluster.commit(Change::Hide { scope, until: i64::MAX, keep_tokens: true }).await;
+        let new @ Table { database, id } = cluster.add_table("db", "t").await;
+        let (table, retention) = ((kind != "period").then_some(id), Some(Duration::from_secs(1000)));
+        match kind {
+            "rows" => cluster.erase_device(new, 1).await,
+            _ => cluster.commit(Change::SetRetention { database, table, retention, now }).await,
+        }
+        for (seconds, name) in [(0, "soon"), (600, "late")] {
+            pass(seconds).await;
+            assert_eq!(
+                cluster.read(cluster.restore("db", None, at, name).await).await,
+                points[1..],
+                "{case}"
+            );
+        }
+        assert_eq!(cluster.client.log.current().database(old.database).unwrap().delete_count(), 0);
+        cluster.commit(Change::Unhide { scope, name: "back".into() }).await;
+        // A database's period holds for its own dropped tables.
+        let is_destroyed = kind == "rows" || kind == "period" && database == old.database;
+        assert_eq!(cluster.read(old).await, points[usize::from(is_destroyed)..], "{case}");
+        assert_eq!(cluster.reels_have(1).await, !is_destroyed);
+        cluster.env.cancel();
+    }
 }

@@ -1,0 +1,120 @@
+//! The rules by which what is final reaches *namesakes*: the dropped tables and databases that can still be brought back,
+//! and whose rows the past and the feed show under the same names.
+
+use std::sync::Arc;
+
+use windlass_base::{ColumnKind, DatabaseId, TableId};
+
+use super::{Draft, Step};
+use crate::past::LAST_ERASURE;
+use crate::{ColumnSet, Database, FinalExpiry, RowFilter, Scope, TableSchema};
+
+impl Draft<'_> {
+    fn dropped_databases_named_as(&self, database: &Database) -> Vec<Arc<Database>> {
+        let name_of = |it: &Database| self.catalog.hidden(Scope::Database(it.id)).map(|it| it.name.clone());
+        let is_namesake = |it: &&Arc<Database>| {
+            it.is_hidden()
+                && name_of(it).as_ref() == Some(&database.name)
+                && it.is_whole_at(self.catalog.sequence)
+        };
+        self.catalog.databases().filter(|_| !database.is_hidden()).filter(is_namesake).cloned().collect()
+    }
+
+    fn namesakes(&mut self, table: &TableSchema) -> Step<Vec<Arc<TableSchema>>> {
+        let (own, mut all) = (self.database(table.database)?, Vec::new());
+        for database in [own.clone()].into_iter().chain(self.dropped_databases_named_as(&own)) {
+            let dropped = database.hidden().filter(|it| it.0.column().is_none() && it.1.name == table.name);
+            let listed =
+                if database.id == own.id { None } else { self.directory(database.id)?.get(&table.name) };
+            for id in
+                dropped.filter_map(|it| Some(it.0.table()?.1)).chain(listed).filter(|&id| id != table.id)
+            {
+                all.push(self.existing_table(database.id, id)?);
+            }
+        }
+        Ok(all)
+    }
+
+    /// Drops the fields that have the names of these from a table's namesakes.
+    pub(super) fn drop_from_namesakes(&mut self, table: &TableSchema, fields: &ColumnSet) -> Step {
+        for dropped in self.namesakes(table)? {
+            let named = fields
+                .ids()
+                .into_iter()
+                .flatten()
+                .filter_map(|id| dropped.column(table.column_by_id(id)?.name));
+            let columns: ColumnSet = named.filter(|it| it.kind != ColumnKind::Tag).map(|it| it.id).collect();
+            if !columns.is_empty() && dropped.database != table.database {
+                self.note_erasure(dropped.database, &[LAST_ERASURE])?;
+            }
+            self.write_drop_of_fields(dropped, columns);
+        }
+        Ok(())
+    }
+
+    /// Makes a final deletion in a table's namesakes too.
+    pub(super) fn delete_from_namesakes(
+        &mut self,
+        database: DatabaseId,
+        table: TableId,
+        rows: &RowFilter,
+        nonce: u64,
+    ) -> Step {
+        let schema = self.existing_table(database, table)?;
+        for dropped in self.namesakes(&schema)? {
+            let its_tag = |(id, value): &(_, String)| {
+                let column = dropped.column(schema.column_by_id(*id)?.name)?;
+                (column.kind == ColumnKind::Tag).then(|| (column.id, value.clone()))
+            };
+            if let Some(tags) = rows.tags.iter().map(its_tag).collect()
+                && let Some(rows) = within_whole_buckets(
+                    &*self.database(dropped.database)?,
+                    dropped.id,
+                    RowFilter { tags, ..*rows },
+                )
+            {
+                self.delete_rows(dropped.database, dropped.id, &rows, nonce)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// [Veils](Database::veils) the rows `before` a time in the namesakes of a table, or with `None` of a database.
+    pub(super) fn veil_namesakes(
+        &mut self,
+        database: DatabaseId,
+        table: Option<TableId>,
+        before: i64,
+    ) -> Step {
+        let (found, sequence, mut records) = (self.database(database)?, self.catalog.sequence, Vec::new());
+        if let Some(table) = table {
+            let schema = self.existing_table(database, table)?;
+            let veil = |it: &Arc<TableSchema>| FinalExpiry::of_one(sequence, before, it.id).veil(it.database);
+            records.extend(self.namesakes(&schema)?.iter().map(veil));
+        }
+        for dropped in self.dropped_databases_named_as(&found).into_iter().filter(|_| table.is_none()) {
+            let mut spared = Vec::from_iter(dropped.tables_with_periods());
+            for table in found.tables_with_periods() {
+                let Some(schema) = self.table(database, table)? else { continue };
+                spared.extend(self.namesakes(&schema)?.iter().map(|it| it.id));
+            }
+            let veils = FinalExpiry::of_all_but((sequence, self.catalog.next.table), before, spared);
+            records.extend(veils.iter().map(|it| it.veil(dropped.id)));
+        }
+        self.put_all(&records)
+    }
+}
+
+/// The rows less the closed buckets that they cut, whose raw rows have expired and whose figures cannot be divided.
+fn within_whole_buckets(database: &Database, table: TableId, mut rows: RowFilter) -> Option<RowFilter> {
+    while let Some((start, width)) =
+        database.rollups_of(table).find_map(|it| Some((it.closed_bucket_cut_by(table, &rows)?, it.width())))
+    {
+        match start < rows.first {
+            true => rows.first = start.checked_add(width)?,
+            false => rows.last = start.checked_sub(1)?,
+        }
+        (rows.first <= rows.last).then_some(())?;
+    }
+    Some(rows)
+}
