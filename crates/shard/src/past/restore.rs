@@ -2,6 +2,7 @@
 //!
 //! Both list the parts of a past state and commit a graft. From then on the coordinator sees it through, should this node fail.
 
+mod figures;
 mod moment;
 pub(super) mod sealed;
 
@@ -83,7 +84,9 @@ impl Shards {
         }
         let state = State { owner, catalog: &then, database: database.id, table: only, below: cut.sequence };
         let copied = Vec::from_iter(tables.iter().map(|it| it.id));
-        let parts = scrub::for_a_copy(owner, &now, database.id, &copied, state.parts().await?).await?;
+        let mut parts = scrub::for_a_copy(owner, &now, database.id, &copied, state.parts().await?).await?;
+        Box::pin(figures::add_cut_buckets(owner, &now, &database, &copied, (then.sequence(), &mut parts)))
+            .await?;
         let list = List { tables: copied, ..List::of(parts) };
         let graft = seed(&state, list, GraftKind::Restore).await?;
         let original = Original { database, tables, sequence: then.sequence(), as_of: time };

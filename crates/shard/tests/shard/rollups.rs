@@ -52,6 +52,28 @@ async fn a_copy_and_an_undelete_have_the_figures_of_rows_that_had_expired() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_copy_has_the_buckets_that_a_final_delete_has_cut_and_a_final_period_erased() {
+    let (mut plant, _nodes) = Plant::new(Config::default(), None).await;
+    let (source @ Table { database, id: table }, first) = (plant.table, (plant.now() / WIDTH - 50) * WIDTH);
+    plant.write(&Vec::from_iter((0..80).map(|it| (it as u32 % 2, first + it * 5 * SECOND, it)))).await;
+    plant.write_some(10).await;
+    pass(400).await;
+    let (at, tags) = (plant.cluster.moment().await, vec![(ColumnId(0), "1".into())]);
+    let rows = RowFilter { first: first + WIDTH / 2, last: first + 5 * WIDTH / 2, tags };
+    plant.readings.retain(|at, _| at.0 != 1 || !(rows.first..=rows.last).contains(&at.1));
+    let delete = Change::DeleteRows { database, table, rows, nonce: 1 };
+    plant.cluster.commit_all(vec![delete, windlass_catalog::Hint::Final.on(database)]).await;
+    plant.cluster.commit(retain(source, Some(3 * RETENTION), plant.now())).await;
+    for (seconds, name) in [(0, "soon"), (600, "late")] {
+        pass(seconds).await;
+        plant.table = plant.cluster.restore("db", None, at, name).await;
+        plant.check().await;
+        pass(600).await;
+        plant.check().await;
+    }
+}
+
 impl Plant {
     async fn new(config: Config, retention: Option<Duration>) -> (Self, [Node; 2]) {
         Self::on(Cluster::with_config(config).await, retention).await

@@ -67,7 +67,7 @@ impl RollupRules {
     }
 
     /// The buckets of which `time` covers only a part.
-    pub(super) fn cut_by(self, time: TimeRange) -> impl Iterator<Item = TimeRange> {
+    pub fn cut_by(self, time: TimeRange) -> impl Iterator<Item = TimeRange> {
         let (first, last) = (self.bucket_of(time.min), self.bucket_of(time.max));
         [Some(first), (last != first).then_some(last)]
             .into_iter()

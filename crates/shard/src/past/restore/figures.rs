@@ -1,0 +1,86 @@
+//! The figures that a copy could not compute by itself.
+//!
+//! A deletion voids the buckets that it cuts, and they are computed anew from their raw rows. If a final retention has
+//! erased those too, only the source's present rollup has what the deletion left.
+
+use std::sync::Arc;
+
+use windlass_base::{Epoch, Sequence, TableId};
+use windlass_catalog::{Catalog, Database};
+use windlass_cuts::Erased;
+use windlass_manifest::{Part, Rank};
+use windlass_scan::TimeRange;
+use windlass_segment::{Delete, Erase, Erasures, Keep, RollupRules};
+
+use crate::erase::{delete, erasures};
+use crate::owner::Owner;
+use crate::past::lists;
+use crate::volume::Volumes;
+use crate::{Error, compact};
+
+/// Adds segments with them to the `parts` that some `tables` of a database had `then`.
+pub(super) async fn add_cut_buckets(
+    owner: &Owner,
+    catalog: &Arc<Catalog>,
+    then: &Database,
+    tables: &[TableId],
+    (cut, parts): (Sequence, &mut Vec<Part>),
+) -> Result<(), Error> {
+    let Some(database) = catalog.database(then.id).filter(|it| it.final_expiries().next().is_some()) else {
+        return Ok(());
+    };
+    let (erased, stored) = (Erased::new(catalog, then.id, Sequence(0)), erasures(catalog, then.id, i64::MIN));
+    for &table in tables.iter().filter(|&&table| then.rollups_of(table).next().is_some()) {
+        let (gone, stored) = (erased.in_store(table, cut), (stored.of_table)(table));
+        let deletes = Vec::from_iter(then.rules(table).deletes.iter().chain(gone.deletes).map(delete));
+        for (&rules, earlier) in stored.rollups.iter().filter_map(|it| Some((it, then.rollup(it.id)?))) {
+            let freed = earlier.follows_from(table)..gone.before;
+            let mut buckets = Vec::from_iter(deletes.iter().flat_map(|it| cut_buckets(rules, it)));
+            buckets.retain(|it| freed.contains(&it.time.min));
+            if !buckets.is_empty() {
+                let only = Erasures { only: Some(buckets), rollups: vec![rules], ..stored.clone() };
+                take_from_the_present(owner, (catalog, database), table, only, parts).await?;
+            }
+        }
+    }
+    Ok(())
+}
+
+fn cut_buckets(rules: RollupRules, delete: &Delete) -> impl Iterator<Item = Delete> {
+    rules.cut_by(delete.time).map(|time| Delete { time, ..delete.clone() })
+}
+
+/// `wanted` names one rollup, and its buckets.
+async fn take_from_the_present(
+    owner: &Owner,
+    (catalog, database): (&Catalog, &Database),
+    table: TableId,
+    wanted: Erasures,
+    parts: &mut Vec<Part>,
+) -> Result<(), Error> {
+    let time = wanted.only.iter().flatten().map(|it| it.time).fold(TimeRange::EMPTY, TimeRange::union);
+    let (rollup, sequence) = (wanted.rollups[0].id, catalog.sequence());
+    let engine = owner.engine.erasing(Erase { sequence, of_table: Arc::new(move |_| wanted.clone()) });
+    let engine = engine.writing(compact::format(catalog));
+    for shard in database.shards_of_table(table) {
+        let (listed, shard) = (owner.files().manifest_at(catalog, shard).await?.parts, shard.clone());
+        let keep: Keep = Arc::new(move |other| shard.places(other).filter(|_| other == table));
+        for part in (Volumes { time, ..owner.volumes(database.id) }).flatten(listed).await? {
+            let it = &part.summary;
+            if it.rollup != Some(rollup) || !it.tables.contains(&table) || !it.time.overlaps(time) {
+                continue;
+            }
+            let (_turn, segment) = (owner.turns.compactions.wait().await, owner.handle(database.id, part));
+            let rank = parts.iter().map(|it| it.rank).fold(Rank::NONE, Rank::max).next(Epoch(0));
+            let mut merge = engine.compact(vec![segment.for_engine()], keep.clone());
+            loop {
+                match merge.next().await {
+                    Ok(Some(built)) => parts.push(lists::store(owner, database.id, built, rank).await?),
+                    Ok(None) => break,
+                    Err(error) => return Err(compact::explain(&[segment], error).await),
+                }
+            }
+        }
+    }
+    Ok(())
+}
