@@ -64,6 +64,7 @@ pub use files::Files;
 pub use layout::{manifest_key, wal_key};
 pub use meter::Samples;
 pub use mirror::{AsOf, ManifestCopy};
+pub use past::graft::needs::objects_of_graft;
 pub use past::restore::{Prepared, Unrestored};
 pub use shards::profile::{POINTS_PER_SCAN, Profile, SPLIT_BYTES, SPLIT_SERIES};
 pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};

@@ -100,11 +100,23 @@ impl Draft<'_> {
         if is_horizon { self.set_horizon(Some(cut)) } else { Ok(()) }
     }
 
+    /// Begins the past anew at a site that takes over. That has copied what the undeletes need, so they go on.
+    pub(super) fn restart_past_elsewhere(&mut self, time: i64) -> Step {
+        self.cut(time, false)?;
+        self.set_horizon_sparing(self.catalog.last_cut(), |graft| graft.kind != GraftKind::Restore)
+    }
+
     fn set_horizon(&mut self, horizon: Option<Cut>) -> Step {
+        self.set_horizon_sparing(horizon, |_| false)
+    }
+
+    fn set_horizon_sparing(&mut self, horizon: Option<Cut>, is_spared: impl Fn(&Graft) -> bool) -> Step {
         self.put_all(&[setting(CUTS, Scope::Cluster, HORIZON, horizon.as_ref().map(Wire::encode))])?;
         let mut records = Vec::from_iter(self.catalog.spent_last_writes());
         for database in self.catalog.databases() {
-            let given_up = Vec::from_iter(database.grafts().filter(|graft| !self.catalog.keeps(graft.below)));
+            let given_up = Vec::from_iter(
+                database.grafts().filter(|graft| !self.catalog.keeps(graft.below) && !is_spared(graft)),
+            );
             records.extend(given_up.iter().map(|graft| tombstone(&graft.record(database.id))));
             let ids = given_up.first().map(|_| Vec::from_iter(given_up.iter().map(|it| it.id)).encode());
             records

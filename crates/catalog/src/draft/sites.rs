@@ -48,7 +48,7 @@ impl Draft<'_> {
             (SiteChange::Close(closure @ Closure::Superseded(_)), _) => self.set_closure(Some(closure)),
             (SiteChange::Close(closure), Some(standing)) if *closure == standing => Ok(()),
             (_, Some(standing)) => Err(Refusal::Closed(standing.to_string()).into()),
-            // A promotion gives them up, however far they have come.
+            // The other site may lack the past that they need.
             (SiteChange::Close(_), None) if self.catalog.grafts().next().is_some() => {
                 Err(Refusal::Invalid("a restore or an undelete is under way".into()).into())
             }
@@ -98,7 +98,7 @@ impl Draft<'_> {
         for place in before.cordons() {
             self.attach(&record(CORDON, place.into(), None).as_raw())?;
         }
-        self.change_past(&PastChange::Restart { time: promotion.as_of })?;
+        self.restart_past_elsewhere(promotion.as_of)?;
         self.detach()?;
         if let Some(site) = promotion.from {
             let nodes = before.members().map(|member| SiteNode::of(member)).collect();

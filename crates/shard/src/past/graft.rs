@@ -6,6 +6,7 @@
 
 mod figures;
 mod finish;
+pub(crate) mod needs;
 mod undelete;
 
 use std::sync::Arc;

@@ -492,9 +492,11 @@ impl Terms {
             || catalog.is_being_copied() && catalog.borrowers_of(id).next().is_some();
         let is_lent = |key: &String| is_unsure || self.lent.contains(key);
         let (mut segments, mut spent, mut oldest_reel) = (Vec::new(), Vec::new(), Sequence(u64::MAX));
+        // An undelete that a promotion has brought along is older than the horizon.
+        let grafts = catalog.database(id).into_iter().flat_map(|it| it.grafts());
+        let first = catalog.horizon().map(|it| grafts.map(|graft| graft.below).fold(it.sequence, Ord::min));
         for (kept, Listed { key, size, .. }) in listed {
-            let has_expired =
-                is_over || kept.until().zip(catalog.horizon()).is_some_and(|(until, it)| until < it.sequence);
+            let has_expired = is_over || kept.until().zip(first).is_some_and(|(until, first)| until < first);
             match (&kept, keys::marked_segment(&key)) {
                 (_, Some(segment)) if is_lent(&segment) => {}
                 (_, Some(segment)) if has_expired || is_scrubbed(&segment) => {

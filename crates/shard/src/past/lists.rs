@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use windlass_base::{ClusterId, DatabaseId, Epoch, Sequence, ShardId, TableId};
+use windlass_blob::Bucket;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Region, RowDelete};
 use windlass_cuts::keys::{self, Kept};
@@ -50,13 +51,22 @@ impl List {
 
     /// Also reads a kept manifest as one.
     pub async fn read(owner: &Owner, database: DatabaseId, kept: &Kept) -> Result<Self, PastError> {
+        Self::read_from(&owner.bucket, owner.cluster, database, kept).await
+    }
+
+    pub async fn read_from(
+        bucket: &Bucket,
+        cluster: ClusterId,
+        database: DatabaseId,
+        kept: &Kept,
+    ) -> Result<Self, PastError> {
         let key = kept.key(database);
-        let object = owner.bucket.get(&key).await?.ok_or_else(|| PastError::missing(&key))?.body;
+        let object = bucket.get(&key).await?.ok_or_else(|| PastError::missing(&key))?.body;
         match *kept {
-            Kept::Version { shard, .. } => Manifest::decode(owner.cluster, shard, &object)
+            Kept::Version { shard, .. } => Manifest::decode(cluster, shard, &object)
                 .map(|manifest| Self::of(manifest.parts))
                 .map_err(|why| PastError::lost(&key, why)),
-            _ => Self::decode(owner.cluster, &object).map_err(|why| PastError::lost(&key, why)),
+            _ => Self::decode(cluster, &object).map_err(|why| PastError::lost(&key, why)),
         }
     }
 

@@ -14,6 +14,7 @@ use windlass_catalog::{Catalog, Entry, Standby};
 use windlass_log::stored::entry_key;
 use windlass_stream::slot::SlotId;
 
+use super::needs::undeletes::Undeletes;
 use super::reels::Reels;
 use super::{Mirror, Shown};
 use crate::cut::{Cut, put_all};
@@ -42,6 +43,7 @@ pub(super) struct Progress {
     /// The next cut is to bring each manifest, since the store has lost one.
     pub wants_all_manifests: bool,
     pub reels: Reels,
+    pub undeletes: Undeletes,
 }
 
 impl Progress {
@@ -152,6 +154,9 @@ impl Mirror {
         let (catalog, staged) = ahead.clone();
         self.prepare_for(&catalog, base.as_deref(), Source::of(&nodes)).await?;
         self.bring_over(progress, &catalog, &cut, base.as_deref()).await?;
+        let brought = Box::pin(self.bring_undeletes(&catalog, &mut progress.undeletes)).await;
+        progress.spared.extend(progress.undeletes.needed.iter().cloned());
+        brought?;
 
         let (number, as_of) = (base.map_or(0, |it| it.held.number), cut.as_of.min(asked_at));
         let next = (Held { number: number + 1, cut: Cut { as_of, ..cut }, asked_at }, staged);

@@ -1,5 +1,7 @@
 //! The objects that a cut names.
 
+pub(super) mod undeletes;
+
 use windlass_assets::{Place, pages_listed_in};
 use windlass_base::HashSet;
 use windlass_catalog::Catalog;

@@ -34,7 +34,7 @@ pub(super) struct Reels {
 }
 
 impl Reels {
-    /// Whether an object of the past is about a cut's slots, and so is the same at both sites.
+    /// Whether an object of the past is about a cut's slots or undeletes, and so is the same at both sites.
     pub fn is_shared(&self, cut: &Shown, key: &str) -> bool {
         match keys::parse_contents(key) {
             // A stream may have gone on after an end that this site noted in an earlier term.
@@ -44,7 +44,10 @@ impl Reels {
             Some((stream, slots)) => {
                 cut.catalog.has_closed(stream) || slots.end <= cut.held.cut.rows.end_of(stream)
             }
-            None => matches!(Kept::parse(key), Some((_, Kept::Reel(_)))),
+            None => {
+                matches!(Kept::parse(key), Some((_, Kept::Reel(_))))
+                    || super::needs::undeletes::may_need(&cut.catalog, key)
+            }
         }
     }
 }
