@@ -20,6 +20,8 @@ pub struct PastDeletes {
     deletes: BTreeMap<DatabaseId, Vec<(TableId, RowDelete)>>,
     /// The end of an undelete sets its table's rules again, with the deletion that it has taken back.
     undeleted: BTreeSet<TableId>,
+    /// The deletions whose rows are back, though they are on offer again.
+    fallen_short: BTreeSet<(TableId, Sequence)>,
     retired_through: BTreeMap<DatabaseId, Sequence>,
     /// See [`crate::Change::note_erasure`].
     restated: BTreeMap<DatabaseId, Vec<(TableId, RowDelete)>>,
@@ -29,6 +31,7 @@ impl PastDeletes {
     pub fn take(&mut self, entry: &Entry) -> Result<(), DecodeError> {
         self.sequence = entry.sequence;
         entry.for_each_record(|record, _| {
+            self.fallen_short.extend(crate::past::fallen_short(record));
             if let Some((database, table)) = record.scope.table().filter(|_| record.id == DELETE_ROWS) {
                 let DeleteRows { rows, nonce } = DeleteRows::decode(record.body)?;
                 let delete = RowDelete { sequence: entry.sequence, rows, nonce };
@@ -60,6 +63,7 @@ impl PastDeletes {
                 record.scope.table().filter(|_| record.id == UNDOABLE_DELETE)
                 && let Some(delete) =
                     RowDelete::decode(record.body).ok().filter(|it| it.sequence < entry.sequence)
+                && !self.fallen_short.contains(&(table, delete.sequence))
             {
                 // Its undelete has failed.
                 self.deletes.entry(database).or_default().push((table, delete));

@@ -1,11 +1,11 @@
 //! Ending a graft that cannot be carried out, or not wholly, since an object that it needs is lost.
 
-use windlass_base::{DatabaseId, Sequence};
+use windlass_base::{DatabaseId, Sequence, TableId};
 
 use super::{Graft, GraftKind, LAST_GIVEN_UP, setting, tombstone, undoable_note};
 use crate::records::CUTS;
 use crate::wire::Wire;
-use crate::{Change, Database, Record, Scope, wire_struct};
+use crate::{Change, Database, RawRecord, Record, Scope, wire_struct};
 
 /// A database's key of [`CUTS`]: the last graft that failed, and why.
 const LAST_FAILURE: &[u8] = b"w";
@@ -24,6 +24,12 @@ pub struct Shortfall {
 
 wire_struct!(Shortfall { graft, below, is_on_offer, why });
 
+/// The table and the entry of the deletions that a record says have come back with a [`Shortfall`].
+pub(crate) fn fallen_short(record: &RawRecord<'_>) -> Option<(TableId, Sequence)> {
+    let table = record.key.strip_prefix(SHORTFALL).filter(|_| record.id == CUTS)?;
+    Some((Wire::decode(table).ok()?, Shortfall::decode(record.body).ok()?.below))
+}
+
 impl Graft {
     /// The changes that record a [`Shortfall`]. The graft goes on.
     pub fn fall_short(&self, database: &Database, why: String) -> Vec<Change> {
@@ -31,10 +37,9 @@ impl Graft {
         let is_on_offer = last.is_none_or(|it| it.graft == self.id && it.is_on_offer);
         let body = Shortfall { graft: self.id, below: self.below, is_on_offer, why }.encode();
         let note = setting(CUTS, Scope::Database(database.id), &self.shortfall_key(), Some(body));
-        self.offers(database.id)
+        [note]
             .into_iter()
-            .filter(|_| is_on_offer)
-            .chain([note])
+            .chain(self.offers(database.id).into_iter().filter(|_| is_on_offer))
             .map(Change::Attach)
             .collect()
     }

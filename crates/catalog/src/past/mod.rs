@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::copy::{Borrower, DatabaseCopy, Original};
 pub use self::expiry::FinalExpiry;
+pub(crate) use self::failed::fallen_short;
 pub use self::last_write::LastWrite;
 use crate::records::{CUTS, GRAFT, UNDOABLE_DELETE};
 use crate::wire::Wire;

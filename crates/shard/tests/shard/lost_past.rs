@@ -1,10 +1,12 @@
 //! Each object of a bucket with a past and a copy is lost or halved in turn. Every answer is right, or names that object.
 
+use futures::TryStreamExt;
 use windlass_blob::Backend;
+use windlass_catalog::{Change, PastDeletes, RowFilter};
 use windlass_cuts::keys::marked_segment;
 use windlass_shard::audit::{is_segment, needs};
 
-use crate::erasing::{delete_device, retain};
+use crate::erasing::{SECOND, delete_device, retain};
 use crate::harness::{Cluster, Point, Table, fleet, pass};
 use crate::rollups::Plant;
 
@@ -170,6 +172,35 @@ async fn a_slot_that_is_lost_before_it_is_packed_costs_only_its_own_past_until_a
             Ok(rows) => assert!(has_backup && rows == all),
             Err(why) => assert!(!has_backup && why.contains(&key), "{why}"),
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undelete_without_a_later_reel_counts_as_done_and_is_offered_once_more() {
+    let (plant, _nodes) = Plant::on(Cluster::new().await, None).await;
+    let (cluster, table @ Table { database, id }) = (&plant.cluster, plant.table);
+    let old = (plant.now() / SECOND / 100 - 5) * 100 * SECOND;
+    cluster.commit(retain(table, Some(1000), plant.now())).await;
+    let points = [(1, old, 1), (1, old + SECOND, 2), (1, old + 9000 * SECOND, 3)];
+    cluster.write(table, &points).await;
+    pass(200).await;
+    let rows = RowFilter { first: old + SECOND, last: i64::MAX, tags: Vec::new() };
+    cluster.commit(Change::DeleteRows { database, table: id, rows, nonce: 1 }).await;
+    for _ in 0..2 {
+        cluster.write(table, &[(2, points[2].1, 4)]).await;
+        pass(600).await;
+    }
+    cluster.lose(&cluster.keys(&format!("past/{database}/rows/")).await.pop().unwrap()).await;
+    for offers in [1, 0] {
+        cluster.undelete(table).await.unwrap();
+        assert_eq!(cluster.read(table).await[0], points[2]);
+        let (log, mut deletes) = (&cluster.client.log, PastDeletes::default());
+        assert_eq!(log.table_by_id(database, id).await.unwrap().unwrap().undoable_deletes().count(), offers);
+        let (bucket, first) = (cluster.bucket(), windlass_base::Sequence(1));
+        let entries: Vec<_> =
+            windlass_log::stored::read_entries(&bucket, first, 8).try_collect().await.unwrap();
+        entries.iter().for_each(|entry| deletes.take(entry).unwrap());
+        assert_eq!(deletes.standing(database), []);
     }
 }
 
