@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use chrono::{DateTime, SecondsFormat};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_base::DatabaseId;
@@ -137,9 +138,10 @@ async fn finish(session: &Session, database: DatabaseId, graft: &Graft) -> ApiRe
 /// In the words of a request to delete.
 fn describe(table: &TableSchema, RowDelete { rows, .. }: &RowDelete) -> Value {
     let named = |(id, value): &(_, String)| Some((table.column_by_id(*id)?.name.to_owned(), json!(value)));
+    let exactly = |time| DateTime::from_timestamp_nanos(time).to_rfc3339_opts(SecondsFormat::AutoSi, true);
     json!({
-        "start": (rows.first > i64::MIN).then(|| timestamp(rows.first)),
-        "stop": rows.last.checked_add(1).map(timestamp),
+        "start": (rows.first > i64::MIN).then(|| exactly(rows.first)),
+        "stop": rows.last.checked_add(1).map(exactly),
         "tags": serde_json::Map::from_iter(rows.tags.iter().filter_map(named)),
     })
 }
