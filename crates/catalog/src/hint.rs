@@ -3,13 +3,15 @@
 //! A hint deletes a note that no database has, and is about the change that follows it in its intent. Releases before 0.7.0
 //! would make that change as it stands, so an operator's order is judged only by the release that took it.
 
+mod pattern;
+
 use std::time::Duration;
 
 use bytes::Bytes;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId, Sequence, TableId};
 
 use crate::records::HINT;
-use crate::wire::Wire;
+use crate::wire::{Reader, Wire};
 use crate::{Catalog, Change, Database, Record, Scope, Shortening, TableSchema, wire_enum};
 
 /// A field that exists only within an intent of [`TableSchema::give_way`].
@@ -31,13 +33,20 @@ pub enum Hint {
     ResolvedAt { sequence: Sequence },
     /// No deletion of the whole intent can be taken back.
     Final,
+    /// The fields that fit a pattern are dropped for good from the table's dropped namesakes. That follows it in its key.
+    Fitting { table: TableId },
 }
 
-wire_enum!(Hint { 1 => Empties { table }, 2 => Undoable { until }, 3 => FirstDefault, 4 => ResolvedAt { sequence }, 5 => Final });
+wire_enum!(Hint { 1 => Empties { table }, 2 => Undoable { until }, 3 => FirstDefault, 4 => ResolvedAt { sequence }, 5 => Final, 6 => Fitting { table } });
 
 impl Hint {
     pub fn on(self, database: DatabaseId) -> Change {
-        let (scope, key, body) = (Scope::Database(database), self.encode().into(), Bytes::new());
+        self.with_text(database, "")
+    }
+
+    fn with_text(self, database: DatabaseId, text: &str) -> Change {
+        let (scope, key, body) =
+            (Scope::Database(database), [&self.encode(), text.as_bytes()].concat().into(), Bytes::new());
         Change::Attach(Record { id: HINT, skip_safe: true, tombstone: true, scope, key, body })
     }
 }
@@ -49,6 +58,11 @@ pub(crate) fn successor_mark(scope: Scope, mut forerunners: Vec<TableId>) -> Rec
 }
 
 impl TableSchema {
+    /// See [`Hint::Fitting`].
+    pub fn drop_from_namesakes(&self, pattern: &str) -> Change {
+        Hint::Fitting { table: self.id }.with_text(self.database, pattern)
+    }
+
     /// Whether it only stands in for a table that `DROP SERIES` has emptied.
     pub fn stands_in(&self) -> bool {
         self.next_column().0 == 0 && !self.marked().is_empty()
@@ -125,7 +139,12 @@ impl Change {
     }
 
     pub(crate) fn hint(&self) -> Option<(DatabaseId, Hint)> {
+        self.hint_with_text().map(|(database, hint, _)| (database, hint))
+    }
+
+    pub(crate) fn hint_with_text(&self) -> Option<(DatabaseId, Hint, &str)> {
         let Self::Attach(Record { id: HINT, scope, key, .. }) = self else { return None };
-        scope.database().zip(Hint::decode(key).ok())
+        let mut key = Reader::new(key);
+        Some((scope.database()?, Hint::take(&mut key).ok()?, str::from_utf8(key.rest()).ok()?))
     }
 }

@@ -28,7 +28,9 @@ impl Draft<'_> {
                 Ok(())
             }
             Hint::FirstDefault if self.database(database)?.default_policy().is_some() => Ok(()),
-            Hint::FirstDefault | Hint::ResolvedAt { .. } | Hint::Final => self.change(change),
+            Hint::FirstDefault | Hint::ResolvedAt { .. } | Hint::Final | Hint::Fitting { .. } => {
+                self.change(change)
+            }
             Hint::Undoable { until } => match self.catalog.undoable(change, until) {
                 Some(changes) => changes.iter().try_for_each(|change| self.change(change)),
                 None => self.change(change),

@@ -240,6 +240,11 @@ impl<'a> Draft<'a> {
                 self.check_names(database, sequence, changes)?;
                 continue;
             }
+            if let Some((database, Hint::Fitting { table }, pattern)) = change.hint_with_text() {
+                let schema = self.existing_table(database, table)?;
+                self.drop_from_namesakes(&schema, |name| crate::ColumnSet::matches(pattern, name))?;
+                continue;
+            }
             if change.is_for_created() {
                 let scope = created.ok_or_else(|| Refusal::Exists(format!("'{wanted}'")))?;
                 self.change(&change.for_created(scope))?;

@@ -7,6 +7,7 @@ use windlass_base::{ColumnKind, DatabaseId, TableId};
 
 use super::{Draft, Step};
 use crate::past::LAST_ERASURE;
+use crate::records::Purge;
 use crate::{ColumnSet, Database, FinalExpiry, RowFilter, Scope, TableSchema};
 
 impl Draft<'_> {
@@ -35,18 +36,25 @@ impl Draft<'_> {
         Ok(all)
     }
 
-    /// Drops the fields that have the names of these from a table's namesakes.
-    pub(super) fn drop_from_namesakes(&mut self, table: &TableSchema, fields: &ColumnSet) -> Step {
+    /// Destroys the fields with some names in a table's namesakes, also those that had been dropped from them.
+    pub(super) fn drop_from_namesakes(
+        &mut self,
+        table: &TableSchema,
+        is_meant: impl Fn(&str) -> bool,
+    ) -> Step {
         for dropped in self.namesakes(table)? {
-            let named = fields
-                .ids()
-                .into_iter()
-                .flatten()
-                .filter_map(|id| dropped.column(table.column_by_id(id)?.name));
-            let columns: ColumnSet = named.filter(|it| it.kind != ColumnKind::Tag).map(|it| it.id).collect();
-            if !columns.is_empty() && dropped.database != table.database {
-                self.note_erasure(dropped.database, &[LAST_ERASURE])?;
+            let fields = dropped.columns().filter(|it| it.kind != ColumnKind::Tag && is_meant(it.name));
+            let (columns, database): (ColumnSet, _) =
+                (fields.map(|it| it.id).collect(), self.database(dropped.database)?);
+            let hidden =
+                database.hidden_fields(dropped.id).map(|id| Scope::Column(database.id, dropped.id, id));
+            let hidden = Vec::from_iter(
+                hidden.filter(|&it| self.catalog.hidden(it).is_some_and(|it| is_meant(&it.name))),
+            );
+            if !columns.is_empty() || !hidden.is_empty() {
+                self.note_erasure(database.id, &[LAST_ERASURE])?;
             }
+            hidden.into_iter().for_each(|scope| self.write(scope, &Purge {}));
             self.write_drop_of_fields(dropped, columns);
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use windlass_base::{ColumnId, ColumnKind, DatabaseId, Sequence, TableId};
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, HashSet, Sequence, TableId};
 
 use super::{Draft, Step, within};
 use crate::names::{check_column_name, check_length};
@@ -67,8 +67,8 @@ impl Draft<'_> {
     pub(super) fn drop_field(&mut self, database: DatabaseId, table: TableId, column: ColumnId) -> Step {
         let schema = self.existing_table(database, table)?;
         if !self.database(database)?.rules(table).is_field_dropped(column) {
-            field(&schema, column, "dropped")?;
-            self.drop_from_namesakes(&schema, &[column].into_iter().collect())?;
+            let dropped = field(&schema, column, "dropped")?;
+            self.drop_from_namesakes(&schema, |name| name == dropped.name)?;
             self.remark_on_drop(&schema, [column].into_iter());
             self.write(Scope::Column(database, table, column), &DropField {});
         }
@@ -81,7 +81,8 @@ impl Draft<'_> {
         let is_dropped = |id| id < schema.next_column() && schema.column_by_id(id).is_none();
         let live = ids.filter(|&id| !is_dropped(id)).map(|id| field(&schema, id, "dropped").map(|it| it.id));
         let columns: ColumnSet = live.collect::<Result<_, _>>()?;
-        self.drop_from_namesakes(&schema, &columns)?;
+        let ids: HashSet<_> = columns.ids().into_iter().flatten().collect();
+        self.drop_from_namesakes(&schema, |name| schema.column(name).is_some_and(|it| ids.contains(&it.id)))?;
         self.write_drop_of_fields(schema, columns);
         Ok(())
     }

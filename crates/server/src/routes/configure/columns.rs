@@ -73,7 +73,8 @@ pub(super) async fn remove(
             return Ok(vec![Change::DropField { database, table, column }]);
         };
         let fields = schema.columns().filter(|column| column.kind != ColumnKind::Tag);
-        let columns: ColumnSet = fields.filter(|it| matches(pattern, it.name)).map(|it| it.id).collect();
+        let columns: ColumnSet =
+            fields.filter(|it| ColumnSet::matches(pattern, it.name)).map(|it| it.id).collect();
         dropped = columns.len();
         if columns.is_empty() {
             return Err(ApiError::not_found(format!(
@@ -84,10 +85,11 @@ pub(super) async fn remove(
         let earlier =
             catalog.database(database).into_iter().flat_map(|it| it.hidden()).filter(|(scope, it)| {
                 let is_field = scope.column().is_some() && scope.table() == Some((database, table));
-                now && is_field && matches(pattern, &it.name) && schema.column(&*it.name).is_none()
+                now && is_field && ColumnSet::matches(pattern, &it.name) && schema.column(&*it.name).is_none()
             });
         let purges = earlier.map(|(scope, it)| Change::Purge { scope, until: it.until });
-        Ok(purges.chain([Change::DropFields { database, table, columns }]).collect())
+        let elsewhere = now.then(|| schema.drop_from_namesakes(pattern));
+        Ok(purges.chain([Change::DropFields { database, table, columns }]).chain(elsewhere).collect())
     };
     match change_fields(&server, &db, &table, change, now).await {
         Err(missing) if now && missing.status == StatusCode::NOT_FOUND => {
@@ -96,16 +98,6 @@ pub(super) async fn remove(
         }
         destroyed => Ok(destroyed?.answer(json!({"dropped": dropped}))),
     }
-}
-
-/// Whether a whole name fits a pattern in which `*` stands for any text.
-pub(super) fn matches(pattern: &str, name: &str) -> bool {
-    let Some((start, rest)) = pattern.split_once('*') else { return pattern == name };
-    let (middle, end) = rest.rsplit_once('*').unwrap_or(("", rest));
-    let between = name.strip_prefix(start).and_then(|name| name.strip_suffix(end));
-    between
-        .and_then(|text| middle.split('*').try_fold(text, |text, piece| Some(text.split_once(piece)?.1)))
-        .is_some()
 }
 
 pub(super) async fn rename(State(server): Shared, Document(order): Document<Renaming>) -> ApiResult<()> {
@@ -183,23 +175,4 @@ pub(super) async fn describe(State(server): Shared, Document(notes): Document<No
         Ok(commit(&session, changes).await.map(drop)?)
     };
     on_tables(&server, &notes.db, slice::from_ref(&notes.table), order).await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::matches;
-
-    #[test]
-    fn a_pattern_covers_the_whole_name_and_only_a_star_is_special() {
-        for (pattern, name) in
-            [("evt_*", "evt_"), ("*", "x"), ("*_ms", "a_ms"), ("a*b*c", "a-c-b-c"), ("a**", "a")]
-        {
-            assert!(matches(pattern, name), "{pattern} {name}");
-        }
-        for (pattern, name) in
-            [("evt_*", "an_evt_1"), ("evt", "evt_1"), ("ab*ba", "aba"), ("a.*", "ab"), ("*b*a*", "ab")]
-        {
-            assert!(!matches(pattern, name), "{pattern} {name}");
-        }
-    }
 }

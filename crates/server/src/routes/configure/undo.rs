@@ -9,11 +9,10 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
-use windlass_catalog::{Catalog, Change, Database, Hint, Scope, goes_with};
+use windlass_catalog::{Catalog, Change, ColumnSet, Database, Hint, Scope, goes_with};
 use windlass_door::{CATALOG_PATIENCE, Period, commit, patiently, timestamp};
 use windlass_node::Session;
 
-use super::columns::matches;
 use super::{database_named, find_table};
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
@@ -176,7 +175,7 @@ async fn find(server: &Server, named: &Dropped) -> ApiResult<(Arc<Session>, Arc<
             let fits = |scope, name: &str| {
                 matches!(scope, Scope::Column(_, id, _) if id == table)
                     && (field.as_deref() == Some(name)
-                        || pattern.as_ref().is_some_and(|it| matches(it, name)))
+                        || pattern.as_ref().is_some_and(|it| ColumnSet::matches(it, name)))
             };
             among(database_named(&catalog, &named.db)?, &fits)
         }
