@@ -1,6 +1,6 @@
 //! Which old rows have been destroyed since. The feed, the scrub and a restore all ask here.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use windlass_base::{DatabaseId, HashMap, Sequence, TableId};
 use windlass_batch::{Form, Packed, Row, RowsBuilder, SeriesKey};
@@ -14,6 +14,8 @@ pub struct Erased {
     database: DatabaseId,
     /// In the log's order.
     deletes: HashMap<TableId, Vec<RowDelete>>,
+    /// The same with those that a table got as a dropped namesake, once it has been asked about.
+    echoed: HashMap<TableId, OnceLock<Vec<RowDelete>>>,
     expiries: Vec<FinalExpiry>,
     veils: Vec<FinalExpiry>,
 }
@@ -41,8 +43,11 @@ impl Erased {
         let found = catalog.database(database).filter(|it| it.erased_below() > Some(oldest));
         let expiries = found.into_iter().flat_map(|it| it.final_expiries()).collect();
         let veils = found.into_iter().flat_map(|it| it.veils_in_force()).collect();
+        let namesakes = found.into_iter().flat_map(|it| it.echoes()).flat_map(|it| it.tables);
+        let echoed = namesakes.map(|table| (table, OnceLock::new())).collect();
         let finals = found.into_iter().flat_map(|it| it.finals()).map(|it| (it.table, it.delete));
-        Self { catalog: catalog.clone(), database, deletes: HashMap::default(), expiries, veils }.and(finals)
+        Self { catalog: catalog.clone(), database, deletes: HashMap::default(), echoed, expiries, veils }
+            .and(finals)
     }
 
     /// Adds deletions that have become final since they were made.
@@ -75,7 +80,14 @@ impl Erased {
     }
 
     fn gone(&self, table: TableId, stamp: Sequence, bounds: impl Iterator<Item = i64>) -> Gone<'_> {
-        let deletes = self.deletes.get(&table).map_or(&[][..], Vec::as_slice);
+        let own = self.deletes.get(&table).map_or(&[][..], Vec::as_slice);
+        let with_echoes = || {
+            let finals = self.catalog.database(self.database).into_iter().flat_map(|it| it.finals_of(table));
+            let mut all = Vec::from_iter(finals.chain(own.iter().cloned()));
+            all.sort_by_key(|it| it.sequence);
+            all
+        };
+        let deletes = self.echoed.get(&table).map_or(own, |all| all.get_or_init(with_echoes));
         Gone {
             is_table_dropped: self.catalog.database(self.database).is_none()
                 || self.catalog.is_table_dropped(self.database, table),

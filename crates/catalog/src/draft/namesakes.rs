@@ -5,10 +5,13 @@ use std::sync::Arc;
 
 use windlass_base::{ColumnKind, DatabaseId, TableId};
 
-use super::{Draft, Step};
-use crate::past::LAST_ERASURE;
+use super::{Draft, Step, within};
+use crate::past::{Echo, LAST_ERASURE};
 use crate::records::Purge;
-use crate::{ColumnSet, Database, FinalExpiry, RowFilter, Scope, TableSchema};
+use crate::{ColumnSet, Database, FinalExpiry, RowDelete, RowFilter, Scope, TableSchema};
+
+/// Every checkpoint's root carries them. That is 100,000 deletions with a few namesakes, or 4,000 with a thousand.
+const MAX_ECHO_BYTES: usize = 8 << 20;
 
 impl Draft<'_> {
     fn dropped_databases_named_as(&self, database: &Database) -> Vec<Arc<Database>> {
@@ -68,7 +71,7 @@ impl Draft<'_> {
         rows: &RowFilter,
         nonce: u64,
     ) -> Step {
-        let schema = self.existing_table(database, table)?;
+        let (schema, mut echoes) = (self.existing_table(database, table)?, Vec::<(DatabaseId, Echo)>::new());
         for dropped in self.namesakes(&schema)? {
             let its_tag = |(id, value): &(_, String)| {
                 let column = dropped.column(schema.column_by_id(*id)?.name)?;
@@ -80,9 +83,25 @@ impl Draft<'_> {
                     dropped.id,
                     RowFilter { tags, ..*rows },
                 )
+                && let Some(rows) =
+                    self.write_delete((dropped.database, dropped.id), &rows, nonce, |_, _| Ok(()))?
             {
-                self.delete_rows(dropped.database, dropped.id, &rows, nonce)?;
+                let delete = RowDelete { sequence: self.catalog.sequence, rows, nonce };
+                match echoes.iter_mut().rfind(|(id, it)| *id == dropped.database && it.delete == delete) {
+                    Some((_, echo)) if echo.tables.len() < Echo::MAX_TABLES => echo.tables.push(dropped.id),
+                    _ => echoes.push((dropped.database, Echo { delete, tables: vec![dropped.id] })),
+                }
             }
+        }
+        echoes.retain(|_| self.catalog.horizon().is_some());
+        for (database, mut echo) in echoes {
+            let bytes = self.database(database)?.echo_records().map(|it| it.key.len() + it.body.len()).sum();
+            within(bytes, MAX_ECHO_BYTES, || {
+                "bytes of final deletions from a database's dropped tables within one undo window".into()
+            })?;
+            echo.tables.sort_unstable();
+            self.put_all(&[echo.record(database)])?;
+            self.note_erasure(database, &[LAST_ERASURE])?;
         }
         Ok(())
     }

@@ -124,17 +124,32 @@ impl Draft<'_> {
         rows: &RowFilter,
         nonce: u64,
     ) -> Step {
+        let check = |draft: &Self, found: &Database| match draft.is_final {
+            true => draft.check_room_for_final(found),
+            false => draft.check_no_undelete(database, table),
+        };
+        match self.write_delete((database, table), rows, nonce, check)? {
+            Some(_) => self.note_delete(database, table, self.is_final),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the rows as they are written, unless that deletion is in force already. It must pass `check` too.
+    pub(super) fn write_delete(
+        &mut self,
+        (database, table): (DatabaseId, TableId),
+        rows: &RowFilter,
+        nonce: u64,
+        check: impl FnOnce(&Self, &Database) -> Step,
+    ) -> Step<Option<RowFilter>> {
         let (schema, found) = (self.existing_table(database, table)?, self.database(database)?);
         let earlier = &found.rules(table).deletes;
         let rows = checked_filter(&schema, rows)?;
         if earlier.iter().any(|delete| delete.nonce == nonce && delete.rows == rows) {
-            return Ok(());
+            return Ok(None);
         }
         Self::check_rollups_follow(&found, table, &rows)?;
-        match self.is_final {
-            true => self.check_room_for_final(&found)?,
-            false => self.check_no_undelete(database, table)?,
-        }
+        check(self, &found)?;
         let covered = earlier.iter().filter(|delete| rows.covers(&delete.rows)).count();
         let what = |place: String| {
             format!(
@@ -148,8 +163,8 @@ impl Draft<'_> {
         within(all - covered + 1, MAX_DELETES_PER_DATABASE, || what(format!("database '{}'", found.name)))?;
         // While these are held, each record would copy the schema and all earlier deletions.
         drop((schema, found));
-        self.write(Scope::Table(database, table), &DeleteRows { rows, nonce });
-        self.note_delete(database, table, self.is_final)
+        self.write(Scope::Table(database, table), &DeleteRows { rows: rows.clone(), nonce });
+        Ok(Some(rows))
     }
 
     pub(super) fn retire_deletes(&mut self, database: DatabaseId, through: Sequence) -> Step {

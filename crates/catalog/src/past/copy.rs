@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use windlass_base::{DatabaseId, Sequence, TableId};
 
-use super::{Final, FinalExpiry, PastChange, setting};
+use super::{Echo, Final, FinalExpiry, PastChange, setting};
 use crate::records::{BORROWER, DESCRIPTION, UNIT};
 use crate::rollup::Horizon;
 use crate::rules::Expiry;
@@ -118,7 +118,13 @@ impl Original {
                 delete.sequence > self.sequence || !self.database.rules(table).deletes.is_empty();
             may_be_held.then_some(Final { table: TableId(first_table.0 + position as u32), delete })
         };
-        source.finals().filter_map(renumber).collect()
+        let apart = |Echo { delete, tables }| {
+            let copied = tables
+                .into_iter()
+                .filter(|table| self.tables.binary_search_by_key(table, |it| it.id).is_ok());
+            copied.map(move |table| Final { table, delete: delete.clone() })
+        };
+        source.finals().chain(source.echoes().flat_map(apart)).filter_map(renumber).collect()
     }
 
     fn renumbered(&self, first: TableId) -> impl Iterator<Item = (&Arc<TableSchema>, TableId)> {
@@ -126,8 +132,8 @@ impl Original {
     }
 
     fn deletes(&self, source: &Database, table: TableId) -> Vec<RowDelete> {
-        let finals = source.finals().filter(|it| it.table == table && it.delete.sequence > self.sequence);
-        self.database.rules(table).deletes.iter().cloned().chain(finals.map(|it| it.delete)).collect()
+        let finals = source.finals_of(table).into_iter().filter(|it| it.sequence > self.sequence);
+        self.database.rules(table).deletes.iter().cloned().chain(finals).collect()
     }
 
     /// The raw rows that the cut's periods and the copy's rollups would not hide: those that a shorter period has erased

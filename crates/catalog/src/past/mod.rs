@@ -1,6 +1,7 @@
 //! Cuts, and what the catalog knows of the past that they name. `docs/past.md` has the design.
 
 mod copy;
+mod echo;
 mod expiry;
 mod failed;
 mod last_write;
@@ -11,6 +12,7 @@ use windlass_base::{ColumnId, ColumnKind, DatabaseId, Sequence, TableId};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::copy::{Borrower, DatabaseCopy, Original};
+pub(crate) use self::echo::Echo;
 pub use self::expiry::FinalExpiry;
 pub(crate) use self::failed::fallen_short;
 pub use self::last_write::LastWrite;

@@ -234,10 +234,11 @@ impl<'a> Janitor<'a> {
         room: Option<u64>,
     ) -> Result<(), Error> {
         let owner = self.owner;
-        let has_finals =
-            owner.log.current().databases().any(|it| {
-                it.finals().next().is_some() || it.final_expiries().chain(it.veils()).next().is_some()
-            });
+        let has_finals = owner
+            .log
+            .current()
+            .databases()
+            .any(|it| it.has_finals() || it.final_expiries().chain(it.veils()).next().is_some());
         if has_finals || self.left.is_none_or(|(tally, _)| tally.bytes > 0) {
             owner.clock.catch_up().await?;
             self.move_horizon().await?;
@@ -531,13 +532,20 @@ impl Terms {
         }
         let oldest = floors.sequence().min(oldest_reel);
         let old = now.finals().take_while(|it| it.delete.sequence < oldest);
-        let retired = old.filter(|it| {
-            then.rules(it.table).deletes.first().is_none_or(|first| first.sequence > it.delete.sequence)
-        });
+        let is_retired =
+            |table, entry| then.rules(table).deletes.first().is_none_or(|first| first.sequence > entry);
+        let retired = old.filter(|it| is_retired(it.table, it.delete.sequence));
+        let echoes = now.echoes().take_while(|it| it.delete.sequence < oldest);
+        let echoes = echoes.filter(|it| it.tables.iter().all(|&table| is_retired(table, it.delete.sequence)));
         let expiries = now.final_expiries().filter(|it| it.sequence < oldest).map(|it| it.forget(id));
         let veils = now.veils().filter(|it| it.sequence < oldest).map(|it| it.lift(id));
-        let intents: Vec<Intent> =
-            retired.map(|it| it.forget(id)).chain(expiries).chain(veils).map(Intent::from).collect();
+        let intents: Vec<Intent> = retired
+            .map(|it| it.forget(id))
+            .chain(echoes.map(|it| it.forget(id)))
+            .chain(expiries)
+            .chain(veils)
+            .map(Intent::from)
+            .collect();
         if !intents.is_empty() {
             owner.log.commit_all(intents).await?;
         }

@@ -46,7 +46,7 @@ impl<'a> Undelete<'a> {
         // While the graft is pending, each of these is among `others`, is final or has been taken back.
         let in_force = Vec::from_iter(database.rules(table).deletes.iter().map(delete));
         erased.deletes.retain(|it| !in_force.contains(it));
-        erased.deletes.extend(database.finals().filter(|it| it.table == table).map(|it| delete(&it.delete)));
+        erased.deletes.extend(database.finals_of(table).iter().map(delete));
         erased.deletes.extend(others.iter().map(delete));
         let shard = tenure.shard.clone();
         let keep: Keep = Arc::new(move |other| shard.places(other).filter(|_| other == table));

@@ -28,7 +28,7 @@ pub(in crate::past) async fn for_a_copy(
     parts: Vec<Part>,
 ) -> Result<Vec<Part>, Error> {
     let Some(found) = catalog.database(database) else { return Ok(parts) };
-    let may_be_left = |&entry: &Sequence| catalog.keeps(entry) || found.finals().next().is_some();
+    let may_be_left = |&entry: &Sequence| catalog.keeps(entry) || found.has_finals();
     let Some(erasure) = found.erased_below().filter(may_be_left) else { return Ok(parts) };
     let stand_ins = StandIns::of(owner, database).await?;
     Cleaner { owner, catalog, database, tables, erasure, stand_ins }.all(parts).await
