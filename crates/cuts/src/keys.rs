@@ -8,6 +8,7 @@
 //! past/DATABASE/instead/NAME.UNTIL                 the parts that stand in for one with erased rows
 //! past/sSTREAM/END-FIRST                           which reels hold a run of slots
 //! past/sSTREAM/END.GENERATION                      the gap that the slot before END has left
+//! past/catalog/expired                             whose rows the expired reels had
 //! past/catalog/root/SEQUENCE, past/catalog/packs/  anchors
 //! ```
 
@@ -20,6 +21,7 @@ use crate::{GapId, ReelId};
 pub const ROOT: &str = "past/";
 /// Empty. Either says that this bucket holds the past that its catalog names. There are two, so that one may be lost.
 pub const BEGUN: [&str; 2] = ["past/catalog/begun", "past/catalog/kept"];
+pub(crate) const EXPIRED: &str = "past/catalog/expired";
 /// All keys of the past after this are tables of contents.
 pub(crate) const BEFORE_CONTENTS: &str = "past/s";
 pub(crate) const ANCHORS: &str = "past/catalog/root/";

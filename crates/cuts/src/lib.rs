@@ -16,6 +16,7 @@
 mod anchor;
 mod cutter;
 mod erased;
+mod expired;
 mod gap;
 pub mod keys;
 mod reel;
@@ -26,6 +27,7 @@ use std::collections::BTreeSet;
 
 pub use cutter::{CUT_EVERY, keep_cutting, make};
 pub use erased::{Erased, Gone};
+pub use expired::CURSOR_ENTRIES;
 pub use gap::{Gap, GapId};
 pub use reel::{Piece, Reel, ReelId, Rows};
 pub use search::Lull;

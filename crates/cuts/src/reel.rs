@@ -71,11 +71,11 @@ pub struct Rows {
     pub pieces: Vec<Piece>,
 }
 
-struct Contents {
+pub(crate) struct Contents {
     stream: StreamId,
     slots: [u64; 2],
     stamp: Sequence,
-    reels: Vec<(DatabaseId, ReelId)>,
+    pub reels: Vec<(DatabaseId, ReelId)>,
 }
 
 wire_struct!(ReelId { stream, first, end, stamp });
@@ -193,11 +193,14 @@ impl Past<'_> {
             }
             (rows.through, rows.stamp) = (slots.end, stamp);
         }
-        if rows.through > from { Ok(rows) } else { Err(PastError::Gone) }
+        if rows.through == from {
+            rows.through = self.quiet_until(database, stream, from).await?.ok_or(PastError::Gone)?;
+        }
+        Ok(rows)
     }
 
     /// With the gap, if it is one.
-    async fn contents(self, table: &Table) -> Result<Option<(Contents, Option<Gap>)>, PastError> {
+    pub(crate) async fn contents(self, table: &Table) -> Result<Option<(Contents, Option<Gap>)>, PastError> {
         let (&Table { stream, ref slots, gap }, key) = (table, table.key());
         if let Some(id) = gap {
             let slots = [slots.start, slots.end];

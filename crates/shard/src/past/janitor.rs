@@ -15,6 +15,7 @@ use windlass_base::{DatabaseId, Sequence, StreamId, obeys};
 use windlass_blob::Listed;
 use windlass_catalog::records::CUTS;
 use windlass_catalog::{Borrower, Catalog, Cut, Intent, PastChange};
+use windlass_cuts::Past;
 use windlass_cuts::keys::{self, Kept};
 
 pub(super) use self::begin::begin;
@@ -377,7 +378,13 @@ impl<'a> Janitor<'a> {
             kept.iter()
                 .filter(|it| keys::parse_contents(&it.key).is_some())
                 .for_each(|it| tally.add(it.size, true, None));
-            owner.bucket.delete_all(&Vec::from_iter(spent.into_iter().map(|it| it.key))).await?;
+            let spent = Vec::from_iter(spent.into_iter().map(|it| it.key));
+            // Nothing may keep a full store from being freed.
+            let hasty = Past { bucket: &owner.bucket.with_patience(LOOK_EVERY), cluster: owner.cluster };
+            if !keeps_none && let Err(error) = Box::pin(hasty.remember(&terms.catalog, &spent)).await {
+                tracing::warn!(%error, "the old cursors of quiet databases will end");
+            }
+            owner.bucket.delete_all(&spent).await?;
         }
         for database in databases {
             terms.clean(owner, database, &garbage.remove(&database).unwrap_or_default(), &mut tally).await?;

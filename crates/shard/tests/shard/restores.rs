@@ -504,3 +504,22 @@ async fn a_replaced_segment_that_a_repair_lists_again_outlasts_the_past() {
     cluster.hand(table, &cluster.node("c").await).await;
     assert_eq!(cluster.read(table).await, [(1, 0, 1), (1, 1, 1)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn expired_slots_are_passed_only_by_a_database_that_had_no_rows_in_them() {
+    let (cluster, [a, _b], busy) = scene(config()).await;
+    let quiet = cluster.table("quiet", &a).await;
+    for table in [quiet, busy, busy, busy] {
+        cluster.write(table, &[(1, 1, 1)]).await;
+        pass(2 * WINDOW).await;
+    }
+    assert_eq!(cluster.past_keys().await, [""; 0]);
+    let (bucket, catalog) = (&cluster.bucket(), cluster.client.log.current());
+    let (past, stream) = (Past { bucket, cluster: catalog.cluster() }, catalog.streams().next().unwrap());
+    let end = stream.floor;
+    for (table, from, through) in [(quiet, end - 4, None), (quiet, end - 3, Some(end)), (busy, end - 1, None)]
+    {
+        let rows = past.rows(table.database, stream.id, from).await;
+        assert_eq!(rows.map(|it| it.through), through.ok_or(PastError::Gone));
+    }
+}
