@@ -50,8 +50,9 @@ pub enum StoreError {
 
 impl StoreError {
     /// Whether the store answered with status 507, as `windlass store` and MinIO do when their disks are full.
+    /// A write channel gives only the code.
     pub fn is_full(&self) -> bool {
-        matches!(self, Self::Unavailable(why) if why.contains(": 507 "))
+        matches!(self, Self::Unavailable(why) if why.contains(": 507 ") || why.contains(": StorageFull "))
     }
 }
 
