@@ -46,20 +46,27 @@ pub struct Past<'a> {
 }
 
 impl Past<'_> {
-    /// The folders directly under `past/`, in either tier. Each costs a request at most, however much it holds.
+    /// The folders directly under `past/`, in either tier that is not away. Each costs a request at most, however much it holds.
     pub async fn folders(self) -> Result<BTreeSet<String>, StoreError> {
-        let mut folders = BTreeSet::new();
-        for bucket in [self.bucket].into_iter().chain(self.bucket.segments().store()) {
-            let mut after = None;
-            while let listed = bucket.list_some(keys::ROOT, after.as_deref()).await?
-                && let Some(last) = listed.last()
-            {
-                after = Some(format!("{}~", directory(&last.key)).max(last.key.clone()));
-                folders.extend(listed.iter().map(|it| directory(&it.key).to_owned()));
-            }
+        let (mut folders, tiers) = (folders_in(self.bucket).await?, self.bucket.segments());
+        if let Some(store) = tiers.store()
+            && let Some(more) = tiers.unless_away(folders_in(store)).await
+        {
+            folders.extend(more?);
         }
         Ok(folders)
     }
+}
+
+async fn folders_in(bucket: &Bucket) -> Result<BTreeSet<String>, StoreError> {
+    let (mut folders, mut after) = (BTreeSet::new(), None);
+    while let listed = bucket.list_some(keys::ROOT, after.as_deref()).await?
+        && let Some(last) = listed.last()
+    {
+        after = Some(format!("{}~", directory(&last.key)).max(last.key.clone()));
+        folders.extend(listed.iter().map(|it| directory(&it.key).to_owned()));
+    }
+    Ok(folders)
 }
 
 /// Why something of the past cannot be had.

@@ -177,6 +177,17 @@ impl<'a> Segments<'a> {
         self.are_tiered() && !self.is_away() && matches!(timeout(patience, put).await, Ok(Ok(())))
     }
 
+    /// Does `work`, unless the segment store has been failing for a while, or comes to.
+    pub async fn unless_away<T>(self, work: impl Future<Output = T>) -> Option<T> {
+        let mut work = std::pin::pin!(work);
+        while !self.is_away() {
+            if let Ok(done) = timeout(AWAY_AFTER / 4, &mut work).await {
+                return Some(done);
+            }
+        }
+        None
+    }
+
     fn is_away(self) -> bool {
         self.store.is_some_and(|store| store.bucket.silence() > AWAY_AFTER)
     }

@@ -24,6 +24,7 @@ use super::loans;
 use super::restore::sealed;
 use super::scrub::{Scrub, unrecorded};
 use crate::Error;
+use crate::layout::database_directory;
 use crate::owner::Owner;
 
 /// Reels stay this long whatever the window is, so that a feed's cursor lasts five minutes.
@@ -342,6 +343,13 @@ impl<'a> Janitor<'a> {
         }
         let had_copies = log.current().databases().any(|it| it.borrower().is_some());
         self.pass(BTreeMap::new(), true, true).await?;
+        // A pass does without a segment store that is away.
+        let far = self.owner.bucket.segments().store().filter(|_| self.owner.bucket.segments().are_tiered());
+        if let Some(far) = far
+            && far.has_any(keys::ROOT).await?
+        {
+            return Ok(());
+        }
         if !had_copies && log.current().last_cut().is_some() {
             log.commit(PastChange::Forget { is_cleared: true }).await?;
         }
@@ -486,7 +494,16 @@ impl Terms {
         tally: &mut Tally,
     ) -> Result<(), Error> {
         let (catalog, tiers) = (&self.catalog, owner.bucket.segments());
-        let listed = tiers.list(&keys::of_database(id)).await?;
+        let (folder, mut near) = (keys::of_database(id), BTreeSet::new());
+        let (listed, is_partial) = match tiers.unless_away(tiers.list(&folder)).await {
+            Some(listed) => (listed?, false),
+            None => (owner.bucket.list(&folder, None).await?, true),
+        };
+        // What the segment store did not take in time stays in the main bucket.
+        for folder in [folder, database_directory(id)].into_iter().filter(|_| tiers.are_tiered()) {
+            near.extend(owner.bucket.list(&folder, None).await?.into_iter().map(|it| it.key));
+        }
+        let is_near = |key: &String| !tiers.are_tiered() || near.contains(key);
         let listed = Vec::from_iter(listed.into_iter().filter_map(|it| Some((Kept::parse(&it.key)?.1, it))));
         let stand_ins = StandIns::among(listed.iter().map(|it| it.0.clone()));
         let is_grafting = self.may_be_grafting(owner, id, !stand_ins.0.is_empty()).await?;
@@ -511,10 +528,12 @@ impl Terms {
                     segments.push(segment);
                     spent.push(key);
                 }
-                (&Kept::Marker { bytes, .. }, _) => tally.add(bytes, !tiers.are_tiered(), kept.until()),
+                (&Kept::Marker { bytes, .. }, Some(segment)) => {
+                    tally.add(bytes, is_near(&segment), kept.until())
+                }
                 (Kept::Reel(reel), _) if !has_expired && !self.is_behind(reel.stream, reel.end) => {
                     oldest_reel = oldest_reel.min(reel.stamp);
-                    tally.add(size, !tiers.are_tiered(), None);
+                    tally.add(size, is_near(&key), None);
                 }
                 _ if has_expired || kept.until().is_none() => spent.push(key),
                 _ => tally.add(size, true, kept.until()),
@@ -526,7 +545,7 @@ impl Terms {
         }
         tiers.delete_all(&segments).await?;
         tiers.delete_all(&spent).await?;
-        self.forget_finals(owner, id, oldest_reel).await
+        if is_partial { Ok(()) } else { self.forget_finals(owner, id, oldest_reel).await }
     }
 
     /// A final deletion is off the record once the horizon's catalog has retired it, and no reel is from before it. So is
