@@ -92,11 +92,17 @@ pub(super) async fn undelete(
 ) -> ApiResult<Json<Value>> {
     let (session, table) = find_table(&server, &order.db, &order.table).await?;
     let (database, sequence) = (table.database, session.log.current().sequence());
-    let graft = session.shards.prepare_undelete(&table).await.map_err(explain)?;
+    let mut graft = session.shards.prepare_undelete(&table).await.map_err(explain)?;
     let resolved = Hint::ResolvedAt { sequence }.on(database);
     // One that has its entry was begun by an earlier request.
-    if graft.since.0 == 0 {
-        commit(&session, vec![resolved, PastChange::Graft { database, graft: graft.clone() }.into()]).await?;
+    if graft.since.0 == 0
+        && let Err(refusal) =
+            commit(&session, vec![resolved, PastChange::Graft { database, graft: graft.clone() }.into()])
+                .await
+    {
+        // Another request may have begun the same meanwhile.
+        let rival = server.door.fresh().await?.1.database(database).and_then(|it| it.undeleting(table.id));
+        graft = rival.filter(|it| it.kind == graft.kind).ok_or(refusal)?;
     }
     let catalog = finish(&session, database, &graft).await?;
     if let Some(why) = catalog.database(database).and_then(|it| it.failure_of(&graft)) {
