@@ -14,7 +14,7 @@ use windlass_base::{DatabaseId, Sequence, TableId};
 use windlass_catalog::records::CUTS;
 use windlass_catalog::{
     Catalog, Change, Cut, Database, Graft, GraftKind, Intent, Original, PastChange, Refusal, RowDelete,
-    Scope, TableSchema,
+    Scope, TableSchema, policy_database,
 };
 use windlass_cuts::PastError;
 use windlass_cuts::keys::Kept;
@@ -82,6 +82,7 @@ impl Shards {
         if now.is_destroyed(only.map_or(Scope::Database(database.id), |it| Scope::Table(database.id, it))) {
             return Err(destroyed(table.unwrap_or(source)));
         }
+        check_names_of_rollups(&now, &database, only, name).map_err(CommitError::Refused)?;
         let state = State { owner, catalog: &then, database: database.id, table: only, below: cut.sequence };
         let copied = Vec::from_iter(tables.iter().map(|it| it.id));
         let mut parts = scrub::for_a_copy(owner, &now, database.id, &copied, state.parts().await?).await?;
@@ -168,6 +169,24 @@ impl Shards {
         }
         Ok(catalog)
     }
+}
+
+/// A copy's rollups go by the names of its policies. A copy that is itself a policy lends them to no other.
+fn check_names_of_rollups(
+    catalog: &Catalog,
+    then: &Database,
+    only: Option<TableId>,
+    name: &str,
+) -> Result<(), Refusal> {
+    let lasts = |id| catalog.database(then.id).is_some_and(|it| it.rollup(id).is_some());
+    for rollup in then.listed_rollups().filter(|it| lasts(it.id) && only.is_none_or(|table| it.covers(table)))
+    {
+        let policy = policy_database(name, &rollup.terms.name);
+        if policy == name || !name.contains('/') && catalog.database_named(&policy).is_some() {
+            return Err(Refusal::Exists(format!("a policy '{policy}' with the name of its rollup")));
+        }
+    }
+    Ok(())
 }
 
 fn destroyed(name: &str) -> Unrestored {
