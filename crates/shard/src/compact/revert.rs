@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use windlass_base::{Epoch, HashMap, Level, Sequence, ShardId};
 use windlass_catalog::records::PARTITION;
-use windlass_catalog::{Catalog, LOWEST_LEVEL, Left, OrderId, Position, Shard};
+use windlass_catalog::{Catalog, Graft, GraftKind, LOWEST_LEVEL, Left, OrderId, Position, Shard};
 use windlass_manifest::Part;
 use windlass_segment::{Effort, Plan};
 
@@ -87,6 +87,12 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
 /// Returns whether nothing is left, by what the store has. Only the tenure's end may cut this short.
 async fn revert(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bool, Error> {
     let shard = &tenure.shard;
+    let is_due =
+        |graft: Graft| graft.kind == GraftKind::Restore && !tenure.grafted.lock().contains(&graft.id);
+    if owner.log.current().database(shard.database).is_some_and(|it| it.grafts().any(is_due)) {
+        // It has yet to list the segments that it borrows.
+        return Ok(false);
+    }
     drop(tenure.flushing.lock().await);
     drop(tenure.compacting.lock().await);
     // The store's copy may be lost, or a repair may have changed it.

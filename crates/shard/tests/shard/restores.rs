@@ -11,7 +11,7 @@ use windlass_base::{ColumnId, Env, TableId};
 use windlass_batch::SeriesKey;
 use windlass_blob::{Backend, Bucket};
 use windlass_catalog::records::CUTS;
-use windlass_catalog::{Change, DescentStep, Hint, LOWEST_LEVEL, PastChange, RowFilter};
+use windlass_catalog::{Change, DescentStep, Final, Hint, LOWEST_LEVEL, PastChange, RowDelete, RowFilter};
 use windlass_cuts::keys::Kept;
 use windlass_cuts::{Past, PastError};
 use windlass_manifest::FileId;
@@ -516,10 +516,43 @@ async fn expired_slots_are_passed_only_by_a_database_that_had_no_rows_in_them() 
     assert_eq!(cluster.past_keys().await, [""; 0]);
     let (bucket, catalog) = (&cluster.bucket(), cluster.client.log.current());
     let (past, stream) = (Past { bucket, cluster: catalog.cluster() }, catalog.streams().next().unwrap());
+    // A blank slot follows each write.
     let end = stream.floor;
-    for (table, from, through) in [(quiet, end - 4, None), (quiet, end - 3, Some(end)), (busy, end - 1, None)]
+    for (table, from, through) in [(quiet, end - 8, None), (quiet, end - 7, Some(end)), (busy, end - 2, None)]
     {
         let rows = past.rows(table.database, stream.id, from).await;
         assert_eq!(rows.map(|it| it.through), through.ok_or(PastError::Gone));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lowering_that_begins_before_a_restore_is_carried_out_ends_all_the_same() {
+    let (cluster, [a, _b], table) = scene(config()).await;
+    cluster.write(table, &fleet(0, 1)).await;
+    pass(100).await;
+    let copy = cluster.begin_restore("db", None, cluster.moment().await, "copy").await.unwrap();
+    cluster.hand(copy, &a).await;
+    cluster.client.log.commit(DescentStep::Begin { to: LOWEST_LEVEL }).await.unwrap();
+    pass(600).await;
+    let left = Vec::from_iter(cluster.client.log.current().left_to_undo().into_iter().map(|it| it.what));
+    assert!(left.iter().all(|what| what.contains("reported")), "{left:?}");
+    assert_eq!(cluster.read(copy).await, fleet(0, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_takes_100_000_final_deletes_within_a_window_and_more_after_it() {
+    let (cluster, _nodes, table @ Table { database, id }) = scene(config()).await;
+    let (log, rows) = (&cluster.client.log, RowFilter { first: 0, last: 0, tags: Vec::new() });
+    let delete = |nonce| RowDelete { sequence: log.current().sequence(), rows: rows.clone(), nonce };
+    let notes =
+        Vec::from_iter((1..100_000).map(|nonce| Final { table: id, delete: delete(nonce) }.note(database)));
+    for notes in notes.chunks(10_000) {
+        cluster.commit_all(notes.to_vec()).await;
+    }
+    cluster.erase_device(table, 1).await;
+    let refusal = log.commit(vec![delete_device(table, 2), Hint::Final.on(database)]).await.err().unwrap();
+    assert!(refusal.to_string().contains("at most 100000 final deletions"), "{refusal}");
+    cluster.commit(delete_device(table, 2)).await;
+    pass(2 * WINDOW).await;
+    cluster.erase_device(table, 3).await;
 }

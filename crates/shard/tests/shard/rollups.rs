@@ -74,6 +74,31 @@ async fn a_copy_has_the_buckets_that_a_final_delete_has_cut_and_a_final_period_e
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_final_delete_in_the_source_takes_no_bucket_from_a_copy_that_is_being_filled() {
+    let (mut plant, [a, b]) = Plant::new(Config::default(), None).await;
+    let (Table { database: source, id: table }, first) = (plant.table, (plant.now() / WIDTH - 50) * WIDTH);
+    plant.write(&[(1, first, 1), (1, first + 1, 2)]).await;
+    pass(400).await;
+    let prepared = a.shards.prepare_restore("db", None, plant.cluster.moment().await, "copy").await.unwrap();
+    let (database, log) = (prepared.database, &plant.cluster.client.log);
+    plant.table = Table { database, id: log.table(database, "t").await.unwrap().unwrap().id };
+    plant.cluster.hand(plant.table, &b).await;
+    b.link.hold("get past/");
+    plant
+        .cluster
+        .commit(windlass_catalog::PastChange::Graft { database, graft: prepared.graft }.into())
+        .await;
+    let rows = RowFilter { first, last: first, tags: Vec::new() };
+    let delete = Change::DeleteRows { database: source, table, rows, nonce: 1 };
+    plant.cluster.commit_all(vec![delete, windlass_catalog::Hint::Final.on(source)]).await;
+    pass(200).await;
+    b.link.release("get past/");
+    plant.readings.pop_first();
+    plant.cluster.client.shards.finish_grafts(database).await.unwrap();
+    plant.check().await;
+}
+
 impl Plant {
     async fn new(config: Config, retention: Option<Duration>) -> (Self, [Node; 2]) {
         Self::on(Cluster::with_config(config).await, retention).await
