@@ -72,6 +72,19 @@ pub(crate) async fn bearers(
     Ok(dropped_tables(later).filter(|it| **it.1 == *name).map(|it| it.0).chain(present).collect())
 }
 
+/// For each table, the places in `happened` of what has given or taken a name.
+pub(crate) fn renamings(happened: &[Arc<Happened>]) -> HashMap<TableId, Vec<usize>> {
+    let mut places = HashMap::<_, Vec<_>>::default();
+    for (at, it) in happened.iter().enumerate() {
+        if let Happening::Dropped { .. } | Happening::Renamed { .. } | Happening::Undropped { .. } = it.what
+            && let Some((_, table)) = it.scope.table()
+        {
+            places.entry(table).or_default().push(at);
+        }
+    }
+    places
+}
+
 pub(crate) fn dropped_tables(happened: &[Arc<Happened>]) -> impl Iterator<Item = (TableId, &Arc<str>)> {
     happened.iter().filter_map(|it| match (it.scope, &it.what) {
         (Scope::Table(_, table), Happening::Dropped { name, .. }) => Some((table, name)),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::Instant;
-use windlass_base::{ColumnKind, Sequence, TableId};
+use windlass_base::{ColumnKind, HashMap, Sequence, TableId};
 use windlass_batch::{Row, SeriesKey, Value};
 use windlass_catalog::{Catalog, Database, Happened, Happening};
 use windlass_cuts::Erased;
@@ -61,6 +61,8 @@ struct Outlook {
     /// The time by which rows have expired for good.
     now: i64,
     ahead: Ahead,
+    /// For each table, the places in `ahead` of what has given or taken a name.
+    renamings: HashMap<TableId, Vec<usize>>,
     /// The tables that may be the one that is followed.
     bearers: Option<Vec<TableId>>,
 }
@@ -75,6 +77,15 @@ struct Share {
 impl Outlook {
     fn may_follow(&self, table: TableId) -> bool {
         self.bearers.as_ref().is_none_or(|bearers| bearers.contains(&table))
+    }
+
+    /// What has given or taken a table's names, from a place in `ahead` on.
+    fn renamings_of(&self, table: TableId, first: usize) -> Vec<Arc<Happened>> {
+        let places = self.renamings.get(&table).map_or(&[][..], Vec::as_slice);
+        places[places.partition_point(|&at| at < first)..]
+            .iter()
+            .map(|&at| self.ahead.happened[at].clone())
+            .collect()
     }
 
     /// Whether schemas that were loaded meanwhile may have other names than those to which `ahead` leads.
@@ -155,7 +166,7 @@ impl<C: Consumer> Walk<'_, C> {
         cursor.knows_of_drop = false;
         self.names.renew((cursor.since, database.invalidated));
         let now = catalog.freeing_time(database.id, now);
-        Ok(Outlook { catalog, database, now, ahead, bearers })
+        Ok(Outlook { catalog, database, now, renamings: names::renamings(&ahead.happened), ahead, bearers })
     }
 
     /// The next rows that are stamped below `end`, by their stamps.
@@ -234,13 +245,14 @@ impl<C: Consumer> Walk<'_, C> {
     }
 
     async fn learn_names(&mut self, outlook: &Outlook, shares: &[Share]) -> Result<(), Error> {
-        let (Outlook { catalog, database, ahead, .. }, log) = (outlook, &self.node.log);
+        let (Outlook { catalog, database, .. }, log) = (outlook, &self.node.log);
         let read = self.consumer.condition().map_or(&[][..], |it| it.1);
         for share in shares {
             for &(id, _) in &share.piece.plain().runs {
                 if outlook.may_follow(id) && !self.names.knows(id) {
                     let schema =
-                        names::table_before(log, catalog, (database.id, id), &ahead.happened).await?;
+                        names::table_before(log, catalog, (database.id, id), &outlook.renamings_of(id, 0))
+                            .await?;
                     self.names.add(
                         id,
                         schema.filter(|it| self.request.table.is_none_or(|name| *name == *it.name)),
@@ -257,6 +269,7 @@ impl<C: Consumer> Walk<'_, C> {
         let all = &outlook.ahead.happened;
         let (own, mut events) = (&all[..all.partition_point(|it| it.sequence == entry)], Vec::new());
         for (at, happened) in own.iter().enumerate() {
+            tokio::task::consume_budget().await;
             // An undelete is told of when its rows are back, so that a query which follows the event has them.
             let happened = &match happened.what {
                 Happening::Undeleting { is_told_at_end: true, .. } => continue,
@@ -280,9 +293,9 @@ impl<C: Consumer> Walk<'_, C> {
             match happened.scope.table() {
                 None => tell(event::describe(happened, None, None)),
                 Some(table) if outlook.may_follow(table.1) => {
-                    let schema =
-                        names::table_before(&self.node.log, &outlook.catalog, table, &all[at + 1..]).await?;
-                    let dropped = names::dropped_tables(&all[at..]).find(|it| it.0 == table.1).map(|it| it.1);
+                    let [since, later] = [at, at + 1].map(|first| outlook.renamings_of(table.1, first));
+                    let schema = names::table_before(&self.node.log, &outlook.catalog, table, &later).await?;
+                    let dropped = names::dropped_tables(&since).next().map(|it| it.1);
                     let name = dropped.or(schema.as_ref().map(|it| &it.name)).map(|it| &**it);
                     if self.request.table.is_none() || self.request.table == name {
                         tell(event::describe(happened, name, schema.as_deref()));
@@ -294,6 +307,8 @@ impl<C: Consumer> Walk<'_, C> {
         if outlook.is_outdated(self.node) {
             return Ok(());
         }
+        // A final deletion is repeated in the dropped tables of its name.
+        events.dedup_by(|next, last| next.0 != last.0 && next.1 == last.1 && next.1["event"] == "delete");
         events.iter().for_each(|(scope, event)| self.page.push_event(*scope, event));
         for happened in own {
             if let Happening::Carried(streams) = &happened.what {
