@@ -66,7 +66,8 @@ pub(crate) async fn answer<C: Consumer>(
     }
     let legs = cursor.places.iter().copied().map(Leg::new).collect();
     let (names, asked) = (Default::default(), Instant::now());
-    let mut walk = Walk { node, request, consumer, cursor, legs, names, page, asked, setback: None };
+    let mut walk =
+        Walk { node, request, consumer, cursor, legs, names, page, asked, setback: None, held_back: None };
     let has_caught_up = match walk.run(&catalog, deadline).await {
         Ok(has_caught_up) => has_caught_up,
         Err(Stop::Consumer(error)) => return Err(error),
@@ -82,7 +83,10 @@ pub(crate) async fn answer<C: Consumer>(
         }
         Err(Stop::Feed(error)) => return Err(error.into()),
     };
-    let Walk { mut cursor, legs, page, .. } = walk;
+    let Walk { mut cursor, legs, page, held_back, .. } = walk;
+    if let Some(Cursor { sequence, hash, since, .. }) = held_back {
+        cursor = Cursor { sequence, hash, since, ..cursor };
+    }
     cursor.places = legs.iter().map(|leg| leg.place).collect();
     legs.into_iter().for_each(|leg| leg.park(node, cursor.database));
     node.rows.inc_by(page.row_count() as u64);

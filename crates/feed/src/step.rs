@@ -41,6 +41,9 @@ pub(crate) struct Walk<'a, C> {
     pub asked: Instant,
     /// Why a stream could not be read in the last step.
     pub setback: Option<Error>,
+    /// The cursor before the last entry that was passed, if that only began undeletes which are told of at their end. The
+    /// consumer stays before it, since release 0.8.0 may get the next request and tells of them there.
+    pub held_back: Option<Cursor>,
 }
 
 pub(crate) enum Stop<E> {
@@ -319,6 +322,9 @@ impl<C: Consumer> Walk<'_, C> {
                 }));
             }
         }
+        let is_untold =
+            own.iter().all(|it| matches!(it.what, Happening::Undeleting { is_told_at_end: true, .. }));
+        self.held_back = is_untold.then(|| self.held_back.take().unwrap_or_else(|| self.cursor.clone()));
         (self.cursor.sequence, self.cursor.hash, self.cursor.since) = (entry, outlook.ahead.hashes[1], entry);
         Ok(())
     }
