@@ -1,21 +1,22 @@
 //! Which old rows have been destroyed since. The feed, the scrub and a restore all ask here.
 
+mod deletes;
+
 use std::sync::{Arc, OnceLock};
 
 use windlass_base::{DatabaseId, HashMap, Sequence, TableId};
-use windlass_batch::{Form, Packed, Row, RowsBuilder, SeriesKey};
+use windlass_batch::{Form, Packed, Row, RowsBuilder};
 use windlass_catalog::{Catalog, FinalExpiry, RowDelete};
 
+use self::deletes::Deletes;
 use crate::Reel;
 
 /// What a catalog has destroyed of one database: by final deletions, drops and shorter periods.
 pub struct Erased {
     catalog: Arc<Catalog>,
     database: DatabaseId,
-    /// In the log's order.
-    deletes: HashMap<TableId, Vec<RowDelete>>,
-    /// The same with those that a table got as a dropped namesake, once it has been asked about.
-    echoed: HashMap<TableId, OnceLock<Vec<RowDelete>>>,
+    /// A table's own, and once it has been asked about, those together with the ones that it got as a dropped namesake.
+    deletes: HashMap<TableId, (Vec<RowDelete>, OnceLock<Deletes>)>,
     expiries: Vec<FinalExpiry>,
     veils: Vec<FinalExpiry>,
 }
@@ -26,6 +27,8 @@ pub struct Gone<'a> {
     /// The raw rows before this time are.
     pub before: i64,
     pub deletes: &'a [RowDelete],
+    /// All of the table's, of which `deletes` are the last.
+    all: Option<&'a Deletes>,
 }
 
 impl Gone<'_> {
@@ -33,7 +36,7 @@ impl Gone<'_> {
     pub fn takes(&self, row: Row<'_>) -> bool {
         self.is_table_dropped
             || row.time() < self.before
-            || self.deletes.iter().any(|it| it.rows.matches(row.time(), |tag| SeriesKey::tag(row.key(), tag)))
+            || self.all.is_some_and(|all| all.last_take(self.deletes.len(), row))
     }
 }
 
@@ -44,20 +47,15 @@ impl Erased {
         let expiries = found.into_iter().flat_map(|it| it.final_expiries()).collect();
         let veils = found.into_iter().flat_map(|it| it.veils_in_force()).collect();
         let namesakes = found.into_iter().flat_map(|it| it.echoes()).flat_map(|it| it.tables);
-        let echoed = namesakes.map(|table| (table, OnceLock::new())).collect();
+        let deletes = namesakes.map(|table| (table, Default::default())).collect();
         let finals = found.into_iter().flat_map(|it| it.finals()).map(|it| (it.table, it.delete));
-        Self { catalog: catalog.clone(), database, deletes: HashMap::default(), echoed, expiries, veils }
-            .and(finals)
+        Self { catalog: catalog.clone(), database, deletes, expiries, veils }.and(finals)
     }
 
     /// Adds deletions that have become final since they were made.
     #[must_use]
     pub fn and(mut self, deletes: impl Iterator<Item = (TableId, RowDelete)>) -> Self {
-        deletes.for_each(|(table, delete)| self.deletes.entry(table).or_default().push(delete));
-        for deletes in self.deletes.values_mut() {
-            deletes.sort_by_key(|it| it.sequence);
-            deletes.dedup();
-        }
+        deletes.for_each(|(table, delete)| self.deletes.entry(table).or_default().0.push(delete));
         self
     }
 
@@ -80,19 +78,17 @@ impl Erased {
     }
 
     fn gone(&self, table: TableId, stamp: Sequence, bounds: impl Iterator<Item = i64>) -> Gone<'_> {
-        let own = self.deletes.get(&table).map_or(&[][..], Vec::as_slice);
-        let with_echoes = || {
-            let finals = self.catalog.database(self.database).into_iter().flat_map(|it| it.finals_of(table));
-            let mut all = Vec::from_iter(finals.chain(own.iter().cloned()));
-            all.sort_by_key(|it| it.sequence);
-            all
+        let with_echoes = |own: &[RowDelete]| {
+            let echoes = self.catalog.database(self.database).into_iter().flat_map(|it| it.echoes_in(table));
+            Deletes::of(echoes.chain(own.iter().cloned()).collect())
         };
-        let deletes = self.echoed.get(&table).map_or(own, |all| all.get_or_init(with_echoes));
+        let all = self.deletes.get(&table).map(|(own, all)| all.get_or_init(|| with_echoes(own)));
         Gone {
             is_table_dropped: self.catalog.database(self.database).is_none()
                 || self.catalog.is_table_dropped(self.database, table),
             before: bounds.max().unwrap_or(i64::MIN),
-            deletes: &deletes[deletes.partition_point(|it| it.sequence <= stamp)..],
+            deletes: all.map_or(&[], |all| all.after(stamp)),
+            all,
         }
     }
 

@@ -49,9 +49,13 @@ impl Database {
         self.final_records().chain(self.echo_records()).next().is_some()
     }
 
+    pub fn echoes_in(&self, table: TableId) -> impl Iterator<Item = RowDelete> {
+        self.echoes().filter(move |it| it.tables.binary_search(&table).is_ok()).map(|it| it.delete)
+    }
+
     /// All of a table's final deletions, in the log's order.
     pub fn finals_of(&self, table: TableId) -> Vec<RowDelete> {
-        let echoed = self.echoes().filter(|it| it.tables.binary_search(&table).is_ok()).map(|it| it.delete);
+        let echoed = self.echoes_in(table);
         let mut all =
             Vec::from_iter(self.finals().filter(|it| it.table == table).map(|it| it.delete).chain(echoed));
         all.sort_by_key(|it| it.sequence);
