@@ -28,6 +28,11 @@ impl AssetSource {
         Self { schema: arrow_schema(&table.schema), table: Arc::new(table), shelf }
     }
 
+    /// The names of the primary key's columns.
+    pub fn key(&self) -> impl Iterator<Item = &str> {
+        self.table.schema.key_positions().map(|at| &*self.table.schema.columns[at].name)
+    }
+
     /// Ranges of the key's first column that hold every row which passes `filter`, if it bounds that column.
     fn ranges(&self, filter: &Expr) -> Option<Vec<KeyRange>> {
         let key = self.schema.field(self.table.schema.key_positions().next()?);

@@ -72,5 +72,5 @@ pub use route::Route;
 pub use running::Named;
 pub use source::*;
 pub use spool::Spool;
-pub use table::{CATALOG, SCHEMA, data_type, full_schema, is_plain_schema};
+pub use table::{CATALOG, FILLED_BY_NAME, SCHEMA, data_type, full_schema, is_plain_schema};
 pub use tenants::{Tenants, Usage, WriteUsage};

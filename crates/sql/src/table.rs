@@ -17,6 +17,9 @@ pub const SCHEMA: &str = "iox";
 /// PostgreSQL's name for that schema.
 pub(crate) const PUBLIC: &str = "public";
 
+/// Among the metadata of a table's columns, if an `INSERT` without a list matches them by name and not by place.
+pub const FILLED_BY_NAME: &str = "filled by name";
+
 /// Whether a schema is that of a database's own tables and views.
 pub fn is_plain_schema(name: &str) -> bool {
     [SCHEMA, PUBLIC].contains(&name)

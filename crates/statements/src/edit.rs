@@ -15,7 +15,7 @@ use windlass_catalog::{AssetChange, AssetColumn, AssetTable, AssetType};
 use windlass_sql::{Error, Result, refuse_any};
 
 use crate::target::{Target, column_name};
-use crate::values::{keep_long_numbers, quote_literal};
+use crate::values::{keep_long_numbers, quote_literal, quote_numbers};
 use crate::{Context, Step, invalid, to_column};
 
 /// An edit gathers rows up to a statement's memory over this. They are held about three times over while they are merged.
@@ -39,8 +39,10 @@ impl Editor {
         Ok(())
     }
 
-    /// The planner reads a number with a fraction as a float, which has fewer digits than a decimal at `positions` may.
+    /// The planner reads a number with a fraction as a float, which has fewer digits than a decimal or a text at `positions` may.
     fn keep_digits(&self, query: &mut Query, positions: &[usize]) {
+        let kind_at = |place: usize| positions.get(place).map(|&at| self.table.schema.columns[at].kind);
+        quote_numbers(&mut query.body, &|place, _| matches!(kind_at(place), Some(AssetType::Text { .. })));
         if positions.iter().any(|&at| matches!(self.table.schema.columns[at].kind, AssetType::Decimal { .. }))
         {
             keep_long_numbers(query);
@@ -168,7 +170,7 @@ impl Context {
         set.iter().zip(&mut values).for_each(|(&at, value)| std::mem::swap(&mut row[at], value));
         let mut editor = self.editor(&table, Operation::Delete).await?;
         let mut query = subject.query(&table, row, selection)?;
-        editor.keep_digits(&mut query, &set);
+        editor.keep_digits(&mut query, &Vec::from_iter(key.iter().copied().chain(0..schema.columns.len())));
         let moved: Vec<RecordBatch> = self.pass.query(query).await?.batches.try_collect().await?;
         for rows in &moved {
             editor.push(&key, rows.columns()).await?;

@@ -15,12 +15,12 @@ use windlass_assets::to_type;
 use windlass_base::{ColumnKind, Env, HashSet, TableId};
 use windlass_catalog::{AssetType, Change, Database, Hint, TableSchema};
 use windlass_line::{Clock, Line, Precision, next_line};
-use windlass_sql::{Answer, Error, Lines, Result, Spool, data_type, in_pieces};
+use windlass_sql::{Answer, Error, Lines, Result, Spool, data_type, fold_case, in_pieces};
 
 use crate::edit::check_width;
 use crate::insert::COMMAND;
 use crate::target::{Holder, Target};
-use crate::values::{cells, is_quoted, read_apart};
+use crate::values::{cells, is_quoted, quote_numbers, read_apart};
 use crate::{Context, Effect, Host, Step, invalid};
 
 const TIME: &str = "time";
@@ -159,6 +159,10 @@ impl Context {
             };
             read_apart(&mut query, at, name, &type_of(kind));
         }
+        quote_numbers(&mut query.body, &|at, alias| {
+            let name = names.get(at).cloned().or_else(|| alias.map(fold_case));
+            name.and_then(|name| table?.column(name)).is_some_and(|it| data_type(it.kind) == DataType::Utf8)
+        });
         let string_fields = self.pass.string_fields(&query).await?;
         let mut answer = self.pass.query(query).await?;
         let layout = Layout::new(&answer, names, table, &string_fields)?;

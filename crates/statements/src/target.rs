@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::ObjectName;
 use windlass_base::Sequence;
 use windlass_catalog::{AssetChange, AssetTable, Database, TableSchema};
-use windlass_sql::{CATALOG, Error, Result, SCHEMA, fold_case, full_schema, is_plain_schema};
+use windlass_sql::{CATALOG, Error, FILLED_BY_NAME, Result, SCHEMA, fold_case, full_schema, is_plain_schema};
 
 use crate::{Context, Effect, invalid};
 
@@ -73,7 +73,16 @@ impl Target {
     /// In the order of `SELECT *`, unless it is no table.
     pub fn columns(&self) -> Option<SchemaRef> {
         match self.holder.as_ref()? {
-            Holder::Measurement(table) => Some(full_schema(table)),
+            Holder::Measurement(table) => {
+                let marks = [(FILLED_BY_NAME.to_owned(), String::new())];
+                Some(
+                    Schema::new_with_metadata(
+                        full_schema(table).fields().clone(),
+                        std::collections::HashMap::from(marks),
+                    )
+                    .into(),
+                )
+            }
             Holder::Assets(table) => Some(windlass_assets::arrow_schema(&table.schema)),
             Holder::View(_) => None,
         }

@@ -74,6 +74,30 @@ pub(crate) fn quote_literal(value: &mut Expr, kind: &DataType) {
     }
 }
 
+/// Quotes each number that `body` selects as it is for a column of text, which `is_text` knows by its place and its alias.
+pub(crate) fn quote_numbers(body: &mut SetExpr, is_text: &dyn Fn(usize, Option<&Ident>) -> bool) {
+    match body {
+        SetExpr::Query(inner) => quote_numbers(&mut inner.body, is_text),
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().for_each(|it| quote_numbers(it, is_text))
+        }
+        SetExpr::Select(select) => {
+            for (at, item) in select.projection.iter_mut().enumerate() {
+                let (value, alias) = match item {
+                    SelectItem::UnnamedExpr(expr) => (expr, None),
+                    SelectItem::ExprWithAlias { expr, alias } => (expr, Some(&*alias)),
+                    _ => return,
+                };
+                if let Some(digits) = digits_of(value).filter(|_| is_text(at, alias)) {
+                    let alias = alias.cloned().unwrap_or_else(|| Ident::with_quote('"', format!("({at})")));
+                    *item = SelectItem::ExprWithAlias { expr: quoted(digits), alias };
+                }
+            }
+        }
+        _ => {}
+    }
+}
+
 /// Makes a decimal of each number that `query` selects as it is, if a float would lose some of its digits. Those of
 /// its subqueries stay floats if anything may be computed from them, since a decimal's quotient is cut.
 pub(crate) fn keep_long_numbers(query: &mut Query) {

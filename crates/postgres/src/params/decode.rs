@@ -27,7 +27,7 @@ pub(super) fn untyped(bytes: &[u8], kind: Type, max_items: usize) -> Option<Para
             // Its offset counts, since the client has not been told otherwise.
             Scalar::Timestamp => Some(time(instant(text.trim()), kind.scalar)),
             // The engine reads it by the zone of what it meets.
-            Scalar::Timestamptz if !kind.is_array => Some(Param::Text(instant(text.trim()))),
+            Scalar::Timestamptz => Some(Param::Text(instant(text.trim()))),
             // It is subtracted from a time, as a time can be.
             Scalar::Interval if day_of(text.trim()).parse::<NaiveDate>().is_ok() => None,
             scalar => from_text(text, scalar),

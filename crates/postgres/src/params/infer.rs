@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::ObjectName;
 use windlass_base::HashMap;
 use windlass_door::{Reading, StatusCode};
-use windlass_sql::{Dialect, Param};
+use windlass_sql::{Dialect, FILLED_BY_NAME, Param};
 
 use super::places::{Clue, Role};
-use super::question::Question;
+use super::question::{Question, Target};
 use super::{Bound, sample, with_some_text};
 use crate::catalog::ask;
 use crate::error::{Error, Result};
@@ -16,11 +15,13 @@ use crate::settings::Settings;
 use crate::types::{SCALARS, Scalar, Type};
 
 /// `declared`, with each gap filled. What nothing speaks for is text, which the engine reads by what it meets.
+/// A client that is not `told` of the types sends its times as they would be written, so their zones are left to the engine.
 pub(crate) async fn infer(
     reading: &Reading,
     settings: &Settings,
     sql: &Arc<str>,
     declared: &Arc<[Option<Type>]>,
+    is_told: bool,
 ) -> Result<Vec<Type>> {
     let mut types = declared.to_vec();
     let (engine, open) = (reading.door.engine.uncounted(), declared.clone());
@@ -35,12 +36,15 @@ pub(crate) async fn infer(
             false => HashMap::default(),
         };
         let columns = match target {
-            Some((table, names)) => columns(reading, &settings.database, &table, &names).await?,
+            Some(target) => columns(reading, &settings.database, target).await?,
             None => Vec::new(),
         };
         for (index, clue) in clues {
             let kind = match clue {
                 Clue::Is(kind) => Some(kind),
+                Clue::LocalOrigin => {
+                    Some(if is_told { Scalar::Timestamp } else { Scalar::Timestamptz }.into())
+                }
                 Clue::Fills(column) => columns.get(column).copied().flatten(),
                 Clue::Meets { tag, role, may_have_fraction } => {
                     beside(met.get(&tag).copied(), role, may_have_fraction)
@@ -50,6 +54,12 @@ pub(crate) async fn infer(
             types[index] = match (types[index], kind) {
                 (Some(first), Some(next)) if first.scalar.is_number() && next.scalar.is_number() => {
                     Some(wider(first, next))
+                }
+                (Some(first), Some(next))
+                    if !is_told
+                        && (first.scalar, next.scalar) == (Scalar::Timestamp, Scalar::Timestamptz) =>
+                {
+                    Some(next)
                 }
                 (first, next) => first.or(next),
             };
@@ -105,15 +115,15 @@ async fn probe(
 async fn columns(
     reading: &Reading,
     database: &str,
-    table: &ObjectName,
-    names: &[String],
+    Target { table, listed, aliases }: Target,
 ) -> Result<Vec<Option<Type>>> {
-    let schema = unless_refused(reading.columns_to_write(database, table).await)?.flatten();
+    let schema = unless_refused(reading.columns_to_write(database, &table).await)?.flatten();
     let fields =
         schema.iter().flat_map(|it| it.fields()).map(|it| (it.name().as_str(), Type::of(it.data_type())));
-    if names.is_empty() {
+    if listed.is_empty() && schema.as_ref().is_some_and(|it| !it.metadata().contains_key(FILLED_BY_NAME)) {
         return Ok(fields.map(|(_, kind)| Some(kind)).collect());
     }
+    let names = if listed.is_empty() { aliases } else { listed };
     let by_name: HashMap<_, _> = [("time", Scalar::Timestamp.into())].into_iter().chain(fields).collect();
     Ok(names.iter().map(|name| by_name.get(name.as_str()).copied()).collect())
 }

@@ -40,12 +40,17 @@ pub(super) enum Clue {
     },
     /// The value for an `INSERT`'s column at this position.
     Fills(usize),
+    /// That of wall-clock buckets.
+    LocalOrigin,
 }
 
 pub(super) struct Places<'a> {
     declared: &'a [Option<Type>],
     /// Each with its parameter's index, in the statement's order.
     pub clues: Vec<(usize, Clue)>,
+    /// How many selects have begun, and for each query that is being visited, the number of its latest.
+    selects: usize,
+    scopes: Vec<usize>,
 }
 
 /// The type that a function takes in a place, if it takes only one.
@@ -100,7 +105,7 @@ pub(super) fn selected(query: &mut Query) -> impl Iterator<Item = &mut Expr> {
 
 impl<'a> Places<'a> {
     pub fn new(declared: &'a [Option<Type>]) -> Self {
-        Self { declared, clues: Vec::new() }
+        Self { declared, clues: Vec::new(), selects: 0, scopes: Vec::new() }
     }
 
     pub fn search(&mut self, query: &mut Query) {
@@ -132,7 +137,9 @@ impl<'a> Places<'a> {
     /// Probes `peers` for the parameters among `exprs`, and puts NULL in their places. Says whether it did.
     fn meet(&mut self, exprs: Vec<&mut Expr>, role: Role, mut peers: Vec<&mut Expr>) -> bool {
         let open: Vec<_> = exprs.into_iter().filter_map(|it| Some((self.open(it)?, it))).collect();
-        let Some((first, _)) = open.first() else { return false };
+        if open.is_empty() {
+            return false;
+        }
         // Text in quotes takes the type of any other.
         let meets_text = matches!(role, Role::Alike) && peers.iter().any(|it| text_of(it).is_some());
         peers.retain(|it| self.open(it).is_none() && text_of(it).is_none());
@@ -141,9 +148,9 @@ impl<'a> Places<'a> {
             self.clues.extend(as_text.filter(|_| meets_text));
             return false;
         }
-        // What is written twice, as in `GROUP BY`, must stay the same.
+        // What is written twice, as in `GROUP BY`, must stay the same, also under another number.
         let mut hasher = DefaultHasher::new();
-        (first, role, &peers).hash(&mut hasher);
+        (self.scopes.last(), role, &peers).hash(&mut hasher);
         let (tag, may_have_fraction) = (hasher.finish(), peers.iter().any(|it| may_have_fraction(it)));
         for (index, expr) in open {
             self.clues.push((index, Clue::Meets { tag, role, may_have_fraction }));
@@ -169,10 +176,15 @@ impl<'a> Places<'a> {
         }
     }
 
+    fn among_rows(&mut self, value: &mut Expr, rows: &mut Query) {
+        let row = if let Expr::Tuple(row) = value { &mut row[..] } else { std::slice::from_mut(value) };
+        row.iter_mut().zip(selected(rows)).for_each(|(own, theirs)| self.alike([own, theirs]));
+    }
+
     fn among(&mut self, value: &mut Expr, array: &mut Expr) {
         match array {
             Expr::Array(list) => self.alike([value].into_iter().chain(&mut list.elem)),
-            Expr::Subquery(rows) => self.alike([value].into_iter().chain(selected(rows))),
+            Expr::Subquery(rows) => self.among_rows(value, rows),
             _ => {
                 if self.meet(vec![&mut *array], Role::ArrayOf, vec![&mut *value]) {
                     *array = expression("ARRAY[NULL]", &[]);
@@ -193,6 +205,12 @@ impl<'a> Places<'a> {
             // It may have to stay a constant, as in a `LIMIT`.
             self.expect(parameter, if digits.parse::<i64>().is_ok() { Scalar::Int8 } else { Scalar::Float8 });
             return None;
+        }
+        // An earlier place has settled what it is, which may be a time.
+        if let (Expr::Interval(_), BinaryOperator::Plus | BinaryOperator::Minus) = (&other, op)
+            && self.open(parameter).is_some_and(|index| self.clues.iter().any(|it| it.0 == index))
+        {
+            return Some(Expr::value(Value::Null));
         }
         let role = match op {
             BinaryOperator::Plus => Role::Added,
@@ -216,6 +234,10 @@ impl<'a> Places<'a> {
             (_, given) => {
                 let count = given.len();
                 for (at, argument) in given.iter_mut().enumerate() {
+                    let is_local = at == 2 && name.starts_with("date_bin_wallclock");
+                    self.clues.extend(
+                        self.open(argument).filter(|_| is_local).map(|index| (index, Clue::LocalOrigin)),
+                    );
                     argument_type(name, at, count).into_iter().for_each(|kind| self.expect(argument, kind));
                 }
                 if let ("lag" | "lead", [value, _, default]) = (name, given) {
@@ -230,6 +252,7 @@ impl VisitorMut for Places<'_> {
     type Break = Infallible;
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
+        self.scopes.push(0);
         if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
             let offset = offset.as_mut().map(|it| &mut it.value);
             limit.iter_mut().chain(offset).for_each(|it| self.expect(it, Scalar::Int8));
@@ -238,7 +261,14 @@ impl VisitorMut for Places<'_> {
         ControlFlow::Continue(())
     }
 
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.scopes.pop();
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        self.selects += 1;
+        self.scopes.last_mut().into_iter().for_each(|latest| *latest = self.selects);
         select.selection.iter_mut().chain(&mut select.having).for_each(|it| self.expect(it, Scalar::Bool));
         // With the same samples in them, two would have one name.
         for (at, item) in select.projection.iter_mut().enumerate() {
@@ -288,9 +318,7 @@ impl VisitorMut for Places<'_> {
             }
             Expr::Between { expr, low, high, .. } => self.alike([&mut **expr, low, high]),
             Expr::InList { expr, list, .. } => self.alike([&mut **expr].into_iter().chain(list)),
-            Expr::InSubquery { expr, subquery, .. } => {
-                self.alike([&mut **expr].into_iter().chain(selected(subquery)))
-            }
+            Expr::InSubquery { expr, subquery, .. } => self.among_rows(expr, subquery),
             Expr::AnyOp { left, right, .. } | Expr::AllOp { left, right, .. } => self.among(left, right),
             Expr::Substring { substring_from, substring_for, .. } => {
                 substring_from.iter_mut().chain(substring_for).for_each(|it| self.expect(it, Scalar::Int8))

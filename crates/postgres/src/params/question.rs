@@ -4,6 +4,7 @@ use datafusion::sql::sqlparser::ast::{
     AssignmentTarget, Expr, FromTable, Ident, ObjectName, Query, SelectItem, SetExpr, Statement, TableFactor,
     TableObject, TableWithJoins, UpdateTableFromKind,
 };
+use windlass_sql::fold_case;
 
 use super::places::{Clue, Places, selected};
 use crate::catalog::syntax::{expression, last_name, query};
@@ -11,8 +12,15 @@ use crate::types::Type;
 
 pub(super) struct Question {
     pub clues: Vec<(usize, Clue)>,
-    /// The table of an `INSERT`, and the columns that it names.
-    pub target: Option<(ObjectName, Vec<String>)>,
+    pub target: Option<Target>,
+}
+
+/// Of an `INSERT`.
+pub(super) struct Target {
+    pub table: ObjectName,
+    pub listed: Vec<String>,
+    /// Of its query's columns. Empty for one that has none.
+    pub aliases: Vec<String>,
 }
 
 impl Question {
@@ -30,7 +38,16 @@ impl Question {
             {
                 // Only its plain parts, which are not deep.
                 let name: Vec<_> = name.0.iter().filter_map(|part| part.as_ident().cloned()).collect();
-                target = Some((name.into(), insert.columns.iter().map(last_name).collect()));
+                let alias = |item: &SelectItem| match item {
+                    SelectItem::ExprWithAlias { alias, .. } => fold_case(alias),
+                    _ => String::new(),
+                };
+                let aliases = rows.body.as_select().iter().flat_map(|it| &it.projection).map(alias).collect();
+                target = Some(Target {
+                    table: name.into(),
+                    listed: insert.columns.iter().map(last_name).collect(),
+                    aliases,
+                });
                 filling(rows.clone(), &mut places)
             }
             Statement::Update(update) => {

@@ -1,5 +1,6 @@
 //! Prepared statements and portals. A simple query and a cursor run as a portal too.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -35,6 +36,8 @@ pub(super) struct Prepared {
     /// Its client listed the types, if only as unknown.
     has_listed_types: bool,
     pub told: Mutex<Option<Told>>,
+    /// It has been described, and not bound since.
+    awaits_values: AtomicBool,
     _kept: Option<Kept>,
 }
 
@@ -85,6 +88,7 @@ impl Prepared {
             inferred: OnceLock::new(),
             has_listed_types: !oids.is_empty(),
             told: Mutex::default(),
+            awaits_values: false.into(),
             _kept: kept,
         }))
     }
@@ -127,9 +131,8 @@ impl Session<'_> {
 
     pub(super) fn parse(&mut self, Parse { name, query, type_oids, .. }: Parse) -> Result {
         let name = name.unwrap_or_default();
-        if name.is_empty() {
-            self.statements.remove("");
-        } else if self.statements.contains_key(&name) {
+        let replaced = name.is_empty().then(|| self.statements.remove("")).flatten();
+        if self.statements.contains_key(&name) {
             return Err(Error::new("42P05", format!("prepared statement \"{name}\" already exists")));
         }
         let mut statements = crate::lexer::statements(&query);
@@ -137,27 +140,40 @@ impl Session<'_> {
             return Err(Error::new("42601", "prepare one statement at a time"));
         };
         let sql = crate::catalog::simplified(sql);
+        // Without its cache, asyncpg sends the text once more, and goes by what it was told of the first.
+        let is_same = |it: &Arc<Prepared>| *it.sql == *sql && !it.has_listed_types && type_oids.is_empty();
+        if let Some(described) = replaced.filter(|it| it.awaits_values.load(Relaxed) && is_same(it)) {
+            self.statements.insert(name, described);
+            return self.outbox.put(ParseComplete::new());
+        }
         let parameters = declared(sql, &type_oids)?.len();
         let kept = self.keep_for(&name, 2 * sql.len() + parameters * size_of::<Type>())?;
         self.statements.insert(name, Prepared::new(sql.into(), &type_oids, kept)?);
         self.outbox.put(ParseComplete::new())
     }
 
-    async fn infer(&mut self, statement: &Prepared, declared: &Arc<[Option<Type>]>) -> Result<Vec<Type>> {
+    async fn infer(
+        &mut self,
+        statement: &Prepared,
+        declared: &Arc<[Option<Type>]>,
+        is_told: bool,
+    ) -> Result<Vec<Type>> {
         self.check(statement.command.as_ref())?;
         let sql = match &statement.command {
             Some(Command::Declare { query, .. }) => query.as_str().into(),
             _ => statement.sql.clone(),
         };
-        Box::pin(infer(&self.reading, &self.settings, &sql, declared)).await
+        Box::pin(infer(&self.reading, &self.settings, &sql, declared, is_told)).await
     }
 
     pub(super) async fn bind(&mut self, bind: Bind) -> Result {
         let (statement, name) = (self.statement(bind.statement_name)?, bind.portal_name.unwrap_or_default());
         let (declared, sent_as) = (statement.types.lock().clone(), Formats(bind.parameter_format_codes));
         if statement.inferred.get().is_none() && needs_types(&declared, &sent_as, &bind.parameters) {
-            _ = statement.inferred.set(self.infer(&statement, &declared).await?);
+            // One that sends them in binary has learnt their types elsewhere.
+            _ = statement.inferred.set(self.infer(&statement, &declared, sent_as.0.contains(&1)).await?);
         }
+        statement.awaits_values.store(false, Relaxed);
         let inferred = statement.inferred.get().map_or(&[][..], Vec::as_slice);
         let bound = Bound::new(&statement.sql, (&declared, inferred), &sent_as, &bind.parameters)?;
         let formats = Formats(bind.result_column_format_codes);
@@ -186,7 +202,7 @@ impl Session<'_> {
 
     async fn describe_statement(&mut self, statement: &Prepared) -> Result<Option<Arc<Columns>>> {
         let declared = statement.types.lock().clone();
-        let mut types = self.infer(statement, &declared).await?;
+        let mut types = self.infer(statement, &declared, true).await?;
         // JDBC leaves an instant's type open, and sends it with an offset. That must count after this as it did before.
         for (kind, _) in types.iter_mut().zip(&*declared).filter(|it| it.1.is_none()) {
             if statement.has_listed_types && kind.scalar == Scalar::Timestamp {
@@ -195,16 +211,18 @@ impl Session<'_> {
         }
         let columns = match &statement.command {
             Some(command) => self.columns_of(command)?,
-            None => {
-                let columns = self.plan(&statement.sql, &types).await?;
-                let told =
-                    Told { _kept: self.keep(columns.bytes())?, columns: columns.clone(), is_fresh: true };
-                *statement.told.lock() = Some(told);
-                Some(columns)
-            }
+            None => Some(self.settle_columns(statement, &types).await?),
         };
         self.outbox.put(ParameterDescription::new(types.iter().map(|it| it.oid()).collect()))?;
         *statement.types.lock() = types.into_iter().map(Some).collect();
+        statement.awaits_values.store(true, Relaxed);
+        Ok(columns)
+    }
+
+    async fn settle_columns(&mut self, statement: &Prepared, types: &[Type]) -> Result<Arc<Columns>> {
+        let columns = self.plan(&statement.sql, types).await?;
+        let told = Told { _kept: self.keep(columns.bytes())?, columns: columns.clone(), is_fresh: true };
+        *statement.told.lock() = Some(told);
         Ok(columns)
     }
 
@@ -220,6 +238,14 @@ impl Session<'_> {
 
     pub(super) async fn execute(&mut self, Execute { name, max_rows, .. }: Execute) -> Result {
         let (name, mut portal) = self.take_portal(&name.unwrap_or_default())?;
+        // Whoever reads binary rows unasked has had them described elsewhere, as behind a pooler, whatever the values.
+        let (statement, declared) = (&portal.statement, portal.statement.types.lock().clone());
+        let is_unasked = matches!(portal.state, State::Bound(_)) && statement.told.lock().is_none();
+        if is_unasked && statement.command.is_none() && !declared.is_empty() && portal.formats.0.contains(&1)
+        {
+            let types = self.infer(statement, &declared, true).await?;
+            self.settle_columns(statement, &types).await?;
+        }
         self.run_portal(
             &mut portal,
             usize::try_from(max_rows).ok().filter(|it| *it > 0).unwrap_or(usize::MAX),

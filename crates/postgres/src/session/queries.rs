@@ -34,9 +34,7 @@ impl Session<'_> {
 
     pub(super) async fn change(&mut self, bound: Bound) -> Result {
         // A client that has left with much unsent shows that only by refusing an answer.
-        if self.is_midway {
-            self.outbox.flush(self.presence).await?;
-        }
+        self.outbox.flush(self.presence).await?;
         let began = self.begin_work()?;
         if self.settings.is_read_only() {
             return Err(Error::new("25006", "this transaction only reads"));

@@ -8,10 +8,11 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result, exec_err};
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 
 use super::picks::own_conditions;
-use super::range::{filtered, has_period_as_key};
+use super::range::{filtered, has_period_as_key, pairs_rows};
 use super::trace::{Rows, beneath, is_of, named_within};
 use crate::mend::kernel;
 
@@ -28,14 +29,16 @@ pub(super) fn checked(rows: &Rows, deciding: &[Expr], values: &[Expr]) -> Result
     let plan = rows.plan;
     let (mut columns, values) = (columns_in(deciding), columns_in(values));
     match plan {
-        LogicalPlan::Join(join) if has_period_as_key(plan, &rows.time) => {
+        LogicalPlan::Join(written)
+            if let Some(join) = by_keys(written)
+                && has_period_as_key(&LogicalPlan::Join(join.clone()), &rows.time) =>
+        {
             let Some((points, register)) = rows.sides() else { return Ok(plan.clone()) };
             let (keeps_points, key) = match std::ptr::eq(points.plan, &*join.left) {
                 true => (JoinType::Left, &join.on[0].1),
                 false => (JoinType::Right, &join.on[0].0),
             };
-            if join.filter.is_some()
-                || ![JoinType::Inner, keeps_points].contains(&join.join_type)
+            if ![JoinType::Inner, keeps_points].contains(&join.join_type)
                 || columns.iter().any(|it| is_of(it, register))
             {
                 return Ok(plan.clone());
@@ -71,6 +74,20 @@ pub(super) fn checked(rows: &Rows, deciding: &[Expr], values: &[Expr]) -> Result
         Ok(Transformed::yes(mended.unwrap_or(input)))
     };
     Ok(plan.clone().map_children(in_input)?.data)
+}
+
+/// `join` with only keys, if its condition does nothing but equate columns of its two sides.
+fn by_keys(join: &Join) -> Option<Join> {
+    let key = |term: &Expr| {
+        let Expr::BinaryExpr(equal) = term else { return None };
+        let mut orders = [(&equal.left, &equal.right), (&equal.right, &equal.left)].into_iter();
+        let (left, right) =
+            orders.find(|it| pairs_rows(term) && is_of(it.0, &join.left) && is_of(it.1, &join.right))?;
+        Some(((**left).clone(), (**right).clone()))
+    };
+    let written = join.filter.iter().flat_map(split_conjunction).map(key);
+    let on = join.on.iter().cloned().map(Some).chain(written).collect::<Option<_>>()?;
+    Some(Join { on, filter: None, ..join.clone() })
 }
 
 /// Each once.

@@ -16,6 +16,7 @@
 //! three aggregates are pushed down like any other, as scans that owners of every release answer alike: see
 //! `fetch::courses`.
 
+mod branches;
 mod bridge;
 mod calendar;
 mod call;

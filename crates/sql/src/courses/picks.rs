@@ -2,12 +2,12 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, ScalarValue};
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, binary_expr, lit};
+use datafusion::common::{Column, JoinType, ScalarValue};
+use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjunction};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
 
 use super::grid::replaced;
-use super::trace::{Key, Rows, beneath, is_of, named_within};
+use super::trace::{Key, Rows, beneath, is_of, key_of, named_within};
 use crate::mend::{subquery_of, unaliased};
 use crate::push::Constants;
 
@@ -64,7 +64,11 @@ fn subject_of(value: &Expr) -> Option<&Expr> {
 /// Whether a condition on the way of `rows` may leave only one state to `value`, which is that of a `duration_in`.
 pub(super) fn keeps_one_state(value: &Expr, rows: &Rows, constants: Constants) -> bool {
     let Some(subject) = subject_of(value) else { return false };
-    if rows.conditions.iter().any(|it| fixes(it, subject)) || is_fixed_across_join(subject, rows) {
+    let is_steady = |other: &Expr| is_of(other, rows.plan) && matches!(rows.classify(other), Key::Device);
+    if rows.conditions.iter().any(|it| {
+        fixes(it, subject, &|other| !other.any_column_refs() || is_steady(other) && !is_steady(subject))
+    }) || is_fixed_across_join(subject, rows)
+    {
         return true;
     }
     let in_input =
@@ -80,13 +84,27 @@ fn is_fixed_across_join(subject: &Expr, rows: &Rows) -> bool {
     let codes =
         Vec::from_iter(links.iter().filter(|it| it.equated().is_some()).flat_map(|it| it.changing.clone()));
     let is_bound = |column: &Column| codes.contains(&column) || register.schema().has_column(column);
-    let fixes_one = |condition: &Expr| {
-        let mut columns = condition.column_refs().into_iter();
-        columns.any(|it| is_bound(it) && fixes(condition, &Expr::Column(it.clone())))
+    if codes.is_empty() || !subject.column_refs().into_iter().all(is_bound) {
+        return false;
+    }
+    // The rest of its key, such as a vendor, picks a whole set of codes.
+    let finds_row = |column: &Column| {
+        links.iter().any(|it| !it.changing.is_empty() && it.condition.column_refs().contains(column))
     };
-    !codes.is_empty()
-        && subject.column_refs().into_iter().all(is_bound)
-        && rows.conditions.iter().any(fixes_one)
+    let key = key_of(register).filter(|key| key.iter().any(finds_row)).unwrap_or_default();
+    let free = Vec::from_iter(key.into_iter().filter(|it| !finds_row(it)).map(|it| it.name));
+    let fixes_one = |condition: &Expr, counts: &dyn Fn(&Column) -> bool| {
+        let mut columns =
+            condition.column_refs().into_iter().filter(|it| counts(it) && !free.contains(&it.name));
+        columns.any(|it| fixes(condition, &Expr::Column(it.clone()), &|other| !other.any_column_refs()))
+    };
+    let narrows = |step: &LogicalPlan| {
+        Ok(matches!(step, LogicalPlan::Filter(it) if fixes_one(&it.predicate, &|_| true)))
+    };
+    let drops_points = matches!(rows.plan, LogicalPlan::Join(it) if it.join_type == JoinType::Inner);
+    rows.conditions.iter().any(|it| fixes_one(it, &is_bound))
+        || (drops_points || is_of(subject, register) && bare(subject).try_as_col().is_some())
+            && (register.max_rows() == Some(1) || matches!(register.exists(narrows), Ok(true)))
 }
 
 /// Looks for a state that passes the conditions and is not the one asked for, among the query's constants and their
@@ -95,7 +113,7 @@ fn lets_other_state_pass(value: &Expr, rows: &Rows, constants: Constants) -> Opt
     let [column] = Vec::from_iter(value.column_refs())[..] else { return None };
     let state = Some(Expr::Column(column.clone())).filter(|it| is_of(it, rows.plan) && is_closed(value))?;
     let kind = state.get_type(rows.plan.schema()).ok()?;
-    let condition = conjunction(rows.conditions.iter().filter_map(|it| part_on(it, column)));
+    let condition = conjunction(rows.conditions.iter().filter_map(|it| part_on(it, column, constants)));
     let condition = condition.or_else(|| own_conditions(value).first().map(|_| lit(true)))?;
     let mut tried = literals_in(&condition);
     if kind.is_string() {
@@ -107,25 +125,42 @@ fn lets_other_state_pass(value: &Expr, rows: &Rows, constants: Constants) -> Opt
     }
     tried.extend(literals_in(value));
     let numbers = tried.iter().filter_map(|it| f64::try_from(it.cast_to(&DataType::Float64).ok()?).ok());
-    let neighbours =
-        Vec::from_iter(numbers.flat_map(|it| [it - 1.0, it + 1.0]).chain([0.0, 1.0]).map(ScalarValue::from));
+    // Codes begin at zero.
+    let is_code = subject_of(value).is_some_and(|it| *bare(it) == state);
+    let around = |it: f64| [if it == 0.0 && is_code { it } else { it - 1.0 }, it + 1.0];
+    let neighbours = Vec::from_iter(numbers.flat_map(around).chain([0.0, 1.0]).map(ScalarValue::from));
     let test = condition.and(!bare(value).clone());
     let passes = |it: ScalarValue| constants.value(&replaced(&test, &state, &lit(it))) == Some(true.into());
     Some(tried.iter().chain(&neighbours).filter_map(|it| it.cast_to(&kind).ok()).any(passes))
 }
 
 /// What `condition` asks of `column` alone, in the rows that none of its other branches lets pass.
-fn part_on(condition: &Expr, column: &Column) -> Option<Expr> {
+fn part_on(condition: &Expr, column: &Column, constants: Constants) -> Option<Expr> {
     match condition {
+        _ if always_holds(condition, constants) => None,
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.is_logic_operator() => {
-            let parts = [left, right].into_iter().filter_map(|it| part_on(it, column));
+            let parts = [left, right].into_iter().filter_map(|it| part_on(it, column, constants));
             parts.reduce(|left, right| binary_expr(left, *op, right))
         }
+        // A subquery may leave one state.
+        _ if named_within(condition).iter().any(|it| it.try_as_col() == Some(column)) => Some(lit(false)),
         _ if !condition.column_refs().into_iter().eq([column]) => None,
-        // It may list one state.
-        Expr::InSubquery(test) if !test.negated => Some(lit(false)),
+        _ if matches!(
+            condition.exists(|it| Ok(matches!(it, Expr::InSubquery(_) | Expr::SetComparison(_)))),
+            Ok(true)
+        ) =>
+        {
+            Some(lit(false))
+        }
         _ => is_closed(condition).then(|| condition.clone()),
     }
+}
+
+/// As a dashboard's filter does that is switched off.
+fn always_holds(condition: &Expr, constants: Constants) -> bool {
+    split_binary(condition, Operator::Or)
+        .into_iter()
+        .any(|it| is_closed(it) && constants.value(it) == Some(true.into()))
 }
 
 /// Whether it has a value once its columns have.
@@ -142,8 +177,8 @@ fn literals_in(expr: &Expr) -> Vec<ScalarValue> {
     found
 }
 
-/// Whether `condition` leaves `subject` one value.
-fn fixes(condition: &Expr, subject: &Expr) -> bool {
+/// Whether `condition` leaves `subject` one value. `is_steady` says whether what it is compared with has only one.
+fn fixes(condition: &Expr, subject: &Expr, is_steady: &dyn Fn(&Expr) -> bool) -> bool {
     let is_it = |expr: &Expr| bare(expr) == bare(subject);
     split_conjunction(condition).into_iter().any(|term| match term {
         _ if is_it(term) => true,
@@ -154,7 +189,7 @@ fn fixes(condition: &Expr, subject: &Expr) -> bool {
             [(left, right), (right, left)].into_iter().any(|(own, other)| {
                 let is_one = matches!(op, Operator::Eq | Operator::IsNotDistinctFrom)
                     || *op == Operator::NotEq && [lit(true), lit(false)].contains(other);
-                is_one && is_it(own) && !other.any_column_refs()
+                is_one && is_it(own) && is_steady(other)
             })
         }
         _ => false,

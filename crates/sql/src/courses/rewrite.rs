@@ -14,6 +14,7 @@ use datafusion::logical_expr::{
 };
 use windlass_scan::TimeBucket;
 
+use super::branches::swaps_devices;
 use super::call::Call;
 use super::covered::checked;
 use super::grid::{TimeKey, clock, finer, instant, replaced};
@@ -180,7 +181,8 @@ impl Rewriter {
     }
 
     fn bridge(&self, by: &Aggregate, range: &Range) -> Result<LogicalPlan> {
-        if let Some(place) = range.hidden {
+        let swaps = swaps_devices(&Rows::new(&by.input, &self.time, Vec::new()), &by.group_expr);
+        if let Some(place) = range.hidden.or(swaps.then_some("that differs between the devices of a UNION")) {
             return plan_err!(
                 "{0} needs the points on either side of a range, and cannot reach them past a range {place}: put the \
                  range in the WHERE of the SELECT that calls {0}, on the time that it goes by",

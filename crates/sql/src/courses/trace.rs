@@ -2,11 +2,14 @@
 
 use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, LogicalPlan, Operator};
 
+use super::branches::labels_by_field;
 use super::grid::{TimeKey, by_own_time, instant};
 use super::range::halves;
+use crate::assets::AssetSource;
 use crate::gapfill::twins;
 use crate::general::{lower, names_field};
 use crate::mend::subquery_of;
@@ -48,6 +51,31 @@ pub(super) fn is_of(expr: &Expr, plan: &LogicalPlan) -> bool {
     expr.column_refs().iter().all(|column| plan.schema().has_column(column))
 }
 
+pub(super) fn columns_of(expr: &Expr) -> impl Iterator<Item = Expr> {
+    expr.column_refs().into_iter().cloned().map(Expr::Column)
+}
+
+/// The columns of `register` that show a primary key, if its rows are some of that table's.
+pub(super) fn key_of(register: &LogicalPlan) -> Option<Vec<Column>> {
+    let shown = |is_it: &dyn Fn(&Column) -> bool| register.schema().columns().into_iter().find(is_it);
+    match register {
+        LogicalPlan::TableScan(scan) => {
+            let table = source_as_provider(&scan.source).ok()?;
+            table.downcast_ref::<AssetSource>()?.key().map(|name| shown(&|it| it.name == name)).collect()
+        }
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) => {
+            let input = register.inputs()[0];
+            let below = |it: &Column| beneath(&Expr::Column(it.clone()), register, input);
+            key_of(input)?
+                .into_iter()
+                .map(Expr::Column)
+                .map(|key| shown(&|it| below(it).as_ref() == Some(&key)))
+                .collect()
+        }
+        _ => None,
+    }
+}
+
 /// The columns of the row in hand that the subqueries of `expr` name.
 pub(super) fn named_within(expr: &Expr) -> Vec<Expr> {
     let mut found = Vec::new();
@@ -73,6 +101,8 @@ pub(super) struct Rows<'a> {
     pub time: Expr,
     /// What they must meet, here or further up.
     pub conditions: Vec<Expr>,
+    /// Groups of columns that a subquery, or a third table further up, ties to each other.
+    ties: Vec<Vec<Expr>>,
 }
 
 /// A condition by which a join finds the partners of a point.
@@ -93,7 +123,11 @@ impl<'a> Rows<'a> {
             _ => None,
         };
         conditions.extend(own.into_iter().flat_map(split_conjunction).flat_map(halves));
-        Self { plan, time: instant(time, plan.schema()).clone(), conditions }
+        let ties = Vec::from_iter(own.into_iter().flat_map(split_conjunction).filter_map(|term| {
+            let named = Some(named_within(term)).filter(|it| !it.is_empty())?;
+            Some(named.into_iter().chain(columns_of(term)).collect())
+        }));
+        Self { plan, time: instant(time, plan.schema()).clone(), conditions, ties }
     }
 
     /// Those of `input`, if it has the time.
@@ -102,11 +136,16 @@ impl<'a> Rows<'a> {
         let twins = self.time.try_as_col().map(|column| twins(column, self.plan)).unwrap_or_default();
         let mut times = [self.time.clone()].into_iter().chain(twins.into_iter().map(Expr::Column));
         let time = times.find_map(|time| beneath(&time, self.plan, input))?;
-        Some(Self::new(
-            input,
-            &time,
-            self.conditions.iter().filter_map(|it| beneath(it, self.plan, input)).collect(),
-        ))
+        let lowered =
+            |all: &Vec<Expr>| Vec::from_iter(all.iter().filter_map(|it| beneath(it, self.plan, input)));
+        let mut rows = Self::new(input, &time, lowered(&self.conditions));
+        let links = self
+            .conditions
+            .iter()
+            .filter(|it| matches!(self.plan, LogicalPlan::Join(_)) && !is_of(it, input));
+        let linked = Vec::from_iter(links.flat_map(columns_of).filter(|it| *it != time));
+        rows.ties.extend(self.ties.iter().chain([&linked]).map(lowered).filter(|group| group.len() > 1));
+        Some(rows)
     }
 
     pub fn classify(&self, key: &Expr) -> Key {
@@ -132,6 +171,7 @@ impl<'a> Rows<'a> {
             _ if is_made_here(key) => (!shares_a_column).then_some(Key::Field),
             LogicalPlan::TableScan(scan) if !shares_a_column && names_field(scan, key) => Some(Key::Field),
             LogicalPlan::Aggregate(_) if is_made_here(time) => None,
+            LogicalPlan::Union(_) if labels_by_field(self, key) => Some(Key::Field),
             _ => plan.inputs().into_iter().filter_map(in_input).reduce(|one, other| match (one, other) {
                 (Key::Time(one), Key::Time(other)) if one == other => Key::Time(one),
                 (Key::Device, Key::Device) => Key::Device,
@@ -168,7 +208,11 @@ impl<'a> Rows<'a> {
             }
             LogicalPlan::Unnest(step) if !step.input.schema().has_column(column) => {
                 let list = step.input.schema().qualified_field(step.dependency_indices[at]);
-                self.within(&step.input).is_some_and(|rows| rows.changes(&list.into()))
+                let compared =
+                    self.conditions.iter().map(Expr::column_refs).filter(|it| it.contains(column)).flatten();
+                let mut deciding =
+                    compared.filter(|it| step.input.schema().has_column(it)).cloned().chain([list.into()]);
+                self.within(&step.input).is_some_and(|rows| deciding.any(|it| rows.changes(&it)))
             }
             LogicalPlan::Join(_) => {
                 let Some((points, register)) = self.sides().filter(|it| it.1.schema().has_column(column))
@@ -177,8 +221,15 @@ impl<'a> Rows<'a> {
                 };
                 let is_named =
                     |outer: &Expr| matches!(outer, Expr::OuterReferenceColumn(_, it) if points.changes(it));
+                let changes =
+                    |it: &Expr| is_of(it, points.plan) && !matches!(points.classify(it), Key::Device);
+                let is_tied = |group: &Vec<Expr>| {
+                    group.iter().any(|it| is_of(it, register)) && group.iter().any(changes)
+                };
+                let links = self.links(&points, register);
                 register.all_out_ref_exprs().iter().any(is_named)
-                    || is_looked_up(column, &self.links(&points, register))
+                    || is_looked_up(column, &links, register)
+                    || links.is_empty() && self.ties.iter().any(is_tied)
             }
             _ => false,
         }
@@ -218,12 +269,13 @@ impl Link<'_> {
 }
 
 /// Whether a device's points can find different values of a register's `column`. Beside a match by tags, one threshold
-/// such as `kw > rated / 10` only picks points. Two make a band.
-fn is_looked_up(column: &Column, links: &[Link]) -> bool {
+/// such as `kw > rated / 10` only picks points. Two make a band, unless those tags are its whole key.
+fn is_looked_up(column: &Column, links: &[Link], register: &LogicalPlan) -> bool {
     let (steady, changing): (Vec<_>, Vec<_>) = links.iter().partition(|link| link.changing.is_empty());
     let matched = Vec::from_iter(steady.iter().filter_map(|link| link.equated()).flatten());
+    let is_matched = |column: &Column| matched.iter().any(|it| it.try_as_col() == Some(column));
     match changing[..] {
-        _ if matched.iter().any(|it| it.try_as_col() == Some(column)) => false,
+        _ if is_matched(column) || key_of(register).is_some_and(|key| key.iter().all(is_matched)) => false,
         [] => false,
         [Link { condition: Expr::BinaryExpr(only), .. }] if !matched.is_empty() => !matches!(
             only.op,

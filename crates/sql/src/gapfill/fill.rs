@@ -119,8 +119,9 @@ fn take(values: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
 /// The buckets between the bounds, together with any others that hold data.
 fn bucket_starts(spec: &Spec, from: Option<i64>, to: Option<i64>, seen: &[i64]) -> Result<Vec<i64>> {
     let buckets = Buckets::new(&spec.width, spec.origin, spec.zone.as_deref())?;
-    let last = to.or(seen.iter().copied().max());
-    let first = from.and_then(|from| buckets.floor(from)).or(seen.iter().copied().min());
+    // Days that are added by the clock can put a time beyond what is made of a computed bound.
+    let last = to.into_iter().chain(seen.iter().copied()).max();
+    let first = from.and_then(|from| buckets.floor(from)).into_iter().chain(seen.iter().copied()).min();
     let all =
         std::iter::successors(first, |&start| buckets.next(start)).take_while(|&start| Some(start) <= last);
     let mut starts: Vec<i64> = all.take(MAX_BUCKETS + 1).collect();

@@ -162,10 +162,16 @@ pub(super) fn from_float(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>>
     else {
         return Ok(None);
     };
-    if !(field.data_type().is_decimal() && type_of(value, schema).is_floating()) {
-        return Ok(None);
-    }
-    Ok(Some(expr.clone().map_children(|float| Ok(Transformed::yes(cast(float, DataType::Utf8))))?.data))
+    let text = match (type_of(value, schema), field.data_type()) {
+        (from, to) if from.is_floating() && to.is_decimal() => DataType::Utf8,
+        (DataType::List(from), DataType::List(to))
+            if from.data_type().is_floating() && to.data_type().is_decimal() =>
+        {
+            DataType::new_list(DataType::Utf8, true)
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(expr.clone().map_children(|float| Ok(Transformed::yes(cast(float, text.clone()))))?.data))
 }
 
 /// Whether `constant` loses no digit as the decimal that coercion would make of it.

@@ -25,6 +25,7 @@ mod one_row;
 mod operators;
 mod patterns;
 mod percentile;
+mod places;
 mod retype;
 mod rounding;
 mod sets;
@@ -59,6 +60,7 @@ pub(crate) use namesakes::tell_apart as tell_namesakes_apart;
 pub(crate) use one_row::subquery_of;
 pub(crate) use operators::Operators;
 pub(crate) use percentile::{Overflow, estimate, estimated};
+pub(crate) use places::BARE_NUMERIC;
 pub(crate) use sets::is_set_operation;
 pub(crate) use sliding::Wrapped;
 pub(crate) use using::{FILTERED, MERGED_KEYS, UsingJoins};
@@ -78,6 +80,7 @@ const BEFORE_COERCION: &[Rule] = &[
     nulls::folded,
     operators::quoted_booleans,
     long_numbers::exact,
+    places::of_bare_numeric,
     defaults::exact_ifnull,
     decimals::beside_floats,
     unsigned::difference,
@@ -172,6 +175,7 @@ fn coerce(
             .transform_data(units::count_own_unit)?
             .transform_data(unsigned::as_integers)?
             .transform_data(unsigned::in_subqueries)?
+            .transform_data(|node| apply(node, &[places::of_quotient]))?
             .transform_data(|node| percentile::of_decimals(node, constants))?
             .transform_data(sets::count_copies)?
             .transform_data(subqueries::first_row_as_join)?
@@ -224,7 +228,10 @@ pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Res
         &[whole],
     )?
     .data;
-    mend(mend(coerce(written)?, AFTER_COERCION)?, &[comparisons::of_constant_floats, guard_match])
+    mend(
+        mend(coerce(mend(written, &[places::of_quotient])?)?, AFTER_COERCION)?,
+        &[comparisons::of_constant_floats, guard_match],
+    )
 }
 
 /// Rewrites each node, from the leaves up and into subqueries. The walk is large, so it is compiled only here.

@@ -1,8 +1,10 @@
 //! Arrays that are written as text, as in `'{a,"b c",NULL}'`. The planner would take all of that for one item.
 
-use datafusion::sql::sqlparser::ast::{Array, BinaryOperator, DataType, Expr, Value};
+use datafusion::sql::sqlparser::ast::{
+    Array, ArrayElemTypeDef, BinaryOperator, CastKind, DataType, Expr, Value,
+};
 
-use super::parameters::quoted;
+use super::parameters::{cast, quoted};
 use crate::params::MAX_PARAMETERS;
 use crate::{Error, Result};
 
@@ -55,15 +57,39 @@ pub(super) fn unquote(expr: &mut Expr) -> Result<()> {
         ))
     })?;
     let items = items.iter().map(|item| item.as_deref().map_or(Expr::value(Value::Null), quoted));
-    **list = array(items.clone());
-    // There, each text is read by what it meets.
-    if let Expr::AllOp { left, .. } = expr
-        && items.len() > 0
-    {
-        let value = std::mem::replace(left, Expr::value(Value::Null).into());
-        *expr = Expr::InList { expr: value, list: items.collect(), negated: true };
-    }
+    **list = array(items);
     Ok(())
+}
+
+/// Has each item of a written array cast or compared by itself. As a list, they would first be given one type.
+pub(super) fn take_apart(expr: &mut Expr) {
+    use ArrayElemTypeDef::{AngleBracket, SquareBracket};
+    match expr {
+        Expr::Cast {
+            kind: CastKind::Cast | CastKind::DoubleColon,
+            expr: list,
+            data_type: DataType::Array(AngleBracket(kind) | SquareBracket(kind, None)),
+            ..
+        } => {
+            if let (Expr::Array(list), DataType::Decimal(_) | DataType::Numeric(_) | DataType::Date) =
+                (&mut **list, &**kind)
+                && !list.elem.is_empty()
+            {
+                *expr = array(
+                    std::mem::take(&mut list.elem).into_iter().map(|item| cast(item, (**kind).clone())),
+                );
+            }
+        }
+        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => {
+            if let Expr::Array(list) = &mut **right
+                && !list.elem.is_empty()
+            {
+                let value = std::mem::replace(left, Expr::value(Value::Null).into());
+                *expr = Expr::InList { expr: value, list: std::mem::take(&mut list.elem), negated: true };
+            }
+        }
+        _ => {}
+    }
 }
 
 fn text_in(expr: &Expr) -> Option<String> {

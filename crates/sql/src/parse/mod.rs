@@ -2,10 +2,13 @@
 //! parameters filled in.
 
 mod arrays;
+mod branches;
+mod casts;
 mod changes;
 mod clauses;
 mod comments;
 mod dialect;
+mod grouping;
 mod names;
 mod options;
 mod parameters;
@@ -16,9 +19,11 @@ mod rewrite;
 mod scopes;
 mod show;
 mod size;
+mod sorting;
 mod spellings;
 mod survey;
 mod tolerance;
+mod using;
 
 use std::sync::Arc;
 

@@ -239,7 +239,9 @@ impl VisitorMut for Filler<'_> {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        super::arrays::unquote(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        super::arrays::unquote(expr)
+            .map(|()| super::arrays::take_apart(expr))
+            .map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn pre_visit_value(&mut self, value: &mut ValueWithSpan) -> ControlFlow<Error> {

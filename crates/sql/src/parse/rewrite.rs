@@ -14,7 +14,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use windlass_base::HashSet;
 
-use super::{clauses, last_part, names, options, precedence, spellings};
+use super::{
+    branches, casts, clauses, grouping, last_part, names, options, precedence, sorting, spellings, using,
+};
 use crate::guard::plain_type_name;
 use crate::{Error, Result};
 
@@ -79,10 +81,10 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         flow(clauses::of_query(query).and_then(|()| fetch_as_limit(query)))?;
-        names::in_order_by(query, self.functions);
-        names::tell_branches_apart(&mut query.body);
+        sorting::in_order_by(query, self.functions);
+        branches::tell_branches_apart(&mut query.body);
         spellings::keep_codes_in_values(&mut query.body);
-        names::name_casts_in_values(&mut query.body);
+        casts::name_casts_in_values(&mut query.body);
         ControlFlow::Continue(())
     }
 
@@ -95,13 +97,14 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         flow(clauses::of_select(select))?;
-        flow(names::group_by_bucket(select, self.functions, &mut self.copies))?;
+        flow(grouping::group_by_bucket(select, self.functions, &mut self.copies))?;
+        flow(sorting::distinct_on_places(select, &mut self.copies))?;
         names::check_replaced(select);
-        names::tell_casts_apart(select, self.functions);
-        let has_natural_join = names::has_natural_join(select);
-        names::merge_using_keys(select);
+        casts::tell_casts_apart(select, self.functions);
+        let has_natural_join = using::has_natural_join(select);
+        using::merge_using_keys(select);
         if has_natural_join {
-            names::filter_natural_joins(select);
+            using::filter_natural_joins(select);
         }
         ControlFlow::Continue(())
     }
@@ -112,7 +115,7 @@ impl VisitorMut for Rewriter<'_> {
         if let TableFactor::Table { name, alias: alias @ None, args: None, .. } = table
             && name.0.len() == 3
         {
-            *alias = last_part(name).map(|name| names::alias(name, Vec::new()));
+            *alias = last_part(name).map(|name| using::alias(name, Vec::new()));
         }
         flow(clauses::of_table(table))
     }
@@ -136,6 +139,7 @@ impl VisitorMut for Rewriter<'_> {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.outer_rows -= 1;
         self.aliases -= usize::from(self.alias_in(expr).is_some());
+        spellings::round_named_numeric(expr);
         flow(options::put_in_place(expr))?;
         flow(self.compare_rows(expr).and_then(|()| self.find_row(expr)))
     }

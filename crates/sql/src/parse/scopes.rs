@@ -14,8 +14,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::fold_case;
-use super::names::{alias, aliases, bracket, crossed, own_exprs};
+use super::names::{aliases, own_exprs};
 use super::rewrite::quoted;
+use super::using::{alias, bracket, crossed};
 use crate::mend::{FILTERED, UsingJoins};
 
 pub(crate) const NAMED: &str = "(named)";

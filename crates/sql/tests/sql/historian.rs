@@ -400,6 +400,9 @@ async fn what_a_field_looks_up_names_no_device() {
         (format!("m, LATERAL (SELECT label FROM {MODES} WHERE mode.code = m.code) l WHERE"), false),
         ("(SELECT *, unnest(string_to_array(state, ' ')) AS label FROM m) WHERE".into(), false),
         ("(SELECT DISTINCT ON (time) time, id, kwh, state AS label FROM m) WHERE".into(), false),
+        (format!("m, {MODES} WHERE EXISTS (SELECT 1 FROM range(3) r WHERE r.value = m.code AND r.value = mode.code) AND"), false),
+        ("(SELECT *, unnest([1, 2]) AS label FROM m) WHERE label = code AND".into(), false),
+        ("(SELECT *, 'a' AS label FROM m WHERE wind > 0 UNION ALL SELECT *, 'b' FROM m WHERE code > 0) WHERE".into(), true),
         (format!("m JOIN {ASSETS} USING (id) WHERE wind > least AND"), true),
         (format!("(SELECT *, (SELECT max(label) FROM {ASSETS} WHERE asset.id = m.id) AS label FROM m) WHERE"), true),
         ("(SELECT *, unnest(string_to_array(id, ' ')) AS label FROM m) WHERE".into(), true),
@@ -425,6 +428,13 @@ async fn a_state_may_be_filtered_only_if_another_passes_too() {
         ("code, 1", "m", "code > 0 AND code < 2", false),
         ("code, 1", "m", "code IN (SELECT 1)", false),
         ("wind > 9, true", "m", "wind > 10", false),
+        (
+            "state, 'Run'",
+            "m JOIN (VALUES ('a', 'Run'), ('b', 'Stop')) a(id, wanted) USING (id)",
+            "state = wanted",
+            false,
+        ),
+        ("code, 1", "m JOIN (VALUES (1)) c(code) USING (code)", "true", false),
         ("code, 1", &joined, "label = 'on'", false),
     ] {
         let sql = format!(

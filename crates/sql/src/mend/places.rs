@@ -1,0 +1,52 @@
+//! Places of decimals that DataFusion would cut off unasked.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, cast, lit};
+
+use super::type_of;
+
+/// What the planner takes a bare `NUMERIC` for. `parse` has rounded the operand of a cast that names these digits.
+pub(crate) const BARE_NUMERIC: (u8, i8) = (38, 10);
+/// Arrow gives a quotient this many more places than its dividend.
+const ADDED: i8 = 4;
+
+/// A cast to a bare `NUMERIC` keeps all the places of a decimal or a constant.
+pub(super) fn of_bare_numeric(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let (most, kept) = BARE_NUMERIC;
+    let value = match expr {
+        Expr::Cast(it) if *it.field.data_type() == DataType::Decimal128(most, kept) => &*it.expr,
+        _ => return Ok(None),
+    };
+    let text = match (value.as_literal(), type_of(value, schema)) {
+        (_, DataType::Decimal128(_, own) | DataType::Decimal256(_, own)) if own > kept => {
+            return Ok(Some(value.clone()));
+        }
+        (Some(ScalarValue::Float64(Some(float))), _) => float.to_string(),
+        (Some(ScalarValue::Utf8(Some(text))), _) if text.contains(['e', 'E']) => {
+            text.parse().unwrap_or(0.0).to_string()
+        }
+        (Some(ScalarValue::Utf8(Some(text))), _) => text.trim().to_owned(),
+        _ => return Ok(None),
+    };
+    let (whole, fraction) = text.split_once('.').unwrap_or_default();
+    let places =
+        fraction.trim_end_matches('0').len().min(usize::from(most).saturating_sub(whole.len())) as i8;
+    Ok((places > kept).then(|| cast(lit(&text), DataType::Decimal128(most, places))))
+}
+
+/// A quotient has at least the places of that of a bare `NUMERIC`. An integer's would have four.
+pub(super) fn of_quotient(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = expr else { return Ok(None) };
+    let (most, least) = BARE_NUMERIC;
+    if !matches!(type_of(expr, schema), DataType::Decimal128(_, places) if places < least + ADDED) {
+        return Ok(None);
+    }
+    let quotient =
+        cast((**left).clone(), DataType::Decimal256(DECIMAL256_MAX_PRECISION, least)) / (**right).clone();
+    // One that was asked to hold more whole digits stays wide.
+    Ok(Some(match type_of(left, schema) {
+        DataType::Decimal128(digits, places) if digits as i8 - places > most as i8 - least => quotient,
+        _ => cast(quotient, DataType::Decimal128(DECIMAL128_MAX_PRECISION, least + ADDED)),
+    }))
+}
