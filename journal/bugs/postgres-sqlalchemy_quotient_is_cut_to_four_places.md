@@ -6,6 +6,6 @@ Script: `tests/bugs/postgres/bug_sqlalchemy_quotient_is_cut_to_four_places.py`. 
 
 **Cause.** Arrow gives a quotient four more places than its dividend.
 
-**Fix.** It has at least 14, and is computed in 256 bits. That is slower, and its text is longer.
+**Fix.** If an operand has places, it has at least 14, and is computed in 256 bits. That is slower, and its text is longer. Widening every quotient broke that of unsigned integers in subqueries.
 
 **Tests.** The script.

@@ -57,17 +57,17 @@ impl Columns {
     pub fn places_in(&self, schema: &Schema, naming: Naming) -> Option<Vec<usize>> {
         let fields = schema.fields();
         // Equal values can give two columns one name, and then every expression gets PostgreSQL's.
-        let is_renamed =
-            self.names.iter().chain(fields.iter().map(|it| it.name())).any(|it| shown_name(it) != it);
+        let is_renamed = |name: &str| shown_name(name) != name;
         let is_same = |(name, field): (&String, &Arc<Field>)| {
             name == field.name()
                 || match naming {
                     Naming::Fixed => false,
                     Naming::ByValues => true,
-                    Naming::Both if is_renamed => {
-                        [name, field.name()].iter().any(|it| it.contains('(') || has_value(it))
+                    Naming::Both => {
+                        is_renamed(name)
+                            || is_renamed(field.name())
+                            || has_value(name) && has_value(field.name())
                     }
-                    Naming::Both => has_value(name) && has_value(field.name()),
                 }
         };
         let places: Vec<_> =

@@ -232,6 +232,11 @@ impl<'a> Parser<'a> {
                 Some(whole) => Value::from_whole(whole),
                 None => Ok(Value::Float(number.as_f64().unwrap_or_default())),
             },
+            Param::Typed(digits, windlass_sql::ParamType::Decimal { .. })
+                if let Ok(float) = digits.parse() =>
+            {
+                Ok(Value::Float(float))
+            }
             _ => Err(invalid(format!("no value was given for the parameter ${name}"))),
         }
     }

@@ -30,12 +30,29 @@ pub(super) fn untyped(bytes: &[u8], kind: Type, max_items: usize) -> Option<Para
             Scalar::Timestamptz => Some(Param::Text(instant(text.trim()))),
             // It is subtracted from a time, as a time can be.
             Scalar::Interval if day_of(text.trim()).parse::<NaiveDate>().is_ok() => None,
+            Scalar::Float4 | Scalar::Float8 if is_lost_as_float(text.trim()) => None,
+            Scalar::Date if has_more_than_a_time(text.trim()) => None,
             scalar => from_text(text, scalar),
         };
         typed.or_else(|| Some(Param::Text(text.into())))
     };
     let text = str::from_utf8(bytes).ok()?;
     if kind.is_array { text_items(text, max_items, read) } else { read(text) }
+}
+
+/// Whether it is a whole number that no float holds, or one beyond all floats.
+fn is_lost_as_float(text: &str) -> bool {
+    text.parse::<f64>().is_ok_and(|float| {
+        text.parse::<i128>().is_ok_and(|whole| whole != float as i128)
+            || float.is_infinite() && text.contains(char::is_numeric)
+    })
+}
+
+/// Whether something follows its date that is no time of day or offset.
+fn has_more_than_a_time(text: &str) -> bool {
+    let rest = &text[day_of(text).len()..];
+    let is_of_clock = |it: char| it.is_ascii_digit() || " TtZz:.+-".contains(it);
+    !rest.trim_end_matches("UTC").chars().all(is_of_clock) || rest.matches('-').count() > 1
 }
 
 /// Whether no other type has a value with this text.

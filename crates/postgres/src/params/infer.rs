@@ -14,6 +14,13 @@ use crate::error::{Error, Result};
 use crate::settings::Settings;
 use crate::types::{SCALARS, Scalar, Type};
 
+#[derive(Clone, Copy)]
+pub(crate) struct Inferred {
+    pub kind: Type,
+    /// It is only compared with integers or chosen among them, where the engine reads a number in quotes by what it meets.
+    pub may_stay_quoted: bool,
+}
+
 /// `declared`, with each gap filled. What nothing speaks for is text, which the engine reads by what it meets.
 /// A client that is not `told` of the types sends its times as they would be written, so their zones are left to the engine.
 pub(crate) async fn infer(
@@ -22,8 +29,8 @@ pub(crate) async fn infer(
     sql: &Arc<str>,
     declared: &Arc<[Option<Type>]>,
     is_told: bool,
-) -> Result<Vec<Type>> {
-    let mut types = declared.to_vec();
+) -> Result<Vec<Inferred>> {
+    let (mut types, mut are_alike) = (declared.to_vec(), vec![true; declared.len()]);
     let (engine, open) = (reading.door.engine.uncounted(), declared.clone());
     // The parser needs a value in `extract($1 FROM …)`.
     let request = with_samples(sql, declared, &Param::Text("day".into())).request(&settings.database);
@@ -31,15 +38,17 @@ pub(crate) async fn infer(
     if types.contains(&None)
         && let Some(Question { clues, target }) = unless_refused(question.await)?
     {
-        let met = match clues.iter().any(|(_, clue)| matches!(clue, Clue::Meets { .. })) {
+        let (met, decimals) = match clues.iter().any(|(_, clue)| matches!(clue, Clue::Meets { .. })) {
             true => probe(reading, settings, sql, declared).await?,
-            false => HashMap::default(),
+            false => Default::default(),
         };
         let columns = match target {
             Some(target) => columns(reading, &settings.database, target).await?,
             None => Vec::new(),
         };
         for (index, clue) in clues {
+            are_alike[index] &=
+                matches!(clue, Clue::Meets { tag, role: Role::Alike, .. } if !decimals.contains(&tag));
             let kind = match clue {
                 Clue::Is(kind) => Some(kind),
                 Clue::LocalOrigin => {
@@ -65,7 +74,8 @@ pub(crate) async fn infer(
             };
         }
     }
-    Ok(types.into_iter().map(or_text).collect())
+    let each = types.into_iter().map(or_text).zip(are_alike);
+    Ok(each.map(|(kind, may_stay_quoted)| Inferred { kind, may_stay_quoted }).collect())
 }
 
 fn or_text(kind: Option<Type>) -> Type {
@@ -84,13 +94,13 @@ fn unless_refused<T>(outcome: Result<T, impl Into<Error>>) -> Result<Option<T>> 
     }
 }
 
-/// For each tag, the widest type of what has it.
+/// For each tag, the widest type of what has it. And the tags that a decimal has.
 async fn probe(
     reading: &Reading,
     settings: &Settings,
     sql: &Arc<str>,
     declared: &Arc<[Option<Type>]>,
-) -> Result<HashMap<u64, Type>> {
+) -> Result<(HashMap<u64, Type>, Vec<u64>)> {
     let (engine, open) = (&reading.door.engine.uncounted().for_drivers(), declared.clone());
     let as_question = Dialect::new(move |tree| {
         Question::of(tree, &open);
@@ -101,14 +111,15 @@ async fn probe(
         bound.values.extend(SCALARS.iter().map(|it| (it.name.into(), sample(it.scalar, &text))));
         ask(reading, settings, bound, move |request| engine.probe(reading, request))
     };
-    let mut met = HashMap::default();
+    let (mut met, mut decimals) = (HashMap::default(), Vec::new());
     for (tag, kind) in unless_refused(with_some_text(attempt).await)?.unwrap_or_default() {
+        decimals.extend(kind.is_decimal().then_some(tag));
         if !kind.is_null() {
             let kind = Type::of(&kind);
             met.entry(tag).and_modify(|known| *known = wider(*known, kind)).or_insert(kind);
         }
     }
-    Ok(met)
+    Ok((met, decimals))
 }
 
 /// The types of the columns that an `INSERT` fills, as far as they exist.

@@ -8,7 +8,7 @@ mod question;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub(crate) use infer::infer;
+pub(crate) use infer::{Inferred, infer};
 use windlass_door::StatusCode;
 use windlass_sql::{Dialect, Param, ParamType, Params};
 
@@ -109,7 +109,7 @@ impl Bound {
     /// The client knows the types that are `declared`. The others are as `inferred`, or else text.
     pub fn new(
         sql: &Arc<str>,
-        (declared, inferred): (&[Option<Type>], &[Type]),
+        (declared, inferred): (&[Option<Type>], &[Inferred]),
         formats: &Formats,
         sent: &[Option<Bytes>],
     ) -> Result<Self> {
@@ -122,8 +122,19 @@ impl Bound {
         let mut count = 0;
         let read = |(index, bytes): (usize, &Option<Bytes>)| {
             let Some(bytes) = bytes else { return Ok(Param::Null) };
-            let kind = declared[index].or(inferred.get(index).copied()).unwrap_or(Scalar::Text.into());
+            let inferred = inferred.get(index);
+            let kind = declared[index].or(inferred.map(|it| it.kind)).unwrap_or(Scalar::Text.into());
             let value = match (declared[index], formats.is_binary(index)) {
+                // As a decimal, it would make one of an unsigned field or a sum of integers.
+                (None, false)
+                    if kind == Scalar::Numeric.into()
+                        && inferred.is_some_and(|it| it.may_stay_quoted)
+                        && let Some(whole) = str::from_utf8(bytes)
+                            .ok()
+                            .and_then(|it| it.parse::<i64>().ok().filter(|&it| it >= 0)) =>
+                {
+                    Some(Param::Text(whole.to_string()))
+                }
                 (None, false) => decode::untyped(bytes, kind, MAX_PARAMETERS),
                 (_, is_binary) => decode::value(bytes, kind, is_binary, MAX_PARAMETERS),
             };

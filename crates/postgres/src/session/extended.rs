@@ -1,7 +1,7 @@
 //! Prepared statements and portals. A simple query and a cursor run as a portal too.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -9,12 +9,12 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
     TARGET_TYPE_BYTE_STATEMENT,
 };
-use windlass_base::Reservation;
+use windlass_base::{Reservation, Sequence};
 
 use super::Session;
 use crate::command::Command;
 use crate::error::{Error, Result};
-use crate::params::{Bound, declared, infer, needs_types};
+use crate::params::{Bound, Inferred, declared, infer, needs_types};
 use crate::room::Taken;
 use crate::rows::{Columns, Rows};
 use crate::types::{Formats, Scalar, Type};
@@ -31,8 +31,8 @@ pub(super) struct Prepared {
     command: Option<Command>,
     /// Those that its client has named, or been told.
     types: Mutex<Arc<[Option<Type>]>>,
-    /// All of them, once a client that did not ask has bound a value that needs one.
-    inferred: OnceLock<Vec<Type>>,
+    /// All of them, once a client that did not ask has bound a value that needs one. They hold at that entry of the log.
+    inferred: Mutex<Option<(Sequence, Vec<Inferred>)>>,
     /// Its client listed the types, if only as unknown.
     has_listed_types: bool,
     pub told: Mutex<Option<Told>>,
@@ -85,7 +85,7 @@ impl Prepared {
             sql,
             command,
             types,
-            inferred: OnceLock::new(),
+            inferred: Mutex::default(),
             has_listed_types: !oids.is_empty(),
             told: Mutex::default(),
             awaits_values: false.into(),
@@ -157,7 +157,7 @@ impl Session<'_> {
         statement: &Prepared,
         declared: &Arc<[Option<Type>]>,
         is_told: bool,
-    ) -> Result<Vec<Type>> {
+    ) -> Result<Vec<Inferred>> {
         self.check(statement.command.as_ref())?;
         let sql = match &statement.command {
             Some(Command::Declare { query, .. }) => query.as_str().into(),
@@ -166,16 +166,45 @@ impl Session<'_> {
         Box::pin(infer(&self.reading, &self.settings, &sql, declared, is_told)).await
     }
 
+    async fn types_to_tell(
+        &mut self,
+        statement: &Prepared,
+        declared: &Arc<[Option<Type>]>,
+    ) -> Result<Vec<Type>> {
+        Ok(self.infer(statement, declared, true).await?.iter().map(|it| it.kind).collect())
+    }
+
+    /// For a client that has not asked. Any entry of the log may have given a column another type.
+    async fn current_types(
+        &mut self,
+        statement: &Prepared,
+        declared: &Arc<[Option<Type>]>,
+        sent_as: &Formats,
+    ) -> Result<Vec<Inferred>> {
+        let mut latest = None;
+        if let Some(session) = self.reading.door.node.session() {
+            let is_known = statement.inferred.lock().is_some();
+            let catalog = if is_known { session.log.fresh().await.ok() } else { Some(session.log.current()) };
+            latest = catalog.map(|it| it.sequence());
+        }
+        if let Some((_, types)) = statement.inferred.lock().clone().filter(|it| Some(it.0) == latest) {
+            return Ok(types);
+        }
+        // One that sends them in binary has learnt their types elsewhere.
+        let types = self.infer(statement, declared, sent_as.0.contains(&1)).await?;
+        *statement.inferred.lock() = latest.map(|at| (at, types.clone()));
+        Ok(types)
+    }
+
     pub(super) async fn bind(&mut self, bind: Bind) -> Result {
         let (statement, name) = (self.statement(bind.statement_name)?, bind.portal_name.unwrap_or_default());
         let (declared, sent_as) = (statement.types.lock().clone(), Formats(bind.parameter_format_codes));
-        if statement.inferred.get().is_none() && needs_types(&declared, &sent_as, &bind.parameters) {
-            // One that sends them in binary has learnt their types elsewhere.
-            _ = statement.inferred.set(self.infer(&statement, &declared, sent_as.0.contains(&1)).await?);
-        }
+        let inferred = match needs_types(&declared, &sent_as, &bind.parameters) {
+            true => self.current_types(&statement, &declared, &sent_as).await?,
+            false => Vec::new(),
+        };
         statement.awaits_values.store(false, Relaxed);
-        let inferred = statement.inferred.get().map_or(&[][..], Vec::as_slice);
-        let bound = Bound::new(&statement.sql, (&declared, inferred), &sent_as, &bind.parameters)?;
+        let bound = Bound::new(&statement.sql, (&declared, &inferred), &sent_as, &bind.parameters)?;
         let formats = Formats(bind.result_column_format_codes);
         let _kept = self.keep_for(&name, bound.bytes() + size_of_val(&formats.0[..]))?;
         self.add_portal(
@@ -202,7 +231,7 @@ impl Session<'_> {
 
     async fn describe_statement(&mut self, statement: &Prepared) -> Result<Option<Arc<Columns>>> {
         let declared = statement.types.lock().clone();
-        let mut types = self.infer(statement, &declared, true).await?;
+        let mut types = self.types_to_tell(statement, &declared).await?;
         // JDBC leaves an instant's type open, and sends it with an offset. That must count after this as it did before.
         for (kind, _) in types.iter_mut().zip(&*declared).filter(|it| it.1.is_none()) {
             if statement.has_listed_types && kind.scalar == Scalar::Timestamp {
@@ -243,7 +272,7 @@ impl Session<'_> {
         let is_unasked = matches!(portal.state, State::Bound(_)) && statement.told.lock().is_none();
         if is_unasked && statement.command.is_none() && !declared.is_empty() && portal.formats.0.contains(&1)
         {
-            let types = self.infer(statement, &declared, true).await?;
+            let types = self.types_to_tell(statement, &declared).await?;
             self.settle_columns(statement, &types).await?;
         }
         self.run_portal(

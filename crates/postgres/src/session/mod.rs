@@ -167,7 +167,11 @@ impl<'a> Session<'a> {
             Sent::Describe(describe) => presence.run_until(pin!(self.describe(describe)), late).await,
             Sent::Execute(execute) => presence.run_until(pin!(self.execute(execute)), late).await,
             Sent::Close(close) => self.close(close),
-            Sent::Flush(_) => self.outbox.flush(self.presence).await,
+            Sent::Flush(_) => {
+                // Its client waits for answers, so what comes next was not sent together with the last.
+                self.is_midway = false;
+                self.outbox.flush(self.presence).await
+            }
             _ => Err(Error::violation("a message of COPY or of signing in is out of place")),
         }
     }

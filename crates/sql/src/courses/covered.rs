@@ -9,10 +9,10 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result, exec_err};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, Join, LogicalPlan};
+use datafusion::logical_expr::{Expr, Join, LogicalPlan, Operator};
 
 use super::picks::own_conditions;
-use super::range::{filtered, has_period_as_key, pairs_rows};
+use super::range::{filtered, has_period_as_key};
 use super::trace::{Rows, beneath, is_of, named_within};
 use crate::mend::kernel;
 
@@ -76,13 +76,18 @@ pub(super) fn checked(rows: &Rows, deciding: &[Expr], values: &[Expr]) -> Result
     Ok(plan.clone().map_children(in_input)?.data)
 }
 
-/// `join` with only keys, if its condition does nothing but equate columns of its two sides.
+/// `join` with only keys, if its condition does nothing but equate values of its two sides.
 fn by_keys(join: &Join) -> Option<Join> {
     let key = |term: &Expr| {
         let Expr::BinaryExpr(equal) = term else { return None };
         let mut orders = [(&equal.left, &equal.right), (&equal.right, &equal.left)].into_iter();
-        let (left, right) =
-            orders.find(|it| pairs_rows(term) && is_of(it.0, &join.left) && is_of(it.1, &join.right))?;
+        let (left, right) = orders.find(|it| {
+            equal.op == Operator::Eq
+                && it.0.any_column_refs()
+                && it.1.any_column_refs()
+                && is_of(it.0, &join.left)
+                && is_of(it.1, &join.right)
+        })?;
         Some(((**left).clone(), (**right).clone()))
     };
     let written = join.filter.iter().flat_map(split_conjunction).map(key);

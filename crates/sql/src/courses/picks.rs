@@ -7,6 +7,7 @@ use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjuncti
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
 
 use super::grid::replaced;
+use super::range::names;
 use super::trace::{Key, Rows, beneath, is_of, key_of, named_within};
 use crate::mend::{subquery_of, unaliased};
 use crate::push::Constants;
@@ -67,7 +68,8 @@ pub(super) fn keeps_one_state(value: &Expr, rows: &Rows, constants: Constants) -
     let is_steady = |other: &Expr| is_of(other, rows.plan) && matches!(rows.classify(other), Key::Device);
     if rows.conditions.iter().any(|it| {
         fixes(it, subject, &|other| !other.any_column_refs() || is_steady(other) && !is_steady(subject))
-    }) || is_fixed_across_join(subject, rows)
+    }) || rows.conditions.iter().flat_map(named_within).any(|it| names(subject, &it))
+        || is_fixed_across_join(subject, rows)
     {
         return true;
     }
@@ -142,9 +144,8 @@ fn part_on(condition: &Expr, column: &Column, constants: Constants) -> Option<Ex
             let parts = [left, right].into_iter().filter_map(|it| part_on(it, column, constants));
             parts.reduce(|left, right| binary_expr(left, *op, right))
         }
-        // A subquery may leave one state.
-        _ if named_within(condition).iter().any(|it| it.try_as_col() == Some(column)) => Some(lit(false)),
         _ if !condition.column_refs().into_iter().eq([column]) => None,
+        // It may leave one state.
         _ if matches!(
             condition.exists(|it| Ok(matches!(it, Expr::InSubquery(_) | Expr::SetComparison(_)))),
             Ok(true)

@@ -71,7 +71,7 @@ impl Growing {
 /// Something goes by the places of the first `count` of some columns, which can move.
 pub(super) struct Reliance {
     pub count: usize,
-    /// The planner insists that there are just so many, as after an alias.
+    /// The planner insists that there are just so many, as after an alias or in `GROUP BY`.
     pub is_exact: bool,
     pub growth: Growth,
 }
@@ -266,7 +266,7 @@ impl Visitor for Places {
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Infallible> {
         let groups = if let GroupByExpr::Expressions(keys, _) = &select.group_by { &keys[..] } else { &[] };
         if let count @ 1.. = highest(groups) {
-            self.rely(self.growing.of_select(select), count, false);
+            self.rely(self.growing.of_select(select), count, true);
         }
         ControlFlow::Continue(())
     }

@@ -108,6 +108,7 @@ const AFTER_COERCION: &[Rule] = &[
     text::regex_with_backslash,
     text::negative_padding,
     times::written_date,
+    times::parts_of_duration,
     times::same_instant,
     times::fractional_seconds,
     zones::by_the_clock,

@@ -36,10 +36,16 @@ pub(super) fn of_bare_numeric(expr: &Expr, schema: &DFSchema) -> Result<Option<E
 }
 
 /// A quotient has at least the places of that of a bare `NUMERIC`. An integer's would have four.
+/// Decimals without places are left alone, since they may stand for [integers](super::unsigned).
 pub(super) fn of_quotient(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = expr else { return Ok(None) };
     let (most, least) = BARE_NUMERIC;
-    if !matches!(type_of(expr, schema), DataType::Decimal128(_, places) if places < least + ADDED) {
+    let has_places = |it: &Expr| matches!(type_of(it, schema), DataType::Decimal128(_, 1..));
+    // The left operand of a long chain is slow to type, and has had its turn.
+    let is_chain = matches!(&**left, Expr::BinaryExpr(it) if it.op == Operator::Divide);
+    if !(has_places(right) || !is_chain && has_places(left))
+        || !matches!(type_of(expr, schema), DataType::Decimal128(_, places) if places < least + ADDED)
+    {
         return Ok(None);
     }
     let quotient =

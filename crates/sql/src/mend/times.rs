@@ -5,7 +5,10 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, Float64Type, TimeUnit, TimestampNanosecondType};
+use arrow::datatypes::{
+    DataType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit,
+    TimestampNanosecondType,
+};
 use arrow::error::ArrowError;
 use chrono::Utc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -13,9 +16,10 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Operator, TryCast, binary_expr, cast};
 
 use super::comparisons::{compares, is_interval};
+use super::intervals::INTERVAL;
 use super::operators::MULTIPLY_SPAN;
 use super::{kernel, type_of, with_arguments};
-use crate::push::SECOND;
+use crate::push::{DAY, SECOND};
 use crate::table::TIME_TYPE;
 
 pub(super) const AS_LOCAL: &str = "as_local";
@@ -119,10 +123,16 @@ pub(super) fn text_in_utc(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
 /// Text with a time of day is the date that it begins with. Arrow would take that of its instant in UTC.
 pub(super) fn written_date(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     const DATE_BYTES: usize = "2025-03-01".len();
-    let (Expr::Cast(Cast { expr: text, field }) | Expr::TryCast(TryCast { expr: text, field })) = expr else {
-        return Ok(None);
+    let text = match expr {
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field })
+            if *field.data_type() == DataType::Date32 =>
+        {
+            &**expr
+        }
+        Expr::ScalarFunction(call) if let ("to_date", [text]) = (call.name(), &call.args[..]) => text,
+        _ => return Ok(None),
     };
-    if *field.data_type() != DataType::Date32 || type_of(text, schema) != DataType::Utf8 {
+    if type_of(text, schema) != DataType::Utf8 {
         return Ok(None);
     }
     let run = |of: &[ArrayRef], _: &DataType| {
@@ -133,6 +143,27 @@ pub(super) fn written_date(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr
     };
     let cut = |text| Ok(Transformed::yes(kernel("written_date", DataType::Utf8, run, vec![text])));
     Ok(Some(expr.clone().map_children(cut)?.data))
+}
+
+/// The difference of two times has the parts of an interval of days. To Arrow, each is its whole length in that unit.
+pub(super) fn parts_of_duration(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
+    let ("date_part", [unit, span]) = (call.name(), &call.args[..]) else { return Ok(None) };
+    let is_whole =
+        |unit: &ScalarValue| ["epoch", "week"].iter().any(|it| unit.to_string().to_lowercase().contains(it));
+    if !matches!(type_of(span, schema), DataType::Duration(_)) || unit.as_literal().is_some_and(is_whole) {
+        return Ok(None);
+    }
+    let run = |of: &[ArrayRef], _: &DataType| {
+        let in_days = |it: IntervalMonthDayNano| {
+            IntervalMonthDayNano::new(0, (it.nanoseconds / DAY) as i32, it.nanoseconds % DAY)
+        };
+        let spans = strictly(&of[0], &INTERVAL)?;
+        Ok(Arc::new(
+            spans.as_primitive::<IntervalMonthDayNanoType>().unary::<_, IntervalMonthDayNanoType>(in_days),
+        ) as _)
+    };
+    Ok(Some(with_arguments(expr, vec![unit.clone(), kernel("in_days", INTERVAL, run, vec![span.clone()])])))
 }
 
 /// The operand and the type of a cast from a time without a zone to one with a zone. Arrow reads the operand as

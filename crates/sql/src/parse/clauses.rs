@@ -116,7 +116,9 @@ fn of_call(call: &Function, functions: &SessionState) -> Result<()> {
     let is_ranking = over.is_some() && functions.window_functions().contains_key(&name);
     let aggregates = functions.aggregate_functions().contains_key(&name) && !is_ranking;
     let is_scalar = functions.scalar_functions().contains_key(&name);
-    let is_star = |it: &FunctionArg| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::Wildcard));
+    let is_star = |it: &FunctionArg| {
+        matches!(it, FunctionArg::Unnamed(FunctionArgExpr::Wildcard | FunctionArgExpr::QualifiedWildcard(_)))
+    };
     let takes_star = matches!(args, FunctionArguments::List(list) if list.args.iter().any(is_star));
     let skips_nulls = matches!(&*name, "lag" | "lead" | "first_value" | "last_value" | "nth_value");
     refuse_any([

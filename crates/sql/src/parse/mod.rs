@@ -7,6 +7,7 @@ mod casts;
 mod changes;
 mod clauses;
 mod comments;
+mod counts;
 mod dialect;
 mod grouping;
 mod names;

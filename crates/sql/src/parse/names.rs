@@ -115,3 +115,13 @@ pub(super) fn check_replaced(select: &mut Select) {
         }
     }
 }
+
+pub(super) fn name_of(table: &TableFactor) -> Option<String> {
+    match table {
+        TableFactor::Table { alias: Some(alias), .. }
+        | TableFactor::Derived { alias: Some(alias), .. }
+        | TableFactor::NestedJoin { alias: Some(alias), .. } => Some(fold_case(&alias.name)),
+        TableFactor::Table { name, .. } => last_part(name),
+        _ => None,
+    }
+}

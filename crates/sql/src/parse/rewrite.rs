@@ -15,7 +15,8 @@ use datafusion::sql::sqlparser::ast::{
 use windlass_base::HashSet;
 
 use super::{
-    branches, casts, clauses, grouping, last_part, names, options, precedence, sorting, spellings, using,
+    branches, casts, clauses, counts, grouping, last_part, names, options, precedence, sorting, spellings,
+    using,
 };
 use crate::guard::plain_type_name;
 use crate::{Error, Result};
@@ -81,6 +82,9 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
         flow(clauses::of_query(query).and_then(|()| fetch_as_limit(query)))?;
+        if let Some(select) = query.body.as_select() {
+            flow(counts::check(&mut query.order_by, &select.from))?;
+        }
         sorting::in_order_by(query, self.functions);
         branches::tell_branches_apart(&mut query.body);
         spellings::keep_codes_in_values(&mut query.body);
@@ -97,6 +101,10 @@ impl VisitorMut for Rewriter<'_> {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
         flow(clauses::of_select(select))?;
+        flow(
+            counts::check(&mut select.projection, &select.from)
+                .and(counts::check(&mut select.having, &select.from)),
+        )?;
         flow(grouping::group_by_bucket(select, self.functions, &mut self.copies))?;
         flow(sorting::distinct_on_places(select, &mut self.copies))?;
         names::check_replaced(select);

@@ -8,11 +8,11 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::casts::name_cast;
-use super::names::{aliases, is_aggregate, is_column, items, only_table, own_exprs, qualify};
+use super::fold_case;
+use super::names::{aliases, is_aggregate, is_column, items, name_of, only_table, own_exprs, qualify};
 use super::rewrite::Copies;
 use super::rewrite::{number, quoted};
 use super::using::{has_merged_keys, joins_of, keys_of};
-use super::{fold_case, last_part};
 use crate::mend::{MERGED_KEYS, UsingJoins};
 use crate::{Error, Result};
 
@@ -120,16 +120,6 @@ fn tables_of_key(from: &TableWithJoins, key: &str) -> (bool, Vec<String>) {
             (None, ..) => (false, [left, right].concat()),
         }
     })
-}
-
-pub(super) fn name_of(table: &TableFactor) -> Option<String> {
-    match table {
-        TableFactor::Table { alias: Some(alias), .. }
-        | TableFactor::Derived { alias: Some(alias), .. }
-        | TableFactor::NestedJoin { alias: Some(alias), .. } => Some(fold_case(&alias.name)),
-        TableFactor::Table { name, .. } => last_part(name),
-        _ => None,
-    }
 }
 
 /// The planner takes the number in `DISTINCT ON (1)` for a constant, and keeps one row of all.

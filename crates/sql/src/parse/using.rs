@@ -6,9 +6,8 @@ use datafusion::sql::sqlparser::ast::{
     TableAliasColumnDef, TableFactor, TableWithJoins,
 };
 
-use super::names::{aliases, own_exprs, qualify};
+use super::names::{aliases, name_of, own_exprs, qualify};
 use super::rewrite::quoted;
-use super::sorting::name_of;
 use super::{fold_case, last_part};
 use crate::mend::{FILTERED, MERGED_KEYS, UsingJoins};
 

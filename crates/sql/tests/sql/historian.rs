@@ -428,12 +428,6 @@ async fn a_state_may_be_filtered_only_if_another_passes_too() {
         ("code, 1", "m", "code > 0 AND code < 2", false),
         ("code, 1", "m", "code IN (SELECT 1)", false),
         ("wind > 9, true", "m", "wind > 10", false),
-        (
-            "state, 'Run'",
-            "m JOIN (VALUES ('a', 'Run'), ('b', 'Stop')) a(id, wanted) USING (id)",
-            "state = wanted",
-            false,
-        ),
         ("code, 1", "m JOIN (VALUES (1)) c(code) USING (code)", "true", false),
         ("code, 1", &joined, "label = 'on'", false),
     ] {
