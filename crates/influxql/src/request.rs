@@ -167,7 +167,9 @@ impl Runner {
         let prepared = match statement {
             Statement::Manage(statement) => manage::run(statement, &*self.host).await?,
             Statement::Erase(statement) => {
-                self.erase(Arc::new(statement)).await?;
+                let statement = Arc::new(statement);
+                self.erase(statement.clone()).await?;
+                crate::sought::note(&statement, self.database(), &*self.host).await?;
                 Prepared::Fixed(Layout::default(), None)
             }
             Statement::Read(Read::Select(select)) if select.into.is_some() => {

@@ -52,7 +52,10 @@ fn no_value_or_message_panics() {
         let kind = Type { scalar: SCALARS.choose(&mut random).unwrap().scalar, is_array: random.random() };
         _ = Bound::new(
             &"$1".into(),
-            (&[random.random::<bool>().then_some(kind)], &[kind]),
+            (
+                &[random.random::<bool>().then_some(kind)],
+                &[crate::params::Inferred { kind, may_stay_quoted: true }],
+            ),
             &Formats(vec![random.random_range(0..2)]),
             &[Some(Bytes::from(body))],
         );

@@ -56,3 +56,12 @@ pub(super) fn of_quotient(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
         _ => cast(quotient, DataType::Decimal128(DECIMAL128_MAX_PRECISION, least + ADDED)),
     }))
 }
+
+/// The places of factors add up, so such a quotient would leave its product with another too few whole digits.
+pub(super) fn of_product(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Multiply, right }) = expr else { return Ok(None) };
+    let DataType::Decimal128(_, other) = type_of(right, schema) else { return Ok(None) };
+    let DataType::Decimal128(digits, own) = type_of(left, schema) else { return Ok(None) };
+    let applies = [own, other].contains(&(BARE_NUMERIC.1 + ADDED)) && own.min(other) > ADDED;
+    Ok(applies.then(|| cast((**left).clone(), DataType::Decimal256(digits, own)) * (**right).clone()))
+}

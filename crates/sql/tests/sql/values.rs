@@ -60,3 +60,10 @@ async fn percentiles_of_decimals_are_exact() {
         ("SELECT percentile_cont(n::decimal(6), 0.35) OVER (ORDER BY time) FROM t", "1.00 1.35 1.70 1.70"),
     ]).await;
 }
+
+#[tokio::test]
+async fn quotients_of_decimals_can_be_multiplied() {
+    let sql =
+        "SELECT round((p / 3) * (p / 7) * (p / 9))::bigint AS v FROM (SELECT 63000::decimal(10, 2) AS p)";
+    assert_eq!(Database::new("m v=1 0").try_json(sql).await.unwrap()[0]["v"], 21_000i64 * 9_000 * 7_000);
+}
