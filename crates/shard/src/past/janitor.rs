@@ -512,6 +512,9 @@ impl Terms {
             !is_grafting
                 && (garbage.contains(key) || stand_ins.0.contains_key(&StandIns::name_of_own(key.as_bytes())))
         };
+        let markers = Vec::from_iter(
+            listed.iter().filter(|it| matches!(it.0, Kept::Marker { .. })).map(|it| it.1.key.clone()),
+        );
         // A backup may have read a copy's manifest before that let go.
         let is_unsure = self.unsure.contains(&id)
             || catalog.is_being_copied() && catalog.borrowers_of(id).next().is_some();
@@ -539,6 +542,12 @@ impl Terms {
                 _ => tally.add(size, true, kept.until()),
             }
         }
+        // Each heir of a split marks a segment. It goes with the last marker, or `verify` would take it for lost.
+        let going = BTreeSet::from_iter(&spent);
+        let lasting = BTreeSet::from_iter(
+            markers.iter().filter(|it| !going.contains(it)).filter_map(|it| keys::marked_segment(it)),
+        );
+        segments.retain(|it| !lasting.contains(it));
         // The coordinator's other chores leave a dropped lender's folder alone.
         if is_over && catalog.is_database_dropped(id) && catalog.borrowers_of(id).next().is_some() {
             segments.extend(owner.files().of_database(id).await?.into_iter().filter(|key| !is_lent(key)));

@@ -57,3 +57,21 @@ async fn a_longer_offer_and_a_lost_marker_leave_a_deletion_undoable() {
     pass(3 * WINDOW).await;
     assert_eq!(cluster.past_keys().await, [""; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_is_marked_twice_goes_with_its_last_marker() {
+    let (cluster, _nodes, table) = scene(config()).await;
+    let (bucket, log) = (&cluster.bucket(), &cluster.client.log);
+    let (past, segment) =
+        (Past { bucket, cluster: log.current().cluster() }, [format!("shard/{}/9/twice", table.database)]);
+    bucket.put(&segment[0], "rows".into()).await.unwrap();
+    for (reading, is_marked) in [(1, true), (2, true), (3, false)] {
+        if is_marked {
+            past.mark(table.database, &segment, log.fresh().await.unwrap().sequence(), 0).await.unwrap();
+        }
+        cluster.write(table, &fleet(0, reading)).await;
+        pass(WINDOW * 3 / 4).await;
+        assert_eq!(past.marked(table.database, None).await.unwrap().contains(&segment[0]), is_marked);
+        assert_eq!(bucket.get(&segment[0]).await.unwrap().is_some(), is_marked);
+    }
+}
