@@ -6,7 +6,7 @@ Script: `tests/bugs/store/bug_merge_loses_a_key_that_was_deleted_and_put_again.p
 
 **Cause.** With the record of the move lost, only dates ordered the two values, and a delete leaves none.
 
-**Fix.** [Store level 3](../store-level-3.md), at which objects have editions and groups have receipts. [A store that is not raised](../open/store-merge_below_level_3_goes_by_dates.md) keeps the bug.
+**Fix.** [Store level 3](../store-level-3.md), at which objects have editions and groups have receipts. [A store that is not raised](store-merge_below_level_3_goes_by_dates.md) has a fix of its own.
 
 **Cost.** 16 bytes for each object, on disk and in memory. One more read in each move.
 

@@ -29,6 +29,6 @@ committed entries are compared.
 era that a member has, a replaced disk's is not taken, and a replica's state counts only once it has recovered.
 
 **Limits.** A disk that keeps its rosters, and whose generation is not below that of the slot's present disk, can still bring back its seats. That needs the wrong clock, seats that have passed, and that no process
-which had heard of the first loss was left at the second. Groups then wait for their former holders, and no process deletes a group that those lack. It is [open](../open/store-given_up_disk_with_rosters_brings_back_its_seats.md).
+which had heard of the first loss was left at the second. Groups then wait for their former holders, and no process deletes a group that those lack. It has [since been fixed](store-given_up_disk_with_rosters_brings_back_its_seats.md).
 
 **Tests.** The scripts, and the unit tests in `group/rivals.rs`.

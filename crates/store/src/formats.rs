@@ -24,7 +24,9 @@ use crate::disk::{FileId, Position, sealed};
 use crate::group::survey::Account;
 use crate::layout::{GroupId, Layout, Slot};
 use crate::peer::link;
-use crate::peer::message::{Ask, Claim, Health, Introduction, Profile, Reply, Request, Run, ToGroup, Word};
+use crate::peer::message::{
+    Ask, Claim, Health, Introduction, Profile, Reply, Request, Run, RunId, ToGroup, Word,
+};
 use crate::raft::{Append, Ballot, Entry, LogId, ORIGIN, Vote, VoteRequest, VoteResponse};
 use crate::roster::{Generation, Roster, Stored};
 use crate::seating::{Change, Seating};
@@ -207,7 +209,7 @@ fn parting_samples() -> Vec<(&'static str, Vec<u8>)> {
 }
 
 fn run_samples() -> Vec<(&'static str, Vec<u8>)> {
-    let run = Run { generation: Generation(1), number: 2, id: link::RunId(3) };
+    let run = Run { generation: Generation(1), number: 2, id: RunId(3) };
     let of = |claim| Box::new(Introduction { run, claim, known: vec![(Slot(1), run)], ticket: 5 });
     let stamp = Stamp { store: 7, slot: Slot(1), group: GroupId(2) };
     vec![

@@ -19,7 +19,6 @@ pub mod holes;
 pub mod mark;
 pub mod memo;
 pub mod record;
-pub mod reminder;
 pub mod replay;
 pub mod room;
 pub mod sealed;

@@ -13,8 +13,7 @@ use std::time::SystemTime;
 
 use super::parting::Parting;
 use crate::layout::Slot;
-use crate::peer::link::RunId;
-use crate::peer::message::{Claim, Introduction, Run};
+use crate::peer::message::{Claim, Introduction, Run, RunId};
 use crate::roster::Generation;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

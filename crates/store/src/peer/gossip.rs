@@ -16,9 +16,9 @@ use windlass_tls::Secrets;
 
 use super::joining::SHORTEST_SECRET;
 use super::message::{Health, Profile, Reply, Request};
+use super::reminder::Reminder;
 use super::{Disk, Listed, Own, Peers, Sender};
 use crate::beat::next_beat;
-use crate::disk::reminder::Reminder;
 use crate::disk::sealed::{self, Loaded};
 use crate::disk::{report_damage, stamp};
 use crate::layout::{Layout, Slot};

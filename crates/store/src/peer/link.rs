@@ -13,7 +13,8 @@ use sha2::Sha256;
 use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use windlass_tls::{Secrets, write_pieces};
 
-use crate::codec::{Codec, codec, decode, encode, encode_pieces};
+use super::message::RunId;
+use crate::codec::{Codec, decode, encode, encode_pieces};
 use crate::group::storage::blocking;
 use crate::layout::Slot;
 use crate::tls::Tls;
@@ -42,11 +43,6 @@ type Proof = [u8; 32];
 
 /// If both nonces begin with this, each proof is followed by a [`RunId`]. To 0.8.0 and earlier it is a nonce like any other.
 const NAMES_ITS_RUN: [u8; 5] = *b"WLRUN";
-
-/// Drawn at random at each start of a process, so a copy of its disk has another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct RunId(pub u64);
-codec!(struct RunId { 0 });
 
 pub static THIS_RUN: LazyLock<RunId> = LazyLock::new(|| RunId(rand::random()));
 

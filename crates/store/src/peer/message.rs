@@ -1,6 +1,5 @@
 //! What store processes say to each other. Each frame is the sender's generation and one of these.
 
-use super::link::RunId;
 use crate::balance::sizes::Sizes;
 use crate::body::Body;
 use crate::codec::codec;
@@ -38,6 +37,11 @@ pub struct Word {
     pub seating: u64,
 }
 codec!(struct Word { slot, ballot, last, members, seating });
+
+/// Drawn at random at each start of a process, so a copy of its disk has another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RunId(pub u64);
+codec!(struct RunId { 0 });
 
 /// One start of a process in a seat. A later one is greater, and the default stands for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

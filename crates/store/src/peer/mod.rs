@@ -6,6 +6,7 @@ mod health;
 mod joining;
 pub mod link;
 pub mod message;
+mod reminder;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
@@ -22,11 +23,11 @@ use windlass_tls::Secrets;
 
 pub use self::health::Disk;
 use self::health::Own;
-use self::link::{Link, RunId, Stream};
-use self::message::{Ask, Health, Profile, Reply, Request, ToGroup};
+use self::link::{Link, Stream};
+use self::message::{Ask, Health, Profile, Reply, Request, RunId, ToGroup};
+use self::reminder::Reminder;
 use crate::body::BLOCK;
 use crate::command::{ChunkId, Operation};
-use crate::disk::reminder::Reminder;
 use crate::disk::stamp::Stamp;
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Member, Roster};
