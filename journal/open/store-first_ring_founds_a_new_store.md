@@ -1,33 +1,0 @@
-# The first ring founds a new store beside the second
-
-Script: `tests/bugs/store/bug_first_ring_founds_a_new_store.py`. Found by an independent test of the store, before this round's fixes. It is open.
-
-The first three processes of a grown store start on empty folders, with a `--peers` that names only themselves, while the others are silent. They found a
-new store, and give other S3 clients 404 and 200. Database nodes refuse it by its ID.
-
-**What was fixed.** They did so even while the others ran and could reach them: the script without its pause showed it. Founding took less time than the 200 ms between
-greetings. An empty process now listens for 0.6 s first, which each first start of a replicated store costs. A test that rested on the others being quick would fail on a
-busy machine, so `a_store_is_not_founded_before_another_ring_could_have_greeted_it` checks the wait itself.
-
-## No fix exists for a silent ring
-
-The documents promise two things, and deployments rest on both.
-
-1. **The first start.** Three processes with the same `--peers`, on empty folders, become ready with no further order.
-2. **Growth.** A ring is added with no restart of the first, whose flags therefore do not change.
-
-Take a first start F. By 1 it acknowledges a put, and answers a get with 404, at some time T. Now take a store that was started with the same flags and secrets, and grown by 2. Its first ring starts on empty folders, and
-every packet from the second ring is held up until after T. Call that G. A process acts only on its flags, its folder, its clock, its random numbers and the messages that it gets. Up to T all of these can be
-the same in G as in F: the flags by 2, the folders since they are empty, and the messages since the three hear only each other. So in G they give the same 200 and 404, and those are wrong.
-
-The second ring cannot prevent it, being silent, and the first cannot ask, since it has no address to ask at. A note outside `--dir` would be a further input, but a new container or machine lacks it just as it lacks the volume.
-So any fix gives up 1 or 2, or assumes that a running ring is heard within a fixed time. The store does the last, with 0.6 s.
-
-| Considered, and not built | Why |
-|---|---|
-| Listening for over a second before founding | It passes the script, whose pause is 1 s, and slows every first start. The bug stays. |
-| Standing down when a ring of another store greets later | The puts in between are still lost. And a forgotten process of an old store could then stop a sound new one at the same addresses, which is where a backup is restored. |
-| Taking in a ring only once the first ring's `--peers` names it | It gives up 2, and does nothing for stores that have grown already. |
-| An explicit first start | It closes the bug, but every deployment that follows the documents of 0.5.0 would no longer come up. |
-
-An operator closes it by adding the `+` to the first ring's `--peers`, as `docs/store.md` says.
