@@ -8,6 +8,7 @@ mod one_database;
 mod pin;
 mod sandbox;
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -39,7 +40,7 @@ const CONTENTS: Contents = Contents {
     fault_of_manifest: |bucket, cluster, key| {
         Box::pin(async move { Ok(audit::fault_of_manifest(&bucket, cluster, &key).await?) })
     },
-    needs: |backup| Box::pin(needs(backup)),
+    needs: |backup, landmarks| Box::pin(needs(backup, landmarks)),
     pairing_of: |backup| Box::pin(pairing_of(backup)),
     last_run: |backup| Box::pin(last_run(backup)),
 };
@@ -111,9 +112,12 @@ pub struct TakeArgs {
     /// Only show the times of the backups that are kept so
     #[arg(long, conflicts_with = "keep")]
     list: bool,
-    /// Only give up a move through this place, and let nodes start on the bucket that its last backup has closed
+    /// Only let nodes start again on a bucket that a move's last backup has closed
     #[arg(long, conflicts_with_all = ["keep", "list"])]
     reopen: bool,
+    /// With --reopen: no later backup into this place is to close the bucket
+    #[arg(long, requires = "reopen")]
+    give_up_move: bool,
     #[command(flatten)]
     ends: Args,
 }
@@ -123,11 +127,12 @@ fn period_to_keep(text: &str) -> Result<std::time::Duration, String> {
     humantime::parse_duration(text).map_err(|error| error.to_string())
 }
 
-pub async fn backup(TakeArgs { keep, list, reopen, ends }: TakeArgs) -> Result<()> {
+pub async fn backup(TakeArgs { keep, list, reopen, give_up_move, ends }: TakeArgs) -> Result<()> {
     if reopen {
+        windlass_backup::note_reopening(&ends.place_alone()?, give_up_move).await?;
         moving::reopen(&ends.bucket.main.connect()?).await?;
         println!("the bucket is open to nodes; it lacks whatever has been written to another store since");
-        return windlass_backup::give_up_move(&ends.place_alone()?).await;
+        return Ok(());
     }
     if list {
         let dates = Backup::dates(&ends.place_alone()?).await?;
@@ -208,9 +213,10 @@ async fn fault_shown_by(last: Backup, bucket: Bucket) -> Result<Option<String>> 
     Ok(look.find_cut_off_slot().await?.map(|finding| finding.to_string()))
 }
 
-async fn needs(backup: Backup) -> Result<Needs> {
+async fn needs(backup: Backup, landmarks: BTreeMap<String, Bytes>) -> Result<Needs> {
+    let env = Env::system();
     let audit::Needs { keys, faults, catalog_fault, unknown, lent, has_members } =
-        audit::needs(&Env::system(), &as_bucket(backup)).await?;
+        audit::needs(&env, &Bucket::new(&env, BackupBackend::with(backup, landmarks))).await?;
     Ok(Needs { keys, faults, catalog_fault, unknown, lent, has_members })
 }
 
@@ -264,11 +270,11 @@ fn report(Copied { objects, bytes, unchanged, rescued, old_bucket }: Copied) {
     match old_bucket {
         OldBucket::Untouched | OldBucket::InUse => {}
         OldBucket::Closed => {
-            println!("this is the last backup of a move, so the bucket is now closed to nodes")
+            println!("this is the last backup of a move, so the old bucket is closed to nodes")
         }
         OldBucket::StaysOpen => eprintln!(
-            "warning: the old bucket cannot be closed, since it or the backup's place may not be written to; see to it \
-             that no node runs on it after the last backup"
+            "warning: this move does not close the old bucket, which takes a sound catalog, this release for all steps, and \
+             room and the right to write to it and to the backup's place; see to it that no node runs on it after the last backup"
         ),
     }
     if rescued > 0 {

@@ -7,29 +7,37 @@
 //! 3. Each stream is sealed, which stops the puts of the slots that were cut before.
 
 use anyhow::{Result, ensure};
+use windlass_backup::OldBucket;
 use windlass_base::{ClusterId, Env};
 use windlass_blob::Bucket;
 use windlass_catalog::{Author, Change, Draft, Limits, Verdict};
 use windlass_log::landmark::{Landmarks, MOVED};
 use windlass_log::stored::entry_key;
-use windlass_log::{Log, LogConfig};
+use windlass_log::{Log, LogConfig, LogError};
 use windlass_peer::MemoryHub;
-use windlass_shard::Files;
+use windlass_shard::{Error, Files};
 
-/// Returns false, and changes nothing, if a node is seen to run.
-pub async fn close_if_still(bucket: Bucket, cluster: ClusterId) -> Result<bool> {
+/// Changes nothing if a node is seen to run, or if an entry would take the place of a lost one.
+pub async fn close_if_still(bucket: Bucket, cluster: ClusterId) -> Result<OldBucket> {
     let env = Env::system();
     let closed = close(Files { env: &env, bucket: &bucket, cluster }).await;
     env.cancel();
     closed
 }
 
-async fn close(files: Files<'_>) -> Result<bool> {
+async fn close(files: Files<'_>) -> Result<OldBucket> {
     let (Files { env, bucket, cluster }, config) =
         (files, LogConfig { create: false, ..LogConfig::default() });
-    let log = Log::open(env, bucket.clone(), MemoryHub::default().network("backup"), config).await?;
+    let log = match Log::open(env, bucket.clone(), MemoryHub::default().network("backup"), config).await {
+        Err(LogError::Halted(_)) => return Ok(OldBucket::StaysOpen),
+        log => log?,
+    };
     if log.current().members().next().is_some() && windlass_backup::has_heartbeat(bucket).await? {
-        return Ok(false);
+        return Ok(OldBucket::InUse);
+    }
+    match files.require_whole(&log).await {
+        Err(LogError::Halted(_)) => return Ok(OldBucket::StaysOpen),
+        checked => checked?,
     }
     Landmarks::new(bucket, cluster).put(MOVED, &env.wall_nanos()).await?;
     while let catalog = log.fresh().await?
@@ -45,8 +53,10 @@ async fn close(files: Files<'_>) -> Result<bool> {
             draft.seal(Author { nonce: env.random(), wall_time: env.wall_nanos(), ..Author::default() });
         bucket.create(&entry_key(entry.sequence), entry.object).await?;
     }
-    files.seal_streams().await?;
-    Ok(true)
+    match files.seal_streams().await {
+        Err(Error::Store(error)) => Err(error.into()),
+        sealed => Ok(sealed.map(|()| OldBucket::Closed)?),
+    }
 }
 
 pub async fn reopen(bucket: &Bucket) -> Result<()> {

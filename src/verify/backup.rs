@@ -1,6 +1,6 @@
 //! A backup, read as if it were a bucket.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -15,6 +15,8 @@ use windlass_blob::{Backend, BackendError, Condition, Listed, Object, UNCHECKED,
 
 pub struct BackupBackend {
     backup: Backup,
+    /// Objects that it gives as if the backup had them.
+    beside: BTreeMap<String, Bytes>,
     /// The keys that have been read, each with why that failed, if it did.
     read: Mutex<BTreeMap<String, Option<String>>>,
 }
@@ -25,7 +27,11 @@ impl BackupBackend {
     }
 
     pub fn of(backup: Backup) -> Arc<Self> {
-        Arc::new(Self { backup, read: Mutex::default() })
+        Self::with(backup, BTreeMap::new())
+    }
+
+    pub fn with(backup: Backup, beside: BTreeMap<String, Bytes>) -> Arc<Self> {
+        Arc::new(Self { backup, beside, read: Mutex::default() })
     }
 
     pub fn backup(&self) -> &Backup {
@@ -53,6 +59,7 @@ impl Backend for BackupBackend {
         let outage = |error: anyhow::Error| BackendError::Refused(format!("{error:#}"));
         let body = match key.strip_prefix(UNCHECKED) {
             Some(key) => self.backup.read_unchecked(key).await.map_err(outage)?,
+            None if let Some(body) = self.beside.get(key) => Some(body.clone()),
             None if self.backup.size_of(key).is_none() => None,
             None => {
                 let body = self.backup.try_read(key).await.map_err(outage);
@@ -76,13 +83,14 @@ impl Backend for BackupBackend {
     }
 
     async fn list(&self, directory: &str, after: Option<&str>) -> Result<Vec<Listed>, BackendError> {
-        let keys = self.backup.keys().filter(|&key| key.starts_with(directory) && Some(key) > after);
+        let keys = self.backup.keys().chain(self.beside.keys().map(String::as_str));
+        let keys = BTreeSet::from_iter(keys.filter(|&key| key.starts_with(directory) && Some(key) > after));
         let listed = |key: &str| Listed {
             key: key.into(),
             size: self.backup.size_of(key).unwrap_or(0),
             version: Version("".into()),
         };
-        Ok(keys.map(listed).collect())
+        Ok(keys.into_iter().map(listed).collect())
     }
 
     fn notices_stalls(&self) -> bool {

@@ -106,7 +106,7 @@ async fn a_move_is_refused_while_a_node_runs_and_goes_through_after_a_crash() {
     assert_eq!(new.count(0, "plant", "t").await, 3);
 
     assert!(old.launch("node1").await.is_err(), "the old bucket is closed");
-    windlass(&old, &["backup", &place, "--reopen"]).await.ok();
+    windlass(&old, &["backup", &place, "--reopen", "--give-up-move"]).await.ok();
     windlass(&old, &["backup", &place]).await.ok();
     old.launch("node1").await.unwrap();
     assert_eq!(old.count(0, "plant", "t").await, 3);

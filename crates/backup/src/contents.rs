@@ -38,8 +38,8 @@ pub struct Contents {
     pub stands_alone: fn(Bytes) -> bool,
     /// Pins a bucket, unless its level is too low.
     pub pin: fn(Bucket) -> Later<Pinned>,
-    /// Closes a bucket to nodes unless one runs on it, and says whether it has.
-    pub close_if_still: fn(Bucket, ClusterId) -> Later<bool>,
+    /// Closes a bucket to nodes unless one runs on it.
+    pub close_if_still: fn(Bucket, ClusterId) -> Later<crate::OldBucket>,
     pub is_segment: fn(&str) -> bool,
     /// For the key of a marker, that of the segment which its database has replaced.
     pub marked_segment: fn(&str) -> Option<String>,
@@ -47,7 +47,8 @@ pub struct Contents {
     pub fault_in: fn(ClusterId, &str, &Bytes) -> Option<String>,
     /// What a bucket's past says against the manifest that it has under a key.
     pub fault_of_manifest: fn(Bucket, ClusterId, String) -> Later<Option<String>>,
-    pub needs: fn(Backup) -> Later<Needs>,
+    /// It also goes by the given objects of the bucket, which say how far that had come before the copy.
+    pub needs: fn(Backup, BTreeMap<String, Bytes>) -> Later<Needs>,
     /// The cluster, and the level of its pairing. It fails if that cluster can have no segment store.
     pub pairing_of: fn(Backup) -> Later<(ClusterId, Level)>,
     pub last_run: fn(Backup) -> Later<LastRun>,
@@ -113,7 +114,7 @@ impl Run {
                 doubtful.insert(key.clone());
             }
         }
-        let mut needs = (self.contents.needs)(self.view(&index)).await?;
+        let mut needs = self.needs(&index).await?;
         if needs.catalog_fault.is_some() {
             for (key, entry) in self.last.0.iter().filter(|(key, _)| lasts_in_catalog(key)) {
                 if index.get(key).map(|it| it.sum) != entry.map(|it| it.sum)
@@ -122,7 +123,7 @@ impl Run {
                     index.0.insert(key.clone(), *entry);
                 }
             }
-            needs = (self.contents.needs)(self.view(&index)).await?;
+            needs = self.needs(&index).await?;
         }
         // A restored database lists segments that their own has replaced. A volume among those may list more.
         let mut aside = source.set_aside();
@@ -147,7 +148,7 @@ impl Run {
                 entry.is_some_and(|it| !it.is_damaged) || needs.keys.contains(key)
             };
             index.0.extend(lines.filter(is_due).map(|(entry, key)| (key, entry)));
-            needs = (self.contents.needs)(self.view(&index)).await?;
+            needs = self.needs(&index).await?;
         }
         let Needs { keys, mut faults, catalog_fault, unknown, lent: _, has_members } = needs;
         let may_be_needed =
@@ -208,6 +209,10 @@ impl Run {
             }
         }
         Ok(())
+    }
+
+    async fn needs(&self, index: &Index) -> Result<Needs> {
+        (self.contents.needs)(self.view(index), self.landmarks.clone()).await
     }
 
     pub(crate) fn view(&self, index: &Index) -> Backup {

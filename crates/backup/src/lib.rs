@@ -8,7 +8,7 @@
 //! | `index2.partial` | What an unfinished backup has copied so far |
 //! | `index2.suspects` | The keys whose copies a check has found damaged, and which the next run takes anew |
 //! | `incoming/KEY` | A newer form of an object that the last finished backup still needs |
-//! | `moving` | The name of a restore that has been prepared from it, and not finished |
+//! | `move/` | Which bucket it is of, the restores that are prepared from it, and whether it has closed that bucket |
 //! | `dated/` | The indexes of earlier backups, and their forms of the objects that change |
 
 mod contents;
@@ -40,7 +40,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::contents::{Contents, Needs};
 use self::index::{Entry, Index};
-pub use self::moving::{OldBucket, give_up_move};
+pub use self::moving::{OldBucket, note_reopening};
 pub use self::pinned::{Pin, Renewal};
 use self::place::Files;
 pub use self::place::Place;

@@ -1,9 +1,10 @@
 //! Knowing the last backup of a move to another store, which closes the old bucket.
 //!
 //! `restore --prepare` leaves its name in the backup's place, and the restore that finishes that bucket takes it away. In
-//! between, a backup that finds the cluster stopped is the move's last.
+//! between, a backup of the same bucket that finds the cluster stopped is the move's last.
 
 use anyhow::Result;
+use bytes::Bytes;
 use windlass_blob::{RESTORED_KEY, StoreError};
 
 use crate::Place;
@@ -11,22 +12,29 @@ use crate::place::Files;
 use crate::source::Source;
 use crate::take::Run;
 
-const MOVING: &str = "moving";
+/// An empty file for each restore that is prepared and not finished.
+const PREPARED: &str = "move/prepared/";
+/// The mark of the last restore into the bucket that was last backed up, which tells that from its copies.
+const SOURCE: &str = "move/source";
+/// What has become of that bucket, if the last backup closed it.
+const STATE: &str = "move/state";
+const CLOSED: &str = "closed";
+const REOPENED: &str = "reopened";
 
-/// What a command has done about the bucket that a move leaves.
+/// How it stands with the bucket that a move leaves.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum OldBucket {
     #[default]
     Untouched,
-    /// A node ran on it as the backup began, so that is not the last.
+    /// A node may have run on it since the backup began, so that is not the last.
     InUse,
     Closed,
-    /// The command may not write to it, or to the backup's place.
+    /// It should have been closed, and could not be.
     StaysOpen,
 }
 
 pub(crate) async fn begin(files: &Files, restore: &str) -> OldBucket {
-    match files.commit(MOVING, restore.to_owned().into()).await {
+    match files.commit(&format!("{PREPARED}{restore}"), Bytes::new()).await {
         Ok(()) => OldBucket::Untouched,
         Err(_) => OldBucket::StaysOpen,
     }
@@ -34,27 +42,58 @@ pub(crate) async fn begin(files: &Files, restore: &str) -> OldBucket {
 
 /// The restore has finished whatever becomes of this, and the next backup of its bucket tries again.
 pub(crate) async fn end(files: &Files, restore: &str) {
-    if files.read(MOVING).await.is_ok_and(|it| it.is_some_and(|it| it == restore)) {
-        _ = files.remove([MOVING.into()]).await;
-    }
+    _ = files.remove([format!("{PREPARED}{restore}")]).await;
 }
 
-/// Makes the later backups into a place ordinary ones.
-pub async fn give_up_move(place: &Place) -> Result<()> {
-    Files::new(place)?.remove([MOVING.into()]).await
+/// For a restore that finishes a move.
+pub(crate) async fn old_bucket(files: &Files) -> Result<OldBucket> {
+    Ok(match files.read(STATE).await? {
+        Some(state) if state == CLOSED => OldBucket::Closed,
+        Some(_) => OldBucket::InUse,
+        None => OldBucket::StaysOpen,
+    })
+}
+
+async fn forget_prepared(files: &Files) -> Result<()> {
+    files.remove(files.list(PREPARED).await?.into_keys().map(|name| format!("{PREPARED}{name}"))).await
+}
+
+/// Call this before the bucket is opened. Unless the move `is_given_up`, a later backup closes it again.
+pub async fn note_reopening(place: &Place, is_given_up: bool) -> Result<()> {
+    let files = Files::new(place)?;
+    if files.read(STATE).await?.is_some() {
+        files.commit(STATE, REOPENED.into()).await?;
+    }
+    if is_given_up { forget_prepared(&files).await } else { Ok(()) }
 }
 
 impl Run {
     pub(crate) async fn close_if_moved(&self, live: &Source) -> Result<OldBucket> {
-        let Some(restore) = self.files.read(MOVING).await? else { return Ok(OldBucket::Untouched) };
-        if live.main_bucket().get(RESTORED_KEY).await?.is_some_and(|it| it.body == restore) {
-            return self.files.remove([MOVING.into()]).await.map(|()| OldBucket::Untouched);
+        let source = live.main_bucket().get(RESTORED_KEY).await?.map(|it| it.body).unwrap_or_default();
+        let (last, prepared) = (self.files.read(SOURCE).await?, self.files.list(PREPARED).await?);
+        let is_another =
+            last.as_ref().is_some_and(|it| *it != source) || prepared.keys().any(|it| source == *it);
+        if is_another {
+            forget_prepared(&self.files).await?;
         }
+        if last.as_ref() != Some(&source) {
+            self.files.commit(SOURCE, source).await?;
+        }
+        if is_another || prepared.is_empty() {
+            return Ok(OldBucket::Untouched);
+        }
+        let takes_no_put = |error: &StoreError| matches!(error, StoreError::Refused(_)) || error.is_full();
         match (self.contents.close_if_still)(live.main_bucket().clone(), self.cluster).await {
-            Err(error) if matches!(error.downcast_ref(), Some(StoreError::Refused(_))) => {
-                Ok(OldBucket::StaysOpen)
-            }
-            closed => Ok(if closed? { OldBucket::Closed } else { OldBucket::InUse }),
+            Err(error) if error.downcast_ref().is_some_and(takes_no_put) => Ok(OldBucket::StaysOpen),
+            outcome => outcome,
+        }
+    }
+
+    /// Call this once the backup is finished.
+    pub(crate) async fn note_closing(&self, outcome: OldBucket) -> Result<()> {
+        match outcome {
+            OldBucket::Closed => self.files.commit(STATE, CLOSED.into()).await,
+            _ => self.files.remove([STATE.into()]).await,
         }
     }
 }

@@ -17,6 +17,7 @@ use windlass_blob::{
 };
 
 use crate::index::{Entry, Index, stamp};
+use crate::moving::OldBucket;
 use crate::rest::STILL_RUNNING;
 use crate::source::is_hint;
 use crate::{
@@ -56,10 +57,16 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     }
     let name = named.map_or_else(|| format!("{NAME}{:016x}", Env::system().random()), |(key, _)| key.clone());
     let prepared_from = marker.as_ref().and_then(|it| it.get(PREPARED));
+    let old_bucket = match !prepare && prepared_from.is_some_and(|it| it != own) {
+        true if was_running => OldBucket::InUse,
+        true => moving::old_bucket(&backup.files).await?,
+        false => OldBucket::Untouched,
+    };
     ensure!(
-        prepare || !was_running || prepared_from.is_none_or(|it| it == own),
-        "a node was still running when this backup was taken, so the new store would lack what it has acknowledged \
-         since; stop every node, back up again, and then run this. If the old cluster is lost, and this backup is all \
+        old_bucket != OldBucket::InUse,
+        "a node was still running when this backup was taken, or the bucket has been reopened, so the new store would \
+         lack what has been acknowledged since; \
+         stop every node, back up again, and then run this. If the old cluster is lost, and this backup is all \
          that is left, restore it with --prepare first"
     );
     let pairer = pairer_for(args, &backup, &bucket).await?;
@@ -118,7 +125,7 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     bucket.put(RESTORE_MARKER, note(&done)).await?;
 
     let (mut copied, mut failures) =
-        (Copied { unchanged: done.0.len(), ..Copied::default() }, BTreeMap::new());
+        (Copied { unchanged: done.0.len(), old_bucket, ..Copied::default() }, BTreeMap::new());
     let wanted: Vec<&str> = backup.keys().filter(|key| done.get(key).is_none()).collect();
     let tier_of =
         |key| bucket.segments().store().filter(|_| (args.contents.is_segment)(key)).unwrap_or(&bucket);
@@ -157,7 +164,9 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         }
         bucket.put(RESTORED_KEY, name.clone().into()).await?;
         bucket.delete(RESTORE_MARKER).await?;
-        moving::end(&backup.files, &name).await;
+        if prepared_from.is_some() {
+            moving::end(&backup.files, &name).await;
+        }
     }
     let outcome = if stays_unfinished {
         "The bucket holds all the rest, but no node starts on it. Run this again once that is mended, or with \

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::ClusterId;
 use windlass_blob::pairing::MARK;
 use windlass_blob::s3::CATALOG;
-use windlass_blob::{Listed, StoreError, Version, is_being_restored};
+use windlass_blob::{LANDMARKS, Listed, RESTORED_KEY, StoreError, Version, is_being_restored};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::contents::{Candidate, WHOLE_CATALOG};
@@ -49,6 +49,8 @@ pub(crate) struct Run {
     fetched: BTreeSet<String>,
     /// Why the bucket's objects cannot be used.
     pub failures: BTreeMap<String, String>,
+    /// The bucket's, as the run began, and the mark by which they count.
+    pub landmarks: BTreeMap<String, Bytes>,
     copied: Copied,
 }
 
@@ -94,8 +96,20 @@ pub async fn backup(args: &BackupArgs) -> Result<Copied> {
         index.0.insert(STILL_RUNNING.into(), Some(Entry::of(&[], &Version("".into()))));
     }
     run.finish(&index, args.keep).await?;
+    run.note_closing(old_bucket).await?;
     ensure!(gaps.is_empty(), "{}The backup holds all the rest", describe_failures(&gaps));
     Ok(Copied { unchanged, rescued, old_bucket, ..run.copied })
+}
+
+async fn landmarks(live: &Source) -> Result<BTreeMap<String, Bytes>> {
+    let listed = live.main_bucket().list(LANDMARKS, None).await?;
+    let read = async |key: String| match live.get(&key).await {
+        Err(_) if live.answers().await => Ok(None),
+        object => object.map(|object| Some((key, object?.body))),
+    };
+    let keys = stream::iter(listed.into_iter().map(|it| it.key).chain([RESTORED_KEY.into()]));
+    let found: Vec<_> = keys.map(read).buffer_unordered(CONCURRENT_COPIES).try_collect().await?;
+    Ok(found.into_iter().flatten().collect())
 }
 
 /// Refuses a place whose files the cluster, or another backup, would take for its own.
@@ -151,6 +165,7 @@ impl Run {
             listed: BTreeSet::new(),
             fetched: BTreeSet::new(),
             failures: BTreeMap::new(),
+            landmarks: landmarks(live).await?,
             copied: Copied::default(),
         };
         // Whatever is in `incoming/` may belong to the last backup, if that was cut off as it tidied up.

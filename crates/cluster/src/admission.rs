@@ -15,8 +15,6 @@ use windlass_log::landmark::{Landmarks, MOVED};
 use windlass_log::{CommitError, Log, LogError};
 use windlass_peer::Network;
 use windlass_shard::Files;
-use windlass_stream::newest_stamp;
-use windlass_stream::slot::SlotId;
 
 use crate::Membership;
 use crate::heartbeat::Pulse;
@@ -67,17 +65,7 @@ pub(crate) async fn await_admission(
     // No member would know if the log had lost its last entries, and our join would take the place of the first.
     let catalog = log.current();
     if required(&catalog, name, arrival).iter().all(|member| dead.contains(&member.incarnation)) {
-        let files = Files { env, bucket: &node.bucket, cluster: catalog.cluster() };
-        let (by_slots, by_shards) =
-            futures::try_join!(newest_stamp(&node.bucket, catalog.cluster()), files.newest_entry(&catalog))?;
-        // A copy that a standby had begun may land after its promotion.
-        let is_stray = |it: SlotId| {
-            catalog.site_term() > 0 && catalog.has_left_behind(it.stream, it.generation, it.slot)
-        };
-        let by_slots = by_slots.filter(|(_, key)| !SlotId::parse(key).is_some_and(is_stray));
-        if let Some((entry, witness)) = by_slots.max(by_shards) {
-            log.require(entry, &witness).await?;
-        }
+        Files { env, bucket: &node.bucket, cluster: catalog.cluster() }.require_whole(log).await?;
     }
     Ok(dead)
 }
@@ -85,7 +73,7 @@ pub(crate) async fn await_admission(
 /// Fails on a bucket that a move has closed. That evicts only those who had joined by then, so ask after a join too.
 pub(crate) async fn check_not_moved(node: &Membership, log: &Log) -> Result<(), CommitError> {
     const WHY: &str = "this cluster has been moved to another store, and its last backup has closed this bucket. Give \
-                       --store the new one. To give the move up, run `windlass backup PLACE --reopen` with this one";
+                       --store the new one. To go on with this one, run `windlass backup PLACE --reopen`";
     match Landmarks::new(&node.bucket, log.current().cluster())
         .get::<i64>(MOVED)
         .await

@@ -9,9 +9,11 @@ use futures::{StreamExt, stream};
 use windlass_base::{ClusterId, DatabaseId, Env, Sequence, ShardId, StreamPosition, insist};
 use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::{Catalog, Shard};
-use windlass_log::LogError;
 use windlass_log::landmark::{LAST_ORDER, Landmarks};
+use windlass_log::{Log, LogError};
 use windlass_manifest::Manifest;
+use windlass_stream::newest_stamp;
+use windlass_stream::slot::SlotId;
 
 use crate::claim::{Manifests, Stored};
 use crate::layout::{FileId, WAL_ROOT, database_directory, manifest_key, parse_wal_key, shard_of_manifest};
@@ -56,8 +58,25 @@ impl Files<'_> {
         Ok(listed.into_iter().map(|listed| listed.key).collect())
     }
 
+    /// Halts a log that ends before an entry which other objects show to have existed. Call this before adding to a log of
+    /// which no running member knows the end.
+    pub async fn require_whole(self, log: &Log) -> Result<(), LogError> {
+        let catalog = log.current();
+        let (by_slots, by_shards) =
+            futures::try_join!(newest_stamp(self.bucket, self.cluster), self.newest_entry(&catalog))?;
+        // A copy that a standby had begun may land after its promotion.
+        let is_stray = |it: SlotId| {
+            catalog.site_term() > 0 && catalog.has_left_behind(it.stream, it.generation, it.slot)
+        };
+        let by_slots = by_slots.filter(|(_, key)| !SlotId::parse(key).is_some_and(is_stray));
+        match by_slots.max(by_shards) {
+            Some((entry, witness)) => log.require(entry, &witness).await,
+            None => Ok(()),
+        }
+    }
+
     /// The newest entry that the shards' objects or the last order show to have existed, with the key of one that does.
-    pub async fn newest_entry(self, catalog: &Catalog) -> Result<Option<(Sequence, String)>, StoreError> {
+    async fn newest_entry(self, catalog: &Catalog) -> Result<Option<(Sequence, String)>, StoreError> {
         let unborn = self.of_unborn_database(catalog).await?.map(|key| (catalog.sequence().next(), key));
         let (in_wals, ordered) = futures::try_join!(self.newest_in_wals(), self.last_order())?;
         let Witnesses { newest, has_damage } = self.ask_manifests(catalog).await;

@@ -267,6 +267,13 @@ impl Pairer {
         if chosen.is_some() {
             store.reach(Standing::Unproven);
         }
+        // Release 0.5.0 left no such copy.
+        if let Some((pairing, &(id, _))) = pairing.as_ref().zip(chosen).filter(|_| is_member)
+            && self.bucket.get(MARK).await?.is_none()
+        {
+            let mark = Mark { pairing: pairing.id, id };
+            _ = self.bucket.create(MARK, self.seal(COPY_OF_MARK_MAGIC, |out| mark.encode(out))).await;
+        }
         if is_member || *store.standing.lock() > Standing::Unproven {
             return Ok(());
         }
@@ -370,6 +377,13 @@ impl Pairer {
                 // A restored copy has the ID of the cluster that it is a copy of.
                 let is_ours = match read_mark(&self.bucket, COPY_OF_MARK_MAGIC).await? {
                     Some((_, own)) => own.pairing == mark.pairing,
+                    None if !accept_loss => {
+                        return mismatch(format!(
+                            "nothing shows that {} is this bucket's segment store, and not that of a restored copy or of \
+                             its original; make sure of it, and give --accept-loss",
+                            store.place
+                        ));
+                    }
                     None => found.is_err() || !self.has_segments().await?,
                 };
                 if !is_ours {

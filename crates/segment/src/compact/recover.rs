@@ -77,7 +77,8 @@ impl Engine {
         let (first_intact, first_later) = (backed_up.len(), backed_up.len() + before.len());
         let mut segments = [backed_up, before, after].concat();
         // Nothing of these is written, so they may be newer than the engine's catalog.
-        segments[first_intact..].iter_mut().for_each(|it| it.summary.stamp = Sequence(0));
+        let newest = self.erase.as_ref().map_or(Sequence(0), |it| it.sequence);
+        segments[first_intact..].iter_mut().for_each(|it| it.summary.stamp = it.summary.stamp.min(newest));
         let pass = |is_survey| {
             let ids: Vec<_> = segments.iter().map(|it| it.summary.id).collect();
             let is_backed_up = ids.iter().map(|id| ids[..first_intact].contains(id)).collect();
@@ -146,7 +147,6 @@ struct Version<'a> {
     source: usize,
     kind: ColumnKind,
     value: Datum<'a>,
-    /// In an intact segment, whose stamp is not asked, whether it may be.
     is_erased: bool,
 }
 

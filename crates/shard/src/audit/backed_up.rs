@@ -46,9 +46,38 @@ pub(super) async fn retired(
 
 /// It leaves out what the catalog has erased, and the rows of `retired`.
 pub(super) fn erasing(census: &Census, database: DatabaseId, retired: Vec<(TableId, Delete)>) -> Engine {
+    erasing_but(census, database, retired, Vec::new())
+}
+
+/// For rows that no undelete has seen: it leaves out those of the deletions that stand, retired or not, and may cover `rows`.
+pub(super) async fn erasing_for_good(
+    census: &Census,
+    database: DatabaseId,
+    rows: &Summary,
+) -> Result<Engine, Error> {
+    let retired = retired(census, database, rows).await?;
+    let past = census.past_deletes.lock().await;
+    let rules = census.catalog.database(database).into_iter().flat_map(|it| it.tables_with_rules());
+    let pending = rules.flat_map(|(table, it)| it.deletes.iter().map(move |delete| (table, delete.clone())));
+    let undone = pending.filter(|it| !past.standing(database).contains(it));
+    Ok(erasing_but(
+        census,
+        database,
+        retired,
+        undone.map(|(table, it)| (table, erase::delete(&it))).collect(),
+    ))
+}
+
+fn erasing_but(
+    census: &Census,
+    database: DatabaseId,
+    retired: Vec<(TableId, Delete)>,
+    undone: Vec<(TableId, Delete)>,
+) -> Engine {
     let Erase { sequence, of_table } = erase::erasures(&census.catalog, database, i64::MIN);
     let of_table = move |table| {
         let mut erasures = of_table(table);
+        erasures.deletes.retain(|delete| !undone.iter().any(|it| it.0 == table && it.1 == *delete));
         erasures.deletes.extend(retired.iter().filter(|it| it.0 == table).map(|it| it.1.clone()));
         erasures
     };

@@ -16,7 +16,7 @@ use windlass_segment::{
     RangeReader, Recovered, Rival, Segment, SegmentError, SegmentId, Summary, Surroundings,
 };
 
-use super::backed_up::{erasing, retired};
+use super::backed_up::erasing_for_good;
 use super::census::Census;
 use super::copies::Copies;
 use super::figures;
@@ -365,7 +365,7 @@ impl<'a> Search<'a> {
             kept.and(&hashes.clone().into())
         };
         let oldest = Summary { stamp: Sequence(0), ..lost.summary.clone() };
-        let engine = erasing(census, database, retired(census, database, &oldest).await?);
+        let engine = erasing_for_good(census, database, &oldest).await?;
         let mut recovery = engine.recover(around, Arc::new(keep), time);
         let (mut outputs, mut rivals, mut place) = (Vec::new(), 0, None);
         while let Some(found) = recovery.next().await? {

@@ -19,14 +19,14 @@ use crate::{check_samples, put_samples};
 const CONTENTS: Contents = Contents {
     pin: |_| Box::pin(async { Ok(None) }),
     cluster_after: |last, bucket| Box::pin(cluster_after(last, bucket)),
-    close_if_still: |_, _| Box::pin(async { Ok(true) }),
+    close_if_still: |_, _| Box::pin(async { Ok(Default::default()) }),
     fault_shown_by: |_, _| Box::pin(async { Ok(None) }),
     stands_alone: |entry| entry == "a column",
     marked_segment: |_| None,
     is_segment: |_| false,
     fault_of_manifest: |_, _, _| Box::pin(async { Ok(None) }),
     fault_in: |_, _, _| None,
-    needs: |_| Box::pin(async { Ok(Default::default()) }),
+    needs: |_, _| Box::pin(async { Ok(Default::default()) }),
     pairing_of: |_| unreachable!(),
     last_run: |_| Box::pin(async { Ok(None) }),
 };

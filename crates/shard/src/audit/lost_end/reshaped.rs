@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use windlass_base::{DatabaseId, Sequence, ShardId, StreamPosition};
+use windlass_base::{DatabaseId, Sequence, ShardId, StreamId, StreamPosition};
 use windlass_blob::LANDMARKS;
 use windlass_catalog::{Catalog, Region, Shard};
 use windlass_cuts::keys::{self, Kept};
@@ -57,7 +57,7 @@ impl Remains {
                     found.packed.push(StreamPosition { stream, slot: slots.end });
                     is_unborn_stream(stream)
                 }
-                _ => false,
+                _ => stream_of_folder(&key).is_some_and(is_unborn_stream),
             };
             found.unborn.extend(is_lost.then_some(key));
         }
@@ -155,6 +155,10 @@ impl Remains {
         }
         Ok(())
     }
+}
+
+fn stream_of_folder(key: &str) -> Option<StreamId> {
+    key.strip_prefix(keys::ROOT)?.strip_prefix('s')?.split_once('/')?.0.parse().ok().map(StreamId)
 }
 
 fn noted_places(catalog: &Catalog) -> impl Iterator<Item = StreamPosition> {
