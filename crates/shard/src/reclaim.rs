@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{HashMap, HashSet, Sequence, TableId};
-use windlass_catalog::{Catalog, Region, expiry_step};
-use windlass_segment::{Effort, Engine, Keep, Plan, SegmentError, Summary};
+use windlass_catalog::{Catalog, Places, Region, expiry_step};
+use windlass_segment::{Effort, Engine, Erase, Erasures, Keep, Plan, SegmentError, Summary};
 
 use crate::cache::StoredSegment;
+use crate::erase::erasures;
 use crate::layout::FileId;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
@@ -20,6 +21,8 @@ use windlass_manifest::Part;
 
 /// A segment is rewritten once one part in this many is waste, so freeing a byte costs at most three.
 const WASTE_SHARE: u64 = 4;
+/// The newest rows that a final shortening erases may go a minute later, so the next look comes this soon.
+const AFTER_A_SHORTENING: Duration = Duration::from_secs(120);
 
 /// Tells a shard's parts apart.
 type Name = (FileId, Region);
@@ -75,11 +78,22 @@ impl Terms {
 /// In between it looks at new ones, whose flush may have begun before an erasure.
 pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let (mut topology, mut flushes) = (owner.log.subscribe_topology(), tenure.flushed.subscribe());
+    let mut shortened = None;
     loop {
         // Deletes come in runs, and a shard that was only lent is gone again soon.
         sleep(owner.env.jitter(owner.config.flush_interval / 4)).await;
         let terms = Terms::of(&owner.log.current(), &tenure);
-        let rest = terms.shortest_retention.map(expiry_step);
+        let latest = owner
+            .log
+            .current()
+            .database(tenure.shard.database)
+            .and_then(|it| it.final_expiries().map(|it| it.sequence).max());
+        let longest = if latest > std::mem::replace(&mut shortened, latest) {
+            AFTER_A_SHORTENING
+        } else {
+            Duration::MAX
+        };
+        let rest = terms.shortest_retention.map(|period| expiry_step(period).min(longest));
         let again_at = Instant::now() + rest.unwrap_or_default();
         let mut seen = HashSet::default();
         loop {
@@ -249,8 +263,36 @@ async fn judge(
     Ok(match waste.masked || waste.expired_bytes * WASTE_SHARE >= summary.bytes {
         _ if waste.all => Fate::Unlist,
         true => Fate::Rewrite,
+        false if waste.expired_bytes > 0 => match has_finally_expired_rows(owner, tenure, segment).await {
+            Ok(true) => Fate::Rewrite,
+            Ok(false) => Fate::Keep,
+            Err(error) => blame(segment, error).await.map(|()| Fate::Unknown)?,
+        },
         false => Fate::Keep,
     })
+}
+
+/// What a period that was shortened for good has erased must go, however little of a segment it is.
+async fn has_finally_expired_rows(
+    owner: &Owner,
+    tenure: &Tenure,
+    segment: &Arc<StoredSegment>,
+) -> Result<bool, SegmentError> {
+    let (now, catalog) = (owner.clock.for_destroying(), owner.log.current());
+    let shortenings = Vec::from_iter(
+        catalog.database(tenure.shard.database).into_iter().flat_map(|it| it.final_expiries()),
+    );
+    if segment.part.summary.rollup.is_some() || shortenings.is_empty() {
+        return Ok(false);
+    }
+    let stored = erasures(&catalog, tenure.shard.database, now).of_table;
+    let of_table = move |table| {
+        let before = shortenings.iter().filter(|it| it.covers(table)).map(|it| it.before).max();
+        Erasures { keep_from: before.unwrap_or(i64::MIN).min(stored(table).keep_from), ..Erasures::default() }
+    };
+    let engine = owner.engine.erasing(Erase { sequence: catalog.sequence(), of_table: Arc::new(of_table) });
+    let all: Keep = Arc::new(|_| Some(Places::ALL));
+    Ok(engine.waste(&segment.for_engine(), &all).await?.expired_bytes > 0)
 }
 
 /// Whether a part borrows a segment that is stamped below `erased`, and has tables which the copy lacks. Their rows could be
