@@ -86,7 +86,7 @@ impl Shards {
         let state = State { owner, catalog: &then, database: database.id, table: only, below: cut.sequence };
         let copied = Vec::from_iter(tables.iter().map(|it| it.id));
         let mut parts = scrub::for_a_copy(owner, &now, database.id, &copied, state.parts().await?).await?;
-        Box::pin(figures::add_cut_buckets(owner, &now, &database, &copied, (then.sequence(), &mut parts)))
+        Box::pin(figures::add_cut_buckets(owner, &now, &database, &tables, (then.sequence(), &mut parts)))
             .await?;
         let list = List { tables: copied, ..List::of(parts) };
         let graft = seed(&state, list, GraftKind::Restore).await?;

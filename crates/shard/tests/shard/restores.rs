@@ -168,7 +168,7 @@ impl Story {
     }
 }
 
-async fn random_story(seed: u64) {
+async fn random_story(seed: u64, has_losses: bool) {
     let binding = if seed.is_multiple_of(2) {
         Binding { settled_bytes: 0, segments: 2, volumes: 2 }
     } else {
@@ -234,6 +234,14 @@ async fn random_story(seed: u64) {
             }
             _ => story.moments.push((cluster.moment().await, story.rows.clone())),
         }
+        if has_losses && step % 10 == 9 {
+            let (backup, keys) = (cluster.back_up().await, cluster.segment_keys().await);
+            // Of those that belong to no shard, a repair knows only the listed ones.
+            if let Some(key) = keys.get(pick(keys.len() + 1)).filter(|key| !key.contains("/0/")) {
+                cluster.lose(key).await;
+                assert!(cluster.repair(Some(&backup), false).await.1.is_sound(), "seed {seed}, step {step}");
+            }
+        }
         let story = &stories[chosen];
         assert_eq!(cluster.read(story.table).await, listed(&story.rows), "seed {seed}, step {step}");
     }
@@ -256,7 +264,8 @@ async fn random_story(seed: u64) {
 async fn restores_and_undeletes_match_a_model_through_splits_failures_and_erasures() {
     let seeds = std::env::var("WINDLASS_TEST_SEEDS").map_or(4, |count| count.parse().unwrap());
     for seed in 0..seeds {
-        Box::pin(random_story(seed)).await;
+        Box::pin(random_story(seed, false)).await;
+        Box::pin(random_story(seed, true)).await;
     }
 }
 

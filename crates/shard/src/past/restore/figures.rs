@@ -1,12 +1,12 @@
 //! The figures that a copy could not compute by itself.
 //!
-//! A deletion voids the buckets that it cuts, and they are computed anew from their raw rows. If a final retention has
+//! A final deletion voids the buckets that it cuts, and they are computed anew from their raw rows. If a final retention has
 //! erased those too, only the source's present rollup has what the deletion left.
 
 use std::sync::Arc;
 
-use windlass_base::{Epoch, Sequence, TableId};
-use windlass_catalog::{Catalog, Database};
+use windlass_base::{ColumnId, ColumnKind, Epoch, Sequence, TableId};
+use windlass_catalog::{Catalog, Database, TableSchema};
 use windlass_cuts::Erased;
 use windlass_manifest::{Part, Rank};
 use windlass_scan::TimeRange;
@@ -23,27 +23,39 @@ pub(super) async fn add_cut_buckets(
     owner: &Owner,
     catalog: &Arc<Catalog>,
     then: &Database,
-    tables: &[TableId],
+    tables: &[Arc<TableSchema>],
     (cut, parts): (Sequence, &mut Vec<Part>),
 ) -> Result<(), Error> {
     let Some(database) = catalog.database(then.id).filter(|it| it.final_expiries().next().is_some()) else {
         return Ok(());
     };
     let (erased, stored) = (Erased::new(catalog, then.id, Sequence(0)), erasures(catalog, then.id, i64::MIN));
-    for &table in tables.iter().filter(|&&table| then.rollups_of(table).next().is_some()) {
+    for schema in tables.iter().filter(|it| then.rollups_of(it.id).next().is_some()) {
+        let table = schema.id;
         let (gone, stored) = (erased.in_store(table, cut), (stored.of_table)(table));
-        let deletes = Vec::from_iter(then.rules(table).deletes.iter().chain(gone.deletes).map(delete));
+        let deletes = Vec::from_iter(gone.deletes.iter().map(delete));
         for (&rules, earlier) in stored.rollups.iter().filter_map(|it| Some((it, then.rollup(it.id)?))) {
             let freed = earlier.follows_from(table)..gone.before;
             let mut buckets = Vec::from_iter(deletes.iter().flat_map(|it| cut_buckets(rules, it)));
             buckets.retain(|it| freed.contains(&it.time.min));
-            if !buckets.is_empty() {
-                let only = Erasures { only: Some(buckets), rollups: vec![rules], ..stored.clone() };
+            if !buckets.is_empty()
+                && let Some(later) = later_fields(owner, schema).await?
+            {
+                let mut only = Erasures { only: Some(buckets), rollups: vec![rules], ..stored.clone() };
+                only.dropped_columns.extend(later.into_iter().map(|id| (id, Sequence(u64::MAX))));
                 take_from_the_present(owner, (catalog, database), table, only, parts).await?;
             }
         }
     }
     Ok(())
+}
+
+/// The fields that a table has got since, whose IDs a copy gives out again. `None` if it has got a tag, whose series could
+/// not be left out.
+async fn later_fields(owner: &Owner, then: &TableSchema) -> Result<Option<Vec<ColumnId>>, Error> {
+    let Some(now) = owner.log.table_by_id(then.database, then.id).await? else { return Ok(None) };
+    let has_tag = now.columns().any(|it| it.id >= then.next_column() && it.kind == ColumnKind::Tag);
+    Ok((!has_tag).then(|| (then.next_column().0..now.next_column().0).map(ColumnId).collect()))
 }
 
 fn cut_buckets(rules: RollupRules, delete: &Delete) -> impl Iterator<Item = Delete> {
