@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 use windlass_base::{ColumnKind, HashMap, Sequence, TableId};
 use windlass_batch::{Row, SeriesKey, Value};
-use windlass_catalog::{Catalog, Database, Happened, Happening};
+use windlass_catalog::{Catalog, Database, Happened, Happening, Scope};
 use windlass_cuts::Erased;
 use windlass_scan::{Column, Datum, Frame};
 use windlass_stream::message::Until;
@@ -89,6 +89,13 @@ impl Outlook {
             .iter()
             .map(|&at| self.ahead.happened[at].clone())
             .collect()
+    }
+
+    /// Whether a table was dropped at a place in `ahead`, and is not destroyed.
+    fn was_dropped(&self, table: TableId, at: usize) -> bool {
+        let scope = Scope::Table(self.database.id, table);
+        let next = self.renamings_of(table, at).into_iter().find(|it| it.scope == scope);
+        next.map_or(self.catalog.hidden(scope).is_some(), |it| matches!(it.what, Happening::Undropped { .. }))
     }
 
     /// Whether schemas that were loaded meanwhile may have other names than those to which `ahead` leads.
@@ -295,6 +302,10 @@ impl<C: Consumer> Walk<'_, C> {
                 |told: Vec<_>| events.extend(told.into_iter().map(|event| (happened.scope, event)));
             match happened.scope.table() {
                 None => tell(event::describe(happened, None, None)),
+                // What is final is repeated in the dropped tables of its name.
+                Some((_, table))
+                    if matches!(happened.what, Happening::Deleted(_) | Happening::FieldsDropped { .. })
+                        && outlook.was_dropped(table, at) => {}
                 Some(table) if outlook.may_follow(table.1) => {
                     let [since, later] = [at, at + 1].map(|first| outlook.renamings_of(table.1, first));
                     let schema = names::table_before(&self.node.log, &outlook.catalog, table, &later).await?;
@@ -310,8 +321,6 @@ impl<C: Consumer> Walk<'_, C> {
         if outlook.is_outdated(self.node) {
             return Ok(());
         }
-        // A final deletion is repeated in the dropped tables of its name.
-        events.dedup_by(|next, last| next.0 != last.0 && next.1 == last.1 && next.1["event"] == "delete");
         events.iter().for_each(|(scope, event)| self.page.push_event(*scope, event));
         for happened in own {
             if let Happening::Carried(streams) = &happened.what {
