@@ -58,11 +58,6 @@ pub(crate) fn successor_mark(scope: Scope, mut forerunners: Vec<TableId>) -> Rec
 }
 
 impl TableSchema {
-    /// See [`Hint::Fitting`].
-    pub fn drop_from_namesakes(&self, pattern: &str) -> Change {
-        Hint::Fitting { table: self.id }.with_text(self.database, pattern)
-    }
-
     /// Whether it only stands in for a table that `DROP SERIES` has emptied.
     pub fn stands_in(&self) -> bool {
         self.next_column().0 == 0 && !self.marked().is_empty()
@@ -129,6 +124,11 @@ impl Database {
 }
 
 impl Change {
+    /// See [`Hint::Fitting`].
+    pub fn drop_from_namesakes((database, table): (DatabaseId, TableId), pattern: &str) -> Self {
+        Hint::Fitting { table }.with_text(database, pattern)
+    }
+
     /// Whether it is one of the two by which [`TableSchema::give_way`] looks for columns.
     pub(crate) fn is_probe(&self) -> bool {
         match self {

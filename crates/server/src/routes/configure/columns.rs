@@ -88,7 +88,7 @@ pub(super) async fn remove(
                 now && is_field && ColumnSet::matches(pattern, &it.name) && schema.column(&*it.name).is_none()
             });
         let purges = earlier.map(|(scope, it)| Change::Purge { scope, until: it.until });
-        let elsewhere = now.then(|| schema.drop_from_namesakes(pattern));
+        let elsewhere = now.then(|| Change::drop_from_namesakes((database, table), pattern));
         Ok(purges.chain([Change::DropFields { database, table, columns }]).chain(elsewhere).collect())
     };
     match change_fields(&server, &db, &table, change, now).await {

@@ -95,10 +95,12 @@ pub(super) async fn destroy(
 /// Destroys at once what was dropped under a name earlier, a database's policies too. Fails with `missing` if there is none.
 pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) -> ApiResult<Destroyed> {
     let (session, _, found) = find(server, &named).await?;
-    let changes: Vec<_> = found.iter().map(|&(_, scope, until)| Change::Purge { scope, until }).collect();
+    let mut changes: Vec<_> = found.iter().map(|&(_, scope, until)| Change::Purge { scope, until }).collect();
     if changes.is_empty() {
         return Err(missing);
     }
+    let fields = named.r#match.as_ref().or(named.field.as_ref().filter(|name| !name.contains('*')));
+    changes.extend(found[0].1.table().zip(fields).map(|(table, it)| Change::drop_from_namesakes(table, it)));
     let catalog = commit(&session, changes).await?;
     let is_gone = |scope: Scope| {
         catalog.is_destroyed(scope)
