@@ -1,6 +1,6 @@
 //! The figures that a copy could not compute by itself.
 //!
-//! A final deletion voids the buckets that it cuts, and they are computed anew from their raw rows. If a final retention has
+//! A deletion voids the buckets that it cuts, and they are computed anew from their raw rows. If a final retention has
 //! erased those too, only the source's present rollup has what the deletion left.
 
 use std::sync::Arc;
@@ -33,7 +33,7 @@ pub(super) async fn add_cut_buckets(
     for schema in tables.iter().filter(|it| then.rollups_of(it.id).next().is_some()) {
         let table = schema.id;
         let (gone, stored) = (erased.in_store(table, cut), (stored.of_table)(table));
-        let deletes = Vec::from_iter(gone.deletes.iter().map(delete));
+        let deletes = Vec::from_iter(then.rules(table).deletes.iter().chain(gone.deletes).map(delete));
         for (&rules, earlier) in stored.rollups.iter().filter_map(|it| Some((it, then.rollup(it.id)?))) {
             let freed = earlier.follows_from(table)..gone.before;
             let mut buckets = Vec::from_iter(deletes.iter().flat_map(|it| cut_buckets(rules, it)));
