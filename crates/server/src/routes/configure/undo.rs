@@ -66,9 +66,10 @@ pub(super) async fn destroy(
         let changes: Vec<_> = changes.iter().cloned().chain(sequels).collect();
         return Ok(Destroyed { catalog: commit(session, changes).await?, until: None });
     }
-    // The later of the two, since a slow clock would cut the time short.
+    // The latest of the three, since a slow clock would cut the time short.
     let settled = timeout(CATALOG_PATIENCE, session.shards.settled_time()).await.ok().and_then(Result::ok);
-    let now = server.door.env.wall_nanos().max(settled.unwrap_or(i64::MIN));
+    let now =
+        server.door.env.wall_nanos().max(settled.unwrap_or(i64::MIN)).max(session.shards.clock().for_cuts());
     let until = now.saturating_add(i64::try_from(session.undo_window.as_nanos()).unwrap_or(i64::MAX));
     let hinted = |change: &Change| {
         let hint = period(change).map(|(database, _)| Hint::Undoable { until }.on(database));
