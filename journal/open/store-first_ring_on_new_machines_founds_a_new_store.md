@@ -30,6 +30,8 @@ So any fix gives up 1 or 2, or assumes that a running ring is heard within a fix
 | Listening for over a second before founding | It passes the script, whose pause is 1 s, and slows every first start. The bug stays. |
 | Standing down when a ring of another store greets later | The puts in between are still lost. And a forgotten process of an old store could then stop a sound new one at the same addresses, which is where a backup is restored. |
 | Taking in a ring only once the first ring's `--peers` names it | It gives up 2, and does nothing for stores that have grown already. |
-| An explicit first start | It closes the bug, but every deployment that follows the documents of 0.8.0 would no longer come up. |
+
+**Built, and left out:** [an explicit first start](../../experiments/first-start/README.md). The script then holds, with 503 for the key, if its rig gives the flag at each first start. With the rig as it is,
+which starts a store as the documents say, no process gets ready. Every existing provisioning script would fail alike, which a patch release must not cause. It is the fix to take in a release that may change the first start.
 
 An operator closes it by adding the `+` to the first ring's `--peers`, as `docs/store.md` says.
