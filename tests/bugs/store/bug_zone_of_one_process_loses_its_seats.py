@@ -10,7 +10,8 @@ Expected: "Replicas stay in different zones, so that needs a second process in i
 Got: Every group passes to the second process of zone a, so a put is acknowledged by that zone alone. 0.8.0 moves nothing.
 Cause: crates/store/src/seating.rs, may_crowd. Zones are known only from greetings since the leader's start, and `unheard.eq([from])` takes a lone
     process that has not been heard for one that shares its zone.
-Siblings: With zones a, a, a and b, every group ends in one zone, though "with one zone or two, a group stays in as many as it had".
+Siblings: `refilling` takes a seat from that process at once, with no wait for --replace-after. By the code, with zones a, a, a and b every
+    group ends in one zone.
 """
 
 import signal
