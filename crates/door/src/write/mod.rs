@@ -46,7 +46,7 @@ pub trait Sender: Send {
     ) -> impl Future<Output = Result<Received, Unread>> + Send;
 
     /// Whether nobody waits for the answer.
-    fn is_abandoned(&self) -> impl Future<Output = bool> + Send;
+    fn is_abandoned(&self, has_turn: bool) -> impl Future<Output = bool> + Send;
 }
 
 /// The lines of a write that can never succeed.
@@ -114,6 +114,11 @@ impl Door {
             Err(Unread::NoMemory) => return Err(ticket.shed()),
             received => received?,
         };
+        // Finding out can take a second, for which no turn may be held.
+        let abandoned = || Error::unavailable("the client has closed the connection, so nothing was saved");
+        if sender.is_abandoned(false).await {
+            return Err(abandoned());
+        }
         let (read, bytes) = (Instant::now(), self.bodies.text_bytes(&received));
         let age = self.bodies.as_sent(&received).age(options.precision, self.env.wall_nanos());
         let turn = async {
@@ -128,8 +133,8 @@ impl Door {
         let session = self.open_session().await?;
         let permit = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
         // Its client may since have written a newer value through another node, which this one would replace.
-        if sender.is_abandoned().await {
-            return Err(Error::unavailable("the client has closed the connection, so nothing was saved"));
+        if sender.is_abandoned(true).await {
+            return Err(abandoned());
         }
         let (receiver, sent) = (&session.receiver, self.bodies.as_sent(&received));
         usage.bytes = bytes as u64;

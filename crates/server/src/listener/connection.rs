@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use hyper::body::{Body, Incoming};
-use hyper::{Request, Version};
+use hyper::{Method, Request, Version};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
@@ -16,10 +16,10 @@ use windlass_door::slots::{Occupant, Order, Wait};
 use super::secure::Session;
 use super::socket::{FIRST_BYTES, Peer, Stream};
 
-/// The longest round trip to a client that is allowed for. One that has only finished sending does so within this.
+/// The longest round trip to a client that is allowed for.
 const ROUND_TRIP: Duration = Duration::from_secs(1);
-/// The time that a proxy gets to find out that its client has gone, if that one never waited.
-const SHORTEST_PROBE: Duration = Duration::from_millis(100);
+/// A client that closes its side within this of its request has not waited for the answer.
+const AT_ONCE: Duration = Duration::from_millis(100);
 const PROBE_POLL: Duration = Duration::from_millis(5);
 /// Nothing wakes a reader for a close behind unread bytes, or for a reset after a close.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
@@ -42,6 +42,10 @@ struct State {
     arriving: usize,
     is_streaming: bool,
     is_in_doubt: bool,
+    /// Its last request is known to change nothing.
+    only_reads: bool,
+    /// That is a write, for whose turn others may be waiting.
+    has_turn: bool,
     probe: Option<Probe>,
     order: Option<Order>,
     task: Waker,
@@ -53,6 +57,8 @@ struct Probe {
     sent: usize,
     pause: Duration,
     next: Instant,
+    /// When it closed, unless it did so at once.
+    late_close: Option<Instant>,
 }
 
 impl Connection {
@@ -64,6 +70,8 @@ impl Connection {
             arriving: 0,
             is_streaming: false,
             is_in_doubt: false,
+            only_reads: false,
+            has_turn: false,
             probe: None,
             order: None,
             task: Waker::noop().clone(),
@@ -80,6 +88,8 @@ impl Connection {
         let (arrived, has_body) = (Instant::now(), !request.body().is_end_stream());
         let mut state = self.state.lock();
         (state.since, state.version, state.is_streaming) = (arrived, Some(request.version()), false);
+        state.only_reads = request.method() == Method::GET && request.uri().path() != "/query";
+        state.has_turn = false;
         state.order.take_if(|order| *order == Order::Close);
         state.requests += 1;
         state.arriving += usize::from(has_body);
@@ -119,12 +129,15 @@ impl Connection {
             }
             sleep(LOOK_EVERY).await;
         }
-        let (is_streaming, since) = {
+        let (is_streaming, since, only_reads) = {
             let mut state = self.state.lock();
             state.is_in_doubt = true;
-            (state.is_streaming, state.since)
+            (state.is_streaming, state.since, state.only_reads)
         };
-        let has_gone = if is_streaming { since.elapsed() > ROUND_TRIP } else { self.is_abandoned().await };
+        let has_gone = match is_streaming {
+            true => since.elapsed() > ROUND_TRIP,
+            false => self.has_gone((!only_reads).then_some(since)).await,
+        };
         if !has_gone {
             self.state.lock().is_in_doubt = false;
             while self.peer() != Peer::Gone {
@@ -160,39 +173,54 @@ impl Connection {
         self.state.lock().is_in_doubt
     }
 
-    /// Whether nobody waits for the answer. Ask only before it begins.
+    /// Whether a write must be dropped. Ask once its body is there, and again when it has its turn.
+    pub async fn is_abandoned(&self, has_turn: bool) -> bool {
+        let has_gone = self.has_closed().await && self.has_gone(Some(Instant::now())).await;
+        self.state.lock().has_turn = has_turn;
+        has_gone
+    }
+
+    /// Whether nobody waits for the answer, once the client has closed its side. Ask only before that begins.
     ///
     /// A client that has gone and one that has closed only its sending side, as `nc` does, send the same packet.
     /// So the answer's first bytes are sent ahead, which the one resets and the other acknowledges. A proxy acknowledges
     /// them for both, until its own client's reset has reached it. So they are spread over as long as the client has waited,
     /// since none gives up in less than a round trip.
-    pub async fn is_abandoned(&self) -> bool {
-        if !self.has_closed().await {
-            return false;
-        }
+    ///
+    /// A client that has left the network resets nothing. So no change begins after a late close.
+    async fn has_gone(&self, change_began: Option<Instant>) -> bool {
         let mut deadline = Instant::now() + ROUND_TRIP;
         loop {
             match self.peer() {
                 Peer::Gone => return true,
                 // It has ended TLS. One that still reads closes its side of TCP next.
                 Peer::Open => {}
-                Peer::Finished { has_taken_all, unanswered } => {
-                    let pause = unanswered.clamp(SHORTEST_PROBE, ROUND_TRIP) / (FIRST_BYTES.len() as u32 - 1);
-                    let first = Probe { sent: 0, pause, next: Instant::now() };
-                    let Probe { sent, pause, next } = self.state.lock().probe.unwrap_or(first);
-                    match FIRST_BYTES.get(sent) {
-                        None if has_taken_all => return false,
-                        Some(&byte) if next <= Instant::now() => {
-                            if !self.send_ahead(byte) {
-                                return true;
-                            }
-                            let now = Instant::now();
-                            self.state.lock().probe =
-                                Some(Probe { sent: sent + 1, pause, next: now + pause });
-                            deadline = now + ROUND_TRIP;
-                            continue;
+                Peer::Finished { has_taken_all, unanswered, lingered, ago } => {
+                    let now = Instant::now();
+                    let pause = unanswered.clamp(AT_ONCE, ROUND_TRIP) / (FIRST_BYTES.len() as u32 - 1);
+                    // The kernel counts in ticks.
+                    let late_close = now.checked_sub(ago + LOOK_EVERY).filter(|_| lingered > AT_ONCE);
+                    let (probe, has_turn, can_probe) = {
+                        let mut state = self.state.lock();
+                        let probe =
+                            *state.probe.get_or_insert(Probe { sent: 0, pause, next: now, late_close });
+                        (probe, state.has_turn, state.can_probe())
+                    };
+                    let wanted = if has_turn && probe.late_close.is_none() { 1 } else { FIRST_BYTES.len() };
+                    if !can_probe
+                        || probe.late_close.zip(change_began).is_some_and(|(close, began)| close <= began)
+                    {
+                        return true;
+                    } else if probe.sent >= wanted && has_taken_all {
+                        return false;
+                    } else if probe.sent < wanted && probe.next <= now {
+                        if !self.send_ahead() {
+                            return true;
                         }
-                        _ => {}
+                        self.state.lock().probe =
+                            Some(Probe { sent: probe.sent + 1, next: now + probe.pause, ..probe });
+                        deadline = now + ROUND_TRIP;
+                        continue;
                     }
                 }
             }
@@ -211,12 +239,10 @@ impl Connection {
         self.tls.get()?.upgrade()
     }
 
-    fn send_ahead(&self, byte: u8) -> bool {
+    fn send_ahead(&self) -> bool {
         let is_blocked = self.stream.lock().blocked_since.is_some();
         !is_blocked
-            && self
-                .tls()
-                .map_or_else(|| self.stream.lock().send_ahead(byte), |tls| tls.lock().send_ahead(byte))
+            && self.tls().map_or_else(|| self.stream.lock().send_ahead(), |tls| tls.lock().send_ahead())
     }
 }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tokio_rustls::server::TlsStream;
 
-use super::socket::Socket;
+use super::socket::{FIRST_BYTES, Socket};
 
 pub(super) struct Session {
     tls: TlsStream<Socket>,
@@ -18,10 +18,11 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// Sends a byte of the next answer in a record of its own. No earlier answer may still be going out.
-    pub fn send_ahead(&mut self, byte: u8) -> bool {
+    /// Sends the next of [`FIRST_BYTES`] in a record of its own. No earlier answer may still be going out.
+    pub fn send_ahead(&mut self) -> bool {
         let context = &mut Context::from_waker(Waker::noop());
-        let is_sent = matches!(Pin::new(&mut self.tls).poll_write(context, &[byte]), Poll::Ready(Ok(1)));
+        let byte = &FIRST_BYTES[self.ahead..][..1];
+        let is_sent = matches!(Pin::new(&mut self.tls).poll_write(context, byte), Poll::Ready(Ok(1)));
         self.ahead += usize::from(is_sent);
         is_sent
     }

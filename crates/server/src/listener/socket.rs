@@ -28,6 +28,10 @@ pub(super) enum Peer {
         /// At most how long it has waited: from the last byte that it was sent to its last packet, which is its close. Its own
         /// last byte would not do, since that may be TLS's close or have been held up together with it.
         unanswered: Duration,
+        /// At least how long: from its last byte to that packet.
+        lingered: Duration,
+        /// Since that packet.
+        ago: Duration,
     },
     Gone,
 }
@@ -59,12 +63,13 @@ impl Stream {
                 info,
             )
         };
+        let to_close = |ago: u32| Duration::from_millis(ago.saturating_sub(info.tcpi_last_ack_recv).into());
         match (status, info.tcpi_state) {
             (0, CLOSE_WAIT) => Peer::Finished {
                 has_taken_all: info.tcpi_unacked == 0,
-                unanswered: Duration::from_millis(
-                    info.tcpi_last_data_sent.saturating_sub(info.tcpi_last_ack_recv).into(),
-                ),
+                unanswered: to_close(info.tcpi_last_data_sent),
+                lingered: to_close(info.tcpi_last_data_recv),
+                ago: Duration::from_millis(info.tcpi_last_ack_recv.into()),
             },
             (0, state) if state != ESTABLISHED => Peer::Gone,
             _ => Peer::Open,
@@ -72,8 +77,8 @@ impl Stream {
     }
 
     /// Sends the next of [`FIRST_BYTES`]. No earlier answer may still be going out.
-    pub fn send_ahead(&mut self, byte: u8) -> bool {
-        let is_sent = send(&self.tcp, &[byte], SendFlags::NOSIGNAL).is_ok();
+    pub fn send_ahead(&mut self) -> bool {
+        let is_sent = send(&self.tcp, &FIRST_BYTES[self.ahead..][..1], SendFlags::NOSIGNAL).is_ok();
         self.ahead += usize::from(is_sent);
         is_sent
     }

@@ -100,8 +100,8 @@ impl Sender for Upload<'_> {
         limits.receive(is_gzipped(&self.head.headers)?, &mut self.body, Some(share)).await
     }
 
-    fn is_abandoned(&self) -> impl Future<Output = bool> {
-        self.connection.is_abandoned()
+    fn is_abandoned(&self, has_turn: bool) -> impl Future<Output = bool> {
+        self.connection.is_abandoned(has_turn)
     }
 }
 
