@@ -17,10 +17,11 @@ use crate::Membership;
 /// How many members are called before all are.
 const SAMPLE: usize = 12;
 
-/// What these members count for. Query nodes can do no work by themselves, so they only decide between sides that have equally
-/// many others.
-pub(crate) fn votes<'a>(catalog: &Catalog, members: impl IntoIterator<Item = &'a Arc<Member>>) -> u64 {
-    members.into_iter().map(|it| if catalog.is_query_node(it) { 1 } else { 1 << 32 }).sum()
+/// What one side counts for: its number. But query nodes can do no work by themselves, so any side with another member
+/// outweighs them.
+pub(crate) fn votes<'a>(catalog: &Catalog, side: impl IntoIterator<Item = &'a Arc<Member>>) -> (bool, usize) {
+    side.into_iter()
+        .fold((false, 0), |(can_work, count), it| (can_work || !catalog.is_query_node(it), count + 1))
 }
 
 /// Runs beside a round of the detector, and does nothing unless that is overdue. Only a majority writes, or both
@@ -33,7 +34,7 @@ pub(crate) async fn show_life(env: &Env, node: &Membership, log: &Log, me: Incar
         catalog.members().filter(|it| it.incarnation != me).cloned().collect(),
     );
     if !catalog.is_sidelined(me)
-        && missing(node, &catalog, &steward).await > 0
+        && !missing(node, &steward).await.is_empty()
         && is_in_majority(env, node, &catalog, others).await
     {
         loop {
@@ -52,19 +53,20 @@ async fn is_in_majority(
     // At random, since zones that join in turn could make an evenly spaced sample all of one zone.
     others.sort_by_cached_key(|it| (catalog.is_query_node(it), env.random()));
     if others.get(SAMPLE).is_some_and(|it| !catalog.is_query_node(it))
-        && missing(node, catalog, &others[..SAMPLE]).await <= votes(catalog, &others[..1])
+        && missing(node, &others[..SAMPLE]).await.len() <= 1
     {
         return true;
     }
-    2 * missing(node, catalog, &others).await < votes(catalog, catalog.members())
+    let missing = missing(node, &others).await;
+    votes(catalog, &missing) < votes(catalog, catalog.members().filter(|it| !missing.contains(it)))
 }
 
-/// The votes of those that do not answer promptly. None is given more time for having been slow.
-async fn missing(node: &Membership, catalog: &Catalog, members: &[Arc<Member>]) -> u64 {
+/// Those that do not answer promptly. None is given more time for having been slow.
+async fn missing(node: &Membership, members: &[Arc<Member>]) -> Vec<Arc<Member>> {
     let patience = node.timing.second_opinion();
     let call = |member| timeout(patience, node.prober.roll_call(std::slice::from_ref(member), &[], patience));
     let answers = join_all(members.iter().map(call)).await;
     let is_present =
         answers.into_iter().map(|it| it.into_iter().flatten().any(|it| it.into_pong().is_some()));
-    votes(catalog, members.iter().zip(is_present).filter(|it| !it.1).map(|it| it.0))
+    members.iter().zip(is_present).filter(|it| !it.1).map(|it| it.0.clone()).collect()
 }

@@ -104,11 +104,14 @@ impl Liveness {
         }
         others.iter().for_each(|it| drop(self.probe(it)));
         let is_present = |it: &Arc<Member>| self.link(it).lock().has_answered_since(began);
-        let all = votes(&catalog, others.iter().chain(catalog.member(self.me)));
+        let against_rest = |missing: &Members| {
+            let rest = others.iter().filter(|it| !missing.contains(it)).chain(catalog.member(self.me));
+            votes(&catalog, missing).cmp(&votes(&catalog, rest))
+        };
         let missing = loop {
             sleep(self.patience() / 10).await;
             let missing: Members = others.iter().filter(|it| !is_present(it)).cloned().collect();
-            if 2 * votes(&catalog, &missing) <= all {
+            if against_rest(&missing).is_le() {
                 break missing;
             } else if began.elapsed() > self.patience() * 4 {
                 return None;
@@ -116,8 +119,7 @@ impl Liveness {
         };
         let mut patience = self.patience().max(began.elapsed() * SLOWNESS_ALLOWED);
         // Either half of an even split may decide, and the log takes the first verdict. That should be the steward's side.
-        if 2 * votes(&catalog, &missing) == all && missing.iter().any(|it| catalog.is_steward(it.incarnation))
-        {
+        if against_rest(&missing).is_eq() && missing.iter().any(|it| catalog.is_steward(it.incarnation)) {
             patience *= 2;
         }
         let witnesses = panel(&catalog, |it| it.incarnation != self.me && is_present(it));
