@@ -144,7 +144,7 @@ async fn hand_over(args: &Args, client: &Client, stranded: &StrandedView) -> Res
     }
     if !args.no_merge && !chunks.is_empty() {
         let primary = client.at(&args.of);
-        let tenants = Tenants::of(client, &stranded.new_tokens, &primary)
+        let tenants = Tenants::of(client, stranded, &primary)
             .await
             .context("the sites' tokens cannot be compared; run this again")?;
         merge(&primary, &tenants, stranded.term, &all, chunks, file("-unplaced.lp")).await?;
@@ -187,7 +187,7 @@ async fn save<'a>(
 
 async fn merge(
     primary: &Client,
-    tenants: &Tenants,
+    tenants: &Tenants<'_>,
     term: u32,
     all: &RowFile,
     chunks: Vec<Chunk<'_>>,

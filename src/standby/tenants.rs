@@ -1,8 +1,9 @@
-//! Whether two databases that the sites have each made under one name are one tenant's.
+//! Whether a name that both sites have given out since the promotion is one tenant's.
 
 use anyhow::Result;
 use serde::Deserialize;
 use windlass_catalog::family_of;
+use windlass_server::api::sites::StrandedView;
 
 use crate::client::Client;
 
@@ -18,47 +19,30 @@ struct Permission {
     resource_names: Vec<String>,
 }
 
-#[derive(Deserialize)]
-struct Database {
-    #[serde(rename = "iox::database")]
-    name: String,
-}
-
-pub struct Tenants {
+pub struct Tenants<'a> {
     /// Those of the old site, and of the primary.
     tokens: [Vec<Token>; 2],
-    /// Those that the old site has made since the promotion. Their namesakes are others, even if made in the same second.
-    new_tokens: Vec<String>,
-    /// The primary's.
-    databases: Vec<Database>,
+    stranded: &'a StrandedView,
 }
 
-impl Tenants {
-    pub async fn of(old: &Client, new_tokens: &[String], primary: &Client) -> Result<Self> {
+impl<'a> Tenants<'a> {
+    pub async fn of(old: &Client, stranded: &'a StrandedView, primary: &Client) -> Result<Self> {
         const PATH: &str = "/api/v3/configure/token";
-        let databases = primary.get("/api/v3/configure/database?format=json").await?;
-        Ok(Self {
-            tokens: [old.get(PATH).await?, primary.get(PATH).await?],
-            new_tokens: new_tokens.into(),
-            databases,
-        })
+        Ok(Self { tokens: [old.get(PATH).await?, primary.get(PATH).await?], stranded })
     }
 
-    /// Whether the name is in use at the primary too, tokens have grants on it, and none has at both sites.
+    /// Whether the name is new, the primary has tokens with grants on it, and the old site has none of those.
     pub fn may_differ(&self, database: &str) -> bool {
-        let names_it = |token: &&Token| {
-            token
-                .permissions
-                .iter()
-                .flat_map(|it| &it.resource_names)
-                .any(|it| family_of(it) == family_of(database))
-        };
+        let is_kin = |name: &String| family_of(name) == family_of(database);
+        let names_it =
+            |token: &&Token| token.permissions.iter().flat_map(|it| &it.resource_names).any(is_kin);
         let [old, new] = self
             .tokens
             .each_ref()
             .map(|all| Vec::from_iter(all.iter().filter(names_it).map(|it| (&it.name, &it.created_at))));
-        let is_there = self.databases.iter().any(|it| family_of(&it.name) == family_of(database));
-        (!new.is_empty() || is_there && !old.is_empty())
-            && !old.iter().any(|it| new.contains(it) && !self.new_tokens.contains(it.0))
+        let is_old = self.stranded.databases.iter().any(|it| it.shared_id.is_some() && is_kin(&it.name));
+        // The namesake of a new token is another, even if made in the same second.
+        let is_common = old.iter().any(|it| new.contains(it) && !self.stranded.new_tokens.contains(it.0));
+        !(new.is_empty() || is_old || is_common)
     }
 }

@@ -5,10 +5,9 @@
 
 use bytes::Bytes;
 
+use crate::records::SOUGHT;
 use crate::wire::Wire;
-use crate::{Catalog, Change, Limits, RawRecord, Record, RecordId, Scope, wire_enum, wire_struct};
-
-const SOUGHT: RecordId = RecordId(32_820);
+use crate::{Catalog, Change, Limits, RawRecord, Record, Scope, wire_enum, wire_struct};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Sought {

@@ -19,7 +19,6 @@ mod read;
 mod request;
 mod run;
 mod show;
-#[allow(dead_code)]
 mod sought;
 mod syntax;
 mod time;

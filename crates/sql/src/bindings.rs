@@ -43,10 +43,15 @@ pub(crate) struct Departures {
     /// At a standby, whose nodes are no members, this counts in their place. Release 0.8.0 does not give it.
     #[serde(skip_serializing_if = "Option::is_none")]
     seats: Option<u64>,
+    /// A standby's running nodes while any is of that release, which lets them go uncounted.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    uncounted: BTreeSet<u64>,
 }
 
 impl Departures {
     fn of(view: &dyn View) -> Self {
+        let seated = view.reader().filter(|it| it.seating().is_some()).map(Reader::nodes);
+        let uncounted = seated.filter(|nodes| nodes.iter().any(|it| it.version == "0.8.0"));
         let catalog = view.catalog();
         let joins = catalog.roster().map(|entry| entry.incarnation.0 + 1).max().unwrap_or(0);
         let planned = catalog.roster().filter(|entry| entry.departure == Some(Departure::Left));
@@ -54,13 +59,14 @@ impl Departures {
             all: joins - catalog.members().count() as u64,
             planned: planned.map(|entry| entry.incarnation.0).collect(),
             seats: view.reader().and_then(Reader::seating).map(|it| it.losses),
+            uncounted: uncounted.iter().flatten().map(|it| it.incarnation.0).collect(),
         }
     }
 
     /// One that has left and returned since counts as lost, for the roster keeps only a name's last run.
     fn show_a_loss_since(&self, earlier: &Self) -> bool {
         match self.seats.zip(earlier.seats) {
-            Some((now, then)) => now > then,
+            Some((now, then)) => now > then || !earlier.uncounted.is_subset(&self.uncounted),
             None => self.all > earlier.all + self.planned.difference(&earlier.planned).count() as u64,
         }
     }
@@ -246,6 +252,8 @@ impl Engine {
             refusal("a node was lost that may have held later values for this statement")
         } else if is_outdated && !bindings.is_empty() {
             refusal("a node may have had no room for later values of this statement")
+        } else if bindings.is_empty() && departures.seats.is_some() {
+            refusal("this statement has no values, unless they are on a node of the standby that is stopping")
         } else {
             Ok(bindings.pop())
         }

@@ -10,6 +10,7 @@ Cause: `take_over` (crates/standby/src/mirror/take_over.rs) reads every manifest
 
 import time
 
+from cluster import wait_for
 from finding import CONTROL, conclude
 from rig import attempt, column, need, pair, taker_of
 from rigs import rig_of
@@ -22,7 +23,7 @@ with pair() as (east, west):
     west.catch_up()
     east.kill()
     bucket = rig_of("backup").main_bucket(west)
-    for key in [] if CONTROL else bucket.keys("site/manifests/0-"):
+    for key in [] if CONTROL else bucket.keys("site/manifests/1-"):
         bucket.delete(key)
     said = attempt(west, 30, "standby", "promote")
     if serves := taker_of("other", "t v=2i 2", west):
@@ -30,5 +31,6 @@ with pair() as (east, west):
         status, text, _ = west.ask("POST", "/api/v3/query_sql", {"db": "plant", "q": "SELECT v FROM t"})
         need(status != 200 or '"v":1' in text, f"the row or an error, and not {text}")
         print(text, attempt(west, 60, "repair", "--accept-loss"))
+        wait_for("the shard", lambda: isinstance(west.sql("plant", "SELECT v FROM t"), list), 90)
         need(column(west, "plant", "t") == [1], "a repair to bring the row back")
     conclude(not serves, f"promote: {said}")

@@ -6,7 +6,6 @@ mod follow;
 mod link;
 mod needs;
 mod reels;
-mod room;
 mod seats;
 mod seed;
 mod stock;
@@ -54,7 +53,9 @@ pub struct Mirror {
     /// At the leader: when each run was last heard, and the oldest cut that it was reading.
     beats: Mutex<BTreeMap<u64, (Instant, u64)>>,
     is_retired: AtomicBool,
-    /// When this node saw the head's order come. `None` if that was before it started.
+    /// When the last read of the head began that has succeeded.
+    read_at: Mutex<Instant>,
+    /// The head's order was given after this. `None` if that was before this node started.
     ordered_at: Mutex<Option<Instant>>,
 }
 
@@ -118,6 +119,7 @@ impl Mirror {
             whole_until: Mutex::default(),
             beats: Mutex::default(),
             is_retired: false.into(),
+            read_at: Mutex::new(Instant::now()),
             ordered_at: Mutex::default(),
         });
         env.spawn(mirror.clone().keep_seat());
@@ -220,19 +222,22 @@ impl Mirror {
     }
 
     pub(crate) async fn read_head(&self) -> Result<Arc<Head>> {
+        let asked = Instant::now();
         let (head, _) =
             Head::read(&self.site.bucket).await?.ok_or_else(|| unavailable("the bucket has been emptied"))?;
-        Ok(self.note(head))
+        Ok(self.note(head, asked))
     }
 
     /// Returns the newest head.
-    fn note(&self, head: Head) -> Arc<Head> {
+    fn note(&self, head: Head, asked: Instant) -> Arc<Head> {
+        let before = *self.read_at.lock();
+        *self.read_at.lock() = before.max(asked);
         self.head.send_if_modified(|known| {
             let is_newer = head.counter > known.counter;
             if is_newer {
                 let order = |head: &Head| head.standby.as_ref().and_then(|it| it.order);
                 if order(&head) != order(known) {
-                    *self.ordered_at.lock() = Some(Instant::now());
+                    *self.ordered_at.lock() = Some(before);
                 }
                 *known = Arc::new(head);
             }
@@ -249,7 +254,8 @@ impl Mirror {
             head.count_loss(&seats, self.is_retired().then_some(self.run));
             Ok(())
         };
-        self.note(Head::update(&self.env, &self.site.bucket, of_standby).await?);
+        let asked = Instant::now();
+        self.note(Head::update(&self.env, &self.site.bucket, of_standby).await?, asked);
         Ok(())
     }
 

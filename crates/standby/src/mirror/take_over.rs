@@ -174,7 +174,8 @@ impl Mirror {
             head.standby.take_if(|it| it.stage == stage);
             Ok(())
         };
-        self.note(Head::update(&self.env, bucket, open).await?);
+        let asked = Instant::now();
+        self.note(Head::update(&self.env, bucket, open).await?, asked);
         Ok(())
     }
 
