@@ -29,7 +29,7 @@ refused late half-closes, which 0.8.0 answered. And the gap cannot be measured: 
 the window together with the FIN.
 
 The proxy does learn the truth, from its own client's reset, and then closes. So the node now sends all seven bytes of `HTTP/1.` one by one, and a later one
-meets the reset. They are spread over the time since the client was last sent anything, from 0.1 to 1 s, since no client gives up in less than its round trip.
+meets the reset. They are spread over the time that the client has waited (under TLS, since it was last sent anything), from 0.1 to 1 s, since no client gives up in less than its round trip.
 That is what a half-closed request now waits. A write is probed before its turn, and with one byte only if it closes at once during that.
 
 A client that has left the network resets nothing, and behind a proxy looks exactly like a late half-close. So the gap still counts where it shows: no change

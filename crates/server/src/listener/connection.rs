@@ -197,7 +197,8 @@ impl Connection {
                 Peer::Open => {}
                 Peer::Finished { has_taken_all, unanswered, lingered, ago } => {
                     let now = Instant::now();
-                    let pause = unanswered.clamp(AT_ONCE, ROUND_TRIP) / (FIRST_BYTES.len() as u32 - 1);
+                    let waited = if self.tls().is_some() { unanswered } else { lingered };
+                    let pause = waited.clamp(AT_ONCE, ROUND_TRIP) / (FIRST_BYTES.len() as u32 - 1);
                     // The kernel counts in ticks.
                     let late_close = now.checked_sub(ago + LOOK_EVERY).filter(|_| lingered > AT_ONCE);
                     let (probe, has_turn, can_probe) = {

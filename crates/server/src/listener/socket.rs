@@ -26,7 +26,7 @@ pub(super) enum Peer {
     Finished {
         has_taken_all: bool,
         /// At most how long it has waited: from the last byte that it was sent to its last packet, which is its close. Its own
-        /// last byte would not do, since that may be TLS's close or have been held up together with it.
+        /// last byte would not do under TLS, where that is the close itself.
         unanswered: Duration,
         /// At least how long: from its last byte to that packet.
         lingered: Duration,
