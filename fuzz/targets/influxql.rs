@@ -38,6 +38,11 @@ pub enum Param {
     Boolean(bool),
     Number(serde_json::Number),
     Text(String),
+    Typed(String, ParamType),
+}
+
+pub enum ParamType {
+    Decimal {},
 }
 
 impl Param {
