@@ -14,7 +14,7 @@ use crate::take::Run;
 
 /// An empty file for each restore that is prepared and not finished.
 const PREPARED: &str = "move/prepared/";
-/// The mark of the last restore into the bucket that was last backed up, which tells that from its copies.
+/// The mark of the last restore into the bucket that was last backed up, if any, which tells that from its copies.
 const SOURCE: &str = "move/source";
 /// What has become of that bucket, if the last backup closed it.
 const STATE: &str = "move/state";
@@ -70,13 +70,13 @@ pub async fn note_reopening(place: &Place, is_given_up: bool) -> Result<()> {
 impl Run {
     pub(crate) async fn close_if_moved(&self, live: &Source) -> Result<OldBucket> {
         let source = live.main_bucket().get(RESTORED_KEY).await?.map(|it| it.body).unwrap_or_default();
-        let (last, prepared) = (self.files.read(SOURCE).await?, self.files.list(PREPARED).await?);
-        let is_another =
-            last.as_ref().is_some_and(|it| *it != source) || prepared.keys().any(|it| source == *it);
+        let (last, prepared) =
+            (self.files.read(SOURCE).await?.unwrap_or_default(), self.files.list(PREPARED).await?);
+        let is_another = last != source || prepared.keys().any(|it| source == *it);
         if is_another {
             forget_prepared(&self.files).await?;
         }
-        if last.as_ref() != Some(&source) {
+        if last != source {
             self.files.commit(SOURCE, source).await?;
         }
         if is_another || prepared.is_empty() {
