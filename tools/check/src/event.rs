@@ -271,8 +271,8 @@ pub enum Event {
     WrongClocks(bool),
     /// Whether, from now on, the store's does too, so that no process knows the checker's time.
     AllClocksWrong(bool),
-    /// Most of the store's processes are being stopped, so nothing can commit until it is calm.
-    StoreStopped,
+    /// True as most of the store's processes are stopped, and false once every node serves again.
+    StoreStopped(bool),
     /// Whether, from now on, any disk of the store may be full.
     FullDisks(bool),
     /// All faults are healed and every node serves again.

@@ -213,7 +213,7 @@ impl Driver {
         self.workload.burst(busy);
         sleep(Duration::from_millis(30).mul_f64(self.rng.unit().powi(2))).await;
         if 2 * stopped.iter().filter(|name| self.rig.stores.contains(name)).count() > self.rig.stores.len() {
-            self.workload.history.record(Event::StoreStopped);
+            self.workload.history.record(Event::StoreStopped(true));
         }
         self.rig.inflict(harms).await?;
         if self.rng.chance(FLUSHED_TAKEOVER_SHARE) {
@@ -358,6 +358,7 @@ impl Driver {
                 format!("not every node served until {took:.1?} after the healing"),
             );
         }
+        history.record(Event::StoreStopped(false));
         history.note(format!("  all serve after {:.1?}", start.elapsed()));
         sleep(AFTERMATH).await;
         self.mix.enter(Phase::STEADY, None);

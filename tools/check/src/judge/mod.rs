@@ -241,12 +241,11 @@ impl Judge {
             }
             Event::WrongClocks(lasts) => self.past.wrong_clocks.set(now, *lasts),
             Event::AllClocksWrong(lasts) => self.past.all_clocks_wrong.set(now, *lasts),
-            Event::StoreStopped => self.past.stopped_store.set(now, true),
+            Event::StoreStopped(lasts) => self.past.stopped_store.set(now, *lasts),
             Event::FullDisks(lasts) => self.past.full_disks.set(now, *lasts),
             Event::Calm => {
                 self.answers.calm(now);
                 self.past.faults.set(now, false);
-                self.past.stopped_store.set(now, false);
             }
             Event::Stalled { who, millis, .. } => {
                 self.longest(

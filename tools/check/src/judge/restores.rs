@@ -66,7 +66,8 @@ impl Past {
 
     /// That is `at`, unless the store was stopped then. No cut has the last second's writes before that.
     pub fn last_chance_to_cut(&self, at: Time) -> Time {
-        self.stopped_store.0.iter().find(|it| it.contains(&at)).map_or(at, |it| at.min(it.start + MARGIN))
+        let mut outages = self.stopped_store.0.iter().map(|it| it.start + MARGIN..it.end - MARGIN);
+        outages.find(|it| it.contains(&at)).map_or(at, |it| it.start)
     }
 
     /// Judges a request that went to a ready node of a calm cluster at `asked`, and needed the past of time `at`.
@@ -138,5 +139,5 @@ fn only_a_restore_to_within_an_outage_of_the_store_may_be_of_its_beginning() {
     let mut past = Past::default();
     past.stopped_store.set(10 * SECOND, true);
     past.stopped_store.set(20 * SECOND, false);
-    assert_eq!([9, 15, 23].map(|at| past.last_chance_to_cut(at * SECOND) / SECOND), [9, 10, 23]);
+    assert_eq!([9, 15, 20].map(|at| past.last_chance_to_cut(at * SECOND) / SECOND), [9, 10, 20]);
 }
