@@ -137,7 +137,8 @@ fn from_text(text: &str, scalar: Scalar) -> Option<Param> {
         Scalar::Bytea => from_binary(&hex::decode(text.strip_prefix("\\x")?).ok()?, scalar)?,
         Scalar::Date | Scalar::Timestamp if trimmed.contains("BC") => return None,
         Scalar::Date => Param::Typed(day_of(finite(trimmed)).into(), ParamType::Date),
-        Scalar::Time => Param::Typed(trimmed.into(), ParamType::TimeOfDay),
+        // JDBC adds its zone, which PostgreSQL passes over.
+        Scalar::Time => Param::Typed(trimmed.split(['+', '-']).next()?.into(), ParamType::TimeOfDay),
         // JDBC adds its zone to a `LocalDateTime` too, knowing that PostgreSQL passes over it.
         Scalar::Timestamp => {
             let trimmed = &instant(trimmed);

@@ -66,9 +66,12 @@ pub(crate) async fn infer(
                 }
                 (Some(first), Some(next))
                     if !is_told
-                        && (first.scalar, next.scalar) == (Scalar::Timestamp, Scalar::Timestamptz) =>
+                        && matches!(
+                            (first.scalar, next.scalar),
+                            (Scalar::Timestamp, Scalar::Timestamptz | Scalar::Date)
+                        ) =>
                 {
-                    Some(next)
+                    Some(Type { scalar: Scalar::Timestamptz, ..first })
                 }
                 (first, next) => first.or(next),
             };

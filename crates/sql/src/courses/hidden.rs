@@ -136,8 +136,12 @@ pub(super) fn picks_instants(term: &Expr, time: &Expr, constants: Constants) -> 
             left,
             op: Operator::Eq | Operator::NotEq | Operator::IsDistinctFrom | Operator::IsNotDistinctFrom,
             right,
-        }) => [left, right].iter().any(|side| tells_instants(side, time)),
-        Expr::InList(InList { expr, .. }) => tells_instants(expr, time),
+        }) => [(left, right), (right, left)]
+            .iter()
+            .any(|(own, other)| tells_instants(own, time) && !names(other, time)),
+        Expr::InList(InList { expr, list, .. }) => {
+            tells_instants(expr, time) && !list.iter().any(|it| names(it, time))
+        }
         Expr::InSubquery(InSubquery { expr, .. }) | Expr::IsNull(expr) | Expr::IsNotNull(expr) => {
             **expr == *time
         }

@@ -207,6 +207,7 @@ impl<'a> Reading<'a> {
             }
             // Unlike a field, such a column holds infinity.
             (AssetType::Float, Form::Float(float), _) if float.is_infinite() => column.append_value(word),
+            (AssetType::Float, ..) if ["inf", "-inf"].contains(&word) => column.append_value(word),
             _ if let Some(kind) = as_field(kind) => {
                 let mut text = Vec::new();
                 value::append(kind, (cell, form), self.decimal, &mut text)?;

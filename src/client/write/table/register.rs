@@ -109,7 +109,9 @@ impl Sheet for Register<'_> {
             } else if self.quotes_freely {
                 row.drop_empty_texts();
             }
-            if row.line > self.header_line && !row.is_blank() && visit(&row).is_break() {
+            // Quotes that a file uses sparingly make a value of a blank.
+            let is_row = !row.is_blank() || row.starts_quoted && !self.quotes_freely;
+            if row.line > self.header_line && is_row && visit(&row).is_break() {
                 break;
             }
         }
