@@ -6,6 +6,8 @@ Script: `tests/bugs/postgres/bug_sqlalchemy_quotient_is_cut_to_four_places.py`. 
 
 **Cause.** Arrow gives a quotient four more places than its dividend.
 
-**Fix.** If an operand has places, it has at least 14, and is computed in 256 bits. That is slower, and its text is longer. Widening every quotient broke that of unsigned integers in subqueries.
+**Fix.** An integer over a decimal with places is rounded to ten, by way of 256 bits. A decimal dividend keeps Arrow's rule.
+
+**Attempts.** 14 places for every quotient overflowed products, and results of 256 bits found no common type with others. A float would round 1.005 down.
 
 **Tests.** The script.

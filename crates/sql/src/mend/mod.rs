@@ -97,8 +97,6 @@ const BEFORE_COERCION: &[Rule] = &[
     windows::unsigned_range,
     correlated::having_as_case,
 ];
-/// For decimals, once the integers among them have had their turn.
-const WITH_MORE_PLACES: &[Rule] = &[places::of_quotient, places::of_product];
 const AFTER_COERCION: &[Rule] = &[
     integers::checked,
     decimals::from_float,
@@ -178,7 +176,7 @@ fn coerce(
             .transform_data(units::count_own_unit)?
             .transform_data(unsigned::as_integers)?
             .transform_data(unsigned::in_subqueries)?
-            .transform_data(|node| apply(node, WITH_MORE_PLACES))?
+            .transform_data(|node| apply(node, &[places::of_quotient]))?
             .transform_data(|node| percentile::of_decimals(node, constants))?
             .transform_data(sets::count_copies)?
             .transform_data(subqueries::first_row_as_join)?
@@ -232,7 +230,7 @@ pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Res
     )?
     .data;
     mend(
-        mend(coerce(mend(written, WITH_MORE_PLACES)?)?, AFTER_COERCION)?,
+        mend(coerce(mend(written, &[places::of_quotient])?)?, AFTER_COERCION)?,
         &[comparisons::of_constant_floats, guard_match],
     )
 }

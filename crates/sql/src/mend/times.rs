@@ -176,7 +176,7 @@ fn into_zone<'e>(expr: &'e Expr, schema: &DFSchema) -> Option<(&'e Expr, DataTyp
     applies.then(|| (&*cast.expr, to.clone()))
 }
 
-fn strictly(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
+pub(super) fn strictly(values: &ArrayRef, kind: &DataType) -> Result<ArrayRef> {
     Ok(cast_with_options(values, kind, &CastOptions { safe: false, ..CastOptions::default() })?)
 }
 
