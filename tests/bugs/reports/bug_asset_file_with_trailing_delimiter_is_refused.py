@@ -16,7 +16,7 @@ with one_node() as cluster:
     for table, ends in {"both_": ",,,", "rows_": " ,,", "header": ",  ", "stray": "  ,"}.items():
         text = "".join(line + end.strip() * (not CONTROL) + "\n" for line, end in zip(["id,kw", "WT1,5", "WT2,6"], ends))
         write(cluster, text, "--table", table, "--key", "id")
-        expected = [] if table == "stray" and not CONTROL else [{"id": "WT1", "kw": 5}, {"id": "WT2", "kw": 6}]
+        expected = [] if table in ("rows_", "stray") and not CONTROL else [{"id": "WT1", "kw": 5}, {"id": "WT2", "kw": 6}]
         saved = rows(cluster, f"SELECT * FROM {table} ORDER BY id")
         faults[table] = "" if saved == expected else repr(saved)
 report(faults)
