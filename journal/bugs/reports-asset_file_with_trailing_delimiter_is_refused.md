@@ -6,6 +6,6 @@ Script: `tests/bugs/reports/bug_asset_file_with_trailing_delimiter_is_refused.py
 
 **Cause.** Each row had to have a cell for each cell of the header.
 
-**Fix.** Empty cells past the last name are dropped if all rows have them. One row with a cell too many is still refused.
+**Fix.** Empty cells past the last name are dropped if the header has them. One row with a cell too many is still refused.
 
 **Tests.** The script.

@@ -54,6 +54,7 @@ pub(crate) async fn infer(
                 Clue::LocalOrigin => {
                     Some(if is_told { Scalar::Timestamp } else { Scalar::Timestamptz }.into())
                 }
+                Clue::Instant => is_told.then_some(Scalar::Timestamptz.into()),
                 Clue::Fills(column) => columns.get(column).copied().flatten(),
                 Clue::Meets { tag, role, may_have_fraction } => {
                     beside(met.get(&tag).copied(), role, may_have_fraction)

@@ -42,6 +42,8 @@ pub(super) enum Clue {
     Fills(usize),
     /// That of wall-clock buckets.
     LocalOrigin,
+    /// It meets what PostgreSQL would call a `timestamptz`.
+    Instant,
 }
 
 pub(super) struct Places<'a> {
@@ -148,6 +150,17 @@ impl<'a> Places<'a> {
             self.clues.extend(as_text.filter(|_| meets_text));
             return false;
         }
+        // To the engine these have no zone, but clients bind instants beside them.
+        let is_instant = |peer: &&mut Expr| match &**peer {
+            Expr::Function(call) => ["now", "current_timestamp"].contains(&&*last_name(&call.name)),
+            Expr::Cast { data_type, .. } => {
+                Type::named(&data_type.to_string()) == Some(Scalar::Timestamptz.into())
+            }
+            _ => false,
+        };
+        if matches!(role, Role::Alike) && peers.iter().any(is_instant) {
+            self.clues.extend(open.iter().map(|(index, _)| (*index, Clue::Instant)));
+        }
         // What is written twice, as in `GROUP BY`, must stay the same, also under another number.
         let mut hasher = DefaultHasher::new();
         (self.scopes.last(), role, &peers).hash(&mut hasher);
@@ -230,6 +243,17 @@ impl<'a> Places<'a> {
             ("coalesce" | "nullif" | "greatest" | "least" | "ifnull" | "nvl", _) => self.alike(given),
             ("array_position" | "array_has" | "array_append" | "array_remove", [array, value, ..]) => {
                 self.among(value, array)
+            }
+            // A parameter that is all of their argument may have its type from another place. NULL would be refused.
+            ("sum" | "avg", [value]) => {
+                let values = match &mut **value {
+                    Expr::Case { conditions, .. } => conditions.iter_mut().map(|it| &mut it.result).collect(),
+                    whole => vec![whole],
+                };
+                values
+                    .into_iter()
+                    .filter(|it| self.open(it).is_some())
+                    .for_each(|it| *it = expression("0.5", &[]));
             }
             (_, given) => {
                 let count = given.len();

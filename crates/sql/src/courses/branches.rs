@@ -51,14 +51,22 @@ pub(super) fn labels_by_field(union: &Rows, key: &Expr) -> bool {
         else {
             return false;
         };
-        let decides = |field: Expr| {
-            let theirs = other.tests_of(&field);
-            names_field(table, &field) && !theirs.is_empty() && theirs != one.tests_of(&field)
+        let differs = |column: &Expr| {
+            let theirs = other.tests_of(column);
+            *column != one.rows.time && !theirs.is_empty() && theirs != one.tests_of(column)
         };
+        let (fields, tags): (Vec<_>, Vec<_>) = one
+            .rows
+            .conditions
+            .iter()
+            .flat_map(columns_of)
+            .filter(differs)
+            .partition(|it| names_field(table, it));
         one.key != other.key
             && !one.key.any_column_refs()
             && table.table_name == again.table_name
-            && one.rows.conditions.iter().flat_map(columns_of).any(decides)
+            && !fields.is_empty()
+            && tags.is_empty()
     })
 }
 

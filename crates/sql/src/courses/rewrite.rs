@@ -140,6 +140,10 @@ impl Rewriter {
         rows: &LogicalPlan,
         keys: impl Iterator<Item = &'e Expr>,
     ) -> Result<LogicalPlan> {
+        // A step holds through periods in which there is no point to check.
+        if self.steps().next().is_some() {
+            return Ok(rows.clone());
+        }
         let calls = || self.calls.iter().map(|(_, call)| &call.params);
         let own = calls().flat_map(|it| own_conditions(&it.args[0]).into_iter().chain(it.filter.as_deref()));
         let values = Vec::from_iter(calls().map(|it| it.args[0].clone()));

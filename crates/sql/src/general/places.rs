@@ -28,8 +28,9 @@ pub(super) struct Growth {
     pub mentions: BTreeSet<Location>,
     /// How many of its first columns stay in their places, at least.
     fixed: usize,
-    /// Whether they are just those of one time series.
+    /// Whether they are just those of one time series, and then so many others.
     pub is_plain: bool,
+    pub followers: usize,
 }
 
 impl Growth {
@@ -156,7 +157,10 @@ impl Growing {
 
     fn of_select(&self, select: &Select) -> Growth {
         let star = |only: Option<String>, options: &WildcardAdditionalOptions| {
-            let all = Growth::mixed(select.from.iter().flat_map(|it| self.of_joined(it, only.as_deref())));
+            let parts = Vec::from_iter(select.from.iter().flat_map(|it| self.of_joined(it, only.as_deref())));
+            let begins_steady = parts.first().is_some_and(|it| it.tables.is_empty());
+            let mut all = Growth::mixed(parts);
+            all.fixed = all.fixed.max(begins_steady.into());
             if *options == Default::default() { all } else { Growth { fixed: 0, is_plain: false, ..all } }
         };
         let items = Vec::from_iter(select.projection.iter().map(|item| match item {
@@ -167,6 +171,13 @@ impl Growing {
             _ => Growth::default(),
         }));
         match items.iter().position(|it| !it.tables.is_empty()) {
+            Some(0)
+                if select.projection[1..].iter().all(|it| {
+                    matches!(it, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
+                }) =>
+            {
+                Growth { followers: items[0].followers + items.len() - 1, ..items[0].clone() }
+            }
             Some(first) => Growth { fixed: first + items[first].fixed, ..Growth::mixed(items) },
             None if items.is_empty() => star(None, &Default::default()),
             None => Growth::default(),

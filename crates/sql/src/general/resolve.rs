@@ -60,6 +60,8 @@ pub(super) struct PlannedView {
     /// How many tables it refers to.
     references: usize,
     pub reliances: Vec<Reliance>,
+    /// Its `latest` has a row for each field.
+    pub is_by_field: bool,
 }
 
 impl<'a> Resolver<'a> {
@@ -229,7 +231,9 @@ impl<'a> Resolver<'a> {
         guard::check()?;
         let parsed = Parsed::new(Tokens::new(&view.query, None)?.parse(&self.session.engine.state)?)?;
         let mut resolved = self.resolve(&parsed, home).await?;
+        let may_be_by_field = !resolved.by_field.is_empty();
         let plan = resolved.plan(&parsed, home, self.session).await?;
+        let is_by_field = may_be_by_field && resolved.by_field.is_empty();
         let Places { result, reliances, are_combined, listed, .. } =
             resolved.places(&parsed, view.columns.len());
         since.map_or(Ok(()), |since| ties::check(&reliances, &self.session.view.catalog(), since))?;
@@ -238,7 +242,12 @@ impl<'a> Resolver<'a> {
             check_sets(&plan, &self.listed)?;
         }
         self.growing.insert(home.full_name(PUBLIC, name), result.unmentioned());
-        Ok(PlannedView { plan: with_names(plan, &view.columns)?, references: resolved.references, reliances })
+        Ok(PlannedView {
+            plan: with_names(plan, &view.columns)?,
+            references: resolved.references,
+            reliances,
+            is_by_field,
+        })
     }
 }
 

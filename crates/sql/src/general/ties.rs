@@ -10,7 +10,7 @@ use windlass_base::{ColumnKind, Sequence};
 use windlass_catalog::{Catalog, StoredView, TableSchema};
 
 use super::places::Reliance;
-use super::resolve::Resolver;
+use super::resolve::{PlannedView, Resolver};
 use crate::home::Home;
 use crate::parse::{Tokens, last_part, offset_in};
 use crate::session::Session;
@@ -25,16 +25,20 @@ pub(super) fn check(reliances: &[Reliance], catalog: &Catalog, since: Sequence) 
     };
     let holds = |Reliance { count, is_exact, growth }: &Reliance| {
         let mut tables = growth.tables.values();
-        tables.all(|it| has_only_grown(it) && (*is_exact || growth.is_plain && has_kept_places(it, *count)))
+        tables.all(|it| {
+            has_only_grown(it)
+                && (*is_exact || growth.is_plain && has_kept_places(it, *count, growth.followers))
+        })
     };
     let why = "it goes by the places of the columns under a time series' *, which a new field may have shifted: create it again";
     reliances.iter().all(holds).then_some(()).ok_or_else(|| Error::Invalid(why.into()))
 }
 
-/// Whether the first `count` columns have been the same for as long as there have been that many.
-fn has_kept_places(table: &TableSchema, count: usize) -> bool {
+/// Whether the first `count` columns have been the same for as long as there have been that many, with their `followers`.
+fn has_kept_places(table: &TableSchema, count: usize, followers: usize) -> bool {
     let first_tags = table.columns().take_while(|it| it.kind == ColumnKind::Tag).count();
-    let oldest = table.columns().take((count - 1).max(first_tags + 1)).map(|it| it.name);
+    let oldest =
+        table.columns().take(count.saturating_sub(1 + followers).max(first_tags + 1)).map(|it| it.name);
     let mut oldest = Vec::from_iter(oldest.chain([TIME]));
     oldest.sort_unstable();
     oldest.into_iter().take(count).eq(all_columns(table).into_iter().take(count).map(|it| it.0))
@@ -51,7 +55,8 @@ pub(crate) async fn tied(
 ) -> Result<StoredView> {
     let plan = async |view: &StoredView| Resolver::new(session).view(home, name, view, None).await;
     let mut counts = BTreeMap::new();
-    for Reliance { count, growth, .. } in plan(&view).await?.reliances {
+    let PlannedView { reliances, is_by_field, .. } = plan(&view).await?;
+    for Reliance { count, growth, .. } in reliances {
         growth
             .mentions
             .into_iter()
@@ -63,8 +68,10 @@ pub(crate) async fn tied(
     let (mut open, mut closed) = (view.clone(), view.clone());
     for Mention { start, text, implied_alias } in mentions(&view.query)?.into_iter().rev() {
         let (Some(&count), table) = (counts.get(&start), &view.query[text.clone()]) else { continue };
-        let whole =
-            plan(&StoredView { columns: Vec::new(), query: format!("SELECT * FROM {table}") }).await?.plan;
+        let form = if is_by_field && table.ends_with(')') { " WHERE field IS NULL" } else { "" };
+        let whole = plan(&StoredView { columns: Vec::new(), query: format!("SELECT * FROM {table}{form}") })
+            .await?
+            .plan;
         let all = Vec::from_iter(whole.schema().fields().iter().map(|field| quoted_name(field.name())));
         let first = all[..count.min(all.len())].join(", ");
         let alias = implied_alias.map(|name| format!(" AS {}", quoted_name(&name))).unwrap_or_default();

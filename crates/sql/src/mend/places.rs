@@ -23,7 +23,8 @@ pub(super) fn of_bare_numeric(expr: &Expr, schema: &DFSchema) -> Result<Option<E
     };
     let text = match (value.as_literal(), type_of(value, schema)) {
         (_, DataType::Decimal128(_, own) | DataType::Decimal256(_, own)) if own > kept => {
-            return Ok(Some(value.clone()));
+            // It stays a cast, by which a bound decimal is not made a float.
+            return Ok(Some(cast(value.clone(), type_of(value, schema))));
         }
         (Some(ScalarValue::Float64(Some(float))), _) => float.to_string(),
         (Some(ScalarValue::Utf8(Some(text))), _) if text.contains(['e', 'E']) => {

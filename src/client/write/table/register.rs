@@ -31,6 +31,8 @@ impl<'a> Register<'a> {
         let (delimiter, mut first) =
             firsts.into_iter().max_by_key(|(_, first)| first.width()).context("the file is empty")?;
         check_shape(&first, first.width())?;
+        // Only the header can show it. In a row, an empty last cell may have been pushed there by a stray delimiter.
+        let width = first.width();
         first.truncate(first.filled());
         let header = Header {
             kinds: vec![None; first.width()],
@@ -38,10 +40,7 @@ impl<'a> Register<'a> {
             has_semicolons: delimiter == b';',
             preamble: 0,
         };
-        let rows = head(path, args, delimiter)?;
-        // Only if all have it. In some, an empty last cell may have been pushed there by a stray delimiter.
-        let widths = rows.iter().skip(1).map(Row::width).filter(|&width| width >= first.width());
-        let (width, quotes_freely) = (widths.min().unwrap_or(first.width()), quotes_freely(&rows));
+        let quotes_freely = quotes_freely(&head(path, args, delimiter)?);
         Ok(Self { path, args, delimiter, header, header_line: first.line, width, quotes_freely })
     }
 

@@ -18,7 +18,7 @@ impl Totals {
     pub fn add(&mut self, lines: &[u64], columns: &[ArrayRef]) {
         self.sums.resize(columns.len(), 0.0);
         for (row, &line) in lines.iter().enumerate() {
-            let (mut has_label, mut has_sum) = (false, false);
+            let (mut label, mut has_sum) = ("", false);
             for (column, sum) in columns.iter().zip(&mut self.sums) {
                 let cell = column.as_string::<i32>().value(row).trim();
                 if let Ok(number) = cell.parse::<f64>() {
@@ -26,8 +26,9 @@ impl Totals {
                     has_sum |= (number - *sum).abs() < sum.abs() / 1000.0;
                     *sum += number;
                 }
-                has_label |= LABELS.iter().any(|it| it.eq_ignore_ascii_case(cell.trim_end_matches(':')));
+                label = if label.is_empty() { cell.trim_end_matches(':') } else { label };
             }
+            let has_label = LABELS.iter().any(|it| it.eq_ignore_ascii_case(label));
             self.last = (has_label && has_sum).then_some(line);
         }
     }
