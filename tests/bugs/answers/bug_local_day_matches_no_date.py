@@ -4,7 +4,7 @@ Kind: wrong
 Promise: a query gives the right answer or fails (docs/guarantees.md)
 Takes: plain use
 Trigger: a date or a column of dates beside a time in Oslo. The control casts that time to a date.
-Cause: A date was midnight in UTC, where text and a bound date are the zone's.
+Cause: A date is midnight in UTC, where text and a bound date are the zone's.
 """
 
 import rig

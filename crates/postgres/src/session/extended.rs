@@ -267,14 +267,6 @@ impl Session<'_> {
 
     pub(super) async fn execute(&mut self, Execute { name, max_rows, .. }: Execute) -> Result {
         let (name, mut portal) = self.take_portal(&name.unwrap_or_default())?;
-        // Whoever reads binary rows unasked has had them described elsewhere, as behind a pooler, whatever the values.
-        let (statement, declared) = (&portal.statement, portal.statement.types.lock().clone());
-        let is_unasked = matches!(portal.state, State::Bound(_)) && statement.told.lock().is_none();
-        if is_unasked && statement.command.is_none() && !declared.is_empty() && portal.formats.0.contains(&1)
-        {
-            let types = self.types_to_tell(statement, &declared).await?;
-            self.settle_columns(statement, &types).await?;
-        }
         self.run_portal(
             &mut portal,
             usize::try_from(max_rows).ok().filter(|it| *it > 0).unwrap_or(usize::MAX),

@@ -90,7 +90,6 @@ const BEFORE_COERCION: &[Rule] = &[
     times::text_in_utc,
     times::written_zone_cast,
     zones::local_origin,
-    zones::local_dates,
     percentile::of_short_floats,
     windows::frame_units,
     windows::frame_bounds,
@@ -163,7 +162,6 @@ fn coerce(
                 None => Ok(Transformed::no(node)),
             })?
             .transform_data(decimals::between_inputs)?
-            .transform_data(zones::local_keys)?
             .transform_data(namesakes::in_union)?
             .transform_data(retype::union)?
             .transform_data(one_row::in_join)?

@@ -2,28 +2,26 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::{Tz, TzOffset};
+use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, AsArray, TimestampNanosecondArray};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::kernels::numeric::{add, neg};
 use arrow::compute::try_binary;
 use arrow::datatypes::{
-    DataType, Date32Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit, TimestampNanosecondType,
+    DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit, TimestampNanosecondType,
 };
 use arrow::error::ArrowError;
-use chrono::{DateTime, FixedOffset, NaiveDateTime, Offset, TimeDelta, TimeZone, Utc};
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use chrono::{FixedOffset, Offset, TimeDelta, TimeZone, Utc};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err};
 use datafusion::functions::datetime::to_local_time;
 use datafusion::logical_expr::WindowFrameBound::{Following, Preceding};
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, cast, lit};
 
-use super::comparisons::{compares, is_interval};
+use super::comparisons::is_interval;
 use super::intervals::INTERVAL;
-use super::meetings::{self, Operand, Purpose};
 use super::times::{AS_LOCAL, IN_ZONE};
-use super::{kernel, subquery_of, type_of, with_arguments};
+use super::{kernel, type_of, with_arguments};
 use crate::functions::{add_months, date_bin_wallclock};
 use crate::push::{DAY, HOUR, MINUTE, SECOND};
 
@@ -109,7 +107,11 @@ fn move_one(time: i64, span: IntervalMonthDayNano, zone: Tz) -> Option<i64> {
     }
     let local = add_months(zone.timestamp_nanos(time).naive_local(), span.months)?;
     let local = local.checked_add_signed(TimeDelta::days(span.days.into()))?;
-    instant_of(local, zone.offset_from_local_datetime(&local).latest(), zone)?.checked_add(span.nanoseconds)
+    let offset = match zone.offset_from_local_datetime(&local).latest() {
+        Some(offset) => offset,
+        None => zone.offset_from_utc_datetime(&local.checked_sub_signed(TimeDelta::days(1))?),
+    };
+    local.checked_sub_offset(offset.fix())?.and_utc().timestamp_nanos_opt()?.checked_add(span.nanoseconds)
 }
 
 /// A window takes that failure of Arrow's for an overflow, and runs its frame on to the end. So it is told first.
@@ -207,59 +209,4 @@ fn names_offset(text: &str) -> bool {
     let read = string_to_datetime(&Utc, text).ok().zip(string_to_datetime(&elsewhere, text).ok());
     let is_utc = ["Z", "z", "+00", "+0000", "+00:00", "UTC"].iter().any(|end| text.trim_end().ends_with(end));
     !is_utc && read.is_some_and(|(one, other)| one == other)
-}
-
-/// A date that is compared with a time in a zone is that zone's midnight, as its text is. To Arrow it is UTC's.
-pub(super) fn local_dates(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
-    let mut has_zone = false;
-    if !matches!(expr, Expr::ScalarFunction(_)) && !matches!(expr, Expr::BinaryExpr(it) if !compares(it.op)) {
-        expr.apply_children(|operand| {
-            has_zone |= matches!(type_of(operand, schema), DataType::Timestamp(_, Some(_)));
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-    }
-    match has_zone || subquery_of(expr).is_some() {
-        true => meetings::in_expr(expr, schema, &mut meet_locally),
-        false => Ok(None),
-    }
-}
-
-/// The same for the keys of a join.
-pub(super) fn local_keys(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    match node {
-        LogicalPlan::Union(_) => Ok(Transformed::no(node)),
-        _ => meetings::between_inputs(node, &mut meet_locally),
-    }
-}
-
-fn meet_locally(purpose: Purpose, mut operands: Vec<Operand>) -> bool {
-    let first_time = operands.iter().map(|it| &it.kind).find(|it| matches!(it, DataType::Timestamp(..)));
-    let (Purpose::Compared, Some(DataType::Timestamp(_, Some(zone)))) = (purpose, first_time) else {
-        return false;
-    };
-    let (Ok(clock), false) = (zone.parse::<Tz>(), ["UTC", "+00:00"].contains(&&**zone)) else { return false };
-    let kind = DataType::Timestamp(TimeUnit::Nanosecond, Some(zone.clone()));
-    let run = move |dates: &[ArrayRef], kind: &DataType| {
-        // A day beyond all times is as early or as late as can be.
-        let start = |day| midnight(day, clock).unwrap_or(if day < 0 { i64::MIN } else { i64::MAX });
-        let starts: TimestampNanosecondArray = dates[0].as_primitive::<Date32Type>().unary(start);
-        Ok(Arc::new(starts.with_data_type(kind.clone())) as _)
-    };
-    operands.retain(|it| it.kind == DataType::Date32);
-    operands
-        .iter_mut()
-        .for_each(|it| it.wrap(|date| kernel("local_midnight", kind.clone(), run, vec![date])));
-    !operands.is_empty()
-}
-
-/// The first instant of a day since 1970.
-fn midnight(day: i32, zone: Tz) -> Option<i64> {
-    let local = DateTime::from_timestamp_nanos(i64::from(day).checked_mul(DAY)?).naive_utc();
-    instant_of(local, zone.offset_from_local_datetime(&local).earliest(), zone)
-}
-
-/// Without an `offset`, the clocks skip `local`, and it is read by the one before the change.
-fn instant_of(local: NaiveDateTime, offset: Option<TzOffset>, zone: Tz) -> Option<i64> {
-    let before = || Some(zone.offset_from_utc_datetime(&local.checked_sub_signed(TimeDelta::days(1))?));
-    local.checked_sub_offset(offset.or_else(before)?.fix())?.and_utc().timestamp_nanos_opt()
 }
