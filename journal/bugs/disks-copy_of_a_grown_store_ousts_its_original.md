@@ -6,7 +6,7 @@ Script: `tests/bugs/disks/bug_copy_of_a_grown_store_ousts_its_original.py`. Foun
 
 **Cause.** A process that had moved kept the stored addresses of the rings that its `--peers` did not name.
 
-**Fix.** It forgets them, and learns them from the processes that it does name.
+**Fix.** If all that it names have moved, it forgets them, and learns them from the processes that it does name.
 
 **Cost.** A whole ring that moves must name the other rings. The log and `/ready` say so.
 

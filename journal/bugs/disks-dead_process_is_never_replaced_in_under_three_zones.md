@@ -8,6 +8,6 @@ Script: `tests/bugs/disks/bug_dead_process_is_never_replaced_in_under_three_zone
 
 **Fix.** Where the store has no such process, any will do if the group loses no zone by it. A process that returns gets seats back by the same rule.
 
-**Cost.** If the dead process is the only one that the root leader has never heard, its zone is unknown, and it is replaced even if it was alone in that.
+**Cost.** None. A root leader that has never heard the dead process does not know its zone, and [must leave it its seats](store-zone_of_one_process_loses_its_seats.md).
 
 **Tests.** The script, and the tests of `crates/store/src/seating.rs`.

@@ -27,7 +27,6 @@ mod peer;
 mod process;
 mod raft;
 mod replicas;
-mod returning;
 mod roster;
 mod router;
 mod routing;

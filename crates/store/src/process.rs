@@ -21,7 +21,7 @@ use crate::peer::Peers;
 use crate::replicas::Replicas;
 use crate::router::Router;
 use crate::tls::Tls;
-use crate::{Args, balance, disk, monitor, returning};
+use crate::{Args, balance, disk, monitor};
 
 /// How long a draining process goes on forwarding, while clients and peers learn of the new leaders.
 const DRAIN_GRACE: Duration = Duration::from_millis(300);
@@ -57,7 +57,6 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     work.spawn(monitor::run(args, router.clone()));
     work.spawn(run_groups(router.clone()));
     work.spawn(balance::fences::run(router.clone()));
-    work.spawn(returning::run(router.clone()));
     work.spawn(scrub_roster(peers.clone()));
     tokio::select! {
         Some(ended) = work.join_next() => return ended?,

@@ -238,10 +238,9 @@ impl Seating {
     }
 
     /// Whether any process may follow `from`. The store must have none in a zone of its own, and the group may lose a zone only
-    /// by a retirement. A process that has not been heard has no known zone, and several such may be a whole zone.
+    /// by a retirement. A process that has not been heard may be alone in its zone.
     fn may_crowd(&self, layout: &Layout, zones: &Zones, group: GroupId, from: Slot) -> bool {
-        let unheard = layout.slots().filter(|it| !zones.contains_key(it) && !self.leaving.contains(it));
-        let loses_nothing = shares_zone(zones, from, &self.beside(layout, group, from)) || unheard.eq([from]);
+        let loses_nothing = shares_zone(zones, from, &self.beside(layout, group, from));
         (loses_nothing || self.leaving.contains(&from))
             && self.successor(layout, zones, zones, (group, from), false).is_none()
     }

@@ -122,11 +122,9 @@ impl Group {
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         self.storage.log.lock().writer.stamp = self.peers.stamp(self.id);
         while self.take_seats() {
-            let generation = self.peers.generation();
             let unsurveyed = tokio::select! {
                 recovered = self.recover() => recovered?,
                 () = self.seats_change() => continue,
-                () = self.peers.until(|| self.peers.generation() != generation) => continue,
             };
             self.has_recovered.store(true, Ordering::Relaxed);
             return tokio::select! {
@@ -201,16 +199,11 @@ impl Group {
         self.has_recovered.load(Ordering::Relaxed)
     }
 
-    /// Whether its survey is over, which comes just before that.
-    pub fn has_settled(&self) -> bool {
-        self.runs.lock().stage >= runs::Stage::Settled
-    }
-
     fn takes_part(&self) -> bool {
         self.storage.log.lock().takes_part
     }
 
-    pub fn others(&self) -> impl Iterator<Item = Slot> {
+    fn others(&self) -> impl Iterator<Item = Slot> {
         let replicas = self.replicas();
         (0..replicas.len()).map(move |at| replicas[at]).filter(|slot| *slot != self.peers.me)
     }

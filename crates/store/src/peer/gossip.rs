@@ -93,8 +93,11 @@ impl Peers {
                 roster.members[me.index()].generation = Generation(0);
             }
             // A whole store may have moved, or been copied, and must not reach the processes at its old addresses.
-            // Those that --peers does not name are learned from the others.
-            let addresses = addresses.into_iter().chain(std::iter::repeat(String::new()));
+            // So unless --peers shows that some process has stayed, those that it does not name are learned anew.
+            let has_any_stayed =
+                roster.members.iter().zip(&addresses).any(|(member, it)| member.address == *it);
+            let unknown = std::iter::repeat(String::new()).take_while(|_| !has_any_stayed);
+            let addresses = addresses.into_iter().chain(unknown);
             roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
         } else {
             let differing = roster
@@ -315,16 +318,15 @@ impl Peers {
             known.address.clone_from(&sender.address);
             self.listed.lock().remove(&from);
         }
-        // A disk that has been replaced stays so, wherever it turns up, unless `returning` lets it in.
+        // A disk that has been replaced stays so, wherever it turns up.
         let own = self.own_member(&roster).generation;
-        if own == Generation(0) || merged.generation(self.me) > own {
-            if own > Generation(0) && !self.may_return(&roster, theirs) {
-                self.leave_to_successor();
-            }
+        if own == Generation(0) {
             self.last_generation.fetch_max(merged.generation(self.me).0, Ordering::Relaxed);
-            if own > Generation(0) {
-                self.up.send_modify(|_| {});
-            }
+        } else if merged.generation(self.me) > own {
+            halt(format_args!(
+                "another process has taken --index {}; to take it back, stop that one and delete roster* in --dir",
+                self.me
+            ));
         }
         if !is_replaced {
             self.check_history(from, &roster, theirs)?;

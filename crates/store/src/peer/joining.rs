@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::ensure;
 
 use super::Peers;
+use crate::LEVEL;
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Roster};
 use crate::seating::Seating;
-use crate::{LEVEL, halt};
 
 pub const SHORTEST_SECRET: usize = 16;
 
@@ -81,29 +81,6 @@ impl Peers {
         if roster.end_of_joined() > self.named && roster.generation(self.me) > Generation(0) {
             self.reminder.leave();
         }
-    }
-
-    /// Whether this disk, which `theirs` shows to have been replaced, could be a volume that was only not mounted.
-    ///
-    /// From level 3 on, every accepted loss begins an era, so that two histories never have one name for different entries.
-    pub(super) fn may_return(&self, ours: &Roster, theirs: &Roster) -> bool {
-        let address = |roster: &Roster| roster.members.get(self.me.index()).map(|it| it.address.clone());
-        self.moved_from.is_none()
-            && ours.level >= 3
-            && address(ours) == address(theirs)
-            && ours.seating == theirs.seating
-    }
-
-    /// Whether this process has joined, and has heard that another has taken its slot since.
-    pub fn is_replaced(&self) -> bool {
-        (1..self.last_generation.load(Ordering::Relaxed)).contains(&self.generation().0)
-    }
-
-    pub fn leave_to_successor(&self) -> ! {
-        halt(format_args!(
-            "another process has taken --index {}; to take it back, stop that one and delete roster* in --dir",
-            self.me
-        ))
     }
 
     /// Takes the next step towards a generation, unless the roster is no longer `seen`.
