@@ -33,10 +33,6 @@ impl Balancer {
         for (group, era) in join_all(groups.map(era_of).collect::<Vec<_>>()).await.into_iter().flatten() {
             let (known_root_era, known_era) = self.compared.get(&group).copied().unwrap_or_default();
             let compared = async {
-                if known_root_era != root_era && known_era != era {
-                    // The map may have lost what an earlier one routed, but nothing of its own.
-                    self.drop_forgotten(root, group, root_era).await?;
-                }
                 if known_root_era != root_era && !self.map_has_all_of(root, group).await? {
                     return Ok(false);
                 }
@@ -77,11 +73,7 @@ impl Balancer {
     }
 
     /// The contents of a group, after which this process is known to have had the true map.
-    pub(super) async fn contents_beside_map(
-        &self,
-        root: &Group,
-        group: GroupId,
-    ) -> Result<Contents, Refusal> {
+    async fn contents_beside_map(&self, root: &Group, group: GroupId) -> Result<Contents, Refusal> {
         let contents = self.contents(group).await?;
         root.execute(Operation::Read(Query::Position)).await?;
         let is_moving = root.storage.applied.lock().state.map.moving.is_some();
@@ -104,7 +96,6 @@ impl Balancer {
             part.slices &= slices_where(|slice| route.group_of_slice(slice) != group);
         }
         self.change_gate(group, gate.ticket.next(), GateStep::Drop { part, fence: position(root) }).await?;
-        self.drop_forgotten(root, group, 0).await?;
         loop {
             let mut own = self.contents_beside_map(root, group).await?;
             own.is_behind_map = true;

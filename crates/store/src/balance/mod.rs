@@ -4,7 +4,6 @@
 mod attest;
 mod compare;
 pub mod fences;
-mod forgotten;
 mod merge;
 mod plan;
 mod remap;
@@ -185,16 +184,9 @@ impl Balancer {
     async fn remove_empty(&mut self, survey: &Survey) -> Result<(), Refusal> {
         let used: BTreeSet<&str> =
             survey.groups.values().flat_map(|group| group.sizes.keys()).map(|it| directory(it)).collect();
-        // A group that has accepted a loss may lack keys which one that is away has got back.
-        let is_any_away =
-            self.router.peers.groups_that_may_have_run().iter().any(|it| !survey.groups.contains_key(it));
-        let is_sure = |group: &GroupId| {
-            survey.groups.contains_key(group)
-                && (!is_any_away || self.compared.get(group).is_some_and(|(_, era)| *era == 0))
-        };
         let is_counted = |name: &&String| {
             let route = survey.map.route(name, 0);
-            route.is_some_and(|it| it.groups.iter().all(is_sure))
+            route.is_some_and(|it| it.groups.iter().all(|group| survey.groups.contains_key(group)))
         };
         let empty = survey.map.directories().filter(|it| !used.contains(it.as_str())).filter(is_counted);
         let since = |name: &String| self.empty_since.get(name).copied().unwrap_or_else(Instant::now);

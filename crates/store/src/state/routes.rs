@@ -59,10 +59,6 @@ impl Edition {
     pub fn new(era: u64, version: u64) -> Option<Self> {
         Some(Self { era, version: NonZeroU64::new(version)? })
     }
-
-    pub fn era(self) -> u64 {
-        self.era
-    }
 }
 
 /// Where a directory was when the root group had applied entry `version`.
