@@ -166,8 +166,13 @@ impl Peers {
     async fn keep_greeting(self: Arc<Self>, slot: Slot) {
         let mut news = self.news.subscribe();
         let (mut last_problem, mut patience) = (None, GREETING_TIMEOUT);
-        // A retired process goes on greeting the others, and so stays able to forward requests.
-        while !self.is_retired(slot) {
+        loop {
+            // A retired process goes on greeting the others, and so stays able to forward requests. In another
+            // history it may have seats.
+            while self.is_retired(slot) && self.rivals.lock().is_empty() {
+                self.up.send_if_modified(|up| up.remove(&slot).is_some());
+                next_beat(GREET_EVERY).await;
+            }
             let sent = Instant::now();
             let mut greeting = pin!(self.greet(slot));
             let answer = match timeout(patience, &mut greeting).await {
@@ -202,7 +207,6 @@ impl Peers {
              () = next_beat(GREET_EVERY) => {}
             }
         }
-        self.up.send_if_modified(|up| up.remove(&slot).is_some());
     }
 
     /// Whether a process's own calls arrive here. One that can only be called follows well, but cannot lead.
