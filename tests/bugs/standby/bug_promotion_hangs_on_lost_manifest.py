@@ -23,6 +23,7 @@ with pair() as (east, west):
     west.catch_up()
     east.kill()
     bucket = rig_of("backup").main_bucket(west)
+    need(bucket.keys("site/manifests/1-"), "a manifest to lose")
     for key in [] if CONTROL else bucket.keys("site/manifests/1-"):
         bucket.delete(key)
     said = attempt(west, 30, "standby", "promote")
