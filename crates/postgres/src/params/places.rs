@@ -144,10 +144,23 @@ impl<'a> Places<'a> {
         }
         // Text in quotes takes the type of any other.
         let meets_text = matches!(role, Role::Alike) && peers.iter().any(|it| text_of(it).is_some());
+        let open_peers = Vec::from_iter(peers.iter().filter_map(|it| self.open(it)));
         peers.retain(|it| self.open(it).is_none() && text_of(it).is_none());
         if peers.is_empty() {
             let as_text = open.iter().map(|(index, _)| (*index, Clue::Is(Scalar::Text.into())));
             self.clues.extend(as_text.filter(|_| meets_text));
+            // One that meets only another meets what that has met.
+            let of_open = self
+                .clues
+                .iter()
+                .find(|(index, _)| open_peers.contains(index) || open.iter().any(|it| it.0 == *index));
+            if let Some(&(_, Clue::Meets { tag, role: Role::Alike, may_have_fraction })) = of_open {
+                for index in open.iter().map(|it| it.0).chain(open_peers) {
+                    let is_new = self.clues.iter().all(|it| it.0 != index);
+                    self.clues
+                        .extend(is_new.then_some((index, Clue::Meets { tag, role, may_have_fraction })));
+                }
+            }
             return false;
         }
         // To the engine these have no zone, but clients bind instants beside them.

@@ -230,7 +230,11 @@ impl Session<'_> {
     }
 
     async fn describe_statement(&mut self, statement: &Prepared) -> Result<Option<Arc<Columns>>> {
-        let declared = statement.types.lock().clone();
+        let mut declared = statement.types.lock().clone();
+        // What it was told before has not been used, and may be out of date.
+        if statement.awaits_values.load(Relaxed) && !statement.has_listed_types {
+            declared = vec![None; declared.len()].into();
+        }
         let mut types = self.types_to_tell(statement, &declared).await?;
         // JDBC leaves an instant's type open, and sends it with an offset. That must count after this as it did before.
         for (kind, _) in types.iter_mut().zip(&*declared).filter(|it| it.1.is_none()) {
