@@ -16,7 +16,7 @@ Siblings: a later delete or undelete in that bucket shows as well.
 import time
 
 from finding import CONTROL, conclude
-from rig import DAY, SECOND, flush, rfc3339, rows, site
+from rig import DAY, SECOND, flush, need, rfc3339, rows, site
 
 FIGURES = "SELECT count(v) AS n, sum(v) AS sum FROM hourly.meter"
 
@@ -34,6 +34,7 @@ with site("--flush-interval", "2s") as plant:
     plant.save("plant", f"meter v=100i {hour + 100 * SECOND}")
     plant.must("database", "retain", "plant", "1d", "--now")
     time.sleep(15)
-    plant.must("restore", "--db", "plant", "--at", moment, "--as", "copy")
-    copy = rows(plant, "copy", FIGURES)
-    conclude(copy != then, f"at that time the rollup had {then}, and the copy's has {copy}")
+    status, text, _ = plant.ask("POST", "/api/v3/restore", {"db": "plant", "at": moment, "as": "copy"})
+    need(status == 200 or (not CONTROL and status == 409 and "cut a rollup's bucket" in text), f"a copy, or the cause: {status} {text}")
+    copy = rows(plant, "copy", FIGURES) if status == 200 else None
+    conclude(copy not in (then, None), f"at that time the rollup had {then}, and the copy's has {copy}")
