@@ -59,6 +59,12 @@ fn single(happened: &Happened, table: Option<&str>, schema: Option<&TableSchema>
     })
 }
 
+/// Follows an undrop that has brought back rows `before` a time, which the feed left out while they were dropped.
+pub(crate) fn unveiling(table: &str, before: i64) -> Value {
+    let last = time_text(before.saturating_sub(1)).to_string();
+    json!({"event": "undelete", "table": table, "first": null, "last": last, "tags": {}})
+}
+
 pub(crate) fn drop_of_database(is_final: bool) -> Value {
     json!({"event": "drop_database", "final": is_final})
 }

@@ -298,10 +298,36 @@ impl<C: Consumer> Walk<'_, C> {
             if matches!(happened.what, Happening::Undeleting { .. }) && own.iter().any(has_failed) {
                 continue;
             }
+            let is_undrop =
+                matches!(happened.what, Happening::Undropped { .. }) && happened.scope.column().is_none();
+            let veils = if is_undrop { outlook.database.veils().collect() } else { Vec::new() };
+            let veiled_before =
+                |id| veils.iter().filter(|it| it.sequence < entry && it.covers(id)).map(|it| it.before).max();
             let mut tell =
                 |told: Vec<_>| events.extend(told.into_iter().map(|event| (happened.scope, event)));
             match happened.scope.table() {
-                None => tell(event::describe(happened, None, None)),
+                None => {
+                    tell(event::describe(happened, None, None));
+                    if !veils.is_empty() {
+                        let tables = self.node.log.tables(outlook.database.id).await?;
+                        for id in Vec::from_iter(tables.iter().map(|it| it.1)) {
+                            let Some(before) = veiled_before(id).filter(|_| outlook.may_follow(id)) else {
+                                continue;
+                            };
+                            let (table, later) =
+                                ((outlook.database.id, id), outlook.renamings_of(id, at + 1));
+                            let schema =
+                                names::table_before(&self.node.log, &outlook.catalog, table, &later).await?;
+                            let asked =
+                                schema.filter(|it| self.request.table.is_none_or(|name| *name == *it.name));
+                            events.extend(
+                                asked.map(|it| {
+                                    (Scope::Table(table.0, id), event::unveiling(&it.name, before))
+                                }),
+                            );
+                        }
+                    }
+                }
                 // What is final is repeated in the dropped tables of its name.
                 Some((_, table))
                     if matches!(happened.what, Happening::Deleted(_) | Happening::FieldsDropped { .. })
@@ -313,6 +339,8 @@ impl<C: Consumer> Walk<'_, C> {
                     let name = dropped.or(schema.as_ref().map(|it| &it.name)).map(|it| &**it);
                     if self.request.table.is_none() || self.request.table == name {
                         tell(event::describe(happened, name, schema.as_deref()));
+                        let veiled = name.zip(veiled_before(table.1));
+                        tell(Vec::from_iter(veiled.map(|(name, before)| event::unveiling(name, before))));
                     }
                 }
                 Some(_) => {}
