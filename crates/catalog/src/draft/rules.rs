@@ -16,6 +16,10 @@ use crate::{
 /// How every release ends its refusal of a deletion for which there is no room yet.
 pub(super) const BACKLOG: &str = "so try again in a minute";
 
+/// A final deletion is repeated in each dropped namesake. Those repeats may take a database to this many times its limit,
+/// if their tags are as many times shorter than the longest, so that a checkpoint's root has room for them.
+const SHORT_REPEATS: usize = 16;
+
 impl Refusal {
     /// Whether the limit is only reached for the moment. A kind of its own could not be sent to an older node.
     pub fn is_backlog(&self) -> bool {
@@ -159,8 +163,23 @@ impl Draft<'_> {
         within(earlier.len() - covered + 1, MAX_DELETES_PER_TABLE, || {
             what(format!("table '{}'", schema.name))
         })?;
-        let all = found.delete_count();
-        within(all - covered + 1, MAX_DELETES_PER_DATABASE, || what(format!("database '{}'", found.name)))?;
+        let all = found.delete_count() - covered + 1;
+        if all > MAX_DELETES_PER_DATABASE {
+            let is_short =
+                rows.tags.iter().map(|it| it.1.len()).sum::<usize>() <= MAX_DELETE_TAG_BYTES / SHORT_REPEATS;
+            let (count, most) = match self.catalog.hidden(Scope::Table(database, table)) {
+                Some(_) => (all, MAX_DELETES_PER_DATABASE * if is_short { SHORT_REPEATS } else { 1 }),
+                None => {
+                    let dropped =
+                        found.hidden().filter(|it| it.0.column().is_none()).filter_map(|it| it.0.table());
+                    (
+                        all - dropped.map(|it| found.rules(it.1).deletes.len()).sum::<usize>(),
+                        MAX_DELETES_PER_DATABASE,
+                    )
+                }
+            };
+            within(count, most, || what(format!("database '{}'", found.name)))?;
+        }
         // While these are held, each record would copy the schema and all earlier deletions.
         drop((schema, found));
         self.write(Scope::Table(database, table), &DeleteRows { rows: rows.clone(), nonce });
