@@ -95,8 +95,14 @@ pub(super) async fn destroy(
 
 /// Destroys at once what was dropped under a name earlier, a database's policies too. Fails with `missing` if there is none.
 pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) -> ApiResult<Destroyed> {
-    let (session, _, found) = find(server, &named).await?;
+    let (session, catalog, mut found) = find(server, &named).await?;
     let mut changes: Vec<_> = found.iter().map(|&(_, scope, until)| Change::Purge { scope, until }).collect();
+    if let Dropped { db, table: Some(name), field: None, r#match: None, .. } = &named {
+        for (scope, change) in in_dropped_databases(&session, &catalog, db, name).await? {
+            found.push((name.as_str().into(), scope, i64::MAX));
+            changes.push(change);
+        }
+    }
     if changes.is_empty() {
         return Err(missing);
     }
@@ -113,6 +119,28 @@ pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) ->
         }
         None => Ok(Destroyed { catalog, until: None }),
     }
+}
+
+/// The tables `name` of the dropped databases `db`, each with the change that destroys it.
+async fn in_dropped_databases(
+    session: &Session,
+    catalog: &Catalog,
+    db: &str,
+    name: &str,
+) -> ApiResult<Vec<(Scope, Change)>> {
+    let namesakes = catalog.dropped_databases().filter(|it| *it.1.name == *db);
+    let namesakes = namesakes.filter_map(|it| catalog.database(it.0.database()?));
+    let (namesakes, mut all) =
+        (Vec::from_iter(namesakes.filter(|it| it.is_whole_at(catalog.sequence()))), Vec::new());
+    for found in namesakes {
+        let dropped = found.hidden().filter(|it| matches!(it.0, Scope::Table(..)) && *it.1.name == *name);
+        all.extend(dropped.map(|(scope, it)| (scope, Change::Purge { scope, until: it.until })));
+        let (database, listed) = (found.id, patiently(session.log.tables(found.id)).await?.get(name));
+        all.extend(
+            listed.map(|table| (Scope::Table(database, table), Change::DropTable { database, table })),
+        );
+    }
+    Ok(all)
 }
 
 /// Brings back what the last drop took of what fits, and with a database its policies.
