@@ -21,6 +21,16 @@ pub struct LastWrite {
 wire_struct!(LastWrite { stream, generation, ended_by, slot });
 
 impl LastWrite {
+    /// Stands for a slot that could not be read at the wall time `now`. No other has that stamp.
+    pub fn unread_slot(now: i64) -> (Sequence, [i64; 2]) {
+        (Sequence(0), [i64::MIN, now])
+    }
+
+    /// When its slot was [found unreadable](Self::unread_slot), if it was.
+    pub fn unread_at(&self) -> Option<i64> {
+        self.slot.filter(|it| it.0 == Sequence(0)).map(|(_, [_, late])| late)
+    }
+
     pub fn note(&self) -> Change {
         Change::Attach(note(
             LAST_WRITE,

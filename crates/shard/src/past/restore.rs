@@ -2,6 +2,7 @@
 //!
 //! Both list the parts of a past state and commit a graft. From then on the coordinator sees it through, should this node fail.
 
+mod dates;
 mod figures;
 mod moment;
 pub(super) mod sealed;
@@ -85,8 +86,9 @@ impl Shards {
         check_names_of_rollups(&now, &database, only, name).map_err(CommitError::Refused)?;
         let state = State { owner, catalog: &then, database: database.id, table: only, below: cut.sequence };
         let copied = Vec::from_iter(tables.iter().map(|it| it.id));
-        let mut parts = scrub::for_a_copy(owner, &now, database.id, &copied, state.parts().await?).await?;
-        Box::pin(figures::add_cut_buckets(owner, &now, &database, &tables, (then.sequence(), &mut parts)))
+        let found = state.parts().await?;
+        let mut parts = scrub::for_a_copy(owner, &now, database.id, &copied, found.clone()).await?;
+        Box::pin(figures::add_cut_buckets(owner, [&then, &now], &database, &tables, (&found, &mut parts)))
             .await?;
         let list = List { tables: copied, ..List::of(parts) };
         let graft = seed(&state, list, GraftKind::Restore).await?;

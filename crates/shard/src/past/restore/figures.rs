@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use windlass_base::{ColumnId, ColumnKind, Epoch, Sequence, TableId};
 use windlass_catalog::{Catalog, Database, TableSchema};
-use windlass_cuts::Erased;
+use windlass_cuts::{Erased, PastError};
 use windlass_manifest::{Part, Rank};
 use windlass_scan::TimeRange;
 use windlass_segment::{Delete, Erase, Erasures, Keep, RollupRules};
@@ -18,13 +18,14 @@ use crate::past::lists;
 use crate::volume::Volumes;
 use crate::{Error, compact};
 
-/// Adds segments with them to the `parts` that some `tables` of a database had `then`.
+/// Adds segments with them to the `parts` that some `tables` of a database had `then`. Those were `found` so,
+/// before any was rewritten for the copy.
 pub(super) async fn add_cut_buckets(
     owner: &Owner,
-    catalog: &Arc<Catalog>,
+    [cut, catalog]: [&Arc<Catalog>; 2],
     then: &Database,
     tables: &[Arc<TableSchema>],
-    (cut, parts): (Sequence, &mut Vec<Part>),
+    (found, parts): (&[Part], &mut Vec<Part>),
 ) -> Result<(), Error> {
     let Some(database) = catalog.database(then.id).filter(|it| it.final_expiries().next().is_some()) else {
         return Ok(());
@@ -32,12 +33,22 @@ pub(super) async fn add_cut_buckets(
     let (erased, stored) = (Erased::new(catalog, then.id, Sequence(0)), erasures(catalog, then.id, i64::MIN));
     for schema in tables.iter().filter(|it| then.rollups_of(it.id).next().is_some()) {
         let table = schema.id;
-        let (gone, stored) = (erased.in_store(table, cut), (stored.of_table)(table));
-        let deletes = Vec::from_iter(then.rules(table).deletes.iter().chain(gone.deletes).map(delete));
+        let (gone, stored) = (erased.in_store(table, cut.sequence()), (stored.of_table)(table));
         for (&rules, earlier) in stored.rollups.iter().filter_map(|it| Some((it, then.rollup(it.id)?))) {
             let freed = earlier.follows_from(table)..gone.before;
-            let mut buckets = Vec::from_iter(deletes.iter().flat_map(|it| cut_buckets(rules, it)));
-            buckets.retain(|it| freed.contains(&it.time.min));
+            let [unretired, mut buckets] = [&then.rules(table).deletes[..], gone.deletes].map(|deletes| {
+                let buckets = deletes.iter().flat_map(|it| cut_buckets(rules, delete(it)));
+                Vec::from_iter(buckets.filter(|it| freed.contains(&it.time.min)))
+            });
+            if !unretired.is_empty() {
+                if is_unchanged(owner, [cut, catalog], schema).await? {
+                    buckets.extend(unretired);
+                } else if !are_computed_anew(owner, schema, rules, found, &unretired).await? {
+                    let why = "a delete had just cut a rollup's bucket, whose raw rows a final retention has erased \
+                               since; restore to before that delete, or to some minutes later";
+                    return Err(PastError::Unproved(why).into());
+                }
+            }
             if !buckets.is_empty()
                 && let Some(later) = later_fields(owner, schema).await?
             {
@@ -50,6 +61,38 @@ pub(super) async fn add_cut_buckets(
     Ok(())
 }
 
+/// Whether a table's stored rows are known to have changed by nothing but what is final, from one catalog to the other.
+/// The reels cannot tell what was written, since the retention has erased that too.
+async fn is_unchanged(owner: &Owner, catalogs: [&Catalog; 2], then: &TableSchema) -> Result<bool, Error> {
+    let mut flushed = [Vec::new(), Vec::new()];
+    for (catalog, places) in catalogs.into_iter().zip(&mut flushed) {
+        for shard in catalog.database(then.database).map_or(&[][..], |it| it.shards_of_table(then.id)) {
+            places.extend(owner.files().manifest_at(catalog, shard).await?.streamed);
+        }
+    }
+    let is_alike = |now: Arc<TableSchema>| {
+        now.next_column() == then.next_column() && now.undoable_deletes().eq(then.undoable_deletes())
+    };
+    Ok(flushed[0] == flushed[1] && owner.log.table_by_id(then.database, then.id).await?.is_some_and(is_alike))
+}
+
+/// Whether `parts` have figures for the time of each bucket, and none from before the deletion that cut it.
+async fn are_computed_anew(
+    owner: &Owner,
+    table: &TableSchema,
+    rules: RollupRules,
+    parts: &[Part],
+    buckets: &[Delete],
+) -> Result<bool, Error> {
+    let time = buckets.iter().map(|it| it.time).fold(TimeRange::EMPTY, TimeRange::union);
+    let mut parts = Volumes { time, ..owner.volumes(table.database) }.flatten(parts.to_vec()).await?;
+    parts.retain(|it| it.summary.tables.contains(&table.id));
+    Ok(buckets.iter().all(|bucket| {
+        let own = || parts.iter().map(|it| &it.summary).filter(|it| it.time.overlaps(bucket.time));
+        own().any(|it| it.rollup == Some(rules.id)) && own().all(|it| it.stamp >= bucket.sequence)
+    }))
+}
+
 /// The fields that a table has got since, whose IDs a copy gives out again. `None` if it has got a tag, whose series could
 /// not be left out.
 async fn later_fields(owner: &Owner, then: &TableSchema) -> Result<Option<Vec<ColumnId>>, Error> {
@@ -58,8 +101,8 @@ async fn later_fields(owner: &Owner, then: &TableSchema) -> Result<Option<Vec<Co
     Ok((!has_tag).then(|| (then.next_column().0..now.next_column().0).map(ColumnId).collect()))
 }
 
-fn cut_buckets(rules: RollupRules, delete: &Delete) -> impl Iterator<Item = Delete> {
-    rules.cut_by(delete.time).map(|time| Delete { time, ..delete.clone() })
+fn cut_buckets(rules: RollupRules, delete: Delete) -> impl Iterator<Item = Delete> {
+    rules.cut_by(delete.time).map(move |time| Delete { time, ..delete.clone() })
 }
 
 /// `wanted` names one rollup, and its buckets.

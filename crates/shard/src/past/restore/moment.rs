@@ -9,7 +9,7 @@ use windlass_catalog::{Catalog, Cut, LastWrite};
 use windlass_cuts::{CUT_EVERY, Lull, PastError};
 use windlass_log::LogError;
 
-use super::{Unrestored, earliest, keeping, sealed};
+use super::{Unrestored, dates, earliest, keeping, sealed};
 use crate::Error;
 use crate::owner::Owner;
 
@@ -17,6 +17,8 @@ use crate::owner::Owner;
 const MOST_AHEAD: Duration = Duration::from_secs(8);
 /// A cut may follow the one before it by this much, and a state may hold what was sent this much after its time.
 const MARGIN: i64 = 1_000_000_000;
+/// A cluster that makes cuts seals a dead writer out well within this.
+const SEALED_WITHIN: i64 = 300 * MARGIN;
 
 /// The catalog at the wall time `time`, and the entry below which the slots of the database `name` were stamped by then.
 /// That is the catalog's last entry, or the next.
@@ -29,6 +31,7 @@ pub(super) async fn at(owner: &Owner, name: &str, time: i64) -> Result<(Arc<Cata
         .await?
         .filter(|_| time >= first)
         .ok_or(Unrestored::TooEarly(first))?;
+    Box::pin(dates::check(past, catalog.horizon().unwrap_or(cut).sequence, cut)).await?;
     let lull = past.lull_after(&catalog, cut, time).await?;
     let last = lull.as_ref().map_or(cut, |it| it.last);
     let (then, _) = past.catalog_at(last.sequence, None).await?;
@@ -82,6 +85,17 @@ async fn with_uncut_writes(
         }
     }
     ends.extend(owner.log.fresh().await?.last_writes());
+    for (end, noticed) in Vec::from_iter(ends.iter().filter_map(|it| Some((it, it.unread_at()?)))) {
+        let open =
+            then.streams_of(database).find(|it| (it.id, it.current().number) == (end.stream, end.generation));
+        if let Some(open) = open
+            && (time..=next.time.saturating_add(SEALED_WITHIN)).contains(&noticed)
+            && owner.past().entry(next.sequence).await?.author.incarnation != open.writer()
+        {
+            let why = "a writer had died, and its last slot was lost before it was dated; restore to after its failover";
+            return Err(PastError::Unproved(why).into());
+        }
+    }
     let had_ended = |it: &&LastWrite| {
         it.slot.is_none_or(|(_, [early, late])| late <= time || early < cut.time.saturating_add(MARGIN))
     };

@@ -61,6 +61,11 @@ pub(super) async fn unnoted(
         {
             let (time, vague) = (owner.clock.of_the_store(object.modified), object.modified % SECOND == 0);
             last.slot = Some((head.own.stamp, [time, time.saturating_add(if vague { SECOND } else { 0 })]));
+        } else if let Some(slot) = next.first_slot.checked_sub(1)
+            && !stream.is_trimmed(slot)
+            && SlotId::of(stream, slot).generation == generation
+        {
+            last.slot = Some(LastWrite::unread_slot(owner.clock.for_cuts()));
         }
         all.push(last);
     }
