@@ -5,7 +5,7 @@ Promise: S5, S1
 Takes: ordinary fault
 Shows: always
 Trigger: Each process in turn is restarted with a wrong --dir, and becomes ready. Objects are put. Then: "Stop every process that runs on a wrong
-    folder, and only then put the disks back and start them." The control puts them back one at a time.
+    folder, and only then put the disks back and start them." The control puts them back one at a time, without their rosters.
 Expected: "Nothing is lost", or the disks that are known to have been replaced are refused, as under 0.8.0.
 Got: All three are ready. Keys that were put since the roll get 404 or their old value, and a put that must create its key wins a second time.
 Cause: crates/store/src/returning.rs. Two of the disks hear from the third that they were replaced. Each takes that third, which is as stale and
@@ -27,6 +27,8 @@ with store("---") as processes:
         for process in processes.all:
             process.stop(signal.SIGTERM)
             process.dir = process.dir.with_suffix(suffix)
+            for roster in process.dir.glob("roster*"):
+                roster.unlink()
             process.start()
             until_ready(processes.all)
 
