@@ -3,7 +3,7 @@
 //! Each is an index over the same objects. Segments and slots never change, so they only have to stay. The few objects
 //! that do change, such as manifests or a slot that a repair has replaced, are also kept under their checksums.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
@@ -103,6 +103,8 @@ pub(crate) async fn add(files: &Files, index: &Index, period: Option<Duration>) 
     if period > 0 {
         let changing =
             index.0.iter().filter_map(|(key, entry)| Some((key, (*entry)?))).filter(|it| may_change(it.0));
+        // Equal objects share a file, which only one may write.
+        let changing = BTreeMap::from_iter(changing.map(|it| (it.1.sum, it))).into_values();
         let keep = async |(key, entry): (&String, Entry)| keep_version(files, key, entry).await;
         stream::iter(changing).map(Ok).try_for_each_concurrent(CONCURRENT_COPIES, keep).await?;
         files.commit(&format!("{INDEXES}{now}"), index.encode()).await?;

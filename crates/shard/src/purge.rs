@@ -23,6 +23,10 @@ pub(crate) async fn purge(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bo
     let (owner, purged) = (owner.clone(), tenure.clone());
     let rewrite = tenure.env.spawn(async move {
         let catalog = owner.log.current();
+        // A repair may have added segments.
+        if Box::pin(purged.reload(&owner)).await.is_err() {
+            return Ok(false);
+        }
         Box::pin(crate::past::graft::carry_out(&owner, &purged)).await?;
         // A restore does not wait for more. The catalog retires and seals nothing on the word of such a purge.
         if catalog.database(purged.shard.database).is_some_and(|it| !it.is_whole_at(catalog.sequence())) {

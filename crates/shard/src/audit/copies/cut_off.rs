@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use windlass_base::StreamPosition;
-use windlass_blob::Bucket;
+use windlass_blob::{Bucket, last_inherited};
 use windlass_catalog::{Catalog, SUPPORTED_LEVEL, Shard};
 use windlass_log::stored::read_entries;
 use windlass_log::{Halt, LogError};
@@ -105,7 +105,9 @@ async fn find(bucket: &Bucket, backup: &Bucket) -> Result<Vec<SlotId>, Error> {
         return Ok(Vec::new());
     };
     let mut found = Vec::new();
-    for stream in then.streams() {
+    // A restore may have left out, on purpose, the later slots of a writer that ran before it.
+    let inherited = last_inherited(bucket, now.cluster()).await?;
+    for stream in then.streams().filter(|it| Some(it.writer()) > inherited) {
         let (folder, generation) = (slot::directory(stream.id), stream.current().number);
         let keys = async |bucket: &Bucket, are_seals: bool| {
             let listed = bucket.list(&folder, None).await?.into_iter();
