@@ -16,7 +16,7 @@ SQL = [
     "INSERT INTO asset VALUES (1)",
     "CREATE VIEW one AS SELECT 1 AS one",
     "CREATE TABLE other (id BIGINT PRIMARY KEY)",
-    "DELETE FROM asset WHERE id = 1",
+    "DELETE FROM asset WHERE id = 0",
 ]
 
 
@@ -26,7 +26,8 @@ def test_no_ticket_outlasts_a_revocation(
 ) -> None:
     cluster.write(db, "t v=0i 0")
     asset = "CREATE TABLE asset (id BIGINT PRIMARY KEY)"
-    cluster.configure("POST", "/api/v3/query_sql", db=db, q=asset)
+    for sql in (asset, "INSERT INTO asset VALUES (0)"):
+        cluster.configure("POST", "/api/v3/query_sql", db=db, q=sql)
     made = cluster.configure("POST", TOKENS, token_name=db, operator=True)
     client = FlightSQLClient(
         host="127.0.0.1",
@@ -43,7 +44,7 @@ def test_no_ticket_outlasts_a_revocation(
             return False
 
     def state() -> list[object]:
-        tables = ("t", "asset", "information_schema.tables")
+        tables = ("t", "asset", "information_schema.tables", "system.audit")
         return [cluster.sql(db, f"SELECT count(*) FROM {it}").json() for it in tables]
 
     tickets = [client.execute(sql).endpoints[0].ticket for sql in SQL]
@@ -52,4 +53,4 @@ def test_no_ticket_outlasts_a_revocation(
     before = state()
     time.sleep(1)
     assert [succeeds(ticket) for ticket in tickets] == [not is_revoked] * len(SQL)
-    assert state() == before or not is_revoked
+    assert (state() == before) == is_revoked
