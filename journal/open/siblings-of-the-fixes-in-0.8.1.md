@@ -16,7 +16,7 @@ Their authors and testers named these. Many are from reading. Each needs a scrip
 | The feed | After a roll back, the event `undelete` is lost if another event came during it. `coalesce(f, 1) / 2 > 0` skips the rows of tables that lack `f`. A consumer that alternates with nodes of 0.8.0 starts a large slot again each time, if an erasure followed it. After a lowering that was abandoned late, an old cursor gets 500 for 410 |
 | Stored objects | A slot whose gets keep failing stops its stream's trimming. `repair` once called a bucket sound while a running writer's blank slot was missing. A rollup may be sealed without rows that a repair has just taken. A start ignores the landmark of a stream that the catalog never opened |
 | Sites | `site/spare` can be stale after a time when only 0.8.0 ran. A promotion whose entry was already chosen resumes at the next start. Beside nodes of 0.8.0, some one-way cuts between workers and query nodes leave no node that both writes and answers |
-| The store | A crash between using a memo and writing the next. A store that is copied on one machine shares its memos' paths. A fork that later changes more seats of the same groups goes unseen. In one or two zones, a dead process that the root's leader never heard is not replaced. An empty replacement can take the wrong one of two histories |
+| The store | A crash between using a memo and writing the next. A store that is copied on one machine shares its memos' paths. A fork that later changes more seats of the same groups goes unseen. In one or two zones, a dead process that the root's leader never heard is not replaced. A ring that returns just after `--accept-loss`, before the others are ready, can mix two histories. An empty replacement can take the wrong one of two histories |
 | Clocks | A staggered reboot may be recorded as no stop |
 | Rolls | A step that was interrupted is resumed whole, without a new count of the workers |
 

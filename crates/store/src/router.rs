@@ -152,11 +152,7 @@ impl Router {
         let caught_up = self.peers.health(self.peers.me).is_some_and(|health| health.caught_up);
         is_well
             && caught_up
-            && self
-                .groups
-                .all()
-                .iter()
-                .all(|group| self.peers.has_majority(group.id) && !group.is_remapping())
+            && self.groups.all().iter().all(|group| self.peers.has_majority(group.id) && !group.doubts_map())
             && !self.peers.is_retired(self.peers.me)
     }
 }

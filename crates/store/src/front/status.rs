@@ -52,7 +52,7 @@ fn why_not_ready(router: &Router) -> String {
     if peers.has_joined(peers.me) && peers.waits_for_seats() {
         return "a loss is accepted only once most processes of every group in --peers are running\n".into();
     }
-    if router.groups.all().iter().any(|group| group.is_remapping()) {
+    if router.groups.all().iter().any(|group| group.doubts_map()) {
         return "making the map of directories again, which needs every group in --peers to be running, \
                 room for the keys that are merged, and a root leader of 0.6.0 or later\n"
             .into();

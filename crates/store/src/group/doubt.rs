@@ -16,15 +16,6 @@ impl Group {
         self.id == GroupId::ROOT && self.peers.level() > 1 && self.storage.applied.lock().state.doubts_map()
     }
 
-    /// Whether that work keeps routes from being given. A leader of 0.5.0 or earlier never begins it, and gives them.
-    pub fn is_remapping(&self) -> bool {
-        let has_begun = || {
-            let state = &self.storage.applied.lock().state;
-            state.seating.era() == state.applied.leader_id.era()
-        };
-        self.doubts_map() && (self.as_leader().is_some() || has_begun())
-    }
-
     /// Has the map made again, by a new era as after a loss.
     pub fn doubt_map(&self) {
         if let Some(ballot) = self.as_leader() {
