@@ -40,6 +40,8 @@ const GAP_EVERY: Duration = Duration::from_secs(1);
 const MAX_GAP: Duration = Duration::from_millis(200);
 /// A coordinator that has not seen the log's end for this long looks for it before it puts.
 const MAX_LAPSE: Duration = Duration::from_secs(1);
+/// How often a guest asks the coordinator for entries while its own is being put.
+const ASK_EVERY: Duration = Duration::from_millis(10);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 impl Replica {
@@ -85,6 +87,19 @@ impl Replica {
             },
             _ = self.chain.halted() => Reply::Again(self.news_for(&header)),
         }
+    }
+
+    /// Returns `Some` once the coordinator shows that it has taken the place of a guest's `entry`. A slow store says so
+    /// only after a put and a get, and by then the next place is taken too.
+    async fn overtaken(&self, base: &Catalog, entry: &Entry) -> Option<()> {
+        self.chain.me().filter(|_| !entry.author.takes_role)?;
+        let coordinator = base.member(base.coordinator()?)?;
+        while self.chain.sequence() < entry.sequence {
+            sleep(ASK_EVERY).await;
+            self.fetch(&coordinator.peer_address.as_str().into(), self.chain.sequence()).await?;
+        }
+        let author = self.chain.copy_of(entry.sequence)?.author;
+        (author.takes_role && author.incarnation == coordinator.incarnation).then_some(())
     }
 }
 
@@ -306,7 +321,12 @@ impl Committer<'_> {
         let key = entry_key(entry.sequence);
         let create = async { Ok(replica.bucket.create(&key, entry.object.clone()).await?) };
         // A put into an emptied bucket wins too.
-        let (created, ()) = futures::try_join!(create, replica.check_anchor(anchor))?;
+        let checked = futures::future::try_join(create, replica.check_anchor(anchor));
+        let (created, ()) = tokio::select! {
+            biased;
+            outcome = checked => outcome?,
+            Some(()) = replica.overtaken(base, &entry) => return Ok(false),
+        };
         if !replica.may_believe(base.sequence(), were_kept).await? {
             replica.fresh().await?;
             return Ok(false);
@@ -343,7 +363,8 @@ impl Committer<'_> {
         }
         self.paid_until = self.paid_until.max(began) + sustained;
         let debt = (self.paid_until - began).saturating_sub(sustained * BURST_ENTRIES);
-        self.next_entry = began + period.clamp(MIN_PERIOD, MAX_PERIOD).max(debt);
+        // Not before now, or a slow put would pass for a gap.
+        self.next_entry = now.max(began + period.clamp(MIN_PERIOD, MAX_PERIOD).max(debt));
         if now - self.gap_at >= GAP_EVERY {
             self.next_entry = self.next_entry.max(now + ((now - began) * 3 / 2).min(MAX_GAP));
             self.gap_at = now;

@@ -281,6 +281,30 @@ async fn an_order_is_put_by_the_release_that_took_it_even_beside_a_storm() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_guest_takes_the_first_gap_however_slow_the_store_is() {
+    for millis in [75, 100, 125, 150] {
+        let cluster = Cluster::new(LogConfig::default());
+        let mut nodes = Vec::new();
+        for name in ["coordinator", "guest"] {
+            nodes.push(cluster.open(name, LogConfig::default()).await.unwrap());
+            nodes[nodes.len() - 1].join(name, "", name).await.unwrap();
+        }
+        let get = Duration::from_millis(millis);
+        *cluster.store.speed.lock() = Some(Speed { latency: get, gets_per_second: 100_000 });
+        storm(&nodes[0]);
+        for turn in 0..20 {
+            sleep(Duration::from_millis(turn * 53)).await;
+            let intent = Change::EnsureDatabase { name: format!("ordered_{turn}") }.into();
+            // A gap follows the first entry of each second. The order's put, and its landmark, come on top.
+            let patience = Duration::from_secs(1) + get * 8;
+            let order =
+                Order { intent, what: "a database".into(), patience, now: &|| 0, is_allowed: &|_| true };
+            nodes[1].order(order).await.unwrap_or_else(|error| panic!("{millis} ms, turn {turn}: {error}"));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_landmark_names_each_order_before_it_is_acknowledged() {
     let cluster = Cluster::new(LogConfig::default());
     let nodes = cluster.start(3).await;
