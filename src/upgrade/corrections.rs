@@ -1,4 +1,4 @@
-//! Asks the change feed whether clients have changed a question's rows. The answers alone cannot tell one correction from
+//! Asks the change feed whether clients have written a question's rows. The answers alone cannot tell one correction from
 //! an owner that has begun to answer wrongly, but the feed comes from the streams, and passes through no owner.
 
 use chrono::{DateTime, TimeDelta};
@@ -9,12 +9,6 @@ use windlass_roll::Question;
 
 use super::questions::{PATIENCE, SPAN_SECONDS, stamp};
 use crate::client::Client;
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Correction {
-    Written,
-    Deleted,
-}
 
 /// A place in the feed, before which no client has changed the rows since their answer was known.
 #[derive(Default)]
@@ -32,12 +26,13 @@ impl Corrections {
         Some(Self(Some(page(client, question, "").await?.cursor)))
     }
 
-    /// Reads on for a few seconds at most. A later call goes on from there.
-    pub async fn find(&mut self, client: &Client, question: &Question) -> Option<Correction> {
-        let (cursor, mut found) = (self.0.as_mut()?, None);
+    /// Whether there is one. It reads for a few seconds at most, and a later call goes on from there.
+    pub async fn find(&mut self, client: &Client, question: &Question) -> bool {
+        let (Some(cursor), Some(field)) = (&mut self.0, question.columns.first()) else { return false };
+        let mut found = false;
         let read = async {
             while let Some(page) = page(client, question, cursor).await {
-                found = found.max(page.lines.iter().filter_map(|line| correction(question, line)).max());
+                found |= page.lines.iter().any(|line| line["fields"].get(field).is_some());
                 *cursor = page.cursor;
                 if page.has_caught_up {
                     break;
@@ -46,14 +41,6 @@ impl Corrections {
         };
         _ = timeout(PATIENCE, read).await;
         found
-    }
-}
-
-fn correction(question: &Question, line: &Value) -> Option<Correction> {
-    match line["event"].as_str() {
-        Some("delete" | "undelete") => Some(Correction::Deleted),
-        Some(_) => None,
-        None => line["fields"].get(question.columns.first()?).map(|_| Correction::Written),
     }
 }
 

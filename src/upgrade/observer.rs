@@ -14,7 +14,7 @@ use windlass_roll::{Baseline, Figures, Latencies, Question, Tally, Window};
 use windlass_server::api::{ClusterView, NodeView};
 
 use super::comparisons::Comparisons;
-use super::corrections::{Correction, Corrections};
+use super::corrections::Corrections;
 use super::counters::Counters;
 use super::fleet::Fleet;
 use super::overwrites::{Overwrites, Owners};
@@ -357,10 +357,8 @@ impl Observer {
         let looks =
             self.known.iter_mut().zip(beginnings).enumerate().map(async |(index, (known, beginning))| {
                 if known.has_changed(replies(rounds, index)) {
-                    match known.corrections.find(client, &known.question).await {
-                        Some(Correction::Written) => known.overwrites.note(),
-                        Some(Correction::Deleted) => known.is_outdated.store(true, Relaxed),
-                        None => {}
+                    if known.corrections.find(client, &known.question).await {
+                        known.overwrites.note();
                     }
                 } else if let Some(beginning) = beginning
                     && replies(rounds, index).any(|reply| reply.rows.is_some())

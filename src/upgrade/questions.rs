@@ -3,7 +3,7 @@
 use std::future::ready;
 use std::time::Duration;
 
-use chrono::{NaiveDateTime, TimeDelta, Utc};
+use chrono::{DateTime, NaiveDateTime, SecondsFormat, TimeDelta, Utc};
 use futures::{StreamExt, stream};
 use rand::seq::SliceRandom;
 use reqwest::{Method, RequestBuilder};
@@ -258,10 +258,11 @@ pub async fn is_outdated(client: &Client, Question { database, table, columns, .
     found.rows.is_some() && column(&found, "column_name").len() < columns.len()
 }
 
-/// When something that the question names was last dropped or renamed, if the audit trail says. Writes bring a name back at once.
+/// When something that the question names was last dropped or renamed, or rows of its span were deleted or undeleted, if
+/// the audit trail says. Writes bring a name back at once.
 pub async fn last_erasure(
     client: &Client,
-    Question { database, table, columns, .. }: &Question,
+    Question { database, table, columns, from, .. }: &Question,
 ) -> Option<String> {
     let lists = |list: &str, name: &str| {
         format!("strpos(' ' || replace({list}, ', ', ' ') || ' ', {}) > 0", literal(&format!(" {name} ")))
@@ -269,9 +270,16 @@ pub async fn last_erasure(
     // A drop of many gives only their number.
     let fields: Vec<_> =
         columns.iter().map(String::as_str).chain(["fields"]).map(|name| lists("detail", name)).collect();
+    // A deletion's detail is "from FIRST to LAST tagged VALUE", with times in whole seconds. Any part may be missing.
+    let second = |at| Some(DateTime::from_timestamp(at, 0)?.to_rfc3339_opts(SecondsFormat::Secs, true));
+    let (first, last) = (second(*from)?, second(from + SPAN_SECONDS)?);
+    let meets_span = format!(
+        "(detail !~ '^from ' OR split_part(detail, ' ', 2) <= '{last}') \
+         AND (detail !~ '^(from [^ ]+ )?to ' OR split_part(detail, 'to ', 2) >= '{first}')"
+    );
     let sql = format!(
-        "SELECT max(time) AS t FROM system.audit WHERE {} AND (action ~ 'drop database' \
-         OR {} AND (action ~ 'drop table' OR action ~ '(drop|rename) field' AND ({})))",
+        "SELECT max(time) AS t FROM system.audit WHERE {} AND (action ~ 'drop database' OR {} AND (action ~ 'drop table' \
+         OR action ~ 'delete rows' AND {meets_span} OR action ~ '(drop|rename) field' AND ({})))",
         lists("\"database\"", database),
         lists("table_name", table),
         fields.join(" OR ")
