@@ -1,7 +1,7 @@
 //! What a roll does next.
 
 use crate::judge::some_of;
-use crate::turns::{at_once, due};
+use crate::turns::{at_once, due, too_many};
 use crate::version::numbers;
 use crate::{Figures, Phase, Roll, Strikes, Window, judge};
 
@@ -118,11 +118,8 @@ pub fn step(roll: &mut Roll, plan: &Plan, Observation { nodes, outcome }: Observ
             faults
         }
         Outcome::Postponed => {
-            let postponed = std::mem::take(&mut roll.restarting);
-            roll.on_trial.retain(|name| !postponed.contains(name));
             roll.unproven = 0;
-            // An earlier command may have got as far as to restart some of them.
-            adopt(roll, &nodes);
+            postpone(roll, &nodes, &roll.restarting.clone());
             let lost = roll.on_trial.iter().filter(|name| !is_member(&nodes, name));
             lost.map(|name| format!("{name} has gone down")).collect()
         }
@@ -162,6 +159,15 @@ pub fn step(roll: &mut Roll, plan: &Plan, Observation { nodes, outcome }: Observ
         Phase::Rejected if plan.can_undo => turn_back(roll, plan, &nodes),
         _ => Action::End,
     }
+}
+
+/// Takes nodes out of the step.
+fn postpone(roll: &mut Roll, nodes: &[Node], later: &[String]) {
+    roll.restarting.retain(|name| !later.contains(name));
+    roll.on_trial.retain(|name| !later.contains(name));
+    roll.unproven = roll.unproven.saturating_sub(later.len());
+    // An earlier command may have got as far as to restart some of them.
+    adopt(roll, nodes);
 }
 
 /// Nodes that were down are started out of turn, and so begin no zone.
@@ -276,6 +282,7 @@ fn weigh(roll: &mut Roll, plan: &Plan, window: Window) -> Vec<String> {
 fn advance(roll: &mut Roll, plan: &Plan, nodes: &[Node], checked: bool) -> Action {
     if !roll.restarting.is_empty() {
         // An earlier command was cut short, and nobody knows how far it got with these.
+        postpone(roll, nodes, &too_many(plan, nodes, &roll.restarting));
         return Action::Restart(roll.restarting.clone());
     }
     let due = due(roll, plan, nodes);

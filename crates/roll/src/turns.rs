@@ -50,6 +50,15 @@ pub(crate) fn at_once<'a>(plan: &Plan, nodes: &[Node], next: impl Iterator<Item 
     next.take_while(fits).map(|node| node.name.clone()).collect()
 }
 
+/// The nodes of a `step` that can no longer stop with the others, since the fleet has changed.
+pub(crate) fn too_many(plan: &Plan, nodes: &[Node], step: &[String]) -> Vec<String> {
+    let (inside, outside): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| step.contains(&node.name));
+    let (running, down): (Vec<_>, Vec<_>) = inside.into_iter().partition(|node| node.is_member);
+    let may_stop = down.is_empty() || outside.into_iter().any(Node::works);
+    let fitting = if may_stop { at_once(plan, nodes, running.iter().copied()).len() } else { 0 };
+    running[fitting..].iter().map(|node| node.name.clone()).collect()
+}
+
 /// The zone whose running nodes were restarted last. Those that were down are started out of turn.
 fn zone_in_hand<'a>(roll: &Roll, nodes: &'a [Node]) -> Option<&'a str> {
     let last = roll.on_trial.iter().rfind(|name| !roll.were_down.contains(name))?;

@@ -395,6 +395,23 @@ fn no_step_forwards_or_back_stops_every_worker_or_over_a_sixth_of_them_by_defaul
     }
 }
 
+#[test]
+fn a_resumed_step_leaves_a_worker_though_the_others_have_been_cordoned() {
+    for (is_second_up, expected) in [(true, "n0"), (false, "n1")] {
+        let mut fleet = nodes(12);
+        fleet[1].is_member = is_second_up;
+        let mut cut_short = Roll::default();
+        (cut_short.on_trial, cut_short.restarting) = (names(&["n0", "n1"]), names(&["n0", "n1"]));
+        let first = |fleet: &[Node]| {
+            step(&mut cut_short.clone(), &JUDGED, Observation { nodes: fleet.into(), outcome: Outcome::None })
+        };
+        assert_eq!(first(&fleet), Action::Restart(names(&["n0", "n1"])));
+        fleet[2..].iter_mut().for_each(|node| node.takes_no_work = true);
+        assert_eq!(first(&fleet), Action::Restart(names(&[expected])));
+        assert_eq!(steps(&carry_on(cut_short, &fleet, &JUDGED, |_, _, _| ()).1).iter().sum::<usize>(), 12);
+    }
+}
+
 /// A roll that has stopped after its canary `n1`, as the catalog gives it back.
 fn waiting_after_canary(watch: impl Fn(usize, &[String], &mut Window)) -> Roll {
     let (roll, _) = run(9, &Plan { stop_after: Some(Stage::Canary), ..JUDGED }, watch);
