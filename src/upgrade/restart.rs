@@ -49,7 +49,7 @@ pub enum Restart {
 pub async fn shell(command: &str, name: &str, url: Option<&str>, patience: Duration) -> Result<()> {
     // Unless it is given one, a node's name is its address.
     let url = url.map_or_else(|| format!("http://{name}"), String::from);
-    let host = reqwest::Url::parse(&url).ok().and_then(|url| url.host_str().map(String::from));
+    let host = reqwest::Url::parse(&url).ok().and_then(|url| Some(url.host_str()?.replace(['[', ']'], "")));
     // Variables, not substitution: a node chooses its own name, and must not choose what runs here.
     let variables = [("NODE_NAME", name), ("NODE_URL", &url), ("NODE_HOST", host.as_deref().unwrap_or(name))];
     let mut shell = Command::new("sh");
@@ -158,4 +158,9 @@ impl Restarter {
         };
         tokio::join!(ordering, waiting).1
     }
+}
+
+#[tokio::test]
+async fn a_command_gets_an_ipv6_host_as_ssh_takes_it() {
+    shell(r#"test "$NODE_HOST" = fd00::7"#, "[fd00::7]:8181", None, Duration::MAX).await.unwrap();
 }
