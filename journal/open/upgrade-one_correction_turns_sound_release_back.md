@@ -54,7 +54,6 @@ Giving up that chance costs little. A wrong *owner*, which the check exists for,
 The script rolls from 0.6.0, whose level has no feed, and it still shows. Serving the feed below its level would need the old writers to keep and hand out their slots, which they do not.
 Asking fresh questions does not help either: the wrong owner's values would become the new baseline.
 
-## It fails the release check
+## Third attempt: ask the audit trail
 
-On 2cb9d593, the story `lower` with seed 976987942 ended at the hold `answers`. In its roll from 0.7.0, a count of the checker's ballast had fallen from 341 to 330. The checker
-deletes ballast and does not record that, so a delete is the inferred cause. No recorded row was lost. Level 83 has no feed, but `system.audit` may show a delete, as it does a drop.
+It has every delete, at every level, so [those are fixed](../bugs/upgrade-delete_below_the_feed_turns_sound_release_back.md). It has no writes.

@@ -76,7 +76,7 @@ pub use hint::Hint;
 pub use hold::{Hold, MAX_HOLDS};
 pub use intent::{Blocker, Change, Gate, Intent, Refusal};
 pub use lowering::{LOWEST_LEVEL, Lowering};
-pub use member::{Departure, Member, MemberState, NodeInfo, RosterEntry};
+pub use member::{Departure, Member, MemberState, NodeInfo, RosterEntry, is_outdated_release};
 pub use names::{MAX_NAME_BYTES, check_database_name};
 pub use note::Note;
 pub use order::{Group, Order, OrderId};

@@ -21,6 +21,11 @@ pub struct NodeInfo {
     pub version: String,
 }
 
+/// Whether this release cannot work beside that one, though no level keeps the two apart.
+pub fn is_outdated_release(version: &str) -> bool {
+    version.starts_with("0.5.")
+}
+
 /// Whether a member may be given work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MemberState {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use windlass_base::{Env, Level};
 use windlass_catalog::records::SEGMENT_STORE;
-use windlass_catalog::{Catalog, Change, Hold, Member, Refusal};
+use windlass_catalog::{Catalog, Change, Hold, Member, Refusal, is_outdated_release};
 use windlass_log::{CommitError, Log, LogError};
 use windlass_shard::{Error, Files};
 
@@ -29,7 +29,7 @@ const SWITCH_SLACK: Duration = Duration::from_secs(5);
 impl Membership {
     /// Fails for a node that this release cannot work beside, though no level keeps the two apart.
     pub fn check_neighbour(name: &str, version: &str) -> Result<(), String> {
-        if !version.starts_with("0.5.") {
+        if !is_outdated_release(version) {
             return Ok(());
         }
         let oldest = OLDEST_RELEASE.0;
@@ -76,7 +76,7 @@ pub(crate) async fn check(env: &Env, node: &Membership, log: &Log) -> Result<(),
         }
     }
     let mut outdated: Vec<_> = catalog.members().cloned().collect();
-    outdated.retain(|member| Membership::check_neighbour(&member.name, &member.version).is_err());
+    outdated.retain(|member| is_outdated_release(&member.version));
     for member in running(node, outdated).await {
         Membership::check_neighbour(&member.name, &member.version).map_err(Refusal::Invalid)?;
     }

@@ -4,7 +4,7 @@ use windlass_base::{Epoch, Incarnation, Level, ShardId};
 
 use super::{Draft, Step};
 use crate::duty::mark;
-use crate::member::query_role;
+use crate::member::{is_outdated_release, query_role};
 use crate::names::check_length;
 use crate::records::{Assign, Child, Depart, Drain, Forget, Join, Raise, Reshard, SetHold, Split};
 use crate::{Change, Departure, Intent, Member, MemberState, NodeInfo, Position, Refusal, Scope, Shard};
@@ -25,6 +25,14 @@ impl Draft<'_> {
         check_length("node", &node.name)?;
         if windlass_base::obeys("A join must support the level") && level < self.catalog.level {
             return Err(Refusal::BinaryTooOld { supported: level, committed: self.catalog.level }.into());
+        }
+        if is_outdated_release(&node.version)
+            && let Some(newer) = self.catalog.members().find(|it| it.level > level && it.name != node.name)
+        {
+            let (name, version) = (&newer.name, &newer.version);
+            let why =
+                format!("{name} is running release {version}, which does not work beside {}", node.version);
+            return Err(Refusal::Invalid(why).into());
         }
         match self.catalog.member_named(&node.name) {
             Some(member) if member.nonce == nonce => return Ok(()),

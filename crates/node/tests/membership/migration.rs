@@ -122,6 +122,25 @@ async fn a_cluster_of_0_5_0_is_joined_only_once_it_has_stopped() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_of_0_5_0_cannot_join_later() {
+    let mut fleet = Fleet::default();
+    Old::start(&fleet, "0", ("0.5.0", OLDEST_RELEASE.1)).await.env.cancel();
+    let node = fleet.start(7, |_| ());
+    seconds(30.0).await;
+    assert!(node.is_ready());
+    for (name, version, refusal) in [("1", "0.5.0", Some(true)), ("2", OLDEST_RELEASE.0, None)] {
+        let (env, config) = (
+            Env::seeded(name.parse().unwrap()),
+            LogConfig { level: OLDEST_RELEASE.1, ..LogConfig::default() },
+        );
+        let log =
+            Log::open(&env, Bucket::new(&env, fleet.store.clone()), fleet.hub.network(name), config).await;
+        let error = log.unwrap().join(name, "", version).await.err();
+        assert_eq!(error.map(|it| it.to_string().contains("does not work beside 0.5.0")), refusal);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_running_member_is_never_joined_or_evicted_even_if_it_is_out_of_reach() {
     for is_cut_off in [false, true] {
         let (mut fleet, members) = old_fleet().await;
