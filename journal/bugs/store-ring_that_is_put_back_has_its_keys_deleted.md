@@ -8,6 +8,6 @@ Script: `tests/bugs/store/bug_ring_that_is_put_back_has_its_keys_deleted.py`. Fo
 
 **Fix.** That change is taken back.
 
-**Cost.** [Deleted keys can come back](../open/disks-accept_loss_brings_back_keys_of_an_emptied_directory.md) again.
+**Cost.** [Deleted keys could come back](disks-accept_loss_brings_back_keys_of_an_emptied_directory.md) again, until receipts were kept.
 
 **Tests.** The script.

@@ -96,6 +96,7 @@ impl Balancer {
             part.slices &= slices_where(|slice| route.group_of_slice(slice) != group);
         }
         self.change_gate(group, gate.ticket.next(), GateStep::Drop { part, fence: position(root) }).await?;
+        let peers = &self.router.peers;
         loop {
             let mut own = self.contents_beside_map(root, group).await?;
             own.is_behind_map = true;
@@ -103,23 +104,37 @@ impl Balancer {
             if own.strays(group, &map).next().is_none() {
                 return Ok(());
             }
-            let mut groups = Groups::new();
-            for directory in own.strays(group, &map) {
-                let place = Command::Place { directory: directory.clone(), candidates: vec![group] };
-                root.write(place.into()).await?;
-                let holders = map.route(directory, 0).map(|route| route.groups_of(own.slices_of(directory)));
-                for holder in holders.into_iter().flatten() {
-                    if holder != group && !groups.contains_key(&holder) {
-                        groups.insert(holder, self.contents(holder).await?);
-                    }
+            let strays: Vec<String> = own.strays(group, &map).cloned().collect();
+            // Any group may have a receipt, if their directory has left the map since they moved.
+            let (mut groups, mut is_any_away) = (Groups::from([(group, own)]), false);
+            let others = peers.roster().layout.groups().filter(|it| ![group, GroupId::ROOT].contains(it));
+            for other in others.filter(|it| peers.roster().has_started(*it)) {
+                if peers.has_majority(other) {
+                    groups.insert(other, self.contents(other).await?);
+                } else {
+                    is_any_away |= peers.level() > 2 && map.has_used(other);
                 }
             }
-            let has_holders = !groups.is_empty();
-            groups.insert(group, own);
+            let place = |directory: &String, on| {
+                root.write(Command::Place { directory: directory.clone(), candidates: vec![on] }.into())
+            };
+            let unplaced: Vec<_> = strays.iter().filter(|it| map.route(it, 0).is_none()).collect();
+            for directory in &unplaced {
+                // On this group, clients would see its old copies, and could put a key that is about to be dropped.
+                if let Some((heir, _)) = groups.iter().find(|(_, it)| it.is_heir_of(group, directory)) {
+                    place(directory, *heir).await?;
+                }
+            }
             if self.drop_outlived(root, &groups, group).await? {
                 continue;
             }
-            if has_holders && !self.give_up(root, &groups, group).await? {
+            if is_any_away {
+                return Err(Refusal::NoMajority);
+            }
+            for directory in &unplaced {
+                place(directory, group).await?;
+            }
+            if unplaced.is_empty() && !self.give_up(root, &groups, group).await? {
                 return Err(Refusal::Full);
             }
         }

@@ -26,6 +26,10 @@ impl Contents {
         self.went_back_at.is_some_and(|first| object.chunks.iter().any(|chunk| chunk.id >= first))
     }
 
+    pub(super) fn is_heir_of(&self, group: GroupId, directory: &str) -> bool {
+        self.receipts.of(directory).iter().any(|it| it.from == group)
+    }
+
     /// Whether `other` may have lost a move to this group. Nothing proves it: a ticket is of a group's last move of
     /// any directory, a placement gives none, and a map can forget keys on a sound group.
     fn may_supersede(&self, other: &Self) -> bool {

@@ -13,8 +13,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::timeout;
 
 use crate::body::Body;
 use crate::command::{Command, Condition, Object, Operation, Outcome, Proposal, Query, Refusal};
@@ -35,6 +37,9 @@ const MAX_ROUNDS: u32 = 12;
 
 /// Objects that are copied at once, each with one chunk in memory.
 pub const CONCURRENT_COPIES: usize = 8;
+
+/// Clients wait for the source's last step, so a target that has just lost its majority must not hold that up.
+const LONGEST_WAIT_FOR_TARGET: Duration = Duration::from_secs(1);
 
 /// The steps of a ticket that come after the rounds.
 const OPEN: u32 = u32::MAX - 1;
@@ -75,6 +80,8 @@ pub async fn conclude(router: &Arc<Router>, id: u64, is_done: bool) -> Result<bo
     let (transfer, part) = (Transfer { router, moving: &moving }, moving.part.clone());
     let (target, source) = match moving.verdict {
         Verdict::Done(version) => {
+            // A directory that leaves the map has no objects to drop, and its receipts must outlast it.
+            let part = Part { slices: if moving.to.is_some() { part.slices } else { 0 }, ..part };
             (transfer.arrival(Edition::new(era, version)).await?, GateStep::Drop { part, fence: version })
         }
         _ => (GateStep::Drop { part, fence: 0 }, GateStep::Open),
@@ -116,12 +123,19 @@ impl Transfer<'_> {
         else {
             return Ok(GateStep::Open);
         };
-        let query = Operation::Read(Query::Receipts(part.clone()));
-        let Outcome::Receipts(mut receipts) = self.router.execute(from, query).await? else {
-            return Err(Refusal::Unknown);
-        };
+        let ask = |group| self.router.execute(group, Operation::Read(Query::Receipts(part.clone())));
+        let (passed_on, earlier) = tokio::join!(ask(from), timeout(LONGEST_WAIT_FOR_TARGET, ask(*to)));
+        let Outcome::Receipts(mut receipts) = passed_on? else { return Err(Refusal::Unknown) };
         receipts.retain(|it| it.from != *to);
         receipts.push(Receipt { slices: part.slices, from, before });
+        // The target has some if it held these slices before their directory last left the map.
+        if let Ok(Ok(Outcome::Receipts(earlier))) = earlier {
+            for old in earlier {
+                let renewed =
+                    receipts.iter().filter(|it| it.from == old.from).fold(0, |all, it| all | it.slices);
+                receipts.push(Receipt { slices: old.slices & !renewed, ..old });
+            }
+        }
         Ok(GateStep::Receive(part.clone(), receipts))
     }
 

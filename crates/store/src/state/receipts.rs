@@ -18,7 +18,7 @@ pub struct Receipt {
 }
 codec!(struct Receipt { slices, from, before });
 
-/// By directory. They pass on with their slices, and there is one at most for each slice and group.
+/// By directory. They pass on with their slices, and stay when those leave the map. There is one at most for each slice and group.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Receipts(OrdMap<String, Vec<Receipt>>);
 codec!(struct Receipts { 0 });

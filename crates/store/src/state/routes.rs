@@ -154,6 +154,11 @@ impl Map {
         Some(Route { version, groups })
     }
 
+    /// Whether `group` has ever been given keys.
+    pub fn has_used(&self, group: GroupId) -> bool {
+        self.last_placed.contains_key(&group)
+    }
+
     pub fn directories(&self) -> impl ExactSizeIterator<Item = &String> {
         self.homes.keys()
     }
