@@ -24,7 +24,7 @@ An independent tester lost acknowledged puts in four ways around [the quick rest
 | Numbers in a file | A sync at every start of a peer, on a disk that may be full. And a given-up disk with a fast clock would oust running processes |
 | **Numbers in memory, for each group** | Chosen. A claim names the latest forerunner that it knows, and fails against a later one |
 
-A run's number is at least the time, which only spares a restart: without that, a run that died when just one peer had heard it could outrank its successor.
+A run's number is above that of its disk's last, and at least the time, which only spares a restart: without that, a run that died when just one peer had heard it could outrank its successor.
 If both peers forget the copy and listen to its original again, they refuse the copy in turn, since it has not heard what the original did.
 
 ## The floor
@@ -42,7 +42,7 @@ surveys two of the three former holders: either the one that gave the ticket, or
 
 ## Limits and cost
 
-A process of 0.8.0 or earlier names no run and listens to any. A memo of another release is not read, so a crash and an upgrade in one step need both peers. A resumed snapshot of a machine's memory has its original's run.
-A crash in the few milliseconds between using a memo and writing the next still needs both peers.
+A process of 0.8.0 or earlier names no run and listens to any. A resumed snapshot of a machine's memory has its original's run.
+A crash in the few milliseconds between claiming a parting word and writing a memo still needs both peers.
 
 Each new link takes one more round trip, and each message between replicas looks a run up under a lock. A replica that starts behind syncs its mark twice. None of it was measured.

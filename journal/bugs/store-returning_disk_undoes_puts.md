@@ -5,9 +5,9 @@ Scripts, which are the tests, in `tests/bugs/store`: `bug_returning_disk_undoes_
 
 **How it showed.** After `--accept-loss`, an old disk was started again, joined unasked, and undid 40 of 40 acknowledged puts and a delete.
 
-**Cause.** That commit let [a replaced disk](../open/store-second_disk_that_is_put_back_exits.md) return unless its roster showed a later loss. A loss at store level 1
+**Cause.** That commit let [a replaced disk](store-second_disk_that_is_put_back_exits.md) return unless its roster showed a later loss. A loss at store level 1
 or under an earlier release leaves no such mark, and a second loss from an older snapshot begins the same era as the first. The process also forgot a SIGTERM when it executed itself again.
 
 **Fix.** The commit is taken back. The bug that it ended loses nothing.
 
-**Cost.** That bug is open again.
+**Cost.** That bug was open again until a third attempt.

@@ -6,8 +6,8 @@ Script: `tests/bugs/store/bug_volume_put_back_hides_what_its_stand_in_took.py`. 
 
 **Cause.** A replaced disk joined anew, and did not count as one that had forgotten anything.
 
-**Fix.** That change is taken back, so a replaced disk always exits.
+**Fix.** That change was taken back.
 
-**Cost.** [The bug that it ended](../open/store-second_disk_that_is_put_back_exits.md) is open again. It loses nothing.
+**Cost.** [The bug that it ended](store-second_disk_that_is_put_back_exits.md) was open again until a third attempt.
 
 **Tests.** The script.

@@ -6,8 +6,8 @@ Script: `tests/bugs/store/bug_volumes_put_back_after_a_roll_undo_puts.py`. Found
 
 **Cause.** A replaced disk joined anew if another replica had its history, and three such disks proved that for each other.
 
-**Fix.** That change is taken back, so a replaced disk always exits.
+**Fix.** That change was taken back.
 
-**Cost.** [The bug that it ended](../open/store-second_disk_that_is_put_back_exits.md) is open again. It loses nothing.
+**Cost.** [The bug that it ended](store-second_disk_that_is_put_back_exits.md) was open again until a third attempt.
 
 **Tests.** The script.

@@ -9,7 +9,9 @@ new store, and give other S3 clients 404 and 200. Database nodes refuse it by it
 greetings. An empty process now listens for 0.6 s first, which each first start of a replicated store costs. A test that rested on the others being quick would fail on a
 busy machine, so `a_store_is_not_founded_before_another_ring_could_have_greeted_it` checks the wait itself.
 
-A machine that has run the process [now remembers the growth](../bugs/store-first_ring_founds_a_new_store.md), which covers volumes that are not mounted.
+A machine that has run the process [now remembers the growth](../bugs/store-first_ring_founds_a_new_store.md), which covers volumes that are not mounted and [a wrong `--dir`](../bugs/store-first_ring_with_a_wrong_dir_founds_a_new_store.md).
+A store that was founded by mistake [stops once the others greet it](../bugs/store-store_founded_by_mistake_serves_beside_the_older.md), so the wrong answers last only as long as their silence.
+Under the Kubernetes manifests every pod that is made after a growth has the `+`, so an explicit first start would add nothing there.
 
 ## No fix exists for a silent ring
 
@@ -28,7 +30,6 @@ So any fix gives up 1 or 2, or assumes that a running ring is heard within a fix
 | Considered, and not built | Why |
 |---|---|
 | Listening for over a second before founding | It passes the script, whose pause is 1 s, and slows every first start. The bug stays. |
-| Standing down when a ring of another store greets later | The puts in between are still lost. And a forgotten process of an old store could then stop a sound new one at the same addresses, which is where a backup is restored. |
 | Taking in a ring only once the first ring's `--peers` names it | It gives up 2, and does nothing for stores that have grown already. |
 
 **Built, and left out:** [an explicit first start](../../experiments/first-start/README.md). The script then holds, with 503 for the key, if its rig gives the flag at each first start. With the rig as it is,

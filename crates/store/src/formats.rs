@@ -216,7 +216,7 @@ fn run_samples() -> Vec<(&'static str, Vec<u8>)> {
         ("request", round_trip(&Request::Group(GroupId(1), ToGroup::Meet(of(Claim::Succeeds(run)))))),
         ("reply", round_trip(&Reply::Met(of(Claim::NotYet)))),
         ("reply", round_trip(&Reply::Met(of(Claim::AsBefore)))),
-        ("mark", Mark { floor: id(7), ..Mark::default() }.sealed(Some(stamp))),
+        ("mark", Mark { floor: id(7), run: 9, ..Mark::default() }.sealed(Some(stamp))),
     ]
 }
 
@@ -248,7 +248,7 @@ fn level_2_samples() -> Vec<(&'static str, Vec<u8>)> {
         Reply::Account(Account { vote: VOTE, last: id(1), had: id(3), committed: id(2), forgetful: true }),
         Reply::Remains(Box::default(), vec![head]),
     ];
-    let mark = Mark { applied: id(7), synced: AT, forgetful: true, keeps_files: false, floor: ORIGIN };
+    let mark = Mark { applied: id(7), synced: AT, forgetful: true, ..Mark::default() };
     let mut samples = vec![("mark", mark.sealed(None))];
     samples.extend(asks.map(|ask| ("request", round_trip(&Request::Group(GroupId(1), ask)))));
     samples.extend(replies.iter().map(|reply| ("reply", round_trip(reply))));

@@ -38,7 +38,7 @@ const SCRUB_ROSTER_EVERY: Duration = Duration::from_secs(600);
 const BACKLOG: u32 = 4096;
 
 /// How the names of the store's files and folders begin.
-const OWN_NAMES: [&str; 4] = ["group-", "roster", "reserve", "lock"];
+const OWN_NAMES: [&str; 6] = ["group-", "roster", "reserve", "lock", "zones", "moved"];
 
 pub async fn serve(args: Args) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
@@ -58,6 +58,7 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     work.spawn(run_groups(router.clone()));
     work.spawn(balance::fences::run(router.clone()));
     work.spawn(scrub_roster(peers.clone()));
+    tokio::spawn(peers.clone().keep_zones());
     tokio::select! {
         Some(ended) = work.join_next() => return ended?,
         _ = terminate.recv() => {}

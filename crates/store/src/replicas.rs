@@ -70,6 +70,9 @@ impl Replicas {
         if let Some(why) = self.peers.waits_for_a_ring() {
             tracing::warn!("{why}");
         }
+        if self.peers.is_returning().await {
+            Group::return_all(&self.all(), &self.peers).await?;
+        }
         while !self.peers.has_joined(self.peers.me) {
             // The roster may still change. The replicas that are open when the process joins must be its own.
             let roster = self.peers.roster();

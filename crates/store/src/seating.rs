@@ -17,9 +17,10 @@ use crate::layout::{GroupId, Layout, Slot};
 /// There is a group for each process.
 const USUAL_SEATS: usize = 3;
 
-/// The bits of a version that count the changes.
-const COUNT: u64 = COUNTS_ALL - 1;
-/// Set if they include those of all earlier eras. 0.8.0 and earlier begin each era at none.
+/// The lowest bits of a version count the changes in its era. As many above them count those from before.
+const COUNT_BITS: u32 = 15;
+const COUNT: u64 = (1 << COUNT_BITS) - 1;
+/// Set if the latter are known. 0.8.0 and earlier leave them out.
 const COUNTS_ALL: u64 = 1 << (u32::BITS - 2);
 
 /// The zone of each process that is fit to take a seat, if it was given one.
@@ -62,20 +63,29 @@ impl Seating {
 
     /// The same seats under `first`, which is one of those two, with their count of changes.
     pub fn announced_at(&self, first: u64) -> Self {
-        Self { version: first | self.changes().map_or(0, |count| COUNTS_ALL | count), ..self.clone() }
+        let counts = match first >> u32::BITS == self.era() {
+            true => self.version & (2 * COUNTS_ALL - 1),
+            false => self.changes().filter(|it| *it <= COUNT).map_or(0, |it| COUNTS_ALL | it << COUNT_BITS),
+        };
+        Self { version: first | counts, ..self.clone() }
+    }
+
+    /// How many changes there had been when its era began, if that is known.
+    fn inherited_changes(&self) -> Option<u64> {
+        (self.era() == 0 || self.version & COUNTS_ALL != 0).then_some(self.version >> COUNT_BITS & COUNT)
     }
 
     /// How many changes there have been since the store began, if that is known.
     fn changes(&self) -> Option<u64> {
-        (self.era() == 0 || self.version & COUNTS_ALL != 0).then_some(self.version & COUNT)
+        Some(self.inherited_changes()? + (self.version & COUNT))
     }
 
     /// Whether the later of two seatings cannot have come from the earlier, because a loss was accepted without it. In one
     /// history, no process stops leaving and no group stops having moved.
     pub fn forks_from(&self, other: &Self) -> bool {
         let (early, late) = if self.version < other.version { (self, other) } else { (other, self) };
-        let has_fewer_changes =
-            late.changes().zip(early.changes()).is_some_and(|(late, early)| late <= early);
+        let has_fewer_changes = late.changes().is_some()
+            && (late.changes() <= early.changes() || late.inherited_changes() < early.changes());
         let has_forgotten = has_fewer_changes
             || !early.leaving.iter().all(|slot| late.leaving.contains(slot))
             || !early.moved.keys().all(|group| late.moved.contains_key(group));
@@ -338,6 +348,12 @@ mod tests {
                 let is_fork = other > at && early.moved != base.moved;
                 assert_eq!([late.forks_from(early), early.forks_from(&late)], [is_fork; 2], "{at} {other}");
                 assert!(other > at || !later.forks_from(early));
+                let latest = (0..40).fold(later.clone(), |it, _| it.then(|_| {}));
+                assert_eq!(
+                    latest.forks_from(early),
+                    other > at && early.moved != latest.moved,
+                    "{at} {other}"
+                );
             }
         }
     }

@@ -6,8 +6,8 @@ import time
 from rig import Store, need, soon, start_all
 
 
-def fork(processes: Store, *, retires: bool = True, pauses: bool = False) -> dict[str, bytes]:
-    """Leaves the second ring stopped or paused. Returns the objects that were put before the loss, one of them in a group of that ring's own."""
+def lose_first_ring(processes: Store, *, retires: bool = True, pauses: bool = False) -> dict[str, bytes]:
+    """The story up to where the loss is to be accepted."""
     ring = list(processes.all)
     ring[0].save("catalog/first", b"first")
     time.sleep(1)
@@ -29,6 +29,12 @@ def fork(processes: Store, *, retires: bool = True, pauses: bool = False) -> dic
         process.stop()
         process.wipe()
     copy.rename(ring[2].dir)
-    start_all(ring, "--accept-loss")
-    ring[0].save("data/since/key", b"body")
+    return objects
+
+
+def fork(processes: Store, *, retires: bool = True, pauses: bool = False) -> dict[str, bytes]:
+    """Leaves the second ring stopped or paused. Returns the objects that were put before the loss, one of them in a group of that ring's own."""
+    objects = lose_first_ring(processes, retires=retires, pauses=pauses)
+    start_all(processes.rings[0], "--accept-loss")
+    processes[0].save("data/since/key", b"body")
     return objects

@@ -30,6 +30,8 @@ pub struct Mark {
     pub keeps_files: bool,
     /// The replica may have acknowledged entries up to this one, and its log has not got there. 0.8.0 and earlier drop it.
     pub floor: LogId,
+    /// The number of the last run on this disk. 0.8.0 and earlier drop it too.
+    pub run: u64,
 }
 
 impl Default for Mark {
@@ -40,6 +42,7 @@ impl Default for Mark {
             forgetful: false,
             keeps_files: false,
             floor: ORIGIN,
+            run: 0,
         }
     }
 }
@@ -47,10 +50,11 @@ impl Default for Mark {
 impl Mark {
     pub fn sealed(&self, stamp: Option<Stamp>) -> Vec<u8> {
         let mut bytes = encode(&((self.applied, self.synced), (self.forgetful, self.keeps_files)));
-        // A replica has its stamp before it has a floor.
+        // A replica has its stamp before it has a floor or a run.
         if let Some(stamp) = stamp {
             bytes.extend(encode(&stamp.digest()));
-            bytes.extend(Some(self.floor).filter(|it| *it > ORIGIN).iter().flat_map(encode));
+            bytes.extend(Some(self.floor).filter(|it| *it > ORIGIN || self.run > 0).iter().flat_map(encode));
+            bytes.extend(Some(self.run).filter(|it| *it > 0).iter().flat_map(encode));
         }
         [encode(&(bytes.len() as u32, crc32fast::hash(&bytes))), bytes].concat()
     }
@@ -61,7 +65,8 @@ impl Mark {
         let mut bytes = take(&mut bytes, len as usize).ok().filter(|bytes| crc32fast::hash(bytes) == sum)?;
         let ((applied, synced), (forgetful, keeps_files)) = Codec::get(&mut bytes).ok()?;
         let (stamp, floor) = (u64::get(&mut bytes).ok(), LogId::get(&mut bytes).unwrap_or(ORIGIN));
-        Some((Self { applied, synced, forgetful, keeps_files, floor }, stamp))
+        let run = u64::get(&mut bytes).unwrap_or(0);
+        Some((Self { applied, synced, forgetful, keeps_files, floor, run }, stamp))
     }
 
     pub fn load(path: &Path, own: Option<Stamp>) -> io::Result<Option<Self>> {

@@ -4,16 +4,18 @@
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::stamp::Stamp;
-use crate::codec::{Codec, codec, encode};
+use crate::codec::{Codec, Encoder, Malformed, codec, encode};
 use crate::layout::Slot;
-use crate::raft::{Ballot, LogId};
+use crate::raft::{Ballot, LogId, ORIGIN};
 
 const FOLDER: &str = "/dev/shm";
 /// Its writes stay within the page that the first one took, so they cannot fail for room.
@@ -34,13 +36,45 @@ codec!(struct Memo { standing, company });
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Company {
     pub members: u128,
-    pub floor: LogId,
+    /// Only 0.8.0 and earlier look at this.
+    pub seating: u64,
     pub tickets: Vec<(Slot, u64)>,
+    pub floor: LogId,
 }
-codec!(struct Company { members, floor, tickets });
+
+/// Without a floor this is as 0.8.0 has it. That release would not keep to one, and takes such a memo for damaged.
+impl Codec for Company {
+    fn put(&self, out: &mut Encoder) {
+        (self.members, self.seating).put(out);
+        self.tickets.put(out);
+        if self.floor > ORIGIN {
+            self.floor.put(out);
+        }
+    }
+
+    fn get(input: &mut Bytes) -> Result<Self, Malformed> {
+        let ((members, seating), tickets) = Codec::get(input)?;
+        let floor = if input.is_empty() { ORIGIN } else { Codec::get(input)? };
+        Ok(Self { members, seating, tickets, floor })
+    }
+}
+
+static SALT: OnceLock<u64> = OnceLock::new();
+
+/// A store that `has_moved` as a whole may be a copy, with its original's stamps and machine. From then on its memos are
+/// named after its address too.
+pub fn keep_apart(dir: &Path, has_moved: bool, address: &str) {
+    let sign = dir.join("moved");
+    if has_moved {
+        _ = File::create(&sign);
+    }
+    if sign.exists() {
+        _ = SALT.set(xxh3_64(address.as_bytes()));
+    }
+}
 
 fn path(stamp: Stamp) -> PathBuf {
-    format!("{FOLDER}/windlass-store-{:016x}", stamp.digest()).into()
+    format!("{FOLDER}/windlass-store-{:016x}", stamp.digest() ^ SALT.get().unwrap_or(&0)).into()
 }
 
 impl Memo {
@@ -63,6 +97,16 @@ impl Memo {
         (&file).take(MOST_BYTES).read_to_end(&mut bytes).ok()?;
         let (sum, memo): (u64, Self) = Codec::get(&mut bytes.into()).ok()?;
         (sum == xxh3_64(&encode(&memo))).then_some((memo, file))
+    }
+
+    /// A crash leaves either the old memo or this one.
+    fn replace(&self, stamp: Stamp) -> io::Result<File> {
+        let draft = path(stamp).with_extension("new");
+        _ = fs::remove_file(&draft);
+        let file = File::create_new(&draft)?;
+        file.try_lock()?;
+        self.write(&file)?;
+        fs::rename(draft, path(stamp)).map(|()| file)
     }
 
     fn write(&self, file: &File) -> io::Result<()> {
@@ -94,13 +138,21 @@ impl MemoPad {
         if open.as_ref().is_some_and(|(memo, _)| memo.company == company) {
             return Ok(());
         }
-        remove(stamp)?;
-        *open = None;
-        let (memo, file) = (Memo { standing: *standing, company }, File::create_new(path(stamp))?);
-        file.try_lock()?;
-        memo.write(&file)?;
-        *open = Some((memo, file));
+        let memo = Memo { standing: *standing, company };
+        match memo.replace(stamp) {
+            Ok(file) => *open = Some((memo, file)),
+            Err(error) => {
+                remove(stamp)?;
+                *open = None;
+                return Err(error);
+            }
+        }
         Ok(())
+    }
+
+    pub fn remove(&self, stamp: Stamp) -> io::Result<()> {
+        let (_, open) = &mut *self.0.lock();
+        remove(stamp).map(|()| *open = None)
     }
 
     /// Drops tickets from this run's memo, or from the one that an earlier run has left.
@@ -109,7 +161,12 @@ impl MemoPad {
         let mut left = if open.is_none() { Memo::open(stamp) } else { None };
         let Some((memo, file)) = open.as_mut().or(left.as_mut()) else { return Ok(()) };
         let company = memo.company.clone();
-        memo.company.tickets.retain(|(giver, _)| !is_void(&company, *giver));
+        // The file keeps its length, so one write does it.
+        memo.company
+            .tickets
+            .iter_mut()
+            .filter(|(giver, _)| is_void(&company, *giver))
+            .for_each(|it| it.1 = 0);
         memo.write(file)
     }
 }

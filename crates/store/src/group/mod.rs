@@ -15,6 +15,7 @@ mod parting;
 mod races;
 mod recovery;
 mod resuming;
+mod returning;
 mod rivals;
 mod room;
 mod runs;
@@ -90,15 +91,17 @@ impl Group {
         peers: &Arc<Peers>,
         seated_at: Option<u64>,
     ) -> anyhow::Result<Arc<Self>> {
+        let storage = Storage::open(dir, peers.stamp(id), peers.has_joined(peers.me))?;
+        let last_run = storage.mark.lock().run;
         Ok(Arc::new(Self {
             id,
-            storage: Storage::open(dir, peers.stamp(id), peers.has_joined(peers.me))?,
+            storage,
             peers: peers.clone(),
             replicas: Mutex::new(peers.replicas(id).into()),
             seated_at,
             has_recovered: AtomicBool::new(false),
             floor: Mutex::new(ORIGIN),
-            runs: Mutex::new(runs::Runs::new(peers.me, *THIS_RUN)),
+            runs: Mutex::new(runs::Runs::new(peers.me, *THIS_RUN, last_run)),
             outlived: Mutex::default(),
             trouble: Mutex::default(),
             writing: Arc::default(),

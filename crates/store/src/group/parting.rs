@@ -10,11 +10,12 @@
 //! A keeper of 0.6.0 or earlier gives none.
 
 use futures::future::join_all;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Group;
 use super::runs::Stage;
 use crate::layout::Slot;
-use crate::peer::message::{Ask, Reply, Word};
+use crate::peer::message::{Ask, Reply, RunId, Word};
 use crate::raft::Vote;
 
 /// What a keeper has for one other seat.
@@ -22,6 +23,11 @@ pub struct Parting {
     pub members: u128,
     ticket: u64,
     word: Option<Word>,
+}
+
+/// The ticket that follows `ticket` if the next to claim the seat is `run`, which can so note it before it claims.
+pub fn ticket_after(ticket: u64, run: RunId) -> u64 {
+    xxh3_64_with_seed(&ticket.to_le_bytes(), run.0)
 }
 
 impl Parting {
@@ -37,6 +43,10 @@ impl Parting {
         if ticket == self.ticket {
             self.word = Some(word);
         }
+    }
+
+    pub fn pass_to(&mut self, run: RunId) {
+        (self.ticket, self.word) = (ticket_after(self.ticket, run), None);
     }
 
     pub fn forget(&mut self) -> Option<Word> {

@@ -23,7 +23,7 @@ use anyhow::bail;
 
 use super::Group;
 use super::survey::{Account, Survey};
-use crate::layout::Slot;
+use crate::layout::{GroupId, Slot};
 use crate::peer::message::Run;
 use crate::raft::{LogId, ORIGIN, Vote};
 
@@ -54,7 +54,15 @@ impl Group {
         has_forgotten(&(self.peers.me, self.own_account())) && 2 * forgetful > self.replicas().len()
     }
 
-    /// Whether it is, and was not told to go on.
+    /// Whether this replica, which need not have forgotten anything itself, is about to have a say after a loss that the
+    /// seating may not show yet.
+    fn goes_on_from_a_loss(&self, survey: &Survey, era: u64) -> bool {
+        let known =
+            if self.id == GroupId::ROOT { self.peers.era() } else { self.storage.vote().leader_id.era() };
+        era > known || survey.accounts().filter(|it| it.forgetful).count() > 1
+    }
+
+    /// Whether most have forgotten, and this one was not told to go on.
     fn must_wait(&self, survey: &Survey) -> bool {
         let waits = self.most_have_forgotten(survey) && !self.peers.accepts_loss;
         if waits {
@@ -85,6 +93,7 @@ impl Group {
         }
         let vouched_after = self.find_voucher().await?;
         self.runs.lock().begin_to_claim(self.peers.generation());
+        self.store_run().await?;
         while self.peers.waits_for_seats() || !self.has_current_seats() {
             tokio::time::sleep(ASK_EVERY).await;
         }
@@ -111,12 +120,15 @@ impl Group {
             tokio::time::sleep(RETRY_EVERY).await;
         };
         *self.trouble.lock() = None;
+        self.store_run().await?;
         let (found, inherited) = (self.floor_given(&survey), self.inherited_floor());
         let floor = if has_heard_all { found } else { found.max(inherited) };
         *self.floor.lock() = floor;
         // The disk that last ran has forgotten no more than it had then, however far behind it is.
         self.store_floor(if is_vouched_for { floor.min(inherited) } else { floor }).await?;
-        _ = self.remove_memo();
+        if !is_vouched_for {
+            _ = self.remove_memo();
+        }
         let accounts = survey.accounts().chain(survey.witness).chain([self.own_account()]);
         let ballot = accounts.map(|account| account.vote.leader_id).fold(floor.leader_id, Ord::max);
         let ballot = if self.most_have_forgotten(&survey) {
@@ -124,6 +136,9 @@ impl Group {
         } else {
             ballot
         };
+        if self.goes_on_from_a_loss(&survey, ballot.era()) {
+            self.peers.note_loss();
+        }
         // Not committed: if that ballot made this replica the leader, it must not resume as one, since it
         // may have forgotten entries that it sent out.
         let voted = self.storage.log.lock().set_vote(Vote { leader_id: ballot, committed: false });
@@ -140,8 +155,18 @@ impl Group {
         let forerunner = self.runs.lock().forerunner();
         self.store_floor(self.inherited_floor()).await?;
         // A memo that this run could not replace would vouch for a copy of today's disk later.
-        let is_vouched_for = self.agrees_with_memo() && self.remove_memo().is_ok() || self.claim_word().await;
-        Ok(is_vouched_for.then_some(forerunner))
+        if self.take_over_memo() {
+            return Ok(Some(forerunner));
+        }
+        Ok(self.claim_word().await.then_some(forerunner).inspect(|_| _ = self.remove_memo()))
+    }
+
+    async fn store_run(&self) -> io::Result<()> {
+        let run = self.runs.lock().number();
+        if run == self.storage.mark.lock().run {
+            return Ok(());
+        }
+        self.storage.change_mark(|mark| mark.run = run).await
     }
 
     /// Leaves `floor` to the next run, unless the log has reached it.

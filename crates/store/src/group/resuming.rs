@@ -14,11 +14,13 @@ use std::time::Duration;
 use futures::future::join_all;
 
 use super::Group;
+use super::parting::ticket_after;
 use super::runs::{Runs, Stage};
 use super::survey::Survey;
 use crate::beat::next_beat;
-use crate::disk::memo::{self, Company, Memo};
+use crate::disk::memo::{Company, Memo};
 use crate::layout::Slot;
+use crate::peer::link::THIS_RUN;
 use crate::peer::message::Word;
 use crate::raft::{LogId, ORIGIN};
 
@@ -42,11 +44,22 @@ impl Group {
     }
 
     /// Whether the memo shows this disk to be the one that last ran. This must come before any survey or claim.
-    pub(super) fn agrees_with_memo(&self) -> bool {
-        self.memo().zip(self.word_if_not_old()).is_some_and(|(Memo { company, .. }, word)| {
-            let mut tickets = self.others().filter_map(|slot| self.runs.lock().ticket_of(slot));
-            word.members == company.members && tickets.any(|ticket| company.tickets.contains(&ticket))
-        })
+    ///
+    /// If so it becomes this run's, and holds both before and after its claim, so that a crash in between changes nothing.
+    pub(super) fn take_over_memo(&self) -> bool {
+        let runs = self.runs.lock();
+        let (Some(stamp), Some(Memo { company, .. }), Some(word)) =
+            (self.storage.stamp(), self.memo(), self.word_if_not_old())
+        else {
+            return false;
+        };
+        let good =
+            self.others().filter_map(|slot| runs.ticket_of(slot)).filter(|it| company.tickets.contains(it));
+        let tickets: Vec<_> =
+            good.flat_map(|(slot, it)| [(slot, it), (slot, ticket_after(it, *THIS_RUN))]).collect();
+        word.members == company.members
+            && !tickets.is_empty()
+            && self.storage.memo.note_company(stamp, Company { tickets, ..company }).is_ok()
     }
 
     /// Whether nothing shows this disk to have lost anything that the replicas within reach lack too.
@@ -58,7 +71,7 @@ impl Group {
     }
 
     pub(super) fn remove_memo(&self) -> io::Result<()> {
-        self.storage.stamp().map_or(Ok(()), memo::remove)
+        self.storage.stamp().map_or(Ok(()), |stamp| self.storage.memo.remove(stamp))
     }
 
     /// Takes the tickets that are void out of the memo, even if that is an earlier run's.
@@ -76,7 +89,8 @@ impl Group {
         if !has_say || !self.has_current_seats() || tickets.is_empty() {
             return;
         }
-        let company = Company { members: word.members, floor: self.storage.mark.lock().floor, tickets };
+        let floor = self.storage.mark.lock().floor;
+        let company = Company { members: word.members, seating: word.seating, tickets, floor };
         if let Err(error) = self.storage.memo.note_company(stamp, company) {
             WARNING.call_once(|| {
                 tracing::warn!(

@@ -48,8 +48,9 @@ pub struct Runs {
 }
 
 impl Runs {
-    pub fn new(me: Slot, id: RunId) -> Self {
-        let own = Run { id, ..Run::default() };
+    /// `last` is the number of the last run on this disk.
+    pub fn new(me: Slot, id: RunId, last: u64) -> Self {
+        let own = Run { id, number: last.saturating_add(1), ..Run::default() };
         Self { me, own, forerunner: Run::default(), stage: Stage::Looking, neighbours: BTreeMap::new() }
     }
 
@@ -57,8 +58,11 @@ impl Runs {
         self.forerunner
     }
 
-    /// The clock puts this run after one that ended before any replica within reach had heard of it. If it is wrong, this
-    /// run can be taken for the earlier and must start again.
+    pub fn number(&self) -> u64 {
+        self.own.number
+    }
+
+    /// No replica within reach may have heard of the forerunner. The disk then puts this run after it, or else the clock.
     pub fn begin_to_claim(&mut self, generation: Generation) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
         let number = now.max(self.forerunner.number.saturating_add(1)).max(self.own.number);
@@ -145,8 +149,9 @@ impl Runs {
         if before.id == run.id {
             return false;
         }
-        self.neighbour(slot).is_first_hand = false;
-        self.forget_tickets(slot);
+        let neighbour = self.neighbour(slot);
+        (neighbour.is_first_hand, neighbour.ticket) = (false, None);
+        neighbour.parting.iter_mut().for_each(|it| it.pass_to(run.id));
         is_new || before != Run::default()
     }
 
@@ -189,7 +194,7 @@ mod tests {
     use super::*;
 
     fn claiming(slot: u16, id: u64) -> Runs {
-        let mut runs = Runs::new(Slot(slot), RunId(id));
+        let mut runs = Runs::new(Slot(slot), RunId(id), 0);
         runs.begin_to_claim(Generation(1));
         runs
     }

@@ -5,6 +5,7 @@
 //! which history is wanted, so such processes take nothing from each other, and count each other as down.
 //! A store goes on beside one of them. Two could be a majority, so beside two it stops until the operator has chosen.
 
+use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -12,27 +13,73 @@ use anyhow::bail;
 
 use super::Peers;
 use crate::layout::Slot;
-use crate::roster::Roster;
+use crate::roster::{Generation, Roster};
 
 /// A process of another history counts as stopped once it has been silent for this long.
 const GONE_AFTER: Duration = Duration::from_secs(3);
 
 impl Peers {
     /// Fails if the roster that came from `from` is of another history. One in which nobody has joined gives way instead.
-    pub(super) fn check_history(&self, from: Slot, ours: &Roster, theirs: &Roster) -> anyhow::Result<()> {
-        if ours.end_of_joined().min(theirs.end_of_joined()) > 0 && ours.seating.forks_from(&theirs.seating) {
-            self.rivals.lock().insert(from, Instant::now());
+    pub(super) fn check_history(
+        &self,
+        (from, generation): (Slot, Generation),
+        ours: &Roster,
+        theirs: &Roster,
+    ) -> anyhow::Result<()> {
+        // Until the root group has announced a loss, only the processes that went on from it know.
+        let was_done_without = *self.loss_in_era.lock() == Some(ours.seating.era())
+            && from.index() >= ours.members.len()
+            && theirs.seating.version > ours.seating.version
+            && theirs.seating.moved != ours.seating.moved;
+        let forks = was_done_without || ours.seating.forks_from(&theirs.seating);
+        if forks && ours.end_of_joined().min(theirs.end_of_joined()) > 0 {
+            // One that has not joined is part of no majority.
+            self.rivals.lock().extend((generation > Generation(0)).then(|| (from, Instant::now())));
             bail!("its disk and this one have different histories");
         }
         self.rivals.lock().remove(&from);
         Ok(())
     }
 
+    /// A replica is about to have a say after an accepted loss, in the seats that this process knows now.
+    pub fn note_loss(&self) {
+        let era = self.era();
+        *self.loss_in_era.lock() = Some(era);
+    }
+
+    /// Whether to give up the seats that this process has heard of for its rivals'. An empty one has them only from whoever
+    /// greeted it first, and goes with the most.
+    pub(super) fn changes_sides(&self, own: Generation) -> bool {
+        let is_empty = own == Generation(0) && self.profile(self.me).is_some_and(|it| it.held.is_empty());
+        let agreeing = self.up.borrow().len();
+        let mut rivals = self.rivals.lock();
+        let changes = is_empty && rivals.len() > agreeing;
+        if changes {
+            rivals.clear();
+            self.up.send_modify(HashMap::clear);
+        }
+        changes
+    }
+
+    /// Takes note of a process whose roster does not merge with ours. If it is of a later ring of a store whose first was at
+    /// these addresses, this run may have founded a store only because it lacked its disk.
+    pub(super) fn note_stranger(&self, from: Slot, ours: &Roster, theirs: &Roster) {
+        let is_in_our_place = ours.members.iter().zip(&theirs.members).all(|(a, b)| a.address == b.address);
+        let is_of_a_later_ring =
+            from.index() >= ours.members.len() && theirs.generation(from) > Generation(0);
+        if self.began_blank && ours.store != theirs.store && is_in_our_place && is_of_a_later_ring {
+            self.elders.lock().insert(from, Instant::now());
+        }
+    }
+
     /// Brings [`Self::is_disputed`] up to date.
     pub fn count_rivals(&self) {
-        let mut rivals = self.rivals.lock();
-        rivals.retain(|_, heard| heard.elapsed() < GONE_AFTER);
-        self.is_disputed.store(rivals.len() > 1, Ordering::Relaxed);
+        let counts = [&self.rivals, &self.elders].map(|heard| {
+            let mut heard = heard.lock();
+            heard.retain(|_, at| at.elapsed() < GONE_AFTER);
+            heard.len()
+        });
+        self.is_disputed.store(counts.into_iter().any(|count| count > 1), Ordering::Relaxed);
     }
 
     pub fn is_disputed(&self) -> bool {
@@ -41,6 +88,13 @@ impl Peers {
 
     /// What the operator has to do, if any process of another history is running.
     pub fn dispute(&self) -> Option<String> {
+        if self.elders.lock().len() > 1 {
+            return Some(
+                "this store was founded on empty folders, but further rings of an older one at these addresses are running; \
+                 put that one's disks back, or stop those rings to keep this one"
+                    .into(),
+            );
+        }
         let rivals: Vec<String> = self.rivals.lock().keys().map(Slot::to_string).collect();
         (!rivals.is_empty()).then(|| {
             format!(

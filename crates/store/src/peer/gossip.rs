@@ -17,10 +17,10 @@ use windlass_tls::Secrets;
 use super::joining::SHORTEST_SECRET;
 use super::message::{Health, Profile, Reply, Request};
 use super::reminder::Reminder;
-use super::{Disk, Listed, Own, Peers, Sender};
+use super::{Disk, Listed, Own, Peers, Sender, zones};
 use crate::beat::next_beat;
 use crate::disk::sealed::{self, Loaded};
-use crate::disk::{report_damage, stamp};
+use crate::disk::{memo, report_damage, stamp};
 use crate::layout::{Layout, Slot};
 use crate::roster::{Generation, Member, Roster, Stored};
 use crate::seating::Seating;
@@ -87,6 +87,7 @@ impl Peers {
         roster.check_level()?;
         // At a new address this may be a copy of the disk, whose original can wake. So it joins as a replacement does.
         let (named, mut moved_from, mut listed) = (addresses.len(), None, HashMap::new());
+        let mut has_store_moved = false;
         if roster.members[me.index()].address != addresses[me.index()] {
             if replicated && roster.generation(me) > Generation(0) {
                 moved_from = Some(roster.members[me.index()].clone());
@@ -96,6 +97,7 @@ impl Peers {
             // So unless --peers shows that some process has stayed, those that it does not name are learned anew.
             let has_any_stayed =
                 roster.members.iter().zip(&addresses).any(|(member, it)| member.address == *it);
+            has_store_moved = moved_from.is_some() && !has_any_stayed;
             let unknown = std::iter::repeat(String::new()).take_while(|_| !has_any_stayed);
             let addresses = addresses.into_iter().chain(unknown);
             roster.members.iter_mut().zip(addresses).for_each(|(member, address)| member.address = address);
@@ -107,6 +109,7 @@ impl Peers {
                 .filter(|(slot, it)| roster.members[slot.index()].address != *it);
             listed.extend(differing.map(|(slot, address)| (slot, Listed { address, is_tried: false })));
         }
+        memo::keep_apart(&args.dir, has_store_moved, &roster.members[me.index()].address);
         let profile = Profile {
             zone: args.zone.clone().filter(|zone| !zone.is_empty()),
             min_free: args.min_free.as_u64(),
@@ -120,7 +123,12 @@ impl Peers {
             tls,
             roster_path: path,
             reminder: Reminder::of(args),
+            began_blank: roster.store.is_none(),
             roster: Mutex::new(roster),
+            stored_zones: Mutex::new(zones::load(&args.dir)),
+            has_heard: false.into(),
+            loss_in_era: Mutex::default(),
+            elders: Mutex::default(),
             health: Mutex::new(Health { level: LEVEL, ..Health::default() }),
             own: Mutex::new(Own {
                 dir: args.dir.clone(),
@@ -307,7 +315,7 @@ impl Peers {
     fn learn(&self, from: Slot, generation: Generation, theirs: &Roster) -> anyhow::Result<()> {
         let mut roster = self.roster.lock();
         let mut merged = roster.clone();
-        merged.merge(theirs)?;
+        merged.merge(theirs).inspect_err(|_| self.note_stranger(from, &roster, theirs))?;
         merged.drop_unstarted_rings(roster.members.len());
         let is_replaced = Generation(0) < generation && generation < roster.generation(from);
         if is_replaced {
@@ -322,18 +330,19 @@ impl Peers {
             known.address.clone_from(&sender.address);
             self.listed.lock().remove(&from);
         }
-        // A disk that has been replaced stays so, wherever it turns up.
         let own = self.own_member(&roster).generation;
-        if own == Generation(0) {
+        let has_had_no_say = !self.has_heard.swap(true, Ordering::Relaxed) || self.is_returning_in(&roster);
+        if own == Generation(0) || merged.generation(self.me) > own {
+            if own > Generation(0) && !(has_had_no_say && self.may_return(&roster, theirs)) {
+                self.leave_to_successor();
+            }
             self.last_generation.fetch_max(merged.generation(self.me).0, Ordering::Relaxed);
-        } else if merged.generation(self.me) > own {
-            halt(format_args!(
-                "another process has taken --index {}; to take it back, stop that one and delete roster* in --dir",
-                self.me
-            ));
         }
-        if !is_replaced {
-            self.check_history(from, &roster, theirs)?;
+        if !is_replaced && let Err(fork) = self.check_history((from, generation), &roster, theirs) {
+            if !self.changes_sides(own) {
+                return Err(fork);
+            }
+            merged.seating = theirs.seating.clone();
         }
         merged.members[self.me.index()] = roster.members[self.me.index()].clone();
         if merged != *roster {
@@ -366,7 +375,11 @@ impl Peers {
         Ok(())
     }
 
+    /// A disk that has been replaced keeps the roster that it had.
     fn save(&self, roster: &Roster) -> io::Result<()> {
+        if self.is_returning_in(roster) {
+            return Ok(());
+        }
         let mut stored = roster.clone();
         stored.members[self.me.index()] = self.own_member(roster).clone();
         sealed::store(&self.roster_path, roster.level.min(LEVEL), &Stored(self.me, stored))

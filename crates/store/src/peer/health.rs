@@ -12,7 +12,6 @@ use super::message::{Health, Profile};
 use crate::disk::room;
 use crate::layout::{GroupId, Slot};
 use crate::metrics::METRICS;
-use crate::seating::Zones;
 use crate::snapshot;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,10 +174,6 @@ impl Peers {
         self.profiles.lock().get(&slot).cloned()
     }
 
-    pub fn zones(&self) -> Zones {
-        self.profiles.lock().iter().map(|(slot, profile)| (*slot, profile.zone.clone())).collect()
-    }
-
     /// The groups that have two replicas in one zone, if the store has the three zones to mend that.
     pub fn groups_to_set_apart(&self) -> Vec<GroupId> {
         let zones = self.zones().into_values().flatten().collect::<BTreeSet<_>>().len();
@@ -234,7 +229,7 @@ impl Peers {
     }
 
     /// Whether a process is up, and has caught up with `group`.
-    fn keeps(&self, slot: Slot, group: GroupId) -> bool {
+    pub fn keeps(&self, slot: Slot, group: GroupId) -> bool {
         self.is_up(slot) && self.profile(slot).is_some_and(|it| it.caught_up.contains(&group))
     }
 

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::ensure;
 
 use super::Peers;
-use crate::LEVEL;
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Roster};
 use crate::seating::Seating;
+use crate::{LEVEL, halt};
 
 pub const SHORTEST_SECRET: usize = 16;
 
@@ -71,8 +71,8 @@ impl Peers {
         let seems_new = is_empty && !self.has_joined(self.me) && !self.is_replacement(self.me);
         let files = seems_new.then(|| self.reminder.find()).filter(|files| !files.is_empty())?;
         Some(format!(
-            "--dir is empty, but was part of a store with more rings than --peers names; put the disk back, or start those \
-             rings; to found a new store instead, delete {}",
+            "--dir is empty, but this process was part of a store with more rings than --peers names; put the disk back, \
+             correct --dir, or start those rings; to found a new store instead, delete {}",
             files.join(" and ")
         ))
     }
@@ -81,6 +81,37 @@ impl Peers {
         if roster.end_of_joined() > self.named && roster.generation(self.me) > Generation(0) {
             self.reminder.leave();
         }
+    }
+
+    /// Whether this disk, which `theirs` shows to have been replaced, could be a volume that was only not mounted.
+    ///
+    /// From level 3 on, every accepted loss begins an era, so that two histories never have one name for different entries.
+    pub(super) fn may_return(&self, ours: &Roster, theirs: &Roster) -> bool {
+        let address = |roster: &Roster| roster.members.get(self.me.index()).map(|it| it.address.clone());
+        self.moved_from.is_none()
+            && ours.level >= 3
+            && address(ours) == address(theirs)
+            && ours.seating.moved == theirs.seating.moved
+            && ours.seating.change.or(theirs.seating.change).is_none()
+    }
+
+    /// Whether the first that this run hears is that its disk has been replaced. `group::returning` says what follows.
+    pub async fn is_returning(&self) -> bool {
+        let needs_nobody = !self.has_joined(self.me) || self.roster().members.len() == 1;
+        self.until(|| needs_nobody || !self.up.borrow().is_empty() || self.is_returning_in(&self.roster()))
+            .await;
+        self.is_returning_in(&self.roster())
+    }
+
+    pub(super) fn is_returning_in(&self, roster: &Roster) -> bool {
+        (1..self.last_generation.load(Ordering::Relaxed)).contains(&roster.generation(self.me).0)
+    }
+
+    pub fn leave_to_successor(&self) -> ! {
+        halt(format_args!(
+            "another process has taken --index {}; to take it back, stop that one and delete roster* in --dir",
+            self.me
+        ))
     }
 
     /// Takes the next step towards a generation, unless the roster is no longer `seen`.

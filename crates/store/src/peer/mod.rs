@@ -7,6 +7,7 @@ mod joining;
 pub mod link;
 pub mod message;
 mod reminder;
+mod zones;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
@@ -31,7 +32,7 @@ use crate::command::{ChunkId, Operation};
 use crate::disk::stamp::Stamp;
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Member, Roster};
-use crate::seating::Change;
+use crate::seating::{Change, Zones};
 use crate::tls::Tls;
 
 /// Ends a call to a process that greets us but does not answer. One that falls silent is noticed sooner.
@@ -116,7 +117,13 @@ pub struct Peers {
     tls: Tls,
     roster_path: PathBuf,
     roster: Mutex<Roster>,
+    /// Whether this run began on a folder that was of no store.
+    began_blank: bool,
+    /// Whether any roster of this store has reached this run.
+    has_heard: AtomicBool,
     reminder: Reminder,
+    /// As in the file [`zones`].
+    stored_zones: Mutex<Zones>,
     health: Mutex<Health>,
     own: Mutex<Own>,
     /// The latest profile of each process that has sent one, and this one's.
@@ -147,6 +154,10 @@ pub struct Peers {
     first_seatings: Mutex<HashMap<Slot, u64>>,
     /// When each process of [another history](forks) was last heard.
     rivals: Mutex<BTreeMap<Slot, Instant>>,
+    /// The same for the later rings of another store, whose first ring had this one's addresses.
+    elders: Mutex<BTreeMap<Slot, Instant>>,
+    /// The seating's era when a replica of this run last went on from a loss.
+    loss_in_era: Mutex<Option<u64>>,
     is_disputed: AtomicBool,
 }
 

@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use windlass_blob::s3::S3;
@@ -14,6 +15,7 @@ use windlass_store::orders::REST;
 use crate::cluster::{Cluster, eventually, logs};
 use crate::in_turn::InTurn;
 use crate::noise;
+use crate::stalls::hold_up_disk;
 
 const MIB: usize = 1 << 20;
 const MIN_FREE_MIB: usize = 32;
@@ -257,6 +259,24 @@ async fn a_full_replica_takes_no_bodies_beside_one_that_rests() {
         eventually("process 1 rests", rests).await;
         cluster.bucket().put(&key(n), noise(n, 100_000)).await.unwrap();
     }
+    assert!(cluster.metric(0, "free_bytes").await > (6 * MIB) as f64);
+}
+
+#[tokio::test]
+async fn a_full_replica_takes_no_bodies_beside_one_whose_disk_is_slow() {
+    let Some((cluster, disks)) = on_small_disks(1).await else { return };
+    let bucket = cluster.bucket();
+    disks[0].fill_but_for(8 * MIB);
+    let Some(_mend) = hold_up_disk(cluster.pid(1), Duration::from_millis(400)) else { return };
+    // Only a leader is judged, and only by entries that both followers take.
+    let mut probes = (0..).map(|n| format!("probe/{}/empty", n / 4));
+    let is_slow = async || {
+        bucket.put(&probes.next().unwrap(), "".into()).await.unwrap();
+        cluster.metric(1, "disk_trouble").await == 1.0
+    };
+    eventually("the disk of process 1 counts as slow", is_slow).await;
+    let put = async |n| bucket.put(&key(n), noise(n, 100_000)).await.unwrap();
+    stream::iter(0..100).for_each_concurrent(8, put).await;
     assert!(cluster.metric(0, "free_bytes").await > (6 * MIB) as f64);
 }
 

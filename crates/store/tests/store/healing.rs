@@ -107,6 +107,32 @@ async fn a_crashed_process_serves_beside_a_peer_that_the_third_has_surveyed_mean
 }
 
 #[tokio::test]
+async fn a_volume_takes_its_slot_back_only_beside_both_of_its_neighbours() {
+    let mut cluster = Cluster::running(3).await;
+    let (dir, volume) = (cluster.processes[1].dir.clone(), cluster.root.path().join("volume"));
+    put_samples(&cluster.bucket(), 0..10).await;
+    cluster.stop(1).await;
+    fs::rename(&dir, &volume).unwrap();
+    cluster.start_all().await;
+    cluster.stop(2).await;
+    put_samples(&cluster.bucket(), 10..20).await;
+    cluster.stop(1).await;
+    cluster.processes[1].dir = volume.clone();
+    let roster = fs::read(volume.join("roster")).unwrap();
+    cluster.start(1);
+    assert!(!cluster.exited(1).await.success());
+    assert_eq!(fs::read(volume.join("roster")).unwrap(), roster);
+
+    cluster.processes[1].dir = dir;
+    cluster.start_all().await;
+    cluster.stop(1).await;
+    cluster.processes[1].dir = volume;
+    cluster.start_all().await;
+    cluster.kill(0).await;
+    check_samples(&cluster.bucket(), 0..20).await;
+}
+
+#[tokio::test]
 async fn a_parting_word_outlasts_a_change_of_seating_that_leaves_its_group_alone() {
     let mut cluster = Cluster::new(3);
     cluster.add_ring(3);

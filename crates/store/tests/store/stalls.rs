@@ -33,7 +33,7 @@ fn resume(thread: i32) {
 }
 
 /// Lets the process write for a moment once in each `period`, until the returned sender is dropped.
-fn hold_up_disk(pid: u32, period: Duration) -> Option<mpsc::Sender<()>> {
+pub fn hold_up_disk(pid: u32, period: Duration) -> Option<mpsc::Sender<()>> {
     let ((mend, mended), (report, reported)) = (mpsc::channel(), mpsc::channel());
     // Only the thread that stopped another may resume it.
     std::thread::spawn(move || {

@@ -1,0 +1,13 @@
+# A ring that returned before a loss was announced was mixed in
+
+Script: `tests/bugs/store/bug_ring_that_returns_before_a_loss_is_announced_is_mixed_in.py`. Named by the author or a tester of an earlier fix, and then shown by this script.
+
+**How it showed.** A ring woke just after the others had accepted a loss without it. They took its seats, each group's election chose a history, and an acknowledged key got 404. The script showed it in one run of two.
+
+**Cause.** Forks are seen by the seating's era, which the root group announces some 250 ms after its groups have begun to serve.
+
+**Fix.** A replica that recovers beside a loss tells its process before it has a say. Until the seating's era changes, other seats from a ring that it has never heard of are another history.
+
+**Cost.** None.
+
+**Tests.** The script.
