@@ -4,8 +4,8 @@ Kind: wrong
 Promise: With two or three empty disks "the group waits" (docs/store-design.md).
 Takes: rare faults
 Shows: always
-Trigger: Three processes are grown to six, and the first three keep their --peers. They start in other folders, of which the machine knows as little as a
-    new one would, while the others are down. The control has all six in their --peers.
+Trigger: Three processes are grown to six, and the first three keep their --peers. They start in other folders, without their files in /var/tmp and /dev/shm,
+    as on new machines, while the others are down. The control has all six in their --peers.
 Cause: crates/store/src/peer/joining.rs. Three empty processes that know only each other are exactly a new store.
 Siblings: bug_first_ring_founds_a_new_store.py has them on their own machines, and is fixed.
 """
@@ -18,6 +18,7 @@ with store("---") as processes:
     start_all(processes.add("---"))
     for process in processes.all:
         process.stop()
+    processes.forget_growth()
     for process in processes.rings[0]:
         process.dir = process.dir.with_suffix(".new")
         process.peers = processes.peers() if CONTROL else process.peers
