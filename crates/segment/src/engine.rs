@@ -66,6 +66,16 @@ impl Sizes {
     pub(crate) fn is_crowded(self, series: u64) -> bool {
         series > self.slice_cost as u64 / 2
     }
+
+    /// The bytes that a scan may hold of indexes, or of what else it keeps for each series, which is 32 MiB.
+    pub(crate) fn room_for_series(self) -> usize {
+        self.slice_cost * 128
+    }
+
+    /// What a piece of long keys takes when it is decoded. Others take less.
+    pub(crate) fn decoded_piece_bytes(self) -> usize {
+        self.piece_bytes * 8
+    }
 }
 
 impl Default for Sizes {
@@ -286,6 +296,24 @@ impl Engine {
         let heavy = bytes.len() > INLINE_INDEX_BYTES || pieces.len() > INLINE_INDEX_BYTES / PIECE_BYTES;
         let decode = move || TableIndex::decode_runs([(pieces, &bytes[..])], &entry);
         Ok(self.run(heavy, decode).await.inspect_err(|_| segment.reader.suspect())?)
+    }
+
+    /// One of [`TableEntry::portions_of`]. Only a whole index is worth a place in the cache.
+    pub(crate) async fn portion(
+        &self,
+        segment: &Segment,
+        entry: &TableEntry,
+        pieces: Range<u32>,
+    ) -> Result<Arc<TableIndex>, SegmentError> {
+        match pieces == (0..entry.piece_count()) {
+            true => self.piece(segment, entry, None).await,
+            false => self.read_index(segment, entry, Some(pieces)).await.map(Arc::new),
+        }
+    }
+
+    /// The bytes of indexes that a scan may hold where time does not part them. It is more than the cache could keep for the next scan.
+    pub(crate) fn room_for_indexes(&self) -> usize {
+        (self.cache.capacity() as usize).max(self.sizes.room_for_series()).saturating_mul(2)
     }
 
     /// [`Self::read_index`], through the cache.

@@ -23,6 +23,9 @@ const LISTED_TABLES: u64 = 5;
 const SPREAD: u64 = 6;
 const TOTALS: u64 = 7;
 
+/// So many pieces take a few megabytes when they are decoded.
+const PORTION_PIECES: u32 = 32;
+
 /// Where one table is.
 #[derive(Clone, Debug)]
 pub struct TableEntry {
@@ -71,6 +74,12 @@ impl TableEntry {
 
     pub fn pieces_of(&self, places: &Places) -> Range<u32> {
         self.pieces_in(&self.order.run_of(places))
+    }
+
+    /// The same in short runs, for those who need not see all series at once.
+    pub fn portions_of(&self, places: &Places) -> Vec<Range<u32>> {
+        let Range { start, end } = self.pieces_of(places);
+        (start..end).step_by(PORTION_PIECES as usize).map(|at| at..end.min(at + PORTION_PIECES)).collect()
     }
 
     pub fn guides(&self) -> impl Iterator<Item = &Guide> {

@@ -4,6 +4,7 @@ use windlass_base::ColumnKind;
 use windlass_scan::{Output, TimeRange};
 
 use super::query::Query;
+use super::rollup::Role;
 use super::source::Source;
 use crate::format::TEXT_BYTES_PER_ROW;
 
@@ -40,7 +41,9 @@ impl<'a> Costs<'a> {
         Self {
             query,
             columns: columns.len().max(1).max(tests / TESTS_PER_VALUE),
-            shows_tags: grouped_tags > 0 || columns.iter().any(|column| column.kind == ColumnKind::Tag),
+            shows_tags: grouped_tags > 0
+                || matches!(query.role, Role::FindStale { .. } | Role::Tally { .. })
+                || columns.iter().any(|column| column.kind == ColumnKind::Tag),
             grouped_tags,
             bucket_width,
             has_strings: columns.iter().any(|column| column.kind == ColumnKind::String),

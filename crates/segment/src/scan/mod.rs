@@ -38,7 +38,7 @@ use windlass_scan::{Frame, Merger, Output, Scan, TimeRange};
 use self::job::Job;
 use self::plan::{Bands, Planner, Round};
 use self::query::Query;
-use self::rollup::RolledScan;
+use self::rollup::{Planned, RolledScan};
 pub use self::rollup::{RollUp, Rolled, RollupRules};
 use self::slice::Slice;
 use self::source::Source;
@@ -76,6 +76,11 @@ impl Engine {
         self.sizes.slice_cost = (bytes / (SCAN_BYTES / SLICE_COST)).clamp(MIN_SLICE_COST, SLICE_COST);
         self
     }
+
+    /// How many slices, bands or searches one scan runs side by side.
+    fn jobs_at_once(&self) -> usize {
+        (MAX_SLICES_IN_FLIGHT * self.sizes.slice_cost / SLICE_COST).clamp(2, MAX_SLICES_IN_FLIGHT)
+    }
 }
 
 /// What a scan will ask of its node.
@@ -95,8 +100,8 @@ type BandStep = (Box<Execution>, Option<Frame>);
 /// A scan in progress. It starts slices only while [`Execution::next`] is polled, and stops when dropped.
 pub struct Execution {
     planner: Planner,
-    /// Of a scan that reads a rollup: what plans its parts, and then those that come after `planner`.
-    preparing: Option<BoxFuture<'static, Result<Vec<Planner>, SegmentError>>>,
+    /// Of a scan that reads a rollup: what plans its next pass, and the parts of this one that come after `planner`.
+    preparing: Option<BoxFuture<'static, Result<Planned, SegmentError>>>,
     later: VecDeque<Planner>,
     /// Of the current round.
     sources: Arc<[Source]>,
@@ -145,7 +150,7 @@ impl Execution {
         };
         let idle = Planner::new(engine, query, TimeRange::EMPTY, Vec::new(), Vec::new());
         Self {
-            preparing: Some(async move { rolled?.plan(segments, memtables).await }.boxed()),
+            preparing: Some(async move { rolled?.over(segments, memtables).plan().await }.boxed()),
             ..Self::of(idle)
         }
     }
@@ -171,7 +176,7 @@ impl Execution {
     pub async fn size(&mut self) -> Result<Size, SegmentError> {
         self.plan().await.inspect_err(|failure| self.failure = Some(failure.clone()))?;
         Ok(match self.slices.len() {
-            _ if !self.later.is_empty() => Size::Merged,
+            _ if !self.later.is_empty() || self.preparing.is_some() => Size::Merged,
             0 if !self.has_bands() => Size::Small,
             1 if self.slices[0].cost <= self.planner.query.frame_values && !self.planner.goes_on() => {
                 Size::Small
@@ -219,8 +224,7 @@ impl Execution {
         if let Some(frame) = self.bands.as_mut().and_then(|bands| bands.from_totals.take()) {
             return Ok(Some(frame));
         }
-        let Engine { env, sizes, .. } = &self.planner.engine;
-        let at_once = (MAX_SLICES_IN_FLIGHT * sizes.slice_cost / SLICE_COST).clamp(2, MAX_SLICES_IN_FLIGHT);
+        let (env, at_once) = (&self.planner.engine.env, self.planner.engine.jobs_at_once());
         while self.running_bands.len() < at_once.div_ceil(self.sharers)
             && let Some(planner) = self.bands.as_mut().and_then(|bands| bands.next())
         {
@@ -240,12 +244,6 @@ impl Execution {
             frame.iter().filter(|frame| !frame.is_empty()).for_each(|frame| self.planner.observe(frame));
             Ok((self, frame))
         })
-    }
-
-    /// For a scan whose sinks return nothing.
-    async fn run_to_end(mut self) -> Result<(), SegmentError> {
-        while self.next_slice().await?.is_some() {}
-        Ok(())
     }
 
     async fn advance(&mut self) -> Result<Option<Frame>, SegmentError> {
@@ -276,12 +274,12 @@ impl Execution {
     }
 
     async fn plan(&mut self) -> Result<(), SegmentError> {
-        if let Some(preparing) = &mut self.preparing {
-            self.later = preparing.await?.into();
-            self.preparing = None;
-        }
         while self.slices.is_empty() && self.running.is_empty() && !self.has_bands() {
             if !self.planner.has_more() {
+                if let Some(preparing) = self.preparing.as_mut().filter(|_| self.later.is_empty()) {
+                    let (planners, rest) = preparing.await?;
+                    (self.later, self.preparing) = (planners.into(), rest.map(|it| it.plan()));
+                }
                 let Some(next) = self.later.pop_front() else { break };
                 self.planner = next;
                 continue;
@@ -309,9 +307,7 @@ impl Execution {
         // A small slice can still have to decode a large page, so a scan that must be small also runs fewer.
         let is_oversized = self.slices.front().is_some_and(|slice| slice.cost > query.frame_values);
         let most = if is_oversized && self.passes_through { 2 } else { MAX_SLICES_IN_FLIGHT };
-        let in_flight = (MAX_SLICES_IN_FLIGHT * engine.sizes.slice_cost / SLICE_COST)
-            .clamp(2, most)
-            .div_ceil(self.sharers);
+        let in_flight = engine.jobs_at_once().min(most).div_ceil(self.sharers);
         // Slices that make few groups hold only their pages, so each thread can have a second one ready.
         let holds_little = self.merger.as_ref().is_some_and(|merger| merger.groups() < FEW_GROUPS);
         let is_wide = engine.env.parallelism() >= in_flight && in_flight == MAX_SLICES_IN_FLIGHT;

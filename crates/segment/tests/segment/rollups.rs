@@ -225,3 +225,43 @@ async fn long_series_agree_with_the_model() {
         history.model.check(&scan, &history.shard.scan(&scan).await.unwrap());
     }
 }
+
+/// The room holds the stale buckets of a few series, and not all those of the longest.
+#[tokio::test]
+async fn series_whose_stale_buckets_take_many_passes_agree_with_the_model() {
+    for format in [SegmentFormat::FIRST, SegmentFormat::SECOND, SegmentFormat::THIRD] {
+        let mut history = History::new(0);
+        let sizes = Sizes { segment_bytes: 16 << 10, slice_cost: 64, piece_bytes: 256 };
+        history.shard.engine = history.shard.engine.with_sizes(sizes).writing(format);
+        let (field, width) = (Column { id: ColumnId(1), kind: ColumnKind::Integer }, history.rules.width);
+        let aggregates = vec![Aggregate::CountRows, Aggregate::Of(Function::Sum, field)];
+        let bucket = Some(TimeBucket { width, origin: 0 });
+        let output = Output::Aggregate { group_by: vec![ColumnId(0)], bucket, aggregates };
+        let scan = Scan { output, rollup: Some(ROLLUP), ..Scan::rows(TABLE, Vec::new()) };
+        // The later rows lie in some of the earlier ones' buckets, and between others.
+        for step in [2, 5] {
+            let mut rows = windlass_batch::RowsBuilder::default();
+            for device in 0..300 {
+                let key = SeriesKey::encode([(ColumnId(0), &*device.to_string())]);
+                for row in 0..if device % 100 == 0 { 400 } else { device % 20 } {
+                    rows.push(
+                        TABLE,
+                        &key,
+                        row * step * width + step,
+                        [(field.id, Value::Integer(device + row))],
+                    );
+                }
+            }
+            let rows = rows.finish();
+            history.model.write(&rows);
+            history.shard.write(rows);
+            history.publish();
+            history.model.check(&scan, &history.shard.scan(&scan).await.unwrap());
+            history.shard.flush().await;
+            history.model.check(&scan, &history.shard.scan(&scan).await.unwrap());
+            history.roll_up(i64::MAX).await;
+        }
+        history.shard.segments.retain(|it| it.summary.rollup.is_some());
+        history.model.check(&scan, &history.shard.scan(&scan).await.unwrap());
+    }
+}

@@ -20,6 +20,8 @@ use crate::{Engine, SegmentError};
 
 /// A band has a series for this many values of a slice, which takes about 4 MiB.
 const COST_PER_SERIES: usize = 8;
+/// A piece with few series may have long keys. So it counts as a series at least for this many of its bytes.
+const PIECE_BYTES_PER_SERIES: usize = 32;
 /// Each set has a piece that two bands decode. So a band has at least this many pieces for each set.
 const PIECES_PER_SET: usize = 4;
 
@@ -91,7 +93,8 @@ impl Bands {
                 starts.push(place);
                 (series, pieces) = (0, 0);
             }
-            (series, pieces) = (series + count, pieces + 1);
+            (series, pieces) =
+                (series + count.max(engine.sizes.piece_bytes / PIECE_BYTES_PER_SERIES), pieces + 1);
             sets = sets + usize::from(is_first) - usize::from(is_last);
         }
         starts.reverse();

@@ -43,6 +43,8 @@ const MAX_HORIZON_ROWS: usize = 1 << 20;
 pub struct Planner {
     pub engine: Engine,
     pub query: Arc<Query>,
+    /// The bytes of indexes past which a round defers the rest.
+    pub room: usize,
     segments: Vec<Segment>,
     /// What is in memory, and comes after the segments.
     held: Vec<Origin>,
@@ -113,7 +115,18 @@ impl Planner {
             }
             _ => (Goal::Everything, false, usize::MAX),
         };
-        Self { engine, query, segments, held, order: None, unplanned: time, goal, descending, horizon_rows }
+        Self {
+            room: engine.room_for_indexes(),
+            engine,
+            query,
+            segments,
+            held,
+            order: None,
+            unplanned: time,
+            goal,
+            descending,
+            horizon_rows,
+        }
     }
 
     /// Whether another round is needed, once all frames of the last have been observed.
@@ -226,7 +239,7 @@ impl Planner {
     /// Opens the most promising segments first, and none that lies beyond the horizon by then.
     async fn select_near(&self) -> Result<(Vec<Found>, Horizon), SegmentError> {
         let mut horizon = Horizon::new(self.unplanned, self.descending, self.horizon_rows);
-        let (mut sources, mut at_once) = (Vec::new(), 1);
+        let (mut sources, mut at_once, mut room) = (Vec::new(), 1, self.room);
         for origin in &self.held {
             let source = Found::Ready(self.select(origin.clone(), horizon.near()).await);
             horizon = self.observe_source(horizon, (smallvec![u32::MAX], source), &mut sources).await;
@@ -239,7 +252,7 @@ impl Planner {
             }
             unopened.sort_by_key(|set| Reverse(horizon.promise(set.time)));
             // Boxed, since a scan that its memtables answer would pay for moving this large future.
-            let found = Box::pin(self.open(&mut unopened, at_once, horizon.near())).await?;
+            let found = Box::pin(self.open(&mut unopened, at_once, horizon.near(), &mut room)).await?;
             if found.is_empty() {
                 at_once = (at_once * SEARCH_GROWTH).min(MAX_INDEX_READS);
             }

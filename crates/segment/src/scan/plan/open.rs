@@ -17,9 +17,7 @@ use crate::{Segment, SegmentError, SegmentFormat};
 
 /// The indexes that one scan fetches at once.
 pub const MAX_INDEX_READS: usize = 30;
-/// A round ends once it holds this many bytes of indexes for each value of a slice, which is 32 MiB.
-const INDEX_BYTES_PER_SLICE_COST: usize = 128;
-/// The same holds at this many sets whose indexes are deferred, since a band has some pieces of each.
+/// A round ends at this many sets whose indexes are deferred, since a band has some pieces of each.
 const MAX_DEFERRED_SETS: usize = 12;
 
 /// A place in the write order: a position among the scan's segments, and then one in each volume on the way.
@@ -61,6 +59,7 @@ impl Planner {
     async fn open_window(&self) -> Result<(Vec<(Path, Found)>, TimeRange), SegmentError> {
         let (mut unopened, mut sources) = (self.unopened(self.unplanned), Vec::new());
         let order = Horizon::new(self.unplanned, self.descending, 1);
+        let mut room = self.room;
         loop {
             unopened.retain(|set| set.time.overlaps(self.unplanned));
             unopened.sort_by_key(|set| Reverse(order.promise(set.time)));
@@ -75,7 +74,7 @@ impl Planner {
                 segments <= MAX_INDEX_READS
             });
             let count = fitting.count().max(1);
-            sources.extend(Box::pin(self.open(&mut unopened, count, self.unplanned)).await?);
+            sources.extend(Box::pin(self.open(&mut unopened, count, self.unplanned, &mut room)).await?);
         }
     }
 
@@ -83,7 +82,7 @@ impl Planner {
     /// must be the lesser part.
     fn is_full(&self, sources: &[(Path, Found)], window: TimeRange) -> bool {
         let (mut within, mut beyond) = (0, 0);
-        let room = self.engine.sizes.slice_cost * INDEX_BYTES_PER_SLICE_COST;
+        let room = self.engine.sizes.room_for_series();
         let mut orders = sources.iter().filter_map(|it| Some(it.1.deferred()?.entry.order));
         // Only those of one order can stay deferred.
         let is_mixed = orders.next().is_some_and(|first| orders.any(|other| other != first));
@@ -116,12 +115,14 @@ impl Planner {
     }
 
     /// Takes up to `count` from the end of `unopened`, and puts back the sets of any volumes among them. Returns the
-    /// sources that have series, of which those with one path share none.
+    /// sources that have series, of which those with one path share none. Their indexes take from `room`, and are deferred
+    /// once that is spent.
     pub(super) async fn open(
         &self,
         unopened: &mut Vec<Unopened<'_>>,
         count: usize,
         time: TimeRange,
+        room: &mut usize,
     ) -> Result<Vec<(Path, Found)>, SegmentError> {
         let Query { table, places, tags, .. } = &*self.query;
         let sought = Sought { table: *table, places, time, probes: &tags.probes };
@@ -143,14 +144,50 @@ impl Planner {
                 }
             }
         }
-        for segments in segments.chunks(MAX_INDEX_READS) {
-            let found =
-                try_join_all(segments.iter().map(|(set, segment)| self.select_stored(set, segment, &sought)));
+        let mut left = &segments[..];
+        while !left.is_empty() {
+            let fitting = match left.len() {
+                // A lookup decodes few pieces, and must not wait for its segments in turn.
+                all if all == 1 || !sought.probes.is_empty() => all.min(MAX_INDEX_READS),
+                _ => {
+                    Box::pin(
+                        self.fitting(left.iter().take(MAX_INDEX_READS).map(|it| &*it.1).collect(), *room),
+                    )
+                    .await?
+                }
+            };
+            let (segments, is_full) = (left.split_off(..fitting).expect("there are so many"), *room == 0);
+            let found = try_join_all(
+                segments.iter().map(|(set, segment)| self.select_stored(set, segment, &sought, is_full)),
+            );
             for ((set, _), found) in segments.iter().zip(found.await?) {
-                sources.extend(found.into_iter().map(|source| (set.path.clone(), source)));
+                for source in found {
+                    if let Found::Ready(Source::Stored { index, .. }) = &source {
+                        *room = room.saturating_sub(index.heap_bytes());
+                    }
+                    sources.push((set.path.clone(), source));
+                }
             }
         }
         Ok(sources)
+    }
+
+    /// How many of `segments` can have their indexes decoded at once. The last may pass `room`.
+    async fn fitting(&self, segments: Vec<&Segment>, room: usize) -> Result<usize, SegmentError> {
+        let Query { table, places, .. } = &*self.query;
+        let pieces = async |segment: &Segment| {
+            if room == 0 || self.engine.cached_index(segment, *table).is_some() {
+                return Ok(0);
+            }
+            let root = self.engine.root(segment).await;
+            root.map(|root| root.find(*table).map_or(0, |entry| entry.pieces_of(places).len()))
+        };
+        let (each, mut bytes) = (try_join_all(Vec::from_iter(segments.into_iter().map(pieces))).await?, 0);
+        let passing = each.iter().position(|pieces| {
+            bytes += pieces * self.engine.sizes.decoded_piece_bytes();
+            bytes > room
+        });
+        Ok(passing.map_or(each.len(), |last| last + 1))
     }
 
     async fn select_stored(
@@ -158,9 +195,10 @@ impl Planner {
         set: &Unopened<'_>,
         segment: &Segment,
         sought: &Sought<'_>,
+        is_full: bool,
     ) -> Result<SmallVec<[Found; 1]>, SegmentError> {
-        let is_crowded =
-            segment.summary.format == SegmentFormat::THIRD && self.engine.sizes.is_crowded(set.series);
+        let is_crowded = segment.summary.format == SegmentFormat::THIRD
+            && (is_full || self.engine.sizes.is_crowded(set.series));
         let indexes = match self.engine.indexes(segment, sought, is_crowded).await? {
             Indexes::Decoded(indexes) => indexes,
             Indexes::Deferred(deferred) => return Ok([Found::Deferred(deferred)].into()),

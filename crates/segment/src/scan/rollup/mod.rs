@@ -11,10 +11,12 @@ mod rules;
 mod shapes;
 mod stale;
 mod tally;
+mod windows;
 mod write;
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use windlass_base::TableId;
 use windlass_batch::Places;
@@ -24,7 +26,10 @@ use self::read::Figures;
 pub(super) use self::read::FiguresSink;
 pub use self::roll::RollUp;
 pub use self::rules::{Rolled, RollupRules};
-pub(super) use self::stale::{StaleSink, Windows, reaches, window_at};
+use self::stale::Passes;
+pub(super) use self::stale::StaleSink;
+use self::windows::Gathering;
+pub(super) use self::windows::{Windows, reaches, window_at};
 use self::write::Tallies;
 pub(super) use self::write::TallySink;
 use super::FRAME_SLICES;
@@ -42,7 +47,7 @@ pub enum Role {
     FindStale {
         rules: RollupRules,
         time: TimeRange,
-        found: Arc<Mutex<Windows>>,
+        found: Arc<Mutex<Gathering>>,
     },
     Tally {
         rules: RollupRules,
@@ -51,6 +56,7 @@ pub enum Role {
 }
 
 /// Makes the scans of one table that one use of a rollup needs.
+#[derive(Clone)]
 pub(super) struct TableReader {
     engine: Engine,
     table: TableId,
@@ -103,6 +109,18 @@ pub(super) struct RolledScan {
     /// The buckets that the rollup's segments may answer for.
     buckets: TimeRange,
 }
+
+/// What is left to plan of a [`RolledScan`].
+pub(super) struct Unplanned {
+    rolled: RolledScan,
+    raw: (Vec<Segment>, Vec<Snapshot>),
+    figures: Vec<Segment>,
+    /// `None` before the first.
+    passes: Option<Passes>,
+}
+
+/// Scans whose partial results are of the answer, and what gives the rest.
+pub(super) type Planned = (Vec<Planner>, Option<Unplanned>);
 
 impl RolledScan {
     /// The rollup that `scan` names, or else the widest that has its answer and is likely to be less to read.
@@ -164,46 +182,22 @@ impl RolledScan {
         Ok(each.filter(|it| !it.buckets.is_empty()).max_by_key(|it| it.reader.rules.width))
     }
 
-    /// The scans whose partial results make up the answer.
-    pub async fn plan(
-        self,
-        segments: Vec<Segment>,
-        memtables: Vec<Snapshot>,
-    ) -> Result<Vec<Planner>, SegmentError> {
-        let Self { reader, scan, buckets } = &self;
+    pub fn over(self, segments: Vec<Segment>, memtables: Vec<Snapshot>) -> Unplanned {
         let of = |rollup| -> Vec<_> {
             let is_wanted =
-                |it: &&Segment| it.summary.rollup == rollup && it.summary.tables.contains(&scan.table);
+                |it: &&Segment| it.summary.rollup == rollup && it.summary.tables.contains(&self.scan.table);
             segments.iter().filter(is_wanted).cloned().collect()
         };
-        let raw = of(None);
-        let within = |time: TimeRange| Scan { time: time.intersect(scan.time), ..scan.clone() };
-        let plain = |time| {
-            reader.planner(within(time), reader.erasures.clone(), (raw.clone(), memtables.clone()), |_| {})
-        };
-        if buckets.is_empty() {
-            return Ok(vec![plain(TimeRange::ALL)]);
+        Unplanned {
+            raw: (of(None), memtables),
+            figures: of(Some(self.reader.rules.id)),
+            passes: None,
+            rolled: self,
         }
-        reader.engine.env.metrics().counter("rollup_scans", "Scans that read a rollup's segments").inc();
-        let stale = Arc::new(reader.stale(&raw, memtables.clone(), (*buckets, *buckets)).await?);
-        let before = buckets.min.checked_sub(1).map(|max| TimeRange { min: i64::MIN, max });
-        let after = buckets.max.checked_add(1).map(|min| TimeRange { min, max: i64::MAX });
-        let mut planners = Vec::from_iter(before.map(plain));
-        planners.push(self.figures(of(Some(reader.rules.id)), stale.clone()));
-        if !stale.is_empty() {
-            planners.push(reader.planner_within(
-                within(*buckets),
-                stale,
-                (raw.clone(), memtables.clone()),
-                Role::Answer,
-            ));
-        }
-        planners.extend(after.map(plain));
-        Ok(planners)
     }
 
-    fn figures(&self, segments: Vec<Segment>, stale: Arc<Windows>) -> Planner {
-        let Self { reader, scan, buckets } = self;
+    fn figures(&self, reader: &TableReader, segments: Vec<Segment>, stale: Arc<Windows>) -> Planner {
+        let Self { scan, buckets, .. } = self;
         let Output::Aggregate { aggregates, .. } = &scan.output else {
             unreachable!("a rollup fits no other")
         };
@@ -222,5 +216,39 @@ impl RolledScan {
         reader.planner(reader.scan(*buckets, columns), erasures, (segments, Vec::new()), |query| {
             (query.output, query.role) = (scan.output.clone(), Role::AnswerFromFigures(figures));
         })
+    }
+}
+
+impl Unplanned {
+    /// Plans one pass.
+    pub fn plan(self) -> BoxFuture<'static, Result<Planned, SegmentError>> {
+        Box::pin(self.plan_pass())
+    }
+
+    async fn plan_pass(mut self) -> Result<Planned, SegmentError> {
+        let (RolledScan { reader, scan, buckets }, raw) = (&self.rolled, &self.raw);
+        let within = |time: TimeRange| Scan { time: time.intersect(scan.time), ..scan.clone() };
+        let plain = |time| reader.planner(within(time), reader.erasures.clone(), raw.clone(), |_| {});
+        if buckets.is_empty() {
+            return Ok((vec![plain(TimeRange::ALL)], None));
+        }
+        let mut planners = Vec::new();
+        let passes = self.passes.get_or_insert_with(|| {
+            reader.engine.env.metrics().counter("rollup_scans", "Scans that read a rollup's segments").inc();
+            planners.extend(buckets.min.checked_sub(1).map(|max| plain(TimeRange { min: i64::MIN, max })));
+            reader.stale(&raw.0, raw.1.clone(), (*buckets, *buckets))
+        });
+        if let Some((reader, stale)) = passes.next(reader).await? {
+            let stale = Arc::new(stale);
+            planners.push(self.rolled.figures(&reader, self.figures.clone(), stale.clone()));
+            if !stale.is_empty() {
+                planners.push(reader.planner_within(within(*buckets), stale, raw.clone(), Role::Answer));
+            }
+        }
+        if !passes.are_done() {
+            return Ok((planners, Some(self)));
+        }
+        planners.extend(buckets.max.checked_add(1).map(|min| plain(TimeRange { min, max: i64::MAX })));
+        Ok((planners, None))
     }
 }

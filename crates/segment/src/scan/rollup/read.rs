@@ -13,8 +13,8 @@ use windlass_scan::{
 
 use super::columns::{EARLIEST, LATEST, ROWS, SHAPES, State, unpack_area, unpack_spread};
 use super::shapes::{Presence, surviving};
-use super::stale::{Windows, reaches};
 use super::tally::widen;
+use super::windows::{Windows, reaches};
 use crate::Erasures;
 use crate::cells::Cells;
 use crate::scan::aggregate::{AggregateSink, from_statistics};

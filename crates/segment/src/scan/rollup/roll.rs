@@ -6,7 +6,8 @@ use std::sync::Arc;
 use windlass_base::{RollupId, Sequence, TableId};
 use windlass_scan::{Column, Output, TimeRange};
 
-use super::stale::reaches;
+use super::stale::Passes;
+use super::windows::{Windows, reaches};
 use super::write::Tallies;
 use super::{Role, Rolled, TableReader};
 use crate::{Built, Delete, Engine, Erasures, Execution, Flush, Keep, Segment, SegmentError, Summary};
@@ -22,6 +23,8 @@ pub struct RollUp {
     order: Order,
     /// Those not yet begun. `None` until the first step.
     tables: Option<BTreeSet<TableId>>,
+    /// The one that has begun, and the scan of its present pass.
+    table: Option<(TableReader, Passes)>,
     scan: Option<Execution>,
     flush: Option<Flush>,
 }
@@ -54,7 +57,7 @@ impl Engine {
         let rows = before.checked_sub(1).map_or(TimeRange::EMPTY, |max| TimeRange { min: i64::MIN, max });
         let out = Arc::new(Tallies { stamp, memtable: Default::default() });
         let order = Order { engine: self.clone(), rollup, raw, keep, rows, last_change, named: None, out };
-        RollUp { order, tables: None, scan: None, flush: None }
+        RollUp { order, tables: None, table: None, scan: None, flush: None }
     }
 
     /// Computes the buckets of one table that hold any of the rows which some deletes name, however far `raw` was rolled up.
@@ -108,8 +111,13 @@ impl RollUp {
                 if scan.next_slice().await?.is_none() {
                     self.scan = None;
                 }
+            } else if let Some((table, passes)) = &mut self.table {
+                match passes.next(table).await? {
+                    Some((reader, stale)) => self.scan = self.order.start_pass(reader, stale).await?,
+                    None => self.table = None,
+                }
             } else if let Some(table) = self.tables.as_mut().and_then(BTreeSet::pop_first) {
-                self.scan = self.order.start_table(table).await?;
+                self.table = self.order.start_table(table);
             } else if self.order.out.memtable.lock().is_empty() {
                 return Ok(None);
             } else {
@@ -160,25 +168,34 @@ impl Order {
         Ok(tables)
     }
 
-    async fn start_table(&self, table: TableId) -> Result<Option<Execution>, SegmentError> {
-        let Some(reader) = self.reader(table) else { return Ok(None) };
+    fn start_table(&self, table: TableId) -> Option<(TableReader, Passes)> {
+        let reader = self.reader(table)?;
         let raw: Vec<_> = self.raw.iter().filter(|it| it.summary.tables.contains(&table)).cloned().collect();
-        let stale = match &self.named {
-            Some(deletes) => reader.named_by(&raw, deletes).await?,
-            None => reader.stale(&raw, Vec::new(), (TimeRange::ALL, self.rows)).await?,
+        let passes = match &self.named {
+            Some(deletes) => reader.named_by(&raw, deletes),
+            None => reader.stale(&raw, Vec::new(), (TimeRange::ALL, self.rows)),
         };
+        Some((reader, passes))
+    }
+
+    async fn start_pass(
+        &self,
+        reader: TableReader,
+        stale: Windows,
+    ) -> Result<Option<Execution>, SegmentError> {
         if stale.is_empty() {
             return Ok(None);
         }
-        let times = stale.all();
+        let (table, times) = (reader.table, stale.all());
         let wanted = |summary: &Summary| summary.tables.contains(&table) && reaches(&times, summary.time);
         let (mut raw, mut columns) = (Vec::new(), BTreeSet::new());
         for segment in self.engine.flatten(&self.raw, &wanted).await? {
             let root = self.engine.root(&segment).await?;
-            if root.find(table).is_some_and(|entry| reaches(&times, entry.time))
-                && let Some(index) = self.engine.index(&segment, table, TimeRange::ALL).await?
-            {
-                columns.extend(index.columns.iter().map(|&(id, kind, _)| (id, kind)));
+            if let Some(entry) = root.find(table).filter(|entry| reaches(&times, entry.time)) {
+                for pieces in entry.portions_of(&reader.places) {
+                    let index = self.engine.portion(&segment, entry, pieces).await?;
+                    columns.extend(index.columns.iter().map(|&(id, kind, _)| (id, kind)));
+                }
                 raw.push(segment);
             }
         }

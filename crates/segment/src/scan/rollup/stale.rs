@@ -2,57 +2,34 @@
 //!
 //! A bucket is *stale* if it has a row in a memtable or a row that its segment's mark calls pending. It is stale too if
 //! a delete has cut it since the mark of a segment that has rows in it. Only times are read to find that out.
+//!
+//! The stale buckets of a whole table may not fit in memory. So its series are taken in [`Passes`], a run of places each.
 
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use windlass_base::{DecodeError, HashMap};
+use windlass_base::DecodeError;
+use windlass_batch::Places;
 use windlass_scan::{Column, Comparison, Frame, Literal, Output, Predicate, Test, TimeRange};
 
+use super::windows::{Gathering, Windows};
 use super::{Role, Rolled, RollupRules, TableReader};
-use crate::erase::coalesce;
 use crate::scan::view::{StoredChunk, View};
 use crate::scan::walk::Sink;
 use crate::{Delete, Execution, Segment, SegmentError, Snapshot};
 
-const SEARCHES_AT_ONCE: usize = 8;
-
-/// Some times of some series.
-#[derive(Default)]
-pub struct Windows(HashMap<Box<[u8]>, Vec<TimeRange>>);
-
-impl Windows {
-    /// They rise, and neither overlap nor adjoin.
-    #[inline]
-    pub fn of(&self, key: &[u8]) -> &[TimeRange] {
-        self.0.get(key).map_or(&[], Vec::as_slice)
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// Those of all series together.
-    pub fn all(&self) -> Vec<TimeRange> {
-        let mut all: Vec<_> = self.0.values().flatten().copied().collect();
-        coalesce(&mut all);
-        all
-    }
-}
-
-/// The position of the first of some rising `windows` that does not end before `time`.
-#[inline]
-pub fn window_at(windows: &[TimeRange], time: i64) -> usize {
-    windows.partition_point(|window| window.max < time)
-}
-
-#[inline]
-pub fn reaches(windows: &[TimeRange], time: TimeRange) -> bool {
-    windows.get(window_at(windows, time.min)).is_some_and(|window| window.min <= time.max)
+/// The searches of one table, and how far among its series they have come.
+pub(super) struct Passes {
+    searches: Vec<Search>,
+    /// The first place that no pass has had, unless all are done.
+    start: Option<u64>,
+    /// How many places the next one tries to take.
+    width: u64,
 }
 
 /// Where to look for rows that make their buckets stale.
+#[derive(Clone)]
 struct Search {
     segments: Vec<Segment>,
     memtables: Vec<Snapshot>,
@@ -62,12 +39,12 @@ struct Search {
 
 impl TableReader {
     /// The stale buckets among those in `buckets`, of which only rows in `rows` are looked for. `raw` has the marks.
-    pub(super) async fn stale(
+    pub(super) fn stale(
         &self,
         raw: &[Segment],
         memtables: Vec<Snapshot>,
         (buckets, rows): (TimeRange, TimeRange),
-    ) -> Result<Windows, SegmentError> {
+    ) -> Passes {
         let pending =
             |it: &Segment| Rolled::pending(it.rolled, it.summary.time, self.rules.since).intersect(rows);
         let sets = raw.chunk_by(|a, b| a.summary.id.set == b.summary.id.set).map(|set| {
@@ -80,22 +57,27 @@ impl TableReader {
             cut.map(|bucket| Search::after_delete(delete, bucket, raw))
         });
         let in_memory = Search { segments: Vec::new(), memtables, time: rows, filters: Vec::new() };
-        self.search(sets.chain(cuts).chain([in_memory]).collect()).await
+        self.passes(sets.chain(cuts).chain([in_memory]))
     }
 
     /// The buckets with any of the rows that `deletes` name, whatever the marks say.
-    pub(super) async fn named_by(
-        &self,
-        raw: &[Segment],
-        deletes: &[Delete],
-    ) -> Result<Windows, SegmentError> {
-        self.search(deletes.iter().map(|it| Search::of_series(it, it.time, raw.to_vec())).collect()).await
+    pub(super) fn named_by(&self, raw: &[Segment], deletes: &[Delete]) -> Passes {
+        self.passes(deletes.iter().map(|it| Search::of_series(it, it.time, raw.to_vec())))
     }
 
-    async fn search(&self, mut searches: Vec<Search>) -> Result<Windows, SegmentError> {
-        searches.retain(|search| !search.segments.is_empty() || !search.memtables.is_empty());
+    fn passes(&self, searches: impl Iterator<Item = Search>) -> Passes {
+        let searches = searches.filter(|it| !it.segments.is_empty() || !it.memtables.is_empty()).collect();
+        Passes { searches, start: Some(*self.places.run(self.places.by()).start()), width: u64::MAX }
+    }
 
-        let found = Arc::new(Mutex::new(Windows::default()));
+    /// What `searches` find, and whether that is all. If they `may_give_up`, they do once it is overfull.
+    async fn search(
+        &self,
+        searches: &[Search],
+        may_give_up: bool,
+    ) -> Result<(Gathering, bool), SegmentError> {
+        let found = &Arc::new(Mutex::new(Gathering::new(self.engine.sizes.room_for_series())));
+        let at_once = self.engine.jobs_at_once();
         let start = |search: Search| {
             let mut scan =
                 self.scan(search.time.intersect(self.erasures.unexpired()), Output::Rows(Vec::new()));
@@ -104,15 +86,52 @@ impl TableReader {
             let mut erasures = self.erasures.clone();
             erasures.dropped_columns.clear();
             let role = Role::FindStale { rules: self.rules, time: scan.time, found: found.clone() };
-            let planner =
+            let mut planner =
                 self.planner(scan, erasures, (search.segments, search.memtables), |it| it.role = role);
-            Execution::of(planner).run_to_end()
+            planner.room /= searches.len().min(at_once);
+            async move {
+                let mut execution = Execution::of(planner);
+                while !(may_give_up && found.lock().is_overfull()) {
+                    if execution.next_slice().await?.is_none() {
+                        return Ok(true);
+                    }
+                }
+                Ok::<_, SegmentError>(false)
+            }
         };
-        let runs: Vec<_> = searches.into_iter().map(start).collect();
-        stream::iter(runs).buffer_unordered(SEARCHES_AT_ONCE).try_collect::<()>().await?;
-        let mut found = std::mem::take(&mut *found.lock());
-        found.0.values_mut().for_each(coalesce);
-        Ok(found)
+        let runs: Vec<_> = searches.iter().cloned().map(start).collect();
+        let ended: Vec<_> = stream::iter(runs).buffer_unordered(at_once).try_collect().await?;
+        let found = std::mem::take(&mut *found.lock());
+        Ok((found, !ended.contains(&false)))
+    }
+}
+
+impl Passes {
+    pub fn are_done(&self) -> bool {
+        self.start.is_none()
+    }
+
+    /// A reader of the next of the series of `table`, and their stale buckets.
+    pub async fn next(
+        &mut self,
+        table: &TableReader,
+    ) -> Result<Option<(TableReader, Windows)>, SegmentError> {
+        let (Some(start), by) = (self.start, table.places.by()) else { return Ok(None) };
+        let last = *table.places.run(by).end();
+        let mut run = start..=start.saturating_add(self.width).min(last);
+        loop {
+            // Only places that have no series leave nothing.
+            let places = table.places.clone().and(&Places::new(by, run.clone()));
+            let reader =
+                TableReader { places: places.unwrap_or_else(|| table.places.clone()), ..table.clone() };
+            let (found, is_complete) = reader.search(&self.searches, start < *run.end()).await?;
+            if is_complete {
+                (self.start, self.width) =
+                    ((*run.end() < last).then(|| run.end() + 1), found.next_width(&run));
+                return Ok(Some((reader, found.finish())));
+            }
+            run = start..=found.earlier_end(by, &run);
+        }
     }
 }
 
@@ -137,12 +156,12 @@ impl Search {
 pub struct StaleSink<'a> {
     rules: RollupRules,
     time: TimeRange,
-    out: &'a Mutex<Windows>,
+    out: &'a Mutex<Gathering>,
     found: Vec<(Box<[u8]>, Vec<TimeRange>)>,
 }
 
 impl<'a> StaleSink<'a> {
-    pub fn new(rules: RollupRules, time: TimeRange, out: &'a Mutex<Windows>) -> Self {
+    pub fn new(rules: RollupRules, time: TimeRange, out: &'a Mutex<Gathering>) -> Self {
         Self { rules, time, out, found: Vec::new() }
     }
 
@@ -182,7 +201,7 @@ impl Sink for StaleSink<'_> {
 
     fn finish(self) -> Frame {
         let mut out = self.out.lock();
-        self.found.into_iter().for_each(|(key, ranges)| out.0.entry(key).or_default().extend(ranges));
+        self.found.into_iter().for_each(|(key, ranges)| out.add(key, ranges));
         Frame::default()
     }
 }

@@ -17,6 +17,8 @@ use crate::{Memtable, WriteOrder};
 /// A row's format is sized for one line. So a bucket with more figures is written in parts, which a memtable joins.
 const MAX_PART_CELLS: usize = 10_000;
 const MAX_PART_TAIL_BYTES: usize = 8 << 20;
+/// Each row repeats its key, which a memtable keeps once. So rows are handed over when they take this much.
+const HELD_BYTES: usize = 1 << 20;
 
 /// Where the rows of a rollup go. No two of them have a column of one series and bucket, so their order does not matter.
 pub struct Tallies {
@@ -79,6 +81,14 @@ impl<'a> TallySink<'a> {
             tally.write(self.query.columns[column], all.time, &mut self.fields);
         }
         self.rows.push_fields(self.query.table, &self.key, bucket.min, &self.fields);
+        if self.rows.byte_len() >= HELD_BYTES {
+            self.hand_over();
+        }
+    }
+
+    fn hand_over(&mut self) {
+        let order = WriteOrder { epoch: Epoch(0), slot: 0, position: 0 };
+        self.out.memtable.lock().append(order, self.out.stamp, &std::mem::take(&mut self.rows).finish());
     }
 }
 
@@ -129,8 +139,7 @@ impl Sink for TallySink<'_> {
     fn finish(mut self) -> Frame {
         self.finish_bucket();
         if !self.rows.is_empty() {
-            let order = WriteOrder { epoch: Epoch(0), slot: 0, position: 0 };
-            self.out.memtable.lock().append(order, self.out.stamp, &self.rows.finish());
+            self.hand_over();
         }
         Frame::default()
     }
