@@ -58,7 +58,7 @@ struct States {
     times: Vec<Option<i64>>,
     /// Empty unless the value is text.
     texts: Vec<String>,
-    /// What the texts, sets or sketches take.
+    /// What the texts, sets or sketches take, and the parts of courses that were merged in.
     held_bytes: usize,
     sets: Vec<Distinct>,
     sketches: Vec<Sketch>,
@@ -472,10 +472,12 @@ impl States {
         let bytes = |states: &Self| {
             states.sets.get(slot).map_or(0, Distinct::bytes)
                 + states.sketches.get(slot).map_or(0, Sketch::bytes)
+                + states.courses.get(slot).map_or(0, |it| size_of_val(&it.0[..]))
+                + states.pieces.get(slot).map_or(0, |it| size_of_val(&it.0[..]))
         };
-        self.held_bytes -= bytes(self);
+        let before = bytes(self);
         add(self, slot);
-        self.held_bytes += bytes(self);
+        self.held_bytes = self.held_bytes + bytes(self) - before;
     }
 
     #[inline]
