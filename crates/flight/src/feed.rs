@@ -8,7 +8,7 @@ use serde::Deserialize;
 use tonic::Status;
 use windlass_feed::{Line, Page};
 
-/// A batch ends once its fields and events take this much.
+/// A batch ends once its texts take this much.
 const BATCH_BYTES: usize = 256 << 10;
 const SOUND: &str = "the columns are of one length";
 
@@ -36,7 +36,9 @@ fn batch<'a>(mut lines: impl Iterator<Item = Line<'a>>) -> RecordBatch {
     let [mut tables, mut fields, mut events, mut cursors] = [(); 4].map(|()| StringBuilder::new());
     let mut tags = MapBuilder::new(None, StringBuilder::new(), StringBuilder::new());
     let (mut times, mut json) = (TimestampNanosecondBuilder::new(), Vec::new());
-    while fields.values_slice().len() + events.values_slice().len() < BATCH_BYTES
+    let mut tag_bytes = 0;
+    while tag_bytes + [&tables, &fields, &events].map(|it| it.values_slice().len()).iter().sum::<usize>()
+        < BATCH_BYTES
         && let Some(line) = lines.next()
     {
         let row = if let Line::Row(row) = &line { Some(row) } else { None };
@@ -46,6 +48,7 @@ fn batch<'a>(mut lines: impl Iterator<Item = Line<'a>>) -> RecordBatch {
             for (name, value) in row.tags() {
                 tags.keys().append_value(name);
                 tags.values().append_value(value);
+                tag_bytes += name.len() + value.len();
             }
         }
         tables.append_option(row.map(|it| it.table()));

@@ -1,6 +1,8 @@
 //! `/api/feed`.
 
-use axum::body::Body;
+use std::sync::Arc;
+
+use axum::body::{Body, Bytes};
 use axum::extract::{Request, State};
 use axum::response::IntoResponse;
 use futures::StreamExt;
@@ -24,7 +26,7 @@ pub(super) async fn follow(State(server): Shared, request: Request) -> ApiResult
     if let Some(status) = page.as_ref().err().map(|refusal| refusal.status) {
         reading.check_token_after(status).await?;
     }
-    let (page, mut done) = (page?, 0);
+    let (page, mut done) = (Arc::new(page?), 0);
     let caught_up = if page.has_caught_up { "true" } else { "false" };
     let first = chunk(&page, &mut done);
     let left = page.lines(done).len();
@@ -41,8 +43,20 @@ pub(super) async fn follow(State(server): Shared, request: Request) -> ApiResult
     Ok(([("content-type", "application/jsonl"), (crate::api::CAUGHT_UP, caught_up)], body).into_response())
 }
 
+/// Text, with the page that has reserved the memory for it.
+struct Chunk {
+    text: Vec<u8>,
+    _page: Arc<Page>,
+}
+
+impl AsRef<[u8]> for Chunk {
+    fn as_ref(&self) -> &[u8] {
+        &self.text
+    }
+}
+
 /// Some of the lines after the first `done`.
-fn chunk(page: &Page, done: &mut usize) -> Option<Vec<u8>> {
+fn chunk(page: &Arc<Page>, done: &mut usize) -> Option<Bytes> {
     let (mut out, mut lines) = (Vec::new(), page.lines(*done));
     while out.len() < CHUNK_BYTES
         && let Some(line) = lines.next()
@@ -50,5 +64,5 @@ fn chunk(page: &Page, done: &mut usize) -> Option<Vec<u8>> {
         line.write_json(&mut out);
         *done += 1;
     }
-    (!out.is_empty()).then_some(out)
+    (!out.is_empty()).then(|| Bytes::from_owner(Chunk { text: out, _page: page.clone() }))
 }

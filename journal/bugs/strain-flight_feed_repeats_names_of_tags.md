@@ -6,4 +6,8 @@ Script: `tests/bugs/strain/bug_flight_feed_repeats_names_of_tags.py`. Found by a
 
 **Cause,** model-labelled and as of 0.8.0. crates/flight/src/feed.rs:39 ends a batch by the bytes of its fields and events alone, and a page is sized by its plain rows, which have IDs for names (crates/feed/src/page.rs:75). Tags and the table's name are in neither count.
 
-**Attempts.** None yet.
+**Fix.** A batch counts its tags and the names of its tables too. The largest now has 0.3 MB.
+
+**Cost.** None.
+
+**Tests.** The script.
