@@ -39,5 +39,4 @@ Before the level falls below 70, followers must have ended and no backup may run
 
 ## Left
 
-- The 16 GiB count only the inputs of compactions. The slots that a backup's pin keeps are bounded only by its renewals.
 - A pin of one shard's slots, or up to one cut, will be a new `PinKind`.

@@ -48,8 +48,10 @@ impl ShardMetrics {
             followed_shards: metrics.gauge("followed_shards", "Shards that this node follows"),
             followed_bytes: metrics
                 .gauge("followed_bytes", "Bytes of unflushed rows that its followers hold"),
-            pinned_bytes: metrics
-                .gauge("pinned_bytes", "Bytes of replaced segments that others may still read"),
+            pinned_bytes: metrics.gauge(
+                "pinned_bytes",
+                "Bytes of replaced segments and untrimmed slots that others may still read",
+            ),
             shards: metrics.gauge("shards", "Shards that this node owns"),
             unflushed_bytes: metrics.gauge("unflushed_bytes", "Bytes of writes that are in no segment yet"),
             compaction_backlog: metrics.gauge("compaction_backlog", "Bytes of segments waiting to be merged"),

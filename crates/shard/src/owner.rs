@@ -55,7 +55,7 @@ pub(crate) struct Owner {
     pub scanned: crate::past::loans::Scanned,
     /// At a standby site, in place of tenures and followers.
     pub replicas: crate::mirror::Replicas,
-    /// The bytes of replaced segments that wait for other readers.
+    /// The bytes of replaced segments and untrimmed slots that wait for other readers.
     pub pinned: Budget,
     /// Some shard's load has risen steeply.
     pub surged: Notify,
@@ -79,6 +79,8 @@ impl Owner {
         let cluster = log.current().cluster();
         let mut streams = config.streams.clone();
         streams.trim_interval = streams.trim_interval.min(config.flush_interval / 2);
+        let pinned = Budget::new(config.pinned_bytes);
+        streams.pinned = pinned.clone();
         let flushed = crate::stream::flushed_by_manifests(&bucket, &log);
         let catalog = log.current();
         let only_follows =
@@ -105,7 +107,7 @@ impl Owner {
             followers: Followers::new(
                 config.unflushed_bytes / if only_follows { 1 } else { FOLLOWERS_SHARE },
             ),
-            pinned: Budget::new(config.pinned_bytes),
+            pinned,
             surged: Notify::new(),
             set_aside: watch::Sender::new(()),
             turns: Turns {

@@ -25,6 +25,8 @@ pub struct Config {
     pub standing: Option<u32>,
     /// Those of this machine, which the others are taken to be like.
     pub cores: usize,
+    /// What pins may keep in the store, of this node's slots and segments together.
+    pub pinned: windlass_base::Budget,
 }
 
 /// A limit on the puts of a log, which are most of the bill on a store that charges by the request.
@@ -49,6 +51,7 @@ impl Config {
             divide_above: 32 << 20,
             standing: None,
             cores: 8,
+            pinned: windlass_base::Budget::new(usize::MAX),
         }
     }
 }

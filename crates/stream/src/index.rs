@@ -310,6 +310,11 @@ impl Index {
         beyond.map(|(slot, _)| slot + 1)
     }
 
+    /// The bytes of rows in the slots from this one on.
+    pub fn bytes_from(&self, slot: u64) -> u64 {
+        self.slots.range(slot..).map(|(_, (bytes, _))| bytes).sum()
+    }
+
     /// Forgets the slots that are trimmed, and the databases that are not `kept`.
     pub fn trim(&mut self, stream: &Stream, kept: impl Fn(DatabaseId) -> bool) {
         let end = stream.trimmed_to();

@@ -152,3 +152,27 @@ async fn a_backups_pin_keeps_segments_and_slots_until_it_is_no_longer_renewed() 
     let refusal = outsider.commit(Pin::for_copy(7, 6).change()).await.unwrap_err();
     assert!(refusal.to_string().contains("pin 7 has been ended"), "{refusal}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backups_pin_ends_once_it_keeps_too_many_bytes_of_slots() {
+    let it = Stage::new(Config { pinned_bytes: 100_000, ..Config::default() }).await;
+    let (cluster, outsider) = (&it.cluster, it.cluster.outsider().await);
+    let renew = |renewals| outsider.commit(Pin::for_copy(7, renewals).change());
+    renew(0).await.unwrap();
+    // One point leaves next to nothing in segments, however often it is written.
+    let overwrite = async |times| {
+        it.write(&Vec::from_iter((0..times).map(|value| (1, 1, value * value)))).await;
+        let slots = cluster.keys("wal/").await;
+        it.owner.shards.flush_all().await;
+        pass(30).await;
+        slots
+    };
+    let slots = overwrite(1000).await;
+    renew(1).await.unwrap();
+    assert_eq!(cluster.keys("wal/").await, slots);
+    let slots = overwrite(200_000).await;
+    let refusal = renew(2).await.unwrap_err();
+    assert!(refusal.to_string().contains("pin 7 has been ended"), "{refusal}");
+    pass(120).await;
+    assert!(!slots.is_empty() && cluster.keys("wal/").await.iter().all(|key| !slots.contains(key)));
+}

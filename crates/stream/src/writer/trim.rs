@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use windlass_base::{HashSet, obeys};
+use windlass_base::{HashSet, Reservation, obeys};
 use windlass_catalog::{Catalog, Change, Stream};
 
 use self::lost::Lost;
@@ -49,7 +49,7 @@ impl Writer {
         // The last writer may have failed between raising the floor and deleting.
         let (mut deleted, mut patrol_due) = (self.stream.clone(), Instant::now());
         let (mut checked, mut lost_before, mut noted) = (self.generation.first_slot, 0, Noted::default());
-        let mut packer = Packer::default();
+        let (mut packer, mut pinned) = (Packer::default(), None);
         loop {
             sleep(self.env.jitter(node.config.trim_interval)).await;
             let Some(holes) = self.inherited().await else { return };
@@ -60,6 +60,7 @@ impl Writer {
             }
             let (needed, catalog) = self.needed(&holes, lost_before);
             let Some(known) = catalog.stream(stream) else { return };
+            self.bound_pins(known, &catalog, &mut pinned).await;
             if obeys("Slots are packed before they are trimmed")
                 && !packer.pack(self, known, needed.reach(known)).await
             {
@@ -109,6 +110,21 @@ impl Writer {
                 {
                     return tracing::info!(%stream, "closed a stream");
                 }
+            }
+        }
+    }
+
+    /// Counts the slots since the last trim as `pinned` while a backup stops trimming, and ends its pin if that is too much.
+    async fn bound_pins(&self, stream: &Stream, catalog: &Catalog, pinned: &mut Option<Reservation>) {
+        let budget = &self.node.config.pinned;
+        *pinned = None;
+        if catalog.is_being_copied() {
+            let bytes = self.feed.lock().index.bytes_from(stream.trimmed_to());
+            *pinned = Some(budget.reserve_anyway(bytes as usize));
+        }
+        for pin in Vec::from_iter(catalog.copy_pins()) {
+            if budget.used() > budget.limit() && self.node.log.commit(pin.id.end()).await.is_ok() {
+                tracing::warn!("ended {}, because it keeps too many bytes", pin.id);
             }
         }
     }
