@@ -17,7 +17,10 @@ pub(crate) enum Cached {
 
 /// Clones share it.
 #[derive(Clone)]
-pub struct Cache(Arc<Mutex<quick_cache::unsync::Cache<Place, Cached, ByBytes>>>);
+pub struct Cache {
+    kept: Arc<Mutex<quick_cache::unsync::Cache<Place, Cached, ByBytes>>>,
+    process_bytes: usize,
+}
 
 #[derive(Clone)]
 struct ByBytes;
@@ -35,14 +38,26 @@ impl Weighter<Place, Cached> for ByBytes {
 impl Cache {
     pub fn new(bytes: usize) -> Self {
         let cache = quick_cache::unsync::Cache::with_weighter(bytes as u64, ByBytes);
-        Self(Arc::new(Mutex::new(cache)))
+        Self { kept: Arc::new(Mutex::new(cache)), process_bytes: usize::MAX }
+    }
+
+    /// The same, in a process that may use this much in all.
+    #[must_use]
+    pub fn within(self, process_bytes: usize) -> Self {
+        Self { process_bytes, ..self }
+    }
+
+    /// A query can hold a page long after it has left the cache, and then nothing counts it. So none is taken once
+    /// the process has only a quarter of its memory left.
+    pub(crate) fn takes_pages(&self) -> bool {
+        (windlass_base::resident_bytes() as usize) < self.process_bytes / 4 * 3
     }
 
     pub(crate) fn get(&self, place: Place) -> Option<Cached> {
-        self.0.lock().get(&place).cloned()
+        self.kept.lock().get(&place).cloned()
     }
 
     pub(crate) fn insert(&self, place: Place, cached: Cached) {
-        self.0.lock().insert(place, cached);
+        self.kept.lock().insert(place, cached);
     }
 }

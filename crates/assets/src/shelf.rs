@@ -10,7 +10,7 @@ use windlass_base::ClusterId;
 use windlass_blob::Bucket;
 use windlass_catalog::AssetTable;
 use windlass_catalog::wire::Wire;
-use windlass_quota::outside;
+use windlass_quota::{call_outside, outside};
 
 use crate::cache::Cached;
 use crate::format::{Kind, Listed, rows_of};
@@ -25,6 +25,11 @@ pub struct Shelf {
     cluster: ClusterId,
     cache: Cache,
     opened: Instant,
+}
+
+enum Page {
+    Decoded(RecordBatch),
+    Stored(Place, Vec<u8>),
 }
 
 /// The keys whose first column lies between two values, both included.
@@ -79,25 +84,41 @@ impl Shelf {
                     .flat_map(|range| range.pages_among(&index))
                     .for_each(|at| wanted[at] = before[at]);
             }
+            let (shelf, listed) = (self.clone(), table.clone());
             let read = move |at: usize| {
-                let (shelf, table, place) = (self.clone(), table.clone(), Place::of(&table, index[at].file));
-                outside(async move { shelf.page(&table, place).await })
+                let (shelf, place) = (shelf.clone(), Place::of(&listed, index[at].file));
+                outside(async move { shelf.page(place).await })
             };
             let wanted = (0..wanted.len()).filter(move |&at| wanted[at]);
-            Result::<_>::Ok(stream::iter(wanted).map(read).buffered(REQUESTS_AT_ONCE))
+            let pages = stream::iter(wanted).map(read).buffered(REQUESTS_AT_ONCE);
+            Result::<_>::Ok(pages.map(move |page| self.decode(&table, page?)))
         };
         stream::once(pages).try_flatten().boxed()
     }
 
-    async fn page(&self, table: &AssetTable, place: Place) -> Result<RecordBatch> {
-        if let Some(Cached::Page(rows)) = self.cache.get(place) {
-            return Ok(rows);
+    async fn page(&self, place: Place) -> Result<Page> {
+        match self.cache.get(place) {
+            Some(Cached::Page(rows)) => Ok(Page::Decoded(rows)),
+            _ => Ok(Page::Stored(place, self.get(Kind::PAGE, place).await?)),
         }
-        let contents = self.get(Kind::PAGE, place).await?;
-        let rows = rows_of(&contents).and_then(|rows| row::decode(&table.schema, &rows));
-        let rows = rows.map_err(|fault| damaged(place, fault))?;
-        self.cache.insert(place, Cached::Page(rows.clone()));
-        Ok(rows)
+    }
+
+    /// What the cache does not take is charged to the query.
+    fn decode(&self, table: &AssetTable, page: Page) -> Result<RecordBatch> {
+        let (place, contents) = match page {
+            Page::Decoded(rows) => return Ok(rows),
+            Page::Stored(place, contents) => (place, contents),
+        };
+        let decode = || {
+            let rows = rows_of(&contents).and_then(|rows| row::decode(&table.schema, &rows));
+            rows.map_err(|fault| damaged(place, fault))
+        };
+        match self.cache.takes_pages() {
+            true => {
+                call_outside(|| decode().inspect(|rows| self.cache.insert(place, Cached::Page(rows.clone()))))
+            }
+            false => decode(),
+        }
     }
 
     pub(crate) async fn index(&self, table: &AssetTable) -> Result<Arc<[Listed]>> {

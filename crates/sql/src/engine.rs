@@ -107,7 +107,8 @@ impl Engine {
             tenants: Tenants::new(limits.memory_bytes),
             bindings: Bindings::default(),
             spent: Spent::default(),
-            asset_pages: windlass_assets::Cache::new(limits.memory_bytes / ASSET_CACHE_SHARE),
+            asset_pages: windlass_assets::Cache::new(limits.memory_bytes / ASSET_CACHE_SHARE)
+                .within(limits.process_bytes),
         };
         Self { shared: Arc::new(shared), route: Route::Best, is_counted: true, lets_writers_in: false }
     }

@@ -9,6 +9,8 @@ pub struct Limits {
     pub memory_bytes: usize,
     /// Working memory for one query. Past it the answer is 400.
     pub query_memory_bytes: usize,
+    /// All the memory that the process may use.
+    pub process_bytes: usize,
     /// From a query's arrival until its last row is taken.
     pub time: Duration,
     /// A piece of a plan that reads this many values is run in parts. Fewer take about as long as dividing them.
@@ -25,6 +27,7 @@ impl Limits {
         Self {
             memory_bytes,
             query_memory_bytes: memory_bytes / 4 * 3,
+            process_bytes: usize::MAX,
             time: Duration::from_secs(120),
             values_for_parts: 200_000,
             slow: Duration::from_secs(1),
