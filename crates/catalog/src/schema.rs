@@ -100,7 +100,7 @@ impl TableSchema {
     }
 
     /// Of their names together.
-    pub(crate) fn name_bytes(&self) -> usize {
+    pub fn name_bytes(&self) -> usize {
         self.settled.name_bytes + self.recent.name_bytes
     }
 

@@ -43,6 +43,8 @@ const MAX_LAPSE: Duration = Duration::from_secs(1);
 /// How often a guest asks the coordinator for entries while its own is being put.
 const ASK_EVERY: Duration = Duration::from_millis(10);
 const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// The entries since the checkpoint may take twice the memory for schemas, within these bounds.
+const TAIL_BYTES: [usize; 2] = [32 << 20, 128 << 20];
 
 impl Replica {
     /// Queues wishes and waits for their outcomes.
@@ -251,7 +253,11 @@ impl Committer<'_> {
         let mut loaded = |part| {
             held.get(&part).cloned().or_else(|| replica.chain.schemas.lock().get_at(part, base.sequence()))
         };
-        let mut draft = Draft::new(base, replica.config.limits, &mut loaded).at(replica.env.wall_nanos());
+        let room = replica.config.cache_bytes.saturating_mul(2).clamp(TAIL_BYTES[0], TAIL_BYTES[1]);
+        let is_tail_full = replica.chain.schemas.lock().tail_bytes >= room;
+        let mut draft = Draft::new(base, replica.config.limits, &mut loaded)
+            .at(replica.env.wall_nanos())
+            .with_full_tail(is_tail_full);
         let (mut verdicts, mut missing, mut takes_role) = (Vec::new(), Vec::new(), coordinating);
         let mut judged = 0;
         for Waiting { batch: Batch { header, intents }, seen, .. } in &self.batches {

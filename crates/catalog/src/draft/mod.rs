@@ -43,6 +43,26 @@ pub struct Limits {
     pub columns_per_table: usize,
     /// The key and body of one attachment.
     pub attachment_bytes: usize,
+    /// Dropped ones count, since they keep their shards.
+    pub databases_per_worker: usize,
+    /// The names of a database's tables. Those of a table's columns may take half as much. A schema and a directory are each
+    /// held whole, and several times over while a checkpoint is written.
+    pub name_bytes: usize,
+}
+
+impl Limits {
+    /// The defaults, lowered to what nodes with this much memory in all can hold.
+    pub fn with_memory(bytes: usize) -> Self {
+        const DATABASE_BYTES: usize = 35_000;
+        const OTHER_BYTES: usize = 176 << 20;
+        const COPIES_OF_NAMES: usize = 6;
+        let most = Self::default();
+        Self {
+            databases_per_worker: bytes.saturating_sub(OTHER_BYTES) / DATABASE_BYTES,
+            name_bytes: most.name_bytes.min(bytes.saturating_sub(OTHER_BYTES) / COPIES_OF_NAMES),
+            ..most
+        }
+    }
 }
 
 impl Default for Limits {
@@ -52,6 +72,9 @@ impl Default for Limits {
             tables_per_database: 1_000_000,
             columns_per_table: 500_000,
             attachment_bytes: 64 << 10,
+            databases_per_worker: usize::MAX,
+            // It allows the most tables or columns with names of 134 bytes.
+            name_bytes: 128 << 20,
         }
     }
 }
@@ -100,6 +123,7 @@ pub struct Draft<'a> {
     is_final: bool,
     /// The wall clock of the node that drafts it.
     wall: Option<i64>,
+    is_tail_full: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -119,6 +143,7 @@ impl<'a> Draft<'a> {
             undo: None,
             is_final: false,
             wall: None,
+            is_tail_full: false,
         }
     }
 
@@ -126,6 +151,12 @@ impl<'a> Draft<'a> {
     #[must_use]
     pub fn at(self, wall: i64) -> Self {
         Self { wall: Some(wall), ..self }
+    }
+
+    /// While too many entries wait in memory for a checkpoint, no database, table or column is made.
+    #[must_use]
+    pub fn with_full_tail(self, is_tail_full: bool) -> Self {
+        Self { is_tail_full, ..self }
     }
 
     /// The state with everything granted so far.

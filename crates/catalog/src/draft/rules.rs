@@ -23,7 +23,8 @@ const SHORT_REPEATS: usize = 16;
 impl Refusal {
     /// Whether the limit is only reached for the moment. A kind of its own could not be sent to an older node.
     pub fn is_backlog(&self) -> bool {
-        matches!(self, Self::Limit(why) if why.ends_with(BACKLOG)) || *self == Self::limit_is_announced()
+        matches!(self, Self::Limit(why) if why.ends_with(BACKLOG))
+            || [Self::limit_is_announced(), Self::tail_is_full()].contains(self)
     }
 }
 

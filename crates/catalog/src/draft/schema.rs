@@ -2,7 +2,7 @@
 
 use windlass_base::{ColumnKind, DatabaseId, HashMap, Incarnation, TableId};
 
-use super::{Draft, Step, within};
+use super::{Draft, Limits, Step, within};
 use crate::names::{check_column_name, check_writable};
 use crate::records::{
     ANNOUNCEMENT, AddColumns, CORDON, Child, Class, CreateDatabase, CreateTable, DropTable, record_type,
@@ -11,10 +11,14 @@ use crate::schema::MAX_COLUMN_IDS;
 use crate::wire::Wire;
 use crate::{Part, Quota, RawRecord, Refusal, Scope, TableSchema};
 
-/// A schema and a directory are each held whole, and several times over while a checkpoint is written. These allow
-/// the most columns or tables with names of 134 bytes.
-const MAX_COLUMN_NAMES_BYTES: usize = 64 << 20;
-const MAX_TABLE_NAMES_BYTES: usize = 128 << 20;
+impl Refusal {
+    /// The writes of every release ask again after this kind.
+    pub(super) fn tail_is_full() -> Self {
+        Self::NotFound(
+            "room for new databases, tables or columns until the catalog's checkpoint is stored".into(),
+        )
+    }
+}
 
 impl Draft<'_> {
     pub(super) fn ensure_database(&mut self, name: &str) -> Step<DatabaseId> {
@@ -30,6 +34,8 @@ impl Draft<'_> {
             let count = self.catalog.listed_databases().count();
             within(count + 1, self.limits.databases, || "databases in a cluster".into())?;
         }
+        self.check_room_for_database()?;
+        self.check_tail()?;
         let id = self.catalog.next.database;
         let shard = Child { id: self.catalog.next.shard, owner: self.least_loaded()? };
         self.create_part(Part::directory(id));
@@ -37,6 +43,23 @@ impl Draft<'_> {
         self.write(Scope::Database(id), &CreateDatabase { name: name.into(), shard });
         self.route_new_shard(first_shard);
         Ok(id)
+    }
+
+    /// The workers must be able to hold all databases without one of them, which may be away already.
+    fn check_room_for_database(&self) -> Result<(), Refusal> {
+        let spare = usize::from(self.catalog.roster().all(|it| it.departure.is_none()));
+        let workers = self.catalog.workers().count().saturating_sub(spare).max(1);
+        within(
+            self.catalog.databases.len() + 1,
+            self.limits.databases_per_worker.saturating_mul(workers),
+            || {
+                "databases, with the dropped ones that can still come back, until there are more nodes or they have more --memory".into()
+            },
+        )
+    }
+
+    fn check_tail(&self) -> Result<(), Refusal> {
+        if self.is_tail_full { Err(Refusal::tail_is_full()) } else { Ok(()) }
     }
 
     pub(super) fn ensure_table(
@@ -54,7 +77,10 @@ impl Draft<'_> {
         {
             schema = self.table(database, table)?;
         }
-        let missing = missing_columns(name, schema.as_deref(), columns, limits.columns_per_table)?;
+        let missing = missing_columns(name, schema.as_deref(), columns, limits)?;
+        if schema.is_none() || !missing.is_empty() {
+            self.check_tail()?;
+        }
         if let Some((database, tables)) = found {
             let columns = schema.as_deref().map_or(0, TableSchema::column_count) + missing.len();
             let columns = (!missing.is_empty()).then_some(columns);
@@ -71,7 +97,7 @@ impl Draft<'_> {
                 let held =
                     found.map(|(id, _)| self.directory(id)).transpose()?.map_or(0, |it| it.name_bytes());
                 let what = || format!("bytes in the names of the tables in database '{database}'");
-                within(held + name.len(), MAX_TABLE_NAMES_BYTES, what)?;
+                within(held + name.len(), limits.name_bytes, what)?;
                 let database = self.ensure_database(database)?;
                 (self.create_table(database, name), Default::default())
             }
@@ -185,7 +211,7 @@ fn missing_columns<'c>(
     table: &str,
     schema: Option<&TableSchema>,
     wanted: &'c [(String, ColumnKind)],
-    limit: usize,
+    limits: Limits,
 ) -> Result<Vec<(&'c str, ColumnKind)>, Refusal> {
     let mut missing = Vec::new();
     let mut kinds = HashMap::default();
@@ -209,13 +235,13 @@ fn missing_columns<'c>(
     if !missing.is_empty() {
         missing.iter().try_for_each(|(name, _)| check_column_name(name))?;
         let count = schema.map_or(0, TableSchema::column_count) + missing.len();
-        within(count, limit, || format!("columns in table '{table}'"))?;
+        within(count, limits.columns_per_table, || format!("columns in table '{table}'"))?;
         let ever = schema.map_or(0, |schema| schema.next_column().0 as usize) + missing.len();
         let what = || format!("columns in table '{table}' over its life, dropped ones included");
         within(ever, MAX_COLUMN_IDS, what)?;
         let bytes =
             schema.map_or(0, TableSchema::name_bytes) + missing.iter().map(|it| it.0.len()).sum::<usize>();
-        within(bytes, MAX_COLUMN_NAMES_BYTES, || {
+        within(bytes, limits.name_bytes / 2, || {
             format!("bytes in the names of the columns in table '{table}'")
         })?;
     }

@@ -66,7 +66,13 @@ fn a_repeated_intent_writes_nothing() {
 #[test]
 fn limits_bind_only_what_is_new() {
     let mut model = cluster();
-    model.limits = Limits { databases: 1, tables_per_database: 1, columns_per_table: 1, attachment_bytes: 1 };
+    model.limits = Limits {
+        databases: 1,
+        tables_per_database: 1,
+        columns_per_table: 1,
+        attachment_bytes: 1,
+        ..Limits::default()
+    };
     let refused = [
         ensure("x", "t", &[]),
         ensure("db", "x", &[]),
@@ -238,4 +244,21 @@ fn the_delayed_join_of_a_dead_run_does_not_replace_a_live_one() {
         [Ok(()), Err(Refusal::Overtaken), Ok(())]
     );
     assert_eq!(model.catalog.member_named("b").unwrap().nonce, live);
+}
+
+#[test]
+fn databases_must_fit_the_workers_without_one_of_them() {
+    let mut model = Model::new(SUPPORTED_LEVEL, &["a", "b", "c"].map(|name| (name, SUPPORTED_LEVEL)));
+    model.limits.databases_per_worker = 2;
+    let create = |model: &mut Model, name| model.commit(ensure(name, "t", &[]));
+    for name in ["one", "two", "three"] {
+        create(&mut model, name).unwrap();
+    }
+    // The one that is away was not counted on.
+    model.commit(Change::Evict { member: B }).unwrap();
+    create(&mut model, "four").unwrap();
+    assert!(matches!(create(&mut model, "five"), Err(Refusal::Limit(_))));
+    model.commit(ensure("four", "other", &[])).unwrap();
+    model.commit(Change::DropDatabase { database: DB }).unwrap();
+    create(&mut model, "five").unwrap();
 }
