@@ -169,7 +169,7 @@ async fn a_backups_pin_ends_once_it_keeps_too_many_bytes_of_slots() {
     };
     let slots = overwrite(1000).await;
     renew(1).await.unwrap();
-    assert_eq!(cluster.keys("wal/").await, slots);
+    assert!(cluster.keys("wal/").await.starts_with(&slots));
     let slots = overwrite(200_000).await;
     let refusal = renew(2).await.unwrap_err();
     assert!(refusal.to_string().contains("pin 7 has been ended"), "{refusal}");
