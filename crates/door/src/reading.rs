@@ -93,6 +93,7 @@ impl Source for Reading {
     async fn databases(&self) -> Result<Vec<Arc<str>>, Error> {
         let (session, catalog) = self.door.fresh().await?;
         let rights = self.caller.confirm(&session, &catalog)?;
+        self.origin().list(&catalog)?;
         Ok(catalog
             .listed_databases()
             .map(|it| it.name.clone())

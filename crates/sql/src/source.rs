@@ -49,6 +49,11 @@ impl Origin {
         }
     }
 
+    /// [`Permit::list`], if it has one.
+    pub fn list(&self, catalog: &Catalog) -> Result<()> {
+        self.token.iter().try_for_each(|permit| permit.list(catalog))
+    }
+
     pub(crate) fn may_not_read(&self, database: &str) -> Error {
         Error::Denied(format!("the token {} may not read the database {database}", self.token_name()))
     }

@@ -74,6 +74,15 @@ impl Permit {
         Ok(())
     }
 
+    /// Notes every grant to read, for a listing that shows something of each database which the token may read.
+    pub fn list(&self, catalog: &Catalog) -> Result<()> {
+        let grants = self.token_in(catalog)?.grants.into_iter().filter(|it| it.read);
+        for name in grants.filter_map(|it| it.database) {
+            self.note(catalog, &name, Access::Read { grant: name.clone() });
+        }
+        Ok(())
+    }
+
     /// The token as `catalog` has it, if it still may do there all that was noted.
     pub fn confirm(&self, catalog: &Catalog) -> Result<Token> {
         let (token, opened) = (self.token_in(catalog)?, self.opened.as_ref().map(|it| it.lock()));

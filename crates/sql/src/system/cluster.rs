@@ -182,6 +182,7 @@ fn segments(session: Arc<Session>, _: &Asked) -> Rows {
 fn queries(session: Arc<Session>, _: &Asked) -> Rows {
     all_at_once(async move {
         let (catalog, asker) = (session.view.catalog(), &session.admitted);
+        asker.origin.list(&catalog)?;
         let database = catalog.database_meant(&asker.request.database);
         let running = session.engine.running.list().into_iter();
         let here = running.filter(|query| database.is_some_and(|database| query.reads(database.id)));
@@ -203,6 +204,7 @@ fn usage(session: Arc<Session>, _: &Asked) -> Rows {
         let (catalog, ask) = (session.view.catalog(), Ask::Usage { by_id: true });
         let mut report = Report::of_all(session.view.ask_every_node(ask.encode()).await).named(&catalog);
         let silent = report.silent_nodes.into_keys().reduce(|names, name| format!("{names}, {name}"));
+        session.admitted.origin.list(&catalog)?;
         let may_read = session.admitted.origin.may_read(&catalog);
         let names = catalog.listed_databases().map(|database| &*database.name);
         let rows = names.filter(|name| may_read(name)).map(|name| {

@@ -1,10 +1,13 @@
 //! Creating, listing and revoking tokens.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::timeout;
 use windlass_catalog::{Change, Grant, Terms, Token};
 use windlass_door::{Caller, commit, timestamp};
 use windlass_sql::Origin;
@@ -15,6 +18,8 @@ use crate::routes::Shared;
 use crate::routes::input::{Document, Parameters};
 
 const EVERY_DATABASE: &str = "*";
+/// Within the time that its client waits for an answer.
+const SETTLE_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -128,5 +133,11 @@ pub(super) async fn revoke(State(server): Shared, Parameters(named): Parameters<
     let token = catalog.tokens().find(|token| token.name == named.token_name);
     let token =
         token.ok_or_else(|| ApiError::not_found(format!("no token is named {}", named.token_name)))?;
-    Ok(commit(&session, Change::RevokeToken { hash: token.hash }).await.map(drop)?)
+    commit(&session, Change::RevokeToken { hash: token.hash }).await?;
+    // Its writes that are past their last check settle before the answer. The token is revoked whether or not they do in time.
+    let written =
+        catalog.listed_databases().filter(|it| catalog.is_granted(&it.name, |name| token.may_write(name)));
+    let written = Vec::from_iter(written.map(|it| it.id));
+    _ = timeout(SETTLE_PATIENCE, session.shards.streams().fence(&written)).await;
+    Ok(())
 }
