@@ -18,6 +18,7 @@ use super::calendar::{Calendar, Numbers};
 use super::call::{Call, Total};
 use super::node::{Role, Spec};
 use super::piece::{Piece, Point, Rule, end_of};
+use super::timetable::Periods;
 use crate::operator::Batches;
 use crate::{guard, overlapping_series};
 
@@ -62,6 +63,7 @@ struct Joiner {
     done: usize,
     devices: Numbers,
     calendar: Calendar,
+    joined: Vec<Periods>,
     /// The instants at which the range begins and ends.
     from: Option<i64>,
     to: Option<i64>,
@@ -141,12 +143,27 @@ impl Joiner {
         let of_time = columns(&groups, &positions(|it| matches!(it, Role::Time(_))));
         let periods = calendar.periods.of(&of_time, groups.num_rows())?;
 
-        let end = |back: usize| {
-            let rows = inputs.iter().find(|rows| rows.num_rows() > 0)?;
-            rows.column(rows.num_columns() - back).as_primitive::<Int64Type>().iter().next()?
-        };
+        let rows = inputs.iter().find(|rows| rows.num_rows() > 0).unwrap_or(&inputs[0]);
+        let listings = &rows.columns()[rows.num_columns() - 2 - spec.timetables.len()..];
+        let joined = spec.timetables.iter().zip(listings).map(|(it, listing)| it.read(listing, spec.now));
+        let joined = joined.collect::<Result<_>>()?;
+        let end =
+            |back: usize| rows.column(rows.num_columns() - back).as_primitive::<Int64Type>().iter().next()?;
         let (from, to) = (end(2).map(edge), end(1).map(|last| edge(last.saturating_add(1))));
-        Ok(Self { spec, schema, groups, periods, pieces, places, done: 0, devices, calendar, from, to })
+        Ok(Self {
+            spec,
+            schema,
+            groups,
+            periods,
+            pieces,
+            places,
+            done: 0,
+            devices,
+            calendar,
+            joined,
+            from,
+            to,
+        })
     }
 
     fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
@@ -194,8 +211,10 @@ impl Joiner {
         let (after, mut last) = (end_of(after, false)?, end_of(before, true)?);
         for &(piece, period) in &own {
             if let Some(last) = last {
-                self.share([last, piece.first], course, call, output)?;
+                self.share([last, piece.first], true, course, call, output)?;
             }
+            let times = [piece.first.0, piece.last.0];
+            self.joined.iter_mut().try_for_each(|periods| periods.check(times, times))?;
             output.total(period, course).add(piece);
             last = Some(piece.last);
         }
@@ -204,7 +223,7 @@ impl Joiner {
         if let Some(last) = last
             && let Some(next) = after.or(end.map(|end| (end, last.1)))
         {
-            self.share([last, next], course, call, output)?;
+            self.share([last, next], after.is_some(), course, call, output)?;
         }
         Ok(())
     }
@@ -213,6 +232,7 @@ impl Joiner {
     fn share(
         &mut self,
         [from, to]: [Point; 2],
+        ends_at_row: bool,
         course: usize,
         call: Call,
         output: &mut Output,
@@ -222,6 +242,8 @@ impl Joiner {
         }
         let (mut start, stop) =
             (self.from.map_or(from.0, |it| it.max(from.0)), self.to.map_or(to.0, |it| it.min(to.0)));
+        let of_rows = [from.0, if ends_at_row { to.0 } else { from.0 }];
+        self.joined.iter_mut().try_for_each(|periods| periods.check([start, stop], of_rows))?;
         for _ in 0..MAX_CROSSED {
             if start >= stop {
                 return Ok(());

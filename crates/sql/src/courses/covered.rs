@@ -1,6 +1,7 @@
 //! Joins by an hour or a date that only look a value up, as in `integral(kw * price) … JOIN tariff USING (hour)`.
 //!
 //! The course is right if such a join leaves out no point. Only the rows can show that, so it is checked as they pass.
+//! A [`Timetable`] does that for the times between them. A join to some rows of a register of states is checked alike.
 
 use std::sync::Arc;
 
@@ -10,70 +11,136 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result, exec_err};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, Operator};
+use windlass_scan::TimeRange;
 
-use super::picks::own_conditions;
+use super::grid::finer;
+use super::picks::{is_narrowed, own_conditions};
 use super::range::{filtered, has_period_as_key};
-use super::trace::{Rows, beneath, is_of, named_within};
+use super::timetable::{Timetable, left_out};
+use super::trace::{Key, Rows, beneath, is_of, named_within};
 use crate::mend::kernel;
+use crate::push::{Constants, SECOND};
 
 const HAS_PERIOD: &str = "has_period";
+const HAS_STATE: &str = "has_state";
 
 /// Whether `condition` is the check above such a join.
 pub(super) fn is_check(condition: &Expr) -> bool {
-    matches!(condition, Expr::ScalarFunction(call) if call.name() == HAS_PERIOD)
+    matches!(condition, Expr::ScalarFunction(call) if [HAS_PERIOD, HAS_STATE].contains(&call.name()))
 }
 
-/// `rows` with a check above each such join. No condition, and none of `deciding`, may use what it looks up. What `values`
-/// use of that must not be NULL, which would leave a period out too.
-pub(super) fn checked(rows: &Rows, deciding: &[Expr], values: &[Expr]) -> Result<LogicalPlan> {
-    let plan = rows.plan;
-    let (mut columns, values) = (columns_in(deciding), columns_in(values));
-    match plan {
-        LogicalPlan::Join(written)
-            if let Some(join) = by_keys(written)
-                && has_period_as_key(&LogicalPlan::Join(join.clone()), &rows.time) =>
-        {
-            let Some((points, register)) = rows.sides() else { return Ok(plan.clone()) };
-            let (keeps_points, key) = match std::ptr::eq(points.plan, &*join.left) {
-                true => (JoinType::Left, &join.on[0].1),
-                false => (JoinType::Right, &join.on[0].0),
-            };
-            if ![JoinType::Inner, keeps_points].contains(&join.join_type)
-                || columns.iter().any(|it| is_of(it, register))
+pub(super) struct Checks {
+    pub constants: Constants,
+    /// A `duration_in` would be refused as the rows are.
+    pub may_lose_states: bool,
+    /// Of the joins so far.
+    pub timetables: Vec<Timetable>,
+}
+
+impl Checks {
+    /// `rows` with a check above each such join. No condition, and none of `deciding`, may use what it looks up. What `values`
+    /// use of that must not be NULL, which would leave a period out too.
+    pub fn add(&mut self, rows: &Rows, deciding: &[Expr], values: &[Expr]) -> Result<LogicalPlan> {
+        let plan = rows.plan;
+        let (mut columns, values) = (columns_in(deciding), columns_in(values));
+        match plan {
+            LogicalPlan::Join(written)
+                if let Some(join) = by_keys(written)
+                    && let Some(checked) = self.above(join, rows, &columns, &values)? =>
             {
-                return Ok(plan.clone());
+                return Ok(checked);
             }
-            let run = |found: &[ArrayRef], _: &DataType| match found[0].as_boolean().false_count() {
-                0 => Ok(found[0].clone()),
-                _ => exec_err!(
-                    "increase and its like cannot find the edges of periods that come from a join, and this one leaves some points \
-                     out: group by date_bin in a subquery, and join that to the periods"
-                ),
-            };
-            let (looked_up, values): (Vec<_>, Vec<_>) =
-                values.into_iter().partition(|it| is_of(it, register));
-            let is_found =
-                looked_up.into_iter().map(Expr::is_not_null).fold(key.clone().is_not_null(), Expr::and);
-            let check = kernel(HAS_PERIOD, DataType::Boolean, run, vec![is_found]);
-            columns.extend(columns_in(&plan.expressions()).into_iter().filter(|it| is_of(it, points.plan)));
-            let (mut outer, points) =
-                (Join { join_type: keeps_points, ..join.clone() }, checked(&points, &columns, &values)?);
-            *(if keeps_points == JoinType::Left { &mut outer.left } else { &mut outer.right }) =
-                Arc::new(points);
-            return filtered(LogicalPlan::Join(outer).recompute_schema()?, Some(check));
+            LogicalPlan::Join(_) | LogicalPlan::Filter(_) => columns.extend(columns_in(&plan.expressions())),
+            LogicalPlan::Projection(select) if select.expr.iter().all(|it| own_conditions(it).is_empty()) => {
+            }
+            LogicalPlan::SubqueryAlias(_) => {}
+            _ => return Ok(plan.clone()),
         }
-        LogicalPlan::Join(_) | LogicalPlan::Filter(_) => columns.extend(columns_in(&plan.expressions())),
-        LogicalPlan::Projection(select) if select.expr.iter().all(|it| own_conditions(it).is_empty()) => {}
-        LogicalPlan::SubqueryAlias(_) => {}
-        _ => return Ok(plan.clone()),
+        let in_input = |input: LogicalPlan| {
+            let [deciding, values] = [&columns, &values]
+                .map(|all| Vec::from_iter(all.iter().filter_map(|it| beneath(it, plan, &input))));
+            let mended = rows.within(&input).map(|below| self.add(&below, &deciding, &values)).transpose()?;
+            Ok(Transformed::yes(mended.unwrap_or(input)))
+        };
+        Ok(plan.clone().map_children(in_input)?.data)
     }
-    let in_input = |input: LogicalPlan| {
-        let [deciding, values] = [&columns, &values]
-            .map(|all| Vec::from_iter(all.iter().filter_map(|it| beneath(it, plan, &input))));
-        let mended = rows.within(&input).map(|below| checked(&below, &deciding, &values)).transpose()?;
-        Ok(Transformed::yes(mended.unwrap_or(input)))
+
+    /// `None` if `join`, which gives `rows`, needs no check or cannot have one.
+    fn above(
+        &mut self,
+        join: Join,
+        rows: &Rows,
+        deciding: &[Expr],
+        values: &[Expr],
+    ) -> Result<Option<LogicalPlan>> {
+        let Some((points, register)) = rows.sides() else { return Ok(None) };
+        let is_left = std::ptr::eq(points.plan, &*join.left);
+        let keeps_points = if is_left { JoinType::Left } else { JoinType::Right };
+        if ![JoinType::Inner, keeps_points].contains(&join.join_type)
+            || deciding.iter().any(|it| is_of(it, register))
+        {
+            return Ok(None);
+        }
+        let keys = Vec::from_iter(join.on.iter().map(|(left, right)| match is_left {
+            true => (points.classify(left), right.clone()),
+            false => (points.classify(right), left.clone()),
+        }));
+        let (looked_up, values): (Vec<_>, Vec<_>) =
+            values.iter().cloned().partition(|it| is_of(it, register));
+        let leaves_out = join.join_type == JoinType::Inner || !looked_up.is_empty();
+        let is_found = keys.iter().take(1).map(|it| it.1.clone()).chain(looked_up).map(Expr::is_not_null);
+        let is_found = Vec::from_iter(is_found.reduce(Expr::and));
+        let check = if has_period_as_key(&LogicalPlan::Join(join.clone()), &rows.time) {
+            if leaves_out {
+                let Some(timetable) = self.timetable(register, keys) else { return Ok(None) };
+                self.timetables.push(timetable?);
+            }
+            all_true(HAS_PERIOD, is_found, || left_out("points"))
+        } else if self.may_lose_states
+            && leaves_out
+            && is_narrowed(register)
+            && keys.iter().any(|it| matches!(it.0, Key::Field))
+        {
+            all_true(HAS_STATE, is_found, || {
+                exec_err!(
+                    "duration_in needs the points at which the value changes, and a filtered register leaves some out"
+                )
+            })
+        } else {
+            return Ok(None);
+        };
+        let own = columns_in(&rows.plan.expressions()).into_iter().filter(|it| is_of(it, points.plan));
+        let points = self.add(&points, &Vec::from_iter(deciding.iter().cloned().chain(own)), &values)?;
+        let mut outer = Join { join_type: keeps_points, ..join };
+        *(if is_left { &mut outer.left } else { &mut outer.right }) = Arc::new(points);
+        filtered(LogicalPlan::Join(outer).recompute_schema()?, Some(check)).map(Some)
+    }
+
+    /// `None` if it is not known where the periods begin.
+    fn timetable(&self, register: &LogicalPlan, keys: Vec<(Key, Expr)>) -> Option<Result<Timetable>> {
+        let (mut periods, mut others, mut grids) = (Vec::new(), Vec::new(), Vec::new());
+        for (own, listed) in keys {
+            match own {
+                Key::Time(key) => {
+                    grids.push(key.grid(TimeRange::ALL, self.constants)?);
+                    periods.push((key, listed));
+                }
+                Key::Device | Key::Field => others.push(listed),
+                Key::Unclear => return None,
+            }
+        }
+        let grid = grids.into_iter().reduce(finer).filter(|it| it.width >= SECOND)?;
+        Some(Timetable::new(register, periods, others, grid))
+    }
+}
+
+/// A condition that passes every row, and fails the query at one for which its only operand is false.
+fn all_true(name: &str, operand: Vec<Expr>, refuse: fn() -> Result<ArrayRef>) -> Expr {
+    let run = move |found: &[ArrayRef], _: &DataType| match found[0].as_boolean().false_count() {
+        0 => Ok(found[0].clone()),
+        _ => refuse(),
     };
-    Ok(plan.clone().map_children(in_input)?.data)
+    kernel(name, DataType::Boolean, run, operand)
 }
 
 /// `join` with only keys, if its condition does nothing but equate values of its two sides.

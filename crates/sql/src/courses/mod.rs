@@ -29,6 +29,7 @@ mod piece;
 mod pieces;
 mod range;
 mod rewrite;
+mod timetable;
 mod trace;
 
 pub(crate) use call::{Course, MAX_GAP, span};

@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::bridge;
 use super::call::Call;
 use super::grid::TimeKey;
+use super::timetable::Timetable;
 use crate::operator::Operator;
 
 /// What a column of the result is.
@@ -33,6 +34,7 @@ pub(super) struct Spec {
     pub grid: Option<(i64, i64)>,
     /// For each input after the first, whether it has the points before the range, or else those after it.
     pub are_before: Vec<bool>,
+    pub timetables: Vec<Timetable>,
     pub now: i64,
 }
 
@@ -51,7 +53,8 @@ impl fmt::Display for Spec {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(crate) struct Bridge {
     /// The first has the columns of the result, with pieces in the place of each course. The others have those that name
-    /// a device, and a point for each course. All end with the first and the last time of the range, which may be NULL.
+    /// a device, and a point for each course. All end with the listing of each timetable, and
+    /// the first and the last time of the range, which may be NULL.
     pub(super) inputs: Vec<LogicalPlan>,
     pub(super) spec: Arc<Spec>,
     pub(super) schema: DFSchemaRef,

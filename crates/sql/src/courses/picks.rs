@@ -6,6 +6,7 @@ use datafusion::common::{Column, JoinType, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, split_binary, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit};
 
+use super::covered::is_check;
 use super::grid::replaced;
 use super::range::names;
 use super::trace::{Key, Rows, beneath, is_of, key_of, named_within};
@@ -103,10 +104,18 @@ fn is_fixed_across_join(subject: &Expr, rows: &Rows) -> bool {
     let narrows = |step: &LogicalPlan| {
         Ok(matches!(step, LogicalPlan::Filter(it) if fixes_one(&it.predicate, &|_| true)))
     };
+    let is_checked = rows.conditions.iter().any(|it| is_check(it) && is_of(it, register));
     let drops_points = matches!(rows.plan, LogicalPlan::Join(it) if it.join_type == JoinType::Inner);
     rows.conditions.iter().any(|it| fixes_one(it, &is_bound))
         || (drops_points || is_of(subject, register) && bare(subject).try_as_col().is_some())
+            && !is_checked
             && (register.max_rows() == Some(1) || matches!(register.exists(narrows), Ok(true)))
+}
+
+/// Whether it may show only some of its table's rows.
+pub(super) fn is_narrowed(register: &LogicalPlan) -> bool {
+    register.max_rows() == Some(1)
+        || matches!(register.exists(|it| Ok(matches!(it, LogicalPlan::Filter(_)))), Ok(true))
 }
 
 /// Looks for a state that passes the conditions and is not the one asked for, among the query's constants and their

@@ -141,12 +141,28 @@ impl fmt::Debug for Points {
     }
 }
 
+fn each_point(columns: &[ArrayRef], take: impl FnMut(Point)) -> Result<()> {
+    let times = arrow::compute::cast(&columns[1], &DataType::Int64)?;
+    let pairs = times.as_primitive::<Int64Type>().iter().zip(columns[0].as_primitive::<Float64Type>());
+    pairs.filter_map(|(time, value)| time.zip(value)).for_each(take);
+    Ok(())
+}
+
 impl Accumulator for Points {
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    /// For a window whose start moves. It need not be ordered by time, as the points are.
+    fn retract_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        each_point(columns, |(time, value)| {
+            let found = self.points.iter().position(|it| (it.0, it.1.to_bits()) == (time, value.to_bits()));
+            self.points.remove(found.expect("it has entered the frame"));
+        })
+    }
+
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
-        let times = arrow::compute::cast(&columns[1], &DataType::Int64)?;
-        let pairs = times.as_primitive::<Int64Type>().iter().zip(columns[0].as_primitive::<Float64Type>());
-        let points = pairs.filter_map(|(time, value)| time.zip(value));
-        self.points.extend(points);
+        each_point(columns, |point| self.points.push(point))?;
         if let Keep::End { last } = self.keep {
             keep_end(&mut self.points, last);
             // One row comes once for each field that it is the last to have.

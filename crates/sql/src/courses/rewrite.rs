@@ -16,11 +16,12 @@ use windlass_scan::TimeBucket;
 
 use super::branches::swaps_devices;
 use super::call::Call;
-use super::covered::checked;
+use super::covered::Checks;
 use super::grid::{TimeKey, clock, finer, instant, replaced};
 use super::node::{Bridge, Role, Spec};
 use super::picks::{is_blanked_by_time, keeps_one_state, own_conditions};
 use super::range::{Bound, Opener, Range, filtered, names};
+use super::timetable::Timetable;
 use super::trace::{Key, Rows, classify};
 use super::{Course, Rule, Want};
 use crate::gapfill::Ends;
@@ -101,7 +102,7 @@ impl Rewriter {
     /// those tell what happened at their edges, and one on an outer row, which the optimiser cannot lift past a bridge.
     fn plan(&self, by: &Aggregate) -> Result<LogicalPlan> {
         let (rows, mut lifted) = self.without_outer_row(&by.input)?;
-        let rows =
+        let (rows, timetables) =
             self.with_joins_checked(&rows, by.group_expr.iter().chain(lifted.iter().map(|it| &it.0)))?;
         let (_, range) = self.opener.open(&rows, &self.time, &[])?;
         let periods = range.periods.iter().map(|period| replaced(&period.value, &clock(), &self.time));
@@ -116,7 +117,11 @@ impl Rewriter {
         }
         let name = |index: usize| format!("__lifted_{index}");
         keys.extend(lifted.iter().enumerate().map(|(index, (key, _))| key.clone().alias(name(index))));
-        let bridge = self.bridge(&Aggregate::try_new(Arc::new(rows), keys, by.aggr_expr.clone())?, &range)?;
+        let bridge = self.bridge(
+            &Aggregate::try_new(Arc::new(rows), keys, by.aggr_expr.clone())?,
+            &range,
+            timetables,
+        )?;
         let tests = lifted.into_iter().enumerate().map(|(index, (_, wanted))| ident(name(index)).eq(wanted));
         let Some(test) = conjunction(tests) else { return Ok(bridge) };
 
@@ -139,15 +144,15 @@ impl Rewriter {
         &'e self,
         rows: &LogicalPlan,
         keys: impl Iterator<Item = &'e Expr>,
-    ) -> Result<LogicalPlan> {
-        // A step holds through periods in which there is no point to check.
-        if self.steps().next().is_some() {
-            return Ok(rows.clone());
-        }
+    ) -> Result<(LogicalPlan, Vec<Timetable>)> {
+        let rows = Rows::new(rows, &self.time, Vec::new());
+        let may_lose_states =
+            self.steps().any(|it| keeps_one_state(&it.1.params.args[0], &rows, self.constants));
+        let mut checks = Checks { constants: self.constants, may_lose_states, timetables: Vec::new() };
         let calls = || self.calls.iter().map(|(_, call)| &call.params);
         let own = calls().flat_map(|it| own_conditions(&it.args[0]).into_iter().chain(it.filter.as_deref()));
         let values = Vec::from_iter(calls().map(|it| it.args[0].clone()));
-        checked(&Rows::new(rows, &self.time, Vec::new()), &Vec::from_iter(keys.chain(own).cloned()), &values)
+        Ok((checks.add(&rows, &Vec::from_iter(keys.chain(own).cloned()), &values)?, checks.timetables))
     }
 
     /// `rows` without their conditions `own = outer`, and the two sides of each.
@@ -184,7 +189,7 @@ impl Rewriter {
         Ok((rest, pairs))
     }
 
-    fn bridge(&self, by: &Aggregate, range: &Range) -> Result<LogicalPlan> {
+    fn bridge(&self, by: &Aggregate, range: &Range, timetables: Vec<Timetable>) -> Result<LogicalPlan> {
         let swaps = swaps_devices(&Rows::new(&by.input, &self.time, Vec::new()), &by.group_expr);
         if let Some(place) = range.hidden.or(swaps.then_some("that differs between the devices of a UNION")) {
             return plan_err!(
@@ -225,12 +230,16 @@ impl Rewriter {
                 self.name()
             );
         }
+        // A piece that spans periods would hide which of them have points, and which of them a gap crosses unbridged.
+        let has_max_gap = self.calls.iter().any(|it| it.0.measure.max_gap.is_some());
+        let cuts = timetables.iter().filter(|it| has_max_gap || it.has_other_keys).map(Timetable::grid);
+        let cuts = cuts.chain(grid).reduce(finer);
         let (mut aggregates, mut calls) = (Vec::new(), 0..);
         for written in &by.aggr_expr {
             if course_of(written).is_some() {
                 let index = calls.next().expect("numbers do not end");
                 let call = self.calls[index].0;
-                aggregates.push(self.aggregate(index, Want::Course(call.course, call.measure), grid));
+                aggregates.push(self.aggregate(index, Want::Course(call.course, call.measure), cuts));
                 roles.push(Role::Course(call));
             } else {
                 aggregates.push(written.clone());
@@ -252,7 +261,11 @@ impl Rewriter {
             let groups = LogicalPlan::Aggregate(Aggregate::try_new(rows, keys.into(), aggregates)?);
             let ends = [(&from, "__from"), (&to, "__to")]
                 .map(|(end, name)| end.clone().unwrap_or(lit(ScalarValue::Int64(None))).alias(name));
-            let columns = groups.schema().columns().into_iter().map(Expr::Column).chain(ends);
+            let listings = timetables
+                .iter()
+                .enumerate()
+                .map(|(at, it)| it.listing.clone().alias(format!("__listing_{at}")));
+            let columns = groups.schema().columns().into_iter().map(Expr::Column).chain(listings).chain(ends);
             LogicalPlanBuilder::new(groups).project(columns)?.build()
         };
         let within = [Operator::GtEq, Operator::LtEq].into_iter().zip(each.clone());
@@ -275,7 +288,7 @@ impl Rewriter {
             .map(|(table, it)| (table.cloned(), Arc::new((**it).clone().with_nullable(true))));
         let schema = Arc::new(DFSchema::new_with_metadata(fields.collect(), by.schema.metadata().clone())?);
         let grid = grid.map(|grid| (grid.width, grid.origin));
-        let spec = Arc::new(Spec { roles, grid, are_before: sides, now: self.constants.now });
+        let spec = Arc::new(Spec { roles, grid, timetables, are_before: sides, now: self.constants.now });
         Ok(LogicalPlan::Extension(Extension { node: Arc::new(Bridge { inputs, spec, schema }) }))
     }
 

@@ -49,3 +49,13 @@ async fn gaps_are_filled_as_far_as_a_moved_time_can_go() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_course_over_a_sliding_frame_has_the_points_of_that_frame() {
+    #[rustfmt::skip]
+    check("t kwh=10 0\nt kwh=13 1\nt other=1 2\nt kwh=2 3\nt kwh=7 4", &[
+        ("SELECT increase(kwh) OVER (ORDER BY time ROWS 2 PRECEDING) FROM t ORDER BY time", "0.0 3.0 3.0 2.0 5.0"),
+        ("SELECT increase(kwh) OVER (ORDER BY time DESC ROWS 1 PRECEDING) FROM t ORDER BY time", "3.0 0.0 0.0 5.0 0.0"),
+        ("SELECT integral(kwh) OVER (ORDER BY time RANGE interval '1 second' PRECEDING) FROM t ORDER BY time", "0.0 11.5 0.0 0.0 4.5"),
+    ]).await;
+}
