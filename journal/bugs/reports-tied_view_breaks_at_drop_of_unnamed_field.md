@@ -6,6 +6,6 @@ Script: `tests/bugs/reports/bug_tied_view_breaks_at_drop_of_unnamed_field.py`. F
 
 **Cause.** No place of a join counted as fixed, so all columns were listed.
 
-**Fix.** The first does, if its table cannot grow. Later places of a join are still tied to all columns.
+**Fix.** The first does, if its table cannot grow. Later places took [another fix](reports-view_with_names_is_refused_for_its_ties.md).
 
 **Tests.** The script.

@@ -1,5 +1,6 @@
 //! Queries that go by the places of columns. Under `*`, a new tag or field of a time series moves those after it.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
@@ -8,15 +9,16 @@ use std::sync::Arc;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, OrderByKind, Query, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr,
-    Statement, TableAlias, TableFactor, TableWithJoins, Value, Visit, Visitor, WildcardAdditionalOptions,
+    Expr, GroupByExpr, OrderByKind, PipeOperator, Query, Select, SelectItem, SelectItemQualifiedWildcardKind,
+    SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, Value, Visit, Visitor,
+    WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use windlass_base::TableId;
 use windlass_catalog::TableSchema;
 
 use crate::mend::is_set_operation;
-use crate::parse::{given_to_latest, last_part};
+use crate::parse::{given_to_latest, joins_of, keys_of, last_part};
 use crate::{Error, Result, fold_case};
 
 /// How the columns of a table or query move when writes add some.
@@ -41,6 +43,15 @@ impl Growth {
     /// As other texts see it, which name it as a view.
     pub fn unmentioned(self) -> Self {
         Self { mentions: BTreeSet::new(), ..self }
+    }
+
+    /// Of the columns of `parts`, which are tables of `from`.
+    fn side_by_side(parts: Vec<Self>, from: &[TableWithJoins]) -> Self {
+        let begins_steady = parts.first().is_some_and(|it| it.tables.is_empty());
+        let of_first = parts.iter().find(|it| !it.tables.is_empty()).map_or(0, |it| it.fixed);
+        let of_first = from.iter().map(shared_keys).fold(of_first, usize::saturating_sub);
+        let all = Self::mixed(parts);
+        Self { fixed: all.fixed.max(begins_steady.into()).max(of_first), ..all }
     }
 
     /// Of columns that come from all of `parts`, in whatever way.
@@ -134,12 +145,31 @@ impl Growing {
     }
 
     fn of_query(&self, query: &Query) -> Growth {
-        if query.with.is_none() {
-            return self.of_body(&query.body);
+        let mut within = Cow::Borrowed(self);
+        if query.with.is_some() {
+            within.to_mut().enter(query);
         }
-        let mut within = self.clone();
-        within.enter(query);
-        within.of_body(&query.body)
+        query.pipe_operators.iter().fold(within.of_body(&query.body), |rows, step| within.piped(rows, step))
+    }
+
+    /// Of `rows` after one `|>`.
+    fn piped(&self, rows: Growth, step: &PipeOperator) -> Growth {
+        match step {
+            PipeOperator::Aggregate { .. } => Growth::default(),
+            PipeOperator::Select { exprs } => match exprs.iter().position(|it| !is_one_column(it)) {
+                Some(fixed) => Growth {
+                    fixed: fixed + rows.fixed * usize::from(is_bare_star(&exprs[fixed])),
+                    is_plain: false,
+                    ..rows
+                },
+                None => Growth::default(),
+            },
+            PipeOperator::Extend { exprs } => Growth { followers: rows.followers + exprs.len(), ..rows },
+            PipeOperator::Join(join) => Growth::mixed([rows, self.of_table(&join.relation)]),
+            other => {
+                Growth::mixed([rows].into_iter().chain(branches(other).iter().map(|it| self.of_query(it))))
+            }
+        }
     }
 
     fn of_body(&self, body: &SetExpr) -> Growth {
@@ -158,9 +188,7 @@ impl Growing {
     fn of_select(&self, select: &Select) -> Growth {
         let star = |only: Option<String>, options: &WildcardAdditionalOptions| {
             let parts = Vec::from_iter(select.from.iter().flat_map(|it| self.of_joined(it, only.as_deref())));
-            let begins_steady = parts.first().is_some_and(|it| it.tables.is_empty());
-            let mut all = Growth::mixed(parts);
-            all.fixed = all.fixed.max(begins_steady.into());
+            let all = Growth::side_by_side(parts, &select.from);
             if *options == Default::default() { all } else { Growth { fixed: 0, is_plain: false, ..all } }
         };
         let items = Vec::from_iter(select.projection.iter().map(|item| match item {
@@ -171,11 +199,7 @@ impl Growing {
             _ => Growth::default(),
         }));
         match items.iter().position(|it| !it.tables.is_empty()) {
-            Some(0)
-                if select.projection[1..].iter().all(|it| {
-                    matches!(it, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
-                }) =>
-            {
+            Some(0) if select.projection[1..].iter().all(is_one_column) => {
                 Growth { followers: items[0].followers + items.len() - 1, ..items[0].clone() }
             }
             Some(first) => Growth { fixed: first + items[first].fixed, ..Growth::mixed(items) },
@@ -217,12 +241,36 @@ impl Growing {
                 growth
             }
             TableFactor::Derived { subquery, .. } => self.of_query(subquery),
-            TableFactor::NestedJoin { table_with_joins, .. } => {
-                Growth::mixed(self.of_joined(table_with_joins, None))
-            }
+            TableFactor::NestedJoin { table_with_joins, .. } => Growth::side_by_side(
+                self.of_joined(table_with_joins, None),
+                std::slice::from_ref(table_with_joins),
+            ),
             _ => Growth::default(),
         }
     }
+}
+
+fn is_one_column(item: &SelectItem) -> bool {
+    matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. })
+}
+
+fn is_bare_star(item: &SelectItem) -> bool {
+    matches!(item, SelectItem::Wildcard(options) if *options == Default::default())
+}
+
+/// The queries that `step` combines its rows with.
+fn branches(step: &PipeOperator) -> &[Query] {
+    use PipeOperator::{Except, Intersect, Union};
+    let (Union { queries, .. } | Intersect { queries, .. } | Except { queries, .. }) = step else {
+        return &[];
+    };
+    queries
+}
+
+/// How many columns `*` may leave out of one of these tables, since it shows them with another.
+fn shared_keys(from: &TableWithJoins) -> usize {
+    let keys = keys_of(joins_of(from));
+    if keys.contains(&None) { usize::MAX } else { keys.len() }
 }
 
 fn alias_of(table: &TableFactor) -> Option<&TableAlias> {
@@ -253,7 +301,7 @@ impl Visitor for Places {
     }
 
     fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Infallible> {
-        let result = self.growing.of_body(&query.body);
+        let mut result = self.growing.of_body(&query.body);
         if let SetExpr::SetOperation { .. } = *query.body {
             self.are_combined |= !result.tables.is_empty();
             self.list(&query.body);
@@ -263,6 +311,16 @@ impl Visitor for Places {
             OrderByKind::Expressions(keys) => highest(keys.iter().map(|key| &key.expr)),
         });
         self.rely(result.clone(), sorted_by, false);
+        for step in &query.pipe_operators {
+            result = self.growing.piped(result, step);
+            if let PipeOperator::OrderBy { exprs } = step {
+                self.rely(result.clone(), highest(exprs.iter().map(|key| &key.expr)), false);
+            }
+            for branch in branches(step) {
+                self.are_combined |= !result.tables.is_empty();
+                [query, branch].iter().for_each(|it| self.list(&it.body));
+            }
+        }
         if query.with.is_some() {
             self.growing.named = self.outside.pop().expect("it was entered");
         }

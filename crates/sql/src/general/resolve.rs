@@ -241,9 +241,10 @@ impl<'a> Resolver<'a> {
         if are_combined {
             check_sets(&plan, &self.listed)?;
         }
+        let may_have_grown = since.is_some() && !result.tables.is_empty();
         self.growing.insert(home.full_name(PUBLIC, name), result.unmentioned());
         Ok(PlannedView {
-            plan: with_names(plan, &view.columns)?,
+            plan: with_names(plan, &view.columns, may_have_grown)?,
             references: resolved.references,
             reliances,
             is_by_field,
@@ -275,8 +276,8 @@ impl Resolved<'_> {
     }
 }
 
-/// Gives a view's first columns these names. It must then have no name twice.
-fn with_names(mut plan: LogicalPlan, names: &[String]) -> Result<LogicalPlan> {
+/// Gives a view's first columns these names. It must then have no name twice, so they hide newer columns of their names.
+fn with_names(mut plan: LogicalPlan, names: &[String], may_have_grown: bool) -> Result<LogicalPlan> {
     let width = plan.schema().fields().len();
     if names.len() > width {
         return Err(Error::Invalid(format!("it names {} columns, and its query has {width}", names.len())));
@@ -284,7 +285,9 @@ fn with_names(mut plan: LogicalPlan, names: &[String]) -> Result<LogicalPlan> {
         let rename = |(at, column)| {
             names.get(at).into_iter().fold(Expr::Column(column), |it, name: &String| it.alias(name))
         };
-        let columns = plan.schema().columns().into_iter().enumerate().map(rename);
+        let is_hidden = |at, name: &String| may_have_grown && at >= names.len() && names.contains(name);
+        let columns = plan.schema().columns().into_iter().enumerate();
+        let columns = columns.filter(|(at, column)| !is_hidden(*at, &column.name)).map(rename);
         plan = LogicalPlanBuilder::new(plan).project(columns)?.build()?;
     }
     let mut seen = HashSet::default();

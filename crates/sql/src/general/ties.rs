@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::ast::{TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, Select, SelectItem, SelectItemQualifiedWildcardKind, TableFactor, Visit, Visitor,
+};
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 use windlass_base::{ColumnKind, Sequence};
 use windlass_catalog::{Catalog, StoredView, TableSchema};
@@ -15,7 +17,10 @@ use crate::home::Home;
 use crate::parse::{Tokens, last_part, offset_in};
 use crate::session::Session;
 use crate::table::{TIME, all_columns};
-use crate::{Error, Result, quoted_name};
+use crate::{Error, Result, fold_case, quoted_name};
+
+/// A join by `USING` may show its keys with the other table, so that later columns move up. Lists allow for so many.
+const MAX_SPARE: usize = 3;
 
 /// Refuses a view that was stored without ties at the entry `since`, unless the places that it goes by cannot have moved.
 pub(super) fn check(reliances: &[Reliance], catalog: &Catalog, since: Sequence) -> Result<()> {
@@ -65,23 +70,87 @@ pub(crate) async fn tied(
     if counts.is_empty() {
         return Ok(view);
     }
-    let (mut open, mut closed) = (view.clone(), view.clone());
-    for Mention { start, text, implied_alias } in mentions(&view.query)?.into_iter().rev() {
-        let (Some(&count), table) = (counts.get(&start), &view.query[text.clone()]) else { continue };
+    let mut lists = Vec::new();
+    for mention in mentions(&view.query)?.into_iter().rev() {
+        let (Some(&count), table) = (counts.get(&mention.start), &view.query[mention.text.clone()]) else {
+            continue;
+        };
         let form = if is_by_field && table.ends_with(')') { " WHERE field IS NULL" } else { "" };
         let whole = plan(&StoredView { columns: Vec::new(), query: format!("SELECT * FROM {table}{form}") })
             .await?
             .plan;
-        let all = Vec::from_iter(whole.schema().fields().iter().map(|field| quoted_name(field.name())));
-        let first = all[..count.min(all.len())].join(", ");
-        let alias = implied_alias.map(|name| format!(" AS {}", quoted_name(&name))).unwrap_or_default();
-        open.query.replace_range(
-            text.clone(),
-            &format!("(SELECT {first}, * EXCLUDE ({first}) FROM {table}){alias}"),
-        );
-        closed.query.replace_range(text, &format!("(SELECT {} FROM {table}){alias}", all.join(", ")));
+        lists.push((
+            mention,
+            count,
+            Vec::from_iter(whole.schema().fields().iter().map(|it| quoted_name(it.name()))),
+        ));
     }
-    Ok(if plan(&open).await?.reliances.is_empty() { open } else { closed })
+    // An open list has `spare` columns beyond those that are relied on. A closed one has all, and takes no new ones.
+    let listing = |spare: Option<usize>| {
+        let (mut query, mut aliases) = (view.query.clone(), Vec::new());
+        for (Mention { text, implied_alias, .. }, count, all) in &lists {
+            let first =
+                all[..spare.map_or(usize::MAX, |it| count.saturating_add(it)).min(all.len())].join(", ");
+            let rest = if spare.is_some() { format!(", * EXCLUDE ({first})") } else { String::new() };
+            let alias =
+                implied_alias.as_ref().map(|name| format!(" AS {}", quoted_name(name))).unwrap_or_default();
+            query.replace_range(
+                text.clone(),
+                &format!("(SELECT {first}{rest} FROM {}){alias}", &view.query[text.clone()]),
+            );
+            aliases.extend(implied_alias.clone());
+        }
+        Result::<_>::Ok(StoredView { query: with_bare_qualifiers(&query, &aliases)?, ..view.clone() })
+    };
+    for spare in 0..=MAX_SPARE {
+        let open = listing(Some(spare))?;
+        if plan(&open).await?.reliances.is_empty() {
+            return Ok(open);
+        }
+    }
+    listing(None)
+}
+
+/// `sql` with `t.kw` for each `public.t.kw`, since a table that is read through a list has only an alias.
+fn with_bare_qualifiers(sql: &str, aliases: &[String]) -> Result<String> {
+    struct Finder<'a>(&'a str, Vec<Range<usize>>, &'a [String]);
+    impl Finder<'_> {
+        fn note(&mut self, table: &[&Ident]) {
+            if let [first, .., last] = table
+                && self.2.contains(&fold_case(last))
+                && first.span.start.line > 0
+            {
+                self.1.push(offset_in(self.0, first.span.start)..offset_in(self.0, last.span.start));
+            }
+        }
+    }
+    impl Visitor for Finder<'_> {
+        type Break = ();
+
+        fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<()> {
+            for item in &select.projection {
+                if let SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(of), _) =
+                    item
+                {
+                    self.note(&Vec::from_iter(of.0.iter().filter_map(|it| it.as_ident())));
+                }
+            }
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            if let Expr::CompoundIdentifier(parts) = expr {
+                self.note(&Vec::from_iter(&parts[..parts.len().saturating_sub(1)]));
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let (mut finder, mut bare) = (Finder(sql, Vec::new(), aliases), sql.to_owned());
+    _ = Tokens::new(sql, None)?.any_statement()?.visit(&mut finder);
+    finder.1.sort_by_key(|it| it.start);
+    finder.1.dedup();
+    finder.1.into_iter().rev().for_each(|prefix| bare.replace_range(prefix, ""));
+    Ok(bare)
 }
 
 /// A table, a view or a call in a `FROM`.
