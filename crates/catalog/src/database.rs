@@ -81,6 +81,7 @@ impl Hidings {
 
 impl Database {
     /// Whether a shorter period or the drop of a field may have hidden rows of a table after `stamp`, if only for a while.
+    /// An undelete that began after it counts too.
     pub fn may_have_hidden_rows(&self, table: TableId, stamp: Sequence) -> bool {
         *self.hidings.by_table.get(&table).unwrap_or(&self.hidings.of_all) > stamp
     }

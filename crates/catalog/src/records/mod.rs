@@ -43,7 +43,7 @@ use self::streams::{FreedSlots, StreamsState};
 pub(crate) use self::tables::{AddColumns, CreateTable, DropTable};
 pub(crate) use self::undo::{Hide, Purge, UndoState, Unhide};
 use crate::wire::Wire;
-use crate::{Catalog, Directory, RawRecord, RecordId, Scope, TableSchema};
+use crate::{Catalog, Directory, Graft, GraftKind, RawRecord, RecordId, Scope, TableSchema};
 
 macro_rules! registry {
     ($($id:literal $constant:ident $class:ident $(($event:ty))? $feature:literal $(=> $undo:expr)?;)*) => {
@@ -486,6 +486,12 @@ pub(crate) fn apply(record: &RawRecord<'_>, target: Target<'_>) -> Effect {
                 }
                 if record.id == SHORTENING && !record.tombstone {
                     database.hidings.note(Wire::decode(record.key).unwrap_or(None), sequence);
+                }
+                if record.id == GRAFT
+                    && let Ok(Graft { kind: GraftKind::Undelete { table, .. }, .. }) =
+                        Wire::decode(record.body)
+                {
+                    database.hidings.note(Some(table), sequence);
                 }
                 if record.id == HINT && !database.has_tables() {
                     database.births.found_empty = sequence;

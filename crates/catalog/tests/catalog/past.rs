@@ -1,8 +1,10 @@
 //! The bytes of the past's settings.
 
-use windlass_base::{DatabaseId, Sequence, TableId};
+use windlass_base::{ColumnKind, DatabaseId, Level, Sequence, TableId};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Borrower, Change, Cut, Final, Graft, GraftKind, PastChange, RowDelete, RowFilter};
+
+use crate::model::{Model, ensure};
 
 #[test]
 fn the_settings_and_changes_of_the_past_are_pinned() {
@@ -21,4 +23,26 @@ fn the_settings_and_changes_of_the_past_are_pinned() {
     assert_eq!(graft.encode(), [6, 2, 8, 10, 2, 1, 3, 1, 8, 2, 4, 0, 7]);
     assert_eq!(borrower.encode(), [6, 3, 1, 2, 1, 11]);
     assert_eq!(Change::from(PastChange::Horizon { cut, now: None }).encode(), [90, 2, 9, 10, 0]);
+}
+
+/// InfluxQL's `DELETE` searches for series between two catalogs, and must not miss those that came back meanwhile.
+#[test]
+fn an_undelete_that_has_ended_still_shows_to_a_search_that_began_before_it() {
+    let (level, database, table) = (Level(94), DatabaseId(1), TableId(1));
+    let (mut model, rows) =
+        (Model::new(level, &[("a", level)]), RowFilter { first: 1, last: 2, tags: Vec::new() });
+    model.commit(ensure("wind", "turbine", &[("kw", ColumnKind::Float)])).unwrap();
+    model.commit(PastChange::Cut { time: 5, after: Sequence(0) }).unwrap();
+    model.commit(Change::DeleteRows { database, table, rows: rows.clone(), nonce: 3 }).unwrap();
+    let sequence = model.catalog.sequence();
+    let is_noticed = |model: &Model, table| {
+        model.catalog.database(database).unwrap().may_have_hidden_rows(table, sequence)
+    };
+    assert!(!is_noticed(&model, table));
+
+    let kind = GraftKind::Undelete { table, deletes: vec![RowDelete { sequence, rows, nonce: 3 }] };
+    let graft = Graft { id: 8, source: database, below: sequence, since: sequence, until: 9, kind };
+    model.commit(PastChange::Graft { database, graft }).unwrap();
+    model.commit(PastChange::EndGrafts { database, through: model.catalog.sequence() }).unwrap();
+    assert!(is_noticed(&model, table) && !is_noticed(&model, TableId(2)));
 }

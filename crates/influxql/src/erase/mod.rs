@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use terms::names_now;
 use windlass_base::{DatabaseId, Sequence, TableId};
-use windlass_catalog::{Catalog, Change, Hint, MAX_DELETES_PER_DATABASE, Scope, family_of};
+use windlass_catalog::{Catalog, Change, Hint, MAX_DELETES_PER_DATABASE, RowFilter, Scope, family_of};
 use windlass_scan::TimeRange;
 use windlass_sql::{Error, Result};
 
@@ -58,7 +58,9 @@ pub(crate) async fn changes(
             continue;
         }
         let deletion = |rows| Change::DeleteRows { database, table: id, rows, nonce };
-        changes.extend(filters?.into_iter().map(deletion));
+        let filters = filters?;
+        let stand_in = filters.is_empty().then(|| of_no_rows(&table, nonce)).flatten();
+        changes.extend(filters.into_iter().chain(stand_in).map(deletion));
         if changes.len() > MAX_DELETES_PER_DATABASE {
             return Err(invalid(format!(
                 "more than {MAX_DELETES_PER_DATABASE} values of tags match in all: name fewer measurements at a time"
@@ -66,6 +68,14 @@ pub(crate) async fn changes(
         }
     }
     Ok((changes, searched))
+}
+
+/// Stands for a statement that has matched nothing in `table`, where `undelete` would otherwise take back an earlier one.
+fn of_no_rows(table: &Table, nonce: u64) -> Option<RowFilter> {
+    let (catalog, last) = (table.view.catalog(), table.schema.undoable_deletes().last()?);
+    (catalog.offers_undo() && catalog.keeps(last.sequence) && last.rows.first < i64::MAX).then_some(())?;
+    let tags = vec![(table.tags().next()?.id, format!("(none matched, {nonce:016x})"))];
+    Some(RowFilter { first: i64::MAX, last: i64::MAX, tags })
 }
 
 /// Whether for good or not.
