@@ -222,7 +222,7 @@ impl<'a> Cutter<'a> {
     }
 
     fn add(&mut self, line: &[u8]) -> Result<()> {
-        let has_nanos = matches!(line.last_chunk::<21>(), Some([b' ', time @ .., b'\n']) if time.iter().all(u8::is_ascii_digit));
+        let has_nanos = matches!(line.trim_ascii_end().last_chunk::<20>(), Some([b' ', time @ ..]) if time.iter().all(u8::is_ascii_digit));
         self.exported_lines = if has_nanos { self.exported_lines + 1 } else { 0 };
         if self.rewriter.needs_nanos(line) {
             self.flush()?;

@@ -13,6 +13,9 @@ from rig import START, export, one_node, report, rows, save, write
 with one_node() as cluster:
     save(cluster, *(f"t kw=1234 {START + second}" for second in range(10)))
     lines = export(cluster, "SELECT * FROM t", "lp")
-    done = write(cluster, lines if CONTROL else lines[:-24], db="copy")
-    short = rows(cluster, "SELECT * FROM t WHERE kw <> 1234", "copy")
-report({"copy": repr(short) if short or (done.returncode == 0) != CONTROL else ""})
+    faults = {}
+    for db, end in ("lf", b"\n"), ("crlf", b"\r\n"):
+        done = write(cluster, (lines if CONTROL else lines[:-24]).replace(b"\n", end), db=db)
+        short = rows(cluster, "SELECT * FROM t WHERE kw <> 1234", db)
+        faults[db] = repr(short) if short or (done.returncode == 0) != CONTROL else ""
+report(faults)
