@@ -6,6 +6,6 @@ Script: `tests/bugs/postgres/bug_mean_with_bound_decimal_default_never_runs.py`.
 
 **Cause.** It was described as a float, and the real value gave a decimal of 19 places, which no float gives back.
 
-**Fix.** Such a decimal is sent as the nearest float. One that is divided twice can still be refused.
+**Fix.** Such a decimal is sent as the nearest float. So is one that is divided again.
 
 **Tests.** The script.

@@ -6,6 +6,6 @@ Script: `tests/bugs/postgres/bug_uncached_statement_sends_other_types_than_descr
 
 **Cause.** A second `Parse` forgot the description.
 
-**Fix.** The same text keeps it until it is bound. A pooler that prepares it on another connection can still meet this. Planning such a statement from samples broke clients that had described its portal.
+**Fix.** The same text keeps it until it is bound. A pooler took [another fix](postgres-pooled_statement_gets_other_types_than_described.md). Planning such a statement from samples broke clients that had described its portal.
 
 **Tests.** The script.

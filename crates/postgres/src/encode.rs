@@ -65,9 +65,9 @@ fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 /// Whether floats would give these numbers back.
 fn fits_a_float(values: &ArrayRef) -> Result<bool> {
     let kind = values.data_type();
-    // A quotient or mean of a choice with a short bound decimal has so many places. It is cut already, and with a long
-    // one it would have been a float.
-    let is_cut = matches!(kind, arrow::datatypes::DataType::Decimal128(_, 19));
+    // A quotient or mean of a choice with a short bound decimal has 19 places, and 4 more for each further division. It
+    // is cut already, and with a long one it would have been a float.
+    let is_cut = matches!(kind, arrow::datatypes::DataType::Decimal128(_, 19..));
     Ok(is_cut
         || kind.is_floating()
         || kind.is_null()

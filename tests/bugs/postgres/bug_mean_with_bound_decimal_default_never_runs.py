@@ -23,7 +23,8 @@ async def faults_at(address: str) -> list[str]:
     link, faults = await asyncpg.connect(address), []
     await link.execute("CREATE TABLE bills (id TEXT PRIMARY KEY, cost DECIMAL(12, 2))")
     await link.execute("INSERT INTO bills VALUES ('a', 2500000.50), ('b', 100)")
-    for figure, expected in [(f"avg(coalesce(cost, {BOUND}))", 1250050.25), (f"max(greatest(cost, {BOUND}) / 2)", 1250000.25)]:
+    figures = {f"avg(coalesce(cost, {BOUND}))": 1250050.25, f"max(greatest(cost, {BOUND}) / 2)": 1250000.25}
+    for figure, expected in (figures | {f"{figure} / 3": value / 3 for figure, value in figures.items()}).items():
         try:
             got = await link.fetchval(f"SELECT {figure} AS x FROM bills", Decimal("1.5"))
         except asyncpg.PostgresError as error:

@@ -29,11 +29,12 @@ class Jdbc {
                 query.setObject(5, LocalDateTime.parse("2025-03-01T00:01:00"));
                 print(query.executeQuery(), "kw", "time", "brake");
             }
-            query = connection.prepareStatement("SELECT count(*) AS n FROM turbine WHERE time::date IN (?, ?) AND time >= ?");
+            query = connection.prepareStatement("SELECT count(*) AS n FROM turbine WHERE time::date IN (?, ?) AND time >= ? AND time::time >= ?");
             for (int run = 0; run < 7; run++) {
                 query.setTimestamp(1, Timestamp.valueOf("2025-03-01 00:00:00"));
                 query.setDate(2, java.sql.Date.valueOf("2025-03-05"));
                 query.setDate(3, java.sql.Date.valueOf("2025-03-01"));
+                query.setTime(4, java.sql.Time.valueOf("00:00:00"));
                 print(query.executeQuery(), "n");
             }
             connection.commit();

@@ -84,15 +84,27 @@ fn take(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, Expr::value(Value::Null))
 }
 
-fn may_have_fraction(expr: &Expr) -> bool {
-    let found = visit_expressions(expr, |part| match part {
-        Expr::Function(call) if FRACTIONAL_ELSEWHERE.contains(&&*last_name(&call.name)) => {
-            ControlFlow::Break(())
-        }
-        Expr::Extract { .. } | Expr::Floor { .. } | Expr::Ceil { .. } => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    });
-    found.is_break()
+/// Only what gives `expr` its value counts, and not what a cast, a count or a test has made of a fraction.
+fn may_have_fraction(expr: &mut Expr) -> bool {
+    match expr {
+        Expr::Extract { .. } | Expr::Floor { .. } | Expr::Ceil { .. } => true,
+        Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => match &*last_name(name)
+        {
+            "count" | "length" | "char_length" => false,
+            name => {
+                FRACTIONAL_ELSEWHERE.contains(&name) || arguments_mut(&mut list.args).any(may_have_fraction)
+            }
+        },
+        Expr::Nested(inner) | Expr::UnaryOp { expr: inner, .. } => may_have_fraction(inner),
+        Expr::BinaryOp { left, right, .. } => may_have_fraction(right) || may_have_fraction(left),
+        Expr::Case { conditions, else_result, .. } => conditions
+            .iter_mut()
+            .map(|it| &mut it.result)
+            .chain(else_result.as_deref_mut())
+            .any(may_have_fraction),
+        Expr::Subquery(query) => selected(query).any(may_have_fraction),
+        _ => false,
+    }
 }
 
 /// Those of a query that is one `SELECT`, up to any `*`.
@@ -177,7 +189,7 @@ impl<'a> Places<'a> {
         // What is written twice, as in `GROUP BY`, must stay the same, also under another number.
         let mut hasher = DefaultHasher::new();
         (self.scopes.last(), role, &peers).hash(&mut hasher);
-        let (tag, may_have_fraction) = (hasher.finish(), peers.iter().any(|it| may_have_fraction(it)));
+        let (tag, may_have_fraction) = (hasher.finish(), peers.iter_mut().any(|it| may_have_fraction(it)));
         for (index, expr) in open {
             self.clues.push((index, Clue::Meets { tag, role, may_have_fraction }));
             take(expr);

@@ -53,6 +53,8 @@ pub(super) struct Portal {
     statement: Arc<Prepared>,
     formats: Formats,
     state: State,
+    /// Its client sent binary values without naming their types, so it has had the statement described, if not here.
+    knows_description: bool,
     /// It outlasts its transaction.
     pub is_held: bool,
     _kept: Option<Kept>,
@@ -207,9 +209,11 @@ impl Session<'_> {
         let bound = Bound::new(&statement.sql, (&declared, &inferred), &sent_as, &bind.parameters)?;
         let formats = Formats(bind.result_column_format_codes);
         let _kept = self.keep_for(&name, bound.bytes() + size_of_val(&formats.0[..]))?;
+        let knows_description = !statement.has_listed_types && !declared.is_empty() && sent_as.0.contains(&1);
+        let state = State::Bound(bound);
         self.add_portal(
             name,
-            Portal { statement, formats, state: State::Bound(bound), is_held: false, _kept },
+            Portal { statement, formats, state, knows_description, is_held: false, _kept },
         )?;
         self.outbox.put(BindComplete::new())
     }
@@ -298,7 +302,8 @@ impl Session<'_> {
             }
             _ => Formats::default(),
         };
-        let mut portal = Portal { statement, formats, state, is_held: false, _kept: None };
+        let mut portal =
+            Portal { statement, formats, state, knows_description: false, is_held: false, _kept: None };
         if let Some(columns) = self.start(&mut portal, true).await? {
             self.outbox.put(columns.description(&portal.formats))?;
         }
@@ -316,6 +321,12 @@ impl Session<'_> {
                 return Err(Error::new("54000", format!("a connection may have {MAX_PORTALS} open cursors")));
             }
             let bound = std::mem::replace(bound, Bound::plain(""));
+            // A pooler may have had it described on another connection, and values can give other types than samples.
+            if portal.knows_description && !is_described && portal.statement.told.lock().is_none() {
+                let declared = portal.statement.types.lock().clone();
+                let types = self.types_to_tell(&portal.statement, &declared).await?;
+                self.settle_columns(&portal.statement, &types).await?;
+            }
             // Nobody will run a statement again that nothing else holds.
             let told =
                 (Arc::strong_count(&portal.statement) > 1 || !is_described).then_some(&portal.statement.told);
@@ -363,8 +374,14 @@ impl Session<'_> {
                 }
                 let (_kept, formats) =
                     (self.keep_for(name, 2 * bound.bytes())?, Formats(vec![(*is_binary).into()]));
-                let mut cursor =
-                    Portal { statement, formats, state: State::Bound(bound), is_held: *is_held, _kept };
+                let mut cursor = Portal {
+                    statement,
+                    formats,
+                    state: State::Bound(bound),
+                    knows_description: false,
+                    is_held: *is_held,
+                    _kept,
+                };
                 self.start(&mut cursor, false).await?;
                 cursor.state.leave_open();
                 self.add_portal(name.clone(), cursor)?;

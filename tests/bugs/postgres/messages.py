@@ -1,0 +1,36 @@
+"""The protocol's own messages, for what a pooler does with them."""
+
+import socket
+import struct
+
+from cluster import Cluster
+from rig import DB
+
+NUMERIC = 1700
+
+
+def message(kind: bytes, body: bytes) -> bytes:
+    return kind + struct.pack("!i", len(body) + 4) + body
+
+
+def exchange(link: socket.socket, sent: bytes, last: bytes = b"Z") -> dict[bytes, bytes]:
+    link.sendall(sent)
+    answers: dict[bytes, bytes] = {}
+    while last not in answers:
+        kind, size = struct.unpack("!ci", link.recv(5, socket.MSG_WAITALL))
+        answers[kind] = link.recv(size - 4, socket.MSG_WAITALL) if size > 4 else b""
+    assert b"E" not in answers, answers
+    return answers
+
+
+def prepared(cluster: Cluster, sql: str, *types: int) -> socket.socket:
+    """A new connection, on which the statement has the name `s`."""
+    host, port = cluster.nodes[0].entry["pg_address"].split(":")
+    link = socket.create_connection((host, int(port)))
+    exchange(link, message(b"", struct.pack("!i", 3 << 16) + f"user\0me\0database\0{DB}\0\0".encode()), b"R")
+    exchange(link, message(b"p", cluster.token.encode() + b"\0"))
+    exchange(link, message(b"P", f"s\0{sql}\0".encode() + struct.pack(f"!h{len(types)}i", len(types), *types)) + message(b"S", b""))
+    return link
+
+
+RUN = message(b"E", bytes(5)) + message(b"S", b"")
