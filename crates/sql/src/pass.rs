@@ -109,9 +109,9 @@ impl Pass {
         Ok(Box::pin(Query { parsed: self.parsed(query)?, session: self.0.clone() }.run()).await?.into_rows())
     }
 
-    /// The positions of a query's columns that hold string fields, and not tags or other text.
-    pub async fn string_fields(&self, query: &ast::Query) -> Result<Vec<usize>> {
-        Box::pin(general::string_fields(&*self.parsed(query.clone().into())?, &self.0)).await
+    /// For each column of `query`, the kind of the fields that it holds, if they are strings or unsigned.
+    pub async fn field_kinds(&self, query: &ast::Query) -> Result<Vec<Option<windlass_base::ColumnKind>>> {
+        Box::pin(general::field_kinds(&*self.parsed(query.clone().into())?, &self.0)).await
     }
 
     fn parsed(&self, query: Box<ast::Query>) -> Result<Arc<Parsed>> {

@@ -51,7 +51,7 @@ impl Layout {
         answer: &Answer,
         names: Vec<String>,
         table: Option<&TableSchema>,
-        string_fields: &[usize],
+        held: &[Option<ColumnKind>],
     ) -> Result<Self> {
         let given = answer.schema.fields();
         let names = if names.is_empty() { given.iter().map(|it| it.name().clone()).collect() } else { names };
@@ -63,7 +63,8 @@ impl Layout {
                 _ if name == TIME => None,
                 _ if let Some(column) = table.and_then(|table| table.column(name)) => Some(column.kind),
                 DataType::Null => continue,
-                DataType::Utf8 if string_fields.contains(&at) => Some(ColumnKind::String),
+                DataType::Utf8 if held[at] == Some(ColumnKind::String) => held[at],
+                DataType::Decimal128(_, 0) if held[at] == Some(ColumnKind::Unsigned) => held[at],
                 // As a field, it would let rows that differ only in it overwrite each other.
                 DataType::Utf8 => Some(ColumnKind::Tag),
                 DataType::Boolean => Some(ColumnKind::Boolean),
@@ -163,9 +164,9 @@ impl Context {
             let name = names.get(at).cloned().or_else(|| alias.map(fold_case));
             name.and_then(|name| table?.column(name)).is_some_and(|it| data_type(it.kind) == DataType::Utf8)
         });
-        let string_fields = self.pass.string_fields(&query).await?;
+        let held = self.pass.field_kinds(&query).await?;
         let mut answer = self.pass.query(query).await?;
-        let layout = Layout::new(&answer, names, table, &string_fields)?;
+        let layout = Layout::new(&answer, names, table, &held)?;
         let (lines, mut text) = (layout.lines(&target.name)?, Vec::new());
         while let Some(rows) = answer.batches.try_next().await? {
             for rows in in_pieces(layout.fit(&rows)?, VALUE_BYTES_AT_ONCE) {

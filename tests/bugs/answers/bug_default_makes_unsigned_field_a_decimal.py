@@ -11,4 +11,7 @@ import rig
 from rig import START, Case
 
 QUERY = "SELECT to_hex(coalesce(word, {})) FROM t".format
-rig.judge([f"t word=10u {START}"], [Case("to_hex", QUERY(0), QUERY("'0'"), [("a",)])])
+COPIES = [f"INSERT INTO {table} SELECT time, coalesce(word, {default}) AS word FROM t" for table, default in (("bare", 0), ("quoted", "'0'"))]
+TYPE = "SELECT arrow_typeof(word) FROM {}".format
+CASES = [Case("to_hex", QUERY(0), QUERY("'0'"), [("a",)]), Case("INSERT", TYPE("bare"), TYPE("quoted"), [("UInt64",)])]
+rig.judge([f"t word=10u {START}"], CASES, COPIES)

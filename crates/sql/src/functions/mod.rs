@@ -10,6 +10,7 @@ mod statistics;
 mod templates;
 mod time;
 mod to_char;
+mod to_hex;
 
 use std::sync::Arc;
 
@@ -30,6 +31,7 @@ pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {
         .into_iter()
         .chain(crate::gapfill::markers())
         .chain(crate::guard::guarded_functions())
+        .chain([to_hex::function()])
         .collect()
 }
 

@@ -4,8 +4,8 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType, ScalarValue};
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, lit,
-    scalar_subquery,
+    Between, BinaryExpr, Expr, ExprSchemable, FetchType, Join, LogicalPlan, LogicalPlanBuilder, Operator,
+    binary_expr, lit, scalar_subquery,
 };
 
 use crate::mend::{is_by_the_clock, keeps_order};
@@ -52,7 +52,23 @@ fn of_only_row(column: &Column, step: &LogicalPlan) -> Option<Expr> {
 }
 
 fn has_one_row(plan: &LogicalPlan) -> bool {
-    plan.max_rows().is_some_and(|most| most <= 1)
+    plan.max_rows().is_some_and(|most| most <= 1) && !may_be_undercounted(plan)
+}
+
+/// DataFusion takes a full join of two single rows for one, though it has two if they do not match.
+fn may_be_undercounted(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Aggregate(by) if by.group_expr.is_empty() => false,
+        LogicalPlan::Limit(limit) if matches!(limit.get_fetch_type(), Ok(FetchType::Literal(Some(..=1)))) => {
+            false
+        }
+        LogicalPlan::Join(Join { join_type: JoinType::Full, on, filter, .. })
+            if !on.is_empty() || filter.as_ref().is_some_and(|it| *it != lit(true)) =>
+        {
+            true
+        }
+        _ => plan.inputs().into_iter().any(may_be_undercounted),
+    }
 }
 
 /// The column that `expr` rises with, by way of buckets, dates and zones.

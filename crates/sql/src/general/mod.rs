@@ -48,7 +48,7 @@ pub(crate) use plain::Plain;
 pub(crate) use scans::{lower, names_field};
 pub(crate) use spill::{ScratchFile, Spills};
 pub(crate) use ties::tied;
-use windlass_base::Sequence;
+use windlass_base::{ColumnKind, Sequence};
 use windlass_catalog::StoredView;
 
 use self::resolve::{Resolver, Rollups};
@@ -100,10 +100,14 @@ pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<Logi
     plan_and(parsed, session, |plan, rollups| complete(plan, session, rollups)).await
 }
 
-/// The positions of the result's columns that hold string fields.
-pub(crate) async fn string_fields(parsed: &Parsed, session: &Arc<Session>) -> Result<Vec<usize>> {
+/// For each column of the result, the kind of the fields that it holds, if they are strings or unsigned.
+pub(crate) async fn field_kinds(parsed: &Parsed, session: &Arc<Session>) -> Result<Vec<Option<ColumnKind>>> {
     let plan = plan_and(parsed, session, |plan, _| Ok(plan)).await?;
-    Ok((0..plan.schema().fields().len()).filter(|&at| origins::is_string_field(&plan, at)).collect())
+    let kind = |at| match origins::is_string_field(&plan, at) {
+        true => Some(ColumnKind::String),
+        false => origins::is_unsigned(&plan, at).then_some(ColumnKind::Unsigned),
+    };
+    Ok((0..plan.schema().fields().len()).map(kind).collect())
 }
 
 pub(crate) async fn plan_and(

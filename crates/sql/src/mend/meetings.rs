@@ -1,4 +1,5 @@
-//! The places where values meet and must get one type. [`super::dates`] and [`super::decimals`] each have a rule for that.
+//! The places where values meet and must get one type. [`super::dates`], [`super::local_days`] and [`super::decimals`] each
+//! have a rule for that.
 
 use std::sync::Arc;
 
@@ -30,7 +31,7 @@ pub(super) struct Operand<'e> {
 }
 
 impl<'e> Operand<'e> {
-    fn new(value: &'e mut Expr, schema: &DFSchema) -> Self {
+    pub fn new(value: &'e mut Expr, schema: &DFSchema) -> Self {
         Self { kind: type_of(value, schema), value, side: None }
     }
 

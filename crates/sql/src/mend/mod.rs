@@ -4,6 +4,7 @@
 //! because what it adds would hide the forms that push-down looks for. Each rewrite keeps the names of the columns.
 //! `parse` mends what can be told from the syntax alone.
 
+mod arrays;
 mod bound;
 mod comparisons;
 mod correlated;
@@ -16,6 +17,7 @@ mod integers;
 mod intervals;
 mod kernel;
 mod lineage;
+mod local_days;
 mod long_numbers;
 mod meetings;
 mod moving;
@@ -40,6 +42,7 @@ mod values;
 mod windows;
 mod zones;
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -85,6 +88,7 @@ const BEFORE_COERCION: &[Rule] = &[
     decimals::beside_floats,
     unsigned::difference,
     intervals::quoted_width,
+    times::negative_interval,
     times::date_plus_hours,
     times::finer_unit,
     times::text_in_utc,
@@ -98,6 +102,7 @@ const BEFORE_COERCION: &[Rule] = &[
 ];
 const AFTER_COERCION: &[Rule] = &[
     integers::checked,
+    arrays::from_text,
     decimals::from_float,
     patterns::with_every_field,
     intervals::from_text,
@@ -107,7 +112,6 @@ const AFTER_COERCION: &[Rule] = &[
     text::regex_with_backslash,
     text::negative_padding,
     times::written_date,
-    times::parts_of_duration,
     times::same_instant,
     times::fractional_seconds,
     zones::by_the_clock,
@@ -128,7 +132,8 @@ const AFTER_PUSH_DOWN: &[Rule] = &[
 pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState, constants: Constants) -> Result<LogicalPlan> {
     let plan = defaults::with_most_unquoted(|quotes| coerce(plan.clone(), state, constants, quotes))?;
     let mend = |node| {
-        apply(node, AFTER_COERCION)?
+        times::parts_of_durations(node)?
+            .transform_data(|node| apply(node, AFTER_COERCION))?
             .transform_data(retype::values)?
             .transform_data(correlated::compare_columns)?
             .transform_data(|node| comparisons::keys(node, comparisons::is_interval))
@@ -149,10 +154,16 @@ fn coerce(
     let rules: Vec<&AnyRule> =
         [&unquote as &AnyRule].into_iter().chain(BEFORE_COERCION.iter().map(|rule| rule as _)).collect();
     let bound = Bound::in_plan(&plan)?;
-    let as_written = |node| match &bound {
-        Some(bound) => bound.in_node(node, |node, own| apply(node, &[&[own], &rules[..]].concat())),
-        None => apply(node, &rules),
+    let as_written = |node| {
+        let rounded = places::of_results(&node);
+        let rules = [&rules[..], &[&rounded]].concat();
+        match &bound {
+            Some(bound) => bound.in_node(node, |node, own| apply(node, &[&[own], &rules[..]].concat())),
+            None => apply(node, &rules),
+        }
     };
+    let whole = plan.clone();
+    let dated = LazyCell::new(|| local_days::columns_in(&whole));
     let plan = each_node(plan, &|node| {
         using::unmark(node)?
             .transform_data(retype::outer_references)?
@@ -161,6 +172,7 @@ fn coerce(
                 Some(bound) => bound.between_inputs(node),
                 None => Ok(Transformed::no(node)),
             })?
+            .transform_data(|node| local_days::in_node(node, &dated))?
             .transform_data(decimals::between_inputs)?
             .transform_data(namesakes::in_union)?
             .transform_data(retype::union)?
@@ -174,7 +186,10 @@ fn coerce(
             .transform_data(units::count_own_unit)?
             .transform_data(unsigned::as_integers)?
             .transform_data(unsigned::in_subqueries)?
-            .transform_data(|node| apply(node, &[places::of_quotient]))?
+            .transform_data(|node| {
+                let rounded = places::of_results(&node);
+                apply(node, &[&places::of_quotient as &AnyRule, &rounded])
+            })?
             .transform_data(|node| percentile::of_decimals(node, constants))?
             .transform_data(sets::count_copies)?
             .transform_data(subqueries::first_row_as_join)?
@@ -221,16 +236,22 @@ pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Res
     let mend = |expr, rules: &[Rule]| in_expr(expr, &DFSchema::empty(), rules).map(|mended| mended.data);
     let asked = lineage::Lineage::new(unsigned::ASKED, &[]);
     let whole = |expr: &Expr, schema: &DFSchema| unsigned::in_expr(expr, schema, &asked);
+    let rounded: Rule =
+        |expr, schema| places::of_result(expr, schema, &lineage::Lineage::new(places::LENGTHENED, &[]));
     let written = in_expr(
-        mend(expr, &[&[bound::in_constant as Rule, defaults::quoted_numbers], BEFORE_COERCION].concat())?,
+        mend(
+            expr,
+            &[&[bound::in_constant as Rule, defaults::quoted_numbers], BEFORE_COERCION, &[rounded]].concat(),
+        )?,
         &DFSchema::empty(),
         &[whole],
     )?
     .data;
-    mend(
-        mend(coerce(mend(written, &[places::of_quotient])?)?, AFTER_COERCION)?,
-        &[comparisons::of_constant_floats, guard_match],
-    )
+    let in_days: Rule = |expr, schema| {
+        times::parts_of_duration(expr, schema, &lineage::Lineage::new(times::OF_DURATION, &[]))
+    };
+    let coerced = mend(coerce(mend(written, &[places::of_quotient, rounded])?)?, &[in_days])?;
+    mend(mend(coerced, AFTER_COERCION)?, &[comparisons::of_constant_floats, guard_match])
 }
 
 /// Rewrites each node, from the leaves up and into subqueries. The walk is large, so it is compiled only here.

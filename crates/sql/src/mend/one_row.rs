@@ -68,7 +68,10 @@ impl OneRow {
     fn in_outer_terms(&self, expr: &Expr, own: &DFSchema, outer: &DFSchema) -> Option<Expr> {
         let names_a_row =
             |part: &Expr| Ok(subquery_of(part).is_some_and(|it| !it.outer_ref_columns.is_empty()));
-        if expr.is_volatile() || expr.exists(names_a_row).ok()? {
+        // Each mention would draw another value.
+        let is_drawn =
+            |column| own.maybe_index_of_column(column).is_some_and(|at| self.values[at].is_volatile());
+        if expr.column_refs().into_iter().any(is_drawn) || expr.exists(names_a_row).ok()? {
             return None;
         }
         let swap = |part: Expr| {
@@ -245,6 +248,11 @@ pub(super) fn in_join(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if join.join_type == JoinType::Inner {
         rows = rows.filter(row.exists().expect("it has tests"))?;
         row.tests.clear();
+    }
+    if row.values.len() > 1 && row.tests.iter().any(Expr::is_volatile) {
+        return plan_err!(
+            "in a LEFT JOIN LATERAL, an aggregate that is tested by random() can give only one column"
+        );
     }
     let mut columns = columns_of(&join.left);
     for (value, (table, field)) in row.values.iter().zip(right.iter()) {

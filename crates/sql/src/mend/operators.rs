@@ -34,7 +34,11 @@ impl ExprPlanner for Operators {
             Multiply => scaled(&raw.left, &raw.right, false, schema)
                 .or_else(|| scaled(&raw.right, &raw.left, false, schema)),
             Divide => scaled(&raw.left, &raw.right, true, schema),
-            StringConcat => super::nulls::joined(&raw.left, &raw.right, schema),
+            StringConcat => {
+                super::arrays::unquote(&mut raw.right, &raw.left, schema);
+                super::arrays::unquote(&mut raw.left, &raw.right, schema);
+                super::nulls::joined(&raw.left, &raw.right, schema)
+            }
             Eq | NotEq => {
                 unquote(&mut raw.right, &raw.left, schema);
                 unquote(&mut raw.left, &raw.right, schema);

@@ -1,18 +1,44 @@
 //! Places of decimals that DataFusion would cut off unasked.
 
 use arrow::array::ArrayRef;
-use arrow::compute::kernels::numeric::div;
-use arrow::datatypes::DataType;
+use arrow::compute::kernels::numeric::{add, div, mul, sub};
+use arrow::datatypes::{DECIMAL256_MAX_PRECISION, DataType, Field};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, LogicalPlan, Operator, lit};
 
+use super::lineage::{Lineage, Origin};
 use super::times::strictly;
+use super::unsigned::ASKED;
 use super::{kernel, type_of};
 
 /// What the planner takes a bare `NUMERIC` for. `parse` has rounded the operand of a cast that names these digits.
 pub(crate) const BARE_NUMERIC: (u8, i8) = (38, 10);
 /// Arrow gives a quotient this many more places than its dividend.
 const ADDED: i8 = 4;
+/// Begins the name of each cast and call that is made here.
+const LONG: &str = "long";
+/// What is computed from those is rounded to this many places, which leaves it 20 whole digits.
+const MOST_PLACES: i8 = 18;
+
+/// Decimals by way of those.
+pub(super) const LENGTHENED: Origin = Origin {
+    holds: |kind| matches!(kind, DataType::Decimal128(_, places) if *places >= BARE_NUMERIC.1),
+    makes: |expr, _| (is_lengthened(expr) || matches!(expr, Expr::Cast(_))).then(|| is_lengthened(expr)),
+    presumes: &|_, _| false,
+};
+
+fn lengthened(value: Expr, kind: DataType) -> Expr {
+    Expr::Cast(Cast::new_from_field(value.into(), Field::new(LONG, kind, true).into()))
+}
+
+fn is_lengthened(expr: &Expr) -> bool {
+    match expr {
+        Expr::Cast(it) => it.field.name() == LONG,
+        Expr::ScalarFunction(call) => call.name().starts_with(LONG),
+        _ => false,
+    }
+}
 
 /// A cast to a bare `NUMERIC` keeps all the places of a decimal or a constant.
 pub(super) fn of_bare_numeric(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
@@ -24,7 +50,7 @@ pub(super) fn of_bare_numeric(expr: &Expr, schema: &DFSchema) -> Result<Option<E
     let text = match (value.as_literal(), type_of(value, schema)) {
         (_, DataType::Decimal128(_, own) | DataType::Decimal256(_, own)) if own > kept => {
             // It stays a cast, by which a bound decimal is not made a float.
-            return Ok(Some(cast(value.clone(), type_of(value, schema))));
+            return Ok(Some(lengthened(value.clone(), type_of(value, schema))));
         }
         (Some(ScalarValue::Float64(Some(float))), _) => float.to_string(),
         (Some(ScalarValue::Utf8(Some(text))), _) if text.contains(['e', 'E']) => {
@@ -36,7 +62,7 @@ pub(super) fn of_bare_numeric(expr: &Expr, schema: &DFSchema) -> Result<Option<E
     let (whole, fraction) = text.split_once('.').unwrap_or_default();
     let places =
         fraction.trim_end_matches('0').len().min(usize::from(most).saturating_sub(whole.len())) as i8;
-    Ok((places > kept).then(|| cast(lit(&text), DataType::Decimal128(most, places))))
+    Ok((places > kept).then(|| lengthened(lit(&text), DataType::Decimal128(most, places))))
 }
 
 /// An integer over a decimal is rounded to the places of a bare `NUMERIC`, where Arrow would cut it to four. More places
@@ -50,8 +76,61 @@ pub(super) fn of_quotient(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>
         let dividend = strictly(&of[0], &DataType::Decimal256(most, kept + 1 - ADDED))?;
         strictly(&div(&dividend, &strictly(&of[1], &DataType::Decimal256(digits, places))?)?, kind)
     };
-    let (name, kind) = (format!("over_decimal_{digits}_{places}"), DataType::Decimal128(most, kept));
+    let (name, kind) = (format!("{LONG}_quotient_{digits}_{places}"), DataType::Decimal128(most, kept));
     Ok(type_of(left, schema)
         .is_integer()
         .then(|| kernel(name, kind, run, vec![(**left).clone(), (**right).clone()])))
+}
+
+/// [`of_result`] for the expressions of `node`. It must share a pass with the rules above, after which all types must fit.
+pub(super) fn of_results(node: &LogicalPlan) -> impl Fn(&Expr, &DFSchema) -> Result<Option<Expr>> + use<> {
+    // A long chain is slow to follow.
+    let mut has_decimals = node.inputs().into_iter().any(|it| ASKED.may_be_in(it));
+    _ = node.apply_expressions(|expr| {
+        let is_decimal = |part: &Expr| {
+            let is_source =
+                matches!(part, Expr::Cast(_) | Expr::ScalarSubquery(_) | Expr::OuterReferenceColumn(..));
+            Ok(is_source && type_of(part, &DFSchema::empty()).is_decimal())
+        };
+        has_decimals = has_decimals || expr.exists(is_decimal)?;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    let long = Lineage::new(LENGTHENED, &node.inputs());
+    move |expr, schema| if has_decimals { of_result(expr, schema, &long) } else { Ok(None) }
+}
+
+/// The places that are added here would leave a product or a sum too few whole digits. It is computed in 256 bits, and rounded.
+pub(super) fn of_result(expr: &Expr, schema: &DFSchema, long: &Lineage) -> Result<Option<Expr>> {
+    use Operator::{Divide, Minus, Multiply, Plus};
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Plus | Minus | Multiply | Divide), right }) = expr
+    else {
+        return Ok(None);
+    };
+    if !long.gives(expr, schema) {
+        return Ok(None);
+    }
+    let places = |side: &Expr| match type_of(side, schema) {
+        DataType::Decimal128(_, places) => Some(places),
+        other => other.is_integer().then_some(0),
+    };
+    let (Some(one), Some(other)) = (places(left), places(right)) else { return Ok(None) };
+    let (op, exact) = match op {
+        Multiply => (*op, one.saturating_add(other)),
+        Divide => (*op, one + ADDED),
+        _ => (*op, one.max(other)),
+    };
+    let run = move |of: &[ArrayRef], kind: &DataType| {
+        let wide =
+            |at: usize, places| strictly(&of[at], &DataType::Decimal256(DECIMAL256_MAX_PRECISION, places));
+        let compute = match op {
+            Multiply => mul,
+            Divide => div,
+            Plus => add,
+            _ => sub,
+        };
+        strictly(&compute(&wide(0, one)?, &wide(1, other)?)?, kind)
+    };
+    let (name, kind) =
+        (format!("{LONG}_{one}{op}{other}"), DataType::Decimal128(BARE_NUMERIC.0, MOST_PLACES));
+    Ok((exact > MOST_PLACES).then(|| kernel(name, kind, run, vec![(**left).clone(), (**right).clone()])))
 }

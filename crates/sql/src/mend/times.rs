@@ -13,12 +13,15 @@ use arrow::error::ArrowError;
 use chrono::Utc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, Operator, TryCast, binary_expr, cast};
+use datafusion::logical_expr::{
+    Between, BinaryExpr, Cast, Expr, LogicalPlan, Operator, TryCast, binary_expr, cast, lit,
+};
 
 use super::comparisons::{compares, is_interval};
 use super::intervals::INTERVAL;
+use super::lineage::{Lineage, Origin};
 use super::operators::MULTIPLY_SPAN;
-use super::{kernel, type_of, with_arguments};
+use super::{apply, kernel, type_of, with_arguments};
 use crate::push::{DAY, SECOND};
 use crate::table::TIME_TYPE;
 
@@ -28,6 +31,13 @@ pub(super) const IN_ZONE: &str = "in_zone";
 pub(super) const FINER: &str = "finer";
 /// From about here on, a float of seconds has no digits for nanoseconds.
 const COARSE_SECONDS: f64 = 1e6;
+
+/// The rules below, and the search for ranges, know only a literal for a constant interval.
+pub(super) fn negative_interval(expr: &Expr, _: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::Negative(span) = expr else { return Ok(None) };
+    let span = span.as_literal().filter(|it| is_interval(&it.data_type()));
+    span.map(|it| it.arithmetic_negate().map(lit)).transpose()
+}
 
 /// A date plus an interval stays a date only if the interval is plainly whole days.
 pub(super) fn date_plus_hours(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
@@ -146,17 +156,42 @@ pub(super) fn written_date(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr
 }
 
 /// The difference of two times has the parts of an interval of days. To Arrow, each is its whole length in that unit.
-pub(super) fn parts_of_duration(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+pub(super) fn parts_of_durations(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let differences = Lineage::new(OF_DURATION, &node.inputs());
+    apply(node, &[|expr: &Expr, schema: &DFSchema| parts_of_duration(expr, schema, &differences)])
+}
+
+/// Intervals by way of such a difference, which coercion makes one of when it meets one.
+pub(super) const OF_DURATION: Origin = Origin {
+    holds: is_interval,
+    makes: |expr, schema| {
+        matches!(expr, Expr::Cast(it) if matches!(type_of(&it.expr, schema), DataType::Duration(_)))
+            .then_some(true)
+    },
+    presumes: &|_, _| false,
+};
+
+pub(super) fn parts_of_duration(
+    expr: &Expr,
+    schema: &DFSchema,
+    differences: &Lineage,
+) -> Result<Option<Expr>> {
     let Expr::ScalarFunction(call) = expr else { return Ok(None) };
     let ("date_part", [unit, span]) = (call.name(), &call.args[..]) else { return Ok(None) };
     let is_whole =
         |unit: &ScalarValue| ["epoch", "week"].iter().any(|it| unit.to_string().to_lowercase().contains(it));
-    if !matches!(type_of(span, schema), DataType::Duration(_)) || unit.as_literal().is_some_and(is_whole) {
+    let is_difference =
+        matches!(type_of(span, schema), DataType::Duration(_)) || differences.gives(span, schema);
+    if !is_difference || unit.as_literal().is_some_and(is_whole) {
         return Ok(None);
     }
     let run = |of: &[ArrayRef], _: &DataType| {
         let in_days = |it: IntervalMonthDayNano| {
-            IntervalMonthDayNano::new(0, (it.nanoseconds / DAY) as i32, it.nanoseconds % DAY)
+            IntervalMonthDayNano::new(
+                it.months,
+                it.days.saturating_add((it.nanoseconds / DAY) as i32),
+                it.nanoseconds % DAY,
+            )
         };
         let spans = strictly(&of[0], &INTERVAL)?;
         Ok(Arc::new(

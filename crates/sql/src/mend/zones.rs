@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
+use arrow::array::timezone::{Tz, TzOffset};
 use arrow::array::{ArrayRef, AsArray, TimestampNanosecondArray};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::kernels::numeric::{add, neg};
@@ -11,7 +11,7 @@ use arrow::datatypes::{
     DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit, TimestampNanosecondType,
 };
 use arrow::error::ArrowError;
-use chrono::{FixedOffset, Offset, TimeDelta, TimeZone, Utc};
+use chrono::{FixedOffset, NaiveDateTime, Offset, TimeDelta, TimeZone, Utc};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err};
 use datafusion::functions::datetime::to_local_time;
 use datafusion::logical_expr::WindowFrameBound::{Following, Preceding};
@@ -107,11 +107,13 @@ fn move_one(time: i64, span: IntervalMonthDayNano, zone: Tz) -> Option<i64> {
     }
     let local = add_months(zone.timestamp_nanos(time).naive_local(), span.months)?;
     let local = local.checked_add_signed(TimeDelta::days(span.days.into()))?;
-    let offset = match zone.offset_from_local_datetime(&local).latest() {
-        Some(offset) => offset,
-        None => zone.offset_from_utc_datetime(&local.checked_sub_signed(TimeDelta::days(1))?),
-    };
-    local.checked_sub_offset(offset.fix())?.and_utc().timestamp_nanos_opt()?.checked_add(span.nanoseconds)
+    instant_of(local, zone.offset_from_local_datetime(&local).latest(), zone)?.checked_add(span.nanoseconds)
+}
+
+/// Without an `offset`, the clocks skip `local`, and it is read by the one before the change.
+pub(super) fn instant_of(local: NaiveDateTime, offset: Option<TzOffset>, zone: Tz) -> Option<i64> {
+    let before = || Some(zone.offset_from_utc_datetime(&local.checked_sub_signed(TimeDelta::days(1))?));
+    local.checked_sub_offset(offset.or_else(before)?.fix())?.and_utc().timestamp_nanos_opt()
 }
 
 /// A window takes that failure of Arrow's for an overflow, and runs its frame on to the end. So it is told first.

@@ -37,6 +37,14 @@ pub fn array_items(text: &str, max_items: usize) -> Option<Vec<Option<String>>> 
     rest.is_empty().then_some(items)
 }
 
+pub(crate) fn read_array(text: &str) -> Result<Vec<Option<String>>> {
+    array_items(text, MAX_PARAMETERS).ok_or_else(|| {
+        Error::Invalid(format!(
+            "Cast error: '{text:.100}' is no array of one dimension and up to {MAX_PARAMETERS} items, such as '{{a,b}}'"
+        ))
+    })
+}
+
 pub(super) fn array(items: impl Iterator<Item = Expr>) -> Expr {
     Expr::Array(Array { elem: items.collect(), named: true })
 }
@@ -51,11 +59,7 @@ pub(super) fn unquote(expr: &mut Expr) -> Result<()> {
         return Ok(());
     };
     let Some(text) = text_in(list) else { return Ok(()) };
-    let items = array_items(&text, MAX_PARAMETERS).ok_or_else(|| {
-        Error::Invalid(format!(
-            "Cast error: '{text:.100}' is no array of one dimension and up to {MAX_PARAMETERS} items, such as '{{a,b}}'"
-        ))
-    })?;
+    let items = read_array(&text)?;
     let items = items.iter().map(|item| item.as_deref().map_or(Expr::value(Value::Null), quoted));
     **list = array(items);
     Ok(())

@@ -29,6 +29,7 @@ mod using;
 use std::sync::Arc;
 
 pub use arrays::array_items;
+pub(crate) use arrays::read_array;
 pub use changes::is_change;
 pub(crate) use changes::offset_in;
 pub use clauses::refuse_any;
@@ -45,6 +46,7 @@ pub(crate) use scopes::{Misread, NAMED};
 pub(crate) use survey::{LATEST, Survey, given_to_latest, last_part};
 pub use survey::{fold_case, quoted_name};
 pub(crate) use tolerance::TOLERANCE;
+pub(crate) use using::{joins_of, keys_of};
 
 use crate::guard::claim;
 use crate::params::MAX_PARAMETERS;

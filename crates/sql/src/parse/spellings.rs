@@ -39,6 +39,17 @@ pub(super) fn respell(expr: &mut Expr) -> Result<()> {
                 **value = Expr::value(Value::SingleQuotedString(digits));
             }
         }
+        // The planner would put the sign before the text, where it reaches only the first part.
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr: span } if matches!(**span, Expr::Interval(_)) => {
+            **span = Expr::Nested(take(span).into());
+        }
+        Expr::Interval(span)
+            if let Expr::UnaryOp { op: UnaryOperator::Minus, expr: text } = &*span.value
+                && digits_of(text).is_none() =>
+        {
+            span.value = text.clone();
+            *expr = Expr::UnaryOp { op: UnaryOperator::Minus, expr: Expr::Nested(take(expr).into()).into() };
+        }
         // To the planner these have no zone, so it would take them for local times.
         Expr::AtTimeZone { timestamp, time_zone } if is_instant(timestamp) => {
             *expr = call("tz", [take(timestamp), take(time_zone)]);

@@ -121,7 +121,7 @@ fn group_by_both_names(select: &mut Select) {
 }
 
 /// `None` stands for those of a natural join, which only the planner knows.
-pub(super) fn keys_of<'j>(joins: impl IntoIterator<Item = &'j Join>) -> Vec<Option<String>> {
+pub(crate) fn keys_of<'j>(joins: impl IntoIterator<Item = &'j Join>) -> Vec<Option<String>> {
     let constraints = joins.into_iter().filter_map(|join| UsingJoins::kind_of(&join.join_operator));
     let keys = constraints.flat_map(|(_, constraint)| match constraint {
         JoinConstraint::Using(names) => names.iter().map(last_part).collect(),
@@ -161,7 +161,7 @@ pub(super) fn bracket(inner: TableWithJoins, alias: Option<TableAlias>) -> Table
 }
 
 /// Also those in parentheses, unless an alias hides their columns.
-pub(super) fn joins_of(from: &TableWithJoins) -> Vec<&Join> {
+pub(crate) fn joins_of(from: &TableWithJoins) -> Vec<&Join> {
     let tables = [&from.relation].into_iter().chain(from.joins.iter().map(|join| &join.relation));
     let inner = tables.flat_map(|table| match table {
         TableFactor::NestedJoin { table_with_joins, alias: None } => joins_of(table_with_joins),
