@@ -37,7 +37,7 @@ pub struct Sim {
     has_segment_store: Arc<AtomicBool>,
     has_query_nodes: Arc<AtomicBool>,
     has_zones: Arc<AtomicBool>,
-    catalogs: Arc<Catalogs>,
+    pub(crate) catalogs: Arc<Catalogs>,
     newest_binary: Arc<Mutex<Level>>,
     /// Of every process that ever ran.
     envs: Arc<Mutex<Vec<Env>>>,

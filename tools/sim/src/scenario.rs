@@ -72,6 +72,9 @@ pub const FIRST_FED_SEED: u64 = 91_000_000_000;
 /// From this seed on, a cluster has this build's level, and all at once: zones, homes, restores and consumers.
 pub const FIRST_COMBINED_SEED: u64 = 94_000_000_000;
 
+/// From this seed on, the level of such a cluster is lowered too.
+pub const FIRST_COMBINED_LOWERED_SEED: u64 = 95_000_000_000;
+
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
@@ -81,13 +84,13 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
         sim.use_query_nodes();
     }
     let is_from = |first: u64| (first..first + FIRST_DENSE_SEED).contains(&seed);
-    let is_combined = is_from(FIRST_COMBINED_SEED);
+    let is_combined = is_from(FIRST_COMBINED_SEED) || is_from(FIRST_COMBINED_LOWERED_SEED);
     let is_zoned = is_combined || is_from(FIRST_ZONED_SEED);
     if is_zoned {
         sim.use_zones();
         sim.config.lock().cluster.heir_above = world.pick(&[0, 0, u64::MAX]);
     }
-    let is_lowered = is_from(FIRST_LOWERED_SEED);
+    let is_lowered = is_from(FIRST_LOWERED_SEED) || is_from(FIRST_COMBINED_LOWERED_SEED);
     let is_homed = is_zoned || is_lowered || is_from(FIRST_HOMED_SEED);
     if is_homed {
         sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);
