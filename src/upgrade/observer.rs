@@ -229,6 +229,7 @@ impl Observer {
     /// Adds what the nodes counted themselves, and which of them have gone or restarted.
     async fn count(&mut self, fleet: &Fleet, window: &mut Window) {
         let mut now = read_counters(fleet, fleet.view.nodes.iter().collect()).await;
+        let awaits_level = fleet.view.upgrade.newest_level > fleet.view.committed_level;
         for (name, (incarnation, earlier)) in std::mem::take(&mut self.last) {
             let Some((present, counters)) = now.get_mut(&name) else {
                 // One that has left was stopped by somebody.
@@ -236,7 +237,11 @@ impl Observer {
                 window.crashed.extend(is_evicted.then_some(name));
                 continue;
             };
-            match counters.as_ref().zip(earlier.as_ref()).map(|(counters, earlier)| counters.since(earlier)) {
+            match counters
+                .as_ref()
+                .zip(earlier.as_ref())
+                .map(|(counters, earlier)| counters.since(earlier, awaits_level))
+            {
                 Some(None) => window.crashed.push(name),
                 figures => {
                     window.evicted.extend((*present != incarnation).then(|| name.clone()));

@@ -340,6 +340,13 @@ pub struct Blocker {
     pub level: Level,
 }
 
+impl Gate {
+    /// Whether an error's `message` is that of a gate. Errors reach the ports only as text.
+    pub fn is_told_by(message: &str) -> bool {
+        message.contains(" needs feature level ")
+    }
+}
+
 impl fmt::Display for Gate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { feature, required, committed, blockers, held } = self;

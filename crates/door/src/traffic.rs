@@ -10,6 +10,7 @@ use prometheus_client::metrics::family::Family;
 use serde::Serialize;
 use windlass_base::Env;
 use windlass_base::metrics::{Counter, Histogram};
+use windlass_catalog::Gate;
 
 const KEPT_SECONDS: usize = 300;
 /// Latencies are kept to within 19%: four buckets for each doubling of microseconds.
@@ -41,6 +42,7 @@ pub struct Traffic {
     env: Env,
     requests: Family<[(&'static str, Label); 2], Counter>,
     pub refused_tokens: Counter,
+    gated_queries: Counter,
     write_seconds: Histogram,
     query_seconds: Histogram,
     /// The receiver's totals, and how much of each is already counted in `recent`.
@@ -78,6 +80,8 @@ impl Traffic {
             ),
             refused_tokens: metrics
                 .counter("refused_tokens", "Requests of any kind that came with no valid token"),
+            gated_queries: metrics
+                .counter("gated_queries", "Queries that got 503 since they need a higher feature level"),
             write_seconds: metrics.seconds("http_write_seconds", "Time from a write's headers to its answer"),
             query_seconds: metrics
                 .seconds("http_query_seconds", "Time from a query's headers to its first rows"),
@@ -88,6 +92,13 @@ impl Traffic {
             ),
             started: env.wall_nanos() / 1_000_000,
             recent: Mutex::default(),
+        }
+    }
+
+    /// Takes the error of a query, before that is [`Self::answered`].
+    pub fn note_failure(&self, status: StatusCode, message: &str) {
+        if status == StatusCode::SERVICE_UNAVAILABLE && Gate::is_told_by(message) {
+            self.gated_queries.inc();
         }
     }
 

@@ -101,6 +101,7 @@ impl<'a> Session<'a> {
             }
             let began = Instant::now();
             if let Err(error) = self.answer_unless_interrupted(frame, inbox).await {
+                self.reading.door.traffic.note_failure(error.status, &error.message);
                 self.reading.door.traffic.answered(Kind::Query, error.status, began.elapsed());
                 let error = error.after(self.transaction.as_ref().map_or(0, |open| open.changes));
                 if error.is_fatal() {

@@ -42,7 +42,8 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     let Ok(response) =
         service.oneshot(Request::from_parts(head, charged(body, &server.door.bodies.budget))).await;
     if is_query {
-        let status = match Status::from_header_map(response.headers()).map(|status| status.code()) {
+        let told = Status::from_header_map(response.headers());
+        let status = match told.as_ref().map(Status::code) {
             None | Some(Code::Ok) => StatusCode::OK,
             Some(Code::Unauthenticated) => StatusCode::UNAUTHORIZED,
             Some(Code::PermissionDenied) => StatusCode::FORBIDDEN,
@@ -52,6 +53,7 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
             Some(Code::Internal) => StatusCode::INTERNAL_SERVER_ERROR,
             Some(_) => StatusCode::BAD_REQUEST,
         };
+        server.door.traffic.note_failure(status, told.as_ref().map_or("", Status::message));
         server.door.traffic.answered(Kind::Query, status, started.elapsed());
     }
     response.map(Body::new)

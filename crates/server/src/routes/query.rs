@@ -45,7 +45,9 @@ pub(super) async fn influxql(State(server): super::Shared, request: Request) -> 
 
 async fn run(server: Arc<Server>, request: Request, language: Language) -> Response {
     let started = Instant::now();
-    let response = identify_and_answer(server.clone(), request, language).await.into_response();
+    let answer = identify_and_answer(server.clone(), request, language).await;
+    let response =
+        answer.inspect_err(|it| server.door.traffic.note_failure(it.status, &it.message)).into_response();
     server.door.traffic.answered(Kind::Query, response.status(), started.elapsed());
     response
 }
