@@ -63,7 +63,7 @@ fn lowering_beside_restores_and_feeds_keeps_every_promise() {
     assert!(restored > 0 && fed > 1000, "{restored} tables were restored, and {fed} rows delivered");
 }
 
-fn restored_and_fed(first_seed: u64) -> (usize, usize) {
+fn restored_and_fed(first_seed: u64) -> (usize, u64) {
     let (mut restored, mut fed) = (0, 0);
     for seed in (first_seed..).take(16) {
         let report = run_seed(seed);
