@@ -26,6 +26,7 @@ use windlass_catalog::{Catalog, Position, Shard};
 
 use crate::layout::{FileId, database_directory, shard_directory};
 use crate::owner::Owner;
+use crate::past::keep;
 use crate::{Error, sweep};
 
 const LOOK_EVERY: Duration = Duration::from_secs(3600);
@@ -57,8 +58,12 @@ async fn find(owner: &Owner, database: DatabaseId) -> Result<Option<Vec<FileId>>
     let spared = lineage(&owner.log.current(), database);
     let spared = spared.into_iter().map(|shard| shard_directory(database, shard)).collect();
     let (tiers, folder) = (owner.bucket.segments(), database_directory(database));
-    let mut files =
-        crate::past::keep::unmarked(owner, database, None, || tiers.list_outside(&folder, &spared)).await?;
+    let list = || async {
+        let listed = tiers.list_outside(&folder, &spared).await;
+        listed.map(|all| all.iter().filter_map(|it| FileId::parse(&it.key)).collect())
+    };
+    let unmarked = keep::unmarked(owner, database, None, list().await?).await?;
+    let mut files = keep::left_over(unmarked, list()).await?;
     if files.is_empty() {
         return Ok(Some(files));
     }

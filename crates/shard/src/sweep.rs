@@ -22,6 +22,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use windlass_base::{DatabaseId, HashSet, ShardId};
+use windlass_blob::StoreError;
 use windlass_catalog::Shard;
 use windlass_catalog::records::PIN;
 
@@ -159,10 +160,12 @@ pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     }
     let earlier: Vec<_> =
         stored.into_iter().filter(|it| it.epoch < shard.epoch && !listed.contains(it)).collect();
+    let earlier = unmarked(&owner, shard.database, shard.id, earlier).await;
     let (volumes, parts) =
         (owner.volumes(shard.database), || before.iter().map(|it| it.part.clone()).collect());
     let garbage = insist(&owner.env, "read volumes", || unlisted(volumes, earlier.clone(), parts())).await;
     drop(before);
+    let garbage = left_over(&owner, shard.database, shard.id, garbage).await;
     if let Some(begun_by) = begun_by.filter(|_| !garbage.is_empty()) {
         owner.reader.outlast_scans(shard.database, begun_by).await;
     }
@@ -170,7 +173,10 @@ pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let mut finds = Vec::new();
     for ancestor in ancestors {
         let files = insist(&owner.env, "list segments", || list(&owner, shard.database, ancestor)).await;
-        finds.extend(garbage_of(&owner, volumes, ancestor, files).await);
+        let files = unmarked(&owner, shard.database, ancestor, files).await;
+        if let Some((_, garbage)) = garbage_of(&owner, volumes, ancestor, files).await {
+            finds.push((ancestor, left_over(&owner, shard.database, ancestor, garbage).await));
+        }
     }
     sweep_ancestors(&owner, shard, &tenure.unswept, finds).await;
 }
@@ -181,7 +187,8 @@ async fn ancestors_with_segments(owner: &Owner, tenure: &Tenure) -> Vec<ShardId>
     sleep(owner.config.deletion_delay).await;
     let (shard, mut found) = (&tenure.shard, Vec::new());
     for &ancestor in &shard.ancestors {
-        match insist(&owner.env, "list segments", || list(owner, shard.database, ancestor)).await.is_empty() {
+        let files = insist(&owner.env, "list segments", || list(owner, shard.database, ancestor)).await;
+        match unmarked(owner, shard.database, ancestor, files).await.is_empty() {
             true => tenure.unswept.note_sweep(ancestor),
             false => found.push(ancestor),
         }
@@ -266,7 +273,7 @@ pub(crate) async fn present(
     segments: &[Arc<StoredSegment>],
 ) -> Result<Vec<FileId>, Error> {
     if segments.iter().all(|segment| segment.part.volume.is_none()) {
-        return list(owner, database, writer).await;
+        return Ok(list(owner, database, writer).await?);
     }
     let mut found = Vec::new();
     for segment in segments.iter().filter(|segment| segment.part.shard == writer) {
@@ -276,9 +283,18 @@ pub(crate) async fn present(
     Ok(found)
 }
 
-async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, Error> {
-    let (tiers, folder) = (owner.bucket.segments(), shard_directory(database, shard));
-    Ok(keep::unmarked(owner, database, Some(shard), || tiers.list(&folder)).await?)
+async fn list(owner: &Owner, database: DatabaseId, shard: ShardId) -> Result<Vec<FileId>, StoreError> {
+    let listed = owner.bucket.segments().list(&shard_directory(database, shard)).await?;
+    Ok(listed.iter().filter_map(|it| FileId::parse(&it.key)).collect())
+}
+
+async fn unmarked(owner: &Owner, database: DatabaseId, writer: ShardId, files: Vec<FileId>) -> Vec<FileId> {
+    insist(&owner.env, "list markers", || keep::unmarked(owner, database, Some(writer), files.clone())).await
+}
+
+async fn left_over(owner: &Owner, database: DatabaseId, writer: ShardId, files: Vec<FileId>) -> Vec<FileId> {
+    insist(&owner.env, "list segments", || keep::left_over(files.clone(), list(owner, database, writer)))
+        .await
 }
 
 /// Deletes segments that a manifest may once have listed, and that no scan of this node's `shard` reads. Only the inputs

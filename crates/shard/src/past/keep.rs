@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use windlass_base::{DatabaseId, ShardId, insist, obeys};
-use windlass_blob::{Listed, StoreError};
+use windlass_blob::StoreError;
 use windlass_catalog::PastChange;
 use windlass_catalog::records::CUTS;
 use windlass_cuts::keys::Kept;
@@ -68,21 +68,31 @@ pub(crate) async fn segments(owner: &Owner, database: DatabaseId, files: &[FileI
     true
 }
 
-/// The segments of a listing that have no marker. The janitor deletes a segment and then its marker, so one that has none
-/// counts only if it is still there afterwards.
-pub(crate) async fn unmarked<F: Future<Output = Result<Vec<Listed>, StoreError>>>(
+/// Those of some listed segments that have no marker. The janitor deletes a segment and then its marker, so one that has none
+/// is a leftover only if a later listing still has it.
+pub(crate) async fn unmarked(
     owner: &Owner,
     database: DatabaseId,
     writer: Option<ShardId>,
-    list: impl Fn() -> F,
+    mut files: Vec<FileId>,
 ) -> Result<Vec<FileId>, StoreError> {
-    let before = BTreeSet::from_iter(list().await?.into_iter().filter_map(|it| FileId::parse(&it.key)));
-    if before.is_empty() {
-        return Ok(Vec::new());
+    if !files.is_empty() {
+        let marked = marked(owner, database, writer).await?;
+        files.retain(|it| !marked.contains(&it.key(database)));
     }
-    let marked = marked(owner, database, writer).await?;
-    let after = list().await?.into_iter().filter(|it| !marked.contains(&it.key));
-    Ok(after.filter_map(|it| FileId::parse(&it.key)).filter(|it| before.contains(it)).collect())
+    Ok(files)
+}
+
+/// Those of some [`unmarked`] segments that a new listing has.
+pub(crate) async fn left_over(
+    mut files: Vec<FileId>,
+    list: impl Future<Output = Result<Vec<FileId>, StoreError>>,
+) -> Result<Vec<FileId>, StoreError> {
+    if !files.is_empty() {
+        let listed = BTreeSet::from_iter(list.await?);
+        files.retain(|it| listed.contains(it));
+    }
+    Ok(files)
 }
 
 /// The keys of the segments that are only the janitor's business.
