@@ -2,6 +2,8 @@
 //!
 //! A bucket that lost it would pass for a primary's. So each change that matters is also made in a *spare*, from which it is put back.
 
+mod outdated;
+
 use std::pin::pin;
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -14,7 +16,7 @@ use windlass_blob::{Bucket, Created, Swapped, Version};
 use windlass_catalog::records::STANDBY;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Promotion, Reach, SiteId, SiteNode, wire_enum, wire_struct};
-use windlass_log::stored::read_entries;
+use windlass_log::stored::{entry_key, read_entries};
 
 use crate::cut::{Cut, REQUESTS_AT_ONCE};
 use crate::{Result, refused, unavailable};
@@ -123,6 +125,13 @@ impl Source {
     }
 }
 
+impl Standing {
+    /// Whether a node of 0.8.0 has a seat.
+    pub fn has_first_release(&self) -> bool {
+        self.seats.iter().any(|it| it.node.info.version == "0.8.0")
+    }
+}
+
 impl Head {
     /// Whether a bucket is a standby's. No command but a node can read one.
     pub async fn is_standby(bucket: &Bucket) -> Result<bool> {
@@ -186,13 +195,30 @@ impl Head {
 
     /// A spare may be from before a takeover, which the log then shows.
     async fn from_spare(bucket: &Bucket) -> Result<Option<Self>> {
-        let Some((mut head, _)) = Self::read_at(bucket, SPARE_KEY).await? else { return Ok(None) };
-        if let Some(Standing { shown: Some(shown), .. }) = &head.standby
-            && promotion_after(bucket, shown.cut.rows.sequence, head.site).await?.is_some()
+        let Some(spare) = bucket.get(SPARE_KEY).await? else { return Ok(None) };
+        let mut head = Self::decode(&spare.body)?;
+        let shown = head.standby.as_ref().and_then(|it| it.shown.as_ref()).map(|it| it.cut.rows.sequence);
+        let mut as_of = spare.modified;
+        if let Some(shown) = shown
+            && let Some(promotion) = promotion_after(bucket, shown, head.site).await?
         {
             head.standby = None;
+            as_of = bucket.get(&entry_key(promotion.after.next())).await?.map_or(as_of, |it| it.modified);
         }
-        Ok(Some(head))
+        let is_outdated = match (&head.standby, shown) {
+            (None, _) => outdated::has_been_standby_since(bucket, as_of).await?,
+            (Some(_), Some(shown)) => outdated::has_followed_since(bucket, shown, as_of).await?,
+            (Some(_), None) => false,
+        };
+        // Another node may have put the head back meanwhile, and gone on.
+        match Self::read_at(bucket, KEY).await? {
+            Some((head, _)) => Ok(Some(head)),
+            None if is_outdated => Err(refused(format!(
+                "the store has lost {KEY}, and release 0.8.0 has run here since {SPARE_KEY} was put: start this \
+                 standby on an empty bucket. If this site is the primary, delete {SPARE_KEY}"
+            ))),
+            None => Ok(Some(head)),
+        }
     }
 
     /// Without what only concerns running nodes.

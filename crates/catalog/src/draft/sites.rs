@@ -1,5 +1,7 @@
 //! The rules for [sites](crate::site).
 
+use windlass_base::DatabaseId;
+
 use super::pins::relies_on_a_flush;
 use super::{Draft, Step, Stop};
 use crate::records::{CLOSURE, CORDON, OpenGeneration, PROMOTION, STANDBY, SkipIds};
@@ -134,11 +136,22 @@ impl Draft<'_> {
 }
 
 impl Catalog {
-    /// The entry by which a standby that has come this far takes over without the primary.
-    pub fn promoted(&self, promotion: &Promotion, reach: &Reach, author: Author) -> Result<Entry, Refusal> {
+    /// The entry by which a standby that has come this far takes over without the primary. It also drops the databases that
+    /// the primary is known to have `destroyed` since.
+    pub fn promoted(
+        &self,
+        promotion: &Promotion,
+        reach: &Reach,
+        destroyed: &[DatabaseId],
+        author: Author,
+    ) -> Result<Entry, Refusal> {
         let mut no_tables = |_| None;
         let mut draft = Draft::new(self, Limits::default(), &mut no_tables);
-        match draft.promote(promotion, reach) {
+        let mut destroyed = destroyed.iter().filter_map(|&id| self.database(id));
+        let promoted = draft.promote(promotion, reach);
+        // The grants under a hidden one's name are another database's.
+        match promoted.and_then(|()| destroyed.try_for_each(|it| draft.drop_database(it.id, it.is_hidden())))
+        {
             Ok(()) => Ok(draft.seal(author)),
             Err(Stop::Refused(refusal)) => Err(refusal),
             Err(Stop::Needs(_)) => unreachable!("a promotion looks at no table"),

@@ -126,17 +126,10 @@ impl Mirror {
             (None, None) => (self.seed().await?, Vec::new()),
         };
         let ahead = progress.ahead.insert(ahead);
-        let wish = Wish {
-            standby: Standby {
-                site: self.id,
-                nodes: self.standing(|it| it.seats.iter().map(|it| it.node.clone()).collect()),
-            },
-            has: (ahead.0.sequence(), ahead.0.hash()),
-            base: base.as_ref().filter(|_| !progress.wants_all_manifests).map(|it| it.held.cut.clone()),
-            is_thorough: progress.be_thorough,
-        };
+        let held = base.as_ref().filter(|_| !progress.wants_all_manifests).map(|it| it.held.cut.clone());
+        let wish = self.wish(&ahead.0, held, progress.be_thorough);
         let (asked, asked_at) = (Instant::now(), self.env.wall_nanos());
-        let Offer { cut, entries, manifests, nodes } = match self.ask_primary(&Request::Cut(wish)).await {
+        let Offer { cut, entries, manifests, nodes } = match self.ask_primary(&wish).await {
             Ok(Reply::HandedOver(entry)) => return self.begin_to_take_over(entry).await,
             // Those entries and slots may be from a primary that another standby has taken over from.
             Err(refusal @ Error::Refused(_)) if base.is_some() => {
@@ -185,16 +178,7 @@ impl Mirror {
         last: Sequence,
     ) -> Result<()> {
         while catalog.sequence() < last {
-            if entries.is_empty() {
-                entries = contents!(
-                    self.ask_primary(&Request::Entries { first: catalog.sequence().next(), last }).await?,
-                    Entries
-                )?;
-            }
-            let apply = |catalog: Catalog, entry: &Bytes| {
-                catalog.apply(&Entry::decode(entry.clone())?, self.config.level)
-            };
-            let later = entries.iter().try_fold(catalog.clone(), apply)?;
+            let later = self.apply_next(catalog, &mut entries, last).await?;
             let key = format!("{STAGED}{:020}-{:016x}", later.sequence().0, self.env.random());
             self.site.bucket.put(&key, take(&mut entries).encode().into()).await?;
             *catalog = later;
@@ -203,6 +187,30 @@ impl Mirror {
         (catalog.sequence() == last)
             .then_some(())
             .ok_or_else(|| unavailable("the primary has offered an old cut"))
+    }
+
+    /// The catalog after `entries`. If there are none, it first fetches some of those up to `last`.
+    pub(super) async fn apply_next(
+        &self,
+        catalog: &Catalog,
+        entries: &mut Vec<Bytes>,
+        last: Sequence,
+    ) -> Result<Catalog> {
+        if entries.is_empty() {
+            let request = Request::Entries { first: catalog.sequence().next(), last };
+            *entries = contents!(self.ask_primary(&request).await?, Entries)?;
+        }
+        let apply = |catalog: Catalog, entry: &Bytes| {
+            catalog.apply(&Entry::decode(entry.clone())?, self.config.level)
+        };
+        Ok(entries.iter().try_fold(catalog.clone(), apply)?)
+    }
+
+    /// The question for a cut, of a site that has the entries of `catalog` and the manifests of `base`.
+    pub(super) fn wish(&self, catalog: &Catalog, base: Option<Cut>, is_thorough: bool) -> Request {
+        let nodes = self.standing(|it| it.seats.iter().map(|it| it.node.clone()).collect());
+        let (standby, has) = (Standby { site: self.id, nodes }, (catalog.sequence(), catalog.hash()));
+        Request::Cut(Wish { standby, has, base, is_thorough })
     }
 
     /// Records what must be known before anything of a new catalog is copied.

@@ -6,6 +6,7 @@ mod follow;
 mod link;
 mod needs;
 mod reels;
+mod room;
 mod seats;
 mod seed;
 mod stock;

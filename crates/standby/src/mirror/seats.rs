@@ -28,7 +28,7 @@ impl Mirror {
                 if std::mem::replace(&mut counter, head.counter) != head.counter {
                     changed = Instant::now();
                     // That release keeps none.
-                    if self.standing(|it| it.seats.iter().any(|it| it.node.info.version == "0.8.0")) {
+                    if self.standing(Standing::has_first_release) {
                         head.keep_spare(&self.site.bucket).await;
                     }
                 }
@@ -117,6 +117,7 @@ impl Mirror {
                 biased;
                 () = self.wait_for(|head| !leads(head)) => {}
                 never = self.lead() => match never {},
+                never = self.make_room() => match never {},
             }
         }
     }

@@ -14,6 +14,7 @@ use windlass_manifest::FileId;
 use windlass_shard::ManifestCopy;
 
 use super::follow::{Progress, STAGED};
+use super::room::GIVEN_UP;
 use super::seed::packs_of;
 use super::{Mirror, Shown};
 use crate::message::Request;
@@ -56,7 +57,7 @@ impl Mirror {
         let (bucket, rows) = (&self.site.bucket, &shown.held.cut.rows);
         let mut listed = bucket.segments().list(SEGMENTS).await?;
         listed.extend(bucket.segments().list(windlass_cuts::keys::ROOT).await?.into_iter().rev());
-        for directory in ["wal/", windlass_assets::ROOT, ManifestCopy::DIRECTORY, STAGED] {
+        for directory in ["wal/", windlass_assets::ROOT, ManifestCopy::DIRECTORY, STAGED, GIVEN_UP] {
             listed.extend(bucket.list(directory, None).await?);
         }
         let mut here: HashSet<_> = listed.iter().map(|it| it.key.clone()).collect();

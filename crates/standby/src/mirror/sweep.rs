@@ -15,6 +15,7 @@ use windlass_stream::slot::{SEAL_BYTES, SlotId};
 
 use super::Mirror;
 use super::follow::{Progress, STAGED};
+use super::room::notes_of;
 use super::stock::Stock;
 use crate::Result;
 
@@ -57,6 +58,10 @@ impl Mirror {
             let Some(shown) = self.shown().filter(|_| is_between_cuts) else { return Ok(Duration::ZERO) };
             shown
         };
+        // It would fetch again what has just made room.
+        if !self.given_up(&shown.held).await?.is_empty() {
+            return Ok(Duration::ZERO);
+        }
         let (rows, number, began) = (&shown.held.cut.rows, shown.held.number, Instant::now());
         let (of_catalog, stock) = (self.restock_catalog(&shown).await, self.restock_rows(&shown).await?);
         let (Stock::Whole(mut listed), listing) = (stock, began.elapsed()) else {
@@ -71,6 +76,7 @@ impl Mirror {
             }
             None => !key.starts_with(STAGED) || *key < waiting_from,
         });
+        listed.retain(|it| !it.key.starts_with(&notes_of(&shown.held)));
         drop(shown);
         self.delete(progress, number, listed.into_iter().map(|it| it.key).collect()).await?;
         of_catalog.map(|()| listing)

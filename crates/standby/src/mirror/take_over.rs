@@ -76,8 +76,8 @@ impl Mirror {
             urls: Standby { site: self.id, nodes }.some_urls(),
         };
         let author = Author { nonce: self.env.random(), wall_time, ..Author::default() };
-        self.begin_to_take_over(catalog.promoted(&promotion, &reach, author).map_err(unavailable)?.object)
-            .await
+        let entry = catalog.promoted(&promotion, &reach, &self.given_up(held).await?, author);
+        self.begin_to_take_over(entry.map_err(unavailable)?.object).await
     }
 
     /// Has the primary hand over, or else ends the order and says why.
