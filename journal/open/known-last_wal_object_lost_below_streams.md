@@ -22,5 +22,7 @@ The other cases of a first object [are now noticed](../bugs/known-first_wal_obje
 Release 0.6.0's trimming and the stored formats were read for any other witness of a last object. A manifest names only where unflushed rows begin, an object names only itself, and the
 catalog gets no entry for a write. A migration can tell that rows were left in a WAL, and now warns of it. Demanding consent there would tell no loss from none.
 
+A backup is the one other witness. `repair --backup` [now takes such objects from it](../bugs/known-repair_leaves_last_wal_object_in_backup.md), until the migration.
+
 While this release still wrote such WALs, a blank object after 5 s without a write was weighed, as on a stream. It would only have narrowed the hole, and
 no released writer puts one.

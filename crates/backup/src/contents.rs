@@ -52,6 +52,8 @@ pub struct Contents {
     /// The cluster, and the level of its pairing. It fails if that cluster can have no segment store.
     pub pairing_of: fn(Backup) -> Later<(ClusterId, Level)>,
     pub last_run: fn(Backup) -> Later<LastRun>,
+    /// Gives a bucket the landmarks of a backup, for the restore of this name.
+    pub mark_ends: fn(Backup, Bucket, String) -> Later<()>,
 }
 
 /// What a cluster would need of a backup.

@@ -162,6 +162,7 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         if let Some((cluster, last)) = (args.contents.last_run)(backup.clone()).await? {
             note_inherited(&bucket, cluster, last).await?;
         }
+        (args.contents.mark_ends)(backup.clone(), bucket.clone(), name.clone()).await?;
         bucket.put(RESTORED_KEY, name.clone().into()).await?;
         bucket.delete(RESTORE_MARKER).await?;
         if prepared_from.is_some() {

@@ -5,7 +5,7 @@
 //! one is still true, and one that is missing or damaged only leaves that end unchecked.
 //!
 //! Each speaks of its own bucket alone. A backup leaves them out, and one that an older release has copied is known by
-//! the mark of the last restore, which it repeats.
+//! the mark of the last restore, which it repeats. A restore puts new ones.
 
 use std::time::Duration;
 
@@ -37,6 +37,11 @@ pub struct Landmarks {
 impl Landmarks {
     pub fn new(bucket: &Bucket, cluster: ClusterId) -> Self {
         Self { bucket: bucket.clone(), cluster, restored: OnceCell::new() }
+    }
+
+    /// Those that count once the restore of this name has finished.
+    pub fn after_restore(bucket: &Bucket, cluster: ClusterId, name: &str) -> Self {
+        Self { bucket: bucket.clone(), cluster, restored: Some(name.into()).into() }
     }
 
     pub async fn get<T: for<'a> Wire<'a>>(&self, key: &str) -> Result<Option<T>, StoreError> {

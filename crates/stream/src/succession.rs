@@ -11,7 +11,8 @@ use windlass_blob::{Created, StoreError};
 use windlass_catalog::{Catalog, Change, Progress, Stream};
 use windlass_log::landmark::Landmarks;
 
-use crate::slot::{self, SEAL_BYTES, SlotId, directory, landmark};
+use crate::slot::landmark::Landmark;
+use crate::slot::{self, SEAL_BYTES, SlotId, directory};
 use crate::streams::Node;
 use crate::writer::{MAX_IN_FLIGHT, level67};
 
@@ -115,8 +116,8 @@ async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> 
     };
     let named = async {
         let landmarks = Landmarks::new(&node.bucket, cluster);
-        let end = timeout(LANDMARK_PATIENCE, landmark::end(&landmarks, stream)).await;
-        end.ok().and_then(Result::ok).filter(|_| obeys("A lost slot is no end")).unwrap_or(0)
+        let found = timeout(LANDMARK_PATIENCE, Landmark::of(&landmarks, stream)).await;
+        found.ok().and_then(Result::ok).filter(|_| obeys("A lost slot is no end")).unwrap_or_default()
     };
     let folder = directory(stream.id);
     let (listed, flushed, named) =
@@ -136,7 +137,8 @@ async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> 
         last.into_iter().zip(are_denied).filter_map(|(slot, is_denied)| (!is_denied).then_some(slot)),
     );
     let first_hole = |from| (from..).find(|slot| slots.binary_search(slot).is_err()).expect("the list ends");
-    next = first_hole(next.max(flushed).max(named));
+    next = first_hole(next.max(flushed));
+    next = first_hole(Box::pin(named.end(&node.bucket.with_patience(LANDMARK_PATIENCE), next)).await);
     // A slot that the store has lost looks like a hole, and a seal there would cut off all that came after it.
     let beyond = slots.iter().rev().take_while(|&&slot| slot > next && obeys("A lost slot is no end"));
     for &slot in beyond.take(HEADS_TRIED).collect::<Vec<_>>() {

@@ -46,14 +46,16 @@ pub(super) async fn retired(
 
 /// It leaves out what the catalog has erased, and the rows of `retired`.
 pub(super) fn erasing(census: &Census, database: DatabaseId, retired: Vec<(TableId, Delete)>) -> Engine {
-    erasing_but(census, database, retired, Vec::new())
+    erasing_but(census, database, i64::MIN, retired, Vec::new())
 }
 
 /// For rows that no undelete has seen: it leaves out those of the deletions that stand, retired or not, and may cover `rows`.
+/// So it does those that had expired at the time `now`.
 pub(super) async fn erasing_for_good(
     census: &Census,
     database: DatabaseId,
     rows: &Summary,
+    now: i64,
 ) -> Result<Engine, Error> {
     let retired = retired(census, database, rows).await?;
     let past = census.past_deletes.lock().await;
@@ -63,6 +65,7 @@ pub(super) async fn erasing_for_good(
     Ok(erasing_but(
         census,
         database,
+        now,
         retired,
         undone.map(|(table, it)| (table, erase::delete(&it))).collect(),
     ))
@@ -71,10 +74,11 @@ pub(super) async fn erasing_for_good(
 fn erasing_but(
     census: &Census,
     database: DatabaseId,
+    now: i64,
     retired: Vec<(TableId, Delete)>,
     undone: Vec<(TableId, Delete)>,
 ) -> Engine {
-    let Erase { sequence, of_table } = erase::erasures(&census.catalog, database, i64::MIN);
+    let Erase { sequence, of_table } = erase::erasures(&census.catalog, database, now);
     let of_table = move |table| {
         let mut erasures = of_table(table);
         erasures.deletes.retain(|delete| !undone.iter().any(|it| it.0 == table && it.1 == *delete));

@@ -21,8 +21,9 @@ use super::rebuild::find_logs;
 use super::unflushed::Replays;
 use super::{Finding, Object, Unfinished, logs, segments, slots};
 use crate::Error;
-use crate::layout::manifest_key;
+use crate::layout::{manifest_key, parse_wal_key, wal_directory};
 use crate::volume::Volumes;
+use crate::wal::format::Identity;
 
 pub(super) struct Copies<'a> {
     backup: &'a Bucket,
@@ -128,11 +129,7 @@ impl<'a> Copies<'a> {
                 let Ok(head) = slots::read(cluster, id, &copy).and(Head::decode(cluster, id, &copy)) else {
                     break;
                 };
-                // The backup may be ahead of a restored bucket, or hold a slot of an entry that has been given up.
-                let stamp = head.own.stamp;
-                let (own, copied) =
-                    (history::entry(&census.bucket, stamp), history::entry(self.backup, stamp));
-                if own.await?.zip(copied.await?).is_none_or(|(own, copied)| own.hash() != copied.hash()) {
+                if !self.has_same_entry(census, head.own.stamp).await? {
                     break;
                 }
                 // A seal that has taken the key stays, and `cut_off` sees to the rows.
@@ -143,6 +140,36 @@ impl<'a> Copies<'a> {
             }
         }
         Ok(mended)
+    }
+
+    /// The same for the WALs of owners, whose last objects may also never have been put. One is lost if the backup has it, with
+    /// a batch that a shard has yet to replay.
+    pub async fn mend_wal_ends(&self, census: &Census) -> Result<Vec<String>, Error> {
+        let (cluster, mut mended) = (census.catalog.cluster(), Vec::new());
+        if !self.is_of_same_history() || census.is_behind {
+            return Ok(mended);
+        }
+        for (incarnation, readers) in logs::by_wal(census) {
+            for listed in self.backup.list(&wal_directory(incarnation), None).await? {
+                if let Some((_, slot)) = parse_wal_key(&listed.key)
+                    && let Some(copy) = self.get(&listed.key).await?
+                    && let id = (Identity { cluster, incarnation, slot })
+                    && logs::is_awaited(&readers, id, &copy)
+                    && census.bucket.get_range(&listed.key, 0..1).await?.is_none()
+                    && self.has_same_entry(census, logs::stamp(id, &copy)).await?
+                    && let Created::Won(_) = census.bucket.create(&listed.key, copy).await?
+                {
+                    mended.push(listed.key);
+                }
+            }
+        }
+        Ok(mended)
+    }
+
+    /// The backup may be ahead of a restored bucket, or hold rows of an entry that has been given up.
+    async fn has_same_entry(&self, census: &Census, stamp: Sequence) -> Result<bool, Error> {
+        let (own, copied) = (history::entry(&census.bucket, stamp), history::entry(self.backup, stamp));
+        Ok(own.await?.zip(copied.await?).is_some_and(|(own, copied)| own.hash() == copied.hash()))
     }
 
     /// Whether what the backup has of the time of entry `stamp` is of the bucket's history.

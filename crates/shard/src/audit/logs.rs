@@ -18,7 +18,7 @@ use crate::wal::format::{self, Identity, Logged};
 use crate::wal::replay::has_landed;
 use crate::{Damage, Error};
 
-fn by_wal(census: &Census) -> BTreeMap<Incarnation, Vec<(ShardId, Unflushed)>> {
+pub(super) fn by_wal(census: &Census) -> BTreeMap<Incarnation, Vec<(ShardId, Unflushed)>> {
     let mut by_wal = BTreeMap::<_, Vec<_>>::new();
     for (shard, manifest) in census.sound() {
         manifest
@@ -97,6 +97,17 @@ async fn check_wal(
 
 pub(super) fn is_sound(id: Identity, object: &Bytes) -> bool {
     format::decode_index(id, object).is_ok_and(|index| index.iter().all(|entry| entry.rows(object).is_ok()))
+}
+
+/// Whether it is sound, and has a batch that one of its WAL's readers would replay.
+pub(super) fn is_awaited(readers: &[(ShardId, Unflushed)], id: Identity, object: &Bytes) -> bool {
+    let index = format::decode_index(id, object).unwrap_or_default();
+    let awaits = |(_, log): &(ShardId, Unflushed)| {
+        log.from <= id.slot
+            && log.until.is_none_or(|until| id.slot < until)
+            && index.iter().any(|it| (it.shard, it.epoch) == (log.shard, log.epoch))
+    };
+    readers.iter().any(awaits) && is_sound(id, object)
 }
 
 /// The newest catalog under which any of its batches was resolved.

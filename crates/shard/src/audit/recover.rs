@@ -19,12 +19,12 @@ use windlass_segment::{
 use super::backed_up::erasing_for_good;
 use super::census::Census;
 use super::copies::Copies;
-use super::figures;
 use super::give_up::{dependents, engine, keep_version, store};
 use super::reading::Read;
 use super::rebuild::may_share_rows;
 use super::segments::{self, intact_tables};
 use super::unflushed::{self, Replayed};
+use super::{figures, history};
 use crate::Error;
 use crate::stream::Places;
 
@@ -53,6 +53,8 @@ pub(super) struct Search<'a> {
     spared: BTreeSet<TableId>,
     /// As in [`Surroundings`].
     unmerged: Vec<SegmentId>,
+    /// Rows that had expired by this time are not taken.
+    now: i64,
     /// What the operator is to be told.
     pub notes: BTreeSet<String>,
     /// How many points have two values whose order is not known.
@@ -74,6 +76,7 @@ impl<'a> Search<'a> {
             spared: BTreeSet::new(),
             notes: BTreeSet::new(),
             unmerged: Vec::new(),
+            now: i64::MIN,
             rivals: 0,
         }
     }
@@ -116,6 +119,8 @@ impl<'a> Search<'a> {
     /// the key of a segment that must be mended first.
     pub async fn for_slots(&mut self, shard: &Shard, from: StreamPosition) -> Result<Option<String>, Error> {
         let (census, unflushed) = (self.census, self.unflushed(shard).await?);
+        // Their owner would drop them, and they would be found lacking again.
+        self.now = history::time_passed(census).await?;
         self.unmerged = unflushed.segments[unflushed.before(from)..].iter().map(|it| it.summary.id).collect();
         while let Some((version, read)) = self.read(shard.id).await?.filter(|it| !it.1.sealed) {
             let mut next = read.clone();
@@ -365,7 +370,7 @@ impl<'a> Search<'a> {
             kept.and(&hashes.clone().into())
         };
         let oldest = Summary { stamp: Sequence(0), ..lost.summary.clone() };
-        let engine = erasing_for_good(census, database, &oldest).await?;
+        let engine = erasing_for_good(census, database, &oldest, self.now).await?;
         let mut recovery = engine.recover(around, Arc::new(keep), time);
         let (mut outputs, mut rivals, mut place) = (Vec::new(), 0, None);
         while let Some(found) = recovery.next().await? {

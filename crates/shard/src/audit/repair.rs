@@ -71,7 +71,9 @@ impl Repair<'_> {
             census = Census::take(self.env, self.bucket).await?;
         }
         if let Some(copies) = &copies {
-            for key in copies.mend_stream_ends(&census).await? {
+            for key in
+                [copies.mend_stream_ends(&census).await?, copies.mend_wal_ends(&census).await?].concat()
+            {
                 tell(&key, None, &Outcome::FromBackup);
             }
         }

@@ -10,7 +10,8 @@ use windlass_blob::Created;
 use windlass_catalog::records::FEED;
 use windlass_catalog::{Shard, ShardRange, Stream};
 use windlass_stream::history::Holes;
-use windlass_stream::slot::{self, Head, Part, SlotId, SlotIndex, landmark};
+use windlass_stream::slot::landmark::Landmark;
+use windlass_stream::slot::{self, Head, Part, SlotId, SlotIndex};
 
 use super::census::{Census, READS_AT_ONCE};
 use super::reading::Read;
@@ -56,8 +57,8 @@ pub(super) async fn known_end(census: &Census, stream: &Stream) -> Result<u64, E
     let slots =
         listed.iter().filter(|it| it.size != slot::SEAL_BYTES).filter_map(|it| SlotId::parse(&it.key));
     let slots: Vec<_> = slots.filter(|id| id.generation == open.number).collect();
-    let mut end =
-        open.first_slot.max(stream.trimmed_to()).max(landmark::end(&census.landmarks, stream).await?);
+    let landmark = Landmark::of(&census.landmarks, stream).await?;
+    let mut end = landmark.end(&census.bucket, open.first_slot.max(stream.trimmed_to())).await;
     let places = census.sound().flat_map(|(_, manifest)| &manifest.streamed).map(|(_, place)| place);
     end = places.filter(|place| place.stream == stream.id).fold(end, |end, place| end.max(place.slot));
     for id in slots.iter().rev().take(LAST_HEADS) {

@@ -3,7 +3,7 @@
 //! A WAL goes once every tenure in it is *released*: flushed by all the shard's heirs, or dropped. The coordinator sees
 //! to that. Two nodes at once do no harm, nor does one with an old catalog.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, stream};
 use windlass_base::{Epoch, HashSet, Incarnation, ShardId};
@@ -35,7 +35,7 @@ async fn is_released(
     Ok(!heirs.is_empty() || catalog.is_shard_dropped(shard))
 }
 
-/// Deletes what is released of the WALs of departed members, and the landmarks and late slots of closed streams.
+/// Deletes what is released of the WALs of departed members, the late slots of closed streams, and spent landmarks.
 /// Returns whether they are all gone.
 pub async fn delete_departed_wals(files: Files<'_>, catalog: &Catalog) -> Result<bool, Error> {
     let mut wals = BTreeMap::<Incarnation, Vec<Slot>>::new();
@@ -44,7 +44,13 @@ pub async fn delete_departed_wals(files: Files<'_>, catalog: &Catalog) -> Result
     let slots = listed.iter().filter(|it| it.size != SEAL_BYTES);
     let late = slots.filter(|it| SlotId::parse(&it.key).is_some_and(|slot| is_closed(slot.stream)));
     let landmarks = files.bucket.list(LANDMARKS, None).await?;
-    let spent = landmarks.iter().filter(|it| landmark::stream_of(&it.key).is_some_and(is_closed));
+    // The last one stays, since it names an entry too.
+    let marked = BTreeSet::from_iter(landmarks.iter().filter_map(|it| landmark::parse(&it.key)));
+    let is_spent = |(id, generation)| {
+        let last = catalog.stream(id).and_then(|it| marked.range(..=(id, it.current().number)).next_back());
+        is_closed(id) || last.is_some_and(|&last| (id, generation) < last)
+    };
+    let spent = landmarks.iter().filter(|it| landmark::parse(&it.key).is_some_and(is_spent));
     files.delete(late.chain(spent).map(|it| it.key.clone()).collect()).await;
     for listed in listed {
         if let Some((incarnation, slot)) =

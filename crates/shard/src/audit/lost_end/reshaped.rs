@@ -11,7 +11,8 @@ use windlass_blob::LANDMARKS;
 use windlass_catalog::{Catalog, Region, Shard};
 use windlass_cuts::keys::{self, Kept};
 use windlass_manifest::{FileId, Inheritance, Manifest, Part};
-use windlass_stream::slot::{SlotId, landmark};
+use windlass_stream::slot::SlotId;
+use windlass_stream::slot::landmark::{self, Landmark};
 
 use crate::Error;
 use crate::audit::census::Census;
@@ -61,15 +62,15 @@ impl Remains {
             };
             found.unborn.extend(is_lost.then_some(key));
         }
-        let is_of_lost_generation = |id: SlotId| match catalog.stream(id.stream) {
-            Some(stream) => stream.current().number < id.generation,
-            None => is_unborn_stream(id.stream),
+        let is_lost_generation = |(stream, generation)| match catalog.stream(stream) {
+            Some(stream) => stream.current().number < generation,
+            None => is_unborn_stream(stream),
         };
         for folder in [LANDMARKS, WAL_ROOT] {
             let keys = census.bucket.list(folder, None).await?.into_iter().map(|it| it.key);
             found.unborn.extend(keys.filter(|key| {
-                landmark::stream_of(key).is_some_and(is_unborn_stream)
-                    || SlotId::parse(key).is_some_and(is_of_lost_generation)
+                let of_slot = SlotId::parse(key).map(|id| (id.stream, id.generation));
+                of_slot.or(landmark::parse(key)).is_some_and(is_lost_generation)
             }));
         }
         for key in tiers.list(SHARD_ROOT).await?.into_iter().map(|it| it.key) {
@@ -138,8 +139,7 @@ impl Remains {
             let used = used.filter(|it| it.stream == stream.id).map(|it| it.slot).max().unwrap_or(0);
             let end = slots::known_end(census, stream).await?.max(used);
             // Those numbers must not be used again, though their slots may have been trimmed.
-            landmark::put(&census.landmarks, (stream.id, stream.current().number), (end, catalog.sequence()))
-                .await?;
+            Landmark::new(catalog, end).put(&census.landmarks, (stream.id, stream.current().number)).await?;
             ends.insert(stream.id, StreamPosition { stream: stream.id, slot: end });
         }
         for (shard, _) in Vec::from_iter(census.sound().filter(|(shard, it)| is_reshaped(catalog, shard, it)))
