@@ -20,6 +20,7 @@ use super::{cursor_at, series_of, statements};
 use crate::{Error, Result, refused, unavailable};
 
 const DROPPED: &str = "the primary has dropped that database";
+const DISPLACED: &str = "a rename or an undrop has given two fields of a row the same name";
 const POINTS_PER_WRITE: usize = 20_000;
 /// For one write, if others keep touching its rows.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -55,13 +56,18 @@ impl Merge<'_> {
         self.catch_up(&mut cursor, &mut [&mut rest]).await?;
         loop {
             let mut slice = rest.take_first(POINTS_PER_WRITE);
-            if slice.rows() == 0 {
-                return Ok(merged);
-            }
+            let is_last = slice.rows() == 0;
             for apart in [false, true] {
                 self.write(&mut cursor, [&mut slice, &mut rest], apart, &mut merged).await?;
             }
-            merged.left.extend(slice.lines(false));
+            let displaced = slice.displaced();
+            if !displaced.is_empty() {
+                merged.reason.get_or_insert(DISPLACED.into());
+            }
+            merged.left.extend([slice.lines(false), displaced].concat());
+            if is_last {
+                return Ok(merged);
+            }
         }
     }
 

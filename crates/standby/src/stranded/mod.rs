@@ -5,6 +5,7 @@
 mod course;
 mod merge;
 mod pending;
+mod renames;
 mod statements;
 
 use std::io::Write;
@@ -21,6 +22,7 @@ use windlass_stream::Streams;
 
 use self::course::Course;
 pub use self::merge::{Merge, Merged};
+use self::renames::Renames;
 use crate::{Error, Result, refused, unavailable};
 
 /// A row may be wider than a line can be.
@@ -99,14 +101,17 @@ pub async fn lines(log: &Log, feeds: &Feeds, database: &str, cursor: Option<Stri
     let (fork, found) = (fork_of(&catalog)?, catalog.database_named(database));
     let found = found.ok_or_else(|| refused(format!("there is no database {database}")))?;
     let cursor = if let Some(cursor) = cursor { cursor } else { cursor_at(log, &fork, found.id).await? };
-    let request = Request { database, cursor: Some(&cursor), ..Request::default() };
+    let (mut renames, cursor) = Renames::in_cursor(&cursor)?;
+    let request = Request { database, cursor: Some(cursor), ..Request::default() };
     let (page, mut text) = (feeds.read(request, &Everything).await?, Vec::new());
     for line in page.lines(0) {
-        if let Line::Row(row) = line {
-            write_row(&row, &mut text).map_err(refused)?;
+        match line {
+            Line::Row(row) => write_row(&row, &renames, &mut text).map_err(refused)?,
+            Line::Event(event) => renames.follow(event)?,
+            Line::Cursor(_) => {}
         }
     }
-    Ok(Lines { text, next: (!page.has_caught_up).then(|| page.cursor().into()) })
+    Ok(Lines { text, next: (!page.has_caught_up).then(|| renames.cursor(page.cursor())) })
 }
 
 /// The start of a row's line, which is the same at both sites.
@@ -118,7 +123,7 @@ fn series_of(row: &NamedRow<'_>) -> Result<Vec<u8>, Unspellable> {
     Ok(series)
 }
 
-fn write_row(row: &NamedRow<'_>, out: &mut Vec<u8>) -> Result<(), Unspellable> {
+fn write_row(row: &NamedRow<'_>, renames: &Renames, out: &mut Vec<u8>) -> Result<(), Unspellable> {
     let series = series_of(row)?;
     for fields in Vec::from_iter(row.fields()).chunks(FIELDS_PER_LINE) {
         out.extend(&series);
@@ -129,6 +134,7 @@ fn write_row(row: &NamedRow<'_>, out: &mut Vec<u8>) -> Result<(), Unspellable> {
             write_value(value, out);
         }
         _ = writeln!(out, " {}", row.time());
+        renames.write_comment(row.table(), |name| fields.iter().any(|it| it.0 == name), out);
     }
     Ok(())
 }

@@ -9,6 +9,7 @@ use windlass_base::{ColumnKind, TableId};
 use windlass_catalog::Scope;
 use windlass_line::{Clock, Line, Precision, first_line, next_line, spell};
 
+use super::renames::{Rename, noted_in};
 use crate::{Result, refused};
 
 const CLOCK: Clock = Clock { precision: Precision::Nanoseconds, now: 0 };
@@ -38,6 +39,10 @@ struct Row {
     tags: BTreeMap<String, Vec<u8>>,
     fields: BTreeMap<String, Point>,
     dropped: BTreeMap<Scope, Point>,
+    /// Those whose names have gone to the points of other fields.
+    displaced: Vec<(String, Point)>,
+    /// The fields that the primary has written, if a point has renames.
+    written: BTreeSet<String>,
 }
 
 struct Point {
@@ -45,6 +50,8 @@ struct Point {
     value: Vec<u8>,
     /// Those that cover it, and have not been taken back.
     erasures: Vec<Arc<Erasure>>,
+    /// Those from or to its name that came before it, and that the primary has not repeated so far.
+    renames: Vec<Rename>,
 }
 
 /// The rows that a delete covers.
@@ -67,6 +74,27 @@ impl Erasure {
 }
 
 impl Row {
+    /// For a point of another field than that which may have the name.
+    fn place(&mut self, name: &str, point: Point) {
+        self.displaced.extend(self.fields.insert(name.into(), point).map(|other| (name.into(), other)));
+    }
+
+    fn rename(&mut self, from: &str, to: &str) {
+        let mut has_had_it = |name: &str| {
+            let point = self.fields.get_mut(name);
+            point.and_then(|it| it.renames.extract_if(.., |it| it.0 == from && it.1 == to).next()).is_some()
+        };
+        let (stays, is_there) = (has_had_it(from), has_had_it(to));
+        // One that is there already was written later, to the same field.
+        if !stays && let Some(point) = self.fields.remove(from).filter(|_| !is_there) {
+            self.place(to, point);
+        }
+        if self.written.remove(from) {
+            self.written.insert(to.into());
+            self.fields.retain(|name, _| !is_there || name != to);
+        }
+    }
+
     fn tag_values(&self) -> BTreeMap<String, String> {
         // A tag's value is spelt like a field's name.
         let value = |name, tag: &[u8]| {
@@ -96,6 +124,8 @@ impl Pending {
             let line = Line::parse(text, at, CLOCK).map_err(refused)?;
             let (mut series, mut row) = (spelt(spell::table, &line.table), Row::default());
             at += series.len();
+            start = next_line(text, line.end);
+            let renames = noted_in(&text[line.end.min(text.len())..start.unwrap_or(text.len())])?;
             for column in line.columns {
                 let (name, whole) =
                     ([spelt(spell::name, &column.name), b"=".into()].concat(), text.get(at..column.end));
@@ -105,9 +135,10 @@ impl Pending {
                 match column.kind {
                     ColumnKind::Tag => _ = row.tags.insert(column.name.into(), whole.into()),
                     _ => {
-                        _ = row
-                            .fields
-                            .insert(column.name.into(), Point { value: value.into(), erasures: vec![] })
+                        let own = renames.iter().filter(|it| it.0 == column.name || it.1 == column.name);
+                        let point =
+                            Point { value: value.into(), erasures: vec![], renames: own.cloned().collect() };
+                        row.fields.insert(column.name.into(), point);
                     }
                 }
                 at = column.end;
@@ -115,8 +146,12 @@ impl Pending {
             series.extend(row.tags.values().flatten());
             let rows = pending.tables.entry(line.table.into()).or_default().entry(line.time).or_default();
             let known = rows.entry(series).or_insert(Row { tags: row.tags, ..Row::default() });
-            known.fields.extend(row.fields);
-            start = next_line(text, line.end);
+            for (name, point) in row.fields {
+                match known.fields.get_mut(&name) {
+                    Some(earlier) if earlier.renames == point.renames => *earlier = point,
+                    _ => known.place(&name, point),
+                }
+            }
         }
         Ok(pending)
     }
@@ -158,7 +193,11 @@ impl Pending {
         fields: impl Iterator<Item = &'a str>,
     ) {
         if let Some(row) = self.tables.get_mut(table).and_then(|it| it.get_mut(&time)?.get_mut(&series())) {
-            fields.for_each(|field| _ = row.fields.remove(field));
+            let has_renames = row.fields.values().any(|it| !it.renames.is_empty());
+            for field in fields {
+                row.fields.remove(field);
+                row.written.extend(has_renames.then(|| field.into()));
+            }
         }
     }
 
@@ -178,7 +217,10 @@ impl Pending {
         let in_time = self.table(subject).into_iter().flatten().filter(|it| erasure.times.contains(it.0));
         let has_tags = |row: &&mut Row| erasure.tags.iter().all(|it| row.tags.get(&it.0) == it.1.as_ref());
         let rows = in_time.flat_map(|it| it.1.values_mut()).filter(has_tags);
-        rows.flat_map(|row| row.fields.values_mut().chain(row.dropped.values_mut())).for_each(change);
+        rows.flat_map(|Row { fields, dropped, displaced, .. }| {
+            fields.values_mut().chain(dropped.values_mut()).chain(displaced.iter_mut().map(|it| &mut it.1))
+        })
+        .for_each(change);
     }
 
     fn table(&mut self, subject: Subject<'_>) -> Option<&mut Table> {
@@ -201,11 +243,13 @@ impl Pending {
         let (table, name) =
             (self.tables.entry(subject.table.into()).or_default(), spelt(spell::table, subject.table));
         for (time, rows) in dropped.into_iter().flatten() {
-            for Row { tags, fields, dropped } in rows.into_values() {
+            for Row { tags, fields, dropped, displaced, written } in rows.into_values() {
                 let series = name.iter().chain(tags.values().flatten()).copied().collect();
                 let row =
                     table.entry(time).or_default().entry(series).or_insert(Row { tags, ..Row::default() });
-                row.fields.extend(fields);
+                fields.into_iter().for_each(|(name, point)| row.place(&name, point));
+                row.displaced.extend(displaced);
+                row.written.extend(written);
                 row.dropped.extend(dropped);
             }
         }
@@ -222,15 +266,14 @@ impl Pending {
     pub fn undrop_field(&mut self, subject: Subject<'_>, name: &str) {
         self.dropped_fields.remove(&subject.scope);
         for row in self.rows_of(subject) {
-            row.fields.extend(row.dropped.remove(&subject.scope).map(|point| (name.into(), point)));
+            if let Some(point) = row.dropped.remove(&subject.scope) {
+                row.place(name, point);
+            }
         }
     }
 
     pub fn rename_field(&mut self, subject: Subject<'_>, from: &str, to: &str) {
-        for row in self.rows_of(subject) {
-            let point = row.fields.remove(from);
-            row.fields.extend(point.map(|point| (to.into(), point)));
-        }
+        self.rows_of(subject).for_each(|row| row.rename(from, to));
     }
 
     /// Takes out the first rows, of about so many points.
@@ -261,12 +304,22 @@ impl Pending {
 
     /// With `apart`, each field has a line of its own, and so is not refused for another's fault.
     pub fn lines(&self, apart: bool) -> Vec<u8> {
+        self.spell(if apart { 1 } else { super::FIELDS_PER_LINE }, |row| row.points().collect())
+    }
+
+    /// The lines of the points whose names have gone to others.
+    pub fn displaced(&self) -> Vec<u8> {
+        self.spell(1, |row| {
+            let standing = row.displaced.iter().filter(|it| it.1.erasures.is_empty());
+            standing.map(|(name, it)| (name, &it.value[..])).collect()
+        })
+    }
+
+    fn spell(&self, per_line: usize, points: impl Fn(&Row) -> Vec<(&String, &[u8])>) -> Vec<u8> {
         let mut out = Vec::new();
         for (time, rows) in self.tables.values().flatten() {
             for (series, row) in rows {
-                for fields in
-                    Vec::from_iter(row.points()).chunks(if apart { 1 } else { super::FIELDS_PER_LINE })
-                {
+                for fields in points(row).chunks(per_line) {
                     out.extend(series);
                     for (at, (name, value)) in fields.iter().enumerate() {
                         out.extend(
@@ -280,4 +333,27 @@ impl Pending {
         }
         out
     }
+}
+
+#[test]
+fn a_point_gets_each_rename_once_and_none_is_lost() {
+    let subject = Subject { table: "t", scope: Scope::Table(windlass_base::DatabaseId(1), TableId(1)) };
+    let check = |text: &str, written: &[&str], renames: &[(&str, &str)], wanted: [&str; 2]| {
+        let mut pending = Pending::parse(text.replace('#', "# AFTER-RENAMES: ").as_bytes()).unwrap();
+        pending.overwrite("t", 1, || b"t".into(), written.iter().copied());
+        renames.iter().for_each(|(from, to)| pending.rename_field(subject, from, to));
+        assert_eq!(
+            [pending.lines(false), pending.displaced()].map(|it| String::from_utf8(it).unwrap()),
+            wanted
+        );
+    };
+    let (after, once) = ("t a=1,b=2 1\n#[[\"a\",\"b\"]]\n", [("a", "b")]);
+    check(after, &[], &once, ["t a=1,b=2 1\n", ""]);
+    check(after, &[], &[("a", "b"), ("b", "c")], ["t a=1,c=2 1\n", ""]);
+    check(after, &["a"], &once, ["", ""]);
+    check("t a=1,b=2 1\n", &[], &once, ["t b=1 1\n", "t b=2 1\n"]);
+    check(&format!("t a=0 1\n{}", after.replace("a=1,", "")), &[], &once, ["t b=2 1\n", ""]);
+    check(&format!("t a=0 1\n{}", after.replace(",b=2", "")), &[], &once, ["t a=1 1\n", "t a=0 1\n"]);
+    let exchange = [("a", "x"), ("b", "a"), ("x", "b")];
+    check(&format!("t a=1,b=2 1\n#{}\n", serde_json::json!(exchange)), &[], &exchange, ["t a=1,b=2 1\n", ""]);
 }
