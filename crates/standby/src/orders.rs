@@ -89,6 +89,8 @@ impl Site {
         let source = Source::found(&[url.to_owned()], contact.peer_address);
         let catalog = match (self.0.primary(), self.0.mirror()) {
             (Some(primary), _) => {
+                // A restored bucket has none, and without one its next start would end the closure.
+                Head::found(&self.0.env, &self.0.bucket, contact.cluster, None).await?;
                 primary.hear_of(&report.promotions).await?;
                 let why = format!(
                     "the site of {url} has not taken over from this one; run `windlass standby switch` there"

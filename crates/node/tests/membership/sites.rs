@@ -6,10 +6,13 @@ use std::time::Duration;
 use windlass_base::{Env, Level};
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::records::{CLOSURE, TYPES};
+use windlass_catalog::wire::Wire;
 use windlass_catalog::{Change, DescentStep, LOWEST_LEVEL, PastChange, RowFilter};
 use windlass_feed::{Everything, Line, Request};
 use windlass_ingest::Outcome;
 use windlass_node::NodeConfig;
+use windlass_peer::Service;
+use windlass_standby::message::{Reply, Request as SiteRequest, Wish};
 use windlass_standby::stranded::{self, Merge};
 use windlass_standby::{Contact, Discover, Role, Site, SiteConfig};
 
@@ -202,6 +205,37 @@ async fn a_switch_loses_nothing_whoever_is_killed_during_it() {
         sites.assert_rows(new, sites.rows).await;
         sites.assert_rows(old, sites.rows).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_that_is_promoted_back_no_longer_tells_of_its_hand_over() {
+    let mut sites = Sites::new().await;
+    let (standby, mut catalogs) =
+        (sites.site(1), sites.fleets[0].processes[&0].node.session().unwrap().log.subscribe());
+    let yielded = tokio::select! {
+        _ = standby.switch() => panic!("it has switched without a yield"),
+        catalog = catalogs.wait_for(|it| it.closure().is_some()) => catalog.unwrap().clone(),
+    };
+    // The test goes on in the standby's place, and then loses the reply.
+    NODES[1].into_iter().for_each(|node| sites.fleets[1].kill(node));
+    let (standby, network) = (yielded.standbys().next().unwrap(), sites.fleets[0].hub.network("10"));
+    let ask = async |request: &SiteRequest| {
+        Reply::decode(&network.call(&"0".into(), Service::Site, request.encode().into()).await.unwrap())
+            .unwrap()
+    };
+    let (to, has) = (standby.site, (yielded.sequence(), yielded.hash()));
+    let wish = SiteRequest::Cut(Wish { standby, has, base: None, is_thorough: false });
+    let Reply::Offer(offer) = ask(&wish).await else { panic!("no cut is offered") };
+    let hand_over = SiteRequest::HandOver { to, after: offer.cut.rows.sequence, ends: offer.cut.rows.ends };
+    ask(&hand_over).await;
+    sites.settle(0, Role::Standby).await;
+    assert!(matches!(ask(&hand_over).await, Reply::HandedOver(_)));
+
+    sites.site(0).promote().await.unwrap();
+    sites.settle(0, Role::Primary).await;
+    assert!(!matches!(ask(&hand_over).await, Reply::HandedOver(_)));
+    sites.write(0, 1).await;
+    sites.assert_rows(0, sites.rows).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{HashSet, Sequence};
 use windlass_cuts::Past;
@@ -12,15 +10,18 @@ use windlass_cuts::keys::{self, Kept};
 
 use super::follow::{PACE, Progress};
 use super::{Mirror, Shown};
-use crate::Result;
 use crate::message::{Request, contents};
+use crate::{Result, unavailable};
 
 /// A cursor's five minutes, and the longest wait of its request.
 const REACH: Duration = Duration::from_secs(360);
-/// A switch is put off for this long at most. The primary takes writes meanwhile.
+/// No copy is begun that would put a switch off for longer. The primary takes writes meanwhile.
 const PATIENCE: Duration = Duration::from_secs(45);
 /// A pass that was quicker has left little for the next.
 const QUICK_PASS: Duration = Duration::from_secs(2);
+/// Rounds wait behind the reels that are on the link, whose sizes are not known. So those go in steps, which grow while they
+/// take less than this.
+const QUICK_STEP: Duration = Duration::from_secs(1);
 /// A guess.
 const REEL_BYTES: u64 = 256 << 10;
 
@@ -31,6 +32,8 @@ pub(super) struct Reels {
     since: Sequence,
     /// The keys of the tables of contents.
     runs: HashSet<String>,
+    /// How many objects the next step copies.
+    step: usize,
 }
 
 impl Reels {
@@ -55,7 +58,7 @@ impl Reels {
 impl Mirror {
     /// Copies most of them before the primary is asked to yield, and follows it meanwhile.
     pub(super) async fn bring_reels_ahead(self: &Arc<Self>, progress: &mut Progress) {
-        let mut reels = Reels::default();
+        let (mut reels, until) = (Reels::default(), Instant::now() + PATIENCE);
         let bring = async {
             let (past, catalog) = (
                 Past { bucket: &self.site.bucket, cluster: self.cluster },
@@ -66,7 +69,7 @@ impl Mirror {
             // An earlier leader may have had it yield.
             while catalog.closure().is_none() {
                 let began = Instant::now();
-                self.bring_reels(&mut reels).await?;
+                self.bring_reels(&mut reels, Some(until)).await?;
                 if began.elapsed() < QUICK_PASS {
                     break;
                 }
@@ -81,7 +84,8 @@ impl Mirror {
         };
         tokio::select! {
             biased;
-            brought = timeout(PATIENCE, bring) => if brought != Ok(Ok(())) {
+            // A step that is left behind would go on filling the link.
+            brought = timeout(2 * PATIENCE, bring) => if brought != Ok(Ok(())) {
                 tracing::warn!(?brought, "the feeds' older cursors may not outlast this switch");
             },
             () = follow => {}
@@ -89,20 +93,32 @@ impl Mirror {
         progress.reels = reels;
     }
 
-    pub(super) async fn bring_reels(&self, Reels { since, runs }: &mut Reels) -> Result<()> {
-        let (streams, here) =
-            (contents!(self.ask_primary(&Request::Reels(*since)).await?, Reels)?, &Mutex::new(runs));
-        let copies = streams.into_iter().map(|runs| async move {
-            for (contents, reels) in runs {
-                let reels = reels.into_iter().map(|key| (key, REEL_BYTES)).collect();
-                let is_here = here.lock().contains(&contents);
-                if !is_here && self.copy(reels, &mut drop).await?.is_empty() {
-                    self.copy(vec![(contents.clone(), 0)], &mut drop).await?;
-                    here.lock().insert(contents);
-                }
-            }
-            Ok(())
+    pub(super) async fn bring_reels(&self, reels: &mut Reels, until: Option<Instant>) -> Result<()> {
+        let Reels { since, runs: here, step } = reels;
+        let streams = contents!(self.ask_primary(&Request::Reels(*since)).await?, Reels)?;
+        let mut runs = Vec::from_iter(streams.into_iter().flat_map(|runs| runs.into_iter().enumerate()));
+        runs.retain(|(_, (contents, _))| !here.contains(contents));
+        runs.sort_by_key(|&(age, _)| age);
+        // Each table of contents follows its reels, as `None`.
+        let objects = runs.iter().flat_map(|(_, (contents, reels))| {
+            reels.iter().map(Some).chain([None]).map(move |reel| (contents, reel))
         });
-        join_all(Vec::from_iter(copies)).await.into_iter().collect()
+        let (objects, mut broken) = (Vec::from_iter(objects), HashSet::default());
+        let (mut left, mut took) = (&objects[..], Duration::ZERO);
+        while !left.is_empty() {
+            if until.is_some_and(|until| Instant::now() + took > until) {
+                return Err(unavailable("the link is too slow for all of them"));
+            }
+            let (began, (now, later)) = (Instant::now(), left.split_at((*step).clamp(1, left.len())));
+            let wanted = Vec::from_iter(now.iter().filter_map(|it| Some((it.1?.clone(), REEL_BYTES))));
+            let (count, gone) = (wanted.len(), self.copy(wanted, &mut drop).await?);
+            (left, took) = (later, began.elapsed());
+            *step = if took < QUICK_STEP { (*step).max(now.len() + count) } else { now.len() / 2 };
+            broken.extend(now.iter().filter(|it| it.1.is_some_and(|it| gone.contains(it))).map(|it| it.0));
+            let whole = now.iter().filter(|it| it.1.is_none() && !broken.contains(it.0));
+            let whole = Vec::from_iter(whole.map(|it| (it.0.clone(), 0)));
+            self.copy(whole, &mut |key| _ = here.insert(key)).await?;
+        }
+        Ok(())
     }
 }

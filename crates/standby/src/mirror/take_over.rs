@@ -115,7 +115,8 @@ impl Mirror {
             self.round(progress).await?;
             let shown = self.newest().await?;
             if has_yielded(&shown) {
-                _ = tokio::time::timeout(LAST_REELS_PATIENCE, self.bring_reels(&mut progress.reels)).await;
+                _ = tokio::time::timeout(LAST_REELS_PATIENCE, self.bring_reels(&mut progress.reels, None))
+                    .await;
                 let AsOf { sequence: after, ends, .. } = shown.held.cut.rows.clone();
                 let reply = self.ask_primary(&Request::HandOver { to: self.id, after, ends }).await?;
                 return self.begin_to_take_over(contents!(reply, HandedOver)?).await;
