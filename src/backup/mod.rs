@@ -43,6 +43,7 @@ const CONTENTS: Contents = Contents {
     needs: |backup, landmarks| Box::pin(needs(backup, landmarks)),
     pairing_of: |backup| Box::pin(pairing_of(backup)),
     last_run: |backup| Box::pin(last_run(backup)),
+    time_passed: |bucket, cluster| Box::pin(async move { Ok(audit::time_passed(&bucket, cluster).await?) }),
     mark_ends: |backup, bucket, name| {
         Box::pin(
             async move { Ok(audit::mark_ends(&Env::system(), &as_bucket(backup), &bucket, &name).await?) },

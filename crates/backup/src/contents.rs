@@ -52,6 +52,8 @@ pub struct Contents {
     /// The cluster, and the level of its pairing. It fails if that cluster can have no segment store.
     pub pairing_of: fn(Backup) -> Later<(ClusterId, Level)>,
     pub last_run: fn(Backup) -> Later<LastRun>,
+    /// The time by which the rows of the cluster expire, in nanoseconds, if it has recorded one.
+    pub time_passed: fn(Bucket, ClusterId) -> Later<Option<i64>>,
     /// Gives a bucket the landmarks of a backup, for the restore of this name.
     pub mark_ends: fn(Backup, Bucket, String) -> Later<()>,
 }

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::Env;
 
@@ -21,6 +22,8 @@ const KEEP: &str = "dated/keep";
 /// Each under the second since 1970 by which it had finished.
 const INDEXES: &str = "dated/indexes/";
 const VERSIONS: &str = "dated/versions/";
+/// How far the cluster's record of the time may be behind while nodes run.
+const RECORD_LAG_SECONDS: u64 = 60;
 
 pub(crate) fn version_name(entry: Entry) -> String {
     format!("{VERSIONS}{:032x}", entry.sum)
@@ -84,22 +87,49 @@ pub(crate) async fn keep_version(files: &Files, key: &str, entry: Entry) -> Resu
     }
 }
 
-/// Adds a backup that has just been finished to the dated ones, and drops those that are too old. Without a `period`,
-/// the place's last one counts. Returns the keys that the rest need.
-pub(crate) async fn add(files: &Files, index: &Index, period: Option<Duration>) -> Result<BTreeSet<String>> {
-    let period = match (period, files.read(KEEP).await?) {
-        (Some(period), _) => {
-            files.commit(KEEP, period.as_secs().to_string().into()).await.map(|()| period.as_secs())?
+fn wall_time() -> Duration {
+    Duration::from_nanos(Env::system().wall_nanos().max(0) as u64)
+}
+
+/// What decides which dates a run keeps.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    /// Without one, the place's last counts.
+    pub period: Option<Duration>,
+    /// As [`crate::Contents::time_passed`] gives it.
+    pub passed: Option<i64>,
+}
+
+impl Terms {
+    async fn period(self, files: &Files) -> Result<Option<u64>> {
+        let stored = |text: Bytes| {
+            String::from_utf8_lossy(&text).parse().context("give --keep: the backup's own is damaged")
+        };
+        match self.period {
+            Some(period) => Ok(Some(period.as_secs())),
+            None => files.read(KEEP).await?.map(stored).transpose(),
         }
-        (None, Some(text)) => {
-            String::from_utf8_lossy(&text).parse().context("give --keep: the backup's own is damaged")?
-        }
-        (None, None) => return Ok(BTreeSet::new()),
-    };
+    }
+
+    fn passed_second(self) -> Option<u64> {
+        self.passed.map(|nanos| nanos.max(0) as u64 / 1_000_000_000)
+    }
+}
+
+/// Adds a backup that has just been finished to the dated ones, and drops those that are too old. Returns the keys that
+/// the rest need.
+pub(crate) async fn add(files: &Files, index: &Index, terms: Terms) -> Result<BTreeSet<String>> {
+    let Some(period) = terms.period(files).await? else { return Ok(BTreeSet::new()) };
+    if terms.period.is_some() {
+        files.commit(KEEP, period.to_string().into()).await?;
+    }
     // Rounded up, so that none has a write from after its date. The wait keeps the next from sharing that.
-    let finished = Duration::from_nanos(Env::system().wall_nanos().max(0) as u64);
+    let finished = wall_time();
     let now = finished.as_secs() + 1;
     tokio::time::sleep(Duration::from_secs(now) - finished).await;
+    // Nor may a clock that is behind date it.
+    let later = terms.passed_second().filter(|&it| it > now + RECORD_LAG_SECONDS);
+    let now = later.map_or(now, |it| it + RECORD_LAG_SECONDS);
     if period > 0 {
         let changing =
             index.0.iter().filter_map(|(key, entry)| Some((key, (*entry)?))).filter(|it| may_change(it.0));
@@ -109,12 +139,24 @@ pub(crate) async fn add(files: &Files, index: &Index, period: Option<Duration>) 
         stream::iter(changing).map(Ok).try_for_each_concurrent(CONCURRENT_COPIES, keep).await?;
         files.commit(&format!("{INDEXES}{now}"), index.encode()).await?;
     }
+    drop_expired(files, terms).await?;
+    needed(files).await
+}
+
+/// Drops the dates that are too old both by this machine's clock and by the cluster's. Returns whether there were any.
+pub(crate) async fn drop_expired(files: &Files, terms: Terms) -> Result<bool> {
+    let Some(period) = terms.period(files).await? else { return Ok(false) };
+    let now = wall_time().as_secs().min(terms.passed_second().map_or(u64::MAX, |it| it + RECORD_LAG_SECONDS));
+    let mut expired = seconds(files).await?;
+    expired.retain(|second| period == 0 || second.saturating_add(period) < now);
+    files.remove(expired.iter().map(|second| format!("{INDEXES}{second}"))).await?;
+    Ok(!expired.is_empty())
+}
+
+/// The keys that the dates need. It drops the versions that none does.
+pub(crate) async fn needed(files: &Files) -> Result<BTreeSet<String>> {
     let (mut keys, mut versions) = (BTreeSet::new(), files.list(VERSIONS).await?);
     for second in seconds(files).await? {
-        if period == 0 || second.saturating_add(period) < now {
-            files.remove([format!("{INDEXES}{second}")]).await?;
-            continue;
-        }
         for (key, entry) in read(files, second).await?.0 {
             entry.iter().for_each(|&entry| _ = versions.remove(&version_name(entry)[VERSIONS.len()..]));
             keys.extend((!may_change(&key)).then_some(key));

@@ -9,8 +9,8 @@ use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use windlass_blob::Bucket;
 use windlass_blob::s3::S3Args;
+use windlass_blob::{Bucket, StoreError};
 
 /// In a folder, a file is written under this name and then renamed.
 const DRAFT: &str = "index.new";
@@ -63,6 +63,15 @@ fn unless_absent<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),
     }
+}
+
+/// Whether an error is for lack of room. Of the quota of a bucket there is only the text.
+pub(crate) fn is_full(error: &anyhow::Error) -> bool {
+    error.chain().any(|cause| match (cause.downcast_ref::<io::Error>(), cause.downcast_ref::<StoreError>()) {
+        (Some(it), _) => matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded),
+        (_, Some(it)) => it.is_full() || it.to_string().contains("QuotaExceeded"),
+        _ => false,
+    })
 }
 
 fn create_folder(folder: &Path) -> io::Result<()> {

@@ -13,11 +13,12 @@ use windlass_blob::{LANDMARKS, Listed, RESTORED_KEY, StoreError, Version, is_bei
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::contents::{Candidate, WHOLE_CATALOG};
+use crate::dated::{self, Terms};
 use crate::fetch::{Fetched, Fetcher};
 use crate::index::{Entry, Index, stamp};
 use crate::look::WAL;
 use crate::moving::OldBucket;
-use crate::place::Files;
+use crate::place::{Files, is_full};
 use crate::rest::STILL_RUNNING;
 use crate::source::{Listing, Source, is_hint};
 use crate::{
@@ -61,9 +62,41 @@ pub async fn backup(args: &BackupArgs) -> Result<Copied> {
     check_place(&files, &live).await?;
     ensure!(!is_being_restored(live.main_bucket()).await?, "the bucket holds an unfinished restore");
     let _lock = files.lock()?;
-    let mut run = Run::resume(files, args, &live).await?;
-    let old_bucket = run.close_if_moved(&live).await?;
-    let taken = run.take(args, &live).await;
+    match back_up_to(&files, args, &live).await {
+        // Otherwise dates go only once a new backup has taken their place.
+        Err(error) if is_full(&error) && make_room(&files, args, &live).await? => {
+            back_up_to(&files, args, &live).await
+        }
+        outcome => outcome,
+    }
+}
+
+/// Drops the dates that have expired, with their objects, and returns whether there were any.
+async fn make_room(files: &Files, args: &BackupArgs, live: &Source) -> Result<bool> {
+    let Some(index) = finished_index(files).await? else { return Ok(false) };
+    let last = Backup { files: files.clone(), index };
+    let cluster = (args.contents.cluster_after)(Some(last.clone()), live.main_bucket().clone()).await?;
+    if !dated::drop_expired(files, terms(args, live, cluster).await?).await? {
+        return Ok(false);
+    }
+    remove_stale(files, &last.index, &dated::needed(files).await?).await.map(|()| true)
+}
+
+async fn terms(args: &BackupArgs, live: &Source, cluster: ClusterId) -> Result<Terms> {
+    let passed = (args.contents.time_passed)(live.main_bucket().clone(), cluster).await?;
+    Ok(Terms { period: args.keep, passed })
+}
+
+async fn remove_stale(files: &Files, index: &Index, dated: &BTreeSet<String>) -> Result<()> {
+    let is_stale = |key: &String| index.get(key).is_none() && !dated.contains(key);
+    let stale = files.list(OBJECTS).await?.into_keys().filter(is_stale);
+    files.remove(stale.map(|key| format!("{OBJECTS}{key}")).collect::<Vec<_>>()).await
+}
+
+async fn back_up_to(files: &Files, args: &BackupArgs, live: &Source) -> Result<Copied> {
+    let mut run = Run::resume(files.clone(), args, live).await?;
+    let old_bucket = run.close_if_moved(live).await?;
+    let taken = run.take(args, live).await;
     let noted = run.note_progress().await;
     let Candidate { mut index, gaps, has_members } = taken?;
     noted?;
@@ -91,11 +124,11 @@ pub async fn backup(args: &BackupArgs) -> Result<Copied> {
     let (rescued, unchanged) =
         (index.0.keys().filter(is_rescued).count(), index.0.len().saturating_sub(run.copied.objects));
     run.keep_outdated(&mut index).await?;
-    if old_bucket == OldBucket::InUse || run.is_left_behind(&live, has_members).await? {
+    if old_bucket == OldBucket::InUse || run.is_left_behind(live, has_members).await? {
         run.files.write(&format!("{OBJECTS}{STILL_RUNNING}"), Bytes::new()).await?;
         index.0.insert(STILL_RUNNING.into(), Some(Entry::of(&[], &Version("".into()))));
     }
-    run.finish(&index, args.keep).await?;
+    run.finish(&index, terms(args, live, run.cluster).await?).await?;
     run.note_closing(old_bucket).await?;
     ensure!(gaps.is_empty(), "{}The backup holds all the rest", describe_failures(&gaps));
     Ok(Copied { unchanged, rescued, old_bucket, ..run.copied })
@@ -157,7 +190,7 @@ impl Run {
         let mut run = Self {
             contents: args.contents,
             cluster,
-            dated: crate::dated::copies(&files).await?,
+            dated: dated::copies(&files).await?,
             files,
             last: last.unwrap_or_default(),
             held: Index::default(),
@@ -313,14 +346,11 @@ impl Run {
         Ok(wanted.map(line).collect::<Option<_>>().map(Index))
     }
 
-    async fn finish(&self, index: &Index, keep: Option<Duration>) -> Result<()> {
+    async fn finish(&self, index: &Index, terms: Terms) -> Result<()> {
         self.files.commit(INDEX, index.encode()).await?;
         self.files.remove([OLD_INDEX.to_owned()]).await?;
         self.settle_incoming(index).await?;
-        let dated = crate::dated::add(&self.files, index, keep).await?;
-        let is_stale = |key: &String| index.get(key).is_none() && !dated.contains(key);
-        let stale = self.files.list(OBJECTS).await?.into_keys().filter(is_stale);
-        self.files.remove(stale.map(|key| format!("{OBJECTS}{key}")).collect::<Vec<_>>()).await?;
+        remove_stale(&self.files, index, &dated::add(&self.files, index, terms).await?).await?;
         if let Some(text) = index.encode_old() {
             self.files.commit(OLD_INDEX, text).await?;
         }

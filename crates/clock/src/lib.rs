@@ -15,7 +15,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use windlass_base::metrics::Gauge;
-use windlass_base::{Backoff, Env, Incarnation, Seal, insist};
+use windlass_base::{Backoff, ClusterId, Env, Incarnation, Seal, insist};
 use windlass_blob::{Bucket, Object, StoreError};
 use windlass_catalog::{Catalog, Member};
 use windlass_log::{Log, LogError};
@@ -380,6 +380,12 @@ impl Clock {
         }
         Ok(object)
     }
+}
+
+/// For a command outside the cluster: a time that has passed, however the clocks have jumped. While nodes run it is under a
+/// minute old, besides the jumps that are not confirmed.
+pub async fn time_passed(bucket: &Bucket, cluster: ClusterId) -> Result<Option<i64>, StoreError> {
+    Ok(decode(seal(cluster), bucket.get(KEY).await?.as_ref()).as_ref().map(Record::confirmed))
 }
 
 /// Keeps the record current even while nothing can expire, so that a wrong clock is known for one later.

@@ -9,7 +9,7 @@ use windlass_log::stored::{BASE, history_key, read_entries, read_entry, read_roo
 use windlass_log::{Halt, LogError};
 
 use super::Unfinished;
-use super::census::{Census, READS_AT_ONCE};
+use super::census::READS_AT_ONCE;
 use crate::Error;
 
 const LOG: &str = "catalog/log/";
@@ -36,15 +36,6 @@ pub async fn cluster_of(bucket: &Bucket) -> Result<Option<ClusterId>, Unfinished
 pub async fn last_run(bucket: &Bucket) -> Result<Option<(ClusterId, Incarnation)>, Unfinished> {
     let last = |it: Catalog| Some((it.cluster(), it.roster().map(|node| node.incarnation).max()?));
     Ok(replayed(bucket).await?.and_then(last))
-}
-
-/// A time that has passed by the cluster's word and by this machine's clock, so that one wrong clock expires nothing.
-pub(super) async fn time_passed(census: &Census) -> Result<i64, Error> {
-    let noted = match census.catalog.last_cut() {
-        Some(cut) => Some(cut.time),
-        None => entry(&census.bucket, census.catalog.sequence()).await?.map(|it| it.author.wall_time),
-    };
-    Ok(noted.unwrap_or(i64::MIN).min(census.env.wall_nanos()))
 }
 
 /// The catalog from the checkpoint on, as far as the log can be read.

@@ -47,6 +47,7 @@ pub use self::repair::{Outcome, Repair};
 pub use self::restored::mark_ends;
 use crate::wal::format::Identity;
 use crate::{Damage, Error};
+pub use windlass_clock::time_passed;
 pub use windlass_cuts::keys::marked_segment;
 
 /// How closely segments are checked. Everything else is always read whole.

@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use windlass_base::{DatabaseId, Sequence, ShardId, StreamPosition, TableId};
 use windlass_blob::{Bucket, StoreError, Version};
 use windlass_catalog::{Region, Shard, TableSchema};
+use windlass_clock::time_passed;
 use windlass_manifest::{Manifest, Part, Rank};
 use windlass_scan::TimeRange;
 use windlass_segment::{
@@ -19,12 +20,12 @@ use windlass_segment::{
 use super::backed_up::erasing_for_good;
 use super::census::Census;
 use super::copies::Copies;
+use super::figures;
 use super::give_up::{dependents, engine, keep_version, store};
 use super::reading::Read;
 use super::rebuild::may_share_rows;
 use super::segments::{self, intact_tables};
 use super::unflushed::{self, Replayed};
-use super::{figures, history};
 use crate::Error;
 use crate::stream::Places;
 
@@ -120,7 +121,7 @@ impl<'a> Search<'a> {
     pub async fn for_slots(&mut self, shard: &Shard, from: StreamPosition) -> Result<Option<String>, Error> {
         let (census, unflushed) = (self.census, self.unflushed(shard).await?);
         // Their owner would drop them, and they would be found lacking again.
-        self.now = history::time_passed(census).await?;
+        self.now = time_passed(&census.bucket, census.catalog.cluster()).await?.unwrap_or(i64::MIN);
         self.unmerged = unflushed.segments[unflushed.before(from)..].iter().map(|it| it.summary.id).collect();
         while let Some((version, read)) = self.read(shard.id).await?.filter(|it| !it.1.sealed) {
             let mut next = read.clone();

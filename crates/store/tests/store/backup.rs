@@ -28,6 +28,8 @@ const CONTENTS: Contents = Contents {
     fault_in: |_, _, _| None,
     needs: |_, _| Box::pin(async { Ok(Default::default()) }),
     pairing_of: |_| unreachable!(),
+    mark_ends: |_, _, _| Box::pin(async { Ok(()) }),
+    time_passed: |_, _| Box::pin(async { Ok(None) }),
     last_run: |_| Box::pin(async { Ok(None) }),
 };
 
