@@ -59,6 +59,13 @@ impl Erased {
         self
     }
 
+    /// Adds the [fringes](windlass_catalog::Database::fringes), which a rollup's figures keep.
+    #[must_use]
+    pub fn of_raw_rows(self) -> Self {
+        let database = self.catalog.database(self.database).cloned();
+        self.and(database.iter().flat_map(|it| it.fringes()).flat_map(|it| it.apart()))
+    }
+
     /// What no cut has any more, and may leave the store. What has merely expired was there at some cut.
     pub fn in_store(&self, table: TableId, stamp: Sequence) -> Gone<'_> {
         let database = self.catalog.database(self.database);
@@ -72,9 +79,14 @@ impl Erased {
             let lengthened = it.expiries(table).filter(|it| stamp < it.0).map(|it| it.1);
             lengthened.chain([it.kept_from(table, now), it.open_from(Some(table))])
         });
-        let shortened =
-            self.expiries.iter().chain(&self.veils).filter(|it| stamp < it.sequence && it.covers(table));
+        let shortened = self.expiries.iter().filter(|it| stamp < it.sequence && it.covers(table));
         self.gone(table, stamp, expired.chain(shortened.map(|it| it.before)))
+    }
+
+    /// The time before which such rows are [veiled](windlass_catalog::Database::veils_in_force).
+    pub fn veiled_before(&self, table: TableId, stamp: Sequence) -> i64 {
+        let veils = self.veils.iter().filter(|it| stamp < it.sequence && it.covers(table));
+        veils.map(|it| it.before).max().unwrap_or(i64::MIN)
     }
 
     fn gone(&self, table: TableId, stamp: Sequence, bounds: impl Iterator<Item = i64>) -> Gone<'_> {
@@ -94,7 +106,8 @@ impl Erased {
 
     /// Takes what a catalog has destroyed out of a reel, and returns whether that was anything.
     pub fn scrub(catalog: &Arc<Catalog>, reel: &mut Reel) -> bool {
-        let (erased, mut has_changed) = (Self::new(catalog, reel.database, reel.id.stamp), false);
+        let (erased, mut has_changed) =
+            (Self::new(catalog, reel.database, reel.id.stamp).of_raw_rows(), false);
         reel.pieces.retain_mut(|piece| {
             let Some(left) = erased.remove_from(piece.stamp, &piece.rows) else { return true };
             (piece.rows, has_changed) = (left, true);
@@ -117,8 +130,9 @@ impl Erased {
         if !rows.any(|row| takes(row) || lacks_field(row)) {
             return None;
         }
-        let (mut left, mut cursor) = (RowsBuilder::default(), rows.cursor());
+        let (mut left, mut cursor, mut count) = (RowsBuilder::default(), rows.cursor(), 0);
         while let Some((row, _)) = cursor.next_row() {
+            count += 1;
             let rules = database.rules(row.table());
             let mut fields = row.fields().filter(|&(id, _)| !rules.is_field_dropped(id)).peekable();
             match () {
@@ -127,6 +141,8 @@ impl Erased {
                 () => left.push_row(row),
             }
         }
-        Some(Packed::in_form(Form::Numbered, &left.finish()))
+        // Packing changes their order, and cursors know the rows from after the last erasure only by their count.
+        let may_change = left.len() < count || database.erased_below() > Some(stamp);
+        may_change.then(|| Packed::in_form(Form::Numbered, &left.finish()))
     }
 }

@@ -15,6 +15,7 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Entry, wire_struct};
 
 use crate::Error;
+use crate::arrears::{Arrears, FIRST_SPARE};
 
 /// Any node may get the cursor next, so another version needs a level of its own.
 const VERSION: u8 = 1;
@@ -32,7 +33,7 @@ pub struct Cursor {
     pub(crate) hash: u32,
     /// Every row that is stamped below this has been dealt with, wherever it lies.
     pub(crate) since: Sequence,
-    /// In each stream that carries the database, by their IDs.
+    /// In each stream that carries the database, by their IDs. Then come its [`Arrears`].
     pub(crate) places: Vec<Place>,
     /// A checksum of the table and the condition that were last found to fit.
     pub(crate) vetted: u32,
@@ -75,7 +76,8 @@ impl Cursor {
 
     /// For a write that must not replace anything which lies ahead.
     pub fn premise(&self) -> Premise {
-        let places = self.places.iter().map(|&Place { stream, slot, .. }| StreamPosition { stream, slot });
+        let real = self.places.iter().filter(|it| it.stream < FIRST_SPARE);
+        let places = real.map(|&Place { stream, slot, .. }| StreamPosition { stream, slot });
         Premise { sequence: self.sequence, places: places.collect() }
     }
 
@@ -87,22 +89,25 @@ impl Cursor {
     }
 
     pub fn parse(text: &str) -> Result<Self, Error> {
-        let damaged = || Error::Invalid("the cursor is damaged: send it exactly as the feed gave it".into());
         let bytes =
             (text.len() <= MAX_TEXT_BYTES).then(|| BASE64_URL_SAFE_NO_PAD.decode(text).ok()).flatten();
         let parts = bytes.as_deref().and_then(<[u8]>::split_last_chunk);
         match parts.filter(|&(body, sum)| crc32fast::hash(body) == u32::from_le_bytes(*sum)) {
             Some(([VERSION, fields @ ..], _)) => {
-                Self::decode(fields).ok().filter(Self::is_sound).ok_or_else(damaged)
+                Self::decode(fields).ok().filter(Self::is_sound).ok_or_else(Self::damaged)
             }
             Some(([version, ..], _)) if *version > VERSION => Err(Error::Invalid(format!(
                 "the cursor is of version {version}, which needs a newer release"
             ))),
-            _ => Err(damaged()),
+            _ => Err(Self::damaged()),
         }
     }
 
-    fn is_sound(&self) -> bool {
+    pub(crate) fn damaged() -> Error {
+        Error::Invalid("the cursor is damaged: send it exactly as the feed gave it".into())
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
         Sequence(0) < self.since
             && self.since <= self.sequence
             && self.places.is_sorted_by(|a, b| a.stream < b.stream)
@@ -114,10 +119,13 @@ impl Cursor {
         let is_before = |end: &StreamPosition| {
             self.places.iter().all(|it| it.stream != end.stream || (it.slot, it.rows.0) <= (end.slot, 0))
         };
+        // One that has gone back for its arrears does not tell how far it had come.
+        let has_gone_back =
+            || Arrears::take_from(&mut self.places.clone()).is_ok_and(|it| it.due_at.is_some());
         let mut losses = catalog.promotions().filter(|it| it.term > self.term && it.from.is_none());
         self.sequence <= catalog.sequence()
             && self.term <= catalog.site_term()
-            && losses.all(|it| self.sequence <= it.after && it.ends.iter().all(is_before))
+            && losses.all(|it| self.sequence <= it.after && it.ends.iter().all(is_before) && !has_gone_back())
     }
 
     pub(crate) fn is_of(&self, catalog: &Catalog) -> bool {

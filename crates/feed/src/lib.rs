@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `request` | Answers one request: steps, waits, and says when the page is done |
 //! | `step` | Moves a cursor over the rows before the next entry, or over that entry |
+//! | `arrears` | What a cursor remembers of the rows that were withheld from it |
 //! | `leg` | One request's reading of one stream |
 //! | `lane` | The newest rows of a database in a stream, fetched once for all of a node's consumers |
 //! | `source` | Reads a stretch of a stream, from wherever it is |
@@ -18,6 +19,7 @@
 //!
 //! This crate knows neither tokens nor SQL. A [`Consumer`] stands for both.
 
+mod arrears;
 mod cursor;
 mod event;
 mod history;

@@ -10,6 +10,7 @@ use windlass_base::{DatabaseId, StreamPosition};
 use windlass_catalog::{Catalog, Happening, Scope};
 use windlass_stream::message::Until;
 
+use crate::arrears::Arrears;
 use crate::cursor::Place;
 use crate::leg::Leg;
 use crate::page::Draft;
@@ -64,10 +65,22 @@ pub(crate) async fn answer<C: Consumer>(
     if request.cursor.is_none() && request.wait.is_zero() {
         return Ok(page.finish(cursor.encode(), true));
     }
+    let arrears = Arrears::take_from(&mut cursor.places)?;
     let legs = cursor.places.iter().copied().map(Leg::new).collect();
     let (names, asked) = (Default::default(), Instant::now());
-    let mut walk =
-        Walk { node, request, consumer, cursor, legs, names, page, asked, setback: None, held_back: None };
+    let mut walk = Walk {
+        node,
+        request,
+        consumer,
+        cursor,
+        arrears,
+        legs,
+        names,
+        page,
+        asked,
+        setback: None,
+        held_back: None,
+    };
     let has_caught_up = match walk.run(&catalog, deadline).await {
         Ok(has_caught_up) => has_caught_up,
         Err(Stop::Consumer(error)) => return Err(error),
@@ -83,11 +96,12 @@ pub(crate) async fn answer<C: Consumer>(
         }
         Err(Stop::Feed(error)) => return Err(error.into()),
     };
-    let Walk { mut cursor, legs, page, held_back, .. } = walk;
+    let Walk { mut cursor, arrears, legs, page, held_back, .. } = walk;
     if let Some(Cursor { sequence, hash, since, .. }) = held_back {
         cursor = Cursor { sequence, hash, since, ..cursor };
     }
     cursor.places = legs.iter().map(|leg| leg.place).collect();
+    arrears.add_to(&mut cursor.places);
     legs.into_iter().for_each(|leg| leg.park(node, cursor.database));
     node.rows.inc_by(page.row_count() as u64);
     Ok(page.finish(cursor.encode(), has_caught_up))

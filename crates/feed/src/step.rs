@@ -14,6 +14,7 @@ use windlass_cuts::Erased;
 use windlass_scan::{Column, Datum, Frame};
 use windlass_stream::message::Until;
 
+use crate::arrears::{Arrears, Mark};
 use crate::history::Ahead;
 use crate::leg::Leg;
 use crate::names::{self, Names, Table};
@@ -34,6 +35,7 @@ pub(crate) struct Walk<'a, C> {
     pub consumer: &'a C,
     /// Its places are out of date. Those of `legs` count.
     pub cursor: Cursor,
+    pub arrears: Arrears,
     pub legs: Vec<Leg>,
     pub names: Names,
     pub page: Draft,
@@ -68,6 +70,16 @@ struct Outlook {
     renamings: HashMap<TableId, Vec<usize>>,
     /// The tables that may be the one that is followed.
     bearers: Option<Vec<TableId>>,
+    due: Option<Due>,
+}
+
+/// What a cursor has gone back for.
+struct Due {
+    undrop: Sequence,
+    /// The place in `ahead` after that.
+    after: usize,
+    /// The tables that it brought back, each with the time before which its rows were veiled.
+    tables: Vec<(TableId, i64)>,
 }
 
 /// Some rows of a piece of the leg with this number.
@@ -91,11 +103,28 @@ impl Outlook {
             .collect()
     }
 
-    /// Whether a table was dropped at a place in `ahead`, and is not destroyed.
+    /// Whether a table was dropped at a place in `ahead`.
     fn was_dropped(&self, table: TableId, at: usize) -> bool {
         let scope = Scope::Table(self.database.id, table);
         let next = self.renamings_of(table, at).into_iter().find(|it| it.scope == scope);
-        next.map_or(self.catalog.hidden(scope).is_some(), |it| matches!(it.what, Happening::Undropped { .. }))
+        let is_dropped = self.catalog.hidden(scope).is_some() || self.catalog.is_destroyed(scope);
+        next.map_or(is_dropped, |it| matches!(it.what, Happening::Undropped { .. }))
+    }
+
+    /// The tables that an entry brought back, each with the time before which its rows were veiled, if that is on record.
+    fn undropped(&self, entry: Sequence) -> impl Iterator<Item = (TableId, Option<i64>)> {
+        let own = self.ahead.happened.iter().take_while(move |it| it.sequence <= entry);
+        own.filter(move |it| it.sequence == entry).filter_map(undropped_table).map(move |table| {
+            let veils = self.database.veils().filter(|it| it.sequence < entry && it.covers(table));
+            (table, veils.map(|it| it.before).max())
+        })
+    }
+
+    /// Whether any of a mark's tables may yet be brought back, or has been since the cursor.
+    fn may_return(&self, mark: &Mark) -> bool {
+        let dropped = self.database.hidden().filter(|it| it.0.column().is_none());
+        let dropped = dropped.filter_map(|it| Some(it.0.table()?.1));
+        dropped.chain(self.ahead.happened.iter().filter_map(undropped_table)).any(|it| mark.may_have(it))
     }
 
     /// Whether schemas that were loaded meanwhile may have other names than those to which `ahead` leads.
@@ -106,6 +135,8 @@ impl Outlook {
     /// What is gone for good of the rows that are stamped `oldest` or later.
     fn erased(&self, node: &Node, oldest: Sequence) -> Erased {
         let kept = self.catalog.horizon().map_or(Sequence(u64::MAX), |it| it.sequence);
+        // The consumer has been told of the deletions before the undrop.
+        let kept = self.due.as_ref().map_or(kept, |due| kept.max(due.undrop));
         let lapsed = node.clock.undoing_ended_before(&self.catalog, node.undo_window, CLOCKS_DIFFER);
         let deletes = node.history.lapsed_deletes(&self.ahead.happened, kept, lapsed);
         Erased::new(&self.catalog, self.database.id, oldest).and(deletes.into_iter())
@@ -176,7 +207,19 @@ impl<C: Consumer> Walk<'_, C> {
         cursor.knows_of_drop = false;
         self.names.renew((cursor.since, database.invalidated));
         let now = catalog.freeing_time(database.id, now);
-        Ok(Outlook { catalog, database, now, renamings: names::renamings(&ahead.happened), ahead, bearers })
+        let renamings = names::renamings(&ahead.happened);
+        let mut outlook = Outlook { catalog, database, now, renamings, ahead, bearers, due: None };
+        self.arrears.mark.take_if(|mark| !outlook.may_return(mark));
+        self.arrears.due_at.take_if(|undrop| *undrop <= cursor.sequence);
+        if let Some(undrop) = self.arrears.due_at {
+            let tables = Vec::from_iter(outlook.undropped(undrop).filter_map(|it| Some((it.0, it.1?))));
+            if tables.is_empty() {
+                return Err(Error::too_old().into());
+            }
+            let after = outlook.ahead.happened.partition_point(|it| it.sequence <= undrop);
+            outlook.due = Some(Due { undrop, after, tables });
+        }
+        Ok(outlook)
     }
 
     /// The next rows that are stamped below `end`, by their stamps.
@@ -214,6 +257,9 @@ impl<C: Consumer> Walk<'_, C> {
         self.learn_names(outlook, shares).await?;
         let oldest = shares.iter().map(|it| it.piece.stamp).min().unwrap_or_default();
         let (erased, mut found) = (outlook.erased(self.node, oldest), Vec::new());
+        // Release 0.8.0 withholds nothing, and would take a cursor past an undrop without its arrears.
+        let (may_withhold, mut withheld) =
+            (outlook.catalog.roster().all(|it| it.version != "0.8.0"), Vec::new());
         for (at, Share { piece, rows, .. }) in shares.iter().enumerate() {
             let plain = piece.plain();
             for (id, run) in plain.runs.iter().filter(|it| outlook.may_follow(it.0)) {
@@ -225,9 +271,24 @@ impl<C: Consumer> Walk<'_, C> {
                     !gone.takes(row)
                         && row.fields().any(|(field, _)| table.schema.column_by_id(field).is_some())
                 };
-                found.extend(
-                    numbers.map(|number| Found { at, number, row: plain.row(number), table }).filter(is_left),
-                );
+                let veiled = if may_withhold { erased.veiled_before(*id, piece.stamp) } else { i64::MIN };
+                let owed = match &outlook.due {
+                    None => None,
+                    Some(due) if outlook.was_dropped(*id, due.after) => {
+                        withheld.extend(outlook.database.veils().any(|it| it.covers(*id)).then_some(*id));
+                        continue;
+                    }
+                    Some(due) => Some(due.tables.iter().find(|it| it.0 == *id).map_or(i64::MIN, |it| it.1)),
+                };
+                for it in
+                    numbers.map(|number| Found { at, number, row: plain.row(number), table }).filter(is_left)
+                {
+                    match it.row.time() {
+                        time if time < veiled => withheld.push(*id),
+                        time if owed.is_none_or(|before| time < before) => found.push(it),
+                        _ => {}
+                    }
+                }
             }
         }
         if outlook.is_outdated(self.node) {
@@ -235,6 +296,9 @@ impl<C: Consumer> Walk<'_, C> {
         } else if self.consumer.condition().is_some() && !found.is_empty() {
             sift(self.consumer, &mut found).await.map_err(Stop::Consumer)?;
         }
+        let here =
+            || Cursor { places: self.legs.iter().map(|leg| leg.place).collect(), ..self.cursor.clone() };
+        withheld.into_iter().for_each(|table| self.arrears.withhold(table, here));
         let mut found = found.into_iter().peekable();
         for (at, Share { leg, piece, rows }) in shares.iter().enumerate() {
             let (leg, plain) = (&mut self.legs[*leg], piece.plain());
@@ -260,14 +324,11 @@ impl<C: Consumer> Walk<'_, C> {
         for share in shares {
             for &(id, _) in &share.piece.plain().runs {
                 if outlook.may_follow(id) && !self.names.knows(id) {
-                    let schema =
-                        names::table_before(log, catalog, (database.id, id), &outlook.renamings_of(id, 0))
-                            .await?;
-                    self.names.add(
-                        id,
-                        schema.filter(|it| self.request.table.is_none_or(|name| *name == *it.name)),
-                        read,
-                    );
+                    // Arrears have the names with which they came back, and go to the followers of the former one too.
+                    let later = outlook.renamings_of(id, outlook.due.as_ref().map_or(0, |due| due.after));
+                    let schema = names::table_before(log, catalog, (database.id, id), &later).await?;
+                    let asked = self.request.table.filter(|_| outlook.due.is_none());
+                    self.names.add(id, schema.filter(|it| asked.is_none_or(|name| *name == *it.name)), read);
                 }
             }
         }
@@ -278,7 +339,8 @@ impl<C: Consumer> Walk<'_, C> {
     async fn pass_entry(&mut self, outlook: &Outlook, entry: Sequence) -> Result<(), Error> {
         let all = &outlook.ahead.happened;
         let (own, mut events) = (&all[..all.partition_point(|it| it.sequence == entry)], Vec::new());
-        for (at, happened) in own.iter().enumerate() {
+        let untold = if outlook.due.is_some() { &[] } else { own };
+        for (at, happened) in untold.iter().enumerate() {
             tokio::task::consume_budget().await;
             // An undelete is told of when its rows are back, so that a query which follows the event has them.
             let happened = &match happened.what {
@@ -349,7 +411,15 @@ impl<C: Consumer> Walk<'_, C> {
         if outlook.is_outdated(self.node) {
             return Ok(());
         }
+        let mark = self.mark_due_at(outlook, entry)?;
         events.iter().for_each(|(scope, event)| self.page.push_event(*scope, event));
+        if let Some(Cursor { sequence, hash, since, places, .. }) = mark {
+            (self.cursor.sequence, self.cursor.hash, self.cursor.since) = (sequence, hash, since);
+            self.legs = places.into_iter().map(Leg::new).collect();
+            (self.names, self.held_back) = Default::default();
+            self.arrears = Arrears { mark: None, due_at: Some(entry) };
+            return Ok(());
+        }
         for happened in own {
             if let Happening::Carried(streams) = &happened.what {
                 let mut old = std::mem::take(&mut self.legs);
@@ -364,6 +434,28 @@ impl<C: Consumer> Walk<'_, C> {
         self.held_back = is_untold.then(|| self.held_back.take().unwrap_or_else(|| self.cursor.clone()));
         (self.cursor.sequence, self.cursor.hash, self.cursor.since) = (entry, outlook.ahead.hashes[1], entry);
         Ok(())
+    }
+
+    /// Where the cursor must go back to, if an entry brings back rows that were withheld from it.
+    fn mark_due_at(&self, outlook: &Outlook, entry: Sequence) -> Result<Option<Cursor>, Error> {
+        let mark =
+            self.arrears.mark.as_ref().filter(|it| outlook.due.is_none() && it.cursor.sequence < entry);
+        let Some(mark) = mark else { return Ok(None) };
+        let mut is_due = false;
+        for (table, veil) in outlook.undropped(entry) {
+            if veil.is_none() && mark.tables.contains(&table) {
+                return Err(Error::too_old());
+            }
+            is_due |= veil.is_some() && mark.may_have(table);
+        }
+        Ok(is_due.then(|| mark.cursor.clone()))
+    }
+}
+
+fn undropped_table(happened: &Arc<Happened>) -> Option<TableId> {
+    match (happened.scope, &happened.what) {
+        (Scope::Table(_, table), Happening::Undropped { .. }) => Some(table),
+        _ => None,
     }
 }
 

@@ -9,6 +9,8 @@ use crate::{Change, Database, Record, RowDelete, Scope, wire_struct};
 
 /// The start of their keys of [`CUTS`].
 const KEY: &[u8] = b"m";
+/// The same for [fringes](Database::fringes).
+const FRINGE_KEY: &[u8] = b"o";
 
 /// It stands for one [`Final`](super::Final) in each of its tables.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,7 +27,25 @@ impl Echo {
     pub(crate) const MAX_TABLES: usize = 4096;
 
     pub(crate) fn record(&self, database: DatabaseId) -> Record {
-        let key = [KEY, &key_of(&self.delete), &self.tables.first().copied().encode()].concat();
+        self.under(KEY, database)
+    }
+
+    pub(crate) fn fringe(&self, database: DatabaseId) -> Record {
+        self.under(FRINGE_KEY, database)
+    }
+
+    /// The change that takes a [fringe](Database::fringes) off the record.
+    pub fn forget_fringe(&self, database: DatabaseId) -> Change {
+        Change::Attach(tombstone(&self.fringe(database)))
+    }
+
+    /// Each table, with the deletion.
+    pub fn apart(self) -> impl Iterator<Item = (TableId, RowDelete)> {
+        self.tables.into_iter().map(move |table| (table, self.delete.clone()))
+    }
+
+    fn under(&self, start: &[u8], database: DatabaseId) -> Record {
+        let key = [start, &key_of(&self.delete), &self.tables.first().copied().encode()].concat();
         setting(CUTS, Scope::Database(database), &key, Some(self.encode()))
     }
 
@@ -38,11 +58,23 @@ impl Echo {
 impl Database {
     /// In the log's order.
     pub fn echoes(&self) -> impl Iterator<Item = Echo> {
-        self.echo_records().filter_map(|it| Echo::decode(&it.body).ok())
+        self.echoes_under(KEY)
+    }
+
+    /// What the echoes leave out: the parts of closed buckets, whose figures cannot be divided. The past may still have
+    /// their raw rows, and only those are erased.
+    pub fn fringes(&self) -> impl Iterator<Item = Echo> {
+        self.echoes_under(FRINGE_KEY)
+    }
+
+    fn echoes_under(&self, start: &'static [u8]) -> impl Iterator<Item = Echo> {
+        self.echo_records()
+            .filter(move |it| it.key.starts_with(start))
+            .filter_map(|it| Echo::decode(&it.body).ok())
     }
 
     pub(crate) fn echo_records(&self) -> impl Iterator<Item = &Record> {
-        self.attachments.of_type(CUTS).filter(|it| it.key.starts_with(KEY))
+        self.attachments.of_type(CUTS).filter(|it| it.key.starts_with(KEY) || it.key.starts_with(FRINGE_KEY))
     }
 
     pub fn has_finals(&self) -> bool {
