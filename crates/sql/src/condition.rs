@@ -3,13 +3,15 @@
 //! A condition is planned as a query's would be, so it means the same. That takes a millisecond and its rows come a few at a
 //! time, so plans are kept. One serves all the tables that have the same kinds for the names that it reads.
 
+mod lacking;
+
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{AsArray, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -22,13 +24,11 @@ use windlass_catalog::TableSchema;
 use windlass_scan::Frame;
 
 use crate::engine::INLINE_DEPTH;
-use crate::parse::{Parsed, Tokens};
+use crate::parse::Tokens;
 use crate::push::Pick;
 use crate::session::Session;
-use crate::table::{TIME, TIME_TYPE};
-use crate::{
-    Engine, Error, Job, Request, Result, Route, Source, data_type, fetch, fold_case, general, guard,
-};
+use crate::table::TIME;
+use crate::{Engine, Error, Job, Request, Result, Route, Source, fetch, fold_case, general, guard};
 
 const MAX_TEXT_BYTES: usize = 32 << 10;
 const MAX_CONSTANT_BYTES: usize = 1 << 20;
@@ -209,14 +209,7 @@ fn names_in(text: &str) -> Result<Vec<String>> {
 
 impl Plan {
     fn new(condition: &Condition, kinds: &[Option<ColumnKind>], session: &Arc<Session>) -> Result<Self> {
-        let sql = format!("SELECT ({}\n) IS TRUE AS passes FROM changes", condition.text);
-        let parsed = Parsed::new(Tokens::new(&sql, None)?.parse(&session.engine.state)?)?;
-        let field = |(name, kind): (&String, &Option<_>)| {
-            Field::new(name, kind.map_or(DataType::Null, data_type), true)
-        };
-        let fields = condition.names.iter().zip(kinds).map(field).chain([Field::new(TIME, TIME_TYPE, false)]);
-        let table = ("changes", Arc::new(Schema::new(Vec::from_iter(fields))));
-        let [written, planned] = general::plan_over(&parsed, table, session)?;
+        let [written, planned] = lacking::plan(condition, kinds, session)?;
 
         let (mut stages, mut is_light, mut bytes, mut node) = (Vec::new(), true, PLAN_BYTES, &planned);
         while let LogicalPlan::Projection(projection) = node {
@@ -262,11 +255,11 @@ impl Plan {
 
     fn run(&self, rows: &Frame) -> Result<Vec<bool>> {
         let (count, options) = (rows.len(), RecordBatchOptions::new().with_row_count(Some(rows.len())));
-        let column = |pick: &Option<Pick>| match *pick {
+        let column = |(pick, field): (&Option<Pick>, &Arc<Field>)| match *pick {
             Some(pick) => fetch::column(rows, pick, 0..count),
-            None => Ok(Arc::new(NullArray::new(count)) as ArrayRef),
+            None => Ok(new_null_array(field.data_type(), count)),
         };
-        let columns = self.inputs.1.iter().map(column).collect::<Result<_>>()?;
+        let columns = self.inputs.1.iter().zip(self.inputs.0.fields()).map(column).collect::<Result<_>>()?;
         let mut batch = RecordBatch::try_new_with_options(self.inputs.0.clone(), columns, &options)?;
         for (schema, exprs) in &self.stages {
             let columns =

@@ -15,6 +15,7 @@ from finding import CONTROL, conclude
 from rig import count, follow, need, site
 
 CONDITION = "(status & mask) <> 0"
+LACKING = [CONDITION, "(a << b) > 0", "time + a * interval '1 second' > now()", "floor(nullif(a, b)) > 0", "NOT (a | b) = 1 AND up"]
 
 with site() as plant:
     plant.save("plant", "turbine status=0i,mask=4i 0")
@@ -22,4 +23,10 @@ with site() as plant:
     plant.save("plant", "turbine status=1i,mask=4i 1\nturbine status=6i,mask=4i 2")
     need(count(plant, "plant", "turbine", CONDITION) == 1, "a query to take the condition")
     status, lines, end = plant.feed("plant", cursor, where=CONDITION, table="turbine" if CONTROL else "")
-    conclude([it["fields"]["status"] for it in lines] != [6], f"the feed gave {status} {lines or end}")
+    wrong = [(CONDITION, status, lines or end)] if [it["fields"]["status"] for it in lines] != [6] else []
+    _, cursor = follow(plant, "plant")
+    plant.save("plant", "pump flow=1 1\npump flow=9 2")
+    for lacking in [] if CONTROL else LACKING:
+        status, lines, end = plant.feed("plant", cursor, where=f"{lacking} OR note LIKE 'a%' OR flow > 5")
+        wrong += [(lacking, status, lines or end)] if [it["fields"] for it in lines if "time" in it] != [{"flow": 9}] else []
+    conclude(bool(wrong), f"the feed was wrong for {wrong}")
