@@ -209,8 +209,8 @@ impl Waste {
 /// A table of a segment, some of whose rows have expired.
 pub(crate) struct Expiring {
     pub table: TableId,
-    keep_from: i64,
-    bytes: u64,
+    pub keep_from: i64,
+    pub bytes: u64,
 }
 
 impl Expiring {

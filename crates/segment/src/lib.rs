@@ -18,6 +18,7 @@ mod codec;
 mod compact;
 mod engine;
 mod erase;
+mod expired;
 mod flush;
 mod format;
 mod inspect;

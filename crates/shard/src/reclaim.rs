@@ -78,7 +78,7 @@ impl Terms {
 /// In between it looks at new ones, whose flush may have begun before an erasure.
 pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     let (mut topology, mut flushes) = (owner.log.subscribe_topology(), tenure.flushed.subscribe());
-    let mut shortened = None;
+    let (mut shortened, mut all_may_go_at) = (None, Instant::now());
     loop {
         // Deletes come in runs, and a shard that was only lent is gone again soon.
         sleep(owner.env.jitter(owner.config.flush_interval / 4)).await;
@@ -88,11 +88,10 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
             .current()
             .database(tenure.shard.database)
             .and_then(|it| it.final_expiries().map(|it| it.sequence).max());
-        let longest = if latest > std::mem::replace(&mut shortened, latest) {
-            AFTER_A_SHORTENING
-        } else {
-            Duration::MAX
-        };
+        if latest > std::mem::replace(&mut shortened, latest) {
+            all_may_go_at = Instant::now() + AFTER_A_SHORTENING;
+        }
+        let longest = if Instant::now() < all_may_go_at { AFTER_A_SHORTENING } else { Duration::MAX };
         let rest = terms.shortest_retention.map(|period| expiry_step(period).min(longest));
         let again_at = Instant::now() + rest.unwrap_or_default();
         let mut seen = HashSet::default();
@@ -263,13 +262,24 @@ async fn judge(
     Ok(match waste.masked || waste.expired_bytes * WASTE_SHARE >= summary.bytes {
         _ if waste.all => Fate::Unlist,
         true => Fate::Rewrite,
-        false if waste.expired_bytes > 0 => match has_finally_expired_rows(owner, tenure, segment).await {
+        false if waste.expired_bytes > 0 => match is_due_all_the_same(owner, tenure, segment).await {
             Ok(true) => Fate::Rewrite,
             Ok(false) => Fate::Keep,
             Err(error) => blame(segment, error).await.map(|()| Fate::Unknown)?,
         },
         false => Fate::Keep,
     })
+}
+
+/// For a segment that seems to have too few expired rows.
+async fn is_due_all_the_same(
+    owner: &Owner,
+    tenure: &Tenure,
+    segment: &Arc<StoredSegment>,
+) -> Result<bool, SegmentError> {
+    let ((engine, keep), enough) = (tenure.rewriter(owner), segment.part.summary.bytes.div_ceil(WASTE_SHARE));
+    Ok(has_finally_expired_rows(owner, tenure, segment).await?
+        || Box::pin(engine.has_expired(&segment.for_engine(), &keep, enough)).await?)
 }
 
 /// What a period that was shortened for good has erased must go, however little of a segment it is.

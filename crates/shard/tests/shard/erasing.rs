@@ -97,15 +97,15 @@ async fn expired_rows_are_freed_no_sooner_and_no_later_than_is_documented() {
         let cluster = Cluster::new().await;
         let a = cluster.node("a").await;
         let (table, now) = (cluster.table("db", &a).await, a.env.wall_nanos());
-        // An owner takes rows to lie evenly over their times, so these do.
-        let point = |at: i64| (at as u32 % 20, now - at / 20 * SECOND, a.env.random() as i64);
-        cluster.write(table, &Vec::from_iter((0..20_000).rev().map(point))).await;
-        cluster.read(table).await;
+        for age in (0..10).rev() {
+            cluster.write(table, &fleet(now - age * 100 * SECOND, age)).await;
+        }
         a.shards.flush_all().await;
         cluster.commit(retain(table, Some(retention), now)).await;
         pass(30).await;
         for second in 30..600 {
-            let younger_than = |seconds: u64| 20 * (seconds + 1).saturating_sub(second);
+            let younger_than =
+                |seconds| 100 * (0..10).filter(|age| age * 100 + second <= seconds).count() as u64;
             let (stored, most) =
                 (stored_points(&a), younger_than(retention + 60 + retention / 16 + 30) * 4 / 3);
             assert!(
@@ -116,6 +116,20 @@ async fn expired_rows_are_freed_no_sooner_and_no_later_than_is_documented() {
         }
         cluster.env.cancel();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_rows_is_freed_though_it_spans_little_of_its_segment() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let (table, now) = (cluster.table("db", &a).await, a.env.wall_nanos());
+    cluster.commit(retain(table, Some(10_000), now)).await;
+    let ages = (9400..9700).chain((0..100).map(|it| it * 20));
+    cluster
+        .write(table, &Vec::from_iter(ages.map(|age| (1, now - age * SECOND, a.env.random() as i64))))
+        .await;
+    pass(1500).await;
+    assert_eq!(stored_points(&a), 100);
 }
 
 #[tokio::test(start_paused = true)]
