@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use windlass_base::DatabaseId;
+use windlass_base::{DatabaseId, Sequence};
 use windlass_catalog::{Catalog, Cut, LastWrite};
 use windlass_cuts::{CUT_EVERY, Lull, PastError};
 use windlass_log::LogError;
@@ -12,6 +12,7 @@ use windlass_log::LogError;
 use super::{Unrestored, dates, earliest, keeping, sealed};
 use crate::Error;
 use crate::owner::Owner;
+use crate::past::logged::Logged;
 
 /// How long a restore waits for a cut after its time. The coordinator's clock may be some seconds behind.
 const MOST_AHEAD: Duration = Duration::from_secs(8);
@@ -103,7 +104,18 @@ async fn with_uncut_writes(
     let uncut =
         ended.iter().filter_map(|it| it.slot).filter(|it| (last.sequence..next.sequence).contains(&it.0));
     let Some((stamp, [_, late])) = uncut.max() else { return Ok((then, last)) };
-    let then = owner.past().catalog_after(Some(then), stamp).await?;
+    let (at_cut, then) = (then.clone(), owner.past().catalog_after(Some(then), stamp).await?);
+    // That release restores to the last cut, and two restores to one time must agree.
+    if owner.log.current().roster().any(|it| it.version == "0.8.0") {
+        if then.invalidated_since(database, last.sequence)
+            || has_rows(owner, &at_cut, database, stamp).await?
+        {
+            let why = "a writer had just died, and a node of release 0.8.0 would restore that time without its last \
+                       writes; restore once no node runs that, or to after the failover";
+            return Err(PastError::Unproved(why).into());
+        }
+        return Ok((at_cut, last));
+    }
     // Until the next entry, a writer that lived gave its slots the same stamp.
     let are_silent = then
         .streams_of(database)
@@ -113,4 +125,22 @@ async fn with_uncut_writes(
         return Err(PastError::Unproved(why).into());
     }
     Ok((then, Cut { sequence: stamp.next(), time: late.min(time) }))
+}
+
+/// Whether a database has rows that came too late for the cut with which a catalog ends, and are stamped up to `stamp`.
+async fn has_rows(
+    owner: &Owner,
+    cut: &Catalog,
+    database: DatabaseId,
+    stamp: Sequence,
+) -> Result<bool, Error> {
+    for (stream, from) in Vec::from_iter(cut.streams_of(database).map(|it| (it.id, it.trimmed_to()))) {
+        let mut logged = Logged::open(owner, cut, (database, stream, from), stamp.next()).await?;
+        while let Some(pieces) = logged.next().await? {
+            if pieces.iter().any(|it| it.stamp >= cut.sequence()) {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
 }
