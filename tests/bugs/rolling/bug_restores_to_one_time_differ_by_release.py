@@ -6,6 +6,7 @@ Takes: a failed writer, and two restores to a time before its failover, while bo
 Shows: always
 Trigger: The nodes are killed just after 19 writes. One comes back as 0.8.0. Each of two restores the database to a time in the outage. In the control
     none is of 0.8.0.
+Expected: the same rows, or a refusal that lasts only while release 0.8.0 runs, and spares a database that had no such writes.
 Cause: A node of this release adds the writes that no cut had yet (crates/shard/src/past/restore/moment.rs). One of 0.8.0 takes the last cut.
 """
 
@@ -19,6 +20,7 @@ sites = rig_of("sites")
 
 with sites.site(nodes=2) as east:
     east.save("plant", "t v=0i 0")
+    east.save("quiet", "t v=0i 0")
     time.sleep(3)
     for number in range(1, 20):
         east.save("plant", f"t v={number}i {number}")
@@ -29,8 +31,20 @@ with sites.site(nodes=2) as east:
         east.nodes[0].entry["argv"][0] = os.environ["WINDLASS_0_8_BINARY"]
     east.revive()
     east.await_ready()
-    rows = []
-    for number in (1, 0):
-        east.must("restore", "--db", "plant", "--at", at, "--as", f"copy{number}", "--url", east.nodes[number].url, "--token", east.token)
-        rows.append(east.sql(f"copy{number}", "SELECT count(*) AS n FROM t")[0]["n"])
-    conclude(rows[0] != rows[1], f"of 20 rows, the copies have {rows}")
+
+    def restored(db, number, name):
+        """The rows of a copy, or None if it is refused on account of release 0.8.0."""
+        done = east.command("restore", "--db", db, "--at", at, "--as", name, "--url", east.nodes[number].url, "--token", east.token)
+        if done.returncode != 0 and not CONTROL and "release 0.8.0" in done.stderr:
+            return None
+        assert done.returncode == 0, done.stderr
+        return east.sql(name, "SELECT count(*) AS n FROM t")[0]["n"]
+
+    rows, quiet = ([restored(db, number, f"{db}{number}") for number in (1, 0)] for db in ("plant", "quiet"))
+    east.kill(east.nodes[0])
+    east.nodes[0].entry["argv"][0] = east.nodes[1].entry["argv"][0]
+    east.revive()
+    east.await_ready()
+    later = restored("plant", 1, "later")
+    differ = len(set(rows) - {None}) != 1 or quiet != [1, 1] or later != 20
+    conclude(differ, f"of 20 rows, the copies have {rows}, and {later} after the roll; those of a quiet database have {quiet} of 1")
