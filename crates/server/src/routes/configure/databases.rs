@@ -118,6 +118,9 @@ pub(super) async fn remove(
     let (_, before) = server.door.fresh().await?;
     let missing = ApiError::not_found(format!("database not found: {db}"));
     let destroyed = if before.family(&db).next().is_some() {
+        if now {
+            check_not_in_the_way(&before, &db)?;
+        }
         let dropped = drop_family(&server, &db, keep_tokens, now).await?;
         let is_left =
             |id| dropped.catalog.hidden(Scope::Database(id)).is_some_and(|it| goes_with(&it.name, &db));
@@ -144,6 +147,23 @@ pub(super) async fn remove(
     });
     let policies: Vec<_> = before.policies(&db).map(|(_, policy)| &policy.name).collect();
     Ok(destroyed.answer(json!({"policies": policies, "tokens_changed": &named - &kept, "tokens_kept": kept})))
+}
+
+/// Where only new policies have a name and keep its dropped database from coming back, a final drop may mean either.
+fn check_not_in_the_way(catalog: &Catalog, name: &str) -> ApiResult<()> {
+    let dropped = |name| catalog.dropped_databases().filter(move |it| *it.1.name == *(name as &str));
+    let originals = Vec::from_iter(dropped(name).filter_map(|it| catalog.database(it.0.database()?)));
+    let blocker = catalog.policies(name).find(|(policy, it)| {
+        dropped(&it.name).next().is_some() || originals.iter().any(|it| it.rollup_named(policy).is_some())
+    });
+    match blocker.filter(|_| !originals.is_empty() && catalog.database_named(name).is_none()) {
+        None => Ok(()),
+        Some((_, it)) => Err(ApiError::conflict(format!(
+            "nothing was dropped: {name} can still be brought back, and a new {0} is in its way; drop {0} for good \
+             first, and then either undrop {name} or drop it for good",
+            it.name
+        ))),
+    }
 }
 
 /// Drops whichever there are of a database, its policies and the grants on them, in one commit.

@@ -138,11 +138,22 @@ async fn set_on(
         if let Some((table, period)) = table.zip(retention) {
             changes.extend(closing_before(session, database, table, period, now).await);
         }
+        if retention.is_none() && spared_until.is_none() && (at_once || session.undo_window.is_zero()) {
+            changes.extend(table.and_then(|table| pending_period_for(session, database, table, now)));
+        }
         let change = Change::SetRetention { database, table, retention, now };
         let deferred = spared_until.and_then(|until| session.log.current().undoable(&change, until));
         changes.extend(deferred.unwrap_or_else(|| vec![change]));
     }
     Ok(destroy(server, session, changes, at_once).await?.answer(json!({"shortened_from": earlier})))
+}
+
+/// What must come before a table inherits for good, while its database's shorter period is not carried out yet.
+fn pending_period_for(session: &Session, database: DatabaseId, table: TableId, now: i64) -> Option<Change> {
+    let found = session.log.current().database(database)?.clone();
+    let retention = found.shortening(None)?.retention;
+    let change = Change::SetRetention { database, table: Some(table), retention, now };
+    found.would_remove_rows(Some(table), None).then_some(change)
 }
 
 /// What keeps a table's expired rows so when it gets its first period. The catalog cannot tell it from a table that has
