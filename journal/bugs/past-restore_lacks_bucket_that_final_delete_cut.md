@@ -11,3 +11,5 @@ Found by an independent tester of the past. `tests/bugs/past/bug_restore_lacks_b
 **Cost.** Such a bucket has any write or delete that reached it after the restored time. Nothing is left by which to tell.
 
 **Tests.** The script, and `crates/shard/tests/shard/rollups.rs`.
+
+[Figures that the scrub keeps](past-restore_beside_plain_delete_and_final_retention_is_refused.md) have since replaced this fix, and ended its cost.

@@ -11,3 +11,5 @@ Otherwise the restore gets 409, which the script accepts. That costs a restore w
 is unchanged, since the retention erases its later writes too. Leaving such buckets alone was tried, and the copy lacked them. To answer, the scrub would have to keep their figures.
 
 **Tests.** The script, with and without `--control`.
+
+[Figures that the scrub keeps](past-restore_beside_plain_delete_and_final_retention_is_refused.md) have since replaced this fix, and ended its cost.

@@ -8,7 +8,8 @@ use windlass_catalog::{Database, Intent, RollupChange, expiry_step};
 
 use crate::{Chores, Outcome};
 
-/// A database with no expired row is left open, which spares its shards a purge.
+/// A database with no expired row is left open, which spares its shards a purge. Its past may have some all the same, and
+/// those that a final retention has erased leave it only once their time is sealed.
 #[derive(Default)]
 pub(crate) struct Closer {
     /// For each database that had none: the last entry that had changed it, and when to ask its shards again.
@@ -33,7 +34,9 @@ impl Closer {
             // A shard that does not answer could not be purged either.
             let Ok(segments) = query.segments(database.id).await else { continue };
             let expired = i128::from(now) - period.as_nanos() as i128;
-            if segments.iter().any(|it| i128::from(it.time.min) < expired && it.rollup.is_none()) {
+            if database.final_expiries().any(|it| it.awaits_rollups(database))
+                || segments.iter().any(|it| i128::from(it.time.min) < expired && it.rollup.is_none())
+            {
                 closings.push(Intent::from(RollupChange::Close { now }.of(database)));
             } else {
                 let again_at = Instant::now() + expiry_step(period).min(chores.interval);

@@ -71,36 +71,37 @@ impl Draft<'_> {
         rows: &RowFilter,
         nonce: u64,
     ) -> Step {
-        let (schema, mut echoes) = (self.existing_table(database, table)?, Vec::<(DatabaseId, Echo)>::new());
+        let (schema, mut echoes) = (self.existing_table(database, table)?, Vec::<(_, Echo)>::new());
         for dropped in self.namesakes(&schema)? {
             let its_tag = |(id, value): &(_, String)| {
                 let column = dropped.column(schema.column_by_id(*id)?.name)?;
                 (column.kind == ColumnKind::Tag).then(|| (column.id, value.clone()))
             };
-            if let Some(tags) = rows.tags.iter().map(its_tag).collect()
-                && let Some(rows) = within_whole_buckets(
-                    &*self.database(dropped.database)?,
-                    dropped.id,
-                    RowFilter { tags, ..*rows },
-                )
-                && let Some(rows) =
-                    self.write_delete((dropped.database, dropped.id), &rows, nonce, |_, _| Ok(()))?
-            {
-                let delete = RowDelete { sequence: self.catalog.sequence, rows, nonce };
-                match echoes.iter_mut().rfind(|(id, it)| *id == dropped.database && it.delete == delete) {
+            let Some(tags) = rows.tags.iter().map(its_tag).collect() else { continue };
+            let (named, sequence) = (RowFilter { tags, ..*rows }, self.catalog.sequence);
+            let whole = within_whole_buckets(&*self.database(dropped.database)?, dropped.id, named.clone());
+            let mut parts = Vec::from_iter(fringes(named, whole.as_ref()).into_iter().map(|it| (it, true)));
+            if let Some(whole) = whole {
+                let written =
+                    self.write_delete((dropped.database, dropped.id), &whole, nonce, |_, _| Ok(()))?;
+                parts.extend(written.map(|it| (it, false)));
+            }
+            for (rows, is_fringe) in parts {
+                let (kind, delete) = ((dropped.database, is_fringe), RowDelete { sequence, rows, nonce });
+                match echoes.iter_mut().rfind(|(of, it)| *of == kind && it.delete == delete) {
                     Some((_, echo)) if echo.tables.len() < Echo::MAX_TABLES => echo.tables.push(dropped.id),
-                    _ => echoes.push((dropped.database, Echo { delete, tables: vec![dropped.id] })),
+                    _ => echoes.push((kind, Echo { delete, tables: vec![dropped.id] })),
                 }
             }
         }
         echoes.retain(|_| self.catalog.horizon().is_some());
-        for (database, mut echo) in echoes {
+        for ((database, is_fringe), mut echo) in echoes {
             let bytes = self.database(database)?.echo_records().map(|it| it.key.len() + it.body.len()).sum();
             within(bytes, MAX_ECHO_BYTES, || {
                 "bytes of final deletions from a database's dropped tables within one undo window".into()
             })?;
             echo.tables.sort_unstable();
-            self.put_all(&[echo.record(database)])?;
+            self.put_all(&[if is_fringe { echo.fringe(database) } else { echo.record(database) }])?;
             self.note_erasure(database, &[LAST_ERASURE])?;
         }
         Ok(())
@@ -144,4 +145,12 @@ fn within_whole_buckets(database: &Database, table: TableId, mut rows: RowFilter
         (rows.first <= rows.last).then_some(())?;
     }
     Some(rows)
+}
+
+/// What some rows have on either side of the `whole` buckets among them.
+fn fringes(rows: RowFilter, whole: Option<&RowFilter>) -> Vec<RowFilter> {
+    let Some(whole) = whole else { return Vec::from_iter((rows.first <= rows.last).then_some(rows)) };
+    let before = (rows.first < whole.first).then(|| RowFilter { last: whole.first - 1, ..rows.clone() });
+    let after = (whole.last < rows.last).then(|| RowFilter { first: whole.last + 1, ..rows.clone() });
+    before.into_iter().chain(after).collect()
 }

@@ -124,7 +124,19 @@ impl Original {
                 .filter(|table| self.tables.binary_search_by_key(table, |it| it.id).is_ok());
             copied.map(move |table| Final { table, delete: delete.clone() })
         };
-        source.finals().chain(source.echoes().flat_map(apart)).filter_map(renumber).collect()
+        let all = source.finals().chain(source.echoes().flat_map(apart)).chain(self.fringes(source));
+        all.filter_map(renumber).collect()
+    }
+
+    /// The later [fringes](Database::fringes), as far as the copy gets raw rows for them.
+    fn fringes(&self, source: &Database) -> impl Iterator<Item = Final> {
+        let later = source.fringes().filter(|it| it.delete.sequence > self.sequence);
+        later.flat_map(Echo::apart).filter_map(move |(table, mut delete)| {
+            let erased = source.final_expiries().filter(|it| it.covers(table)).map(|it| it.before);
+            let sealed = self.database.rollups_of(table).map(|it| it.follows_from(table));
+            delete.rows.first = sealed.chain(erased).fold(delete.rows.first, Ord::max);
+            (delete.rows.first <= delete.rows.last).then_some(Final { table, delete })
+        })
     }
 
     fn renumbered(&self, first: TableId) -> impl Iterator<Item = (&Arc<TableSchema>, TableId)> {
@@ -133,7 +145,11 @@ impl Original {
 
     fn deletes(&self, source: &Database, table: TableId) -> Vec<RowDelete> {
         let finals = source.finals_of(table).into_iter().filter(|it| it.sequence > self.sequence);
-        self.database.rules(table).deletes.iter().cloned().chain(finals).collect()
+        let fringes = self.fringes(source).filter(|it| it.table == table).map(|it| it.delete);
+        let mut all =
+            Vec::from_iter(self.database.rules(table).deletes.iter().cloned().chain(finals).chain(fringes));
+        all.sort_by_key(|it| it.sequence);
+        all
     }
 
     /// The raw rows that the cut's periods and the copy's rollups would not hide: those that a shorter period has erased

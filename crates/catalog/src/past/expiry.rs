@@ -118,6 +118,21 @@ impl FinalExpiry {
         taken_over.or((stamp < self.sequence).then_some(self.before)).filter(|_| self.covers(table))
     }
 
+    /// The time before which a table without rollups has got no row since, unless its period has been lengthened. That is
+    /// `before`, if the clocks have not been set back by the wall time `now`.
+    pub fn still_holds_before(&self, database: &Database, table: TableId, now: i64) -> Option<i64> {
+        let holds = self.covers(table)
+            && database.rollups_of(table).next().is_none()
+            && database.expiries(table).all(|(lengthened, _)| lengthened < self.sequence);
+        holds.then(|| self.before.min(database.kept_from(table, now)))
+    }
+
+    /// Whether a rollup has yet to take over from some of its rows.
+    pub fn awaits_rollups(&self, database: &Database) -> bool {
+        let mut all = self.progress(database).zip(database.rollups());
+        all.any(|(taken_over, rollup)| taken_over < rollup.bucket_start(self.before))
+    }
+
     /// It changes whenever [`Self::frees_before`] has moved on.
     pub fn progress<'a>(&'a self, database: &'a Database) -> impl Iterator<Item = i64> {
         let table = if self.is_of_one() { self.tables[0] } else { TableId(u32::MAX) };
@@ -165,6 +180,11 @@ impl FinalExpiry {
 impl Database {
     pub fn final_expiries(&self) -> impl Iterator<Item = FinalExpiry> {
         self.expiries_under(KEY)
+    }
+
+    /// Those of a table from an entry on. Earlier ones have taken no row that a rollup which was created then counts.
+    pub fn final_expiries_since(&self, table: TableId, entry: Sequence) -> impl Iterator<Item = FinalExpiry> {
+        self.final_expiries().filter(move |it| entry <= it.sequence && it.covers(table))
     }
 
     /// What final periods have erased under the names that this database, or its tables, had before a drop. Restores and the

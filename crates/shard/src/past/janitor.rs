@@ -574,11 +574,13 @@ impl Terms {
         let echoes = echoes.filter(|it| it.tables.iter().all(|&table| is_retired(table, it.delete.sequence)));
         let expiries = now.final_expiries().filter(|it| it.sequence < oldest).map(|it| it.forget(id));
         let veils = now.veils().filter(|it| it.sequence < oldest).map(|it| it.lift(id));
+        let fringes = now.fringes().filter(|it| it.delete.sequence < oldest).map(|it| it.forget_fringe(id));
         let intents: Vec<Intent> = retired
             .map(|it| it.forget(id))
             .chain(echoes.map(|it| it.forget(id)))
             .chain(expiries)
             .chain(veils)
+            .chain(fringes)
             .map(Intent::from)
             .collect();
         if !intents.is_empty() {

@@ -86,10 +86,8 @@ impl Shards {
         check_names_of_rollups(&now, &database, only, name).map_err(CommitError::Refused)?;
         let state = State { owner, catalog: &then, database: database.id, table: only, below: cut.sequence };
         let copied = Vec::from_iter(tables.iter().map(|it| it.id));
-        let found = state.parts().await?;
-        let mut parts = scrub::for_a_copy(owner, &now, database.id, &copied, found.clone()).await?;
-        Box::pin(figures::add_cut_buckets(owner, [&then, &now], &database, &tables, (&found, &mut parts)))
-            .await?;
+        let mut parts = scrub::for_a_copy(owner, &now, database.id, &copied, state.parts().await?).await?;
+        Box::pin(figures::add_cut_buckets(&state, &copied, &mut parts)).await?;
         let list = List { tables: copied, ..List::of(parts) };
         let graft = seed(&state, list, GraftKind::Restore).await?;
         let original = Original { database, tables, sequence: then.sequence(), as_of: time };

@@ -21,6 +21,7 @@ use windlass_manifest::Part;
 
 pub(super) use self::rewrite::for_a_copy;
 use self::unread::Unread;
+use super::buckets::{CutBuckets, Extracts};
 use super::lists::{List, StandIns};
 use super::loans;
 use crate::Error;
@@ -29,8 +30,9 @@ use crate::owner::Owner;
 /// How far one database's past has been scrubbed for its last erasure. A new coordinator begins again.
 pub(super) struct Scrub {
     erasure: Sequence,
-    /// Only what is stamped below this may hold erased rows.
+    /// Only what is stamped below this may hold erased rows, and what has raw rows before this time.
     below: Sequence,
+    before: i64,
     /// How far rollups had taken over from erased rows, which stay until then.
     taken_over: Vec<i64>,
     /// When it began, or last found anything.
@@ -58,12 +60,11 @@ impl Scrub {
         });
         let (erasure, below) =
             (database.last_erasure().max(of_lenders)?, database.erased_below().max(of_lenders)?);
-        let taken_over =
-            database.final_expiries().flat_map(|it| Vec::from_iter(it.progress(database))).collect();
         Some(Self {
             erasure,
             below,
-            taken_over,
+            before: rewrite::erased_before(database),
+            taken_over: taken_over(database),
             busy_at: Instant::now(),
             seen,
             reels,
@@ -99,7 +100,19 @@ impl Scrub {
         database: &Database,
     ) -> Result<(), Error> {
         let (id, mut marked) = (database.id, BTreeSet::new());
-        for listed in owner.bucket.segments().list(&keys::of_database(id)).await? {
+        let listing = owner.bucket.segments().list(&keys::of_database(id)).await?;
+        let (now, mut extracts, mut cut) = (&mut catalog.clone(), None, Vec::new());
+        let is_new_version = |key: &String| {
+            !self.seen.contains(key) && matches!(Kept::parse(key), Some((_, Kept::Version { .. })))
+        };
+        if !self.taken_over.is_empty() && listing.iter().any(|it| is_new_version(&it.key)) {
+            extracts = Some(Extracts::of(owner, database).await?);
+            // It must be as new as the versions that are listed.
+            *now = owner.log.fresh().await?;
+            let Some(database) = now.database(id) else { return Ok(()) };
+            cut = CutBuckets::sealed(owner, now, database).await?;
+        }
+        for listed in listing {
             let Some((_, kept)) = Kept::parse(&listed.key).filter(|_| !self.seen.contains(&listed.key))
             else {
                 continue;
@@ -120,7 +133,13 @@ impl Scrub {
                 }
                 Kept::Version { .. } | Kept::Parts { .. } | Kept::Instead { .. } => {
                     self.judged.extend(StandIns::among([kept.clone()].into_iter()).0.into_keys());
-                    self.note(id, List::parts(owner, id, &kept).await?);
+                    let parts = List::parts(owner, id, &kept).await?;
+                    if let (Kept::Version { until, .. }, Some(extracts)) = (kept, &mut extracts) {
+                        for buckets in &cut {
+                            Box::pin(buckets.extract(extracts, &parts, until)).await?;
+                        }
+                    }
+                    self.note(id, parts);
                 }
             }
             self.seen.insert(listed.key);
@@ -154,7 +173,7 @@ impl Scrub {
         for part in parts {
             self.seen.insert(part.file().key(database));
             let name = StandIns::name(database, &part);
-            if part.summary.stamp < self.below && !self.judged.contains(&name) {
+            if rewrite::may_hold(&part, self.below, self.before) && !self.judged.contains(&name) {
                 self.waiting.insert(name, Part { visible: Region::ALL, ..part });
             }
         }
@@ -194,10 +213,19 @@ impl Scrub {
         } else if let Some(instead) = rewrite::without_erased(owner, catalog, database, &[], part).await? {
             // They keep its stamp, so nothing else would tell that they are clean.
             self.judged.extend(instead.iter().map(|part| StandIns::name(database, part)));
-            let kept = Kept::Instead { name, until: owner.log.fresh().await?.sequence() };
+            let now = owner.log.fresh().await?;
+            // Their entry must tell which raw rows they lack. The next scrub makes others.
+            if now.database(database).is_some_and(|it| taken_over(it) != self.taken_over) {
+                return Ok(());
+            }
+            let kept = Kept::Instead { name, until: now.sequence() };
             owner.bucket.put(&kept.key(database), List::of(instead).encode(owner.cluster)).await?;
             self.busy_at = Instant::now();
         }
         Ok(())
     }
+}
+
+fn taken_over(database: &Database) -> Vec<i64> {
+    database.final_expiries().flat_map(|it| Vec::from_iter(it.progress(database))).collect()
 }

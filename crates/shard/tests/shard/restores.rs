@@ -2,15 +2,16 @@
 
 mod dates;
 mod erased;
+mod follower;
 mod offers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use windlass_base::{ColumnId, Env, TableId};
+use windlass_base::{ColumnId, Env, Level, TableId};
 use windlass_batch::SeriesKey;
 use windlass_blob::{Backend, Bucket};
-use windlass_catalog::records::CUTS;
+use windlass_catalog::records::{CUTS, FEED};
 use windlass_catalog::{Change, DescentStep, Final, Hint, LOWEST_LEVEL, PastChange, RowDelete, RowFilter};
 use windlass_cuts::keys::Kept;
 use windlass_cuts::{Past, PastError};
@@ -18,6 +19,7 @@ use windlass_manifest::FileId;
 use windlass_segment::{Binding, inspect};
 use windlass_shard::{Config, Error, Prepared, Unrestored};
 
+use self::follower::Follower;
 use crate::erasing::{SECOND, delete_device, retain};
 use crate::harness::{Cluster, Node, Point, Table, fleet, pass, settle};
 
@@ -28,7 +30,10 @@ fn config() -> Config {
 }
 
 async fn scene(config: Config) -> (Cluster, [Node; 2], Table) {
-    let cluster = Cluster::at(CUTS.level(), config).await;
+    scene_in(Cluster::at(CUTS.level(), config).await).await
+}
+
+async fn scene_in(cluster: Cluster) -> (Cluster, [Node; 2], Table) {
     let nodes = [cluster.node("a").await, cluster.node("b").await];
     cluster.add_table("db", "before").await;
     cluster.add_table("other", "t").await;
@@ -142,11 +147,12 @@ struct Story {
     rows: Rows,
     moments: Vec<(i64, Rows)>,
     taken: Vec<Rows>,
+    follower: Option<Follower>,
 }
 
 impl Story {
     fn new(name: String, table: Table, rows: Rows) -> Self {
-        Self { name, table, rows, moments: Vec::new(), taken: Vec::new() }
+        Self { name, table, rows, moments: Vec::new(), taken: Vec::new(), follower: None }
     }
 
     async fn delete(&mut self, cluster: &Cluster, device: Option<u32>, first: i64, is_final: bool) {
@@ -162,23 +168,27 @@ impl Story {
         if is_final {
             let past = self.moments.iter_mut().map(|it| &mut it.1).chain(&mut self.taken);
             past.for_each(|rows| rows.retain(|at, _| !goes(at)));
+            self.follower.iter_mut().for_each(|it| it.owed.retain(|point| !goes(&(point.0, point.1))));
         } else {
             self.taken.push(taken);
         }
     }
 }
 
-async fn random_story(seed: u64, has_losses: bool) {
+async fn random_story(seed: u64, has_losses: bool, level: Level) {
     let binding = if seed.is_multiple_of(2) {
         Binding { settled_bytes: 0, segments: 2, volumes: 2 }
     } else {
         Binding::default()
     };
-    let (cluster, nodes, table) =
-        scene(Config { binding, undo_window: Duration::from_secs(4 * WINDOW), ..config() }).await;
+    let config = Config { binding, undo_window: Duration::from_secs(4 * WINDOW), ..config() };
+    let (cluster, nodes, table) = scene_in(Cluster::at(level, config).await).await;
     let (dice, mut nodes) = (Env::seeded(seed), Vec::from(nodes));
     let pick = |bound: usize| dice.random() as usize % bound;
     let mut stories = vec![Story::new("db".into(), table, Rows::new())];
+    if level >= FEED.level() {
+        stories[0].follower = Some(Follower::new(&cluster).await);
+    }
     for step in 0..150 {
         let chosen = pick(2 * stories.len()).saturating_sub(stories.len());
         let story = &mut stories[chosen];
@@ -187,6 +197,7 @@ async fn random_story(seed: u64, has_losses: bool) {
             0..8 => {
                 let points = Rows::from_iter((0..30).map(|_| ((pick(12) as u32, pick(30) as i64), step)));
                 cluster.write(story.table, &listed(&points)).await;
+                story.follower.iter_mut().for_each(|it| it.owed.extend(listed(&points)));
                 story.rows.extend(points);
             }
             8..12 => nodes[pick(2)].shards.flush_all().await,
@@ -242,6 +253,10 @@ async fn random_story(seed: u64, has_losses: bool) {
                 assert!(cluster.repair(Some(&backup), false).await.1.is_sound(), "seed {seed}, step {step}");
             }
         }
+        if let Some(follower) = stories[0].follower.as_mut().filter(|_| [3, 4, 19, 74].contains(&(step % 75)))
+        {
+            follower.catch_up(&format!("seed {seed}, step {step}")).await;
+        }
         let story = &stories[chosen];
         assert_eq!(cluster.read(story.table).await, listed(&story.rows), "seed {seed}, step {step}");
     }
@@ -264,8 +279,9 @@ async fn random_story(seed: u64, has_losses: bool) {
 async fn restores_and_undeletes_match_a_model_through_splits_failures_and_erasures() {
     let seeds = std::env::var("WINDLASS_TEST_SEEDS").map_or(4, |count| count.parse().unwrap());
     for seed in 0..seeds {
-        Box::pin(random_story(seed, false)).await;
-        Box::pin(random_story(seed, true)).await;
+        Box::pin(random_story(seed, false, CUTS.level())).await;
+        Box::pin(random_story(seed, true, CUTS.level())).await;
+        Box::pin(random_story(seed, seed % 4 > 1, FEED.level())).await;
     }
 }
 

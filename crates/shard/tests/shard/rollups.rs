@@ -99,6 +99,66 @@ async fn a_final_delete_in_the_source_takes_no_bucket_from_a_copy_that_is_being_
     plant.check().await;
 }
 
+/// Every write is rolled up before the next moment, and no deletion need be.
+async fn story_of_cut_buckets(seed: u64) {
+    let binding =
+        [Binding::default(), Binding { settled_bytes: 1, segments: 2, volumes: 2 }][seed as usize % 2];
+    let (mut plant, nodes) = Plant::new(Config { binding, ..Config::default() }, None).await;
+    let (source @ Table { database, id: table }, first) = (plant.table, (plant.now() / WIDTH - 50) * WIDTH);
+    let (dice, mut moments) = (windlass_base::Env::seeded(seed), Vec::<(_, BTreeMap<_, _>)>::new());
+    let pick = |bound: u64| (dice.random() % bound) as i64;
+    let time = || first + pick(60) * 5 * SECOND;
+    for step in 0..16 {
+        match if step == 0 { 0 } else { pick(8) } {
+            0..3 => {
+                plant.write(&Vec::from_iter((0..200).map(|_| (pick(12) as u32, time(), pick(99))))).await;
+                pass(400).await;
+            }
+            3 => plant.cluster.reshard(source, &[&nodes[0], &nodes[1]][..1 + pick(2) as usize]).await,
+            4 | 5 => {
+                let from = time();
+                assert!(plant.delete(pick(12) as u32, from, from + WIDTH).await);
+            }
+            _ => {
+                let (device, from) = (pick(12) as u32, time());
+                let tags = vec![(ColumnId(0), device.to_string())];
+                let rows = RowFilter { first: from, last: from + WIDTH / 2, tags };
+                for readings in moments.iter_mut().map(|it| &mut it.1).chain([&mut plant.readings]) {
+                    readings.retain(|at, _| at.0 != device || !(rows.first..=rows.last).contains(&at.1));
+                }
+                let delete = Change::DeleteRows { database, table, rows, nonce: step };
+                plant.cluster.commit_all(vec![delete, windlass_catalog::Hint::Final.on(database)]).await;
+            }
+        }
+        pass([0, 20, 400][pick(3) as usize]).await;
+        moments.push((plant.cluster.moment().await, plant.readings.clone()));
+    }
+    let whole = plant.readings.clone();
+    assert!(plant.delete(pick(12) as u32, first - 1, first + 3 * WIDTH - 2).await);
+    plant.cluster.commit(retain(source, Some(RETENTION), plant.now())).await;
+    pass(900).await;
+    plant.cluster.undelete(source).await.unwrap();
+    plant.readings = whole;
+    plant.check().await;
+    for (step, (at, readings)) in moments.into_iter().enumerate() {
+        println!("seed {seed}, step {step}");
+        (plant.table, plant.readings) =
+            (plant.cluster.restore("db", None, at, &format!("at{step}")).await, readings);
+        plant.check().await;
+        pass(pick(2) as u64 * 400).await;
+        plant.check().await;
+        assert_eq!(plant.cluster.read(plant.table).await, []);
+    }
+    plant.cluster.env.cancel();
+}
+
+#[tokio::test(start_paused = true)]
+async fn cut_buckets_are_restored_and_undeleted_as_they_were_once_a_final_period_has_erased_their_rows() {
+    for seed in 0..std::env::var("WINDLASS_TEST_SEEDS").map_or(6, |count| count.parse().unwrap()) {
+        Box::pin(story_of_cut_buckets(seed)).await;
+    }
+}
+
 impl Plant {
     async fn new(config: Config, retention: Option<Duration>) -> (Self, [Node; 2]) {
         Self::on(Cluster::with_config(config).await, retention).await

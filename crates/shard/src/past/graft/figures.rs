@@ -2,7 +2,8 @@
 //!
 //! Earlier buckets were final by then, and come back as the past has them. Later ones follow the raw rows that come back.
 //! For those in between, neither the past's figures nor the present's need be whole, and the raw rows may be destroyed. So
-//! they are computed from the past's raw rows, and from all that has been logged since.
+//! they are computed from the past's raw rows, and from all that has been logged since. Where a final retention has erased
+//! all that, the past's figures come back too.
 
 use std::sync::Arc;
 
@@ -16,16 +17,17 @@ use windlass_segment::{Delete, Engine, Erasures, RollupRules};
 
 use super::undelete::Undelete;
 use crate::cache::StoredSegment;
+use crate::past::buckets::{CutBuckets, Extracts};
 use crate::past::logged::{Logged, Spool};
 use crate::{Error, compact};
 
 impl Undelete<'_> {
-    /// The segments go above the shard's own.
+    /// The segments go `beneath` the shard's own, and `above` them.
     pub(super) async fn write_figures(
         &self,
         mut past: Vec<Part>,
         below: Sequence,
-        outputs: &mut Vec<Part>,
+        [beneath, above]: [&mut Vec<Part>; 2],
     ) -> Result<(), Error> {
         let Self { owner, tenure, database, table, .. } = *self;
         if database.sealed_at(table) < below && !database.rollups_of(table).any(|it| it.awaits_seal()) {
@@ -36,6 +38,7 @@ impl Undelete<'_> {
             owner.past().catalog_at(Sequence(below.0 - 1), None).await?.0
         };
         let rollups = Vec::from_iter(self.erased.rollups.iter().map(|&it| self.as_of(&then, it)));
+        Box::pin(self.write_cut_buckets(&then, &rollups, beneath)).await?;
         let buckets = Vec::from_iter(rollups.iter().map(|&it| self.closed_buckets(it)));
         past.retain(|part| part.summary.rollup.is_none());
         let mut raw = self.holding(past, &buckets.concat()).await?;
@@ -53,7 +56,7 @@ impl Undelete<'_> {
             let mut roll = engine.roll_up_anew(rules.id, inputs, self.keep.clone(), (table, buckets));
             loop {
                 match roll.next().await {
-                    Ok(Some(built)) => outputs.push(tenure.store(owner, built, rank).await),
+                    Ok(Some(built)) => above.push(tenure.store(owner, built, rank).await),
                     Ok(None) => break,
                     Err(error) => return Err(compact::explain(&raw, error).await),
                 }
@@ -62,10 +65,39 @@ impl Undelete<'_> {
         Ok(())
     }
 
+    /// The past's figures of the buckets that other deletions have cut, and that `rollups` do not compute anew.
+    async fn write_cut_buckets(
+        &self,
+        then: &Catalog,
+        rollups: &[RollupRules],
+        outputs: &mut Vec<Part>,
+    ) -> Result<(), Error> {
+        let (&Self { owner, catalog, database, table, .. }, below) = (self, then.sequence().next());
+        let former = then.database(database.id).ok_or(PastError::Gone)?;
+        for (&rules, anew) in self.erased.rollups.iter().zip(rollups) {
+            let Some(first) = former.rollup(rules.id).map(|it| it.follows_from(table)) else { continue };
+            let sealed = first..anew.follows_from.min(rules.follows_from);
+            let buckets = CutBuckets::new(owner, (catalog, database), (table, rules), self.others, sealed);
+            if buckets.is_empty() {
+                continue;
+            }
+            let kept = Extracts::of(owner, database).await?;
+            for shard in former.shards_of_table(table) {
+                let listed = owner.files().manifest_below(then, shard, below).await?.parts;
+                let own = |it: &Arc<StoredSegment>| {
+                    owner.handle(database.id, Part { visible: shard.region(), ..it.part.clone() })
+                };
+                let figures = Vec::from_iter(buckets.figures(&kept, &listed, below).await?.iter().map(own));
+                self.write_taken(&figures, outputs).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// A rollup that follows the raw rows from where the past has them all.
     fn as_of(&self, then: &Catalog, rules: RollupRules) -> RollupRules {
         let rollup = then.database(self.database.id).and_then(|it| it.rollup(rules.id));
-        let erased = self.database.final_expiries().filter(|it| it.covers(self.table));
+        let erased = self.database.final_expiries_since(self.table, rules.since);
         let last_erased = erased.map(|it| rules.bucket_of(it.before.saturating_sub(1)).max);
         let firsts = last_erased
             .map(|last| last.saturating_add(1))

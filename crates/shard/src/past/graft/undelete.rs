@@ -31,6 +31,7 @@ pub(super) struct Undelete<'a> {
     /// The deletions that are taken back, and what stays erased.
     pub taken: Vec<Delete>,
     pub erased: Erasures,
+    pub others: &'a [RowDelete],
 }
 
 impl<'a> Undelete<'a> {
@@ -40,7 +41,7 @@ impl<'a> Undelete<'a> {
         (catalog, database): (&'a Catalog, &'a Database),
         table: TableId,
         taken: &[RowDelete],
-        others: &[RowDelete],
+        others: &'a [RowDelete],
     ) -> Self {
         let mut erased = (erasures(catalog, database.id, owner.clock.for_destroying()).of_table)(table);
         // While the graft is pending, each of these is among `others`, is final or has been taken back.
@@ -59,6 +60,7 @@ impl<'a> Undelete<'a> {
             keep,
             taken: taken.iter().map(delete).collect(),
             erased,
+            others,
         }
     }
 
@@ -67,7 +69,7 @@ impl<'a> Undelete<'a> {
         let (mut rows, mut figures) = (Vec::new(), Vec::new());
         let write = async {
             self.write_rows(past.clone(), &mut rows).await?;
-            match Box::pin(self.write_figures(past, graft.below, &mut figures)).await {
+            match Box::pin(self.write_figures(past, graft.below, [&mut rows, &mut figures])).await {
                 // No backup has a reel, so the rows must not wait for one.
                 Err(error) if error.is_lasting() => self.fall_short(graft, error).await,
                 written => written,
@@ -96,10 +98,22 @@ impl<'a> Undelete<'a> {
     }
 
     async fn write_rows(&self, past: Vec<Part>, outputs: &mut Vec<Part>) -> Result<(), Error> {
-        let segments = self.holding(past, &self.taken).await?;
-        let engine = self.engine(Erasures { only: Some(self.taken.clone()), ..self.erased.clone() });
+        self.write_taken(&self.holding(past, &self.taken).await?, outputs).await
+    }
+
+    /// Writes what the deletions took from some segments. From a rollup, that is every bucket that they reach into.
+    pub async fn write_taken(
+        &self,
+        segments: &[Arc<StoredSegment>],
+        outputs: &mut Vec<Part>,
+    ) -> Result<(), Error> {
         let turns = &self.owner.turns.compactions;
-        for inputs in Vec::from_iter(compact::layers(&segments).flat_map(|(_, layer)| merges(layer))) {
+        for inputs in Vec::from_iter(compact::layers(segments).flat_map(|(_, layer)| merges(layer))) {
+            let rules = self.erased.rollups.iter().find(|it| Some(it.id) == inputs[0].part.summary.rollup);
+            let widened =
+                |it: &Delete| Delete { time: rules.map_or(it.time, |of| of.outward(it.time)), ..it.clone() };
+            let only = Some(self.taken.iter().map(widened).collect());
+            let engine = self.engine(Erasures { only, ..self.erased.clone() });
             let _turn = turns.wait().await;
             let _memory = turns.reserve(&inputs, compact::format(self.catalog)).await;
             let writer = (&engine, self.keep.clone());

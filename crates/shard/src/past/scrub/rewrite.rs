@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use windlass_base::{DatabaseId, Sequence, TableId};
-use windlass_catalog::{Catalog, Places, Region};
+use windlass_catalog::{Catalog, Database, FinalExpiry, Places, Region};
 use windlass_cuts::Erased;
 use windlass_manifest::Part;
 use windlass_segment::{Engine, Erase, Erasures, Keep, SegmentError};
@@ -17,6 +17,8 @@ use crate::{Error, compact, volume};
 
 /// Only the looks at them overlap. Rewrites take turns with the node's merges.
 const PARTS_AT_ONCE: usize = 16;
+/// A flush or a merge keeps no row that has expired more nanoseconds ago than this.
+const KEPT_EXPIRED: i64 = 300_000_000_000;
 
 /// The parts of a past state, with those rewritten whose erased rows a copy of these `tables` would keep in the store.
 /// It carries out their deletions by itself.
@@ -31,7 +33,9 @@ pub(in crate::past) async fn for_a_copy(
     let may_be_left = |&entry: &Sequence| catalog.keeps(entry) || found.has_finals();
     let Some(erasure) = found.erased_below().filter(may_be_left) else { return Ok(parts) };
     let stand_ins = StandIns::of(owner, database).await?;
-    Cleaner { owner, catalog, database, tables, erasure, stand_ins }.all(parts).await
+    Cleaner { owner, catalog, database, tables, erasure, before: erased_before(found), stand_ins }
+        .all(parts)
+        .await
 }
 
 struct Cleaner<'a> {
@@ -40,6 +44,7 @@ struct Cleaner<'a> {
     database: DatabaseId,
     tables: &'a [TableId],
     erasure: Sequence,
+    before: i64,
     stand_ins: StandIns,
 }
 
@@ -49,12 +54,12 @@ impl Cleaner<'_> {
     }
 
     async fn one(&self, part: Part) -> Result<Vec<Part>, Error> {
-        let Self { owner, catalog, database, tables, erasure, ref stand_ins } = *self;
+        let Self { owner, catalog, database, tables, erasure, before, ref stand_ins } = *self;
         let instead = match stand_ins.0.get(&StandIns::name(database, &part)) {
             // The graft puts them in its place.
             Some(&scrubbed) if scrubbed > erasure => None,
             Some(_) => Some(self.all(stand_ins.apply(owner, database, vec![part.clone()]).await?).await?),
-            None if part.summary.stamp >= erasure => None,
+            None if !may_hold(&part, erasure, before) => None,
             None if part.volume.is_some() => {
                 let within =
                     unless_unreadable(contents(owner, database, part.clone()).await)?.unwrap_or_default();
@@ -66,6 +71,16 @@ impl Cleaner<'_> {
         let rolled = part.rolled;
         Ok(instead.unwrap_or_else(|| vec![part]).into_iter().map(|it| Part { rolled, ..it }).collect())
     }
+}
+
+/// No final retention has erased a row from this time on.
+pub(super) fn erased_before(database: &Database) -> i64 {
+    database.final_expiries().map(|it| it.before).max().unwrap_or(i64::MIN)
+}
+
+/// Whether a part is stamped `below` an entry, or has raw rows `before` a time.
+pub(super) fn may_hold(Part { summary, .. }: &Part, below: Sequence, before: i64) -> bool {
+    summary.stamp < below || summary.rollup.is_none() && summary.time.min < before
 }
 
 /// The parts that a volume lists.
@@ -82,7 +97,8 @@ pub(super) async fn without_erased(
     spared: &[TableId],
     part: Part,
 ) -> Result<Option<Vec<Part>>, Error> {
-    let (engine, keep) = scrubber(owner, catalog, database, spared.to_vec(), part.summary.stamp);
+    let carried = carried_over(owner, catalog, database, &part).await?;
+    let (engine, keep) = scrubber(owner, catalog, database, spared.to_vec(), (&part, carried));
     let (visible, segment) =
         (part.visible.clone(), owner.handle(database, Part { visible: Region::ALL, ..part }));
     let waste = engine.waste(&segment.for_engine(), &keep).await?;
@@ -113,20 +129,45 @@ pub(super) fn unless_unreadable<T>(read: Result<T, Error>) -> Result<Option<T>, 
     }
 }
 
+/// For each table, the time before which a segment's rows were erased by a retention that is older than the segment. No row
+/// is destroyed within a minute of expiring, so flushes and merges carry the newest of them over.
+async fn carried_over(
+    owner: &Owner,
+    catalog: &Catalog,
+    id: DatabaseId,
+    Part { summary, .. }: &Part,
+) -> Result<impl Fn(TableId) -> i64 + use<>, Error> {
+    let mut known = catalog.database(id).cloned();
+    let may_have = |it: &FinalExpiry| it.sequence <= summary.stamp && summary.time.min < it.before;
+    let older = Vec::from_iter(known.iter().flat_map(|it| it.final_expiries()).filter(may_have));
+    // The period may have been lengthened since the segment was written.
+    let is_near = |it: &FinalExpiry| it.before.saturating_sub(KEPT_EXPIRED) <= summary.time.min;
+    if summary.rollup.is_none() && catalog.keeps(summary.stamp) && older.iter().any(is_near) {
+        known = owner.past().catalog_at(summary.stamp, None).await?.0.database(id).cloned();
+    }
+    let now = owner.clock.for_tokens();
+    Ok(move |table| {
+        let bounds = older.iter().filter_map(|it| it.still_holds_before(known.as_ref()?, table, now));
+        bounds.max().unwrap_or(i64::MIN)
+    })
+}
+
 /// An engine that applies only what is final, and whose segments get `stamp`.
 fn scrubber(
     owner: &Owner,
     catalog: &Arc<Catalog>,
     database: DatabaseId,
     spared: Vec<TableId>,
-    stamp: Sequence,
+    (part, carried): (&Part, impl Fn(TableId) -> i64 + Send + Sync + 'static),
 ) -> (Engine, Keep) {
     let (stored, known) = (erasures(catalog, database, i64::MIN).of_table, catalog.clone());
+    let stamp = part.summary.stamp;
     let erased = Erased::new(catalog, database, stamp);
+    let erased = if part.summary.rollup.is_none() { erased.of_raw_rows() } else { erased };
     let of_table = move |table| {
         let gone = erased.in_store(table, stamp);
         Erasures {
-            keep_from: gone.before,
+            keep_from: gone.before.max(carried(table)),
             deletes: gone
                 .deletes
                 .iter()

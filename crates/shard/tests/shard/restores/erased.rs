@@ -159,6 +159,35 @@ async fn rows_that_were_unflushed_at_a_final_shortening_leave_the_past_once_thei
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_newest_minute_of_a_final_shortening_leaves_the_past_though_it_is_flushed_afterwards() {
+    for is_lengthened in [false, true] {
+        let (cluster, nodes, table) =
+            scene(Config { undo_window: Duration::from_secs(8 * WINDOW), ..config() }).await;
+        let now = cluster.env.wall_nanos();
+        let old = |count| Vec::from_iter((0..count).map(|it| (7, now - 100_001 * SECOND + it, 1)));
+        cluster.write(table, &[old(500), vec![(1, now, 1)]].concat()).await;
+        cluster.commit(retain(table, Some(100_000), now)).await;
+        cluster.read(table).await;
+        nodes[0].shards.flush_all().await;
+        assert_eq!(cluster.points_in_segments().await, [501]);
+        let mut kept = vec![(1, now, 1)];
+        if is_lengthened {
+            cluster.commit(retain(table, None, cluster.env.wall_nanos())).await;
+            cluster.write(table, &old(3)).await;
+            kept.extend(old(3));
+        }
+        pass(100).await;
+        let at = cluster.moment().await;
+        cluster.commit(delete_device(table, 7)).await;
+        pass(WINDOW / 2).await;
+        let points = cluster.points_in_segments().await;
+        assert!(points.iter().all(|&it| it < 500), "{points:?}");
+        assert_eq!(cluster.read(cluster.restore("db", None, at, "copy").await).await, kept);
+        cluster.env.cancel();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_final_drop_of_a_field_reaches_a_dropped_table_of_the_same_name() {
     let (cluster, _nodes, Table { database, id }) = scene(config()).await;
     let scope = Scope::Table(database, id);
