@@ -44,7 +44,7 @@ It [has been built since](restoring-the-checks.md).
 ## The end of 0.5.0
 
 It has level 67, as 0.6.0 and 0.7.0 have, so the level cannot keep it out. A joining node and `upgrade roll` refuse it by its version. Nothing can stop it from
-joining later, since it commits its own join. So the guards that prevent a loss beside it stay, and only the writer's exception for its batches went.
+joining later, since it commits its own join ([that was wrong](bugs/upgrade-node_of_0_5_joins_later.md)). So the guards that prevent a loss beside it stay, and only the writer's exception for its batches went.
 
 Six scripts were about what only 0.5.0 could store, and now start from archives. Two were seen to show their bug on 0.6.0. The four of the store were
 not, since no release had theirs. The other scripts run 0.6.0. For five of those the trigger was 0.5.0's own, so they check the promise and no longer that cause.

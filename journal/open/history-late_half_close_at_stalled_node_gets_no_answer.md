@@ -7,3 +7,7 @@ and that fix's first script. A reader of the changed tests had it put back.
 
 **Attempt.** The node sent the first byte of an answer and waited for a reset. A client that has left the network sends none, so
 [its old write replaced a later one](../bugs/history-write_of_vanished_client_overwrites.md). A lost answer is the lesser harm.
+
+**Why both scripts cannot hold.** Through a balancer that passes connections on whole, take two clients. Each sends a write to the stalled node, and a FIN 0.3 s later. One
+reads on. The other has given up, saved a later value elsewhere, and left the network. The balancer's kernel acknowledges whatever the node sends to either, so the node
+gets the same packets from both. Nor can it tell that balancer from a client. It must save both writes or neither.
