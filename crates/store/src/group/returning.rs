@@ -51,7 +51,9 @@ impl Group {
     /// Whether the others have all that this replica has committed, and have gone past the rest with no accepted loss.
     async fn is_merely_old(&self) -> bool {
         let (own, peers) = (self.storage.account(), &self.peers);
-        if own.forgetful || !self.others().all(|slot| peers.calls_us(slot) && peers.keeps(slot, self.id)) {
+        // Such files may hold puts that no log tells of. A return that was cut short leaves it forgetful too, but whole.
+        let is_damaged = own.forgetful && self.storage.mark.lock().keeps_files;
+        if is_damaged || !self.others().all(|slot| peers.calls_us(slot) && peers.keeps(slot, self.id)) {
             return false;
         }
         for slot in self.others() {
