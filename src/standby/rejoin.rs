@@ -14,6 +14,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail};
 use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
+use windlass_door::body::READ_TIMEOUT;
 use windlass_line::{Clock, Line, Precision, first_line, next_line};
 use windlass_server::api::sites::{LinesView, MergedView, SiteView, StrandedDatabase, StrandedView};
 
@@ -100,6 +101,7 @@ pub async fn run(args: &Args, client: &Client) -> Result<()> {
 async fn ask<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Result<Result<T, String>> {
     let mut failing_since = None;
     loop {
+        let began = Instant::now();
         let failure = match request().send().await {
             Ok(response) if response.status().is_success() => return Ok(Ok(response.json().await?)),
             Ok(response) if response.status() == StatusCode::CONFLICT => {
@@ -110,7 +112,7 @@ async fn ask<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Resul
             Ok(response) => anyhow::Error::msg(reason(response).await.0),
             Err(error) => error.into(),
         };
-        if failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE {
+        if failing_since.get_or_insert(began).elapsed() > PATIENCE {
             return Err(failure);
         }
         tokio::time::sleep(PAUSE).await;
@@ -193,7 +195,7 @@ async fn merge(
     chunks: Vec<Chunk<'_>>,
     mut unplaced: RowFile,
 ) -> Result<()> {
-    let (mut written, mut first_reason) = (0, None);
+    let (mut written, mut first_reason, mut too_large) = (0, None, usize::MAX);
     // Each ranks below those that were sent before it.
     for (StrandedDatabase { name, shared_id }, place) in chunks.into_iter().rev() {
         let chunk = all.read(place)?;
@@ -205,18 +207,26 @@ async fn merge(
         }
         let mut pieces = vec![chunk.as_str()];
         while let Some(lines) = pieces.pop() {
+            if let Some(halves) = (lines.len() >= too_large).then(|| halves(lines)).flatten() {
+                pieces.extend(halves);
+                continue;
+            }
             let request = || {
                 let request = primary.request(Method::POST, "/api/standby/merge").query(&[("db", name)]);
                 request.query(&[("term", Some(term)), ("shared_id", *shared_id)]).body(lines.to_owned())
             };
+            let began = Instant::now();
             let answer = match ask(request).await {
-                Err(error) if error.is::<TooLarge>() => match halves(lines) {
-                    Some(halves) => {
-                        pieces.extend(halves);
-                        continue;
-                    }
-                    None => Err(error.to_string()),
-                },
+                // A node waits no longer for a body, and an outage ends the tries sooner.
+                Err(error)
+                    if (error.is::<TooLarge>() || began.elapsed() >= READ_TIMEOUT)
+                        && halves(lines).is_some() =>
+                {
+                    too_large = lines.len() / 4 * 3;
+                    pieces.push(lines);
+                    continue;
+                }
+                Err(error) if error.is::<TooLarge>() => Err(error.to_string()),
                 answer => answer.context("the primary did not take the rows; run this again")?,
             };
             let merged = answer.unwrap_or_else(|why| MergedView {

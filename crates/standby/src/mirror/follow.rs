@@ -42,6 +42,8 @@ pub(super) struct Progress {
     pub be_thorough: bool,
     /// The next cut is to bring each manifest, since the store has lost one.
     pub wants_all_manifests: bool,
+    /// The last round was offered a cut.
+    has_heard: bool,
     pub reels: Reels,
     pub undeletes: Undeletes,
 }
@@ -113,6 +115,9 @@ impl Mirror {
 
     /// Brings over one cut. What it has copied counts for the next round if it fails.
     pub(super) async fn round(self: &Arc<Self>, progress: &mut Progress) -> Result<()> {
+        // The last round may have been dropped, or have failed, after it named its cut.
+        self.show_next().await?;
+        let has_heard = take(&mut progress.has_heard);
         let base = match self.standing(|it| it.shown.is_some()) {
             true => self.log().await.map(|_| self.shown())?,
             false => None,
@@ -138,6 +143,11 @@ impl Mirror {
             }
             reply => contents!(reply?, Offer)?,
         };
+        progress.has_heard = true;
+        // What was wrong is over, though the backlog may take long.
+        if !has_heard {
+            self.tell(None).await;
+        }
         progress.spared.extend(cut.rows.manifests.iter().map(|it| it.key()));
         let manifests = manifests
             .into_iter()

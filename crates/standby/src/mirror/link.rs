@@ -8,6 +8,7 @@ use windlass_blob::RESTORED_KEY;
 use super::Mirror;
 use super::copy::TRANSFER_PATIENCE;
 use crate::message::{Reply, Request};
+use crate::primary::FULL;
 use crate::{Error, Result};
 
 /// A node that has a call in hand is asked this often whether it runs, and has this long to say so.
@@ -39,7 +40,7 @@ impl Mirror {
         let mut failure = None;
         for address in source.addresses.iter().take(TRIED) {
             match self.call_patiently(address, request).await {
-                Err(error @ Error::Unavailable(_)) => failure = Some(error),
+                Err(Error::Unavailable(why)) if why != FULL => failure = Some(Error::Unavailable(why)),
                 answer => return answer,
             }
         }

@@ -21,7 +21,8 @@ use super::{Mirror, Shown};
 use crate::cut::{REQUESTS_AT_ONCE, put_all};
 use crate::head::{Head, Order, Stage};
 use crate::message::{Request, contents};
-use crate::{Result, unavailable};
+use crate::primary::FULL;
+use crate::{Error, Result, unavailable};
 
 /// The primary is asked to yield once a round has taken no longer than this.
 const CAUGHT_UP: Duration = Duration::from_secs(3);
@@ -112,7 +113,11 @@ impl Mirror {
             |shown: &Shown| shown.catalog.closure() == Some(Closure::Yielded { to: self.id, nonce });
         loop {
             let (began, had_yielded) = (Instant::now(), has_yielded(&*self.newest().await?));
-            self.round(progress).await?;
+            // Only a yield lets a full primary give a cut.
+            let is_held_up = match self.round(progress).await {
+                Err(Error::Unavailable(why)) if why == FULL => true,
+                outcome => outcome.map(|()| false)?,
+            };
             let shown = self.newest().await?;
             if has_yielded(&shown) {
                 _ = tokio::time::timeout(LAST_REELS_PATIENCE, self.bring_reels(&mut progress.reels, None))
@@ -125,7 +130,7 @@ impl Mirror {
             } else if !*is_ready {
                 self.make_ready(progress).await?;
                 *is_ready = true;
-            } else if began.elapsed() < CAUGHT_UP {
+            } else if is_held_up || began.elapsed() < CAUGHT_UP {
                 self.ask_primary(&Request::Yield { to: self.id, nonce }).await?;
             }
         }

@@ -17,6 +17,7 @@ use windlass_cuts::Past;
 use windlass_log::Log;
 use windlass_stream::Streams;
 
+pub(crate) use self::offer::FULL;
 pub(crate) use self::switch::{handed_over, step_down};
 pub(crate) use self::watch::{Heard, REPORT_PATIENCE};
 use crate::Result;

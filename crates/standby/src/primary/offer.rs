@@ -1,15 +1,17 @@
 //! Taking a cut for a standby.
 
 use std::collections::BTreeSet;
-use windlass_stream::Ends;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::sleep;
 use windlass_base::{DatabaseId, Sequence, StreamId, StreamPosition};
 use windlass_catalog::records::{ADD_COLUMNS, CLOSE_STREAM, CLOSURE, CREATE_TABLE, FREE_SLOTS, RAISE_FLOOR};
 use windlass_catalog::wire::{Reader, Wire};
 use windlass_catalog::{Catalog, MemberState, Records, Shard, SiteChange, SiteNode};
 use windlass_shard::{Files, ManifestCopy, manifest_key};
+use windlass_stream::Ends;
 
 use super::Primary;
 use crate::cut::{Cut, REQUESTS_AT_ONCE, copy_of};
@@ -19,6 +21,10 @@ use crate::{Result, refused};
 
 /// If a standby's base is more entries behind, every manifest is read in place of those.
 const MAX_ENTRIES_READ: u64 = 256;
+
+/// A cut that takes longer may be waiting for a slot that the store refuses.
+const CUT_PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const FULL: &str = "the primary's store is full, and no cut gets past a write that it refuses";
 
 /// What some entries may have relied on. A manifest from before them suits the catalog after them unless they touch it.
 #[derive(Default)]
@@ -39,7 +45,11 @@ impl Primary {
             Head::found(&self.env, &self.site.bucket, present.cluster(), None).await?;
             self.commit(SiteChange::Enrol(standby)).await?;
         }
-        let Ends { catalog, ends } = self.streams.next_cut().await?;
+        let Ends { catalog, ends } = tokio::select! {
+            biased;
+            ends = self.streams.next_cut() => ends?,
+            () = self.until_full() => return Err(crate::unavailable(FULL)),
+        };
         let ends = ends.into_iter().map(|(stream, slot)| StreamPosition { stream, slot }).collect();
         let relied = match base.as_ref().filter(|_| !is_thorough) {
             Some(base) => self.relied_on(base.rows.sequence, catalog.sequence()).await?,
@@ -58,6 +68,15 @@ impl Primary {
             manifests: found.into_iter().filter_map(|(copy, body)| Some((copy.shard, body?))).collect(),
             entries: self.entries(has.0.next(), catalog.sequence()).await?,
         })
+    }
+
+    async fn until_full(&self) {
+        loop {
+            sleep(CUT_PATIENCE).await;
+            if self.site.bucket.room().await == Some(0) && self.log.current().closure().is_none() {
+                return;
+            }
+        }
     }
 
     async fn check_history(&self, present: &Catalog, (sequence, hash): (Sequence, u64)) -> Result<()> {

@@ -340,8 +340,12 @@ impl Writer {
         node.metrics.puts.inc();
         node.metrics.put_bytes.inc_by(slot.object.len() as u64);
         let put = || insist(&self.env, "put a slot", || node.bucket.create(&key, slot.object.clone()));
-        let won =
-            matches!(Hedge::run(hedge, put).await, Created::Won(_)) || !obeys("A seal stops the writer");
+        let created = tokio::select! {
+            biased;
+            created = Hedge::run(hedge, put) => created,
+            sealed = self.seal_if_full_and_closed(&key, &slot.object) => sealed,
+        };
+        let won = matches!(created, Created::Won(_)) || !obeys("A seal stops the writer");
         (slot, won)
     }
 }

@@ -5,6 +5,7 @@ mod append;
 mod cut;
 mod feed;
 mod follow;
+mod full;
 mod inherit;
 mod late;
 pub(crate) mod level67;
