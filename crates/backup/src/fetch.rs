@@ -8,11 +8,13 @@ use crate::index::{Entry, Index};
 use crate::look::WAL;
 use crate::place::{Files, can_name_a_file};
 use crate::source::Source;
+use crate::uplink::Uplink;
 use crate::{Contents, INCOMING, OBJECTS};
 
 pub(crate) struct Fetcher<'a> {
     pub source: &'a Source,
     pub files: &'a Files,
+    pub uplink: &'a Uplink,
     /// The last finished backup, whose files must stay as they are.
     pub last: &'a Index,
     /// The same for the earlier ones.
@@ -63,7 +65,8 @@ impl Fetcher<'_> {
                 crate::dated::keep_version(self.files, key, dated).await?;
             }
             let folder = if before.is_some() { INCOMING } else { OBJECTS };
-            self.files.write(&format!("{folder}{key}"), object.body).await?;
+            let write = async || self.files.write(&format!("{folder}{key}"), object.body.clone()).await;
+            self.uplink.send(object.body.len(), write).await?;
         }
         Ok(entry)
     }

@@ -24,6 +24,7 @@ mod restore;
 mod source;
 mod take;
 mod tiers;
+mod uplink;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

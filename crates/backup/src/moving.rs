@@ -45,13 +45,17 @@ pub(crate) async fn end(files: &Files, restore: &str) {
     _ = files.remove([format!("{PREPARED}{restore}")]).await;
 }
 
+pub(crate) async fn state(files: &Files) -> Result<Option<Bytes>> {
+    files.read(STATE).await
+}
+
 /// For a restore that finishes a move.
-pub(crate) async fn old_bucket(files: &Files) -> Result<OldBucket> {
-    Ok(match files.read(STATE).await? {
+pub(crate) fn old_bucket(state: Option<Bytes>) -> OldBucket {
+    match state {
         Some(state) if state == CLOSED => OldBucket::Closed,
         Some(_) => OldBucket::InUse,
         None => OldBucket::StaysOpen,
-    })
+    }
 }
 
 async fn forget_prepared(files: &Files) -> Result<()> {

@@ -15,20 +15,22 @@ use windlass_blob::{
     Bucket, Created, Listed, RESTORE_MARKER, RESTORED_KEY, StoreError, Swapped, Version, is_being_restored,
     note_inherited,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::index::{Entry, Index, stamp};
 use crate::moving::OldBucket;
 use crate::rest::STILL_RUNNING;
 use crate::source::is_hint;
+use crate::uplink::Uplink;
 use crate::{
-    Backup, BackupArgs, CONCURRENT_COPIES, Copied, NOTE_PROGRESS_EVERY, connect, counts_for_nothing,
-    describe_failures, is_left_out, moving, read_copy,
+    Backup, BackupArgs, CONCURRENT_COPIES, Copied, NOTE_PROGRESS_EVERY, PARTIAL_INDEX, connect,
+    counts_for_nothing, describe_failures, is_left_out, moving, read_copy,
 };
 
 /// In the marker, a key that begins with this is the restore's name, which all its runs share. It has the checksum of the
 /// index that the last run went by.
 const NAME: &str = "restore-";
-/// The marker of a prepared bucket has the same checksum under this key.
+/// The marker of a prepared bucket has the same checksum under this key, with those of what later runs left in the place.
 const PREPARED: &str = "prepared";
 
 /// Makes an empty bucket, or one that an earlier restore left unfinished, equal to the backup. With `prepare` it
@@ -57,9 +59,16 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     }
     let name = named.map_or_else(|| format!("{NAME}{:016x}", Env::system().random()), |(key, _)| key.clone());
     let prepared_from = marker.as_ref().and_then(|it| it.get(PREPARED));
-    let old_bucket = match !prepare && prepared_from.is_some_and(|it| it != own) {
+    let (unfinished, state) = (backup.files.read(PARTIAL_INDEX).await?, moving::state(&backup.files).await?);
+    let marks = [unfinished.as_deref(), state.as_deref()].into_iter().flatten();
+    let place = Entry { sum: marks.fold(own.sum, |sum, mark| sum.wrapping_add(xxh3_128(mark))), ..own };
+    let old_bucket = match !prepare && prepared_from.is_some_and(|it| it != place) {
+        true if unfinished.is_some() => bail!(
+            "a later backup has begun and not finished, so the new store would lack what that was to bring; back up \
+             again, and then run this. If the old cluster is lost, restore this backup with --prepare first"
+        ),
         true if was_running => OldBucket::InUse,
-        true => moving::old_bucket(&backup.files).await?,
+        true => moving::old_bucket(state),
         false => OldBucket::Untouched,
     };
     ensure!(
@@ -73,9 +82,8 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     let mut present = contents(&bucket).await?;
     let note = |done: &Index| {
         let planned = backup.keys().map(|key| (key.to_owned(), done.get(key)));
-        let prepared = (prepare || prepared_from.is_some()).then(|| PREPARED.to_owned());
-        Index(planned.chain(prepared.into_iter().chain([name.clone()]).map(|key| (key, Some(own)))).collect())
-            .encode()
+        let prepared = (prepare || prepared_from.is_some()).then(|| (PREPARED.to_owned(), Some(place)));
+        Index(planned.chain(prepared).chain([(name.clone(), Some(own))]).collect()).encode()
     };
     let mut done = match marker {
         Some(done) => {
@@ -129,7 +137,8 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     let wanted: Vec<&str> = backup.keys().filter(|key| done.get(key).is_none()).collect();
     let tier_of =
         |key| bucket.segments().store().filter(|_| (args.contents.is_segment)(key)).unwrap_or(&bucket);
-    let carry = async |key| (key, carry(&backup, tier_of(key), key, present.get(key)).await);
+    let uplink = Uplink::default();
+    let carry = async |key| (key, carry(&backup, (tier_of(key), &uplink), key, present.get(key)).await);
     let (mut puts, mut noted) =
         (stream::iter(wanted).map(carry).buffer_unordered(CONCURRENT_COPIES), Instant::now());
     while let Some((key, put)) = puts.next().await {
@@ -226,7 +235,7 @@ async fn recognise(bucket: &Bucket, backup: &Backup, present: &BTreeMap<String, 
 /// Puts one object in place of `old`. The inner error is about that object alone.
 async fn carry(
     backup: &Backup,
-    bucket: &Bucket,
+    (bucket, uplink): (&Bucket, &Uplink),
     key: &str,
     old: Option<&Listed>,
 ) -> Result<Result<Entry, String>> {
@@ -242,17 +251,19 @@ async fn carry(
         Err(error) => return Ok(Err(format!("{error:#}"))),
     };
     // Conditional, since only those puts tell the version that they leave.
-    let put = match old {
+    let put = async || match old {
         Some(old) => bucket.swap(key, &old.version, body.clone()).await,
         None => bucket.create(key, body.clone()).await.map(|created| match created {
             Created::Won(version) => Swapped::Won(version),
             Created::Lost(found) => Swapped::Lost(Some(found)),
         }),
     };
-    match put {
+    match uplink.send(body.len(), async || Ok(put().await?)).await {
         Ok(Swapped::Won(version)) => Ok(Ok(Entry::of(&body, &version))),
         Ok(Swapped::Lost(_)) => bail!("something else is writing {key} in the bucket"),
-        Err(error @ StoreError::Refused(_)) => Ok(Err(format!("{key}: {error}"))),
-        Err(error) => Err(error.into()),
+        Err(error) if matches!(error.downcast_ref(), Some(StoreError::Refused(_))) => {
+            Ok(Err(format!("{key}: {error}")))
+        }
+        Err(error) => Err(error),
     }
 }

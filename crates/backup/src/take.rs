@@ -21,6 +21,7 @@ use crate::moving::OldBucket;
 use crate::place::{Files, is_full};
 use crate::rest::STILL_RUNNING;
 use crate::source::{Listing, Source, is_hint};
+use crate::uplink::Uplink;
 use crate::{
     Backup, BackupArgs, CONCURRENT_COPIES, Contents, Copied, INCOMING, INDEX, NOTE_PROGRESS_EVERY, OBJECTS,
     OLD_INDEX, PARTIAL_INDEX, SUSPECTS, describe_failures, finished_index,
@@ -37,6 +38,7 @@ pub(crate) struct Run {
     pub contents: Contents,
     pub cluster: ClusterId,
     pub files: Files,
+    uplink: Uplink,
     /// The last finished backup, or nothing.
     pub last: Index,
     /// The newest intact copy of each object that a dated backup has, and that is not meant to change.
@@ -192,6 +194,7 @@ impl Run {
             cluster,
             dated: dated::copies(&files).await?,
             files,
+            uplink: Uplink::default(),
             last: last.unwrap_or_default(),
             held: Index::default(),
             suspects: String::from_utf8_lossy(&suspects).lines().map(String::from).collect(),
@@ -306,6 +309,7 @@ impl Run {
         let fetcher = Fetcher {
             source,
             files: &self.files,
+            uplink: &self.uplink,
             last: &self.last,
             dated: &self.dated,
             contents: self.contents,
