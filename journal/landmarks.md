@@ -20,6 +20,8 @@ Only the last was built.
 A landmark is put after what it names, so an old one is still true. It needs no level, and older releases pass over it. Their backups copy it as a hint, perhaps from a
 later moment than the rest. So it repeats the bucket's mark of the last restore, and counts only beside that.
 
+A stream has one for each generation, which holds the hash of an entry of its time. With one key for all, a writer that woke took its successor's back.
+
 ## Refusals need repairs
 
 A start used to pass where `repair` could not give lost entries up: after a split, a merge or a new stream, or beside a damaged manifest. Now the repair does all of those, and

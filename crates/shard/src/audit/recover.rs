@@ -164,6 +164,26 @@ impl<'a> Search<'a> {
         Ok(points[0] != points[1])
     }
 
+    /// Whether the backup's slots from `from` on may have rows of a time whose figures a rollup keeps, and has made final.
+    pub async fn reaches_final_figures(
+        &mut self,
+        shard: &Shard,
+        from: StreamPosition,
+    ) -> Result<bool, Error> {
+        let (census, unflushed) = (self.census, self.unflushed(shard).await?);
+        let Some(database) = census.catalog.database(shard.database) else { return Ok(false) };
+        let reaches = |Summary { tables, time, .. }: &Summary| {
+            let all = census.tables_of(shard.database).into_iter().flatten().map(|it| it.id);
+            all.filter(|table| tables.contains(table)).any(|table| {
+                database.rollups_of(table).any(|it| {
+                    let first = time.min.max(it.counts_from(table)).max(it.kept_from(self.now));
+                    first <= time.max && first < it.follows_from(table)
+                })
+            })
+        };
+        Ok(unflushed.segments[unflushed.before(from)..].iter().any(|it| reaches(&it.summary)))
+    }
+
     pub fn has_found_rows(&self) -> bool {
         self.notes.contains(FROM_INPUTS)
     }

@@ -25,6 +25,8 @@ const SEALED_OVER: &str = "it was lost, and its stream was then sealed there";
 const NO_MANIFEST: &str = "its shard has no sound manifest yet";
 const FLUSH_FIRST: &str =
     "it overwrites rows that are not flushed yet; have the nodes flush, and run this again";
+const FINAL_FIGURES: &str = "a rollup has made the figures of its time final, and lacks its rows unless an earlier repair \
+                             took them; only `windlass backup --accept-loss` replaces that backup";
 
 impl Repair<'_> {
     /// Brings back the rows of such slots, and returns those that are left. Call this after [`Self::run`].
@@ -83,17 +85,22 @@ impl Repair<'_> {
         let mut look = Search::new(census, copies, shard.database, None);
         if let Some(key) = look.for_slots(shard, from).await? {
             return Ok(Some(Outcome::Unknown(format!("{key} must be mended first"))));
-        } else if !look.has_found_rows() && look.rivals == 0 {
+        }
+        let too_late =
+            Vec::from_iter(look.reaches_final_figures(shard, from).await?.then(|| FINAL_FIGURES.into()));
+        if !look.has_found_rows() && look.rivals == 0 && too_late.is_empty() {
             return Ok(None);
         } else if look.overwrites_unflushed(shard, from).await? {
             return Ok(Some(Outcome::Unknown(FLUSH_FIRST.into())));
-        } else if !may_write || look.rivals > 0 && !self.accept_loss {
-            return Ok(Some(Outcome::Left(look.doubts())));
+        } else if !may_write || (look.rivals > 0 || !too_late.is_empty()) && !self.accept_loss {
+            return Ok(Some(Outcome::Left([look.doubts(), too_late].concat())));
         }
         let mut search = Search::new(census, copies, shard.database, Some(self.set_aside));
         Ok(Some(match search.for_slots(shard, from).await? {
             Some(key) => Outcome::Unknown(format!("{key} must be mended first")),
-            None if search.rivals > 0 => Outcome::GivenUp(search.doubts()),
+            None if search.rivals > 0 || !too_late.is_empty() => {
+                Outcome::GivenUp([search.doubts(), too_late].concat())
+            }
             None => Outcome::FromBackup,
         }))
     }
