@@ -123,6 +123,10 @@ impl Layout {
         });
     }
 
+    pub fn is_in_first_ring(&self, slot: Slot) -> bool {
+        self.0.first().is_some_and(|size| slot.0 < *size)
+    }
+
     fn ring_of(&self, slot: u16) -> Option<Range<u16>> {
         let mut rings = self.0.iter().scan(0, |end, size| {
             *end += size;

@@ -107,6 +107,10 @@ pub async fn run(args: Args, router: Arc<Router>) -> anyhow::Result<()> {
             peers.follow_root(level, &seating);
         }
 
+        if caught_up && peers.is_kept_by_most(GroupId::ROOT) && !groups.iter().any(|group| group.doubts_map())
+        {
+            peers.set_untold_loss(false);
+        }
         peers.count_rivals();
         let snapshot_open = router.snapshots.any_in_use();
         peers.report(|health| (health.caught_up, health.snapshot_open) = (caught_up && !hung, snapshot_open));

@@ -59,7 +59,10 @@ impl Group {
     fn goes_on_from_a_loss(&self, survey: &Survey, era: u64) -> bool {
         let known =
             if self.id == GroupId::ROOT { self.peers.era() } else { self.storage.vote().leader_id.era() };
-        era > known || survey.accounts().filter(|it| it.forgetful).count() > 1
+        // An empty replica finds every era new.
+        let can_tell =
+            self.id == GroupId::ROOT || !self.own_account().forgetful || self.most_have_forgotten(survey);
+        can_tell && era > known || survey.accounts().filter(|it| it.forgetful).count() > 1
     }
 
     /// Whether most have forgotten, and this one was not told to go on.
@@ -137,7 +140,7 @@ impl Group {
             ballot
         };
         if self.goes_on_from_a_loss(&survey, ballot.era()) {
-            self.peers.note_loss();
+            self.peers.set_untold_loss(true);
         }
         // Not committed: if that ballot made this replica the leader, it must not resume as one, since it
         // may have forgotten entries that it sent out.

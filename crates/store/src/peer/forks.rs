@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 
 use super::Peers;
 use crate::layout::Slot;
@@ -26,12 +26,24 @@ impl Peers {
         ours: &Roster,
         theirs: &Roster,
     ) -> anyhow::Result<()> {
+        // A store that has forgotten a ring by a loss gives its slots to the next, which has the same generations.
+        let is_given_twice = |slot: Slot| {
+            let both = ours.members.get(slot.index()).zip(theirs.members.get(slot.index()));
+            ours.seating.era() != theirs.seating.era()
+                && !ours.layout.is_in_first_ring(slot)
+                && both.is_some_and(|(a, b)| {
+                    [a, b].iter().all(|it| it.generation == Generation(1) && !it.address.is_empty())
+                        && a.address != b.address
+                })
+        };
+        // That ring stops itself, so this side can go on.
+        ensure!(!is_given_twice(from), "its index has been given to another process");
         // Until the root group has announced a loss, only the processes that went on from it know.
-        let was_done_without = *self.loss_in_era.lock() == Some(ours.seating.era())
+        let was_done_without = self.has_untold_loss.load(Ordering::Relaxed)
             && from.index() >= ours.members.len()
             && theirs.seating.version > ours.seating.version
             && theirs.seating.moved != ours.seating.moved;
-        let forks = was_done_without || ours.seating.forks_from(&theirs.seating);
+        let forks = was_done_without || is_given_twice(self.me) || ours.seating.forks_from(&theirs.seating);
         if forks && ours.end_of_joined().min(theirs.end_of_joined()) > 0 {
             // One that has not joined is part of no majority.
             self.rivals.lock().extend((generation > Generation(0)).then(|| (from, Instant::now())));
@@ -41,10 +53,9 @@ impl Peers {
         Ok(())
     }
 
-    /// A replica is about to have a say after an accepted loss, in the seats that this process knows now.
-    pub fn note_loss(&self) {
-        let era = self.era();
-        *self.loss_in_era.lock() = Some(era);
+    /// This is set before a replica has a say after an accepted loss, and cleared once the root group is sound.
+    pub fn set_untold_loss(&self, is_so: bool) {
+        self.has_untold_loss.store(is_so, Ordering::Relaxed);
     }
 
     /// Whether to give up the seats that this process has heard of for its rivals'. An empty one has them only from whoever
@@ -67,7 +78,8 @@ impl Peers {
         let is_in_our_place = ours.members.iter().zip(&theirs.members).all(|(a, b)| a.address == b.address);
         let is_of_a_later_ring =
             from.index() >= ours.members.len() && theirs.generation(from) > Generation(0);
-        if self.began_blank && ours.store != theirs.store && is_in_our_place && is_of_a_later_ring {
+        let has_founded = self.began_blank && ours.generation(self.me) == Generation(1);
+        if has_founded && ours.store != theirs.store && is_in_our_place && is_of_a_later_ring {
             self.elders.lock().insert(from, Instant::now());
         }
     }

@@ -127,7 +127,7 @@ impl Peers {
             roster: Mutex::new(roster),
             stored_zones: Mutex::new(zones::load(&args.dir)),
             has_heard: false.into(),
-            loss_in_era: Mutex::default(),
+            has_untold_loss: false.into(),
             elders: Mutex::default(),
             health: Mutex::new(Health { level: LEVEL, ..Health::default() }),
             own: Mutex::new(Own {

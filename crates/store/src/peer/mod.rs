@@ -156,8 +156,8 @@ pub struct Peers {
     rivals: Mutex<BTreeMap<Slot, Instant>>,
     /// The same for the later rings of another store, whose first ring had this one's addresses.
     elders: Mutex<BTreeMap<Slot, Instant>>,
-    /// The seating's era when a replica of this run last went on from a loss.
-    loss_in_era: Mutex<Option<u64>>,
+    /// Whether a replica has gone on from a loss that the seating may not show yet.
+    has_untold_loss: AtomicBool,
     is_disputed: AtomicBool,
 }
 
