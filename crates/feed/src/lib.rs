@@ -61,8 +61,7 @@ struct Node {
     history: History,
     lanes: Lanes,
     backlog: Backlog,
-    /// For answers that have not been taken yet.
-    pages: Budget,
+    pages: page::Room,
     requests: Counter,
     rows: Counter,
     reads: Counter,
@@ -175,7 +174,7 @@ impl Feeds {
             undo_window,
             lanes: Lanes::new(third()),
             backlog: Backlog::new(third()),
-            pages: third(),
+            pages: page::Room::new(memory_bytes / 3),
             requests: metrics.counter("feed_requests", "Requests for a change feed"),
             rows: metrics.counter("feed_rows", "Rows that change feeds delivered"),
             reads: metrics.counter("feed_reads", "Times that change feeds read a stream, or its past"),

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use chrono::DateTime;
 use serde::Serialize;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use windlass_base::{Budget, Reservation};
 use windlass_batch::{Row, Rows, RowsBuilder, SeriesKey, Value};
 use windlass_catalog::{Scope, TableSchema};
@@ -14,6 +15,14 @@ use windlass_catalog::{Scope, TableSchema};
 const FULL_BYTES: usize = 1 << 20;
 /// A page takes this much even if slow consumers hold all the memory for pages.
 const LEAST_BYTES: usize = 16 << 10;
+/// The names of a row count as this share of their length towards a full page, since they are not copied into it.
+const NAMES_SHARE: usize = 4;
+/// The names in a table that has no more than this of them are not worth counting.
+const FEW_NAME_BYTES: usize = 256;
+/// A row with its text, or the events of one entry, are *large* from this size on. They cannot be cut, so they need room for all of it.
+const LARGE_BYTES: usize = 64 << 10;
+/// There is room for so many, however large, so that one slow consumer does not stop the others.
+const LARGE_AT_ONCE: usize = 3;
 const SOUND: &str = "a vector takes any text";
 
 /// Changes in their order, and then the cursor.
@@ -22,7 +31,7 @@ pub struct Page {
     items: Vec<Item>,
     /// The cursor lies past every change that was acknowledged before the request.
     pub has_caught_up: bool,
-    _memory: Reservation,
+    _memory: (Reservation, Vec<OwnedSemaphorePermit>),
 }
 
 enum Item {
@@ -44,16 +53,52 @@ pub struct NamedRow<'a> {
     table: &'a TableSchema,
 }
 
+/// The memory of a node for answers that have not been taken yet.
+#[derive(Clone)]
+pub(crate) struct Room {
+    pages: Budget,
+    /// For what is large and finds `pages` spent, in units of [`LARGE_BYTES`].
+    large: Arc<Semaphore>,
+    most_units: usize,
+}
+
+impl Room {
+    pub fn new(bytes: usize) -> Self {
+        let most_units = (bytes / LARGE_AT_ONCE / LARGE_BYTES).max(1);
+        Self {
+            pages: Budget::new(bytes),
+            large: Semaphore::new(most_units * LARGE_AT_ONCE).into(),
+            most_units,
+        }
+    }
+}
+
 pub(crate) struct Draft {
     rows: RowsBuilder,
     items: Vec<Item>,
     bytes: usize,
+    name_bytes: usize,
+    room: Room,
     memory: Reservation,
+    for_large: (Reservation, Vec<OwnedSemaphorePermit>),
+    /// The units that it has found no room for, and those that it has then waited for.
+    lacking: Option<u32>,
+    granted: Option<OwnedSemaphorePermit>,
 }
 
 impl Draft {
-    pub fn new(memory: &Budget) -> Self {
-        Self { rows: RowsBuilder::default(), items: Vec::new(), bytes: 0, memory: memory.reserve_anyway(0) }
+    pub fn new(room: &Room) -> Self {
+        Self {
+            rows: RowsBuilder::default(),
+            items: Vec::new(),
+            bytes: 0,
+            name_bytes: 0,
+            room: room.clone(),
+            memory: room.pages.reserve_anyway(0),
+            for_large: (room.pages.reserve_anyway(0), Vec::new()),
+            lacking: None,
+            granted: None,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -66,15 +111,61 @@ impl Draft {
 
     pub fn has_room(&mut self) -> bool {
         let unreserved = self.bytes - self.memory.bytes();
-        self.bytes < FULL_BYTES && (unreserved < LEAST_BYTES || self.memory.try_grow(unreserved))
+        self.lacking.is_none()
+            && self.bytes + self.name_bytes / NAMES_SHARE < FULL_BYTES
+            && (unreserved < LEAST_BYTES || self.memory.try_grow(unreserved))
     }
 
-    pub fn push_row(&mut self, row: Row<'_>, table: &Arc<TableSchema>) {
+    /// Whether it has nothing, and cannot take what comes next until it has waited for room.
+    pub fn is_stuck(&self) -> bool {
+        self.lacking.is_some() && self.is_empty()
+    }
+
+    pub async fn wait_for_room(&mut self) {
+        if let Some(units) = self.lacking.take() {
+            self.granted = self.room.large.clone().acquire_many_owned(units).await.ok();
+        }
+    }
+
+    fn reserve_if_large(&mut self, bytes: usize) -> bool {
+        if bytes < LARGE_BYTES || self.for_large.0.try_grow(bytes) {
+            return true;
+        }
+        let units = bytes.div_ceil(LARGE_BYTES).min(self.room.most_units);
+        let granted = self.granted.take().filter(|it| it.num_permits() >= units);
+        let permit = granted.or_else(|| {
+            self.room.large.clone().try_acquire_many_owned(units as u32).ok().filter(|_| self.is_empty())
+        });
+        self.lacking = permit.is_none().then_some(units as u32);
+        self.for_large.1.extend(permit);
+        self.lacking.is_none()
+    }
+
+    /// False if there is no room for it.
+    #[must_use]
+    pub fn push_row(&mut self, row: Row<'_>, table: &Arc<TableSchema>) -> bool {
+        let named = NamedRow { row, table };
+        let name_bytes =
+            table.name.len() + if table.name_bytes() > FEW_NAME_BYTES { named.name_bytes() } else { 0 };
+        if !self.has_room() || !self.reserve_if_large(2 * row.size() + name_bytes + named.escape_bytes()) {
+            return false;
+        }
         self.items.push(Item::Row { offset: self.rows.byte_len(), table: table.clone() });
         self.rows.push_row(row);
         self.bytes += row.size() + size_of::<Item>();
+        self.name_bytes += name_bytes;
+        true
     }
 
+    /// Takes all or none of them, and says which.
+    #[must_use]
+    pub fn push_events(&mut self, events: &[(Scope, serde_json::Value)]) -> bool {
+        let has_room = self.reserve_if_large(events.iter().map(|it| 2 * it.1.to_string().len()).sum());
+        events.iter().filter(|_| has_room).for_each(|(scope, event)| self.push_event(*scope, event));
+        has_room
+    }
+
+    /// For one that is small.
     pub fn push_event(&mut self, scope: Scope, event: &serde_json::Value) {
         let text = event.to_string();
         self.bytes += text.len() + size_of::<Item>();
@@ -83,7 +174,8 @@ impl Draft {
 
     pub fn finish(mut self, cursor: String, has_caught_up: bool) -> Page {
         self.items.push(Item::Cursor(cursor));
-        Page { rows: self.rows.finish(), items: self.items, has_caught_up, _memory: self.memory }
+        self.for_large.0.absorb(self.memory);
+        Page { rows: self.rows.finish(), items: self.items, has_caught_up, _memory: self.for_large }
     }
 }
 
@@ -148,6 +240,21 @@ impl NamedRow<'_> {
 
     pub fn fields(&self) -> impl Iterator<Item = (&str, Value<'_>)> {
         self.row.fields().filter_map(|(id, value)| Some((self.table.column_by_id(id)?.name, value)))
+    }
+
+    fn name_bytes(&self) -> usize {
+        self.tags().map(|it| it.0.len()).chain(self.fields().map(|it| it.0.len())).sum()
+    }
+
+    /// What JSON adds to its control characters, if that can make it large.
+    fn escape_bytes(&self) -> usize {
+        const ADDED: usize = r"\u0000".len() - 1;
+        if self.row.size() * ADDED < LARGE_BYTES {
+            return 0;
+        }
+        let texts =
+            self.row.fields().filter_map(|it| if let Value::String(text) = it.1 { Some(text) } else { None });
+        ADDED * texts.map(|text| text.bytes().filter(u8::is_ascii_control).count()).sum::<usize>()
     }
 
     /// Appends the fields as a JSON object. A float always has a point or an exponent.

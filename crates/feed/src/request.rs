@@ -175,6 +175,13 @@ impl<C: Consumer> Walk<'_, C> {
         loop {
             let limit = gathered.unwrap_or(deadline + PATIENCE);
             let has_moved = timeout_at(limit, self.step()).await.unwrap_or(Ok(false))?;
+            if self.page.is_stuck() {
+                let why = "the next change is large, and slow consumers hold this node's memory for those";
+                let granted = timeout(PATIENCE, self.page.wait_for_room()).await;
+                granted.map_err(|_| Error::Unavailable(why.into()))?;
+                deadline = deadline.max(Instant::now());
+                continue;
+            }
             let now = Instant::now();
             if now >= review {
                 review = now + REVIEW_EVERY;

@@ -25,6 +25,8 @@ use crate::{Consumer, Cursor, Error, Node, Request, event};
 /// About how many plain bytes and rows one step looks at, before other tasks have their turn.
 const STEP_BYTES: usize = 1 << 20;
 const STEP_ROWS: u32 = 4096;
+/// A condition gets a value for each of its names in each row, even where that has none. A step makes about this many.
+const STEP_VALUES: u32 = 128 << 10;
 /// Another node may still take a deletion back for this long after its window has ended here.
 const CLOCKS_DIFFER: Duration = Duration::from_secs(5);
 
@@ -228,7 +230,8 @@ impl<C: Consumer> Walk<'_, C> {
         let behind = self.legs.iter().filter(|leg| leg.ahead.current_at.is_none());
         let end = behind.map(|leg| Sequence(leg.ahead.horizon.0.saturating_add(1))).fold(end, Ord::min);
         let (mut shares, mut taken) = (Vec::new(), vec![0; self.legs.len()]);
-        let (mut bytes, mut room) = (0, STEP_ROWS);
+        let names = self.consumer.condition().map_or(1, |it| it.1.len().max(1)) as u32;
+        let (mut bytes, mut room) = (0, (STEP_VALUES / names).clamp(1, STEP_ROWS));
         while bytes < STEP_BYTES && room > 0 {
             let next = |leg: usize| {
                 Some((leg, self.legs[leg].ahead.pieces.get(taken[leg]).filter(|it| it.stamp < end)?))
@@ -303,11 +306,10 @@ impl<C: Consumer> Walk<'_, C> {
         for (at, Share { leg, piece, rows }) in shares.iter().enumerate() {
             let (leg, plain) = (&mut self.legs[*leg], piece.plain());
             while let Some(Found { number, row, table, .. }) = found.next_if(|it| it.at == at) {
-                if !self.page.has_room() {
+                if !self.page.push_row(row, &table.schema) {
                     leg.place.rows = (number, seal_of(&outlook.database, piece));
                     return Ok(());
                 }
-                self.page.push_row(row, &table.schema);
             }
             if rows.end == plain.len() {
                 leg.pass()
@@ -412,7 +414,9 @@ impl<C: Consumer> Walk<'_, C> {
             return Ok(());
         }
         let mark = self.mark_due_at(outlook, entry)?;
-        events.iter().for_each(|(scope, event)| self.page.push_event(*scope, event));
+        if !self.page.push_events(&events) {
+            return Ok(());
+        }
         if let Some(Cursor { sequence, hash, since, places, .. }) = mark {
             (self.cursor.sequence, self.cursor.hash, self.cursor.since) = (sequence, hash, since);
             self.legs = places.into_iter().map(Leg::new).collect();
