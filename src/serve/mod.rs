@@ -73,7 +73,9 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
         args.name.clone().unwrap_or_else(|| url.split_once("://").map_or(&*url, |(_, rest)| rest).into());
     tracing::info!(name, url, version = VERSION, memory = %memory.total, "starting");
     let mut config = NodeConfig::new(name, url.clone(), VERSION.into(), memory.node);
-    config.log.limits = windlass_catalog::Limits::with_memory(memory.total.as_u64() as usize);
+    let memory_limit = memory.total.as_u64() as usize;
+    config.log.limits = windlass_catalog::Limits::with_memory(memory_limit);
+    config.shards.process_bytes = memory_limit;
     config.log.query_node = args.role == args::Role::Query;
     config.zone = args.zone.clone().filter(|zone| !zone.is_empty());
     config.shards.sandbox = Some(std::sync::Arc::new(crate::sandbox::ChildProcess::default()));
@@ -104,7 +106,7 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
 
     let mut limits = Limits::with_memory(memory.queries);
     limits.time = args.tuning.query_timeout.unwrap_or(limits.time);
-    limits.process_bytes = memory.total.as_u64() as usize;
+    limits.process_bytes = memory_limit;
     limits.slow = args.tuning.slow_query.unwrap_or(limits.slow);
     let engine = Engine::new(&env, limits);
     if let Some(Err(error)) = args.dir.as_ref().map(|dir| engine.spill_to(&dir.join("spill"))) {
@@ -112,7 +114,6 @@ async fn serve(args: Args, memory: Memory) -> Result<()> {
     }
     let asked = engine.clone();
     network.serve(&env, Service::Queries, Arc::new(move |ask: Bytes| std::future::ready(asked.report(&ask))));
-    let memory_limit = memory.total.as_u64() as usize;
     let config = Config {
         version: VERSION.into(),
         memory_limit,

@@ -48,3 +48,4 @@ pub use top::{Bar, TopRows};
 
 /// How the reason begins when an owner fails a scan for what it asks. Frozen, since askers look for it.
 pub const ROW_TOO_LARGE: &str = "a row is too large to read";
+pub const TOO_MANY_SERIES: &str = "the query reads more series than its owner has memory for";

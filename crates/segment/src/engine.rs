@@ -41,6 +41,7 @@ pub struct Engine {
     pub(crate) sizes: Sizes,
     /// The most text that a query may read of one row.
     pub(crate) row_bytes: usize,
+    process_bytes: usize,
     format: SegmentFormat,
     pub(crate) cluster: ClusterId,
     pub(crate) erase: Option<Erase>,
@@ -122,6 +123,7 @@ impl Engine {
             env,
             sizes,
             row_bytes: usize::MAX,
+            process_bytes: usize::MAX,
             format,
             cluster,
             erase: None,
@@ -144,6 +146,16 @@ impl Engine {
     #[must_use]
     pub fn with_rows_of(self, bytes: usize) -> Self {
         Self { row_bytes: bytes, ..self }
+    }
+
+    /// The same engine, in a process that may use this much in all.
+    #[must_use]
+    pub fn within(self, process_bytes: usize) -> Self {
+        Self { process_bytes, ..self }
+    }
+
+    pub(crate) fn has_memory_for(&self, bytes: usize) -> bool {
+        windlass_base::resident_bytes() as usize + bytes <= self.process_bytes
     }
 
     /// The same engine, whose flushes and compactions write `format` in place of the first.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use windlass_base::{DecodeError, SealError};
-use windlass_scan::ROW_TOO_LARGE;
+use windlass_scan::{ROW_TOO_LARGE, TOO_MANY_SERIES};
 
 use crate::{Built, Keep, Rolled, Summary};
 
@@ -27,6 +27,11 @@ pub enum SegmentError {
     /// The columns that a scan reads hold over this many bytes in one row. Nothing is wrong with the segments.
     #[error("{ROW_TOO_LARGE}: its strings take over {} MiB, so select fewer of its columns", .0 >> 20)]
     RowTooLarge(usize),
+    /// Indexes that cannot be deferred have filled the process.
+    #[error(
+        "{TOO_MANY_SERIES}, until they are rewritten in the newest format: name some tags' values, or raise --memory"
+    )]
+    TooManySeries,
 }
 
 /// The bytes of one segment.

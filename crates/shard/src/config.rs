@@ -20,6 +20,8 @@ pub struct Config {
     pub working_bytes: usize,
     /// The most text that a query may read of one row.
     pub row_bytes: usize,
+    /// All the memory that the process may use.
+    pub process_bytes: usize,
     /// A folder for copies of segments. Nothing is lost with it.
     pub cache_dir: Option<PathBuf>,
     /// How much of the disk that folder may take.
@@ -56,6 +58,7 @@ impl Config {
             memory_cache_bytes: bytes / 8,
             working_bytes: bytes / 4,
             row_bytes: bytes / 5,
+            process_bytes: usize::MAX,
             cache_dir: None,
             disk_cache_bytes: 8 << 30,
             segment_backlog_bytes: 1 << 30,

@@ -94,7 +94,8 @@ impl Owner {
             clock: Clock::start(env, bucket.clone(), log.clone()),
             engine: Engine::new(env.clone(), cluster, config.index_cache_bytes)
                 .with_scans_of(Scans::bytes_each(&config))
-                .with_rows_of(config.row_bytes),
+                .with_rows_of(config.row_bytes)
+                .within(config.process_bytes),
             cache: Arc::new(Cache::new(env, bucket.clone(), cluster, &config)),
             backlog: crate::tiers::Backlog::new(env.metrics()),
             metrics: ShardMetrics::new(env.metrics()),

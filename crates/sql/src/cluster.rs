@@ -12,7 +12,7 @@ use windlass_blob::Bucket;
 use windlass_catalog::{Catalog, TableSchema};
 use windlass_gather::{NodeReply, Query, Reader};
 use windlass_quota::{outside, stream_outside};
-use windlass_scan::{ROW_TOO_LARGE, Scan};
+use windlass_scan::{ROW_TOO_LARGE, Scan, TOO_MANY_SERIES};
 
 use crate::{Attempt, Begun, Error, Frames, Result, SegmentInfo, Source, View};
 
@@ -113,7 +113,9 @@ impl From<windlass_gather::Error> for Error {
         match error {
             // Asked again, a query on a dropped table finds its successor or a plain "not found".
             Replan | Dropped | Unavailable(_) => Self::Unavailable(error.to_string()),
-            Failed(why) if why.starts_with(ROW_TOO_LARGE) => Self::Invalid(why),
+            Failed(why) if why.starts_with(ROW_TOO_LARGE) || why.starts_with(TOO_MANY_SERIES) => {
+                Self::Invalid(why)
+            }
             Failed(why) => Self::Internal(why),
         }
     }

@@ -26,7 +26,7 @@ use self::resort::{Mark, Pass};
 use crate::rewrite::{Rewriter, STEP_WEIGHT};
 use crate::{Built, Engine, Erase, Erasures, Keep, Segment, SegmentError, SegmentFormat, SegmentId};
 
-/// The inputs that are in another order share the room of this many segments.
+/// The inputs that are in another order share the room of this many segments, or of fewer on a small node.
 const RESORT_SEGMENTS: usize = 8;
 
 /// A merge in progress. After an error, or if a call is dropped halfway, it only gives errors.
@@ -193,7 +193,9 @@ impl State {
             }
         }
         let passes = sets.iter().filter(|set| set.resorted.is_some()).count();
-        self.pass_room = Some(self.segment_bytes.saturating_mul(RESORT_SEGMENTS) / passes.max(2));
+        self.pass_room = Some(
+            self.segment_bytes.saturating_mul(RESORT_SEGMENTS.min(engine.jobs_at_once())) / passes.max(2),
+        );
         self.sets = sets;
         Ok(())
     }

@@ -78,7 +78,7 @@ impl Engine {
     }
 
     /// How many slices, bands or searches one scan runs side by side.
-    fn jobs_at_once(&self) -> usize {
+    pub(crate) fn jobs_at_once(&self) -> usize {
         (MAX_SLICES_IN_FLIGHT * self.sizes.slice_cost / SLICE_COST).clamp(2, MAX_SLICES_IN_FLIGHT)
     }
 }

@@ -496,7 +496,9 @@ impl Running {
     async fn explain<T>(&mut self, result: Result<T, SegmentError>) -> Result<T, Reply> {
         let error = match result {
             Ok(value) => return Ok(value),
-            Err(error @ SegmentError::RowTooLarge(_)) => return Err(Reply::Failed(error.to_string())),
+            Err(error @ (SegmentError::RowTooLarge(_) | SegmentError::TooManySeries)) => {
+                return Err(Reply::Failed(error.to_string()));
+            }
             Err(error) => error,
         };
         if let Some(hold) = self.hold.as_ref().filter(|_| matches!(error, SegmentError::Gone))

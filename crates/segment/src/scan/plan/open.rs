@@ -9,9 +9,11 @@ use windlass_scan::TimeRange;
 
 use super::Planner;
 use super::bands::Found;
+use crate::format::TableEntry;
 use crate::lookup::{Indexes, Sought, sets};
 use crate::scan::horizon::Horizon;
 use crate::scan::query::Query;
+use crate::scan::rollup::Role;
 use crate::scan::source::{Origin, Source};
 use crate::{Segment, SegmentError, SegmentFormat};
 
@@ -148,7 +150,7 @@ impl Planner {
         while !left.is_empty() {
             let fitting = match left.len() {
                 // A lookup decodes few pieces, and must not wait for its segments in turn.
-                all if all == 1 || !sought.probes.is_empty() => all.min(MAX_INDEX_READS),
+                all if all == 1 && *room > 0 || !sought.probes.is_empty() => all.min(MAX_INDEX_READS),
                 _ => {
                     Box::pin(
                         self.fitting(left.iter().take(MAX_INDEX_READS).map(|it| &*it.1).collect(), *room),
@@ -172,22 +174,38 @@ impl Planner {
         Ok(sources)
     }
 
-    /// How many of `segments` can have their indexes decoded at once. The last may pass `room`.
+    /// How many of `segments` can have their indexes decoded at once. The last may pass `room`. Once that is spent, those that
+    /// cannot be deferred go on for as long as the process has memory.
     async fn fitting(&self, segments: Vec<&Segment>, room: usize) -> Result<usize, SegmentError> {
         let Query { table, places, .. } = &*self.query;
-        let pieces = async |segment: &Segment| {
-            if room == 0 || self.engine.cached_index(segment, *table).is_some() {
-                return Ok(0);
+        // What an index takes at least, and at most.
+        let size = async |segment: &Segment| {
+            let is_deferred = room == 0 && segment.summary.format == SegmentFormat::THIRD;
+            if is_deferred || self.engine.cached_index(segment, *table).is_some() {
+                return Ok((0, 0));
             }
-            let root = self.engine.root(segment).await;
-            root.map(|root| root.find(*table).map_or(0, |entry| entry.pieces_of(places).len()))
+            let of = |entry: &TableEntry| {
+                let stored = (entry.whole_index().end - entry.whole_index().start) as usize;
+                (stored, stored.max(entry.pieces_of(places).len() * self.engine.sizes.decoded_piece_bytes()))
+            };
+            self.engine.root(segment).await.map(|root| root.find(*table).map_or((0, 0), of))
         };
-        let (each, mut bytes) = (try_join_all(Vec::from_iter(segments.into_iter().map(pieces))).await?, 0);
-        let passing = each.iter().position(|pieces| {
-            bytes += pieces * self.engine.sizes.decoded_piece_bytes();
-            bytes > room
+        let (each, mut bytes) = (try_join_all(Vec::from_iter(segments.into_iter().map(size))).await?, 0);
+        let passing = each.iter().position(|(_, most)| {
+            bytes += most;
+            bytes > if room == 0 { self.room } else { room }
         });
-        Ok(passing.map_or(each.len(), |last| last + 1))
+        let count = passing.map_or(each.len(), |last| last + 1);
+        let least = each[..count].iter().map(|it| it.0).sum();
+        // The upkeep of rollups has nobody to refuse.
+        if room == 0
+            && least > 0
+            && matches!(self.query.role, Role::Answer)
+            && !self.engine.has_memory_for(least)
+        {
+            return Err(SegmentError::TooManySeries);
+        }
+        Ok(count)
     }
 
     async fn select_stored(
