@@ -27,8 +27,9 @@ def slow(request: Request) -> bytes:
     return request.forward()
 
 
-def reads_for_write(user: User) -> int:
+def reads_for_write(user: User, pause: float = 0) -> int:
     """How many it waited for, one after another. The requests cannot be counted, since a slow one is sent again."""
+    time.sleep(pause)
     began = time.monotonic()
     need(user.write("plant", "m v=1i 1") == 204, "a write")
     return int((time.monotonic() - began) / DELAY)
@@ -39,6 +40,6 @@ with minio() as gateway, up("--nodes", "1", *gateway.flags, "--", "--threads", "
     reads_for_write(operator)
     gateway.rule = slow
     # A write may also wait for a read that is under way, or for the CPU, so the least of several counts is taken.
-    usual, with_token = (min(reads_for_write(user) for _ in range(6)) for user in (operator, agent))
+    usual, with_token = (min(reads_for_write(user, DELAY * turn * 0.7) for turn in range(6)) for user in (operator, agent))
 
 conclude(with_token > usual + 1, f"the token's write took {with_token} reads of the catalog, and the operator's {usual}")
