@@ -18,7 +18,7 @@ No test showed lost data, a leak or a wrong answer.
 |---|---|
 | A statement of a token that may only write got 403 at random | [Fixed](bugs/access-insert_by_writer_is_ended.md). It has nothing to do with the level; the slow machine showed it |
 | A checkpoint with partitions and no order decoded, and then panicked | Refused now. The mutation tests draw only on finished rows, so they had never seen a partition |
-| A rack of 6 in 16 without the store stops all writes for 27 s, where 0.7.0 takes 6 | Open, and within the script's limit. The rack begins at the writer, which with homes was the coordinator. Relief is asked for after 4 s, but its commit gets no answer until the evictions |
+| A rack of 6 in 16 without the store stops all writes for 27 s, where 0.7.0 takes 6 | [Fixed later](bugs/members-rack_with_coordinator_stops_writes_in_a_roll.md). The rack begins at the writer, which with homes was the coordinator. Relief is asked for after 4 s, but its commit gets no answer until the evictions |
 
 ## Tests that passed for the wrong reason
 

@@ -177,9 +177,11 @@ impl Replica {
             return Ok(());
         }
         let began = Instant::now();
-        let catalog = self.fresh().await?;
+        // The tail is also slow if its relays have lost the store, as the member has.
+        let (catalog, get) = futures::join!(self.fresh(), timeout(SLOW_READ, self.check_newest()));
+        let catalog = catalog?;
         if let Some(member) = &route.to
-            && began.elapsed() < SLOW_READ
+            && (began.elapsed() < SLOW_READ || matches!(get, Ok(Ok(()))))
             && catalog.term() == route.term
             && !self.chain.coordinator_is_at_work(SIGN_OF_LIFE)
         {
