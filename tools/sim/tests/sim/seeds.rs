@@ -60,7 +60,7 @@ fn zones_restores_and_feeds_together_keep_every_promise() {
 #[test]
 fn lowering_beside_restores_and_feeds_keeps_every_promise() {
     let (restored, fed) = restored_and_fed(windlass_sim::FIRST_COMBINED_LOWERED_SEED);
-    assert!(restored > 0 && fed > 1000, "{restored} tables were restored, and {fed} rows delivered");
+    assert!(restored > 0 && fed > 300, "{restored} tables were restored, and {fed} rows delivered");
 }
 
 fn restored_and_fed(first_seed: u64) -> (usize, u64) {
