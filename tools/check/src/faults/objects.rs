@@ -97,8 +97,9 @@ impl Driver {
         tokio::join!(self.expect_the_rest_to_serve(kind), sleep(WATCH)).0?;
         self.rig.inflict(&kills).await?;
         for (key, intact, spoiled) in victims {
-            // The cluster may have rebuilt it.
-            if read(&store, key).await? == spoiled {
+            // The cluster may have rebuilt it. A garbled slot that it has trimmed leaves a gap until it is put back.
+            let found = read(&store, key).await?;
+            if found == spoiled || kind == Kind::Slot && found.is_none() {
                 write(&store, key, Some(intact)).await?;
             }
         }
