@@ -10,7 +10,7 @@ mod kinds;
 mod logs;
 mod mounts;
 mod moves;
-mod objects;
+pub(crate) mod objects;
 
 use std::sync::Arc;
 use std::time::Duration;

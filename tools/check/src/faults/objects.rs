@@ -153,7 +153,7 @@ async fn write(store: &S3, key: &str, body: Option<Bytes>) -> Result<()> {
 }
 
 /// A client of the bucket that `node` uses.
-fn connect(node: &Process) -> Result<S3> {
+pub(crate) fn connect(node: &Process) -> Result<S3> {
     let flags = STORE_FLAGS.into_iter().map(|flag| (flag, node.flag(flag).unwrap_or_default()));
     let keys =
         ["--store-access-key", "--store-secret-key"].into_iter().zip(STORE_KEYS.map(|key| &*node.env[key]));
@@ -163,7 +163,7 @@ fn connect(node: &Process) -> Result<S3> {
     Ok(S3::new(&S3Args::from_arg_matches(&matches)?)?)
 }
 
-async fn insist<T>(request: impl AsyncFn() -> Result<T, BackendError>) -> Result<T> {
+pub(crate) async fn insist<T>(request: impl AsyncFn() -> Result<T, BackendError>) -> Result<T> {
     let mut last = None;
     Rig::until(SERVES_WITHIN, async || last.insert(request().await).is_ok()).await;
     last.context("nothing was tried")?.context("the store does not answer the checker")

@@ -29,6 +29,8 @@ pub struct Clients {
     pub history: Mutex<Vec<Event>>,
     /// Answers that no fault excuses.
     pub faults: Mutex<Vec<String>>,
+    /// The objects that a standby has lost, which an error may name until it has taken over.
+    pub lost: Mutex<Vec<String>>,
 }
 
 impl Clients {
@@ -36,14 +38,19 @@ impl Clients {
         self.history.lock().push(event);
     }
 
+    pub async fn answer(&self, request: RequestBuilder) -> Result<reqwest::Response> {
+        Ok(request.bearer_auth(&self.token).timeout(PATIENCE).send().await?)
+    }
+
     async fn send(&self, request: RequestBuilder) -> Result<reqwest::Response> {
-        let response = request.bearer_auth(&self.token).timeout(PATIENCE).send().await?;
+        let response = self.answer(request).await?;
         if response.status().is_success() {
             return Ok(response);
         }
         let (status, url) = (response.status(), response.url().path().to_owned());
         let refusal = format!("{url} answered {status}: {}", response.text().await?);
-        let may_pass = [StatusCode::SERVICE_UNAVAILABLE, StatusCode::GATEWAY_TIMEOUT].contains(&status);
+        let may_pass = [StatusCode::SERVICE_UNAVAILABLE, StatusCode::GATEWAY_TIMEOUT].contains(&status)
+            || self.lost.lock().iter().any(|key| refusal.contains(key));
         self.faults.lock().extend((!may_pass).then(|| refusal.clone()));
         anyhow::bail!(refusal)
     }

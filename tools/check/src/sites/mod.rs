@@ -1,6 +1,7 @@
 //! `windlass-check sites`: P8, on a primary and its standby that fail, switch and take over from each other under load.
 
 mod clients;
+mod drops;
 pub mod judge;
 mod pair;
 
@@ -58,8 +59,14 @@ pub async fn check(args: &SitesArgs, network: Option<Network>) -> Result<Verdict
     eprintln!("seed {seed}");
     let (http, token) = (pair.sites[0].client().clone(), pair.sites[0].token().into());
     let urls = pair.sites.each_ref().map(|site| site.urls());
-    let clients =
-        Arc::new(Clients { http, token, urls, history: Mutex::default(), faults: Mutex::default() });
+    let clients = Arc::new(Clients {
+        http,
+        token,
+        urls,
+        history: Mutex::default(),
+        faults: Mutex::default(),
+        lost: Mutex::default(),
+    });
     let mut run =
         Run { pair, clients: clients.clone(), rng: Rng::new(seed, 0), primary: 0, closed_since: now() };
     let played = async {
@@ -164,6 +171,9 @@ impl Run {
                 Rng::new(self.rng.word(), 0),
             ));
         }
+        self.write_to_doomed(old).await?;
+        self.await_standby().await?;
+        self.expect_drop_to_be_refused(new).await?;
         sleep(Duration::from_secs(1)).await;
         for _ in 0..faults {
             eprintln!("{}", self.pair.harm(&mut self.rng).await?);
@@ -171,7 +181,11 @@ impl Run {
         }
         self.clients.record(Event::Closed { site: new, from: self.closed_since, until: now() });
         if act.is_multiple_of(3) {
+            self.pair
+                .lose_objects(new, &mut self.rng, |key| self.clients.lost.lock().push(key.into()))
+                .await?;
             self.switch(faults > 0 && act > 0).await?;
+            self.drop_doomed(new).await?;
             sleep(Duration::from_secs(2)).await;
         } else {
             // The two sites share no order from here on, so a chain stays at one.
@@ -185,6 +199,9 @@ impl Run {
         writers.shutdown().await;
         self.primary = new;
         self.await_standby().await?;
+        self.clients.lost.lock().clear();
+        self.expect_doomed_to_be_gone(new).await?;
+        self.expect_doomed_to_be_gone(old).await?;
         self.read_all(new, &chains).await?;
         self.read_all(old, &chains).await
     }
@@ -207,7 +224,8 @@ impl Run {
     async fn promote(&mut self, behind_a_cut: bool, chains: &[u32]) -> Result<()> {
         let (old, new) = (self.primary, 1 - self.primary);
         if behind_a_cut {
-            self.pair.cut_link(Some(Loss::Everything))?
+            self.pair.cut_link(Some(Loss::Everything))?;
+            self.write_to_doomed(old).await?
         } else {
             self.pair.kill_site(old).await?
         }
@@ -218,6 +236,7 @@ impl Run {
         let time = time.context("promote has not said from what time to send again")?;
         self.claim(new, time.duration_since(SystemTime::UNIX_EPOCH)?.as_micros() as Time, "promote");
         self.read_all(new, chains).await?;
+        self.drop_doomed(new).await?;
         self.pair.cut_link(None)?;
         self.pair.revive(old)?;
         at_any(&self.clients.urls[old], async |url| {

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
+use windlass_blob::Backend;
 use windlass_harness::{Cluster, Minio, Options, Process, Role};
 use windlass_load::data::Rng;
 use windlass_load::local::ClusterArgs;
 
+use crate::faults::objects::{connect, insist};
 use crate::network::{Loss, Network};
 
 /// The second site's ports begin this far above the first's.
@@ -96,12 +98,14 @@ impl Pair {
         let site = &self.sites[number];
         let (node, any) =
             (rng.pick(&site.names(Role::Node)).clone(), rng.pick(&site.processes()).name.clone());
-        let what = match rng.below(if self.can_cut() { 6 } else { 4 }) {
+        let what = match rng.below(if self.can_cut() { 8 } else { 6 }) {
             0 => site.kill(&node).await.map(|()| format!("killed {node}"))?,
             1 => site.kill(&any).await.map(|()| format!("killed {any}"))?,
             2 => site.pause(&node).map(|()| format!("paused {node}"))?,
             3 => self.kill_site(number).await.map(|()| "killed all".to_owned())?,
-            4 => self.cut_link(Some(Loss::Everything)).map(|()| "cut the link".to_owned())?,
+            4 => Self::restart(site, &node).await.map(|()| format!("restarted {node}, and waited"))?,
+            5 => Self::slow_down_store(site, length).await.map(|()| "slowed the store down".to_owned())?,
+            6 => self.cut_link(Some(Loss::Everything)).map(|()| "cut the link".to_owned())?,
             _ => self.cut_link(Some(Loss::Replies)).map(|()| "lost the link's replies".to_owned())?,
         };
         sleep(length).await;
@@ -109,6 +113,41 @@ impl Pair {
         self.revive(number)?;
         let _ = site.resume(&node);
         Ok(format!("site {number}: {what} for {length:.1?}"))
+    }
+
+    async fn restart(site: &Cluster, node: &str) -> Result<()> {
+        // One that has only just been started dies of the signal.
+        site.wait_ready(node).await?;
+        site.drain(node).await?;
+        site.spawn(node)
+    }
+
+    /// Leaves the bundled store a twentieth of the time.
+    async fn slow_down_store(site: &Cluster, length: Duration) -> Result<()> {
+        let (stores, until) = (site.names(Role::Store), Instant::now() + length);
+        while Instant::now() < until {
+            stores.iter().try_for_each(|it| site.pause(it))?;
+            sleep(Duration::from_millis(380)).await;
+            stores.iter().try_for_each(|it| site.resume(it))?;
+            sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
+    }
+
+    /// Has a standby's store lose one object of each kind that it can fetch again. Each is noted first.
+    pub async fn lose_objects(&self, standby: usize, rng: &mut Rng, note: impl Fn(&str)) -> Result<()> {
+        let site = &self.sites[standby];
+        let store = connect(&site.process(&site.names(Role::Node)[0])?)?;
+        for directory in ["catalog/log/", "site/manifests/", "shard/", "wal/"] {
+            let listed = insist(async || store.list(directory, None).await).await?;
+            if !listed.is_empty() {
+                let key = &rng.pick(&listed).key;
+                note(key);
+                insist(async || store.delete(key).await).await?;
+                eprintln!("site {standby}: lost {key}");
+            }
+        }
+        Ok(())
     }
 
     /// Runs `windlass standby …` against a node, in its site's folder, and returns what it printed.
