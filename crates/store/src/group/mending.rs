@@ -63,6 +63,7 @@ impl Remains {
             state.apply_head(head, &mut Vec::new());
         }
         state.skip_to(end);
+        state.note_gaps();
         state
     }
 }

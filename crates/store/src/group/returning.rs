@@ -61,7 +61,11 @@ impl Group {
                 let has = |entry: LogId| entry == ORIGIN || state.includes(entry);
                 let is_past =
                     state.applied > own.had && state.applied.leader_id.era() == own.had.leader_id.era();
-                if has(own.had) || has(own.committed) && is_past {
+                // 0.8.0 notes neither runs nor gaps, so any loss since it had this disk may have left some.
+                let is_of_old = self.storage.mark.lock().run == 0
+                    && state.applied.leader_id.era() != own.had.leader_id.era();
+                let may_have_gaps = is_of_old || state.has_noted_gaps_after(own.committed.index);
+                if !may_have_gaps && (has(own.had) || has(own.committed) && is_past) {
                     return true;
                 }
             }

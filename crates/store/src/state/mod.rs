@@ -20,10 +20,14 @@ use self::receipts::Receipts;
 use self::routes::{Map, Route};
 use crate::command::{Chunk, ChunkId, Command, Condition, Meta, Object, Outcome, Proposal, Query};
 use crate::disk::replay::EntryHead;
+use crate::layout::Slot;
 use crate::raft::{Ballot, LogId, ORIGIN};
 use crate::seating::Seating;
 
 const MAX_BALLOTS: usize = 1024;
+
+/// No process has this slot, so no disk can have another entry in its name.
+const NOBODY: Slot = Slot(u16::MAX);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct State {
@@ -79,6 +83,17 @@ impl State {
             }
         }
         self.applied = id;
+    }
+
+    /// Adds a blank entry, which says that some before it were left out. A disk that still has those would otherwise seem to
+    /// have this very state, and would be sent only later entries.
+    pub fn note_gaps(&mut self) {
+        let LogId { leader_id, index } = self.applied;
+        self.skip_to(LogId { leader_id: Ballot { node_id: NOBODY, ..leader_id }, index: index + 1 });
+    }
+
+    pub fn has_noted_gaps_after(&self, index: u64) -> bool {
+        self.ballots.range(index + 1..).any(|(_, ballot)| ballot.node_id == NOBODY)
     }
 
     fn apply_command(
