@@ -280,6 +280,10 @@ impl<'a> Resolution<'a> {
                 tables.entry(name).or_default().push(line.start);
             }
         }
+        let _directory = match tables.len() {
+            0 | 1 => None,
+            _ => Some(self.shared.log.hold_tables(database.id).await?),
+        };
         for some in Vec::from_iter(tables).chunks(MAX_CONCURRENT_LOADS) {
             let loads: Vec<_> =
                 some.iter().map(|(name, _)| self.shared.log.table(database.id, name)).collect();

@@ -315,6 +315,12 @@ impl Log {
         Ok(self.0.load(Part::directory(database)).await?.into_directory())
     }
 
+    /// Keeps a database's directory in memory until the result is dropped. Where directories do not all fit in the cache, each
+    /// of many lookups might otherwise load it again.
+    pub async fn hold_tables(&self, database: DatabaseId) -> Result<impl Send + use<>, LogError> {
+        self.0.hold_directory(database).await
+    }
+
     /// The directories and then the tables that are in memory, for [`Self::preload`] after a restart.
     pub fn loaded_parts(&self) -> Vec<Part> {
         let mut parts = self.0.chain.schemas.lock().parts();

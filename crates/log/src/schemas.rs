@@ -4,7 +4,7 @@
 //! parts that happen to be cached, to be applied when somebody next looks. So a node's work and memory
 //! follow the tables it serves, not the size of the catalog.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -296,16 +296,27 @@ impl Replica {
 
     /// Loads tables and pins them. A failure shows up again when one is used.
     pub async fn prefetch(&self, tables: Vec<(DatabaseId, String)>) -> Vec<Pin> {
+        // The directories first, or they might make way for the tables that they list.
+        let databases = Vec::from_iter(BTreeSet::from_iter(tables.iter().map(|it| it.0)));
+        let hold =
+            |database| async move { Vec::from_iter(self.hold_directory(database).await.ok().flatten()) };
+        let mut pins =
+            futures::stream::iter(databases).map(hold).buffer_unordered(PREFETCH_WINDOW).concat().await;
         let load = |(database, table): (_, String)| async move {
             let mut pins = Vec::new();
-            // The directory first, or it might make way for the tables that it lists.
-            let _ = self.load(Part::directory(database)).await;
-            self.chain.schemas.lock().pin(database, &table, &mut pins);
             let _ = self.load_table(database, &table).await;
             self.chain.schemas.lock().pin(database, &table, &mut pins);
             pins
         };
-        futures::stream::iter(tables).map(load).buffer_unordered(PREFETCH_WINDOW).concat().await
+        pins.extend(futures::stream::iter(tables).map(load).buffer_unordered(PREFETCH_WINDOW).concat().await);
+        pins
+    }
+
+    /// Loads a directory and pins it.
+    pub async fn hold_directory(&self, database: DatabaseId) -> Result<Option<Pin>, LogError> {
+        let part = Part::directory(database);
+        self.load(part).await?;
+        Ok(self.chain.schemas.lock().cache.peek(&part).map(|it| it.pin.clone()))
     }
 
     /// A part as of a root, or else the run that cannot be read, and why.

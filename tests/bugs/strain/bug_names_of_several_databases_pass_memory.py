@@ -6,7 +6,7 @@ Takes: a rare combination
 Shows: the stall in every run, and 0.8.0 has it too. The peak varies, from 250 to 565 MiB
 Trigger: Each client sends bodies of 1,000 new tables with names of 1,000 bytes, one at a time. All stall at about 3 MB of names in each database,
     which is an eighth of the limit. In the control, one client fills the databases in turn.
-Cause: Not confirmed. The six lists of tables no longer fit the cache of schemas together, and the work of requests that have had 503 seems to pile up.
+Cause: The six lists of tables no longer fit the cache of schemas together, so each name of a body loads a copy of its whole list.
 Siblings: bug_smallest_node_takes_more_names_than_it_holds.py, which has one database.
 """
 
