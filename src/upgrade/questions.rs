@@ -264,8 +264,10 @@ pub async fn last_erasure(
     client: &Client,
     Question { database, table, columns, from, .. }: &Question,
 ) -> Option<String> {
+    // A list that was cut short may have had any name.
     let lists = |list: &str, name: &str| {
-        format!("strpos(' ' || replace({list}, ', ', ' ') || ' ', {}) > 0", literal(&format!(" {name} ")))
+        let word = literal(&format!(" {name} "));
+        format!("(strpos(' ' || replace({list}, ', ', ' ') || ' ', {word}) > 0 OR {list} LIKE '%…')")
     };
     // A drop of many gives only their number.
     let fields: Vec<_> =
