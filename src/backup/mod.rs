@@ -44,11 +44,7 @@ const CONTENTS: Contents = Contents {
     pairing_of: |backup| Box::pin(pairing_of(backup)),
     last_run: |backup| Box::pin(last_run(backup)),
     time_passed: |bucket, cluster| Box::pin(async move { Ok(audit::time_passed(&bucket, cluster).await?) }),
-    mark_ends: |backup, bucket, name| {
-        Box::pin(
-            async move { Ok(audit::mark_ends(&Env::system(), &as_bucket(backup), &bucket, &name).await?) },
-        )
-    },
+    mark_ends: |backup, bucket, name| Box::pin(mark_ends(backup, bucket, name)),
 };
 
 #[derive(clap::Args)]
@@ -242,6 +238,14 @@ async fn pairing_of(backup: Backup) -> Result<(ClusterId, Level)> {
 async fn last_run(backup: Backup) -> Result<Option<(ClusterId, Incarnation)>> {
     let last = audit::last_run(&as_bucket(backup)).await;
     Ok(last.inspect_err(|why| eprintln!("cannot note which nodes ran the original: {why}")).unwrap_or(None))
+}
+
+/// Nor does any other object that cannot be read.
+async fn mark_ends(backup: Backup, bucket: Bucket, name: String) -> Result<()> {
+    if let Err(why) = audit::mark_ends(&Env::system(), &as_bucket(backup), &bucket, &name).await {
+        eprintln!("cannot note where the log and the streams end: {why}");
+    }
+    Ok(())
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {

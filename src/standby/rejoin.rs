@@ -112,7 +112,9 @@ async fn ask<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Resul
             Ok(response) => anyhow::Error::msg(reason(response).await.0),
             Err(error) => error.into(),
         };
-        if failing_since.get_or_insert(began).elapsed() > PATIENCE {
+        if began.elapsed() >= READ_TIMEOUT
+            || failing_since.get_or_insert_with(Instant::now).elapsed() > PATIENCE
+        {
             return Err(failure);
         }
         tokio::time::sleep(PAUSE).await;

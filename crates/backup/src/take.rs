@@ -78,15 +78,16 @@ async fn make_room(files: &Files, args: &BackupArgs, live: &Source) -> Result<bo
     let Some(index) = finished_index(files).await? else { return Ok(false) };
     let last = Backup { files: files.clone(), index };
     let cluster = (args.contents.cluster_after)(Some(last.clone()), live.main_bucket().clone()).await?;
-    if !dated::drop_expired(files, terms(args, live, cluster).await?).await? {
+    if !dated::drop_expired(files, terms(args, live, cluster).await).await? {
         return Ok(false);
     }
     remove_stale(files, &last.index, &dated::needed(files).await?).await.map(|()| true)
 }
 
-async fn terms(args: &BackupArgs, live: &Source, cluster: ClusterId) -> Result<Terms> {
-    let passed = (args.contents.time_passed)(live.main_bucket().clone(), cluster).await?;
-    Ok(Terms { period: args.keep, passed })
+async fn terms(args: &BackupArgs, live: &Source, cluster: ClusterId) -> Terms {
+    let passed = (args.contents.time_passed)(live.main_bucket().clone(), cluster).await;
+    // Nothing expires by a time that cannot be read.
+    Terms { period: args.keep, passed: passed.unwrap_or(Some(0)) }
 }
 
 async fn remove_stale(files: &Files, index: &Index, dated: &BTreeSet<String>) -> Result<()> {
@@ -130,7 +131,7 @@ async fn back_up_to(files: &Files, args: &BackupArgs, live: &Source) -> Result<C
         run.files.write(&format!("{OBJECTS}{STILL_RUNNING}"), Bytes::new()).await?;
         index.0.insert(STILL_RUNNING.into(), Some(Entry::of(&[], &Version("".into()))));
     }
-    run.finish(&index, terms(args, live, run.cluster).await?).await?;
+    run.finish(&index, terms(args, live, run.cluster).await).await?;
     run.note_closing(old_bucket).await?;
     ensure!(gaps.is_empty(), "{}The backup holds all the rest", describe_failures(&gaps));
     Ok(Copied { unchanged, rescued, old_bucket, ..run.copied })

@@ -2,7 +2,6 @@
 
 use windlass_base::Env;
 use windlass_blob::Bucket;
-use windlass_log::LogError;
 use windlass_log::landmark::{LAST_ORDER, Landmarks};
 use windlass_stream::slot::landmark::Landmark;
 
@@ -12,12 +11,10 @@ use crate::Error;
 
 /// Names in `bucket` the last entry and the last slots of `backup`. Call this before the restore `name` opens it to nodes.
 pub async fn mark_ends(env: &Env, backup: &Bucket, bucket: &Bucket, name: &str) -> Result<(), Error> {
-    let census = match Census::take(env, backup).await {
-        // A catalog that cannot be read, such as a later release's, does not fail a restore.
-        Err(Error::Log(LogError::Halted(_))) => return Ok(()),
-        Ok(census) if census.is_behind => return Ok(()),
-        census => census?,
-    };
+    let census = Census::take(env, backup).await?;
+    if census.is_behind {
+        return Ok(());
+    }
     let catalog = &census.catalog;
     let landmarks = Landmarks::after_restore(bucket, catalog.cluster(), name);
     for stream in catalog.streams() {
