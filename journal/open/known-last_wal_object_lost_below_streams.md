@@ -13,6 +13,8 @@ The bucket was written by an earlier release, and this one has nothing else to g
 | One of the last eight | Eight puts can be under way at once. The owner died with that one outstanding, and had acknowledged none from there on |
 | A shard's first unflushed object, if another of that owner had flushed past it or left | That object held only other shards' rows, which were flushed, and it was trimmed. A manifest's starting slot is only a lower bound |
 
+A run of 0.6.0 at that level confirms the first line. Between a write and 12 s later, the only objects that changed were that one and the heartbeat.
+
 To refuse all such buckets would be to refuse every cluster that crashed.
 
 ## Tried
