@@ -15,7 +15,7 @@ impl Refusal {
     /// The writes of every release ask again after this kind.
     pub(super) fn tail_is_full() -> Self {
         Self::NotFound(
-            "room for new databases, tables or columns until the catalog's checkpoint is stored".into(),
+            "until the catalog's checkpoint is stored, room for new databases, tables or columns".into(),
         )
     }
 }
