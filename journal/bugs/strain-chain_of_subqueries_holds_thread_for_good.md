@@ -6,6 +6,6 @@ Script: `tests/bugs/strain/bug_chain_of_subqueries_holds_thread_for_good.py`. Fo
 
 **Cause.** DataFusion checks a subquery twice for each one around it, and cannot be stopped.
 
-**Fix.** That work is counted first, with `WITH` queries and views written out. Over about a second's worth, which is 18 levels, the query gets 400.
+**Fix.** That work is counted first, with `WITH` queries and views written out. A deep query at first got 400, and is now [planned without that check](answers-deep_subqueries_are_refused.md).
 
 **Tests.** The script.

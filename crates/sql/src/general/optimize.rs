@@ -28,7 +28,7 @@ pub(super) fn optimize(plan: LogicalPlan, state: &SessionState, now: i64) -> Res
         let before = before.map(|mend| Arc::new(mend) as _);
         before.into_iter().chain([rule.clone()]).map(|rule| Arc::new(WhileWanted(rule)) as _)
     });
-    Optimizer::with_rules(rules.collect()).optimize(plan, &config, |_, _| {})
+    super::deep::optimize(plan, &Optimizer::with_rules(rules.collect()), &config)
 }
 
 /// A rewrite of each node, and its name.

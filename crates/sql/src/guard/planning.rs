@@ -21,9 +21,6 @@ const SHORT_LIST: usize = 3;
 /// take it about a second.
 const MAX_PLANNED_COLUMNS: usize = 5_000;
 
-/// This many take about a second. They allow subqueries that are nested 18 deep.
-const MAX_CHECKED_STEPS: f64 = 4e6;
-
 pub(crate) fn check_width(columns: usize) -> Result<()> {
     if columns <= MAX_PLANNED_COLUMNS {
         return Ok(());
@@ -74,25 +71,9 @@ fn sum(tree: &impl Visit, each: impl Fn(&ast::Expr) -> f64) -> f64 {
 /// The optimiser spells out some forms with an operand twice, and moves a filter below a projection by writing
 /// each column's expression in its place.
 pub(crate) fn claim_for_optimising(plan: &LogicalPlan) -> Result<()> {
-    if checked_steps(plan)? > MAX_CHECKED_STEPS {
-        return Err(Error::Invalid(
-            "the query's subqueries nest too deeply once its WITH queries and views are written out: use joins".into(),
-        ));
-    }
     let mut total = 0.0;
     survey(plan, &mut total)?;
     claim(total as usize)
-}
-
-/// DataFusion checks a subquery twice for each one around it, and cannot be stopped meanwhile.
-fn checked_steps(plan: &LogicalPlan) -> datafusion::common::Result<f64> {
-    let mut steps =
-        1.0 + plan.inputs().into_iter().map(checked_steps).sum::<datafusion::common::Result<f64>>()?;
-    plan.apply_subqueries(|subquery| {
-        steps += 2.0 * checked_steps(subquery)?;
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    Ok(steps)
 }
 
 /// The computed columns of a plan, with the size of each once written out down to the tables.
