@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::utils::split_binary;
+use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 
 use super::grid::{clock, replaced};
 use super::range::names;
@@ -16,10 +17,22 @@ struct Source<'a> {
 }
 
 impl Source<'_> {
-    /// The conditions on `value`, in words that do not depend on its name.
+    /// The conditions on `value`, in words that do not depend on its name, or on the order of a list.
     fn tests_of(&self, value: &Expr) -> BTreeSet<String> {
         let tests = self.rows.conditions.iter().filter(|it| names(it, value));
-        tests.map(|it| replaced(it, value, &clock()).to_string()).collect()
+        let spelled = |test: &Expr| match replaced(test, value, &clock()) {
+            Expr::InList(mut among) => {
+                among.list.sort_by_cached_key(Expr::to_string);
+                among.list.dedup();
+                Expr::InList(among).to_string()
+            }
+            other => {
+                let terms =
+                    BTreeSet::from_iter(split_binary(&other, Operator::Or).into_iter().map(Expr::to_string));
+                Vec::from_iter(terms).join(" OR ")
+            }
+        };
+        tests.map(spelled).collect()
     }
 
     /// What confines the key to some of its values.

@@ -33,6 +33,8 @@ pub(super) struct Checks {
     pub constants: Constants,
     /// A `duration_in` would be refused as the rows are.
     pub may_lose_states: bool,
+    /// A step would hold what it has looked up through the next periods.
+    pub has_steps: bool,
     /// Of the joins so far.
     pub timetables: Vec<Timetable>,
 }
@@ -87,11 +89,14 @@ impl Checks {
         }));
         let (looked_up, values): (Vec<_>, Vec<_>) =
             values.iter().cloned().partition(|it| is_of(it, register));
+        let holds_looked_up = self.has_steps && !looked_up.is_empty();
         let leaves_out = join.join_type == JoinType::Inner || !looked_up.is_empty();
         let is_found = keys.iter().take(1).map(|it| it.1.clone()).chain(looked_up).map(Expr::is_not_null);
         let is_found = Vec::from_iter(is_found.reduce(Expr::and));
         let check = if has_period_as_key(&LogicalPlan::Join(join.clone()), &rows.time) {
-            if leaves_out {
+            if holds_looked_up {
+                return Ok(None);
+            } else if leaves_out {
                 let Some(timetable) = self.timetable(register, keys) else { return Ok(None) };
                 self.timetables.push(timetable?);
             }

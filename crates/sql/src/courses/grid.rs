@@ -103,6 +103,12 @@ struct Search {
 impl Search {
     /// `expr` has the clock in it.
     fn grid(&self, expr: &Expr) -> Option<TimeBucket> {
+        if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = expr
+            && matches!(&**left, Expr::ScalarFunction(call) if call.name() == "to_unixtime" && call.args == [clock()])
+            && let Some(ScalarValue::Int64(Some(seconds @ 1..))) = right.as_literal()
+        {
+            return Some(TimeBucket { width: seconds.checked_mul(SECOND)?, origin: 0 });
+        }
         let mut operands = Vec::new();
         _ = expr.apply_children(|operand| {
             operands.extend(operand.any_column_refs().then_some(operand));

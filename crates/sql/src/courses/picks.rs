@@ -29,6 +29,12 @@ pub(super) fn own_conditions(value: &Expr) -> Vec<&Expr> {
                     case.expr.as_deref().into_iter().chain(case.when_then_expr.iter().map(|it| &*it.0)),
                 );
             }
+            Expr::ScalarFunction(call)
+                if matches!(call.name(), "coalesce" | "nvl")
+                    && call.args.last().is_some_and(|it| bare(it).as_literal().is_some() && !is_null(it)) =>
+            {
+                return Ok(TreeNodeRecursion::Jump);
+            }
             Expr::AggregateFunction(call) => found.extend(call.params.filter.as_deref()),
             Expr::ScalarFunction(call) if call.name() == "nullif" => found.push(part),
             _ => {}
@@ -129,6 +135,10 @@ fn lets_other_state_pass(value: &Expr, rows: &Rows, constants: Constants) -> Opt
     let mut tried = literals_in(&condition);
     if kind.is_string() {
         tried.retain(|it| it.data_type().is_string());
+        // Those that a pattern lists, as in `'^(Run|Stop)$'`.
+        let patterns = tried.iter().filter_map(|it| it.try_as_str()?).filter(|it| it.contains('|'));
+        let listed = patterns.flat_map(|it| it.split(['^', '(', '|', ')', '$'])).filter(|it| !it.is_empty());
+        tried.extend(Vec::from_iter(listed.take(MAX_TRIED).map(ScalarValue::from)));
         // One text alone may be another spelling of the same state, as in `lower(state) = 'run'`.
         if tried.len() == 1 {
             tried.clear();

@@ -148,7 +148,12 @@ impl Rewriter {
         let rows = Rows::new(rows, &self.time, Vec::new());
         let may_lose_states =
             self.steps().any(|it| keeps_one_state(&it.1.params.args[0], &rows, self.constants));
-        let mut checks = Checks { constants: self.constants, may_lose_states, timetables: Vec::new() };
+        let mut checks = Checks {
+            constants: self.constants,
+            may_lose_states,
+            has_steps: self.steps().next().is_some(),
+            timetables: Vec::new(),
+        };
         let calls = || self.calls.iter().map(|(_, call)| &call.params);
         let own = calls().flat_map(|it| own_conditions(&it.args[0]).into_iter().chain(it.filter.as_deref()));
         let values = Vec::from_iter(calls().map(|it| it.args[0].clone()));

@@ -1,5 +1,6 @@
 //! The periods that a joined table has. A course may cross no others, also where it has no point for the join to leave out.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
@@ -9,7 +10,7 @@ use datafusion::functions_aggregate::string_agg::string_agg;
 use datafusion::logical_expr::{
     Expr, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, cast, ident, lit, scalar_subquery,
 };
-use windlass_base::{HashMap, HashSet};
+use windlass_base::HashMap;
 use windlass_scan::TimeBucket;
 
 use super::calendar::Calendar;
@@ -66,38 +67,45 @@ impl Timetable {
         TimeBucket { width: self.grid.0, origin: self.grid.1 }
     }
 
-    /// `listing` has the value of [`Self::listing`]. A period counts if the table has it with each of its other keys.
+    /// `listing` has the value of [`Self::listing`].
     pub fn read(&self, listing: &ArrayRef, now: i64) -> Result<Periods> {
         let text =
             String::from_utf8_lossy(listing.as_binary_view().iter().next().flatten().unwrap_or_default());
-        let (mut others, mut counts) = (HashSet::default(), HashMap::<_, usize>::default());
-        for (other, period) in
-            HashSet::from_iter(text.split(ENDS[2]).filter_map(|it| it.rsplit_once(ENDS[1])))
-        {
-            others.insert(other);
-            *counts.entry(period).or_default() += 1;
+        let (mut others, mut periods) = (HashMap::default(), HashMap::<_, BTreeSet<_>>::default());
+        for (other, period) in text.split(ENDS[2]).filter_map(|it| it.rsplit_once(ENDS[1])) {
+            let next = others.len();
+            periods.entry(period).or_default().insert(*others.entry(other).or_insert(next));
         }
-        counts.retain(|_, count| *count == others.len());
         let mut calendar =
             Calendar::new(vec![(self.period.clone(), DataType::Utf8)], Some(self.grid()), now)?;
-        calendar.periods.of(&[Arc::new(StringArray::from_iter_values(counts.keys()))], counts.len())?;
-        Ok(Periods { calendar, listed: counts.len() })
+        calendar.periods.of(&[Arc::new(StringArray::from_iter_values(periods.keys()))], periods.len())?;
+        Ok(Periods { calendar, listed: periods.into_values().collect() })
     }
 }
 
 pub(super) struct Periods {
     calendar: Calendar,
-    /// The table has the periods with lower numbers.
-    listed: usize,
+    /// By the number of each period that the table has: those of the other keys that it has it with.
+    listed: Vec<BTreeSet<usize>>,
 }
 
 impl Periods {
+    /// Whether the table has `period` for whichever site or the like has both of the `known` ones.
+    fn has_between(&self, period: usize, known: [usize; 2]) -> bool {
+        let [Some(own), Some(before), Some(after)] =
+            [period, known[0], known[1]].map(|it| self.listed.get(it))
+        else {
+            return false;
+        };
+        before.intersection(after).all(|it| own.contains(it))
+    }
+
     /// Fails if the table lacks a period from `start` to before `stop`. Those of `joined` times need no check.
     pub fn check(&mut self, [mut start, stop]: [i64; 2], joined: [i64; 2]) -> Result<()> {
         let known = [self.calendar.at(joined[0])?.1, self.calendar.at(joined[1])?.1];
         while start < stop {
             let (last, period) = self.calendar.at(start)?;
-            if period >= self.listed && !known.contains(&period) {
+            if !known.contains(&period) && !self.has_between(period, known) {
                 return left_out("times between points");
             }
             start = last.saturating_add(1);

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::{DFSchema, JoinConstraint, Result};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
 use datafusion::logical_expr::{
-    EmptyRelation, Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableScan, Union,
+    EmptyRelation, Expr, Join, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableScan, Union,
 };
 use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
@@ -33,6 +33,17 @@ pub(super) fn union(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         return Ok(Transformed::no(node));
     }
     Ok(Transformed::yes(LogicalPlan::Union(Union { inputs: inputs.clone(), schema: Arc::new(exact) })))
+}
+
+/// The keys of `USING` must be columns or their casts, and a rewrite may have put a call around one.
+pub(super) fn computed_keys(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if let LogicalPlan::Join(join @ Join { join_constraint: JoinConstraint::Using, .. }) = &mut node
+        && join.on.iter().flat_map(|it| [&it.0, &it.1]).any(|key| key.get_as_join_column().is_none())
+    {
+        join.join_constraint = JoinConstraint::On;
+        return Ok(Transformed::yes(node));
+    }
+    Ok(Transformed::no(node))
 }
 
 /// The planner has cast each cell of `VALUES` to the type of its column. `parse` has put the query's own casts to a
