@@ -290,7 +290,7 @@ async fn bad_arguments_are_named() {
             "SELECT duration_in(state, 'stop') FROM m WHERE time <> '2025-03-01' GROUP BY id",
             "condition on time",
         ),
-        ("SELECT increase(kwh) FROM m GROUP BY id, to_unixtime(time) / 60", "begin and end"),
+        ("SELECT increase(kwh) FROM m GROUP BY id, to_unixtime(time) % 60", "begin and end"),
         ("SELECT duration_in(state, 'stop') FROM m WHERE time::date = '2025-03-02'", "condition on time"),
         ("SELECT duration_in(state, 'stop') FROM m WHERE state = 'stop' GROUP BY id", "that it follows"),
         ("SELECT duration_in(id, 'a') FROM m GROUP BY id", "that it follows"),

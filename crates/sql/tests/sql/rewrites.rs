@@ -59,3 +59,9 @@ async fn a_course_over_a_sliding_frame_has_the_points_of_that_frame() {
         ("SELECT integral(kwh) OVER (ORDER BY time RANGE interval '1 second' PRECEDING) FROM t ORDER BY time", "0.0 11.5 0.0 0.0 4.5"),
     ]).await;
 }
+
+#[tokio::test]
+async fn seconds_over_a_constant_divide_a_course_as_buckets_do() {
+    let query = "SELECT increase(kwh) FROM t GROUP BY to_unixtime(time) / 60 ORDER BY to_unixtime(time) / 60";
+    check("t kwh=0 10\nt kwh=120 130", &[(query, "50.0 60.0 10.0")]).await;
+}
