@@ -2,6 +2,7 @@
 
 mod cases;
 mod current;
+pub(crate) mod deep;
 mod distinct;
 mod ends;
 mod hints;
@@ -47,7 +48,7 @@ pub(crate) use physical::Physical;
 pub(crate) use plain::Plain;
 pub(crate) use scans::{lower, names_field};
 pub(crate) use spill::{ScratchFile, Spills};
-pub(crate) use ties::tied;
+pub(crate) use ties::{may_have_ties, tied};
 use windlass_base::{ColumnKind, Sequence};
 use windlass_catalog::StoredView;
 

@@ -1,10 +1,12 @@
 //! Which fields a result's values come from, where their type does not show it.
 
+use std::any::Any;
+
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 
-use super::scans::names_field;
+use super::scans::{Source, names_field};
 
 /// Of two that are chosen between, the greater counts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,14 +26,25 @@ pub(super) fn is_unsigned(plan: &LogicalPlan, at: usize) -> bool {
     of_column(plan, at, &UNSIGNED) == Origin::Fields
 }
 
-/// One kind of field, and how it is followed through an expression.
+/// Whether it is a column of a time series, unchanged.
+pub(super) fn is_of_series(plan: &LogicalPlan, at: usize) -> bool {
+    of_column(plan, at, &ANY) == Origin::Fields
+}
+
+/// One kind of field, or with `None` any column, and how it is followed through an expression.
 struct Sought {
-    kind: DataType,
+    kind: Option<DataType>,
     of_expr: fn(&Expr, &LogicalPlan) -> Origin,
 }
 
-const TEXT: Sought = Sought { kind: DataType::Utf8, of_expr: of_text };
-const UNSIGNED: Sought = Sought { kind: DataType::UInt64, of_expr: of_number };
+const TEXT: Sought = Sought { kind: Some(DataType::Utf8), of_expr: of_text };
+const UNSIGNED: Sought = Sought { kind: Some(DataType::UInt64), of_expr: of_number };
+const ANY: Sought = Sought { kind: None, of_expr: of_bare_column };
+
+fn of_bare_column(expr: &Expr, input: &LogicalPlan) -> Origin {
+    let at = expr.try_as_col().and_then(|it| input.schema().maybe_index_of_column(it));
+    at.map_or(Origin::Other, |at| of_column(input, at, &ANY))
+}
 
 fn of_column(plan: &LogicalPlan, at: usize, sought: &Sought) -> Origin {
     let (of_expr, of_column) = (sought.of_expr, |plan: &LogicalPlan, at| of_column(plan, at, sought));
@@ -52,8 +65,12 @@ fn of_column(plan: &LogicalPlan, at: usize, sought: &Sought) -> Origin {
         }
         LogicalPlan::TableScan(scan) => match scan.source.get_logical_plan() {
             Some(view) => Some(of_column(&view, at)),
-            None => (*plan.schema().field(at).data_type() == sought.kind
-                && names_field(scan, &Expr::Column(column)))
+            None => match &sought.kind {
+                Some(kind) => {
+                    plan.schema().field(at).data_type() == kind && names_field(scan, &Expr::Column(column))
+                }
+                None => (&*scan.source as &dyn Any).is::<Source>(),
+            }
             .then_some(Origin::Fields),
         },
         _ => passed_on(),

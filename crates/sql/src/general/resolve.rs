@@ -16,7 +16,7 @@ use windlass_catalog::{Rollup, StoredView, TableSchema};
 
 use super::current::{self, Query};
 use super::places::{Growing, Growth, Places, Reliance, check_sets};
-use super::{Names, first_plan, hints, scans, ties};
+use super::{Names, first_plan, hints, origins, scans, ties};
 use crate::assets::AssetSource;
 use crate::home::Home;
 use crate::parse::{Parsed, Survey, Tokens};
@@ -276,19 +276,24 @@ impl Resolved<'_> {
     }
 }
 
-/// Gives a view's first columns these names. It must then have no name twice, so they hide newer columns of their names.
+/// Gives a view's first columns these names. It must then have no name twice, so a new column is left out if its name is taken.
 fn with_names(mut plan: LogicalPlan, names: &[String], may_have_grown: bool) -> Result<LogicalPlan> {
     let width = plan.schema().fields().len();
     if names.len() > width {
         return Err(Error::Invalid(format!("it names {} columns, and its query has {width}", names.len())));
-    } else if !names.is_empty() {
-        let rename = |(at, column)| {
-            names.get(at).into_iter().fold(Expr::Column(column), |it, name: &String| it.alias(name))
-        };
-        let is_hidden = |at, name: &String| may_have_grown && at >= names.len() && names.contains(name);
-        let columns = plan.schema().columns().into_iter().enumerate();
-        let columns = columns.filter(|(at, column)| !is_hidden(*at, &column.name)).map(rename);
-        plan = LogicalPlanBuilder::new(plan).project(columns)?.build()?;
+    }
+    let columns = plan.schema().columns();
+    // A stored view had no name twice, and only a time series gains columns.
+    let may_be_new = |at| may_have_grown && at >= names.len() && origins::is_of_series(&plan, at);
+    let older = columns.iter().enumerate().skip(names.len()).filter(|it| !may_be_new(it.0));
+    let taken = HashSet::from_iter(older.map(|it| &it.1.name).chain(names));
+    let shown =
+        columns.iter().enumerate().filter(|(at, column)| !(taken.contains(&column.name) && may_be_new(*at)));
+    let shown = Vec::from_iter(shown.map(|(at, column)| {
+        names.get(at).into_iter().fold(Expr::Column(column.clone()), |it, name| it.alias(name))
+    }));
+    if !names.is_empty() || shown.len() < width {
+        plan = LogicalPlanBuilder::new(plan).project(shown)?.build()?;
     }
     let mut seen = HashSet::default();
     match plan.schema().fields().iter().find(|field| !seen.insert(field.name().clone())) {

@@ -111,6 +111,11 @@ pub(crate) async fn tied(
     listing(None)
 }
 
+/// Whether a stored text has a subquery of the form that [`tied`] writes.
+pub(crate) fn may_have_ties(sql: &str) -> bool {
+    sql.contains("(SELECT \"")
+}
+
 /// `sql` with `t.kw` for each `public.t.kw`, since a table that is read through a list has only an alias.
 fn with_bare_qualifiers(sql: &str, aliases: &[String]) -> Result<String> {
     struct Finder<'a>(&'a str, Vec<Range<usize>>, &'a [String]);

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use arrow::datatypes::DataType::{UInt64, Utf8};
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_assets::data_type;
-use windlass_catalog::{AssetTable, Database};
+use windlass_base::Sequence;
+use windlass_catalog::{AssetTable, Database, StoredView};
 
 use super::information_schema::{BASE_TABLE, INFORMATION_SCHEMA, VIEW, allowed, column_row, table_row};
 use super::{Asked, Definition, Row, Rows, all_at_once};
-use crate::general::{Plain, plan_view};
-use crate::home::Home;
+use crate::general::{Plain, may_have_ties, plan_view};
+use crate::home::{Home, databases_mentioned};
 use crate::session::Session;
 use crate::table::{CATALOG, SCHEMA};
 use crate::{Error, Result};
@@ -25,14 +26,7 @@ pub(super) static TABLES: [Definition; 2] = [
             ("table_name", Utf8),
             ("view_definition", Utf8),
         ],
-        rows: |_, asked| {
-            of_database(asked, |database| {
-                let row = |name| {
-                    Some([CATALOG, SCHEMA, name, &database.view(name)?.1.query].map(Into::into).into())
-                };
-                database.view_names().filter_map(row).collect()
-            })
-        },
+        rows: views,
     },
     Definition {
         schema: INFORMATION_SCHEMA,
@@ -53,6 +47,40 @@ pub(super) static TABLES: [Definition; 2] = [
 
 fn of_database(asked: &Asked, rows: fn(&Database) -> Vec<Row>) -> Rows {
     all_at_once(std::future::ready(Ok(asked.home.database().map(|it| rows(it)).unwrap_or_default())))
+}
+
+fn views(session: Arc<Session>, asked: &Asked) -> Rows {
+    let home = asked.home.clone();
+    all_at_once(async move {
+        let (Some(database), mut rows) = (home.database(), Vec::new()) else { return Ok(Vec::new()) };
+        for name in Vec::from_iter(database.view_names()) {
+            let Some(view) = database.view(name) else { continue };
+            let text = may_show(&home, name, &view, &session).await?.then_some(&*view.1.query);
+            rows.push([Some(CATALOG), Some(SCHEMA), Some(name), text].map(Into::into).into());
+        }
+        Ok(rows)
+    })
+}
+
+/// A text with ties lists columns that its author did not write, which may be of a database that its reader may not read.
+async fn may_show(
+    home: &Home,
+    name: &str,
+    view: &(Sequence, StoredView),
+    session: &Arc<Session>,
+) -> Result<bool> {
+    let (origin, text) = (&session.admitted.origin, &view.1.query);
+    if origin.token.is_none() || !may_have_ties(text) {
+        return Ok(true);
+    }
+    match plan_view(home, name, view, session).await {
+        Err(Error::Denied(_)) => Ok(false),
+        Err(Error::Invalid(_)) => {
+            let catalog = session.view.catalog();
+            Ok(databases_mentioned(text).iter().map(String::as_str).all(origin.may_read(&catalog)))
+        }
+        planned => planned.map(|_| true),
+    }
 }
 
 fn key_rows(AssetTable { name, schema, .. }: &AssetTable) -> Vec<Row> {
