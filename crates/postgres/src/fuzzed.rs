@@ -54,7 +54,7 @@ fn no_value_or_message_panics() {
             &"$1".into(),
             (
                 &[random.random::<bool>().then_some(kind)],
-                &[crate::params::Inferred { kind, may_stay_quoted: true }],
+                &[crate::params::Inferred { kind, may_stay_quoted: true, may_be_integer: true }],
             ),
             &Formats(vec![random.random_range(0..2)]),
             &[Some(Bytes::from(body))],

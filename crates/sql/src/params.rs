@@ -48,6 +48,7 @@ pub enum Param {
 #[derive(Debug, Clone, PartialEq, Deserialize, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ParamType {
+    Text,
     Float,
     Decimal {
         digits: u8,

@@ -42,11 +42,12 @@ fn take(cell: &mut Expr) -> Expr {
 }
 
 /// Keeps the planner from giving the cells at `at` a type of its choice, which would make `'007'` beside `1.5` a float.
+/// Literals become text, and so do the cells beside them, since a call around each of thousands would take much memory.
 pub(crate) fn read_apart(query: &mut Query, at: usize, column: &str, kind: &DataType) {
-    let are_literals = cells(query, at).all(|cell| text_for(cell, kind).is_some());
+    let has_texts = cells(query, at).any(|cell| text_for(cell, kind).flatten().is_some());
     for cell in cells(query, at) {
         quote_literal(cell, kind);
-        if !are_literals {
+        if text_for(cell, kind).is_none() {
             let args = [take(cell), quoted(kind.to_string()), quoted(column)];
             let args = args.map(|it| FunctionArg::Unnamed(it.into())).into();
             *cell = Expr::Function(Function {
@@ -63,6 +64,10 @@ pub(crate) fn read_apart(query: &mut Query, at: usize, column: &str, kind: &Data
                 null_treatment: None,
                 within_group: Vec::new(),
             });
+            if has_texts {
+                let data_type = ast::DataType::Text;
+                *cell = Expr::Cast { kind: CastKind::Cast, expr: take(cell).into(), data_type, format: None };
+            }
         }
     }
 }

@@ -17,8 +17,26 @@ use crate::types::{SCALARS, Scalar, Type};
 #[derive(Clone, Copy)]
 pub(crate) struct Inferred {
     pub kind: Type,
-    /// It is only compared with integers or chosen among them, where the engine reads a number in quotes by what it meets.
+    /// It is only compared with integers or floats, or chosen among them, where the engine reads a number in quotes by what it meets.
     pub may_stay_quoted: bool,
+    /// If it is `numeric`, that is only because it meets unsigned integers.
+    pub may_be_integer: bool,
+}
+
+impl Inferred {
+    /// A number that was sent without a type, if [`Self::kind`] would give it another type than what it meets has.
+    pub(super) fn plain_number(&self, bytes: &[u8]) -> Option<Param> {
+        let text = str::from_utf8(bytes).ok()?;
+        match (self.kind.scalar, text.parse::<i64>()) {
+            _ if self.kind.is_array => None,
+            (Scalar::Float4, _) if self.may_stay_quoted => Some(Param::Text(text.trim().into())),
+            (Scalar::Numeric, Ok(whole @ 0..)) if self.may_stay_quoted => {
+                Some(Param::Text(whole.to_string()))
+            }
+            (Scalar::Numeric, Ok(whole)) if self.may_be_integer => Some(Param::Number(whole.into())),
+            _ => None,
+        }
+    }
 }
 
 /// `declared`, with each gap filled. What nothing speaks for is text, which the engine reads by what it meets.
@@ -31,6 +49,7 @@ pub(crate) async fn infer(
     is_told: bool,
 ) -> Result<Vec<Inferred>> {
     let (mut types, mut are_alike) = (declared.to_vec(), vec![true; declared.len()]);
+    let mut are_whole = are_alike.clone();
     let (engine, open) = (reading.door.engine.uncounted(), declared.clone());
     // The parser needs a value in `extract($1 FROM …)`.
     let request = with_samples(sql, declared, &Param::Text("day".into())).request(&settings.database);
@@ -49,6 +68,8 @@ pub(crate) async fn infer(
         for (index, clue) in clues {
             are_alike[index] &=
                 matches!(clue, Clue::Meets { tag, role: Role::Alike, .. } if !decimals.contains(&tag));
+            are_whole[index] &=
+                matches!(clue, Clue::Meets { tag, may_have_fraction: false, .. } if !decimals.contains(&tag));
             let kind = match clue {
                 Clue::Is(kind) => Some(kind),
                 Clue::LocalOrigin => {
@@ -78,8 +99,10 @@ pub(crate) async fn infer(
             };
         }
     }
-    let each = types.into_iter().map(or_text).zip(are_alike);
-    Ok(each.map(|(kind, may_stay_quoted)| Inferred { kind, may_stay_quoted }).collect())
+    let each = types.into_iter().map(or_text).zip(are_alike).zip(are_whole);
+    Ok(each
+        .map(|((kind, may_stay_quoted), may_be_integer)| Inferred { kind, may_stay_quoted, may_be_integer })
+        .collect())
 }
 
 fn or_text(kind: Option<Type>) -> Type {

@@ -125,18 +125,18 @@ impl Bound {
             let inferred = inferred.get(index);
             let kind = declared[index].or(inferred.map(|it| it.kind)).unwrap_or(Scalar::Text.into());
             let value = match (declared[index], formats.is_binary(index)) {
-                // As a decimal, it would make one of an unsigned field or a sum of integers.
-                (None, false)
-                    if kind == Scalar::Numeric.into()
-                        && inferred.is_some_and(|it| it.may_stay_quoted)
-                        && let Some(whole) = str::from_utf8(bytes)
-                            .ok()
-                            .and_then(|it| it.parse::<i64>().ok().filter(|&it| it >= 0)) =>
-                {
-                    Some(Param::Text(whole.to_string()))
+                (None, false) => inferred
+                    .and_then(|it| it.plain_number(bytes))
+                    .or_else(|| decode::untyped(bytes, kind, MAX_PARAMETERS)),
+                (_, is_binary) => {
+                    decode::value(bytes, kind, is_binary, MAX_PARAMETERS).map(|value| match value {
+                        // In bare quotes, it would be an array beside another.
+                        Param::Text(text) if text.trim_start().starts_with('{') && sql.contains("||") => {
+                            Param::Typed(text, ParamType::Text)
+                        }
+                        other => other,
+                    })
                 }
-                (None, false) => decode::untyped(bytes, kind, MAX_PARAMETERS),
-                (_, is_binary) => decode::value(bytes, kind, is_binary, MAX_PARAMETERS),
             };
             let value = value.ok_or_else(|| {
                 let (name, brackets) = (

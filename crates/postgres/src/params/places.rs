@@ -9,7 +9,8 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArguments, Ident, LimitClause, Query, Select,
     SelectItem, SetExpr, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions,
 };
-use windlass_sql::probed;
+use windlass_base::HashSet;
+use windlass_sql::{fold_case, probed};
 
 use crate::catalog::syntax::{arguments_mut, expression, last_name, text_of};
 use crate::types::{Scalar, Type};
@@ -53,6 +54,7 @@ pub(super) struct Places<'a> {
     /// How many selects have begun, and for each query that is being visited, the number of its latest.
     selects: usize,
     scopes: Vec<usize>,
+    fractional: Fractional,
 }
 
 /// The type that a function takes in a place, if it takes only one.
@@ -85,8 +87,12 @@ fn take(expr: &mut Expr) -> Expr {
 }
 
 /// Only what gives `expr` its value counts, and not what a cast, a count or a test has made of a fraction.
-fn may_have_fraction(expr: &mut Expr) -> bool {
+/// The columns of these `names` may have one.
+fn may_have_fraction(expr: &mut Expr, names: &HashSet<String>) -> bool {
+    let may_have_fraction = |part: &mut Expr| may_have_fraction(part, names);
     match expr {
+        Expr::Identifier(name) => names.contains(&fold_case(name)),
+        Expr::CompoundIdentifier(parts) => parts.last().is_some_and(|it| names.contains(&fold_case(it))),
         Expr::Extract { .. } | Expr::Floor { .. } | Expr::Ceil { .. } => true,
         Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => match &*last_name(name)
         {
@@ -107,6 +113,51 @@ fn may_have_fraction(expr: &mut Expr) -> bool {
     }
 }
 
+/// Finds the names that a statement's subqueries give to what [`may_have_fraction`].
+#[derive(Default)]
+struct Fractional {
+    names: HashSet<String>,
+    depth: usize,
+}
+
+impl VisitorMut for Fractional {
+    type Break = Infallible;
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
+        for item in select.projection.iter_mut().filter(|_| self.depth > 1) {
+            // As in `sum(n) AS n`, the name may also be that of an integer.
+            let names_itself = |expr: &Expr, alias: &Ident| {
+                let is_it = |part: &Expr| match part {
+                    Expr::Identifier(name) => name == alias,
+                    Expr::CompoundIdentifier(parts) => parts.last() == Some(alias),
+                    _ => false,
+                };
+                visit_expressions(expr, |it| {
+                    if is_it(it) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+                })
+                .is_break()
+            };
+            if let SelectItem::ExprWithAlias { expr, alias } = item
+                && !names_itself(expr, alias)
+                && may_have_fraction(expr, &self.names)
+            {
+                self.names.insert(fold_case(alias));
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 /// Those of a query that is one `SELECT`, up to any `*`.
 pub(super) fn selected(query: &mut Query) -> impl Iterator<Item = &mut Expr> {
     let items =
@@ -119,10 +170,17 @@ pub(super) fn selected(query: &mut Query) -> impl Iterator<Item = &mut Expr> {
 
 impl<'a> Places<'a> {
     pub fn new(declared: &'a [Option<Type>]) -> Self {
-        Self { declared, clues: Vec::new(), selects: 0, scopes: Vec::new() }
+        Self {
+            declared,
+            clues: Vec::new(),
+            selects: 0,
+            scopes: Vec::new(),
+            fractional: Fractional::default(),
+        }
     }
 
     pub fn search(&mut self, query: &mut Query) {
+        let ControlFlow::Continue(()) = query.visit(&mut self.fractional);
         let ControlFlow::Continue(()) = query.visit(self);
     }
 
@@ -189,7 +247,8 @@ impl<'a> Places<'a> {
         // What is written twice, as in `GROUP BY`, must stay the same, also under another number.
         let mut hasher = DefaultHasher::new();
         (self.scopes.last(), role, &peers).hash(&mut hasher);
-        let (tag, may_have_fraction) = (hasher.finish(), peers.iter_mut().any(|it| may_have_fraction(it)));
+        let (tag, may_have_fraction) =
+            (hasher.finish(), peers.iter_mut().any(|it| may_have_fraction(it, &self.fractional.names)));
         for (index, expr) in open {
             self.clues.push((index, Clue::Meets { tag, role, may_have_fraction }));
             take(expr);

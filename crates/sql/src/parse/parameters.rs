@@ -292,6 +292,7 @@ pub(super) fn marked(text: &str, data_type: DataType) -> Expr {
 fn typed(text: &str, kind: &ParamType) -> Expr {
     let time = || marked(text, DataType::Timestamp(None, TimezoneInfo::None));
     match kind {
+        ParamType::Text => cast(quoted(text), DataType::Text),
         ParamType::Float => cast(quoted(text), DataType::Double(ExactNumberInfo::None)),
         ParamType::Decimal { digits, places } => marked(
             text,
