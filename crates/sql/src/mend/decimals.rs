@@ -175,7 +175,7 @@ pub(super) fn from_float(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>>
 }
 
 /// Whether `constant` loses no digit as the decimal that coercion would make of it.
-fn fits_decimal(constant: &ScalarValue) -> bool {
+pub(super) fn fits_decimal(constant: &ScalarValue) -> bool {
     let ScalarValue::Float64(Some(float)) = constant else { return true };
     let (text, (digits, places)) = (float.abs().to_string(), WIDENED_FLOAT);
     let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));

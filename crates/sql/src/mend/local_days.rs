@@ -1,160 +1,134 @@
-//! A date that meets a time in a zone is that zone's midnight, as its text is. To Arrow it is UTC's.
+//! A date that is compared with a time in a zone is that zone's midnight, as its text is. To Arrow it is UTC's.
 //!
-//! A time that is made of dates alone, such as `day + interval '6 hours'`, is on that zone's clock too. Otherwise a range
-//! from a date to such a time would have its ends on two clocks.
+//! A time without a zone is in UTC, even if it is made of a date. So where a step compares zoned times with both, its dates
+//! stay in UTC too. Otherwise a range from a date to `coalesce(valid_to, now())` would have its ends on two clocks.
 
-use std::cell::LazyCell;
+use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, AsArray, TimestampNanosecondArray};
-use arrow::datatypes::{DataType, Field, Int64Type, TimeUnit};
+use arrow::datatypes::{DataType, Date32Type, TimeUnit};
 use chrono::{DateTime, TimeZone};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
-use windlass_base::HashSet;
 
 use super::comparisons::compares;
-use super::lineage::{Lineage, Origin};
-use super::meetings::{self, Operand};
+use super::meetings::{self, Operand, Purpose};
 use super::times::strictly;
 use super::zones::instant_of;
-use super::{apply, kernel, subquery_of, type_of};
-use crate::push::{DAY, SECOND};
+use super::{apply, input_schema, kernel, subquery_of, type_of};
+use crate::push::DAY;
 
-fn is_date(kind: &DataType) -> bool {
-    matches!(kind, DataType::Date32 | DataType::Date64)
+pub(super) fn in_node(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let (has_date, has_utc) = (Cell::new(false), Cell::new(false));
+    let node = each_meeting(node, &|_, is_difference, operands| {
+        for it in operands {
+            match it.kind {
+                DataType::Date32 if is_difference => has_utc.set(true),
+                DataType::Date32 => has_date.set(true),
+                DataType::Timestamp(_, None) if !is_near_now(it.value) => has_utc.set(true),
+                _ => {}
+            }
+        }
+        false
+    })?;
+    if !has_date.get() || has_utc.get() || bins_in_utc(&node.data)? {
+        return Ok(node);
+    }
+    each_meeting(node.data, &|zone, _, operands| at_midnight(zone, operands))
 }
 
-fn has_no_zone(kind: &DataType) -> bool {
-    is_date(kind) || matches!(kind, DataType::Timestamp(_, None))
+/// Gives `meet` the operands of each comparison with a time in a zone, and of each difference, and that zone.
+fn each_meeting(
+    node: LogicalPlan,
+    meet: &dyn Fn(&str, bool, Vec<Operand>) -> bool,
+) -> Result<Transformed<LogicalPlan>> {
+    let in_zone = |is_difference, operands: Vec<Operand>| {
+        let zone = operands.iter().find_map(|it| zone_of(&it.kind));
+        zone.is_some_and(|zone| meet(&zone, is_difference, operands))
+    };
+    let compared = |purpose, operands: Vec<Operand>| purpose == Purpose::Compared && in_zone(false, operands);
+    let rule = |expr: &Expr, schema: &DFSchema| match expr {
+        Expr::BinaryExpr(it)
+            if it.op == Operator::Minus
+                && matches!(type_of(&it.right, schema), DataType::Date32 | DataType::Timestamp(..)) =>
+        {
+            let mut it = it.clone();
+            in_zone(true, [&mut *it.left, &mut it.right].map(|side| Operand::new(side, schema)).into());
+            Ok(None)
+        }
+        Expr::BinaryExpr(it) if !compares(it.op) => Ok(None),
+        Expr::ScalarFunction(_) | Expr::Alias(_) | Expr::Cast(_) => Ok(None),
+        _ if subquery_of(expr).is_some() || has_zoned_operand(expr, schema) => {
+            meetings::in_expr(expr, schema, &mut { compared })
+        }
+        _ => Ok(None),
+    };
+    meetings::between_inputs(node, &mut { compared })?.transform_data(|node| apply(node, &[rule]))
 }
 
-/// Values by way of a date.
-const OF_DATE: Origin = Origin {
-    holds: has_no_zone,
-    makes: |expr, schema| is_date(&type_of(expr, schema)).then_some(true),
-    presumes: &|_, field| is_date(field.data_type()),
-};
+fn zone_of(kind: &DataType) -> Option<Arc<str>> {
+    let DataType::Timestamp(_, zone) = kind else { return None };
+    zone.clone().filter(|it| !["UTC", "+00:00"].contains(&&**it))
+}
 
-/// Values by way of a time that was never a date, and so is in UTC. Those in lists and structs are not followed.
-const OF_TIME: Origin = Origin {
-    holds: |kind| matches!(kind, DataType::Timestamp(_, None)) || kind.is_nested(),
-    makes: |expr, schema| {
-        (type_of(expr, schema).is_nested() || !has_operand(expr, schema, has_no_zone)).then_some(true)
-    },
-    presumes: &|_, field| !is_date(field.data_type()),
-};
-
-fn has_operand(expr: &Expr, schema: &DFSchema, is_such: fn(&DataType) -> bool) -> bool {
+fn has_zoned_operand(expr: &Expr, schema: &DFSchema) -> bool {
     let mut found = false;
     _ = expr.apply_children(|operand| {
-        found = found || is_such(&type_of(operand, schema));
+        found = found || zone_of(&type_of(operand, schema)).is_some();
         Ok(TreeNodeRecursion::Continue)
     });
     found
 }
 
-/// The columns of a statement that are made of dates alone, by which a subquery knows those of its outer row.
-pub(super) fn columns_in(plan: &LogicalPlan) -> HashSet<Column> {
-    let mut columns = [HashSet::default(), HashSet::default()];
-    _ = plan.apply_with_subqueries(|node| {
-        crate::guard::check()?;
-        columns
-            .iter_mut()
-            .zip([OF_DATE, OF_TIME])
-            .for_each(|(such, origin)| such.extend(origin.columns(node)));
-        Ok(TreeNodeRecursion::Continue)
-    });
-    columns[0].difference(&columns[1]).cloned().collect()
-}
-
-/// `outer` gives [`columns_in`] the statement.
-pub(super) fn in_node(
-    node: LogicalPlan,
-    outer: &LazyCell<HashSet<Column>, impl FnOnce() -> HashSet<Column>>,
-) -> Result<Transformed<LogicalPlan>> {
-    let is_dated = &|column: &Column, field: &Field| {
-        is_date(field.data_type()) || has_no_zone(field.data_type()) && outer.contains(column)
-    };
-    let is_timed = &|column: &Column, field: &Field| !is_dated(column, field);
-    let follow = |inputs: &[&LogicalPlan]| {
-        [Origin { presumes: is_dated, ..OF_DATE }, Origin { presumes: is_timed, ..OF_TIME }]
-            .map(|origin| Lineage::new(origin, inputs))
-    };
-    let own = follow(&node.inputs());
-    let is_local = |it: &Operand, schema: &DFSchema| {
-        let by = |[dates, times]: &[Lineage; 2], schema| {
-            dates.gives(it.value, schema) && !times.gives(it.value, schema)
-        };
-        is_date(&it.kind)
-            || has_no_zone(&it.kind)
-                && it.side.map_or_else(|| by(&own, schema), |side| by(&follow(&[side]), side.schema()))
-    };
-    let rule = |expr: &Expr, schema: &DFSchema| {
-        let meet = &mut |_, operands: Vec<Operand>| meet(operands, &|it| is_local(it, schema));
-        let has_zone = || has_operand(expr, schema, |kind| matches!(kind, DataType::Timestamp(_, Some(_))));
-        match expr {
-            Expr::BinaryExpr(it) if it.op == Operator::Minus && is_moment(&type_of(&it.right, schema)) => {
-                let mut it = it.clone();
-                let sides = [&mut *it.left, &mut it.right].map(|side| Operand::new(side, schema));
-                Ok(meet(meetings::Purpose::Compared, sides.into()).then_some(Expr::BinaryExpr(it)))
-            }
-            Expr::BinaryExpr(it) if !compares(it.op) => Ok(None),
-            Expr::ScalarFunction(call) if meetings::first_choice(call.name()).is_none() => Ok(None),
-            Expr::Alias(_) | Expr::Cast(_) => Ok(None),
-            _ if subquery_of(expr).is_some() || has_zone() => meetings::in_expr(expr, schema, meet),
-            _ => Ok(None),
-        }
-    };
-    meetings::between_inputs(node, &mut |_, operands| meet(operands, &|it| is_local(it, &DFSchema::empty())))?
-        .transform_data(|node| apply(node, &[rule]))
-}
-
-fn is_moment(kind: &DataType) -> bool {
-    is_date(kind) || matches!(kind, DataType::Timestamp(..))
-}
-
-/// The rule. The first time that is not `is_local` gives the zone.
-fn meet(operands: Vec<Operand>, is_local: &dyn Fn(&Operand) -> bool) -> bool {
-    let zone_of = |it: &Operand| match &it.kind {
-        DataType::Timestamp(_, Some(zone)) if !["UTC", "+00:00"].contains(&&**zone) => Some(zone.clone()),
-        _ => None,
-    };
-    if operands.iter().all(|it| zone_of(it).is_none()) {
-        return false;
+/// Whether `time` is `now()`, perhaps moved. That is the same by every clock.
+fn is_near_now(time: &Expr) -> bool {
+    match time {
+        Expr::ScalarFunction(call) => call.name() == "now",
+        Expr::BinaryExpr(it) => is_near_now(&it.left),
+        _ => false,
     }
-    let (mut local, others): (Vec<_>, Vec<_>) = operands.into_iter().partition(is_local);
-    let zone = others.iter().find(|it| is_moment(&it.kind)).and_then(zone_of);
-    let Some(clock) = zone.as_ref().and_then(|it| it.parse::<Tz>().ok()) else { return false };
-    let run = move |of: &[ArrayRef], kind: &DataType| {
-        let unit = match of[0].data_type() {
-            DataType::Date32 => DAY,
-            DataType::Timestamp(TimeUnit::Second, _) => SECOND,
-            DataType::Timestamp(TimeUnit::Millisecond, _) | DataType::Date64 => 1_000_000,
-            DataType::Timestamp(TimeUnit::Microsecond, _) => 1_000,
-            _ => 1,
-        };
-        // A day beyond all times is as early or as late as can be.
-        let read = |ticks: i64| {
-            ticks.checked_mul(unit).and_then(|it| first_shown(it, clock)).unwrap_or(if ticks < 0 {
-                i64::MIN
-            } else {
-                i64::MAX
-            })
-        };
-        let times: TimestampNanosecondArray =
-            strictly(&of[0], &DataType::Int64)?.as_primitive::<Int64Type>().unary(read);
-        Ok(Arc::new(times.with_data_type(kind.clone())) as _)
-    };
-    let kind = DataType::Timestamp(TimeUnit::Nanosecond, zone);
-    local.iter_mut().for_each(|it| it.wrap(|day| kernel("local_day", kind.clone(), run, vec![day])));
-    !local.is_empty()
 }
 
-/// The first instant at which a zone's clocks show so many nanoseconds since 1970.
-fn first_shown(nanos: i64, zone: Tz) -> Option<i64> {
-    let local = DateTime::from_timestamp_nanos(nanos).naive_utc();
+/// Whether `plan` has a `date_bin` of a time in a zone, whose days begin at UTC's midnight.
+fn bins_in_utc(plan: &LogicalPlan) -> Result<bool> {
+    let mut found = false;
+    plan.apply_with_subqueries(|node| {
+        let schema = input_schema(node);
+        let is_such = |part: &Expr| {
+            Ok(matches!(part, Expr::ScalarFunction(call) if matches!(call.name(), "date_bin" | "date_bin_gapfill"))
+                && has_zoned_operand(part, &schema))
+        };
+        node.apply_expressions(|expr| {
+            found = found || expr.exists(is_such)?;
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(found)
+}
+
+/// Whether there was a date among `operands`.
+fn at_midnight(zone: &str, mut operands: Vec<Operand>) -> bool {
+    let Ok(clock) = zone.parse::<Tz>() else { return false };
+    let run = move |dates: &[ArrayRef], kind: &DataType| {
+        // A day beyond all times is as early or as late as can be.
+        let start = |day| midnight(day, clock).unwrap_or(if day < 0 { i64::MIN } else { i64::MAX });
+        let starts: TimestampNanosecondArray =
+            strictly(&dates[0], &DataType::Date32)?.as_primitive::<Date32Type>().unary(start);
+        Ok(Arc::new(starts.with_data_type(kind.clone())) as _)
+    };
+    let kind = DataType::Timestamp(TimeUnit::Nanosecond, Some(zone.into()));
+    operands.retain(|it| it.kind == DataType::Date32);
+    operands
+        .iter_mut()
+        .for_each(|it| it.wrap(|date| kernel("local_midnight", kind.clone(), run, vec![date])));
+    !operands.is_empty()
+}
+
+/// The first instant of a day since 1970.
+fn midnight(day: i32, zone: Tz) -> Option<i64> {
+    let local = DateTime::from_timestamp_nanos(i64::from(day).checked_mul(DAY)?).naive_utc();
     instant_of(local, zone.offset_from_local_datetime(&local).earliest(), zone)
 }

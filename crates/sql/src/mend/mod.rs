@@ -13,6 +13,7 @@ mod decimals;
 mod defaults;
 mod distant;
 mod ends;
+mod fractions;
 mod integers;
 mod intervals;
 mod kernel;
@@ -42,7 +43,6 @@ mod values;
 mod windows;
 mod zones;
 
-use std::cell::LazyCell;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -134,6 +134,7 @@ pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState, constants: Consta
     let mend = |node| {
         times::parts_of_durations(node)?
             .transform_data(|node| apply(node, AFTER_COERCION))?
+            .transform_data(retype::computed_keys)?
             .transform_data(retype::values)?
             .transform_data(correlated::compare_columns)?
             .transform_data(|node| comparisons::keys(node, comparisons::is_interval))
@@ -162,8 +163,6 @@ fn coerce(
             None => apply(node, &rules),
         }
     };
-    let whole = plan.clone();
-    let dated = LazyCell::new(|| local_days::columns_in(&whole));
     let plan = each_node(plan, &|node| {
         using::unmark(node)?
             .transform_data(retype::outer_references)?
@@ -172,12 +171,12 @@ fn coerce(
                 Some(bound) => bound.between_inputs(node),
                 None => Ok(Transformed::no(node)),
             })?
-            .transform_data(|node| local_days::in_node(node, &dated))?
             .transform_data(decimals::between_inputs)?
             .transform_data(namesakes::in_union)?
             .transform_data(retype::union)?
             .transform_data(one_row::in_join)?
             .transform_data(as_written)?
+            .transform_data(local_days::in_node)?
             .transform_data(retype::values)?
             .transform_data(one_row::in_node)?
             .transform_data(|node| {
@@ -187,15 +186,19 @@ fn coerce(
             .transform_data(unsigned::as_integers)?
             .transform_data(unsigned::in_subqueries)?
             .transform_data(|node| {
+                if !places::has_decimals(&node) {
+                    return Ok(Transformed::no(node));
+                }
                 let rounded = places::of_results(&node);
                 apply(node, &[&places::of_quotient as &AnyRule, &rounded])
             })?
+            .transform_data(fractions::in_node)?
             .transform_data(|node| percentile::of_decimals(node, constants))?
             .transform_data(sets::count_copies)?
             .transform_data(subqueries::first_row_as_join)?
             .transform_data(windows::computed_default)
     })?;
-    state.analyzer().execute_and_check(plan.data, state.config_options(), |_, _| {})
+    crate::general::deep::analyse(plan.data, state)
 }
 
 /// Comes after gap filling, which looks for groups and aggregates as they were written.
@@ -250,7 +253,8 @@ pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Res
     let in_days: Rule = |expr, schema| {
         times::parts_of_duration(expr, schema, &lineage::Lineage::new(times::OF_DURATION, &[]))
     };
-    let coerced = mend(coerce(mend(written, &[places::of_quotient, rounded])?)?, &[in_days])?;
+    let coerced =
+        mend(coerce(mend(written, &[places::of_quotient, rounded, fractions::exactly])?)?, &[in_days])?;
     mend(mend(coerced, AFTER_COERCION)?, &[comparisons::of_constant_floats, guard_match])
 }
 

@@ -7,6 +7,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, LogicalPlan, Operator, lit};
 
+use super::bound::marked;
 use super::lineage::{Lineage, Origin};
 use super::times::strictly;
 use super::unsigned::ASKED;
@@ -15,7 +16,7 @@ use super::{kernel, type_of};
 /// What the planner takes a bare `NUMERIC` for. `parse` has rounded the operand of a cast that names these digits.
 pub(crate) const BARE_NUMERIC: (u8, i8) = (38, 10);
 /// Arrow gives a quotient this many more places than its dividend.
-const ADDED: i8 = 4;
+pub(super) const ADDED: i8 = 4;
 /// Begins the name of each cast and call that is made here.
 const LONG: &str = "long";
 /// What is computed from those is rounded to this many places, which leaves it 20 whole digits.
@@ -48,6 +49,11 @@ pub(super) fn of_bare_numeric(expr: &Expr, schema: &DFSchema) -> Result<Option<E
         _ => return Ok(None),
     };
     let text = match (value.as_literal(), type_of(value, schema)) {
+        (_, DataType::Decimal256(..))
+            if let Some(float) = marked(value).and_then(|it| spelled_float(it.0)) =>
+        {
+            float.to_string()
+        }
         (_, DataType::Decimal128(_, own) | DataType::Decimal256(_, own)) if own > kept => {
             // It stays a cast, by which a bound decimal is not made a float.
             return Ok(Some(lengthened(value.clone(), type_of(value, schema))));
@@ -65,36 +71,48 @@ pub(super) fn of_bare_numeric(expr: &Expr, schema: &DFSchema) -> Result<Option<E
     Ok((places > kept).then(|| lengthened(lit(&text), DataType::Decimal128(most, places))))
 }
 
-/// An integer over a decimal is rounded to the places of a bare `NUMERIC`, where Arrow would cut it to four. More places
-/// would leave products of such quotients too few whole digits.
+/// The float of which `text` has every digit, as asyncpg sends one for a decimal.
+fn spelled_float(text: &str) -> Option<f64> {
+    let (float, (_, fraction)) = (text.parse::<f64>().ok()?, text.split_once('.')?);
+    let digits = |text: &str| text.trim_start_matches(['-', '0']).to_owned();
+    (float.fract() != 0.0 && digits(&format!("{float:.*}", fraction.len())) == digits(text)).then_some(float)
+}
+
+/// A quotient is rounded to the places of a bare `NUMERIC`, where Arrow would cut it to fewer. More places would leave
+/// products of such quotients too few whole digits.
 pub(super) fn of_quotient(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = expr else { return Ok(None) };
-    // One without places may stand for an integer: see `unsigned`.
-    let DataType::Decimal128(digits, places @ 1..) = type_of(right, schema) else { return Ok(None) };
     let (most, kept) = BARE_NUMERIC;
+    let is_whole = |kind: &DataType| kind.is_integer() || matches!(kind, DataType::Decimal128(_, 0));
+    let is_cut = match (type_of(left, schema), type_of(right, schema)) {
+        // A decimal without places may stand for an integer: see `unsigned`.
+        (dividend, divisor) if is_whole(&dividend) && is_whole(&divisor) => false,
+        (DataType::Decimal128(digits, places), divisor)
+            if divisor.is_integer() || matches!(divisor, DataType::Decimal128(..)) =>
+        {
+            // One of more whole digits might not fit.
+            (0..kept - ADDED).contains(&places) && digits as i8 - places <= most as i8 - kept
+        }
+        (dividend, DataType::Decimal128(..)) => dividend.is_integer(),
+        _ => false,
+    };
     let run = move |of: &[ArrayRef], kind: &DataType| {
         let dividend = strictly(&of[0], &DataType::Decimal256(most, kept + 1 - ADDED))?;
-        strictly(&div(&dividend, &strictly(&of[1], &DataType::Decimal256(digits, places))?)?, kind)
+        strictly(&div(&dividend, &wide(&of[1])?)?, kind)
     };
-    let (name, kind) = (format!("{LONG}_quotient_{digits}_{places}"), DataType::Decimal128(most, kept));
-    Ok(type_of(left, schema)
-        .is_integer()
-        .then(|| kernel(name, kind, run, vec![(**left).clone(), (**right).clone()])))
+    let (name, kind) = (format!("{LONG}_quotient"), DataType::Decimal128(most, kept));
+    Ok(is_cut.then(|| kernel(name, kind, run, vec![(**left).clone(), (**right).clone()])))
+}
+
+/// Integers or decimals in 256 bits.
+fn wide(values: &ArrayRef) -> Result<ArrayRef> {
+    let places = if let DataType::Decimal128(_, places) = values.data_type() { *places } else { 0 };
+    strictly(values, &DataType::Decimal256(DECIMAL256_MAX_PRECISION, places))
 }
 
 /// [`of_result`] for the expressions of `node`. It must share a pass with the rules above, after which all types must fit.
 pub(super) fn of_results(node: &LogicalPlan) -> impl Fn(&Expr, &DFSchema) -> Result<Option<Expr>> + use<> {
-    // A long chain is slow to follow.
-    let mut has_decimals = node.inputs().into_iter().any(|it| ASKED.may_be_in(it));
-    _ = node.apply_expressions(|expr| {
-        let is_decimal = |part: &Expr| {
-            let is_source =
-                matches!(part, Expr::Cast(_) | Expr::ScalarSubquery(_) | Expr::OuterReferenceColumn(..));
-            Ok(is_source && type_of(part, &DFSchema::empty()).is_decimal())
-        };
-        has_decimals = has_decimals || expr.exists(is_decimal)?;
-        Ok(TreeNodeRecursion::Continue)
-    });
+    let has_decimals = has_decimals(node);
     let long = Lineage::new(LENGTHENED, &node.inputs());
     move |expr, schema| if has_decimals { of_result(expr, schema, &long) } else { Ok(None) }
 }
@@ -120,17 +138,35 @@ pub(super) fn of_result(expr: &Expr, schema: &DFSchema, long: &Lineage) -> Resul
         _ => (*op, one.max(other)),
     };
     let run = move |of: &[ArrayRef], kind: &DataType| {
-        let wide =
-            |at: usize, places| strictly(&of[at], &DataType::Decimal256(DECIMAL256_MAX_PRECISION, places));
         let compute = match op {
             Multiply => mul,
             Divide => div,
             Plus => add,
             _ => sub,
         };
-        strictly(&compute(&wide(0, one)?, &wide(1, other)?)?, kind)
+        strictly(&compute(&wide(&of[0])?, &wide(&of[1])?)?, kind)
     };
-    let (name, kind) =
-        (format!("{LONG}_{one}{op}{other}"), DataType::Decimal128(BARE_NUMERIC.0, MOST_PLACES));
+    let (name, kind) = (format!("{LONG}{op}"), DataType::Decimal128(BARE_NUMERIC.0, MOST_PLACES));
     Ok((exact > MOST_PLACES).then(|| kernel(name, kind, run, vec![(**left).clone(), (**right).clone()])))
+}
+
+/// A long chain is slow to type, so rules for the arithmetic of decimals ask this first.
+pub(super) fn has_decimals(node: &LogicalPlan) -> bool {
+    let mut found = node.inputs().into_iter().any(|it| ASKED.may_be_in(it));
+    _ = node.apply_expressions(|expr| {
+        let is_decimal = |part: &Expr| {
+            let is_source = matches!(
+                part,
+                Expr::Cast(_)
+                    | Expr::TryCast(_)
+                    | Expr::Literal(..)
+                    | Expr::ScalarSubquery(_)
+                    | Expr::OuterReferenceColumn(..)
+            );
+            Ok(is_source && type_of(part, &DFSchema::empty()).is_decimal())
+        };
+        found = found || expr.exists(is_decimal)?;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found
 }

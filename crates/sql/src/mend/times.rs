@@ -187,11 +187,10 @@ pub(super) fn parts_of_duration(
     }
     let run = |of: &[ArrayRef], _: &DataType| {
         let in_days = |it: IntervalMonthDayNano| {
-            IntervalMonthDayNano::new(
-                it.months,
-                it.days.saturating_add((it.nanoseconds / DAY) as i32),
-                it.nanoseconds % DAY,
-            )
+            let (day, nanos) =
+                (i128::from(DAY), i128::from(it.days) * i128::from(DAY) + i128::from(it.nanoseconds));
+            i32::try_from(nanos / day)
+                .map_or(it, |days| IntervalMonthDayNano::new(it.months, days, (nanos % day) as i64))
         };
         let spans = strictly(&of[0], &INTERVAL)?;
         Ok(Arc::new(
