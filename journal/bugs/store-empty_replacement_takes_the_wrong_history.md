@@ -6,7 +6,7 @@ Script: `tests/bugs/store/bug_empty_replacement_takes_the_wrong_history.py`. Nam
 
 **Cause.** It took the seats that it had heard of for its own.
 
-**Fix.** An empty process that has not joined goes with the side of which it hears more, and counts as nobody's rival.
+**Fix.** An empty process that has not joined goes with the side of which it hears more, and counts as nobody's rival. It takes that side's members too: a tester saw a first version pass the other's ring on.
 
 **Cost.** None.
 

@@ -34,4 +34,8 @@ with store("---") as processes:
         rival.start()
     time.sleep(1)
     serves = soon(lambda: neighbours[0].get("catalog/first") == (200, b"first"), 10)
-conclude(not (has_joined and serves), f"the replacement has been filled: {has_joined}; its neighbours serve: {serves}")
+    is_mixed = rival.address in neighbours[0].status()
+conclude(
+    is_mixed or not (has_joined and serves),
+    f"the rival is in the roster: {is_mixed}; the replacement has been filled: {has_joined}; its neighbours serve: {serves}",
+)

@@ -342,6 +342,9 @@ impl Peers {
             if !self.changes_sides(own) {
                 return Err(fork);
             }
+            merged.layout.shorten_to(self.named.max(theirs.members.len()));
+            merged.members.truncate(merged.layout.slots().count());
+            merged.members.iter_mut().zip(&theirs.members).for_each(|(ours, theirs)| ours.clone_from(theirs));
             merged.seating = theirs.seating.clone();
         }
         merged.members[self.me.index()] = roster.members[self.me.index()].clone();
