@@ -11,6 +11,7 @@ It takes `flightsql-dbapi`, one statement that is run twice, and a balancer that
 |---|---|
 | Push an older node's values out, by binding 1,024 statements of its own there | It cannot tell when. The script's calls are milliseconds apart, and a push between a sound binding and its run fails that run |
 | Give out handles for which older nodes keep no values | The script's handle comes from an older node. And a client that moves to one during a roll would fail until it prepares again |
+| Refuse a run while an older member cannot be asked | Built and measured, with a client that stays on the new node. While a node of 0.6.0 finished one download in its planned stop, 479 of 613 runs failed, against none without it. Idle restarts failed none of 729. It cannot help once that node has left, or in the script |
 
 ## Proof that no fix exists
 
