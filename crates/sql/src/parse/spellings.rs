@@ -50,6 +50,23 @@ pub(super) fn respell(expr: &mut Expr) -> Result<()> {
             span.value = text.clone();
             *expr = Expr::UnaryOp { op: UnaryOperator::Minus, expr: Expr::Nested(take(expr).into()).into() };
         }
+        // To the planner a row is never NULL. It is if all of its values are, and is not if none is.
+        Expr::IsNull(row) | Expr::IsNotNull(row)
+            if let Expr::Tuple(values) = &**row
+                && (1..=super::MAX_NESTING).contains(&values.len()) =>
+        {
+            let values = values.clone().into_iter().map(|it| Box::new(Expr::Nested(it.into())));
+            let tests = values.map(if let Expr::IsNull(_) = expr { Expr::IsNull } else { Expr::IsNotNull });
+            let all = tests.reduce(|left, right| Expr::BinaryOp {
+                left: left.into(),
+                op: BinaryOperator::And,
+                right: right.into(),
+            });
+            *expr = Expr::Nested(all.expect("the row is not empty").into());
+        }
+        Expr::IsNull(row) | Expr::IsNotNull(row) if matches!(**row, Expr::Tuple(_)) => {
+            return Err(Error::Invalid("a row that is tested for NULL must be short".into()));
+        }
         // To the planner these have no zone, so it would take them for local times.
         Expr::AtTimeZone { timestamp, time_zone } if is_instant(timestamp) => {
             *expr = call("tz", [take(timestamp), take(time_zone)]);
