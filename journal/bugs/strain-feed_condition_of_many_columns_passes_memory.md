@@ -8,6 +8,6 @@ Script: `tests/bugs/strain/bug_feed_condition_of_many_columns_passes_memory.py`.
 
 **Fix.** A step takes only as many rows as make a MiB of values for its condition. All 20 consumers are now answered, and the node grows by 74 MiB.
 
-**Cost.** A condition of more than 32 names takes more steps.
+**Cost.** A condition of more than 32 names takes more steps. A tester found those of 300 to 1,500 names 3 to 15 times slower.
 
 **Tests.** The script, in which a consumer must now also get each passing row once.

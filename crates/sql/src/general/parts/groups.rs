@@ -1,11 +1,10 @@
-//! What a plan holds for each bucket of each combination of the tags in its keys.
+//! What a plan holds for each bucket of each value of the tag that divides it.
 
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use windlass_base::{ColumnId, ColumnKind};
 use windlass_scan::{Aggregate, Output, TimeBucket};
 
 use super::keys::scan_of;
@@ -21,29 +20,23 @@ const DIGEST_BYTES: u64 = 4096;
 /// For a bucket's course, which is copied as it is merged and again as it is joined to the next.
 const COURSE_BYTES: u64 = 1024;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Groups {
     /// `None` if the plan has no fixed buckets.
     pub bucket: Option<TimeBucket>,
     pub bytes: u64,
-    pub tags: Vec<ColumnId>,
 }
 
 impl Groups {
-    pub fn are_large(&self) -> bool {
-        self.bytes >= STATE_BYTES
-    }
-
     /// Those that are made of the rows of `fetch`, if that is one of the scans of `plan`.
     pub fn of(plan: &LogicalPlan, fetch: &Arc<Fetch>) -> Option<Self> {
         if let Some(scan) = scan_of(plan) {
             return Arc::ptr_eq(&scan.fetch, fetch).then(|| match fetch.scan.output {
-                Output::Aggregate { bucket, ref aggregates, ref group_by } => {
+                Output::Aggregate { bucket, ref aggregates, .. } => {
                     let courses =
                         aggregates.iter().filter(|it| matches!(it, Aggregate::Course { .. })).count();
                     Self {
                         bucket,
-                        tags: group_by.clone(),
                         bytes: VALUE_BYTES * fetch.picks.len() as u64 + COURSE_BYTES * courses as u64,
                     }
                 }
@@ -57,17 +50,7 @@ impl Groups {
             }
             _ => 0,
         };
-        let tags = match plan {
-            LogicalPlan::Aggregate(by) if below.bytes == 0 => {
-                let keys = by
-                    .group_expr
-                    .iter()
-                    .filter_map(|key| fetch.table.column(&unaliased(key).try_as_col()?.name));
-                keys.filter(|it| it.kind == ColumnKind::Tag).map(|it| it.id).collect()
-            }
-            _ => below.tags,
-        };
-        Some(Self { bucket: below.bucket.or_else(|| bucket_in(plan)), bytes: below.bytes + own, tags })
+        Some(Self { bucket: below.bucket.or_else(|| bucket_in(plan)), bytes: below.bytes + own })
     }
 }
 

@@ -23,7 +23,6 @@ mod sizes;
 mod small;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::LogicalPlan;
@@ -74,13 +73,12 @@ fn visit(plan: LogicalPlan, above: Above, session: &Session) -> BoxFuture<'_, Re
                 return Ok(plan);
             }
             let (parts, is_even) = cut(&plan, way, &spread, above, session);
-            let must_fit = parts.way.holds_rows() || session.must_spill.load(Relaxed);
-            if is_even && (parts.fits || !must_fit) {
+            if is_even {
                 best = Some(parts);
                 break;
             }
             // Uneven parts still bound memory. Where that is not at stake, dividing the rows below does better.
-            if is_even || parts.way.holds_rows() || !keys::reads_rows(&plan) {
+            if parts.way.holds_rows() || !keys::reads_rows(&plan) {
                 best = best.into_iter().chain([parts]).max_by_key(|parts| parts.shares.len());
             }
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use windlass_base::{ColumnId, ColumnKind};
+use windlass_base::ColumnKind;
 use windlass_scan::{
     Aggregate, Column, Comparison, Datum, Literal, Output, Predicate, Scan, Test, TimeRange,
 };
@@ -47,8 +47,7 @@ pub(super) enum Share {
 impl Spread {
     /// Also gives how many values they read, and tells `way` what is held of them. `None` if the key has too many.
     pub async fn of(plan: &LogicalPlan, way: &mut Way, session: &Session) -> Result<Option<(Self, u64)>> {
-        let counts =
-            way.scans.iter().map(|(fetch, key)| count(plan, fetch, (*key, way.holds_rows()), session));
+        let counts = way.scans.iter().map(|(fetch, key)| count(plan, fetch, *key, session));
         let counts = try_join_all(counts.collect::<Vec<_>>()).await?;
         let Some(counts) = counts.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
         let read: Vec<u64> = counts.iter().map(|each| each.values().map(|it| it.values).sum()).collect();
@@ -120,13 +119,11 @@ struct Count {
 async fn count(
     plan: &LogicalPlan,
     fetch: &Arc<Fetch>,
-    (key, holds_rows): (Key, bool),
+    key: Key,
     session: &Session,
 ) -> Result<Option<BTreeMap<Option<String>, Count>>> {
     let (width, groups) = (fetch.picks.len() as u64 + 1, Groups::of(plan, fetch).unwrap_or_default());
-    // Small states go on in files, which costs less than more parts.
-    let further = if holds_rows || groups.are_large() { &groups.tags[..] } else { &[] };
-    let mut frames = session.scan_alike(&fetch.table, &counting(fetch, key, further)).await?;
+    let mut frames = session.scan_alike(&fetch.table, &counting(fetch, key)).await?;
     let mut counts = BTreeMap::<_, Count>::new();
     while let Some(frame) = frames.try_next().await? {
         let [tag @ .., rows, first, last] = &frame.vectors[..] else { continue };
@@ -151,20 +148,15 @@ async fn count(
     Ok(Some(counts))
 }
 
-/// Conditions on fields are left out, since owners would have to read the rows for them. A dividing tag comes before the `further` ones.
-fn counting(fetch: &Fetch, key: Key, further: &[ColumnId]) -> Scan {
+/// Conditions on fields are left out, since owners would have to read the rows for them.
+fn counting(fetch: &Fetch, key: Key) -> Scan {
     let is_of_tags = |filter: &&Predicate| {
         let mut so_far = true;
         filter.for_each_column(&mut |column| so_far &= column.kind == ColumnKind::Tag);
         so_far
     };
     let output = Output::Aggregate {
-        group_by: match key {
-            Key::Tag(tag) => {
-                [tag].into_iter().chain(further.iter().copied().filter(|&it| it != tag)).collect()
-            }
-            Key::Time => Vec::new(),
-        },
+        group_by: if let Key::Tag(tag) = key { vec![tag] } else { Vec::new() },
         bucket: None,
         aggregates: vec![Aggregate::CountRows, Aggregate::MinTime, Aggregate::MaxTime],
     };
