@@ -129,7 +129,8 @@ pub(crate) async fn add(files: &Files, index: &Index, terms: Terms) -> Result<BT
     tokio::time::sleep(Duration::from_secs(now) - finished).await;
     // Nor may a clock that is behind date it.
     let later = terms.passed_second().filter(|&it| it > now + RECORD_LAG_SECONDS);
-    let now = later.map_or(now, |it| it + RECORD_LAG_SECONDS);
+    let taken = seconds(files).await?;
+    let now = later.and_then(|it| (it + RECORD_LAG_SECONDS..).find(|it| !taken.contains(it))).unwrap_or(now);
     if period > 0 {
         let changing =
             index.0.iter().filter_map(|(key, entry)| Some((key, (*entry)?))).filter(|it| may_change(it.0));

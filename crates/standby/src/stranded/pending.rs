@@ -52,6 +52,8 @@ struct Point {
     erasures: Vec<Arc<Erasure>>,
     /// Those from or to its name that came before it, and that the primary has not repeated so far.
     renames: Vec<Rename>,
+    /// Where its line ends in the text.
+    end: usize,
 }
 
 /// The rows that a delete covers.
@@ -85,9 +87,11 @@ impl Row {
             point.and_then(|it| it.renames.extract_if(.., |it| it.0 == from && it.1 == to).next()).is_some()
         };
         let (stays, is_there) = (has_had_it(from), has_had_it(to));
-        // One that is there already was written later, to the same field.
-        if !stays && let Some(point) = self.fields.remove(from).filter(|_| !is_there) {
-            self.place(to, point);
+        match (!stays).then(|| self.fields.remove(from)).flatten() {
+            Some(point) if !is_there => self.place(to, point),
+            // Both are of the same field.
+            Some(point) if point.end > self.fields[to].end => _ = self.fields.insert(to.into(), point),
+            _ => {}
         }
         if self.written.remove(from) {
             self.written.insert(to.into());
@@ -136,8 +140,12 @@ impl Pending {
                     ColumnKind::Tag => _ = row.tags.insert(column.name.into(), whole.into()),
                     _ => {
                         let own = renames.iter().filter(|it| it.0 == column.name || it.1 == column.name);
-                        let point =
-                            Point { value: value.into(), erasures: vec![], renames: own.cloned().collect() };
+                        let point = Point {
+                            value: value.into(),
+                            erasures: vec![],
+                            end: line.end,
+                            renames: own.cloned().collect(),
+                        };
                         row.fields.insert(column.name.into(), point);
                     }
                 }
@@ -258,8 +266,11 @@ impl Pending {
     /// Like [`Self::drop_table`]. Many fields that go for good at once have their table as the subject.
     pub fn drop_field(&mut self, subject: Subject<'_>, name: &str) {
         if subject.scope.column().is_none() || self.dropped_fields.insert(subject.scope) {
-            self.rows_of(subject)
-                .for_each(|row| row.dropped.extend(Some(subject.scope).zip(row.fields.remove(name))));
+            // A point that has the name by a rename which the primary has yet to make is of another field.
+            let is_another = |point: &Point| point.renames.last().is_some_and(|it| it.1 == name);
+            for row in self.rows_of(subject).filter(|row| !row.fields.get(name).is_some_and(is_another)) {
+                row.dropped.extend(Some(subject.scope).zip(row.fields.remove(name)));
+            }
         }
     }
 

@@ -10,6 +10,8 @@ use serde_json::{Value, json};
 use crate::{Result, refused, unavailable};
 
 const COMMENT: &str = "# AFTER-RENAMES: ";
+/// A cursor goes in a URL.
+const MAX_BYTES_IN_CURSOR: usize = 2 << 10;
 
 /// The former name of a field, and its next.
 pub(super) type Rename = (String, String);
@@ -27,9 +29,12 @@ impl Renames {
         }
     }
 
-    /// Adds them to a cursor of the feed.
+    /// Adds them to a cursor of the feed, unless they are too many.
     pub fn cursor(&self, cursor: &str) -> String {
-        if self.0.is_empty() { cursor.into() } else { format!("{cursor} {}", json!(self.0)) }
+        match json!(self.0).to_string() {
+            all if self.0.is_empty() || all.len() > MAX_BYTES_IN_CURSOR => cursor.into(),
+            all => format!("{cursor} {all}"),
+        }
     }
 
     pub fn follow(&mut self, event: &str) -> Result<()> {
@@ -37,7 +42,7 @@ impl Renames {
         if let [Some("rename_field"), Some(table), Some(from), Some(to)] =
             ["event", "table", "field", "to"].map(|key| event[key].as_str())
         {
-            self.0.entry(table.into()).or_default().push((from.into(), to.into()));
+            add(self.0.entry(table.into()).or_default(), from, to);
         }
         Ok(())
     }
@@ -49,6 +54,21 @@ impl Renames {
         if !own.is_empty() {
             _ = writeln!(out, "{COMMENT}{}", json!(own));
         }
+    }
+}
+
+/// A field that gets an earlier name back has had none of its renames since then.
+fn add(all: &mut Vec<Rename>, from: &str, to: &str) {
+    let (mut name, mut own) = (from, Vec::new());
+    for (at, (former, next)) in all.iter().enumerate().rev() {
+        if next == name && name != to {
+            own.push(at);
+            name = former;
+        }
+    }
+    match name == to {
+        true => own.into_iter().for_each(|at| _ = all.remove(at)),
+        false => all.push((from.into(), to.into())),
     }
 }
 
