@@ -52,6 +52,8 @@ struct Point {
     erasures: Vec<Arc<Erasure>>,
     /// Those from or to its name that came before it, and that the primary has not repeated so far.
     renames: Vec<Rename>,
+    /// Its field has its name by the last of those, and has not merely taken one that was left.
+    is_renamed: bool,
     /// Where its line ends in the text.
     end: usize,
 }
@@ -82,6 +84,12 @@ impl Row {
     }
 
     fn rename(&mut self, from: &str, to: &str) {
+        // The drop that has made way for this rename was of another field.
+        let is_meant = |point: &Point| {
+            point.is_renamed && point.renames.last().is_some_and(|it| it.0 == from && it.1 == to)
+        };
+        let dropped = self.dropped.extract_if(.., |_, point| is_meant(point)).next();
+        dropped.into_iter().for_each(|(_, point)| self.place(to, point));
         let mut has_had_it = |name: &str| {
             let point = self.fields.get_mut(name);
             point.and_then(|it| it.renames.extract_if(.., |it| it.0 == from && it.1 == to).next()).is_some()
@@ -144,6 +152,7 @@ impl Pending {
                             value: value.into(),
                             erasures: vec![],
                             end: line.end,
+                            is_renamed: own.clone().next_back().is_some_and(|it| it.1 == column.name),
                             renames: own.cloned().collect(),
                         };
                         row.fields.insert(column.name.into(), point);
@@ -266,9 +275,7 @@ impl Pending {
     /// Like [`Self::drop_table`]. Many fields that go for good at once have their table as the subject.
     pub fn drop_field(&mut self, subject: Subject<'_>, name: &str) {
         if subject.scope.column().is_none() || self.dropped_fields.insert(subject.scope) {
-            // A point that has the name by a rename which the primary has yet to make is of another field.
-            let is_another = |point: &Point| point.renames.last().is_some_and(|it| it.1 == name);
-            for row in self.rows_of(subject).filter(|row| !row.fields.get(name).is_some_and(is_another)) {
+            for row in self.rows_of(subject) {
                 row.dropped.extend(Some(subject.scope).zip(row.fields.remove(name)));
             }
         }
@@ -367,4 +374,14 @@ fn a_point_gets_each_rename_once_and_none_is_lost() {
     check(&format!("t a=0 1\n{}", after.replace(",b=2", "")), &[], &once, ["t a=1 1\n", "t a=0 1\n"]);
     let exchange = [("a", "x"), ("b", "a"), ("x", "b")];
     check(&format!("t a=1,b=2 1\n#{}\n", serde_json::json!(exchange)), &[], &exchange, ["t a=1,b=2 1\n", ""]);
+}
+
+#[test]
+fn a_drop_spares_a_renamed_point_only_if_the_primary_repeats_that_rename() {
+    let subject = Subject { table: "t", scope: Scope::Table(windlass_base::DatabaseId(1), TableId(1)) };
+    let mut pending = Pending::parse(b"t b=2 1\n# AFTER-RENAMES: [[\"a\",\"b\"]]\n").unwrap();
+    pending.drop_field(subject, "b");
+    assert_eq!(pending.rows(), 0);
+    pending.rename_field(subject, "a", "b");
+    assert_eq!(pending.lines(false), b"t b=2 1\n");
 }
