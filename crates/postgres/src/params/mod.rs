@@ -1,6 +1,7 @@
 //! The values that a client binds, as the engine's parameters.
 
 mod decode;
+mod fractions;
 mod infer;
 mod places;
 mod question;

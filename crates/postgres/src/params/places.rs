@@ -9,15 +9,11 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArg, FunctionArguments, Ident, LimitClause, Query, Select,
     SelectItem, SetExpr, TableFactor, UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions,
 };
-use windlass_base::HashSet;
-use windlass_sql::{fold_case, probed};
+use windlass_sql::probed;
 
+use super::fractions::Fractions;
 use crate::catalog::syntax::{arguments_mut, expression, last_name, text_of};
 use crate::types::{Scalar, Type};
-
-/// They can give integers here, and give numbers with fractions in PostgreSQL.
-const FRACTIONAL_ELSEWHERE: [&str; 8] =
-    ["sum", "date_part", "power", "pow", "round", "trunc", "median", "increase"];
 
 /// What a parameter is to the expressions that it meets.
 #[derive(Clone, Copy, Hash)]
@@ -54,7 +50,7 @@ pub(super) struct Places<'a> {
     /// How many selects have begun, and for each query that is being visited, the number of its latest.
     selects: usize,
     scopes: Vec<usize>,
-    fractional: Fractional,
+    fractions: Fractions,
 }
 
 /// The type that a function takes in a place, if it takes only one.
@@ -86,78 +82,6 @@ fn take(expr: &mut Expr) -> Expr {
     std::mem::replace(expr, Expr::value(Value::Null))
 }
 
-/// Only what gives `expr` its value counts, and not what a cast, a count or a test has made of a fraction.
-/// The columns of these `names` may have one.
-fn may_have_fraction(expr: &mut Expr, names: &HashSet<String>) -> bool {
-    let may_have_fraction = |part: &mut Expr| may_have_fraction(part, names);
-    match expr {
-        Expr::Identifier(name) => names.contains(&fold_case(name)),
-        Expr::CompoundIdentifier(parts) => parts.last().is_some_and(|it| names.contains(&fold_case(it))),
-        Expr::Extract { .. } | Expr::Floor { .. } | Expr::Ceil { .. } => true,
-        Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) => match &*last_name(name)
-        {
-            "count" | "length" | "char_length" => false,
-            name => {
-                FRACTIONAL_ELSEWHERE.contains(&name) || arguments_mut(&mut list.args).any(may_have_fraction)
-            }
-        },
-        Expr::Nested(inner) | Expr::UnaryOp { expr: inner, .. } => may_have_fraction(inner),
-        Expr::BinaryOp { left, right, .. } => may_have_fraction(right) || may_have_fraction(left),
-        Expr::Case { conditions, else_result, .. } => conditions
-            .iter_mut()
-            .map(|it| &mut it.result)
-            .chain(else_result.as_deref_mut())
-            .any(may_have_fraction),
-        Expr::Subquery(query) => selected(query).any(may_have_fraction),
-        _ => false,
-    }
-}
-
-/// Finds the names that a statement's subqueries give to what [`may_have_fraction`].
-#[derive(Default)]
-struct Fractional {
-    names: HashSet<String>,
-    depth: usize,
-}
-
-impl VisitorMut for Fractional {
-    type Break = Infallible;
-
-    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
-        self.depth -= 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
-        for item in select.projection.iter_mut().filter(|_| self.depth > 1) {
-            // As in `sum(n) AS n`, the name may also be that of an integer.
-            let names_itself = |expr: &Expr, alias: &Ident| {
-                let is_it = |part: &Expr| match part {
-                    Expr::Identifier(name) => name == alias,
-                    Expr::CompoundIdentifier(parts) => parts.last() == Some(alias),
-                    _ => false,
-                };
-                visit_expressions(expr, |it| {
-                    if is_it(it) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-                })
-                .is_break()
-            };
-            if let SelectItem::ExprWithAlias { expr, alias } = item
-                && !names_itself(expr, alias)
-                && may_have_fraction(expr, &self.names)
-            {
-                self.names.insert(fold_case(alias));
-            }
-        }
-        ControlFlow::Continue(())
-    }
-}
-
 /// Those of a query that is one `SELECT`, up to any `*`.
 pub(super) fn selected(query: &mut Query) -> impl Iterator<Item = &mut Expr> {
     let items =
@@ -170,17 +94,10 @@ pub(super) fn selected(query: &mut Query) -> impl Iterator<Item = &mut Expr> {
 
 impl<'a> Places<'a> {
     pub fn new(declared: &'a [Option<Type>]) -> Self {
-        Self {
-            declared,
-            clues: Vec::new(),
-            selects: 0,
-            scopes: Vec::new(),
-            fractional: Fractional::default(),
-        }
+        Self { declared, clues: Vec::new(), selects: 0, scopes: Vec::new(), fractions: Fractions::default() }
     }
 
     pub fn search(&mut self, query: &mut Query) {
-        let ControlFlow::Continue(()) = query.visit(&mut self.fractional);
         let ControlFlow::Continue(()) = query.visit(self);
     }
 
@@ -248,7 +165,7 @@ impl<'a> Places<'a> {
         let mut hasher = DefaultHasher::new();
         (self.scopes.last(), role, &peers).hash(&mut hasher);
         let (tag, may_have_fraction) =
-            (hasher.finish(), peers.iter_mut().any(|it| may_have_fraction(it, &self.fractional.names)));
+            (hasher.finish(), peers.iter_mut().any(|it| self.fractions.may_be_in(it)));
         for (index, expr) in open {
             self.clues.push((index, Clue::Meets { tag, role, may_have_fraction }));
             take(expr);
@@ -361,6 +278,7 @@ impl VisitorMut for Places<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         self.scopes.push(0);
+        self.fractions.enter(query);
         if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
             let offset = offset.as_mut().map(|it| &mut it.value);
             limit.iter_mut().chain(offset).for_each(|it| self.expect(it, Scalar::Int8));
@@ -371,11 +289,13 @@ impl VisitorMut for Places<'_> {
 
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
         self.scopes.pop();
+        self.fractions.leave();
         ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
         self.selects += 1;
+        self.fractions.read_from(select);
         self.scopes.last_mut().into_iter().for_each(|latest| *latest = self.selects);
         select.selection.iter_mut().chain(&mut select.having).for_each(|it| self.expect(it, Scalar::Bool));
         // With the same samples in them, two would have one name.
