@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use windlass_base::{ColumnId, DatabaseId, TableId};
-use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL};
+use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL, UNDO_OFFER};
 use windlass_catalog::{
     Catalog, Change, Deed, DescentStep, GraftKind, Intent, PastChange, Quota, RollupChange, Scope, Token,
 };
@@ -56,7 +56,8 @@ pub async fn note_deed(log: &Log, action: &str, database: &str, detail: String) 
 pub(crate) async fn sign(log: &Log, mut intent: Intent) -> (Intent, String) {
     let (catalog, author) = (log.current(), AUTHOR.try_with(|(_, deed)| deed.clone()).ok());
     let mut deed = author.clone().unwrap_or_default();
-    for change in intent.changes.iter().filter(|change| !change.is_bookkeeping()) {
+    let is_offer = |change: &Change| matches!(change, Change::Attach(note) if note.id == UNDO_OFFER);
+    for change in intent.changes.iter().filter(|change| !change.is_bookkeeping() && !is_offer(change)) {
         let Described { action, scope, detail } = describe(change, &catalog);
         let [database, table, column] = match change {
             Change::EnsureDatabase { name } => [name.clone(), String::new(), String::new()],

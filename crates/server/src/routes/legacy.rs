@@ -72,13 +72,11 @@ async fn offer_of_undo(session: &Session, changes: &[Change]) -> ApiResult<Optio
     let deleted_from = |it: &Change| {
         if let Change::DeleteRows { database, table, .. } = *it { Some((database, table)) } else { None }
     };
-    let (tables, mut offer) = (BTreeSet::from_iter(changes.iter().filter_map(deleted_from)), None);
-    if !session.undo_window.is_zero() && session.log.current().level() >= CUTS.level() {
-        for (database, table) in tables {
-            offer = Some(session.shards.offer_undo(database, table).await.map_err(ApiError::unavailable)?.1);
-        }
+    let tables = Vec::from_iter(BTreeSet::from_iter(changes.iter().filter_map(deleted_from)));
+    if tables.is_empty() || session.undo_window.is_zero() || session.log.current().level() < CUTS.level() {
+        return Ok(None);
     }
-    Ok(offer)
+    Ok(Some(session.shards.offer_undo(&tables).await.map_err(ApiError::unavailable)?.1))
 }
 
 /// What one caller's statements may change.

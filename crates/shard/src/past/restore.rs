@@ -7,6 +7,7 @@ mod figures;
 mod moment;
 pub(super) mod sealed;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ use windlass_catalog::{
 use windlass_cuts::PastError;
 use windlass_cuts::keys::Kept;
 use windlass_log::{CommitError, LogError};
+use windlass_scan::TimeRange;
 
 use super::lists::List;
 use super::scrub::{self, unrecorded};
@@ -31,6 +33,8 @@ use crate::{Error, Shards};
 const PATIENCE: Duration = Duration::from_secs(3600);
 /// How long a deletion waits for its shards to flush the WAL of an old release.
 const MIGRATION_PATIENCE: Duration = Duration::from_secs(15);
+/// The horizon of a new past may move once more, within so many nanoseconds.
+const BEGUN_WITHIN: i64 = 600_000_000_000;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 /// Why nothing was restored or taken back.
@@ -120,23 +124,50 @@ impl Shards {
         Ok(seed(&state, list, GraftKind::Undelete { table: table.id, deletes }).await?)
     }
 
-    /// Returns once a deletion from a table could be taken back, with the time until which, and the change that holds every
+    /// Returns once a deletion from some tables could be taken back, with the time until which, and the change that holds every
     /// node to that. The past cannot read the WAL of an old release, so after a migration this has that flushed.
-    pub async fn offer_undo(&self, database: DatabaseId, table: TableId) -> Result<(i64, Change), Error> {
+    pub async fn offer_undo(&self, tables: &[(DatabaseId, TableId)]) -> Result<(i64, Change), Error> {
         let (owner, deadline) = (&*self.0, Instant::now() + MIGRATION_PATIENCE);
-        while Box::pin(has_old_wal(owner, database, table)).await? {
-            if Instant::now() > deadline {
-                let why =
-                    "the table has not been flushed since its migration, so a delete could not be undone yet";
-                return Err(LogError::Unavailable(why.into()).into());
+        let is_young = |it: Cut| owner.clock.for_cuts().saturating_sub(it.time) < BEGUN_WITHIN;
+        if owner.log.current().horizon().is_none_or(is_young) {
+            Box::pin(super::janitor::begin(owner)).await?;
+        }
+        for &(database, table) in tables {
+            while Box::pin(has_old_wal(owner, database, table)).await? {
+                if Instant::now() > deadline {
+                    let why = "the table has not been flushed since its migration, so a delete could not be undone yet";
+                    return Err(LogError::Unavailable(why.into()).into());
+                }
+                let flush = async { owner.reader.begin().await?.purge(database).await };
+                _ = timeout_at(deadline, Box::pin(flush)).await;
+                sleep(RETRY_PAUSE).await;
             }
-            let flush = async { owner.reader.begin().await?.purge(database).await };
-            _ = timeout_at(deadline, Box::pin(flush)).await;
-            sleep(RETRY_PAUSE).await;
         }
         let window = owner.config.undo_window;
         let until = owner.clock.for_tokens().saturating_add(window.as_nanos().try_into().unwrap_or(i64::MAX));
         Ok((until, Change::offer_undo(window, until)))
+    }
+
+    /// Whether an undelete may yet bring rows of a table back that lie in some times.
+    pub async fn may_undelete(
+        &self,
+        database: DatabaseId,
+        table: TableId,
+        time: TimeRange,
+    ) -> Result<bool, Error> {
+        let (owner, catalog) = (&*self.0, self.0.log.current());
+        let Some(schema) = owner.log.table_by_id(database, table).await? else { return Ok(false) };
+        let deletes = schema.undoable_deletes().filter(|it| it.rows.first <= time.max).map(|it| it.sequence);
+        let pending = catalog.database(database).and_then(|it| it.undeleting(table)).map(|it| it.below);
+        let mut known = None;
+        for below in BTreeSet::from_iter(deletes.chain(pending).filter(|&it| catalog.keeps(it))) {
+            let then = owner.past().catalog_after(known.take(), Sequence(below.0 - 1)).await?;
+            let state = State { owner, catalog: known.insert(then), database, table: Some(table), below };
+            if state.parts().await?.iter().any(|it| it.summary.may_hold(table, time)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The names of up to `most` tables that have a deletion which can still be taken back, each with its database's.

@@ -130,6 +130,10 @@ async fn set_on(
         .database(database)
         .filter(|it| it.has_tables() && it.would_remove_rows(table, retention))
         .cloned();
+    // They already follow the database's period, so what is final for that is so for them.
+    let heirs = before.iter().filter(|_| at_once && table.is_none()).flat_map(|it| it.shortenings());
+    let heirs = heirs.filter_map(|(table, it)| table.filter(|_| it.retention.is_none()));
+    let heirs = Vec::from_iter(heirs.filter(|&it| !session.log.current().is_table_dropped(database, it)));
     let earlier = before.map(|before| match table.map(|table| before.rules(table).retention) {
         Some(None) => "inherit".into(),
         own => Period(own.flatten().or(before.retention).unwrap_or(Duration::MAX)).to_string(),
@@ -145,6 +149,8 @@ async fn set_on(
         let deferred = spared_until.and_then(|until| session.log.current().undoable(&change, until));
         changes.extend(deferred.unwrap_or_else(|| vec![change]));
     }
+    let inherit = |table| Change::SetRetention { database, table: Some(table), retention: None, now };
+    changes.extend(heirs.into_iter().map(inherit));
     Ok(destroy(server, session, changes, at_once).await?.answer(json!({"shortened_from": earlier})))
 }
 
@@ -174,7 +180,8 @@ async fn closing_before(
     (has_rows != Ok(Some(false))).then(|| RollupChange::Close { now }.of(&database))
 }
 
-/// Whether a table has rows in a bucket that will have begun to expire by `time`. `None` if no rollup can tell.
+/// Whether a table has rows in a bucket that will have begun to expire by `time`, or may get some back. `None` if no rollup
+/// can tell.
 async fn has_expired_rows(session: &Session, database: &Database, table: TableId, time: i64) -> Option<bool> {
     let shows_all = database.hidden_fields(table).next().is_none();
     let rollup = database
@@ -191,6 +198,9 @@ async fn has_expired_rows(session: &Session, database: &Database, table: TableId
         rollup: Some(rollup.id),
         ..Scan::rows(table, Vec::new())
     };
+    if Box::pin(session.shards.may_undelete(database.id, table, scan.time)).await.ok()? {
+        return Some(true);
+    }
     let frames = session.reader.begin().await.ok()?.scan(database.id, scan).await.ok()?;
     frames.try_any(async |frame| !frame.is_empty()).await.ok()
 }

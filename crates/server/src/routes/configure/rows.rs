@@ -69,11 +69,11 @@ pub(super) async fn remove(
     let rows = RowFilter { first, last, tags: tags.collect::<ApiResult<_>>()? };
     let nonce = server.door.env.random();
     let mut changes = vec![Change::DeleteRows { database: table.database, table: table.id, rows, nonce }];
-    let (until, terms) = match order.now || session.undo_window.is_zero() {
+    let (mut until, terms) = match order.now || session.undo_window.is_zero() {
         true => (None, Some(Hint::Final.on(table.database)).filter(|_| order.now)),
         false if session.log.current().level() < CUTS.level() => (None, None),
         false => {
-            let offer = session.shards.offer_undo(table.database, table.id).await;
+            let offer = session.shards.offer_undo(&[(table.database, table.id)]).await;
             Some(offer.map_err(ApiError::unavailable)?).unzip()
         }
     };
@@ -81,8 +81,18 @@ pub(super) async fn remove(
     let catalog = commit(&session, changes).await?;
     // Its own entry decides, since a lowering may have begun or ended meanwhile.
     let noted = session.log.table_by_id(table.database, table.id).await.ok().flatten();
-    let is_noted =
-        noted.map_or(catalog.offers_undo(), |it| it.undoable_deletes().any(|it| it.nonce == nonce));
+    let noted = noted.map(|it| it.undoable_deletes().find(|it| it.nonce == nonce));
+    // Or the level has risen.
+    if let Some(Some(delete)) = &noted
+        && until.is_none()
+        && !session.undo_window.is_zero()
+    {
+        let offer = session.shards.offer_undo(&[(table.database, table.id)]).await;
+        let (end, note) = offer.map_err(ApiError::unknown_outcome)?;
+        let catalog = session.log.commit(note).await.map_err(ApiError::unknown_outcome)?;
+        until = catalog.keeps(delete.sequence).then_some(end);
+    }
+    let is_noted = noted.map_or(catalog.offers_undo(), |it| it.is_some());
     Ok(Destroyed { catalog, until: until.filter(|_| is_noted) }.answer(json!({})))
 }
 
