@@ -16,6 +16,8 @@ use windlass_log::{CommitError, Log};
 pub const CUT_EVERY: Duration = Duration::from_millis(750);
 /// Writers wait up to this much longer, so that most of them hear of the first one's cut and ask for none.
 const SPREAD: Duration = Duration::from_millis(120);
+/// A writer that wakes this much too late has been paused.
+const OVERSLEPT: Duration = Duration::from_millis(500);
 
 /// Makes a cut that holds every write acknowledged before the call, unless another has just been made. So one that is held
 /// up on its way never follows a newer one.
@@ -32,17 +34,20 @@ pub async fn keep_cutting<F: Future<Output = i64>>(
     now: impl Fn() -> F,
 ) {
     let (mut entries, mut topology) = (log.subscribe(), log.subscribe_topology());
-    let mut seen = (None, Instant::now());
+    let (mut seen, mut owed_since) = ((None, Instant::now()), None);
     while topology.wait_for(|catalog| catalog.committed_level() >= CUTS.level()).await.is_ok() {
         let (catalog, written_at) = (entries.borrow_and_update().clone(), *written.borrow_and_update());
         let last = catalog.last_cut().map(|cut| cut.sequence);
         if seen.0 != last {
+            owed_since = None;
             seen = (last, Instant::now() + CUT_EVERY + SPREAD.mul_f64(env.random() as f64 / u64::MAX as f64));
+        }
+        if last.is_some_and(|last| written_at >= last) {
+            owed_since.get_or_insert_with(Instant::now);
         }
         let me = log.incarnation();
         let coordinates = catalog.coordinator() == Some(me);
-        let has_changed =
-            last.is_some_and(|last| written_at >= last) || coordinates && Some(catalog.sequence()) > last;
+        let has_changed = owed_since.is_some() || coordinates && Some(catalog.sequence()) > last;
         let is_due = has_changed && (catalog.horizon().is_some() || catalog.level() >= CUTS.level());
         // Most members of a large cluster need not wake for each entry.
         let may_be_due = is_due || coordinates || catalog.streams().any(|it| it.writer() == me);
@@ -50,8 +55,12 @@ pub async fn keep_cutting<F: Future<Output = i64>>(
         tokio::select! {
             biased;
             () = sleep_until(seen.1), if is_due => {
-                let cut = PastChange::Cut { time: now().await, after: last.unwrap_or_default() };
-                if let Err(error) = log.commit(cut).await {
+                let late = owed_since.filter(|&since| seen.1.max(since).elapsed() > OVERSLEPT);
+                let (time, after) = (now().await, last.unwrap_or_default());
+                let mut changes = vec![PastChange::Cut { time, after }.into()];
+                let since = late.map(|since| time.saturating_sub(since.elapsed().as_nanos() as i64));
+                changes.extend(since.and_then(|since| log.current().note_late_cut(after, since)));
+                if let Err(error) = log.commit(changes).await {
                     tracing::debug!(%error, "cannot make a cut yet");
                     sleep(env.jitter(CUT_EVERY)).await;
                 }

@@ -112,7 +112,8 @@ impl Draft<'_> {
 
     fn set_horizon_sparing(&mut self, horizon: Option<Cut>, is_spared: impl Fn(&Graft) -> bool) -> Step {
         self.put_all(&[setting(CUTS, Scope::Cluster, HORIZON, horizon.as_ref().map(Wire::encode))])?;
-        let mut records = Vec::from_iter(self.catalog.spent_last_writes());
+        let mut records =
+            Vec::from_iter(self.catalog.spent_last_writes().chain(self.catalog.spent_late_cuts()));
         for database in self.catalog.databases() {
             let given_up = Vec::from_iter(
                 database.grafts().filter(|graft| !self.catalog.keeps(graft.below) && !is_spared(graft)),

@@ -5,6 +5,7 @@ mod echo;
 mod expiry;
 mod failed;
 mod last_write;
+mod late_cut;
 mod offers;
 
 use bytes::Bytes;

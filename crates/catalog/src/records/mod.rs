@@ -227,6 +227,8 @@ pub const LAST_WRITE: RecordId = RecordId(32_800);
 pub const UNDO_OFFER: RecordId = RecordId(32_801);
 /// The ID of the word that the change feed tells of the next undelete when it ends.
 pub const TOLD_AT_END: RecordId = RecordId(32_802);
+/// The ID of a writer's word that it was held up before it could ask for a cut.
+pub const LATE_CUT: RecordId = RecordId(32_803);
 /// The ID of what a statement was to erase, at a promoted site.
 pub const SOUGHT: RecordId = RecordId(32_820);
 
@@ -317,6 +319,7 @@ pub const NOTES: &[RecordType] = &[
         class: Class::Note,
         feature: "when the feed tells of an undelete",
     },
+    RecordType { id: LATE_CUT, name: "LATE_CUT", class: Class::Note, feature: "a cut that came late" },
     RecordType { id: SOUGHT, name: "SOUGHT", class: Class::Note, feature: "what a statement was to erase" },
 ];
 

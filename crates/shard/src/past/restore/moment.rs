@@ -85,7 +85,8 @@ async fn with_uncut_writes(
             ends.extend(sealed::unnoted(owner, &now, stream).await?);
         }
     }
-    ends.extend(owner.log.fresh().await?.last_writes());
+    let now = owner.log.fresh().await?;
+    ends.extend(now.last_writes());
     for (end, noticed) in Vec::from_iter(ends.iter().filter_map(|it| Some((it, it.unread_at()?)))) {
         let open =
             then.streams_of(database).find(|it| (it.id, it.current().number) == (end.stream, end.generation));
@@ -103,7 +104,16 @@ async fn with_uncut_writes(
     let ended = Vec::from_iter(ends.iter().filter(had_ended));
     let uncut =
         ended.iter().filter_map(|it| it.slot).filter(|it| (last.sequence..next.sequence).contains(&it.0));
-    let Some((stamp, [_, late])) = uncut.max() else { return Ok((then, last)) };
+    let Some((stamp, [_, late])) = uncut.max() else {
+        if now.cut_owed_since(cut.sequence).is_some_and(|since| since.saturating_add(MARGIN) < time)
+            && has_rows(owner, &then, database, Sequence(next.sequence.0 - 1)).await?
+        {
+            let why =
+                "a writer was paused before a cut had its last writes; restore to before or after that pause";
+            return Err(PastError::Unproved(why).into());
+        }
+        return Ok((then, last));
+    };
     let (at_cut, then) = (then.clone(), owner.past().catalog_after(Some(then), stamp).await?);
     // That release restores to the last cut, and two restores to one time must agree.
     if owner.log.current().roster().any(|it| it.version == "0.8.0") {
