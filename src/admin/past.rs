@@ -50,6 +50,9 @@ pub async fn restore(
     if answer["had_retention"] == true {
         println!("its rows do not expire; `windlass database retention` gives it a period");
     }
+    if let Some(lack) = answer["incomplete"].as_str() {
+        println!("{lack}");
+    }
     let left_out =
         Vec::from_iter(answer["left_out"].as_array().into_iter().flatten().filter_map(Value::as_str));
     if !left_out.is_empty() {

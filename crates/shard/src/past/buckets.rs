@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use windlass_base::{HashMap, Sequence, TableId};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Database, Places, RowDelete};
+use windlass_catalog::{Catalog, Database, PastDeletes, Places, RowDelete};
 use windlass_cuts::PastError;
 use windlass_cuts::keys::{self, Kept};
 use windlass_log::LogError;
@@ -96,15 +96,25 @@ impl<'a> CutBuckets<'a> {
         owner: &'a Owner,
         catalog: &'a Catalog,
         database: &'a Database,
+        kept: &Extracts,
     ) -> Result<Vec<Self>, Error> {
         if database.rollups().is_empty() || database.final_expiries().next().is_none() {
             return Ok(Vec::new());
         }
         let (stored, mut all) = (erasures(catalog, database.id, i64::MIN).of_table, Vec::new());
+        // Those that have been taken back are off the record, but each has left a list under its entry.
+        let (mut undone, entries) =
+            (PastDeletes::default(), BTreeSet::from_iter(kept.stamps.values().copied()));
+        for entry in entries {
+            undone.take(&owner.past().entry(entry).await?)?;
+        }
         for table in Vec::from_iter(database.tables_with_rules().map(|it| it.0)) {
             let Some(schema) = owner.log.table_by_id(database.id, table).await? else { continue };
             let mut deletes = database.rules(table).deletes.clone();
             deletes.extend(schema.undoable_deletes().filter(|it| it.sequence <= catalog.sequence()));
+            deletes.extend(
+                undone.standing(database.id).iter().filter(|it| it.0 == table).map(|it| it.1.clone()),
+            );
             for rules in stored(table).rollups {
                 let sealed = i64::MIN..rules.follows_from;
                 all.push(Self::new(owner, (catalog, database), (table, rules), &deletes, sealed));
@@ -148,14 +158,14 @@ impl<'a> CutBuckets<'a> {
     }
 
     /// Segments with their figures, for a shard that had `parts` below an entry. They may have other shards' series too,
-    /// and what has been erased since their stamp.
+    /// and what has been erased since their stamp. They come with the reason why any is lacking, as after a scrub by release 0.8.0.
     pub async fn figures(
         &self,
         kept: &Extracts,
         parts: &[Part],
         below: Sequence,
-    ) -> Result<Vec<Arc<StoredSegment>>, Error> {
-        let (&Self { owner, database, .. }, mut all) = (self, Vec::new());
+    ) -> Result<(Vec<Arc<StoredSegment>>, Option<Error>), Error> {
+        let (&Self { owner, database, .. }, mut all, mut lack) = (self, Vec::new(), None);
         for &start in &self.starts {
             let Some((bucket, _)) = self.bucket(parts, start, below) else { continue };
             let was_made = |it: &RowDelete| it.sequence < below || bucket.deletes.contains(it);
@@ -166,10 +176,16 @@ impl<'a> CutBuckets<'a> {
                 Some((_, list)) if list.deletes.iter().all(was_made) => {
                     kept.stand_ins.apply(owner, database.id, list.parts).await?
                 }
-                _ => self.compute(kept, &bucket).await?,
+                _ => match self.compute(kept, &bucket).await {
+                    Err(why @ Error::Past(PastError::Unproved(_))) => {
+                        lack = Some(why);
+                        continue;
+                    }
+                    computed => computed?,
+                },
             });
         }
-        Ok(all.into_iter().map(|part| owner.handle(database.id, part)).collect())
+        Ok((all.into_iter().map(|part| owner.handle(database.id, part)).collect(), lack))
     }
 
     /// An engine for which the table has these deletions and no others.

@@ -61,6 +61,8 @@ pub struct Prepared {
     pub graft: Graft,
     pub cut: Cut,
     pub original: Original,
+    /// The rollups that may lack buckets.
+    pub lacking: BTreeSet<Arc<str>>,
 }
 
 impl Shards {
@@ -91,12 +93,12 @@ impl Shards {
         let state = State { owner, catalog: &then, database: database.id, table: only, below: cut.sequence };
         let copied = Vec::from_iter(tables.iter().map(|it| it.id));
         let mut parts = scrub::for_a_copy(owner, &now, database.id, &copied, state.parts().await?).await?;
-        Box::pin(figures::add_cut_buckets(&state, &copied, &mut parts)).await?;
+        let lacking = Box::pin(figures::add_cut_buckets(&state, &copied, &mut parts)).await?;
         let list = List { tables: copied, ..List::of(parts) };
         let graft = seed(&state, list, GraftKind::Restore).await?;
         let original = Original { database, tables, sequence: then.sequence(), as_of: time };
         let database = copy_schema(owner, &original, &graft, name).await?;
-        Ok(Prepared { database, graft, cut, original })
+        Ok(Prepared { database, graft, cut, original, lacking })
     }
 
     /// The graft that takes a table's last deletion back. It may have been committed already.

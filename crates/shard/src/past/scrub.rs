@@ -106,11 +106,11 @@ impl Scrub {
             !self.seen.contains(key) && matches!(Kept::parse(key), Some((_, Kept::Version { .. })))
         };
         if !self.taken_over.is_empty() && listing.iter().any(|it| is_new_version(&it.key)) {
-            extracts = Some(Extracts::of(owner, database).await?);
+            let kept = extracts.insert(Extracts::of(owner, database).await?);
             // It must be as new as the versions that are listed.
             *now = owner.log.fresh().await?;
             let Some(database) = now.database(id) else { return Ok(()) };
-            cut = CutBuckets::sealed(owner, now, database).await?;
+            cut = CutBuckets::sealed(owner, now, database, kept).await?;
         }
         for listed in listing {
             let Some((_, kept)) = Kept::parse(&listed.key).filter(|_| !self.seen.contains(&listed.key))

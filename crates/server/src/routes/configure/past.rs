@@ -50,7 +50,7 @@ pub(super) async fn restore(
         return Err(ApiError::conflict(format!("database {name} exists; a restore makes a new one")));
     }
     let prepared = session.shards.prepare_restore(&order.db, order.table.as_deref(), time, name).await;
-    let Prepared { database, graft, cut, original } = prepared.map_err(explain)?;
+    let Prepared { database, graft, cut, original, lacking } = prepared.map_err(explain)?;
     let purge = Change::Purge { scope: Scope::Database(database), until: graft.until };
     let discard = || async { _ = session.log.commit(purge).await };
     if let Err(refusal) = commit(&session, PastChange::Graft { database, graft: graft.clone() }).await {
@@ -78,12 +78,18 @@ pub(super) async fn restore(
     }
     let then = &original.database;
     let left_out = original.definitions().filter(|_| order.table.is_none());
-    Ok(Json(json!({
+    let mut answer = json!({
         "as_of": timestamp(cut.time),
         "tables": original.tables.len(),
         "had_retention": then.shortest_retention().is_some() || then.shortenings().next().is_some(),
         "left_out": Vec::from_iter(left_out),
-    })))
+    });
+    if !lacking.is_empty() {
+        let why = "a delete had cut them, and their raw rows were erased before they were computed anew";
+        answer["incomplete"] =
+            format!("buckets of {} may be lacking: {why}", Vec::from_iter(lacking).join(", ")).into();
+    }
+    Ok(Json(answer))
 }
 
 pub(super) async fn undelete(

@@ -38,12 +38,13 @@ impl Undelete<'_> {
             owner.past().catalog_at(Sequence(below.0 - 1), None).await?.0
         };
         let rollups = Vec::from_iter(self.erased.rollups.iter().map(|&it| self.as_of(&then, it)));
-        Box::pin(self.write_cut_buckets(&then, &rollups, beneath)).await?;
+        // If some of those are lacking, the others are computed all the same.
+        let cut = Box::pin(self.write_cut_buckets(&then, &rollups, beneath)).await;
         let buckets = Vec::from_iter(rollups.iter().map(|&it| self.closed_buckets(it)));
         past.retain(|part| part.summary.rollup.is_none());
         let mut raw = self.holding(past, &buckets.concat()).await?;
         if raw.is_empty() {
-            return Ok(());
+            return cut;
         }
         let engine =
             self.engine(Erasures { keep_from: i64::MIN, rollups: rollups.clone(), ..self.erased.clone() });
@@ -62,7 +63,7 @@ impl Undelete<'_> {
                 }
             }
         }
-        Ok(())
+        cut
     }
 
     /// The past's figures of the buckets that other deletions have cut, and that `rollups` do not compute anew.
@@ -73,7 +74,7 @@ impl Undelete<'_> {
         outputs: &mut Vec<Part>,
     ) -> Result<(), Error> {
         let (&Self { owner, catalog, database, table, .. }, below) = (self, then.sequence().next());
-        let former = then.database(database.id).ok_or(PastError::Gone)?;
+        let (former, mut lack) = (then.database(database.id).ok_or(PastError::Gone)?, None);
         for (&rules, anew) in self.erased.rollups.iter().zip(rollups) {
             let Some(first) = former.rollup(rules.id).map(|it| it.follows_from(table)) else { continue };
             let sealed = first..anew.follows_from.min(rules.follows_from);
@@ -87,11 +88,12 @@ impl Undelete<'_> {
                 let own = |it: &Arc<StoredSegment>| {
                     owner.handle(database.id, Part { visible: shard.region(), ..it.part.clone() })
                 };
-                let figures = Vec::from_iter(buckets.figures(&kept, &listed, below).await?.iter().map(own));
-                self.write_taken(&figures, outputs).await?;
+                let (figures, why) = buckets.figures(&kept, &listed, below).await?;
+                self.write_taken(&Vec::from_iter(figures.iter().map(own)), outputs).await?;
+                lack = lack.or(why);
             }
         }
-        Ok(())
+        lack.map_or(Ok(()), Err)
     }
 
     /// A rollup that follows the raw rows from where the past has them all.

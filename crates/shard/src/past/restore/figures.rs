@@ -1,5 +1,6 @@
 //! The figures that a copy could not compute by itself: those of [cut buckets](crate::past::buckets).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use windlass_base::{Epoch, TableId};
@@ -13,20 +14,21 @@ use crate::past::state::State;
 use crate::{Error, compact};
 
 /// Adds segments with them to the `parts` that some `tables` have in a state. It does so while their raw rows are still
-/// there too, since the scrub may come before the graft.
+/// there too, since the scrub may come before the graft. Returns the names of the rollups that may lack some for good.
 pub(super) async fn add_cut_buckets(
     state: &State<'_>,
     tables: &[TableId],
     parts: &mut Vec<Part>,
-) -> Result<(), Error> {
+) -> Result<BTreeSet<Arc<str>>, Error> {
+    let mut lacking = BTreeSet::new();
     let State { owner, catalog: cut, database: id, .. } = *state;
     let is_shortened =
         owner.log.current().database(id).is_some_and(|it| it.final_expiries().next().is_some());
     let Some(then) = cut.database(id).filter(|it| is_shortened && !it.rollups().is_empty()) else {
-        return Ok(());
+        return Ok(lacking);
     };
     let (kept, catalog) = (Extracts::of(owner, then).await?, owner.log.fresh().await?);
-    let Some(database) = catalog.database(id) else { return Ok(()) };
+    let Some(database) = catalog.database(id) else { return Ok(lacking) };
     let stored = erasures(&catalog, id, i64::MIN).of_table;
     for &table in tables {
         for rules in stored(table).rollups {
@@ -39,7 +41,9 @@ pub(super) async fn add_cut_buckets(
                 let listed = owner.files().manifest_below(cut, shard, state.below).await?.parts;
                 let (shard, engine) = (shard.clone(), buckets.engine());
                 let keep: Keep = Arc::new(move |other| shard.places(other).filter(|_| other == table));
-                for segment in buckets.figures(&kept, &listed, state.below).await? {
+                let (figures, lack) = buckets.figures(&kept, &listed, state.below).await?;
+                lacking.extend(lack.and(then.rollup(rules.id)).map(|it| it.terms.name.clone()));
+                for segment in figures {
                     let _turn = owner.turns.compactions.wait().await;
                     let rank = parts.iter().map(|it| it.rank).fold(Rank::NONE, Rank::max).next(Epoch(0));
                     let mut merge = engine.compact(vec![segment.for_engine()], keep.clone());
@@ -54,5 +58,5 @@ pub(super) async fn add_cut_buckets(
             }
         }
     }
-    Ok(())
+    Ok(lacking)
 }
