@@ -10,6 +10,6 @@ Found by an independent tester of the past and the feed. `tests/bugs/past/bug_fe
 
 **Fix.** The cursor remembers where it first withheld one. At the undrop it goes back there, and delivers only those rows until it is at that entry again. It carries this in the places of closed streams that no cluster has, which 0.8.0 hands on. Nothing is withheld while a node runs 0.8.0.
 
-**Cost.** Such a cursor is a few hundred bytes long, and reads that stretch twice. If 0.8.0 takes it past the undrop, after a roll back, the rows are still skipped.
+**Cost.** Such a cursor is a few hundred bytes long, and reads that stretch twice. If 0.8.0 takes it past the undrop, after a roll back, it gets 410 from this release.
 
 **Tests.** The script, and `past/feed_owes_rows_across_pages_and_releases`.

@@ -10,6 +10,6 @@ Found by a reader of the changed tests. `tests/bugs/past/bug_restore_beside_plai
 
 **Fix.** Before it frees them, the scrub computes each cut bucket for every version of a manifest, and for every plain delete that was in force over that. It keeps the figures as a list of parts, under a hash of the inputs. A restore takes those, or computes them while the raw rows last. Nothing is taken from the present any more.
 
-**Cost.** One computation and four puts for each such state. A restore still gets 409 if 0.8.0 has freed the rows, or if its time lies within the moments after a delete that was taken back before the retention.
+**Cost.** One computation and four puts for each such state.
 
 **Tests.** The script, and the story of cut buckets in `crates/shard/tests/shard/rollups.rs`.

@@ -122,6 +122,14 @@ impl Outlook {
         })
     }
 
+    /// Whether a table is listed, and was so at the cursor.
+    fn has_returned(&self, table: TableId) -> bool {
+        let scope = Scope::Table(self.database.id, table);
+        self.catalog.hidden(scope).is_none()
+            && !self.catalog.is_destroyed(scope)
+            && !self.ahead.happened.iter().filter_map(undropped_table).any(|it| it == table)
+    }
+
     /// Whether any of a mark's tables may yet be brought back, or has been since the cursor.
     fn may_return(&self, mark: &Mark) -> bool {
         let dropped = self.database.hidden().filter(|it| it.0.column().is_none());
@@ -211,6 +219,12 @@ impl<C: Consumer> Walk<'_, C> {
         let now = catalog.freeing_time(database.id, now);
         let renamings = names::renamings(&ahead.happened);
         let mut outlook = Outlook { catalog, database, now, renamings, ahead, bearers, due: None };
+        if self.arrears.mark.iter().flat_map(|it| it.tables).any(|it| outlook.has_returned(it)) {
+            return Err(Error::Gone(
+                "release 0.8.0 has taken the cursor past rows that an undrop brought back".into(),
+            )
+            .into());
+        }
         self.arrears.mark.take_if(|mark| !outlook.may_return(mark));
         self.arrears.due_at.take_if(|undrop| *undrop <= cursor.sequence);
         if let Some(undrop) = self.arrears.due_at {
@@ -326,8 +340,10 @@ impl<C: Consumer> Walk<'_, C> {
         for share in shares {
             for &(id, _) in &share.piece.plain().runs {
                 if outlook.may_follow(id) && !self.names.knows(id) {
-                    // Arrears have the names with which they came back, and go to the followers of the former one too.
-                    let later = outlook.renamings_of(id, outlook.due.as_ref().map_or(0, |due| due.after));
+                    // Arrears have the name with which their table came back, and go to the followers of its former one too.
+                    let (mut later, undrop) =
+                        (outlook.renamings_of(id, 0), outlook.due.as_ref().map(|it| it.undrop));
+                    later.retain(|it| it.scope.column().is_some() || undrop < Some(it.sequence));
                     let schema = names::table_before(log, catalog, (database.id, id), &later).await?;
                     let asked = self.request.table.filter(|_| outlook.due.is_none());
                     self.names.add(id, schema.filter(|it| asked.is_none_or(|name| *name == *it.name)), read);

@@ -39,7 +39,7 @@ with site() as plant:
         got.append(dict(Counter(f"{it['table']}.{next(iter(it['fields']))}" for it in lines if "time" in it)))
         cursors.append(cursor)
     others = {"meter.young": 1, "meter.third": 1, "other.v": 1}
-    wanted = [others | {"meter.kwh": ROWS, "meter.second": 1}, {}, {}] if CONTROL else [others, {"second.second": 1}, {"first.energy": ROWS * 2 // 3}]
+    wanted = [others | {"meter.kwh": ROWS, "meter.second": 1}, {}, {}] if CONTROL else [others, {"second.second": 1}, {"first.kwh": ROWS * 2 // 3}]
     plant.kill(*plant.nodes)
     plant.nodes[0].entry["argv"][0] = os.environ["WINDLASS_0_8_BINARY"]
     plant.revive()

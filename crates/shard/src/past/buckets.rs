@@ -103,18 +103,17 @@ impl<'a> CutBuckets<'a> {
         }
         let (stored, mut all) = (erasures(catalog, database.id, i64::MIN).of_table, Vec::new());
         // Those that have been taken back are off the record, but each has left a list under its entry.
-        let (mut undone, entries) =
-            (PastDeletes::default(), BTreeSet::from_iter(kept.stamps.values().copied()));
+        let (mut undone, entries) = (Vec::new(), BTreeSet::from_iter(kept.stamps.values().copied()));
         for entry in entries {
-            undone.take(&owner.past().entry(entry).await?)?;
+            let mut made = PastDeletes::default();
+            made.take(&owner.past().entry(entry).await?)?;
+            undone.extend_from_slice(made.standing(database.id));
         }
         for table in Vec::from_iter(database.tables_with_rules().map(|it| it.0)) {
             let Some(schema) = owner.log.table_by_id(database.id, table).await? else { continue };
             let mut deletes = database.rules(table).deletes.clone();
             deletes.extend(schema.undoable_deletes().filter(|it| it.sequence <= catalog.sequence()));
-            deletes.extend(
-                undone.standing(database.id).iter().filter(|it| it.0 == table).map(|it| it.1.clone()),
-            );
+            deletes.extend(undone.iter().filter(|it| it.0 == table).map(|it| it.1.clone()));
             for rules in stored(table).rollups {
                 let sealed = i64::MIN..rules.follows_from;
                 all.push(Self::new(owner, (catalog, database), (table, rules), &deletes, sealed));
