@@ -8,7 +8,7 @@ use windlass_catalog::{Database, Intent, RollupChange, expiry_step};
 
 use crate::{Chores, Outcome};
 
-/// A database with no expired row is left open, which spares its shards a purge. Its past may have some all the same, and
+/// A database with no expired row is left open, which spares its shards a purge. Its past may have deleted ones, and
 /// those that a final retention has erased leave it only once their time is sealed.
 #[derive(Default)]
 pub(crate) struct Closer {
@@ -34,7 +34,10 @@ impl Closer {
             // A shard that does not answer could not be purged either.
             let Ok(segments) = query.segments(database.id).await else { continue };
             let expired = i128::from(now) - period.as_nanos() as i128;
-            if database.final_expiries().any(|it| it.awaits_rollups(database))
+            let mut deleted_from =
+                database.tables_with_rules().filter(|it| query.catalog().keeps(it.1.invalidated));
+            let waiting = Vec::from_iter(database.final_expiries().filter(|it| it.awaits_rollups(database)));
+            if deleted_from.any(|(table, _)| waiting.iter().any(|it| it.covers(table)))
                 || segments.iter().any(|it| i128::from(it.time.min) < expired && it.rollup.is_none())
             {
                 closings.push(Intent::from(RollupChange::Close { now }.of(database)));

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tokio::time::Instant;
 use windlass_base::{ColumnKind, HashMap, Sequence, TableId};
 use windlass_batch::{Row, SeriesKey, Value};
-use windlass_catalog::{Catalog, Database, Happened, Happening, Scope};
+use windlass_catalog::{Catalog, Database, Happened, Happening, Scope, TableSchema};
 use windlass_cuts::Erased;
 use windlass_scan::{Column, Datum, Frame};
 use windlass_stream::message::Until;
@@ -124,10 +124,13 @@ impl Outlook {
 
     /// Whether a table is listed, and was so at the cursor.
     fn has_returned(&self, table: TableId) -> bool {
-        let scope = Scope::Table(self.database.id, table);
-        self.catalog.hidden(scope).is_none()
-            && !self.catalog.is_destroyed(scope)
-            && !self.ahead.happened.iter().filter_map(undropped_table).any(|it| it == table)
+        !self.catalog.is_table_dropped(self.database.id, table) && !self.may_return_after(table, 0)
+    }
+
+    /// Whether a table can be brought back, or has been from a place in `ahead` on.
+    fn may_return_after(&self, table: TableId, first: usize) -> bool {
+        self.catalog.hidden(Scope::Table(self.database.id, table)).is_some()
+            || self.renamings_of(table, first).iter().any(|it| undropped_table(it).is_some())
     }
 
     /// Whether any of a mark's tables may yet be brought back, or has been since the cursor.
@@ -289,14 +292,11 @@ impl<C: Consumer> Walk<'_, C> {
                         && row.fields().any(|(field, _)| table.schema.column_by_id(field).is_some())
                 };
                 let veiled = if may_withhold { erased.veiled_before(*id, piece.stamp) } else { i64::MIN };
-                let owed = match &outlook.due {
-                    None => None,
-                    Some(due) if outlook.was_dropped(*id, due.after) => {
-                        withheld.extend(outlook.database.veils().any(|it| it.covers(*id)).then_some(*id));
-                        continue;
-                    }
-                    Some(due) => Some(due.tables.iter().find(|it| it.0 == *id).map_or(i64::MIN, |it| it.1)),
-                };
+                let owed = outlook.due.as_ref().map(|due| {
+                    let is_veiled = || outlook.database.veils().any(|it| it.covers(*id));
+                    withheld.extend((outlook.may_return_after(*id, due.after) && is_veiled()).then_some(*id));
+                    due.tables.iter().find(|it| it.0 == *id).map_or(i64::MIN, |it| it.1)
+                });
                 for it in
                     numbers.map(|number| Found { at, number, row: plain.row(number), table }).filter(is_left)
                 {
@@ -340,13 +340,18 @@ impl<C: Consumer> Walk<'_, C> {
         for share in shares {
             for &(id, _) in &share.piece.plain().runs {
                 if outlook.may_follow(id) && !self.names.knows(id) {
-                    // Arrears have the name with which their table came back, and go to the followers of its former one too.
-                    let (mut later, undrop) =
-                        (outlook.renamings_of(id, 0), outlook.due.as_ref().map(|it| it.undrop));
-                    later.retain(|it| it.scope.column().is_some() || undrop < Some(it.sequence));
-                    let schema = names::table_before(log, catalog, (database.id, id), &later).await?;
-                    let asked = self.request.table.filter(|_| outlook.due.is_none());
-                    self.names.add(id, schema.filter(|it| asked.is_none_or(|name| *name == *it.name)), read);
+                    let is_asked =
+                        |it: &Arc<TableSchema>| self.request.table.is_none_or(|name| *name == *it.name);
+                    let mut later = outlook.renamings_of(id, 0);
+                    let mut schema =
+                        names::table_before(log, catalog, (database.id, id), &later).await?.filter(is_asked);
+                    // Arrears have the name with which their table came back, unless only its former one is followed.
+                    if let Some(due) = &outlook.due {
+                        later.retain(|it| it.scope.column().is_some() || due.undrop < it.sequence);
+                        let back = names::table_before(log, catalog, (database.id, id), &later).await?;
+                        schema = back.filter(is_asked).or(schema);
+                    }
+                    self.names.add(id, schema, read);
                 }
             }
         }
@@ -463,7 +468,7 @@ impl<C: Consumer> Walk<'_, C> {
         let Some(mark) = mark else { return Ok(None) };
         let mut is_due = false;
         for (table, veil) in outlook.undropped(entry) {
-            if veil.is_none() && mark.tables.contains(&table) {
+            if mark.tables.contains(&table) && !outlook.database.veils().any(|it| it.covers(table)) {
                 return Err(Error::too_old());
             }
             is_due |= veil.is_some() && mark.may_have(table);

@@ -25,7 +25,8 @@ with site() as plant:
     plant.save("plant", "\n".join(f"meter,id=m{n % 3} kwh=1 {old + n}" for n in range(ROWS)))
     order(plant, "POST", "delete", {"db": "plant", "table": "meter", "tags": {"id": "m0"}})
     plant.must("field", "rename", "--db", "plant", "meter", "kwh", "energy")
-    plant.must("table", "drop", "--db", "plant", "meter")
+    for action in ("drop", "undrop", "drop"):
+        plant.must("table", action, "--db", "plant", "meter")
     plant.save("plant", f"meter second=1 {old}\nmeter young=1\nother v=2")
     need(plant.ask("POST", "/query", db="plant", q="DROP SERIES FROM meter")[0] == 200, "the table to be emptied")
     plant.save("plant", "meter third=1")
@@ -45,4 +46,5 @@ with site() as plant:
     plant.revive()
     plant.await_ready()
     handed_on = follow(plant, "plant", cursors[1])[1]
-    conclude(got != wanted or len(handed_on) < len(cursors[1]), f"before and after each undrop, the consumer got {got}")
+    is_marked = len(handed_on) > 2 * len(cursors[0])
+    conclude(got != wanted or is_marked == CONTROL, f"before and after each undrop, the consumer got {got}")
