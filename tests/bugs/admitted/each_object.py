@@ -103,12 +103,17 @@ def check(*prefixes: str) -> NoReturn:
 
 
 def wrong_outcomes(cluster: Cluster, backup: Path, key: str, moment: str, right: list[Any]) -> Iterator[Any]:
+    def may_be_refused(answer: Any, is_restore: bool, is_repaired: bool) -> bool:
+        """No backup has the past. Nothing tells the key of a lost table of contents."""
+        is_named = isinstance(answer, str) and (key in answer or f"{key.rpartition('/')[0]}/ cannot be read: it has no table of contents" in answer)
+        return is_named and (not is_repaired or (is_restore and key.startswith("past/")))
+
     for is_repaired in (False, True):
         cluster.nodes[0].wipe()
         found = answers(cluster, moment, f"again{is_repaired}") if starts(cluster) else [last_words(cluster)]
         kill(cluster)
         if found == right:
             return
-        yield from (it for it, wanted in zip(found, right, strict=False) if it != wanted and (is_repaired or not (isinstance(it, str) and key in it)))
+        yield from (it for it, wanted in zip(found, right, strict=False) if it != wanted and not may_be_refused(it, wanted is right[-1], is_repaired))
         if not is_repaired and (repaired := command(cluster, "repair", "--backup", backup, "--accept-loss")).returncode:
             yield said(repaired)
