@@ -25,6 +25,22 @@ That load has no statements, feeds or PostgreSQL clients, and these costs are no
 | A restore or an undelete waits for a backup's pin | About 60 s after a backup that was killed |
 | CSV has a new writer | |
 
+## Later fixes
+
+The same benchmark, in two more series. No request failed, and no answer was wrong.
+
+| | 0.8.0 | 7efaf19c | 0.8.0 | 356a868c |
+|---|---|---|---|---|
+| Cores | 2.44, 2.65, 2.40 | 2.52, 2.38, 2.71 | 2.14, 2.27, 2.80 | 2.23, 2.56, 3.15 |
+| Acknowledgement, p99, ms | 15.4, 14.8, 15.4 | 14.9, 14.2, 15.6 | 13.4, 13.9, 17.0 | 13.8, 15.4, 21.5 |
+| With new schema | 30.8, 30.8, 28.9 | 30.8, 29.4, 34.6 | 27.1, 29.8, 35.3 | 28.0, 32.8, 43.3 |
+| Latest reading | 8.2, 8.5, 8.9 | 7.8, 8.0, 8.6 | 7.3, 7.2, 9.0 | 7.3, 8.8, 12.2 |
+| Listings a second | 35, 33, 33 | 65, 55, 55 | 34, 33, 43 | 54, 54, 65 |
+
+In the second series the host grew more crowded with every run, and 356a868c ran second in each pair. It took 4 to 13% more CPU, and how much of that is its own is not known.
+
+The fixes cost about 20 listings a second. The sweep's second listing was suspected, but taking it out did not lower the figure. The cause has not been found.
+
 ## A true roll
 
 One run rolled 10 nodes and the store from 0.8.0 to 2d1074c9 under a tenth of that load, in debug builds beside other tests. No answer was wrong, no request to a ready node

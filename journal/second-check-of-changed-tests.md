@@ -39,6 +39,8 @@ This covers every change to an existing test in 761009aa..ffa32a11, which is thr
 
 ## Promises that are weaker than in 0.8.0
 
+Since this reading, the rollup's bucket, the rows of an undrop, the minute's bytes, the depth of subqueries and the expired quarter have been mended.
+
 | Page | What it now allows |
 |---|---|
 | `past.md` | A restored rollup's bucket with later writes, or none (P8). 409 for some restores that 0.8.0 answered. A consumer that must query rows which an undrop brings back (P9), though the feed now tells it of them. A minute's bytes that outlast `retain --now` |

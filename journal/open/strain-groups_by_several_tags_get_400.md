@@ -1,6 +1,6 @@
 # Groups by several tags get 400 for memory
 
-Script: `tests/bugs/strain/bug_groups_by_several_tags_get_400.py`. Admitted by the author of [an earlier fix](sql-groups_in_parts_pass_memory.md).
+Script: `tests/bugs/strain/bug_groups_by_several_tags_get_400.py`. Admitted by the author of [an earlier fix](../bugs/sql-groups_in_parts_pass_memory.md).
 
 **How it shows.** `increase` and `last_value` by site, device, channel and hour get 400.
 
