@@ -39,7 +39,20 @@ The same benchmark, in two more series. No request failed, and no answer was wro
 
 In the second series the host grew more crowded with every run, and 356a868c ran second in each pair. It took 4 to 13% more CPU, and how much of that is its own is not known.
 
-The fixes cost about 20 listings a second. The sweep's second listing was suspected, but taking it out did not lower the figure. The cause has not been found.
+### The listings
+
+The fixes cost one more listing each time that a shard changes its owner. The new owner lists the shard's earlier manifests, so as to notice an old copy of one (`unless_replaced` in
+crates/shard/src/claim.rs). A roll moves each of the benchmark's 400 databases away and back, which makes 800 listings in its 40 s: the 20 a second that were seen. The sweep's second listing had been suspected, wrongly.
+
+A proxy before MinIO counted them by prefix, on 6 nodes with 100 databases under a light mix, in one run of each build:
+
+| Listings of | In 15 s of calm: 0.8.0 | 4e38845c | In a restart of every node: 0.8.0 | 4e38845c |
+|---|---|---|---|---|
+| `past/DATABASE/version/SHARD/` | 0 | 0 | 0 | 200 |
+| `past/DATABASE/replaced/SHARD/` | 0 | 0 | 202 | 200 |
+| All others | 4 | 3 | 101 | 78 |
+
+It stays. It runs beside the manifest's read, so a takeover waits no longer, and without it deleted rows can come back.
 
 ## A true roll
 
