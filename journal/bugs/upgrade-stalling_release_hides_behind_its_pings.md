@@ -12,4 +12,4 @@ Found by an independent test, before this round's fixes. `tests/bugs/upgrade/bug
 
 **Tests.** The script, with and without `--control`.
 
-A roll of a lone node has no other pings to go by, and can still miss such a release.
+A roll of a lone node has no other pings to go by, and [was fixed later](upgrade-lone_node_passes_a_release_that_stalls.md).

@@ -85,6 +85,8 @@ pub fn judge(window: &Window, on_trial: &[String], before: &Baseline) -> Vec<Fin
         let nodes = window.nodes.iter().filter(|(name, _)| on_trial.contains(name) == is_tried);
         Figures::sum(nodes.map(|node| node.1)).pings.quantile(0.75)
     });
+    // A lone node has no steps beside others, in which such a release would have shown.
+    let pings = pings.filter(|_| window.nodes.len() > 1);
     let findings = faults(window, on_trial, before, growth(pings, before.fleet.pings.quantile(0.75)));
     if !findings.is_empty() {
         return findings;

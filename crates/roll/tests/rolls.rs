@@ -157,6 +157,16 @@ fn stalls_of_the_machines_do_not_pass_a_slow_release() {
 }
 
 #[test]
+fn a_lone_nodes_own_pings_do_not_pass_a_slow_release() {
+    let (roll, _) = run(1, &JUDGED, |number, _, window| {
+        set(window, Health(0.1, 0, 0.5), |_| number > 0);
+        let pings = window.nodes.values_mut().filter(|_| number > 0).map(|it| &mut it.pings);
+        pings.for_each(|pings| (0..1000).for_each(|_| pings.record(0.1)));
+    });
+    assert_eq!(roll.phase, Phase::TurnedBack);
+}
+
+#[test]
 fn a_few_requests_where_there_were_none_do_not_pass_a_slow_release() {
     let (roll, _) = run(3, &JUDGED, |number, _, window| {
         set(window, Health(0.05, 0, 0.5), |_| number > 0);
