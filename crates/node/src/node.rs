@@ -115,9 +115,9 @@ impl Node {
     }
 
     /// Waits for the scans that began here before the shards moved, for as long as their queries read them.
-    pub async fn scans_finished(&self) {
+    pub async fn finish_scans(&self) {
         if let Some(session) = self.session() {
-            session.shards.scans_finished().await;
+            session.shards.finish_scans().await;
         }
     }
 

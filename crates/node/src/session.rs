@@ -78,7 +78,7 @@ impl Session {
     }
 
     pub(crate) async fn leave(&self) {
-        let _ = timeout(DRAIN_STEP, self.shards.scans_finished()).await;
+        let _ = timeout(DRAIN_STEP, self.shards.finish_scans()).await;
         let leave = async {
             // When the whole cluster stops, the last nodes still own shards.
             self.shards.flush_all().await;

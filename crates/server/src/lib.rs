@@ -106,7 +106,7 @@ impl Server {
         if tokio::time::timeout_at(deadline, server.door.slots.finish()).await.is_err() {
             tracing::warn!("some requests have run for longer than a query may, and are cut off");
         }
-        let _ = tokio::time::timeout_at(deadline, server.door.node.scans_finished()).await;
+        let _ = tokio::time::timeout_at(deadline, server.door.node.finish_scans()).await;
         if !server.spend_bindings().await {
             return tracing::warn!(
                 "not every node could be told of the values that are bound here, so this one stops as in a crash"

@@ -174,11 +174,16 @@ impl Shards {
         compact::revert::left(&self.0, catalog)
     }
 
-    /// Waits until no scan is running here. A scan goes on after its shard has moved, but not after the
-    /// node has left, so a drain waits for this in between, for as long as it cares to.
-    pub async fn scans_finished(&self) {
+    /// How many scans have a cursor here.
+    pub fn open_scans(&self) -> usize {
+        self.0.scans.open_count()
+    }
+
+    /// Waits until no scan is running here, and from then on begins none that takes several replies. A scan goes on after
+    /// its shard has moved, but not after the node has left, so a drain waits for this in between, for as long as it cares to.
+    pub async fn finish_scans(&self) {
         const POLL: Duration = Duration::from_millis(10);
-        while self.0.scans.open_count() > 0 {
+        while !self.0.scans.shut_if_idle() {
             sleep(POLL).await;
         }
     }

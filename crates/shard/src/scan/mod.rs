@@ -7,6 +7,7 @@ mod run;
 mod share;
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -39,6 +40,8 @@ const PIN_LIFETIME: Duration = Duration::from_secs(10);
 
 pub(crate) struct Scans {
     cursors: Mutex<HashMap<CursorId, Arc<Cursor>>>,
+    /// Whether this node is about to leave, and opens no more. It is set and read under the lock of `cursors`.
+    is_shut: AtomicBool,
     /// The last cursors that were closed before they had been opened.
     closed_early: Mutex<VecDeque<CursorId>>,
     pins: Mutex<HashMap<PinKey, (run::Pinned, Instant)>>,
@@ -118,6 +121,7 @@ impl Scans {
         Self {
             computing: OnceLock::new(),
             cursors: Mutex::default(),
+            is_shut: AtomicBool::new(false),
             closed_early: Mutex::default(),
             pins: Mutex::default(),
             paging: ScanPermits::with_spares(config.working_bytes / 2),
@@ -141,6 +145,12 @@ impl Scans {
 
     pub fn open_count(&self) -> usize {
         self.cursors.lock().len()
+    }
+
+    /// Returns whether no cursor is open. If so, none will be.
+    pub fn shut_if_idle(&self) -> bool {
+        let cursors = self.cursors.lock();
+        self.is_shut.fetch_or(cursors.is_empty(), Ordering::Relaxed) || cursors.is_empty()
     }
 
     fn close_for_asker(&self, id: CursorId) {
@@ -285,6 +295,9 @@ where
     let mut cursors = owner.scans.cursors.lock();
     if cursors.contains_key(&id) {
         return None;
+    }
+    if owner.scans.is_shut.load(Ordering::Relaxed) {
+        return Some(Reply::Retry("its owner is leaving".into()).into());
     }
     if cursors.len() >= 2 * MAX_CURSORS || cursors.len() >= MAX_CURSORS && count_own(&cursors) >= FEW_CURSORS
     {

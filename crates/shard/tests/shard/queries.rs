@@ -108,7 +108,24 @@ async fn a_long_scan_keeps_its_snapshot_through_a_compaction_and_a_move() {
     assert_eq!(cluster.segment_keys().await.len(), 3, "the inputs wait for the scan");
     cluster.hand(table, &b).await;
     assert!(points(frames).await.unwrap() == many_points());
-    a.shards.scans_finished().await;
+    a.shards.finish_scans().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_reaches_a_leaving_owner_goes_to_the_next() {
+    let cluster = Cluster::new().await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &many_points()).await;
+    let query = cluster.reader().begin().await.unwrap();
+    a.shards.finish_scans().await;
+    let leave = async {
+        pass(1).await;
+        cluster.hand(table, &b).await;
+        cluster.kill(&a).await;
+    };
+    let (frames, ()) = tokio::join!(query.scan(table.database, scan(table)), leave);
+    assert!(points(frames.unwrap()).await.unwrap() == many_points());
 }
 
 #[tokio::test(start_paused = true)]
@@ -126,7 +143,7 @@ async fn frames_that_are_handed_over_within_a_node_come_whole() {
         drop(dropped);
         assert!(points(whole).await.unwrap() == many_points());
     }
-    a.shards.scans_finished().await;
+    a.shards.finish_scans().await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -154,10 +171,10 @@ async fn a_scan_is_cancelled_by_a_drop_and_fails_if_its_owner_dies() {
     cluster.write(table, &many_points()).await;
     let query = cluster.reader().begin().await.unwrap();
     let frames = query.scan(table.database, scan(table)).await.unwrap();
-    assert!(a.shards.scans_finished().now_or_never().is_none());
+    assert!(a.shards.finish_scans().now_or_never().is_none());
     drop(frames);
     settle().await;
-    assert!(a.shards.scans_finished().now_or_never().is_some());
+    assert_eq!(a.shards.open_scans(), 0);
 
     let mut frames = query.scan(table.database, scan(table)).await.unwrap();
     assert!(frames.next().await.unwrap().is_ok());
