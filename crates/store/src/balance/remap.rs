@@ -91,12 +91,7 @@ impl Balancer {
             return announce(Seating::first_version_of(era)).await;
         }
         // A process that has heard of the era uses no route from before it.
-        let has_heard =
-            |slot| peers.profile(slot).is_some_and(|it| it.seating >= Seating::first_version_of(era));
-        if !peers.roster().serving().all(|slot| has_heard(slot) || !peers.is_up(slot)) {
-            return Ok(false);
-        }
-        if Instant::now() < self.merge_at {
+        if !peers.have_all_heard_of(era) || Instant::now() < self.merge_at {
             return Ok(false);
         }
         let mut groups = Groups::new();

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Group;
-use crate::command::Operation;
+use crate::command::{Command, Operation};
 use crate::layout::GroupId;
 use crate::raft::Ballot;
 
@@ -26,6 +26,14 @@ impl Group {
     /// From now on gives routes to all other directories, for as long as `ballot` leads.
     pub fn doubt_only(&self, ballot: Ballot, directories: BTreeSet<String>) {
         *self.disputed.lock() = Some((ballot, directories));
+    }
+
+    /// Whether a client's write would begin a history that the rosters do not show yet. A ring that was away during the loss
+    /// can tell the two apart only by those, and would serve without the write.
+    pub(super) fn must_wait_for_rosters(&self, ballot: Ballot, command: &Command) -> bool {
+        matches!(command.unrouted().1, Command::Put { .. } | Command::Delete { .. })
+            && self.doubts_map()
+            && !self.peers.have_all_heard_of(ballot.era())
     }
 
     pub(super) fn must_wait_for_map(&self, operation: &Operation) -> bool {

@@ -91,9 +91,8 @@ impl Group {
 
     pub async fn write(&self, proposal: Proposal) -> Result<Outcome, Refusal> {
         let _writing = self.writing.read().await;
-        self.leading()?;
-        let replicas = self.replicas();
-        if !self.peers.reach_majority(&replicas) {
+        let (ballot, replicas) = (self.leading()?, self.replicas());
+        if !self.peers.reach_majority(&replicas) || self.must_wait_for_rosters(ballot, &proposal.command) {
             return Err(Refusal::NoMajority);
         }
         if !self.has_room_for(&proposal) {

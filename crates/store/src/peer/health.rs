@@ -12,6 +12,7 @@ use super::message::{Health, Profile};
 use crate::disk::room;
 use crate::layout::{GroupId, Slot};
 use crate::metrics::METRICS;
+use crate::seating::Seating;
 use crate::snapshot;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -235,6 +236,13 @@ impl Peers {
 
     pub fn is_kept_by_most(&self, group: GroupId) -> bool {
         is_most(&self.replicas(group), |slot| self.keeps(slot, group))
+    }
+
+    /// Whether every process that is up has stored a seating of the root group's `era`, or a later one.
+    pub fn have_all_heard_of(&self, era: u64) -> bool {
+        let has_heard =
+            |slot| self.profile(slot).is_some_and(|it| it.seating >= Seating::first_version_of(era));
+        self.roster().serving().all(|slot| has_heard(slot) || !self.is_up(slot))
     }
 
     /// Whether a loss cannot be accepted yet, because the seats may be those of an old disk. A group that went on in them
