@@ -1,7 +1,7 @@
 //! What a replica keeps in its machine's shared memory, which outlives a crash of the process and is in no copy of the disk.
 //! `group::resuming` says what it proves.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -61,16 +61,26 @@ impl Codec for Company {
 
 static SALT: OnceLock<u64> = OnceLock::new();
 
-/// A store that `has_moved` as a whole may be a copy, with its original's stamps and machine. From then on its memos are
+/// A copy of a store has its original's stamps, and may have its machine. Once a process `may_be_of_a_copy`, its memos are
 /// named after its address too.
-pub fn keep_apart(dir: &Path, has_moved: bool, address: &str) {
+pub fn keep_apart(dir: &Path, may_be_of_a_copy: bool, address: &str) {
     let sign = dir.join("moved");
-    if has_moved {
+    if may_be_of_a_copy {
         _ = File::create(&sign);
     }
     if sign.exists() {
         _ = SALT.set(xxh3_64(address.as_bytes()));
     }
+}
+
+/// Whether a process that still runs has the memo.
+pub fn is_in_use(stamp: Stamp) -> bool {
+    open_file(stamp).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+}
+
+fn open_file(stamp: Stamp) -> io::Result<File> {
+    let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
+    File::options().read(true).write(true).custom_flags(flags.bits() as i32).open(path(stamp))
 }
 
 fn path(stamp: Stamp) -> PathBuf {
@@ -85,13 +95,7 @@ impl Memo {
 
     /// The memo of a process that still runs is locked, and says nothing of a copy of its disk.
     fn open(stamp: Stamp) -> Option<(Self, File)> {
-        let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK;
-        let file = File::options()
-            .read(true)
-            .write(true)
-            .custom_flags(flags.bits() as i32)
-            .open(path(stamp))
-            .ok()?;
+        let file = open_file(stamp).ok()?;
         let mut bytes = Vec::new();
         file.try_lock_shared().ok()?;
         (&file).take(MOST_BYTES).read_to_end(&mut bytes).ok()?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 
 use super::Peers;
+use crate::disk::memo;
 use crate::layout::{GroupId, Slot};
 use crate::roster::{Generation, Roster};
 use crate::seating::Seating;
@@ -118,6 +119,12 @@ impl Peers {
     pub fn join(&self, seen: &Roster) {
         let mut next = seen.clone();
         if seen.store.is_some() {
+            // An empty folder does not show that its store is a copy, but the original's memos may.
+            let is_taken = |group| self.stamp(group).is_some_and(memo::is_in_use);
+            if self.began_blank && seen.layout.groups().any(is_taken) {
+                let dir = self.own.lock().dir.clone();
+                memo::keep_apart(&dir, true, &seen.members[self.me.index()].address);
+            }
             let last = self.last_generation.load(Ordering::Relaxed);
             let step = if last == 0 { 1 } else { rand::random_range(1..=LONGEST_STEP) };
             next.members[self.me.index()].generation = Generation(last + step);
