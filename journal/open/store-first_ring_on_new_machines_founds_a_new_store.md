@@ -30,6 +30,8 @@ So any fix gives up 1 or 2, or assumes that a running ring is heard within a fix
 | Considered, and not built | Why |
 |---|---|
 | Listening for over a second before founding | It passes the script, whose pause is 1 s, and slows every first start. The bug stays. |
+| Answering 503 for a missing key until the store has had a put | It would pass the script, which only gets. But a put is acknowledged as wrongly as before, and every client that reads before it writes, as a database node does, would wait for ever on a new store. |
+| Going by the memos that the earlier processes left in `/dev/shm` | It would pass the script, whose new machines are new folders. A real new machine has none. |
 | Taking in a ring only once the first ring's `--peers` names it | It gives up 2, and does nothing for stores that have grown already. |
 
 **Built, and left out:** [an explicit first start](../../experiments/first-start/README.md). The script then holds, with 503 for the key, if its rig gives the flag at each first start. With the rig as it is,

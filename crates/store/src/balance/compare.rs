@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 
-use super::remap::{Contents, Groups, position, slices_where};
+use super::remap::{Contents, Groups, contents, position, slices_where};
 use super::{Balancer, COUNT_EVERY};
 use crate::command::{Command, Operation, Query, Refusal};
 use crate::group::Group;
@@ -74,7 +74,7 @@ impl Balancer {
 
     /// The contents of a group, after which this process is known to have had the true map.
     async fn contents_beside_map(&self, root: &Group, group: GroupId) -> Result<Contents, Refusal> {
-        let contents = self.contents(group).await?;
+        let contents = contents(&self.router, group).await?;
         root.execute(Operation::Read(Query::Position)).await?;
         let is_moving = root.storage.applied.lock().state.map.moving.is_some();
         if is_moving { Err(Refusal::Moving) } else { Ok(contents) }
@@ -101,19 +101,23 @@ impl Balancer {
             let mut own = self.contents_beside_map(root, group).await?;
             own.is_behind_map = true;
             let map = root.storage.applied.lock().state.map.clone();
-            if own.strays(group, &map).next().is_none() {
+            let strays: Vec<String> = own.strays(group, &map).cloned().collect();
+            if strays.is_empty() && (peers.level() < 3 || own.sizes.is_empty()) {
                 return Ok(());
             }
-            let strays: Vec<String> = own.strays(group, &map).cloned().collect();
             // Any group may have a receipt, if their directory has left the map since they moved.
             let (mut groups, mut is_any_away) = (Groups::from([(group, own)]), false);
             let others = peers.roster().layout.groups().filter(|it| ![group, GroupId::ROOT].contains(it));
             for other in others.filter(|it| peers.roster().has_started(*it)) {
                 if peers.has_majority(other) {
-                    groups.insert(other, self.contents(other).await?);
+                    groups.insert(other, contents(&self.router, other).await?);
                 } else {
                     is_any_away |= peers.level() > 2 && map.has_used(other);
                 }
+            }
+            if strays.is_empty() {
+                self.drop_revived(&groups, group).await?;
+                return if is_any_away { Err(Refusal::NoMajority) } else { Ok(()) };
             }
             let place = |directory: &String, on| {
                 root.write(Command::Place { directory: directory.clone(), candidates: vec![on] }.into())

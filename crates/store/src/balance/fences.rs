@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 
+use super::revived;
 use crate::beat::next_beat;
 use crate::layout::GroupId;
 use crate::peer::message::{Ask, Reply};
@@ -22,6 +23,11 @@ pub async fn run(router: Arc<Router>) -> anyhow::Result<()> {
             && let Some(index) = committed_by_root(&router).await
         {
             wanting.iter().for_each(|(era, group)| group.set_fence(*era, index));
+        }
+        for group in router.groups.all().into_iter().filter(|group| group.must_drop_revived()) {
+            if revived::drop_own(&router, &group).await.is_ok() {
+                group.set_may_hold_revived(false);
+            }
         }
         next_beat(LOOK_EVERY).await;
     }

@@ -22,7 +22,7 @@ use crate::state::routes::{Edition, Part};
 impl Contents {
     /// Whether an object was put after the loss, as a leader of 0.6.0 or earlier allows by an old route. No move has
     /// carried such a one. A chunk's ID is the index of its entry, so an empty object cannot tell.
-    fn has_taken_since(&self, object: &Object) -> bool {
+    pub(super) fn has_taken_since(&self, object: &Object) -> bool {
         self.went_back_at.is_some_and(|first| object.chunks.iter().any(|chunk| chunk.id >= first))
     }
 

@@ -7,6 +7,7 @@ pub mod fences;
 mod merge;
 mod plan;
 mod remap;
+mod revived;
 mod seats;
 pub mod sizes;
 mod transfer;

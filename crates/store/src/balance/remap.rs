@@ -19,6 +19,7 @@ use crate::group::Group;
 use crate::group::storage::blocking;
 use crate::layout::GroupId;
 use crate::peer::message::{Ask, Reply};
+use crate::router::Router;
 use crate::seating::Seating;
 use crate::state::State;
 use crate::state::gate::{Gate, GateStep, Ticket};
@@ -96,7 +97,7 @@ impl Balancer {
         }
         let mut groups = Groups::new();
         for group in peers.groups_that_may_have_run().into_iter().filter(|group| *group != GroupId::ROOT) {
-            groups.insert(group, self.contents(group).await?);
+            groups.insert(group, contents(&self.router, group).await?);
         }
         let needed = groups.values().map(Contents::horizon).max().unwrap_or(0);
         while position(root) <= needed {
@@ -138,30 +139,6 @@ impl Balancer {
         announce(Seating::first_sound_version_of(era)).await
     }
 
-    pub(super) async fn contents(&self, group: GroupId) -> Result<Contents, Refusal> {
-        let position = self.router.execute(group, Operation::Read(Query::Position)).await?;
-        let leader = self.router.leader(group).ok_or(Refusal::NoMajority)?;
-        let (Outcome::Position(index), Some(Reply::Remains(state, _))) =
-            (position, self.router.ask(leader, group, Ask::Remains).await)
-        else {
-            return Err(Refusal::Unknown);
-        };
-        if state.applied.index < index {
-            return Err(Refusal::NotLeader(None));
-        }
-        let has_room = self.router.peers.have_room(leader, &self.router.peers.replicas(group));
-        let count = move || Contents {
-            sizes: sizes::count(&state),
-            went_back_at: state.era_began().map(ChunkId),
-            has_room,
-            gate: state.gate,
-            receipts: state.receipts,
-            is_behind_map: false,
-            attested: state.seating.version,
-        };
-        Ok(blocking(count).await)
-    }
-
     /// Hidden copies are incomplete, and go. A frozen source gives way to the target of that very move if it shows the
     /// keys, since it may have taken puts and deletes. Returns whether there was any of these.
     async fn end_half_moves(&self, root: &Group, groups: &Groups) -> Result<bool, Refusal> {
@@ -193,6 +170,30 @@ impl Balancer {
     ) -> Result<(), Refusal> {
         self.router.execute(group, Operation::Write(Command::Gate(ticket, step).into())).await.map(drop)
     }
+}
+
+pub async fn contents(router: &Router, group: GroupId) -> Result<Contents, Refusal> {
+    let position = router.execute(group, Operation::Read(Query::Position)).await?;
+    let leader = router.leader(group).ok_or(Refusal::NoMajority)?;
+    let (Outcome::Position(index), Some(Reply::Remains(state, _))) =
+        (position, router.ask(leader, group, Ask::Remains).await)
+    else {
+        return Err(Refusal::Unknown);
+    };
+    if state.applied.index < index {
+        return Err(Refusal::NotLeader(None));
+    }
+    let has_room = router.peers.have_room(leader, &router.peers.replicas(group));
+    let count = move || Contents {
+        sizes: sizes::count(&state),
+        went_back_at: state.era_began().map(ChunkId),
+        has_room,
+        gate: state.gate,
+        receipts: state.receipts,
+        is_behind_map: false,
+        attested: state.seating.version,
+    };
+    Ok(blocking(count).await)
 }
 
 pub fn slices_where(holds: impl Fn(usize) -> bool) -> u128 {

@@ -17,6 +17,8 @@ pub struct Fence {
     version: u64,
     /// Whether it has turned a request away since. It may be too high, if the root group has gone back too.
     is_in_doubt: bool,
+    /// Whether this replica must look for deleted keys that have come back (`balance::revived`) before it serves as the leader.
+    may_hold_revived: bool,
 }
 
 impl Group {
@@ -36,13 +38,23 @@ impl Group {
     pub fn set_fence(&self, era: u64, index: u64) {
         let mut fence = self.fence.lock();
         let version = if fence.era == era { fence.version.min(index) } else { index };
-        *fence = Fence { era, version, is_in_doubt: false };
+        *fence = Fence { era, version, is_in_doubt: false, ..*fence };
+    }
+
+    /// It may be set only before the replica takes part.
+    pub fn set_may_hold_revived(&self, is_so: bool) {
+        self.fence.lock().may_hold_revived = is_so;
+    }
+
+    pub fn must_drop_revived(&self) -> bool {
+        self.era_after_loss().is_some() && self.leads() && self.fence.lock().may_hold_revived
     }
 
     pub(super) fn has_old_route(&self, operation: &Operation) -> bool {
         let Some(era) = self.era_after_loss() else { return false };
         let mut fence = self.fence.lock();
-        let gate = Gate { fence: if fence.era == era { fence.version } else { u64::MAX }, ..Gate::default() };
+        let is_open = fence.era == era && !fence.may_hold_revived;
+        let gate = Gate { fence: if is_open { fence.version } else { u64::MAX }, ..Gate::default() };
         let is_admitted = match operation {
             Operation::Write(proposal) => {
                 let (version, command) = proposal.command.unrouted();

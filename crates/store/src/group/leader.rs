@@ -76,7 +76,7 @@ impl Group {
 
     /// The ballot that this replica leads under, once it has applied an entry of that ballot. From then on
     /// its state holds every write that was ever acknowledged, since only leaders acknowledge, after applying.
-    pub(super) fn leading(&self) -> Result<Ballot, Refusal> {
+    pub fn leading(&self) -> Result<Ballot, Refusal> {
         if self.peers.is_disputed() {
             return Err(Refusal::NoMajority);
         }

@@ -139,9 +139,12 @@ impl Group {
         } else {
             ballot
         };
-        if self.goes_on_from_a_loss(&survey, ballot.era()) {
+        let follows_a_loss = self.goes_on_from_a_loss(&survey, ballot.era());
+        if follows_a_loss {
             self.peers.set_untold_loss(true);
         }
+        // One that comes late to a loss cannot tell it from an earlier one, but for its flag.
+        self.set_may_hold_revived(self.peers.level() > 2 && (follows_a_loss || self.peers.accepts_loss));
         // Not committed: if that ballot made this replica the leader, it must not resume as one, since it
         // may have forgotten entries that it sent out.
         let voted = self.storage.log.lock().set_vote(Vote { leader_id: ballot, committed: false });
