@@ -395,7 +395,8 @@ impl<'a> Janitor<'a> {
             owner.bucket.delete_all(&spent).await?;
         }
         for database in databases {
-            terms.clean(owner, database, &garbage.remove(&database).unwrap_or_default(), &mut tally).await?;
+            let garbage = garbage.remove(&database).unwrap_or_default();
+            terms.clean(owner, (database, is_whole), &garbage, &mut tally).await?;
         }
         Ok(tally)
     }
@@ -486,10 +487,11 @@ impl Terms {
         Ok(grafts.any(|(_, graft)| graft.source == source) || copies(later) != copies(&self.catalog))
     }
 
+    /// Only a whole pass has deleted the tables of contents. A reel that went before its own would be taken for lost.
     async fn clean(
         &self,
         owner: &Owner,
-        id: DatabaseId,
+        (id, is_whole): (DatabaseId, bool),
         garbage: &BTreeSet<String>,
         tally: &mut Tally,
     ) -> Result<(), Error> {
@@ -507,6 +509,7 @@ impl Terms {
         let listed = Vec::from_iter(listed.into_iter().filter_map(|it| Some((Kept::parse(&it.key)?.1, it))));
         let stand_ins = StandIns::among(listed.iter().map(|it| it.0.clone()));
         let is_grafting = self.may_be_grafting(owner, id, !stand_ins.0.is_empty()).await?;
+        let spares_reels = !is_whole && !catalog.is_database_dropped(id);
         let is_over = catalog.is_database_dropped(id) && !is_grafting || self.keeps_none(owner).await?;
         let is_scrubbed = |key: &String| {
             !is_grafting
@@ -534,7 +537,9 @@ impl Terms {
                 (&Kept::Marker { bytes, .. }, Some(segment)) => {
                     tally.add(bytes, is_near(&segment), kept.until())
                 }
-                (Kept::Reel(reel), _) if !has_expired && !self.is_behind(reel.stream, reel.end) => {
+                (Kept::Reel(reel), _)
+                    if spares_reels || !has_expired && !self.is_behind(reel.stream, reel.end) =>
+                {
                     oldest_reel = oldest_reel.min(reel.stamp);
                     tally.add(size, is_near(&key), None);
                 }
