@@ -8,8 +8,8 @@ Found by a reading of the fix for a dead one. `tests/bugs/past/bug_restore_lacks
 
 **Attempts.** Adding those writes, as for a dead writer, would add those from after the pause too, since their slots have the same stamp.
 
-**Fix.** A writer that wakes over 0.5 s late notes since when it has owed that cut. A restore into that stretch gets 409 if its database has uncut rows.
+**Fix.** A writer whose cut is late notes since when it has owed that, as it now does [in an outage](past-restore_into_a_cut_from_the_store_lacks_writes.md). A restore into that stretch gets 409 if its database has uncut rows.
 
-**Cost.** A pause that begins while the cut is on its way, or is shorter, leaves no note. Neither does a writer of 0.8.0, nor one beyond 4,096 in an undo window.
+**Cost.** A writer of 0.8.0 leaves no note, nor does one beyond 4,096 in an undo window.
 
 **Tests.** The script.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use windlass_base::{Env, Sequence};
 use windlass_catalog::PastChange;
 use windlass_catalog::records::CUTS;
@@ -16,8 +16,9 @@ use windlass_log::{CommitError, Log};
 pub const CUT_EVERY: Duration = Duration::from_millis(750);
 /// Writers wait up to this much longer, so that most of them hear of the first one's cut and ask for none.
 const SPREAD: Duration = Duration::from_millis(120);
-/// A writer that wakes this much too late has been paused.
-const OVERSLEPT: Duration = Duration::from_millis(500);
+/// Rows that are in no cut after this long have been held up, by a pause or by the catalog.
+const OVERDUE: Duration = Duration::from_millis(1250);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Makes a cut that holds every write acknowledged before the call, unless another has just been made. So one that is held
 /// up on its way never follows a newer one.
@@ -34,20 +35,17 @@ pub async fn keep_cutting<F: Future<Output = i64>>(
     now: impl Fn() -> F,
 ) {
     let (mut entries, mut topology) = (log.subscribe(), log.subscribe_topology());
-    let (mut seen, mut owed_since) = ((None, Instant::now()), None);
+    let mut seen = (None, Instant::now());
     while topology.wait_for(|catalog| catalog.committed_level() >= CUTS.level()).await.is_ok() {
         let (catalog, written_at) = (entries.borrow_and_update().clone(), *written.borrow_and_update());
         let last = catalog.last_cut().map(|cut| cut.sequence);
         if seen.0 != last {
-            owed_since = None;
             seen = (last, Instant::now() + CUT_EVERY + SPREAD.mul_f64(env.random() as f64 / u64::MAX as f64));
-        }
-        if last.is_some_and(|last| written_at >= last) {
-            owed_since.get_or_insert_with(Instant::now);
         }
         let me = log.incarnation();
         let coordinates = catalog.coordinator() == Some(me);
-        let has_changed = owed_since.is_some() || coordinates && Some(catalog.sequence()) > last;
+        let has_changed =
+            last.is_some_and(|last| written_at >= last) || coordinates && Some(catalog.sequence()) > last;
         let is_due = has_changed && (catalog.horizon().is_some() || catalog.level() >= CUTS.level());
         // Most members of a large cluster need not wake for each entry.
         let may_be_due = is_due || coordinates || catalog.streams().any(|it| it.writer() == me);
@@ -55,12 +53,8 @@ pub async fn keep_cutting<F: Future<Output = i64>>(
         tokio::select! {
             biased;
             () = sleep_until(seen.1), if is_due => {
-                let late = owed_since.filter(|&since| seen.1.max(since).elapsed() > OVERSLEPT);
                 let (time, after) = (now().await, last.unwrap_or_default());
-                let mut changes = vec![PastChange::Cut { time, after }.into()];
-                let since = late.map(|since| time.saturating_sub(since.elapsed().as_nanos() as i64));
-                changes.extend(since.and_then(|since| log.current().note_late_cut(after, since)));
-                if let Err(error) = log.commit(changes).await {
+                if let Err(error) = log.commit(PastChange::Cut { time, after }).await {
                     tracing::debug!(%error, "cannot make a cut yet");
                     sleep(env.jitter(CUT_EVERY)).await;
                 }
@@ -69,5 +63,43 @@ pub async fn keep_cutting<F: Future<Output = i64>>(
             Ok(()) = written.changed(), if !is_due => {}
             _ = topology.changed() => {}
         }
+    }
+}
+
+/// Runs beside [`keep_cutting`], and notes since when this member has had rows that a cut was late for.
+pub async fn note_late_cuts<F: Future<Output = i64>>(
+    env: Env,
+    log: Log,
+    mut written: watch::Receiver<Sequence>,
+    now: impl Fn() -> F,
+) {
+    let mut entries = log.subscribe();
+    loop {
+        let (stamp, last) = (*written.borrow_and_update(), log.current().last_cut());
+        if let Some(last) = last.filter(|it| it.sequence <= stamp) {
+            let owed_since = Instant::now();
+            let mut next_cut = async || entries.wait_for(|it| it.last_cut() != Some(last)).await.is_ok();
+            _ = timeout(OVERDUE, next_cut()).await;
+            if owed_since.elapsed() >= OVERDUE {
+                let since = now().await.saturating_sub(owed_since.elapsed().as_nanos() as i64);
+                env.spawn(note(log.clone(), last.sequence, since));
+            }
+            if !next_cut().await {
+                return;
+            }
+        } else if written.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// It outlasts an outage of the catalog, whoever's cut ends that.
+async fn note(log: Log, after: Sequence, since: i64) {
+    let missing = || log.current().note_late_cut(after, since).filter(|_| log.halt().is_none());
+    while let Some(note) = missing()
+        && let Err(CommitError::Log(error)) = log.commit(note).await
+    {
+        tracing::debug!(%error, "cannot note a late cut yet");
+        sleep(RETRY_PAUSE).await;
     }
 }

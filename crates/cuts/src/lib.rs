@@ -25,7 +25,7 @@ mod version;
 
 use std::collections::BTreeSet;
 
-pub use cutter::{CUT_EVERY, keep_cutting, make};
+pub use cutter::{CUT_EVERY, keep_cutting, make, note_late_cuts};
 pub use erased::{Erased, Gone};
 pub use expired::CURSOR_ENTRIES;
 pub use gap::{Gap, GapId};

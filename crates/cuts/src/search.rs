@@ -28,6 +28,8 @@ pub struct Lull {
     pub last: Cut,
     /// The cut that ends it.
     pub next: Cut,
+    /// The wall time by which that had been committed. It may have been held up on its way.
+    pub end: i64,
 }
 
 struct Era {
@@ -144,7 +146,8 @@ impl Past<'_> {
             ));
         }
         // A coordinator that lives makes a cut after each entry.
-        Ok(Some(Lull { last: if author.incarnation == first.incarnation { cut } else { last }, next }))
+        let last = if author.incarnation == first.incarnation { cut } else { last };
+        Ok(Some(Lull { last, next, end: next.time.max(author.wall_time) }))
     }
 
     /// The same, unless that cut was held up on its way until well after `time`, and may hold what was sent meanwhile.

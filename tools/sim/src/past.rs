@@ -10,6 +10,7 @@ use windlass_base::Sequence;
 use windlass_blob::Backend;
 use windlass_catalog::PastChange;
 use windlass_node::Session;
+use windlass_shard::Unrestored;
 
 use crate::history::{Contents, Read, Span, Table, Tick};
 use crate::{Sim, select};
@@ -87,7 +88,12 @@ async fn watch(sim: Sim, mut stopped: oneshot::Receiver<()>) -> Restores {
 /// As the server does it.
 async fn restore(sim: Sim, name: &'static str, time: i64) -> Result<(&'static str, Sequence), String> {
     let ask = async move |session: Arc<Session>| {
-        let prepared = session.shards.prepare_restore(TABLES[0].database, None, time, name).await;
+        let prepare = |time| session.shards.prepare_restore(TABLES[0].database, None, time, name);
+        let prepared = match prepare(time).await {
+            // The time that such a refusal offers must be granted.
+            Err(Unrestored::Uncut([before, after])) if before < time && time < after => prepare(after).await,
+            prepared => prepared,
+        };
         let prepared = prepared.map_err(|why| why.to_string())?;
         let graft = PastChange::Graft { database: prepared.database, graft: prepared.graft.clone() };
         session.log.commit(graft).await.map_err(|why| why.to_string())?;

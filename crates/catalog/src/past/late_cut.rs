@@ -11,10 +11,11 @@ use crate::{Catalog, Change, Record, Scope};
 const MOST: usize = 4096;
 
 impl Catalog {
-    /// The change by which a writer tells that it has owed the cut `after` another `since` a wall time.
+    /// The change by which a writer tells that it has owed the cut `after` another `since` a wall time, if that is news.
     pub fn note_late_cut(&self, after: Sequence, since: i64) -> Option<Change> {
-        let has_room = self.attachments.of_type(LATE_CUT).count() < MOST;
-        has_room.then(|| Change::Attach(note(LATE_CUT, Scope::Cluster, &(after, since).encode(), Vec::new())))
+        let is_news = self.keeps(after) && self.cut_owed_since(after).is_none_or(|known| since < known);
+        (is_news && self.attachments.of_type(LATE_CUT).count() < MOST)
+            .then(|| Change::Attach(note(LATE_CUT, Scope::Cluster, &(after, since).encode(), Vec::new())))
     }
 
     /// The earliest such time.

@@ -53,6 +53,7 @@ pub(crate) fn start(owner: &Arc<Owner>) {
         }
     };
     let (env, written) = (&owner.env, owner.streams.written());
+    env.spawn(windlass_cuts::note_late_cuts(env.clone(), owner.log.clone(), written.clone(), now.clone()));
     env.spawn(windlass_cuts::keep_cutting(env.clone(), owner.log.clone(), written, now));
     env.spawn(janitor::run(owner.clone()));
     env.spawn(loans::follow_scans(owner.clone()));

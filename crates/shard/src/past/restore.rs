@@ -43,6 +43,12 @@ pub enum Unrestored {
     /// With the earliest time that is kept.
     #[error("the past does not reach back so far")]
     TooEarly(i64),
+    /// With the nearest times on either side that can be had.
+    #[error(
+        "the state at that time is not known: no cut has the last writes before it, since their writer was paused or \
+         the catalog could not commit"
+    )]
+    Uncut([i64; 2]),
     #[error("{0}")]
     NotFound(String),
     #[error(transparent)]

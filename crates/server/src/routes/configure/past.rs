@@ -163,6 +163,11 @@ fn explain(why: Unrestored) -> ApiError {
         Unrestored::TooEarly(first) => {
             ApiError::invalid(format!("the past reaches back only to {}", timestamp(first)))
         }
+        Unrestored::Uncut([before, after]) => {
+            // They are shown in whole seconds.
+            let [before, after] = [before, after.saturating_add(999_999_999)].map(timestamp);
+            ApiError::conflict(format!("{why}; restore to {before} or before, or to {after} or after"))
+        }
         Unrestored::NotFound(what) => ApiError::not_found(what),
         Unrestored::Failed(Error::Commit(error)) => windlass_door::uncommitted(error).into(),
         Unrestored::Failed(error) if error.is_lasting() => ApiError::conflict(error),

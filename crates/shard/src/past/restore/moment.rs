@@ -1,9 +1,10 @@
 //! Which state of a database a time means.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{DatabaseId, Sequence};
 use windlass_catalog::{Catalog, Cut, LastWrite};
 use windlass_cuts::{CUT_EVERY, Lull, PastError};
@@ -18,6 +19,8 @@ use crate::past::logged::Logged;
 const MOST_AHEAD: Duration = Duration::from_secs(8);
 /// A cut may follow the one before it by this much, and a state may hold what was sent this much after its time.
 const MARGIN: i64 = 1_000_000_000;
+/// A writer has noted that a cut was late within this of that cut.
+const NOTED_WITHIN: i64 = 2 * MARGIN;
 /// A cluster that makes cuts seals a dead writer out well within this.
 const SEALED_WITHIN: i64 = 300 * MARGIN;
 
@@ -36,10 +39,20 @@ pub(super) async fn at(owner: &Owner, name: &str, time: i64) -> Result<(Arc<Cata
     let lull = past.lull_after(&catalog, cut, time).await?;
     let last = lull.as_ref().map_or(cut, |it| it.last);
     let (then, _) = past.catalog_at(last.sequence, None).await?;
-    match lull.zip(then.database_meant(name).map(|it| it.id)) {
-        Some((lull, database)) => Ok(with_uncut_writes(owner, then, database, (cut, lull), time).await?),
-        None => Ok((then, last)),
+    let Some(lull) = lull else { return Ok((then, last)) };
+    let Some(database) = then.database_meant(name).map(|it| it.id) else {
+        let is_new =
+            async { Ok(past.catalog_at(lull.next.sequence, None).await?.0.database_meant(name).is_some()) };
+        Box::pin(check_for_late_cut(owner, (cut, &lull), time, is_new)).await?;
+        return Ok((then, last));
+    };
+    let (state, below, is_whole) =
+        with_uncut_writes(owner, then.clone(), database, (cut, &lull), time).await?;
+    if !is_whole {
+        let lacks_rows = has_rows(owner, &then, database, below.sequence..lull.next.sequence);
+        Box::pin(check_for_late_cut(owner, (cut, &lull), time, lacks_rows)).await?;
     }
+    Ok((state, below))
 }
 
 /// A catalog with a cut that is later than `time`. Until then one for that time could still come, and a second restore
@@ -68,14 +81,37 @@ async fn cut_after(owner: &Owner, time: i64) -> Result<Arc<Catalog>, Error> {
     Ok(catalog)
 }
 
-/// Adds what a writer had acknowledged by `time`, if it died before it asked for the next cut.
+/// Refuses a state that lacks writes from the lull, if a living writer had acknowledged any well before `time`.
+async fn check_for_late_cut(
+    owner: &Owner,
+    (cut, lull): (Cut, &Lull),
+    time: i64,
+    lacks_writes: impl Future<Output = Result<bool, Error>>,
+) -> Result<(), Unrestored> {
+    let last_whole = |now: Arc<Catalog>| {
+        now.cut_owed_since(cut.sequence).map(|since| since.saturating_add(MARGIN)).filter(|&it| it < time)
+    };
+    let age = owner.clock.for_cuts().saturating_sub(lull.end).clamp(0, NOTED_WITHIN);
+    let noted_by = Instant::now() + Duration::from_nanos((NOTED_WITHIN - age).unsigned_abs());
+    if age == NOTED_WITHIN && last_whole(owner.log.current()).is_none() || !lacks_writes.await? {
+        return Ok(());
+    }
+    sleep_until(noted_by).await;
+    match last_whole(owner.log.fresh().await?) {
+        Some(before) => Err(Unrestored::Uncut([before, lull.end])),
+        None => Ok(()),
+    }
+}
+
+/// Adds what a writer had acknowledged by `time`, if it died before it asked for the next cut. Also tells whether all the
+/// database's writers had.
 async fn with_uncut_writes(
     owner: &Owner,
     then: Arc<Catalog>,
     database: DatabaseId,
-    (cut, Lull { last, next }): (Cut, Lull),
+    (cut, &Lull { last, next, .. }): (Cut, &Lull),
     time: i64,
-) -> Result<(Arc<Catalog>, Cut), Error> {
+) -> Result<(Arc<Catalog>, Cut, bool), Error> {
     let mut ends = Vec::new();
     for id in Vec::from_iter(then.streams_of(database).map(|it| it.id)) {
         // A dead writer has been sealed out once its stream answers.
@@ -104,27 +140,18 @@ async fn with_uncut_writes(
     let ended = Vec::from_iter(ends.iter().filter(had_ended));
     let uncut =
         ended.iter().filter_map(|it| it.slot).filter(|it| (last.sequence..next.sequence).contains(&it.0));
-    let Some((stamp, [_, late])) = uncut.max() else {
-        if now.cut_owed_since(cut.sequence).is_some_and(|since| since.saturating_add(MARGIN) < time)
-            && has_rows(owner, &then, database, Sequence(next.sequence.0 - 1)).await?
-        {
-            let why =
-                "a writer was paused before a cut had its last writes; restore to before or after that pause";
-            return Err(PastError::Unproved(why).into());
-        }
-        return Ok((then, last));
-    };
+    let Some((stamp, [_, late])) = uncut.max() else { return Ok((then, last, false)) };
     let (at_cut, then) = (then.clone(), owner.past().catalog_after(Some(then), stamp).await?);
     // That release restores to the last cut, and two restores to one time must agree.
     if owner.log.current().roster().any(|it| it.version == "0.8.0") {
         if then.invalidated_since(database, last.sequence)
-            || has_rows(owner, &at_cut, database, stamp).await?
+            || has_rows(owner, &at_cut, database, last.sequence..stamp.next()).await?
         {
             let why = "a writer had just died, and a node of release 0.8.0 would restore that time without its last \
                        writes; restore once no node runs that, or to after the failover";
             return Err(PastError::Unproved(why).into());
         }
-        return Ok((at_cut, last));
+        return Ok((at_cut, last, false));
     }
     // Until the next entry, a writer that lived gave its slots the same stamp.
     let are_silent = then
@@ -134,20 +161,20 @@ async fn with_uncut_writes(
         let why = "a writer had just died, and no cut parts its last writes from later ones; restore to after its failover";
         return Err(PastError::Unproved(why).into());
     }
-    Ok((then, Cut { sequence: stamp.next(), time: late.min(time) }))
+    Ok((then, Cut { sequence: stamp.next(), time: late.min(time) }, are_silent))
 }
 
-/// Whether a database has rows that came too late for the cut with which a catalog ends, and are stamped up to `stamp`.
+/// Whether a database has rows that came too late for the cut with which a catalog ends, and have one of these stamps.
 async fn has_rows(
     owner: &Owner,
     cut: &Catalog,
     database: DatabaseId,
-    stamp: Sequence,
+    stamps: Range<Sequence>,
 ) -> Result<bool, Error> {
     for (stream, from) in Vec::from_iter(cut.streams_of(database).map(|it| (it.id, it.trimmed_to()))) {
-        let mut logged = Logged::open(owner, cut, (database, stream, from), stamp.next()).await?;
+        let mut logged = Logged::open(owner, cut, (database, stream, from), stamps.end).await?;
         while let Some(pieces) = logged.next().await? {
-            if pieces.iter().any(|it| it.stamp >= cut.sequence()) {
+            if pieces.iter().any(|it| it.stamp >= stamps.start) {
                 return Ok(true);
             }
         }
