@@ -11,7 +11,7 @@ use windlass_cuts::{PastError, Piece, Rows, keys};
 use windlass_manifest::{Part, Rank};
 use windlass_segment::{Engine, Keep, Memtable};
 use windlass_stream::slot::{SlotId, directory};
-use windlass_stream::{Setback, Want};
+use windlass_stream::{Setback, Want, fill_gap};
 
 use super::lists;
 use crate::Error;
@@ -70,6 +70,18 @@ impl<'a> Logged<'a> {
         Err(PastError::lost(&key, "it was lost, and a repair has done without its rows"))
     }
 
+    /// Returns whether `key` is that of a slot whose gap is filled now. Its writer looks for it only once in a round.
+    async fn take_back(&self, key: &str) -> Result<bool, PastError> {
+        let (past, Some(id)) = (self.owner.past(), SlotId::parse(key)) else { return Ok(false) };
+        let bucket = past.bucket;
+        let Some(object) = bucket.get(key).await? else { return Ok(past.gap(id.into()).await?.is_none()) };
+        let is_filled = fill_gap(bucket, &self.owner.log.fresh().await?, id, &object.body).await?;
+        if is_filled {
+            bucket.delete(key).await?;
+        }
+        Ok(is_filled)
+    }
+
     /// From the reels or, if the slot is not trimmed yet, from the stream's writer.
     async fn read(&self) -> Result<Rows, PastError> {
         let Self { owner, database, stream, from, .. } = *self;
@@ -88,6 +100,7 @@ impl<'a> Logged<'a> {
                         let why = format!("it has no table of contents for slot {from}");
                         Err(PastError::lost(&format!("{}s{stream}/", keys::ROOT), why))
                     }
+                    Err(PastError::Lost { key, .. }) if self.take_back(&key).await? => continue,
                     rows => rows,
                 };
             };

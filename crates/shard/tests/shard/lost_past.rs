@@ -117,6 +117,32 @@ async fn an_answer_is_right_or_names_the_object_and_is_right_once_that_is_back()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restore_has_the_rows_of_a_trimmed_slot_as_soon_as_that_is_back() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    pass(2).await;
+    cluster.write(table, &fleet(1, 1)).await;
+    let key = cluster.keys("wal/").await.pop().unwrap();
+    cluster.write(table, &fleet(2, 2)).await;
+    let (at, all) = (cluster.moment().await, cluster.read(table).await);
+    cluster.write(table, &fleet(3, 3)).await;
+    cluster.read(table).await;
+    a.shards.flush_all().await;
+    let intact = cluster.lose(&key).await;
+    cluster.kill(&a).await;
+    let b = cluster.node("b").await;
+    cluster.assign_all(&b).await;
+    pass(120).await;
+    assert!(cluster.try_restore("db", at, "short").await.is_err_and(|why| why.contains(&key)));
+    cluster.put(&key, intact).await;
+    let copy = cluster.try_restore("db", at, "copy").await.unwrap();
+    assert!(!cluster.keys("wal/").await.contains(&key));
+    cluster.assign_all(&b).await;
+    assert_eq!(cluster.read(copy).await, all);
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_repair_mends_every_user_of_a_segment_or_lets_it_go() {
     for case in 0..2 * Scene::new().await.cluster.segment_keys().await.len() {
         let scene = Scene::new().await;
