@@ -1,4 +1,7 @@
-"""Loses, halves and puts back one object of each kind in turn, in a bucket with a past, a copy, a rollup and a table without time."""
+"""Loses, halves and puts back one object of each kind in turn, in a bucket with a past, a copy, a rollup and a table without time.
+
+Each outcome must be the right answer, or an error that names the object. A repair lifts those, except that of a restore which needs an object of the past.
+"""
 
 from __future__ import annotations
 
@@ -36,6 +39,13 @@ QUERIES = [
     ("copy", "SELECT v FROM t ORDER BY time"),
 ]
 Objects = dict[str, bytes]
+TABLE_OF_CONTENTS = re.compile(r"(past/s\d+/)\d+-\d+")
+
+
+class FailedRestore(str):
+    """The words of a restore that has exited with an error."""
+
+    __slots__ = ()
 
 
 def fill(cluster: Cluster) -> tuple[Objects, str]:
@@ -63,12 +73,12 @@ def fill(cluster: Cluster) -> tuple[Objects, str]:
 
 
 def answers(cluster: Cluster, moment: str, name: str) -> list[Any]:
-    """Rows, or the text of a refusal."""
+    """For each query and then for a restored copy: its rows, or the text of a refusal."""
     found = [cluster.query(db, sql)[1] for db, sql in QUERIES]
     # A restore waits for a shard that has stopped.
     if all(isinstance(it, list) for it in found):
         restored = command(cluster, "restore", "--db", "plant", "--at", moment, "--as", name)
-        found.append(said(restored) if restored.returncode else cluster.query(name, QUERIES[0][1])[1])
+        found.append(FailedRestore(said(restored)) if restored.returncode else cluster.query(name, QUERIES[0][1])[1])
     return found
 
 
@@ -98,15 +108,19 @@ def check(*prefixes: str) -> NoReturn:
         for key, fault, body in cases[: 1 if CONTROL else None]:
             bucket.delete(*bucket.keys())
             bucket.put_back({name: it for name, it in (late if CONTROL else late | {key: body}).items() if it is not None})
-            wrong += [f"{key} {fault}: {str(it)[:300]}" for it in wrong_outcomes(cluster, place, key, moment, right)]
+            wrong += [f"{key} {fault}: {str(it)[:300]}" for it in wrong_outcomes(cluster, place, key, body is None, moment, right)]
     conclude(bool(wrong), f"{len(cases)} faults gave these wrong outcomes: {wrong}")
 
 
-def wrong_outcomes(cluster: Cluster, backup: Path, key: str, moment: str, right: list[Any]) -> Iterator[Any]:
-    def may_be_refused(answer: Any, is_restore: bool, is_repaired: bool) -> bool:
-        """No backup has the past. Nothing tells the key of a lost table of contents."""
-        is_named = isinstance(answer, str) and (key in answer or f"{key.rpartition('/')[0]}/ cannot be read: it has no table of contents" in answer)
-        return is_named and (not is_repaired or (is_restore and key.startswith("past/")))
+def wrong_outcomes(cluster: Cluster, backup: Path, key: str, is_lost: bool, moment: str, right: list[Any]) -> Iterator[Any]:
+    """Until a repair, a refusal that names the object is right. After it only a restore may fail so, for an object of the past, which no backup has."""
+
+    def may_be_refused(answer: Any, is_repaired: bool) -> bool:
+        if isinstance(answer, FailedRestore) and key.startswith("past/"):
+            # Nothing tells the key of a lost table of contents.
+            table = is_lost and TABLE_OF_CONTENTS.fullmatch(key)
+            return key in answer or (bool(table) and f"{table[1]} cannot be read: it has no table of contents" in answer)
+        return isinstance(answer, str) and key in answer and not is_repaired
 
     for is_repaired in (False, True):
         cluster.nodes[0].wipe()
@@ -114,6 +128,6 @@ def wrong_outcomes(cluster: Cluster, backup: Path, key: str, moment: str, right:
         kill(cluster)
         if found == right:
             return
-        yield from (it for it, wanted in zip(found, right, strict=False) if it != wanted and not may_be_refused(it, wanted is right[-1], is_repaired))
+        yield from (it for it, wanted in zip(found, right, strict=False) if it != wanted and not may_be_refused(it, is_repaired))
         if not is_repaired and (repaired := command(cluster, "repair", "--backup", backup, "--accept-loss")).returncode:
             yield said(repaired)
