@@ -29,8 +29,8 @@ pub struct Clients {
     pub history: Mutex<Vec<Event>>,
     /// Answers that no fault excuses.
     pub faults: Mutex<Vec<String>>,
-    /// The objects that a standby has lost, which an error may name until it has taken over.
-    pub lost: Mutex<Vec<String>>,
+    /// The objects that each site has lost as a standby. Its errors may name them, for requests from before it took over.
+    pub lost: Mutex<[Vec<String>; 2]>,
 }
 
 impl Clients {
@@ -43,14 +43,17 @@ impl Clients {
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<reqwest::Response> {
+        let lost_when_sent = self.lost.lock().clone();
         let response = self.answer(request).await?;
         if response.status().is_success() {
             return Ok(response);
         }
         let (status, url) = (response.status(), response.url().path().to_owned());
-        let refusal = format!("{url} answered {status}: {}", response.text().await?);
+        let origin = response.url().origin().ascii_serialization();
+        let site = self.urls.iter().position(|urls| urls.contains(&origin)).expect("a node was asked");
+        let refusal = format!("{url} of site {site} answered {status}: {}", response.text().await?);
         let may_pass = [StatusCode::SERVICE_UNAVAILABLE, StatusCode::GATEWAY_TIMEOUT].contains(&status)
-            || self.lost.lock().iter().any(|key| refusal.contains(key));
+            || lost_when_sent[site].iter().chain(&self.lost.lock()[site]).any(|key| refusal.contains(key));
         self.faults.lock().extend((!may_pass).then(|| refusal.clone()));
         anyhow::bail!(refusal)
     }

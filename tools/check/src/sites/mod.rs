@@ -182,9 +182,10 @@ impl Run {
         self.clients.record(Event::Closed { site: new, from: self.closed_since, until: now() });
         if act.is_multiple_of(3) {
             self.pair
-                .lose_objects(new, &mut self.rng, |key| self.clients.lost.lock().push(key.into()))
+                .lose_objects(new, &mut self.rng, |key| self.clients.lost.lock()[new].push(key.into()))
                 .await?;
             self.switch(faults > 0 && act > 0).await?;
+            self.clients.lost.lock()[new].clear();
             self.drop_doomed(new).await?;
             sleep(Duration::from_secs(2)).await;
         } else {
@@ -199,7 +200,6 @@ impl Run {
         writers.shutdown().await;
         self.primary = new;
         self.await_standby().await?;
-        self.clients.lost.lock().clear();
         self.expect_doomed_to_be_gone(new).await?;
         self.expect_doomed_to_be_gone(old).await?;
         self.read_all(new, &chains).await?;
