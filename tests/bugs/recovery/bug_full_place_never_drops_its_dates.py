@@ -14,25 +14,33 @@ Siblings: the same if the period merely runs out, or under a bucket's quota. The
 import subprocess
 import time
 
+from cluster import wait_for
 from finding import CONTROL, conclude
 from rig import base, command, flush, folder, must, need, said, small
 from rigs import rig_of
 
 rig_of("store").with_own_mounts()
 
-with folder() as disk, small() as cluster:
+with folder() as disk, small("--grace", "0s", "--flush-interval", "1s") as cluster:
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={64 if CONTROL else 12}m", "tmpfs", disk], check=True)
     try:
-        place = disk / "plant"
+        place, bucket = disk / "plant", base.main_bucket(cluster)
+
+        def has_one_table() -> bool:
+            """Otherwise the last backup and the next may not fit together, whatever is dropped."""
+            time.sleep(0.1)
+            sizes = bucket.sizes()
+            return sum(sizes.get(key, 0) for key in bucket.segments() + bucket.slots()) < 1.5e6
+
         for number in range(13):
             base.put_noise(cluster, "plant", f"t{number}", 2500)
             flush(cluster)
             if number:
                 must(cluster, "table", "drop", "--db", "plant", f"t{number - 1}", "--now")
+            wait_for("the dropped table and the WAL to go", has_one_table)
             if (done := command(cluster, "backup", place, "--keep", "30d")).returncode:
                 break
         need(("No space" in said(done)) != CONTROL, "a full disk")
-        base.let_the_wal_go(cluster)
         time.sleep(3)
         for period in ("1s", "0s", "0s"):
             done = command(cluster, "backup", place, "--keep", period)
