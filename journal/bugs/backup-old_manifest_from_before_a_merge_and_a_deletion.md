@@ -11,4 +11,4 @@ rows may show.
 
 **Not built.** Listing the rewrite in place of all the inputs, which would keep the rows deleted. Nothing says which segments were its inputs, and a wrong guess loses rows that the backup has.
 
-**Limits.** With consent the deleted rows do show, and must be deleted again. An input whose turn comes after the rewrite has been listed is put back with no doubt of its own.
+**Limits.** With consent the deleted rows did show, [until 0.8.1](admitted-repair_shows_deleted_rows_of_a_merge_without_a_past.md).

@@ -7,8 +7,7 @@ Shows: always
 Trigger: The tables `t` and `u` each flush 100 rows, one after the other, and are backed up. The two segments are merged, 40 rows of `t` are
     deleted, and the merge is rewritten. The node is killed, and the manifest from before the merge is put back. Then `repair --backup`, and with
     `--accept-loss` if that asks for it. In the control the rows are deleted from `u`.
-Expected: A missing segment that seems rewritten is "put back, unless rows of its tables have been deleted since". So 60 rows show, or the repair
-    says that deleted ones may.
+Expected: A missing segment that seems rewritten is "put back, unless rows of its tables have been deleted since". So 60 rows show.
 Got: Both segments are "taken from the backup", "the bucket is sound", the status is 0, and all 100 rows show.
 Cause: crates/shard/src/audit/rebuild.rs, `rewrites`, after 0.6.0, looks only for segments of the missing one's own rank. A merge takes the rank of
     one input, so the others seem simply lost, and repair.rs, `may_be_purged`, lets the backup's copies in.
@@ -44,10 +43,8 @@ with small("--flush-interval", "3s") as cluster, folder() as backup:
     kill(cluster)
     for key, body in old.items():
         bucket.put(key, body)
-    repair = command(cluster, "repair", "--backup", backup)
-    if repair.returncode:
-        repair = command(cluster, "repair", "--backup", backup, "--accept-loss")
+    if command(cluster, "repair", "--backup", backup).returncode:
+        command(cluster, "repair", "--backup", backup, "--accept-loss")
     start_on_empty_folders(cluster)
     rows = count(cluster, "plant", TABLE)
-is_warned = "deleted" in said(repair)
-conclude(rows != 60 and not (is_warned and rows == 100), f"of 60 rows {rows} show, and the repair {'warned' if is_warned else 'did not warn'} of deleted ones")
+conclude(rows != 60, f"of 60 rows {rows} show")
