@@ -199,12 +199,17 @@ async fn merge(
 ) -> Result<()> {
     let (mut written, mut first_reason, mut too_large) = (0, None, usize::MAX);
     // Each ranks below those that were sent before it.
-    for (StrandedDatabase { name, shared_id }, place) in chunks.into_iter().rev() {
+    for (StrandedDatabase { name, shared_id, is_copy }, place) in chunks.into_iter().rev() {
         let chunk = all.read(place)?;
-        if shared_id.is_none() && tenants.may_differ(name) {
+        let is_anothers = shared_id.is_none() && tenants.may_differ(name);
+        if *is_copy || is_anothers {
             unplaced.append(name, &chunk)?;
-            first_reason
-                .get_or_insert("the sites have given a new database's name to different tokens".into());
+            first_reason.get_or_insert_with(|| match is_copy {
+                true => format!(
+                    "only this site has restored {name}, and these are but the rows that came after that"
+                ),
+                false => "the sites have given a new database's name to different tokens".into(),
+            });
             continue;
         }
         let mut pieces = vec![chunk.as_str()];

@@ -35,8 +35,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use windlass_base::metrics::Counter;
-use windlass_base::{Budget, ColumnKind, Env};
-use windlass_catalog::{Catalog, TableSchema};
+use windlass_base::{Budget, ColumnKind, Env, Sequence};
+use windlass_catalog::{Catalog, Happened, TableSchema};
 use windlass_clock::Clock;
 use windlass_log::{Log, LogError};
 use windlass_scan::Frame;
@@ -185,5 +185,15 @@ impl Feeds {
     pub async fn read<C: Consumer>(&self, request: Request<'_>, consumer: &C) -> Result<Page, C::Error> {
         self.0.requests.inc();
         request::answer(&self.0, request, consumer).await
+    }
+
+    /// What a cursor has passed since the entry `after`. This node must have read from that cursor.
+    pub async fn passed(&self, after: Sequence, cursor: &Cursor) -> Result<Vec<Arc<Happened>>, Error> {
+        Ok(self
+            .0
+            .history
+            .between(cursor.database, after.min(cursor.sequence), cursor.sequence)
+            .await?
+            .happened)
     }
 }

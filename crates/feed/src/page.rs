@@ -7,7 +7,7 @@ use std::sync::Arc;
 use chrono::DateTime;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use windlass_base::{Budget, Reservation};
+use windlass_base::{Budget, Reservation, Sequence, TableId};
 use windlass_batch::{Row, Rows, RowsBuilder, SeriesKey, Value};
 use windlass_catalog::{Scope, TableSchema};
 
@@ -36,7 +36,7 @@ pub struct Page {
 
 enum Item {
     Row { offset: usize, table: Arc<TableSchema> },
-    Event(String, Scope),
+    Event(String, Scope, Sequence),
     Cursor(String),
 }
 
@@ -159,17 +159,17 @@ impl Draft {
 
     /// Takes all or none of them, and says which.
     #[must_use]
-    pub fn push_events(&mut self, events: &[(Scope, serde_json::Value)]) -> bool {
+    pub fn push_events(&mut self, entry: Sequence, events: &[(Scope, serde_json::Value)]) -> bool {
         let has_room = self.reserve_if_large(events.iter().map(|it| 2 * it.1.to_string().len()).sum());
-        events.iter().filter(|_| has_room).for_each(|(scope, event)| self.push_event(*scope, event));
+        events.iter().filter(|_| has_room).for_each(|(scope, event)| self.push_event(*scope, entry, event));
         has_room
     }
 
     /// For one that is small.
-    pub fn push_event(&mut self, scope: Scope, event: &serde_json::Value) {
+    pub fn push_event(&mut self, scope: Scope, entry: Sequence, event: &serde_json::Value) {
         let text = event.to_string();
         self.bytes += text.len() + size_of::<Item>();
-        self.items.push(Item::Event(text, scope));
+        self.items.push(Item::Event(text, scope, entry));
     }
 
     pub fn finish(mut self, cursor: String, has_caught_up: bool) -> Page {
@@ -187,9 +187,9 @@ impl Page {
         cursor
     }
 
-    /// What the event in the line with this number is about. `None` for any other line.
-    pub fn scope_of_line(&self, number: usize) -> Option<Scope> {
-        if let Item::Event(_, scope) = self.items.get(number)? { Some(*scope) } else { None }
+    /// What the event in the line with this number is about, and the entry at which it is told. `None` for any other line.
+    pub fn origin_of_line(&self, number: usize) -> Option<(Scope, Sequence)> {
+        if let Item::Event(_, scope, entry) = self.items.get(number)? { Some((*scope, *entry)) } else { None }
     }
 
     /// Those from number `first` on.
@@ -198,7 +198,7 @@ impl Page {
             Item::Row { offset, table } => {
                 Line::Row(NamedRow { row: Row::at(self.rows.as_bytes(), *offset), table })
             }
-            Item::Event(event, _) => Line::Event(event),
+            Item::Event(event, ..) => Line::Event(event),
             Item::Cursor(cursor) => Line::Cursor(cursor),
         })
     }
@@ -227,6 +227,10 @@ impl Line<'_> {
 impl NamedRow<'_> {
     pub fn table(&self) -> &str {
         &self.table.name
+    }
+
+    pub fn table_id(&self) -> TableId {
+        self.table.id
     }
 
     pub fn time(&self) -> i64 {

@@ -89,6 +89,7 @@ pub(crate) async fn answer<C: Consumer>(
         Err(Stop::Feed(Error::NoDatabase(_))) if !walk.cursor.knows_of_drop => {
             walk.page.push_event(
                 Scope::Database(walk.cursor.database),
+                walk.cursor.sequence,
                 &event::drop_of_database(node.log.current().is_database_dropped(walk.cursor.database)),
             );
             walk.cursor.knows_of_drop = true;

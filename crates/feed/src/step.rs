@@ -435,7 +435,7 @@ impl<C: Consumer> Walk<'_, C> {
             return Ok(());
         }
         let mark = self.mark_due_at(outlook, entry)?;
-        if !self.page.push_events(&events) {
+        if !self.page.push_events(entry, &events) {
             return Ok(());
         }
         if let Some(Cursor { sequence, hash, since, places, .. }) = mark {

@@ -69,6 +69,9 @@ pub struct StrandedDatabase {
     pub name: String,
     /// Null if it was made after the promotion.
     pub shared_id: Option<u32>,
+    /// A restore has made it since, so its stranded rows are only a part of it.
+    #[serde(default)]
+    pub is_copy: bool,
 }
 
 #[derive(Serialize, Deserialize)]

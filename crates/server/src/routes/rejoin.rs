@@ -45,7 +45,7 @@ async fn meet(
         return Ok(Json(None));
     }
     let session = server.door.session().await?;
-    let Stranded { fork, databases, deeds, changed_assets } =
+    let Stranded { fork, databases, copies, deeds, changed_assets } =
         stranded::survey(&session.log, session.shards.streams()).await.map_err(failed)?;
     let order = |Deed { time, token, action, database, table, detail, .. }| {
         let words = [action, database, table, detail].into_iter().filter(|word| !word.is_empty());
@@ -57,7 +57,11 @@ async fn meet(
         since: timestamp(fork.as_of),
         databases: databases
             .into_iter()
-            .map(|(name, id)| StrandedDatabase { name, shared_id: id.map(|it| it.0) })
+            .map(|(name, id)| StrandedDatabase {
+                is_copy: copies.contains(&name),
+                name,
+                shared_id: id.map(|it| it.0),
+            })
             .collect(),
         new_tokens: deeds
             .iter()

@@ -19,6 +19,7 @@ const ENTRY_BYTES_AT_ONCE: usize = 4 << 20;
 #[derive(Default)]
 pub(super) struct Course {
     pub created: BTreeSet<DatabaseId>,
+    pub restored: BTreeSet<DatabaseId>,
     /// Oldest first.
     pub deeds: Vec<Deed>,
     pub steps: Vec<Step>,
@@ -61,12 +62,27 @@ impl Course {
                     self.names.insert(id, name.clone());
                     self.steps.push(Step::Happened(happened));
                 }
+                (Scope::Database(id), Happening::Restoring(_)) => _ = self.restored.insert(id),
                 (_, Happening::TableCreated | Happening::ColumnsAdded(_) | Happening::Deleted(_)) => {}
                 (Scope::Table(..), _) => self.steps.push(Step::Happened(happened)),
                 _ => {}
             }
         }
         Ok(())
+    }
+
+    /// The entries that began the undeletes which have failed. Beside release 0.8.0, the feed tells of them there all the same.
+    pub fn failed_undeletes(&self) -> BTreeSet<(Scope, Sequence)> {
+        let (mut begun, mut failed) = (BTreeMap::new(), BTreeSet::new());
+        for step in &self.steps {
+            let Step::Happened(Happened { sequence, scope, what }) = step else { continue };
+            match what {
+                Happening::Undeleting { .. } => _ = begun.insert(*scope, *sequence),
+                Happening::UndeleteFailed => failed.extend(begun.remove_entry(scope)),
+                _ => {}
+            }
+        }
+        failed
     }
 
     /// Whether a drop that stands in `catalog` would have taken a database of this name.

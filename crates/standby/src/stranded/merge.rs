@@ -4,11 +4,12 @@
 //! have none. So the site's own feed since the fork says which are left. They are written on the *premise* that nothing has touched
 //! them since the feed's cursor, which the streams' writers check as they do for a batch that comes late.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
-use windlass_base::DatabaseId;
+use windlass_base::{DatabaseId, Sequence};
 use windlass_catalog::{Catalog, Change, Scope};
 use windlass_feed::{Cursor, Everything, Feeds, Line, Request};
 use windlass_ingest::{Outcome, Receiver};
@@ -48,17 +49,26 @@ pub struct Merged {
     pub reason: Option<String>,
 }
 
+/// What an event is about, and the entry at which it is told.
+type Origin = (Scope, Sequence);
+
+/// How far this site's feed has been applied to the stranded rows.
+struct Place {
+    cursor: String,
+    failed_undeletes: BTreeSet<Origin>,
+}
+
 impl Merge<'_> {
     /// It ranks these lines below those of earlier calls too. So the last lines go first, and any may be sent again.
     pub async fn lines(&self, text: &[u8]) -> Result<Merged> {
         let (mut rest, mut merged) = (Pending::parse(text)?, Merged::default());
-        let mut cursor = self.start(&mut rest).await?;
-        self.catch_up(&mut cursor, &mut [&mut rest]).await?;
+        let mut place = self.start(&mut rest).await?;
+        self.catch_up(&mut place, &mut [&mut rest]).await?;
         loop {
             let mut slice = rest.take_first(POINTS_PER_WRITE);
             let is_last = slice.rows() == 0;
             for apart in [false, true] {
-                self.write(&mut cursor, [&mut slice, &mut rest], apart, &mut merged).await?;
+                self.write(&mut place, [&mut slice, &mut rest], apart, &mut merged).await?;
             }
             let displaced = slice.displaced();
             if !displaced.is_empty() {
@@ -78,7 +88,7 @@ impl Merge<'_> {
             .ok_or_else(|| refused("the token no longer holds"))
     }
 
-    async fn start(&self, pending: &mut Pending) -> Result<String> {
+    async fn start(&self, pending: &mut Pending) -> Result<Place> {
         let mut catalog = self.log.fresh().await?;
         let fork = catalog.promotions().find(|it| it.term == self.term);
         let fork = fork.ok_or_else(|| refused(format!("this site has had no promotion {}", self.term)))?;
@@ -102,13 +112,16 @@ impl Merge<'_> {
             return Err(unavailable("the primary is taking a deletion from that database back"));
         }
         statements::apply(&course.steps, self.log, (self.database, found.id), pending).await?;
-        cursor_at(self.log, &fork, found.id).await
+        Ok(Place {
+            cursor: cursor_at(self.log, &fork, found.id).await?,
+            failed_undeletes: course.failed_undeletes(),
+        })
     }
 
     /// Leaves in `slice` only what has been refused.
     async fn write(
         &self,
-        cursor: &mut String,
+        place: &mut Place,
         mut pending: [&mut Pending; 2],
         apart: bool,
         merged: &mut Merged,
@@ -116,14 +129,14 @@ impl Merge<'_> {
         let deadline = Instant::now() + PATIENCE;
         while let rows @ 1.. = pending[0].rows() {
             self.check_allowed()?;
-            let premise = Cursor::parse(cursor)?.premise();
+            let premise = Cursor::parse(&place.cursor)?.premise();
             let outcome =
                 self.receiver.write_on_premise(self.database, pending[0].lines(apart).into(), premise).await;
             if matches!(outcome, Outcome::Unavailable(_) | Outcome::Unknown(_)) {
                 sleep(RETRY_PAUSE).await;
             }
             // What was saved comes by like any other write.
-            self.catch_up(cursor, &mut pending).await?;
+            self.catch_up(place, &mut pending).await?;
             merged.written += rows.saturating_sub(pending[0].rows());
             let reason = match outcome {
                 Outcome::Unavailable(_) | Outcome::Unknown(_) if Instant::now() < deadline => continue,
@@ -138,14 +151,18 @@ impl Merge<'_> {
         Ok(())
     }
 
-    async fn catch_up(&self, cursor: &mut String, pending: &mut [&mut Pending]) -> Result<()> {
+    async fn catch_up(
+        &self,
+        Place { cursor, failed_undeletes }: &mut Place,
+        pending: &mut [&mut Pending],
+    ) -> Result<()> {
         loop {
             let request = Request { database: self.database, cursor: Some(cursor), ..Request::default() };
             let page = self.feeds.read(request, &Everything).await?;
             for pending in &mut *pending {
-                page.lines(0)
-                    .enumerate()
-                    .try_for_each(|(at, line)| overtake(pending, line, page.scope_of_line(at)))?;
+                for (at, line) in page.lines(0).enumerate() {
+                    overtake(pending, line, page.origin_of_line(at), failed_undeletes)?;
+                }
             }
             *cursor = page.cursor().into();
             if page.has_caught_up {
@@ -155,7 +172,12 @@ impl Merge<'_> {
     }
 }
 
-fn overtake(pending: &mut Pending, line: Line<'_>, scope: Option<Scope>) -> Result<()> {
+fn overtake(
+    pending: &mut Pending,
+    line: Line<'_>,
+    origin: Option<Origin>,
+    failed_undeletes: &BTreeSet<Origin>,
+) -> Result<()> {
     let event: Value = match line {
         Line::Row(row) => {
             let series = || series_of(&row).unwrap_or_default();
@@ -168,7 +190,7 @@ fn overtake(pending: &mut Pending, line: Line<'_>, scope: Option<Scope>) -> Resu
     let (text, unnamed) =
         (|key| event[key].as_str(), || refused("the primary has dropped many fields at once"));
     let [table, field, to] = ["table", "field", "to"].map(|key| text(key).unwrap_or_default());
-    let subject = Subject { table, scope: scope.unwrap_or(Scope::Cluster) };
+    let subject = Subject { table, scope: origin.map_or(Scope::Cluster, |it| it.0) };
     let rows = || {
         let time = |key, open| text(key).map_or(Ok(open), nanoseconds);
         let tags = event["tags"].as_object().into_iter().flatten();
@@ -186,7 +208,9 @@ fn overtake(pending: &mut Pending, line: Line<'_>, scope: Option<Scope>) -> Resu
         }
         "undrop_field" => pending.undrop_field(subject, field),
         "delete" => pending.erase(subject, rows()?),
-        "undelete" => pending.take_back(subject, &rows()?),
+        "undelete" if origin.is_none_or(|it| !failed_undeletes.contains(&it)) => {
+            pending.take_back(subject, &rows()?)
+        }
         _ => {}
     }
     Ok(())

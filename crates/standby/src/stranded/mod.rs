@@ -34,6 +34,8 @@ pub struct Stranded {
     pub fork: Promotion,
     /// Each with its ID if both sites had it.
     pub databases: Vec<(String, Option<DatabaseId>)>,
+    /// The names of those that a restore has made since then. Their feeds lack the rows that it gave them.
+    pub copies: Vec<String>,
     /// The orders since then, oldest first.
     pub deeds: Vec<Deed>,
     /// The tables without time whose rows have changed, as `DATABASE.TABLE`.
@@ -80,7 +82,7 @@ pub async fn survey(log: &Log, streams: &Streams) -> Result<Stranded> {
     let unsettled = |_| unavailable("this site has writes in flight, which its store has yet to answer");
     let all = Vec::from_iter(catalog.databases().map(|it| it.id));
     timeout(SETTLE_PATIENCE, streams.fence(&all)).await.map_err(unsettled)?;
-    let Course { created, mut deeds, .. } = Course::read(log, &fork, &catalog).await?;
+    let Course { created, restored, mut deeds, .. } = Course::read(log, &fork, &catalog).await?;
     // The rows of an `INSERT` into a time series are stranded rows like any others.
     let is_asset =
         |it: &Deed| catalog.database_named(&it.database).is_none_or(|of| of.asset_table(&it.table).is_some());
@@ -88,11 +90,12 @@ pub async fn survey(log: &Log, streams: &Streams) -> Result<Stranded> {
     let listed = || catalog.listed_databases();
     let databases =
         listed().map(|it| (it.name.to_string(), Some(it.id).filter(|id| !created.contains(id)))).collect();
+    let copies = listed().filter(|it| restored.contains(&it.id)).map(|it| it.name.to_string()).collect();
     let assets = listed().flat_map(|database| database.asset_tables().map(move |table| (database, table)));
     let changed = assets.filter(|(_, table)| table.rows.version > fork.after);
     let changed_assets =
         changed.map(|(database, table)| format!("{}.{}", database.name, table.name)).collect();
-    Ok(Stranded { fork, databases, deeds, changed_assets })
+    Ok(Stranded { fork, databases, copies, deeds, changed_assets })
 }
 
 /// In the order in which they took effect, from `cursor` or else from the fork.
@@ -101,17 +104,17 @@ pub async fn lines(log: &Log, feeds: &Feeds, database: &str, cursor: Option<Stri
     let (fork, found) = (fork_of(&catalog)?, catalog.database_named(database));
     let found = found.ok_or_else(|| refused(format!("there is no database {database}")))?;
     let cursor = if let Some(cursor) = cursor { cursor } else { cursor_at(log, &fork, found.id).await? };
-    let (mut renames, cursor) = Renames::in_cursor(&cursor)?;
-    let request = Request { database, cursor: Some(cursor), ..Request::default() };
+    let request = Request { database, cursor: Some(&cursor), ..Request::default() };
     let (page, mut text) = (feeds.read(request, &Everything).await?, Vec::new());
-    for line in page.lines(0) {
-        match line {
-            Line::Row(row) => write_row(&row, &renames, &mut text).map_err(refused)?,
-            Line::Event(event) => renames.follow(event)?,
-            Line::Cursor(_) => {}
+    let mut renames = Renames::among(&feeds.passed(fork.after, &Cursor::parse(&cursor)?).await?);
+    for (at, line) in page.lines(0).enumerate() {
+        match (line, page.origin_of_line(at)) {
+            (Line::Row(row), _) => write_row(&row, &renames, &mut text).map_err(refused)?,
+            (Line::Event(event), Some((scope, _))) => renames.follow(event, scope)?,
+            _ => {}
         }
     }
-    Ok(Lines { text, next: (!page.has_caught_up).then(|| renames.cursor(page.cursor())) })
+    Ok(Lines { text, next: (!page.has_caught_up).then(|| page.cursor().into()) })
 }
 
 /// The start of a row's line, which is the same at both sites.
@@ -134,7 +137,7 @@ fn write_row(row: &NamedRow<'_>, renames: &Renames, out: &mut Vec<u8>) -> Result
             write_value(value, out);
         }
         _ = writeln!(out, " {}", row.time());
-        renames.write_comment(row.table(), |name| fields.iter().any(|it| it.0 == name), out);
+        renames.write_comment(row.table_id(), |name| fields.iter().any(|it| it.0 == name), out);
     }
     Ok(())
 }

@@ -4,52 +4,53 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
+use std::sync::Arc;
 
 use serde_json::{Value, json};
+use windlass_base::TableId;
+use windlass_catalog::{Happened, Happening, Scope};
 
 use crate::{Result, refused, unavailable};
 
 const COMMENT: &str = "# AFTER-RENAMES: ";
-/// A cursor goes in a URL.
-const MAX_BYTES_IN_CURSOR: usize = 2 << 10;
 
 /// The former name of a field, and its next.
 pub(super) type Rename = (String, String);
 
 /// Those since the fork, by table.
 #[derive(Default)]
-pub(super) struct Renames(BTreeMap<String, Vec<Rename>>);
+pub(super) struct Renames(BTreeMap<TableId, Vec<Rename>>);
 
 impl Renames {
-    /// Splits what [`Self::cursor`] has made.
-    pub fn in_cursor(cursor: &str) -> Result<(Self, &str)> {
-        match cursor.split_once(' ') {
-            Some((cursor, all)) => Ok((Self(serde_json::from_str(all).map_err(refused)?), cursor)),
-            None => Ok((Self::default(), cursor)),
+    pub fn among(happened: &[Arc<Happened>]) -> Self {
+        let mut all = Self::default();
+        for it in happened {
+            if let Happening::Renamed { from, to } = &it.what {
+                all.add(it.scope, from, to);
+            }
         }
+        all
     }
 
-    /// Adds them to a cursor of the feed, unless they are too many.
-    pub fn cursor(&self, cursor: &str) -> String {
-        match json!(self.0).to_string() {
-            all if self.0.is_empty() || all.len() > MAX_BYTES_IN_CURSOR => cursor.into(),
-            all => format!("{cursor} {all}"),
-        }
-    }
-
-    pub fn follow(&mut self, event: &str) -> Result<()> {
+    pub fn follow(&mut self, event: &str, scope: Scope) -> Result<()> {
         let event: Value = serde_json::from_str(event).map_err(unavailable)?;
-        if let [Some("rename_field"), Some(table), Some(from), Some(to)] =
-            ["event", "table", "field", "to"].map(|key| event[key].as_str())
+        if let [Some("rename_field"), Some(from), Some(to)] =
+            ["event", "field", "to"].map(|key| event[key].as_str())
         {
-            add(self.0.entry(table.into()).or_default(), from, to);
+            self.add(scope, from, to);
         }
         Ok(())
     }
 
+    fn add(&mut self, field: Scope, from: &str, to: &str) {
+        if let Some((_, table)) = field.table() {
+            add(self.0.entry(table).or_default(), from, to);
+        }
+    }
+
     /// Notes those that concern a line, which `has` some fields.
-    pub fn write_comment(&self, table: &str, has: impl Fn(&str) -> bool, out: &mut Vec<u8>) {
-        let all = self.0.get(table).into_iter().flatten();
+    pub fn write_comment(&self, table: TableId, has: impl Fn(&str) -> bool, out: &mut Vec<u8>) {
+        let all = self.0.get(&table).into_iter().flatten();
         let own = Vec::from_iter(all.filter(|(from, to)| has(from) || has(to)));
         if !own.is_empty() {
             _ = writeln!(out, "{COMMENT}{}", json!(own));
