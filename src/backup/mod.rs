@@ -141,6 +141,9 @@ pub async fn backup(TakeArgs { keep, list, reopen, give_up_move, ends }: TakeArg
         dates.into_iter().for_each(|date| println!("{}", humantime::format_rfc3339_seconds(date)));
         return Ok(());
     }
+    if let Ok(place) = ends.place_alone() {
+        windlass_backup::note_attempt(&place).await;
+    }
     windlass_backup::backup(&BackupArgs { keep, ..ends.resolve()? }).await.map(report)
 }
 

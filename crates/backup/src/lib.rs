@@ -41,7 +41,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::contents::{Contents, Needs};
 use self::index::{Entry, Index};
-pub use self::moving::{OldBucket, note_reopening};
+pub use self::moving::{OldBucket, note_attempt, note_reopening};
 pub use self::pinned::{Pin, Renewal};
 use self::place::Files;
 pub use self::place::Place;

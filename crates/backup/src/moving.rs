@@ -14,6 +14,8 @@ use crate::take::Run;
 
 /// An empty file for each restore that is prepared and not finished.
 const PREPARED: &str = "move/prepared/";
+/// The same, but gone from the start of a backup until its end. Removing a file takes neither room nor the old store.
+const CURRENT: &str = "move/current/";
 /// The mark of the last restore into the bucket that was last backed up, if any, which tells that from its copies.
 const SOURCE: &str = "move/source";
 /// What has become of that bucket, if the last backup closed it.
@@ -34,7 +36,11 @@ pub enum OldBucket {
 }
 
 pub(crate) async fn begin(files: &Files, restore: &str) -> OldBucket {
-    match files.commit(&format!("{PREPARED}{restore}"), Bytes::new()).await {
+    let note = async {
+        files.write(&format!("{CURRENT}{restore}"), Bytes::new()).await?;
+        files.commit(&format!("{PREPARED}{restore}"), Bytes::new()).await
+    };
+    match note.await {
         Ok(()) => OldBucket::Untouched,
         Err(_) => OldBucket::StaysOpen,
     }
@@ -42,7 +48,21 @@ pub(crate) async fn begin(files: &Files, restore: &str) -> OldBucket {
 
 /// The restore has finished whatever becomes of this, and the next backup of its bucket tries again.
 pub(crate) async fn end(files: &Files, restore: &str) {
-    _ = files.remove([format!("{PREPARED}{restore}")]).await;
+    _ = files.remove([PREPARED, CURRENT].map(|folder| format!("{folder}{restore}"))).await;
+}
+
+/// Call this before anything else that can make a backup fail.
+pub async fn note_attempt(place: &Place) {
+    // The backup says what is wrong with its place.
+    if let Ok(files) = Files::new(place) {
+        _ = clear(&files, CURRENT).await;
+    }
+}
+
+/// Whether a backup has been tried since the last `--prepare` of a restore, and has not finished.
+pub(crate) async fn has_failed_since(files: &Files, restore: &str) -> Result<bool> {
+    let has = async |folder| anyhow::Ok(files.read(&format!("{folder}{restore}")).await?.is_some());
+    Ok(has(PREPARED).await? && !has(CURRENT).await?)
 }
 
 pub(crate) async fn state(files: &Files) -> Result<Option<Bytes>> {
@@ -58,8 +78,8 @@ pub(crate) fn old_bucket(state: Option<Bytes>) -> OldBucket {
     }
 }
 
-async fn forget_prepared(files: &Files) -> Result<()> {
-    files.remove(files.list(PREPARED).await?.into_keys().map(|name| format!("{PREPARED}{name}"))).await
+async fn clear(files: &Files, folder: &str) -> Result<()> {
+    files.remove(files.list(folder).await?.into_keys().map(|name| format!("{folder}{name}"))).await
 }
 
 /// Call this before the bucket is opened. Unless the move `is_given_up`, a later backup closes it again.
@@ -68,7 +88,7 @@ pub async fn note_reopening(place: &Place, is_given_up: bool) -> Result<()> {
     if files.read(STATE).await?.is_some() {
         files.commit(STATE, REOPENED.into()).await?;
     }
-    if is_given_up { forget_prepared(&files).await } else { Ok(()) }
+    if is_given_up { clear(&files, PREPARED).await } else { Ok(()) }
 }
 
 impl Run {
@@ -78,7 +98,7 @@ impl Run {
             (self.files.read(SOURCE).await?.unwrap_or_default(), self.files.list(PREPARED).await?);
         let is_another = last != source || prepared.keys().any(|it| source == *it);
         if is_another {
-            forget_prepared(&self.files).await?;
+            clear(&self.files, PREPARED).await?;
         }
         if last != source {
             self.files.commit(SOURCE, source).await?;
@@ -95,6 +115,9 @@ impl Run {
 
     /// Call this once the backup is finished.
     pub(crate) async fn note_closing(&self, outcome: OldBucket) -> Result<()> {
+        for restore in self.files.list(PREPARED).await?.keys() {
+            self.files.commit(&format!("{CURRENT}{restore}"), Bytes::new()).await?;
+        }
         match outcome {
             OldBucket::Closed => self.files.commit(STATE, CLOSED.into()).await,
             _ => self.files.remove([STATE.into()]).await,

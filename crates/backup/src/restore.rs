@@ -62,11 +62,20 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     let (unfinished, state) = (backup.files.read(PARTIAL_INDEX).await?, moving::state(&backup.files).await?);
     let marks = [unfinished.as_deref(), state.as_deref()].into_iter().flatten();
     let place = Entry { sum: marks.fold(own.sum, |sum, mark| sum.wrapping_add(xxh3_128(mark))), ..own };
-    let old_bucket = match !prepare && prepared_from.is_some_and(|it| it != place) {
-        true if unfinished.is_some() => bail!(
-            "a later backup has begun and not finished, so the new store would lack what that was to bring; back up \
-             again, and then run this. If the old cluster is lost, restore this backup with --prepare first"
-        ),
+    let (ends_move, is_changed) = (!prepare && prepared_from.is_some(), prepared_from != Some(place));
+    let has_failed = match is_changed {
+        true => unfinished.is_some(),
+        false => {
+            moving::old_bucket(state.clone()) != OldBucket::Closed
+                && moving::has_failed_since(&backup.files, &name).await?
+        }
+    };
+    ensure!(
+        !(ends_move && has_failed),
+        "a later backup has begun and not finished, so the new store would lack what that was to bring; back up \
+         again, and then run this. If the old cluster is lost, restore this backup with --prepare first"
+    );
+    let old_bucket = match ends_move && is_changed {
         true if was_running => OldBucket::InUse,
         true => moving::old_bucket(state),
         false => OldBucket::Untouched,

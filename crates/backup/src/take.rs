@@ -65,7 +65,7 @@ pub async fn backup(args: &BackupArgs) -> Result<Copied> {
     ensure!(!is_being_restored(live.main_bucket()).await?, "the bucket holds an unfinished restore");
     let _lock = files.lock()?;
     match back_up_to(&files, args, &live).await {
-        // Otherwise dates go only once a new backup has taken their place.
+        // Otherwise dates and leftovers go only once a new backup has taken their place.
         Err(error) if is_full(&error) && make_room(&files, args, &live).await? => {
             back_up_to(&files, args, &live).await
         }
@@ -73,15 +73,21 @@ pub async fn backup(args: &BackupArgs) -> Result<Copied> {
     }
 }
 
-/// Drops the dates that have expired, with their objects, and returns whether there were any.
+/// Drops the dates that have expired, and the copies that neither a backup nor the next run can use. Returns whether there were any.
 async fn make_room(files: &Files, args: &BackupArgs, live: &Source) -> Result<bool> {
-    let Some(index) = finished_index(files).await? else { return Ok(false) };
-    let last = Backup { files: files.clone(), index };
-    let cluster = (args.contents.cluster_after)(Some(last.clone()), live.main_bucket().clone()).await?;
-    if !dated::drop_expired(files, terms(args, live, cluster).await).await? {
+    let last = finished_index(files).await?.map(|index| Backup { files: files.clone(), index });
+    let partial = files.read(PARTIAL_INDEX).await?;
+    if last.is_none() && partial.is_none() {
         return Ok(false);
     }
-    remove_stale(files, &last.index, &dated::needed(files).await?).await.map(|()| true)
+    let cluster = (args.contents.cluster_after)(last.clone(), live.main_bucket().clone()).await?;
+    let had_expired = dated::drop_expired(files, terms(args, live, cluster).await).await?;
+    let mut needed = dated::needed(files).await?;
+    // To go on with these saves time, but a run that has just made room is not to fail for them.
+    if !had_expired && let Some(noted) = partial.and_then(|text| Index::decode(&text).ok()) {
+        needed.extend(live.list("").await?.into_keys().filter(|key| noted.get(key).is_some()));
+    }
+    Ok(remove_stale(files, &last.map(|it| it.index).unwrap_or_default(), &needed).await? || had_expired)
 }
 
 async fn terms(args: &BackupArgs, live: &Source, cluster: ClusterId) -> Terms {
@@ -90,10 +96,12 @@ async fn terms(args: &BackupArgs, live: &Source, cluster: ClusterId) -> Terms {
     Terms { period: args.keep, passed: passed.unwrap_or(Some(0)) }
 }
 
-async fn remove_stale(files: &Files, index: &Index, dated: &BTreeSet<String>) -> Result<()> {
-    let is_stale = |key: &String| index.get(key).is_none() && !dated.contains(key);
+/// Returns whether there were any.
+async fn remove_stale(files: &Files, index: &Index, needed: &BTreeSet<String>) -> Result<bool> {
+    let is_stale = |key: &String| index.get(key).is_none() && !needed.contains(key);
     let stale = files.list(OBJECTS).await?.into_keys().filter(is_stale);
-    files.remove(stale.map(|key| format!("{OBJECTS}{key}")).collect::<Vec<_>>()).await
+    let names = Vec::from_iter(stale.map(|key| format!("{OBJECTS}{key}")));
+    files.remove(names.iter().cloned()).await.map(|()| !names.is_empty())
 }
 
 async fn back_up_to(files: &Files, args: &BackupArgs, live: &Source) -> Result<Copied> {
