@@ -80,7 +80,7 @@ impl Repair<'_> {
         // A manifest or a volume that is back names further objects, which may be lost too.
         loop {
             let (report, mut has_changed) = (verify_with(&mut census, self.depth).await?, false);
-            let mut unknown = Vec::new();
+            let (mut unknown, mut given_up) = (Vec::new(), Vec::new());
             for finding in &report.findings {
                 // Several shards may wait for one parent's manifest, and several databases list one segment.
                 let user = match finding.object {
@@ -98,10 +98,16 @@ impl Repair<'_> {
                     outcome => {
                         tell(&finding.damage.key, Some(finding), &outcome);
                         has_changed |= !matches!(outcome, Outcome::Left(_));
+                        if matches!(outcome, Outcome::GivenUp(_) | Outcome::Derived)
+                            && matches!(finding.object, Object::Segment(..) | Object::Kept(_))
+                        {
+                            given_up.push(finding.damage.key.clone());
+                        }
                         tried.insert(id);
                     }
                 }
             }
+            super::kept::give_up(&census, given_up).await?;
             if !has_changed {
                 unknown
                     .iter()
