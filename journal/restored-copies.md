@@ -24,5 +24,4 @@ Waiting for a heartbeat would have slowed every first start, and silence proves 
 Instead it asks the member that would commit its join how far the log goes, and then reads its own bucket. An entry that a
 member has and the bucket lacks is proof. The node exits with the remedy, and the original never hears of it.
 
-**What remains.** If the original has committed nothing since the backup, the node is a member of it for a moment before it
-exits. With a peer secret of its own, the copy starts after 6 s and leaves the original alone.
+If the original has committed nothing since the backup, [the node waits](bugs/members-restored_copy_joins_quiet_original.md). With a peer secret of its own, the copy starts after 6 s and leaves the original alone.

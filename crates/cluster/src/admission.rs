@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use tokio::time::sleep;
 use windlass_base::{Env, Incarnation};
+use windlass_blob::last_inherited;
 use windlass_catalog::records::QUERY_ROLE;
 use windlass_catalog::{Catalog, Member, Refusal, Scope};
 use windlass_log::landmark::{Landmarks, MOVED};
@@ -40,6 +41,9 @@ pub(crate) async fn await_admission(
     arrival: Arrival,
 ) -> Result<Vec<Incarnation>, LogError> {
     spare_living_namesake(node, log, name).await;
+    if arrival == Arrival::Start && !required(&log.current(), name, arrival).is_empty() {
+        spare_quiet_original(node, log).await?;
+    }
     // While no member can work, a node that can does not wait for their links.
     let keeps_out = |member| {
         let catalog = log.current();
@@ -97,6 +101,25 @@ async fn spare_living_namesake(node: &Membership, log: &Log, name: &str) {
         );
         sleep(node.timing.suspect_after()).await;
     }
+}
+
+/// Until a node has joined a restored bucket, a member that runs is the original's, unless it leaves a heartbeat here. One that
+/// has committed nothing since the backup gives no other sign, and would commit our join.
+async fn spare_quiet_original(node: &Membership, log: &Log) -> Result<(), LogError> {
+    // No start waits for an object that may have rotted.
+    let hasty = node.bucket.with_patience(node.timing.suspect_after());
+    let Ok(Some(last)) = last_inherited(&hasty, log.current().cluster()).await else { return Ok(()) };
+    while log.current().members().all(|member| member.incarnation <= last)
+        && log.meets_running_member().await?
+        && node.heartbeat.watch(node.timing.dead_cluster_wait(), |_| true).await != Pulse::Beating
+    {
+        tracing::warn!(
+            "not joining: this bucket was restored, and the cluster that it is a copy of is running. To run a \
+             restored copy beside the original, give it another peer secret"
+        );
+        sleep(node.timing.suspect_after()).await;
+    }
+    Ok(())
 }
 
 async fn reach_members(
