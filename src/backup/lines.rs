@@ -68,28 +68,29 @@ impl<'a> Rows<'a> {
         Ok(Self { table: spelt(spell::table, &table.name)?, tags, fields, times })
     }
 
-    /// Returns how many lines the row took.
-    pub fn append(&self, out: &mut Vec<u8>, row: usize) -> Spelt<u64> {
-        let (mut series, mut lines) = (self.table.clone(), 0);
+    /// Appends the next line of a row, whose fields before `first` have theirs. Returns false if none was left.
+    pub fn append(&self, out: &mut Vec<u8>, row: usize, first: &mut usize) -> Spelt<bool> {
+        let all = self.fields.iter().enumerate().skip(*first);
+        let mut present = all.filter(|(_, (.., values))| values.is_valid(row)).peekable();
+        if present.peek().is_none() {
+            return Ok(false);
+        }
+        let start = out.len();
+        out.extend(&self.table);
         for (name, _, values) in self.tags.iter().filter(|(.., values)| values.is_valid(row)) {
-            series.extend([b",", &name[..], b"="].into_iter().flatten());
-            spell::name(values.as_string::<i32>().value(row), &mut series)?;
+            out.extend([b",", &name[..], b"="].into_iter().flatten());
+            spell::name(values.as_string::<i32>().value(row), out)?;
         }
-        let mut present = self.fields.iter().filter(|(.., values)| values.is_valid(row)).peekable();
-        while present.peek().is_some() {
-            let start = out.len();
-            out.extend(&series);
-            for (count, (name, kind, values)) in present.by_ref().take(FIELDS_PER_LINE).enumerate() {
-                out.extend([if count == 0 { b" " } else { b"," }, &name[..], b"="].into_iter().flatten());
-                append_value(out, *kind, *values, row);
-                if out.len() - start > BYTES_PER_LINE {
-                    break;
-                }
+        for (count, (at, (name, kind, values))) in present.take(FIELDS_PER_LINE).enumerate() {
+            *first = at + 1;
+            out.extend([if count == 0 { b" " } else { b"," }, &name[..], b"="].into_iter().flatten());
+            append_value(out, *kind, *values, row);
+            if out.len() - start > BYTES_PER_LINE {
+                break;
             }
-            _ = writeln!(out, " {}", self.times[row]);
-            lines += 1;
         }
-        Ok(lines)
+        _ = writeln!(out, " {}", self.times[row]);
+        Ok(true)
     }
 }
 

@@ -227,9 +227,12 @@ impl Copy<'_> {
             }
             let rows = Rows::new(table, &batch)?;
             for row in 0..batch.num_rows() {
-                count += rows.append(&mut text, row)?;
-                if text.len() >= CHUNK_BYTES {
-                    send(&mut text, &mut count).await?;
+                let mut next_field = 0;
+                while rows.append(&mut text, row, &mut next_field)? {
+                    count += 1;
+                    if text.len() >= CHUNK_BYTES {
+                        send(&mut text, &mut count).await?;
+                    }
                 }
                 // The node that is being read runs on this thread.
                 tokio::task::consume_budget().await;

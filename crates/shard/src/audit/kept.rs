@@ -72,7 +72,8 @@ async fn marked(
     }
     let stand_ins = StandIns::among(kept.values().cloned());
     let lasting = kept.into_iter().filter_map(|(key, kept)| match kept {
-        Kept::Marker { until, bytes, .. } if census.catalog.keeps(until) => {
+        // A sweep gives no size, and may mark what another heir of a split has deleted before the past began.
+        Kept::Marker { until, bytes: bytes @ 1.., .. } if census.catalog.keeps(until) => {
             Some((keys::marked_segment(&key)?, bytes))
         }
         _ => None,
@@ -131,7 +132,7 @@ async fn damage_of(census: &Census, key: String, marked_bytes: u64) -> Result<Op
         // A restore marks its segments before it puts them, and may have failed in between.
         Read::Gone if FileId::parse(&key).is_none_or(|it| it.shard == NO_SHARD) => return Ok(None),
         Read::Gone => return Ok(Some(Damage::missing(key))),
-        // A sweep has found it unlisted, as it finds each damaged segment that a repair has given up.
+        // It has come back since the listing.
         _ if marked_bytes == 0 => return Ok(None),
         Read::Withheld(why) => Some(why.to_string()),
         Read::Found(body) => census.env.compute(move || fault_in(cluster, &name, &body)).await,

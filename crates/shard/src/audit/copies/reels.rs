@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_cuts::keys::{self, Kept};
-use windlass_cuts::{PastError, Reel};
+use windlass_cuts::{PastError, Reel, ReelId};
 use windlass_manifest::Manifest;
 
 use crate::audit::census::{Census, READS_AT_ONCE};
@@ -65,6 +65,20 @@ async fn find(census: &Census, only: Option<BTreeSet<String>>) -> Result<Vec<Fin
     let checks = Vec::from_iter(needed.into_iter().map(|key| check(census, key)));
     let found: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
     findings.extend(found.into_iter().flatten());
+    if findings.is_empty() {
+        return Ok(findings);
+    }
+    // The oldest table of contents outlasts those of its reels that end before the horizon.
+    let then = match census.files().past().catalog_after(None, horizon.sequence).await {
+        Err(PastError::Lost { .. } | PastError::Gone) => return Ok(findings),
+        then => then?,
+    };
+    findings.retain(|it| match Kept::parse(&it.damage.key) {
+        Some((_, Kept::Reel(ReelId { stream, end, .. }))) => {
+            then.stream(stream).map_or(!then.has_closed(stream), |open| end > open.trimmed_to())
+        }
+        _ => true,
+    });
     Ok(findings)
 }
 
