@@ -12,8 +12,8 @@ use windlass_base::Env;
 use windlass_blob::pairing::{self, Pairer};
 use windlass_blob::s3::{CATALOG, Unreadable};
 use windlass_blob::{
-    Bucket, Created, Listed, RESTORE_MARKER, RESTORED_KEY, StoreError, Swapped, Version, is_being_restored,
-    note_inherited,
+    Bucket, Created, Listed, MOVED_IN_KEY, RESTORE_MARKER, RESTORED_KEY, StoreError, Swapped, Version,
+    is_being_restored, note_inherited,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -63,12 +63,10 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     let marks = [unfinished.as_deref(), state.as_deref()].into_iter().flatten();
     let place = Entry { sum: marks.fold(own.sum, |sum, mark| sum.wrapping_add(xxh3_128(mark))), ..own };
     let (ends_move, is_changed) = (!prepare && prepared_from.is_some(), prepared_from != Some(place));
+    let is_closed = moving::old_bucket(state.clone()) == OldBucket::Closed;
     let has_failed = match is_changed {
         true => unfinished.is_some(),
-        false => {
-            moving::old_bucket(state.clone()) != OldBucket::Closed
-                && moving::has_failed_since(&backup.files, &name).await?
-        }
+        false => !is_closed && moving::has_failed_since(&backup.files, &name).await?,
     };
     ensure!(
         !(ends_move && has_failed),
@@ -181,6 +179,9 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
             note_inherited(&bucket, cluster, last).await?;
         }
         (args.contents.mark_ends)(backup.clone(), bucket.clone(), name.clone()).await?;
+        if ends_move && (is_changed || is_closed) {
+            bucket.put(MOVED_IN_KEY, name.clone().into()).await?;
+        }
         bucket.put(RESTORED_KEY, name.clone().into()).await?;
         bucket.delete(RESTORE_MARKER).await?;
         if prepared_from.is_some() {

@@ -18,7 +18,8 @@ pub use bucket::{Bucket, Created, StoreError, Swapped};
 pub use kind::StoreKind;
 pub use memory::{MemoryBackend, listed_in};
 pub use restoring::{
-    INHERITED_KEY, LANDMARKS, RESTORE_MARKER, RESTORED_KEY, is_being_restored, last_inherited, note_inherited,
+    INHERITED_KEY, LANDMARKS, MOVED_IN_KEY, RESTORE_MARKER, RESTORED_KEY, is_being_restored,
+    is_restored_copy, last_inherited, note_inherited,
 };
 pub use tiers::{Segments, pairing};
 

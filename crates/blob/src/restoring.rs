@@ -17,6 +17,15 @@ pub const INHERITED_KEY: &str = "cluster/inherited";
 /// The folder of the objects that say how far this very bucket has come. No backup holds them.
 pub const LANDMARKS: &str = "cluster/landmarks/";
 
+/// The restore that ends a move leaves its name here too. Its bucket is no copy, but takes the old one's place.
+pub const MOVED_IN_KEY: &str = "cluster/landmarks/moved-in";
+
+/// Whether a restore has filled the bucket, other than to end a move.
+pub async fn is_restored_copy(bucket: &Bucket) -> Result<bool, StoreError> {
+    let Some(restore) = bucket.get(RESTORED_KEY).await? else { return Ok(false) };
+    Ok(bucket.get(MOVED_IN_KEY).await?.is_none_or(|it| it.body != restore.body))
+}
+
 /// Notes that the incarnations up to `last` ran on another bucket, where their nodes may still be running.
 pub async fn note_inherited(
     bucket: &Bucket,

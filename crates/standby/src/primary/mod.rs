@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use windlass_base::{Env, Sequence};
-use windlass_blob::RESTORED_KEY;
+use windlass_blob::is_restored_copy;
 use windlass_catalog::{Change, SiteChange, SiteId};
 use windlass_cuts::Past;
 use windlass_log::Log;
@@ -44,7 +44,7 @@ impl Primary {
         let primary = Arc::new(Self { env: env.clone(), site, log, streams, heard: Mutex::default() });
         let (catalog, bucket) = (primary.log.current(), &primary.site.bucket);
         if catalog.standbys().next().is_some() || catalog.closure().is_some() {
-            if Head::read(bucket).await?.is_none() && bucket.get(RESTORED_KEY).await?.is_some() {
+            if Head::read(bucket).await?.is_none() && is_restored_copy(bucket).await? {
                 primary.commit(SiteChange::Detach).await?;
             }
             primary.ask_standbys(usize::MAX).await?;
