@@ -13,6 +13,6 @@ Folding the tail in memory was dropped on paper: live columns would still grow w
 
 **Cost.** A lock for each entry. A flood of columns that outruns the checkpoints by that much gets 503 too.
 
-**What is left.** Other records still add to the tail. A coordinator of 0.8.0 has no bound.
+**What is left.** [Small records](strain-views_and_descriptions_add_to_a_full_tail.md) still add to the tail. A coordinator of 0.8.0 has no bound.
 
 **Tests.** The script, which now also demands no 4xx, a write, a revocation and a drop meanwhile, and a new column afterwards.

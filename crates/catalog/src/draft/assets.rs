@@ -63,6 +63,7 @@ impl Draft<'_> {
 
     fn check_definition(&mut self, database: &Database, name: &str, body: &[u8]) -> Step {
         check_length("table", name)?;
+        self.check_tail()?;
         if self.directory(database.id)?.get(name).is_some() {
             return Err(Refusal::changed_meanwhile().into());
         }

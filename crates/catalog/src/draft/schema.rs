@@ -5,7 +5,8 @@ use windlass_base::{ColumnKind, DatabaseId, HashMap, Incarnation, TableId};
 use super::{Draft, Limits, Step, within};
 use crate::names::{check_column_name, check_writable};
 use crate::records::{
-    ANNOUNCEMENT, AddColumns, CORDON, Child, Class, CreateDatabase, CreateTable, DropTable, record_type,
+    ANNOUNCEMENT, AddColumns, CORDON, Child, Class, CreateDatabase, CreateTable, DESCRIPTION, DropTable,
+    UNIT, record_type,
 };
 use crate::schema::MAX_COLUMN_IDS;
 use crate::wire::Wire;
@@ -15,7 +16,7 @@ impl Refusal {
     /// The writes of every release ask again after this kind.
     pub(super) fn tail_is_full() -> Self {
         Self::NotFound(
-            "until the catalog's checkpoint is stored, room for new databases, tables or columns".into(),
+            "until the catalog's checkpoint is stored, room for new databases, tables, columns, views or descriptions".into(),
         )
     }
 }
@@ -58,7 +59,7 @@ impl Draft<'_> {
         )
     }
 
-    fn check_tail(&self) -> Result<(), Refusal> {
+    pub(super) fn check_tail(&self) -> Result<(), Refusal> {
         if self.is_tail_full { Err(Refusal::tail_is_full()) } else { Ok(()) }
     }
 
@@ -172,6 +173,9 @@ impl Draft<'_> {
         };
         if !exists {
             return Err(Refusal::NotFound(record.scope.to_string()).into());
+        }
+        if [DESCRIPTION, UNIT].contains(&record.id) && !record.tombstone {
+            self.check_tail()?;
         }
         if record.id == CORDON && !record.tombstone {
             self.catalog.check_cordon(&String::from_utf8_lossy(record.key))?;
