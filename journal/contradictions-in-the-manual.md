@@ -37,7 +37,7 @@ Each was compared twice with the pages of 0.8.1, and the second pass found that 
 | Whether a course takes any range | Page mended: it points to the ranges that get 400 |
 | Whether a rollup's chart takes `date_trunc` | Product fixed: `reports/chart_of_rollup_by_date_trunc_is_refused` |
 | Whether a bucket that is given whole is true | No contradiction: it is that whole bucket's figure, and the table below the promise says so |
-| Whether groups by a tag need bounded memory | **Open, and the promise stands:** [several tags](../docs/known-issues.md), and the latest readings of millions |
+| Whether groups by a tag need bounded memory | Fixed for the latest readings of millions. **Other forms are [open](../docs/known-issues.md), and the promise stands** |
 | Whether nodes keep nothing between calls | Page mended |
 | Whether Flight can run replaced values | Fixed among new nodes. **Open** beside two of 0.6.0, which `clients.md` now says |
 | Whether a roll fails a PostgreSQL statement | The README links to that exception |

@@ -11,7 +11,7 @@ use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::TableSchema;
-use windlass_scan::{Aggregate, Datum, Frame, Merger, Output, Scan, SortKey, Top};
+use windlass_scan::{Aggregate, Datum, Frame, Function, Merger, Output, Scan, SortKey, Top};
 
 pub(crate) use self::arrays::{column, row_bytes, sum_over};
 pub(crate) use self::courses::Followed;
@@ -44,6 +44,8 @@ pub(crate) struct Fetch {
     unmerged: bool,
     /// Whether an aggregate above takes each row for a part of a group, so that none may be made up.
     is_partial: bool,
+    /// Whether it is all that a query of first or last rows needs.
+    is_of_end_rows: bool,
     /// How many of the tags that the scan groups by are only there to keep tied rows apart.
     extra_tags: usize,
     followed: Vec<Followed>,
@@ -61,6 +63,7 @@ impl Fetch {
             ties_after: None,
             unmerged: false,
             is_partial: false,
+            is_of_end_rows: false,
             extra_tags,
             followed,
         }
@@ -74,6 +77,22 @@ impl Fetch {
     /// The same, for such an aggregate that needs each of the scan's own groups whole.
     pub fn partial(self) -> Self {
         Self { is_partial: true, ..self }
+    }
+
+    /// The same, for a query that wants only the first or last row of each group.
+    pub fn of_end_rows(self) -> Self {
+        Self { is_of_end_rows: true, ..self }
+    }
+
+    /// Whether the plan that must spill asks the owners for as little, and merges none of it in memory.
+    pub fn spills_well(&self) -> bool {
+        use Function::{Count, FloatSum, Max, Min, Sum};
+        let is_plain = |it: &Aggregate| {
+            use Aggregate::{CountRows, MaxTime, MinTime, Of};
+            matches!(it, CountRows | MinTime | MaxTime | Of(Count | Sum | FloatSum | Min | Max, _))
+        };
+        self.is_of_end_rows
+            || matches!(&self.scan.output, Output::Aggregate { aggregates, .. } if aggregates.iter().all(is_plain))
     }
 
     /// The kinds of the vectors that the picks refer to.

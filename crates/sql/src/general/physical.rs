@@ -127,9 +127,8 @@ impl OurNodes {
                     Some(frames) => frames,
                     None => session.scan_alike(&fetch.table, &fetch.scan).await?,
                 };
-                let most = session.engine.limits.query_memory_bytes / HELD_SHARE;
                 let frames = match fetch.is_merged() {
-                    true => held_in(room, frames, most, outgrown),
+                    true => held_in(room, frames, &fetch, &session, outgrown),
                     false if fetch.is_a_guess() => watched(fetch.clone(), frames, outgrown),
                     false => frames,
                 };
@@ -140,14 +139,24 @@ impl OurNodes {
     }
 }
 
-/// Makes room for all the frames so far before each is passed on, and tells `outgrown` of more than `most` bytes.
-fn held_in(room: Arc<Room>, frames: Frames, most: usize, outgrown: Arc<Notify>) -> Frames {
-    let mut bytes = 0;
+/// Makes room for all the frames so far before each is passed on, and tells `outgrown` once they are too many to merge.
+fn held_in(
+    room: Arc<Room>,
+    frames: Frames,
+    fetch: &Fetch,
+    session: &Session,
+    outgrown: Arc<Notify>,
+) -> Frames {
+    let most = session.engine.limits.query_memory_bytes / HELD_SHARE;
+    let (memory, spills_well, mut bytes) = (session.admitted.memory.clone(), fetch.spills_well(), 0);
     let make_room = move |frame: Frame| {
         bytes += frame.bytes();
+        // Merged, small groups take several times the bytes of their frames. But the memory may also be another operator's.
+        let has_outgrown =
+            bytes > most || spills_well && bytes > most / HELD_SHARE && memory.used() > 2 * most;
         let (room, outgrown) = (room.clone(), outgrown.clone());
         async move {
-            if bytes > most {
+            if has_outgrown {
                 outgrown.notify_one();
                 tokio::task::yield_now().await;
             }

@@ -64,7 +64,7 @@ pub(super) fn rewrite(plan: LogicalPlan, must_spill: bool) -> Result<LogicalPlan
                 Some(read) => Some(read.rows().map_or_else(|| take_filters_back(scan, read.source), Ok)?),
                 None => None,
             },
-            LogicalPlan::Aggregate(aggregate) => latest::under_aggregate(aggregate)
+            LogicalPlan::Aggregate(aggregate) => latest::under_aggregate(aggregate, must_spill)
                 .or_else(|| must_spill.then(|| partial::split(aggregate, false))?)
                 .or_else(|| groups(aggregate, must_spill))
                 .or_else(|| groups(&distinct::in_one_step(aggregate)?, must_spill))
@@ -72,7 +72,7 @@ pub(super) fn rewrite(plan: LogicalPlan, must_spill: bool) -> Result<LogicalPlan
                 .or_else(|| ends::of_each_series(aggregate)),
             LogicalPlan::Sort(sort) => top(sort),
             LogicalPlan::Filter(filter) => {
-                latest::under_row_number(filter).or_else(|| latest::at_latest_time(filter))
+                latest::under_row_number(filter, must_spill).or_else(|| latest::at_latest_time(filter))
             }
             _ => None,
         };
