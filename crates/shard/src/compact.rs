@@ -356,11 +356,14 @@ pub(crate) async fn merge_by(
 ) -> Result<Vec<Part>, Error> {
     let mut compaction = engine.compact(inputs.iter().map(StoredSegment::for_engine).collect(), keep);
     let mut outputs = Vec::new();
-    loop {
+    let error = loop {
         match compaction.next().await {
             Ok(Some(built)) => {
                 owner.metrics.compacted_bytes.inc_by(built.summary.bytes);
-                outputs.push(tenure.store(owner, built, rank).await);
+                match tenure.store_if_room(owner, built, rank).await {
+                    Ok(part) => outputs.push(part),
+                    Err(error) => break error,
+                }
             }
             Ok(None) => {
                 // The planner finds a set only if its segments are listed together.
@@ -368,15 +371,16 @@ pub(crate) async fn merge_by(
                 return Ok(outputs);
             }
             Err(error) => {
-                // No manifest was ever asked to list these.
-                sweep::delete_segments(owner, tenure.shard.database, outputs.iter().map(Part::file)).await;
                 if matches!(error, SegmentError::Damaged(_) | SegmentError::Refused(_)) {
                     inputs.iter().for_each(|input| input.suspect());
                 }
-                return Err(explain(inputs, error).await);
+                break explain(inputs, error).await;
             }
         }
-    }
+    };
+    // No manifest was ever asked to list these.
+    sweep::delete_segments(owner, tenure.shard.database, outputs.iter().map(Part::file)).await;
+    Err(error)
 }
 
 /// The damage among `inputs` that made reading them fail, or else the `error` itself.

@@ -129,9 +129,11 @@ pub(crate) async fn reclaim(
     cleared.0.retain(|name, _| listed.contains(name));
     seen.retain(|name| listed.contains(name));
     let (mut has_opened, mut flushes) = (false, tenure.flushed.subscribe());
+    // Once the store has had no room for a rewrite, only what needs none is done. That may make the room.
+    let mut refusal = None;
     while !tenure.has_ended() {
         let segments = tenure.segments();
-        let run = first_wasteful_run(owner, tenure, &segments, seen, &mut cleared).await?;
+        let run = first_wasteful_run(owner, tenure, &segments, seen, &mut cleared, refusal.is_none()).await?;
         // Otherwise a delete of one device would have the manifest list all of the history.
         let done = segments.iter().take_while(|segment| seen.contains(&segment.part.name())).count();
         if has_opened && let Some(bound) = volume::bind(owner, tenure, done).await? {
@@ -152,6 +154,10 @@ pub(crate) async fn reclaim(
             let _turn = owner.turns.compactions.wait().await;
             outputs = match compact::merge(owner, tenure, &inputs, rank).await {
                 Err(Error::Damage(_)) => continue,
+                Err(Error::Store(error)) if error.is_full() => {
+                    refusal = Some(error);
+                    continue;
+                }
                 merged => merged?,
             };
         }
@@ -162,6 +168,9 @@ pub(crate) async fn reclaim(
             flushes.mark_unchanged();
             Box::pin(compact::merge_all_due(owner, tenure, Effort::Routine, u64::MAX)).await?;
         }
+    }
+    if let Some(refusal) = refusal {
+        return Err(refusal.into());
     }
     let segments = tenure.segments();
     let passed_over = segments.iter().filter(|segment| !seen.contains(&segment.part.name()));
@@ -175,6 +184,7 @@ async fn first_wasteful_run(
     segments: &[Arc<StoredSegment>],
     seen: &mut HashSet<Name>,
     cleared: &mut Cleared,
+    may_rewrite: bool,
 ) -> Result<Option<(Fate, Plan)>, Error> {
     let set_of = |index: usize| segments[index].part.summary.id.set;
     let mut run: Option<(Fate, Plan)> = None;
@@ -190,7 +200,7 @@ async fn first_wasteful_run(
         }
         match &mut run {
             None if fate == Fate::Keep => drop(seen.insert(file)),
-            None if fate == Fate::Unknown => {}
+            None if fate == Fate::Unknown || fate == Fate::Rewrite && !may_rewrite => {}
             None if fate == Fate::Open => {
                 return Ok(Some((fate, Plan { inputs: vec![index], anchor: index })));
             }

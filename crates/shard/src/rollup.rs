@@ -151,7 +151,7 @@ async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error
             let mut roll = engine.roll_up(rollup.id, inputs, keep.clone(), before, last_change);
             while let Some(built) = roll.next().await? {
                 owner.metrics.rolled_up_bytes.inc_by(built.summary.bytes);
-                parts.push(tenure.store(owner, built, rank).await);
+                parts.push(tenure.store_if_room(owner, built, rank).await?);
             }
         }
         Ok(())
@@ -161,7 +161,10 @@ async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error
     if let Err(error) = outcome {
         // No manifest was ever asked to list these.
         sweep::delete_segments(owner, tenure.shard.database, parts.iter().map(Part::file)).await;
-        return Err(compact::explain(&raw, error).await);
+        return Err(match error {
+            Error::Segment(error) => compact::explain(&raw, error).await,
+            error => error,
+        });
     }
     let inputs = raw.iter().map(|segment| segment.part.clone()).collect();
     match tenure.commit(owner, Edit::RollUp { inputs, rolled, parts }, |_| {}).await {

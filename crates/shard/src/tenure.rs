@@ -8,17 +8,21 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::Instant;
 use windlass_base::{Epoch, ShardId, insist};
+use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::Shard;
 use windlass_manifest::{Edit, Manifest, Part, Rank};
 use windlass_segment::{Built, Engine, Keep};
 
 use crate::claim::Stored;
 use crate::erase::erasures;
-use crate::error::Fenced;
+use crate::error::{Error, Fenced};
 use crate::layout::manifest_key;
 use crate::owner::Owner;
-use crate::sweep::Unswept;
+use crate::sweep::{self, Unswept};
 use crate::view::{Contents, Phase, View};
+
+/// A bucket repeats a put that a full store refuses for as long as any other.
+const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
 
 pub(crate) struct Tenure {
     pub view: Arc<View>,
@@ -118,17 +122,42 @@ impl Tenure {
 
     /// Puts a segment in the store and the cache. It is garbage until a manifest lists it.
     pub async fn store(&self, owner: &Owner, built: Built, rank: Rank) -> Part {
+        self.store_until(owner, &owner.bucket, built, rank, |_| false).await.0
+    }
+
+    /// The same for a caller that holds [`Self::compacting`]. It must not wait for room, since making room needs that lock.
+    pub async fn store_if_room(&self, owner: &Owner, built: Built, rank: Rank) -> Result<Part, Error> {
+        let hasty = owner.bucket.with_patience(WAIT_FOR_ROOM);
+        let (part, refusal) = self.store_until(owner, &hasty, built, rank, StoreError::is_full).await;
+        let Some(refusal) = refusal else { return Ok(part) };
+        sweep::delete_segments(owner, self.shard.database, [part.file()].into_iter()).await;
+        Err(refusal.into())
+    }
+
+    /// Also returns the error that `ends` the attempts, if one came.
+    async fn store_until(
+        &self,
+        owner: &Owner,
+        bucket: &Bucket,
+        built: Built,
+        rank: Rank,
+        ends: fn(&StoreError) -> bool,
+    ) -> (Part, Option<StoreError>) {
         let Built { bytes, summary } = built.clone();
         let part = Part::new(self.shard.id, self.shard.epoch, rank, summary);
         let key = part.file().key(self.shard.database);
-        let put =
-            insist(&self.env, "store a segment", || crate::tiers::put(owner, self, &key, bytes.clone()));
-        futures::join!(
-            put,
+        let put = || async {
+            match crate::tiers::put(owner, bucket, self, &key, bytes.clone()).await {
+                Err(error) if ends(&error) => Ok(Some(error)),
+                put => put.map(|()| None),
+            }
+        };
+        let (error, ..) = futures::join!(
+            insist(&self.env, "store a segment", put),
             owner.cache.insert(&key, 0, bytes.clone()),
             crate::cache::warm::written(owner, self, built)
         );
-        part
+        (part, error)
     }
 
     /// Changes the manifest, and then what queries see, together with whatever `also` does. Returns false, having

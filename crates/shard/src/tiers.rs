@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use windlass_base::metrics::{Counter, Gauge, Metrics};
 use windlass_base::{Epoch, HashMap, HashSet, ShardId};
-use windlass_blob::StoreError;
+use windlass_blob::{Bucket, StoreError};
 use windlass_manifest::{FileId, Part};
 
 use crate::Error;
@@ -62,16 +62,22 @@ impl Backlog {
     }
 }
 
-/// Puts a new segment of `tenure` in one tier or the other.
-pub(crate) async fn put(owner: &Owner, tenure: &Tenure, key: &str, body: Bytes) -> Result<(), StoreError> {
-    let (segments, backlog, bytes) = (owner.bucket.segments(), &owner.backlog, body.len() as i64);
+/// Puts a new segment of `tenure` in one tier or the other. `bucket` is the owner's, with the caller's patience.
+pub(crate) async fn put(
+    owner: &Owner,
+    bucket: &Bucket,
+    tenure: &Tenure,
+    key: &str,
+    body: Bytes,
+) -> Result<(), StoreError> {
+    let (segments, backlog, bytes) = (bucket.segments(), &owner.backlog, body.len() as i64);
     if segments.offer(key, body.clone()).await {
         return Ok(());
     }
     if segments.are_tiered() && (backlog.bytes.get() + bytes) as u64 > owner.config.segment_backlog_bytes {
         return segments.put(key, body).await;
     }
-    put_in_main_bucket(owner, tenure, key, body).await
+    put_in_main_bucket(owner, bucket, tenure, key, body).await
 }
 
 /// Puts a segment again that was lost or damaged. It may be the only copy, so the backlog's bound does not hold it up.
@@ -82,19 +88,22 @@ pub(crate) async fn put_again(
     body: Bytes,
 ) -> Result<(), StoreError> {
     match owner.bucket.segments().put(key, body.clone()).await {
-        Err(_) if owner.bucket.segments().are_tiered() => put_in_main_bucket(owner, tenure, key, body).await,
+        Err(_) if owner.bucket.segments().are_tiered() => {
+            put_in_main_bucket(owner, &owner.bucket, tenure, key, body).await
+        }
         put => put,
     }
 }
 
 async fn put_in_main_bucket(
     owner: &Owner,
+    bucket: &Bucket,
     tenure: &Tenure,
     key: &str,
     body: Bytes,
 ) -> Result<(), StoreError> {
     let bytes = body.len() as i64;
-    owner.bucket.put(key, body).await?;
+    bucket.put(key, body).await?;
     if owner.bucket.segments().are_tiered() {
         owner.backlog.bytes.inc_by(bytes);
         owner.backlog.look_again(tenure);

@@ -48,7 +48,7 @@ pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result
         Ok(built) => built,
         Err(error) => return Err(compact::explain(&bound, error).await),
     };
-    let stored = tenure.store(owner, built, compact::rank_at(&segments, last)).await;
+    let stored = tenure.store_if_room(owner, built, compact::rank_at(&segments, last)).await?;
     let volume = Part { volume: Some(Volume::of(parts()).into()), ..stored };
 
     let passed = (start + place..last).filter(|position| inputs.binary_search(&(position - start)).is_err());

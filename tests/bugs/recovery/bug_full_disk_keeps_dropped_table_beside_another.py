@@ -7,8 +7,8 @@ Shows: always. 0.8.0 frees nothing either
 Trigger: A table of one row and then one of 38 MiB are written, and flushed together. The disk falls 4 MiB below `--min-free`, and the large one is dropped.
     In the control it has the database to itself.
 Cause: Its first segment also holds the small table, so `reclaim` in crates/shard/src/reclaim.rs must rewrite that. The store refuses a new key of over 64 bytes,
-    however much that would free, and `Tenure::store` tries the put for ever.
-Siblings: the pass goes from the oldest segment, so one to rewrite also keeps all later ones from being unlisted. By reading, the same for `field drop --now`,
+    however much that would free.
+Siblings: bug_full_disk_keeps_segments_behind_a_shared_one.py is fixed. By reading, the same for `field drop --now`,
     `delete --now`, `retain --now` and expiry.
 """
 
