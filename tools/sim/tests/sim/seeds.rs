@@ -53,19 +53,19 @@ fn changes_of_order_keep_every_promise() {
 
 #[test]
 fn zones_restores_and_feeds_together_keep_every_promise() {
-    let (restored, fed) = restored_and_fed(windlass_sim::FIRST_COMBINED_SEED);
+    let (restored, fed) = restored_and_fed(windlass_sim::FIRST_COMBINED_SEED, 16);
     assert!(restored >= 16 && fed > 1000, "{restored} tables were restored, and {fed} rows delivered");
 }
 
 #[test]
 fn lowering_beside_restores_and_feeds_keeps_every_promise() {
-    let (restored, fed) = restored_and_fed(windlass_sim::FIRST_COMBINED_LOWERED_SEED);
-    assert!(restored > 0 && fed > 300, "{restored} tables were restored, and {fed} rows delivered");
+    let (restored, fed) = restored_and_fed(windlass_sim::FIRST_COMBINED_LOWERED_SEED, 48);
+    assert!(restored > 0 && fed > 1000, "{restored} tables were restored, and {fed} rows delivered");
 }
 
-fn restored_and_fed(first_seed: u64) -> (usize, u64) {
+fn restored_and_fed(first_seed: u64, count: usize) -> (usize, u64) {
     let (mut restored, mut fed) = (0, 0);
-    for seed in (first_seed..).take(16) {
+    for seed in (first_seed..).take(count) {
         let report = run_seed(seed);
         assert_eq!(report.violations, [""; 0], "seed {seed}");
         (restored, fed) = (restored + report.restored, fed + report.fed);
