@@ -37,6 +37,8 @@ const IDLE_ROOM_EVERY: Duration = Duration::from_secs(30);
 /// The past so lasts up to a sixteenth longer than the window, and half an hour at most.
 const PASSES_PER_WINDOW: u32 = 16;
 const PASS_EVERY: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(1800)];
+/// A past that has a bound, and may be growing, is counted after this, or after so many times as long as that took.
+const COUNT_AFTER: (Duration, u32) = (Duration::from_secs(10), 20);
 /// A scrub looks several times in a flush interval, until it has found nothing for this many of those.
 const SCRUB_INTERVALS: u32 = 20;
 const SCRUBS_PER_INTERVAL: u32 = 8;
@@ -185,7 +187,7 @@ impl<'a> Janitor<'a> {
     async fn work(&mut self, scrubbed: &Scrubbed) {
         let owner = self.owner;
         let (mut due, mut asked, mut room) = (Instant::now(), (Instant::now(), Sequence(0)), None);
-        let mut has_begun = false;
+        let (mut has_begun, mut counted) = (false, (Instant::now(), [Sequence(0); 2]));
         loop {
             has_begun =
                 owner.log.current().level() >= CUTS.level() && (has_begun || self.begin().await.is_ok());
@@ -201,7 +203,11 @@ impl<'a> Janitor<'a> {
                 .seconds
                 .set(reach.min(owner.config.undo_window.as_secs().try_into().unwrap_or(i64::MAX)));
             let garbage = std::mem::take(&mut *scrubbed.lock());
-            let is_whole = due <= Instant::now() || self.may_lack_room(room);
+            // It is counted twice after the last entry, since a merge may follow that.
+            let began = Instant::now();
+            let may_outgrow =
+                owner.config.past_bytes < u64::MAX && counted.0 <= began && counted.1[0] < catalog.sequence();
+            let is_whole = due <= began || may_outgrow || self.may_lack_room(room);
             let outcome = match is_whole {
                 _ if self.must_clear(&catalog) => self.clear().await,
                 true => self.whole_pass(garbage, room).await,
@@ -212,6 +218,8 @@ impl<'a> Janitor<'a> {
                 tracing::warn!(%error, "cannot clean up the past yet");
             }
             if is_whole {
+                let pause = COUNT_AFTER.0.max(began.elapsed() * COUNT_AFTER.1);
+                counted = (Instant::now() + pause, [counted.1[1], catalog.sequence()]);
                 let rest = pass_every(owner, &catalog);
                 due = Instant::now() + if outcome.is_ok() { rest } else { rest.min(IDLE_ROOM_EVERY) };
             }
