@@ -1,7 +1,8 @@
 //! Making cuts.
 //!
-//! Whoever knows that the state has changed since the last cut asks for the next: a writer that has settled rows, or the
-//! coordinator after any other entry. So no member is asked anything, none is needed, and an idle cluster makes none.
+//! Whoever knows that the state has changed since the last cut asks for the next: a writer that has settled rows, an
+//! owner that has rolled some up, or the coordinator after any other entry. So no member is asked anything, none is needed,
+//! and an idle cluster makes none.
 
 use std::time::Duration;
 

@@ -168,7 +168,11 @@ async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error
     }
     let inputs = raw.iter().map(|segment| segment.part.clone()).collect();
     match tenure.commit(owner, Edit::RollUp { inputs, rolled, parts }, |_| {}).await {
-        Ok(true) => Ok(before == wanted),
+        Ok(true) => {
+            // A final retention may erase the raw rows from the past, and a restore then needs a cut with these figures.
+            owner.streams.ask_for_cut(owner.log.current().sequence());
+            Ok(before == wanted)
+        }
         // A repair came first. The next step must begin from what that has left.
         Ok(false) => Ok(tenure.commit(owner, Edit::Touch, |_| {}).await.is_err()),
         Err(Fenced) => Ok(true),

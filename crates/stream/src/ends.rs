@@ -103,7 +103,12 @@ impl Streams {
         }
     }
 
-    /// The highest stamp among the slots with rows that this node has settled.
+    /// Has a cut made after an entry, as a slot with that stamp does.
+    pub fn ask_for_cut(&self, after: Sequence) {
+        self.0.ask_for_cut(after);
+    }
+
+    /// The highest stamp among the slots with rows that this node has settled, and those that it has [given](Self::ask_for_cut).
     pub fn written(&self) -> tokio::sync::watch::Receiver<Sequence> {
         self.0.written.subscribe()
     }

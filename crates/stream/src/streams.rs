@@ -143,6 +143,11 @@ impl Streams {
 }
 
 impl Node {
+    /// See [`Streams::ask_for_cut`].
+    pub fn ask_for_cut(&self, after: Sequence) {
+        self.written.send_if_modified(|newest| std::mem::replace(newest, after.max(*newest)) < after);
+    }
+
     /// Of a generation that this node is writing.
     pub fn writer(&self, id: (StreamId, u64)) -> Option<Arc<Writer>> {
         self.writers.get()?.upgrade()?.state.lock().writers.get(&id).filter(|it| !it.has_ended()).cloned()

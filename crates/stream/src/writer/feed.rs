@@ -77,7 +77,7 @@ impl Writer {
         self.settled.send_replace(index.slot + 1);
         index.parts.iter().for_each(|part| _ = feed.watched.remove(&part.database));
         let stamp = if index.parts.is_empty() { Sequence(0) } else { index.stamp };
-        self.node.written.send_if_modified(|newest| std::mem::replace(newest, stamp.max(*newest)) < stamp);
+        self.node.ask_for_cut(stamp);
     }
 
     /// Why some ranges take no writes at present: an owner has set its shard aside, or is too far behind.
