@@ -35,9 +35,11 @@ pub enum Hint {
     Final,
     /// The fields that fit a pattern are dropped for good from the table's dropped namesakes. That follows it in its key.
     Fitting { table: TableId },
+    /// The change reaches no other table: a drop of fields no dropped namesake, and a closing no other table's time.
+    OnlyTable { table: TableId },
 }
 
-wire_enum!(Hint { 1 => Empties { table }, 2 => Undoable { until }, 3 => FirstDefault, 4 => ResolvedAt { sequence }, 5 => Final, 6 => Fitting { table } });
+wire_enum!(Hint { 1 => Empties { table }, 2 => Undoable { until }, 3 => FirstDefault, 4 => ResolvedAt { sequence }, 5 => Final, 6 => Fitting { table }, 7 => OnlyTable { table } });
 
 impl Hint {
     pub fn on(self, database: DatabaseId) -> Change {

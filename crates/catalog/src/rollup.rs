@@ -16,13 +16,16 @@ use std::time::Duration;
 use windlass_base::{RollupId, Sequence, TableId};
 
 use crate::database::kept_from;
-use crate::{Catalog, Change, Database, RowFilter, expiry_step, wire_enum, wire_struct};
+use crate::{Catalog, Change, Database, Hint, Intent, RowFilter, expiry_step, wire_enum, wire_struct};
 
 /// The most rollups of one database, counting the dropped ones that can be brought back.
 pub const MAX_ROLLUPS: usize = 16;
 /// The narrowest and the widest bucket.
 pub const ROLLUP_WIDTHS: std::ops::RangeInclusive<Duration> =
     Duration::from_secs(1)..=Duration::from_secs(31 * 24 * 3600);
+
+/// A rollup is written whole for each table that is closed alone. Past so many at once, or in all, the others are closed too.
+const MOST_CLOSED_ALONE: [usize; 2] = [64, 4096];
 
 /// What an operator asks for. It never changes, but for the name.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -62,7 +65,7 @@ pub struct Rollup {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Horizon {
     pub shared: i64,
-    /// In ID order: the tables that have, or once had, a retention of their own.
+    /// In ID order: the tables that have, or once had, a retention of their own, or were closed alone.
     pub own: Vec<(TableId, i64)>,
 }
 
@@ -270,6 +273,16 @@ impl Database {
     /// Whether a [`RollupChange::Close`] is due at `now`.
     pub fn rollups_lag(&self, now: i64) -> bool {
         self.rollups.iter().any(|rollup| rollup.lags(self, now))
+    }
+
+    /// Closes what some tables have lost by `now`. The others can then still take their history.
+    pub fn closing_of(&self, tables: &[TableId], now: i64) -> Intent {
+        let ([at_once, in_all], close) = (MOST_CLOSED_ALONE, RollupChange::Close { now }.of(self));
+        if tables.len() > at_once || self.rollups.iter().any(|it| it.closed.own.len() > in_all) {
+            return close.into();
+        }
+        let alone = |&table| [Hint::OnlyTable { table }.on(self.id), close.clone()];
+        Vec::from_iter(tables.iter().flat_map(alone)).into()
     }
 
     /// The changes that destroy the dropped rollups that can no longer be brought back at the wall time `now`.

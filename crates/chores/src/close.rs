@@ -9,7 +9,7 @@ use windlass_catalog::{Database, Intent, RollupChange, expiry_step};
 use crate::{Chores, Outcome};
 
 /// A database with no expired row is left open, which spares its shards a purge. Its past may have deleted ones, and
-/// those that a final retention has erased leave it only once their time is sealed.
+/// those that a final retention has erased leave it only once their table's time is sealed.
 #[derive(Default)]
 pub(crate) struct Closer {
     /// For each database that had none: the last entry that had changed it, and when to ask its shards again.
@@ -34,13 +34,17 @@ impl Closer {
             // A shard that does not answer could not be purged either.
             let Ok(segments) = query.segments(database.id).await else { continue };
             let expired = i128::from(now) - period.as_nanos() as i128;
-            let mut deleted_from =
-                database.tables_with_rules().filter(|it| query.catalog().keeps(it.1.invalidated));
-            let waiting = Vec::from_iter(database.final_expiries().filter(|it| it.awaits_rollups(database)));
-            if deleted_from.any(|(table, _)| waiting.iter().any(|it| it.covers(table)))
-                || segments.iter().any(|it| i128::from(it.time.min) < expired && it.rollup.is_none())
-            {
+            let deleted_from = database
+                .tables_with_rules()
+                .filter(|it| query.catalog().keeps(it.1.invalidated))
+                .map(|it| it.0);
+            let erased = Vec::from_iter(database.final_expiries());
+            let waits = |&table: &_| erased.iter().any(|it| it.awaits_closing(database, table));
+            let waiting = Vec::from_iter(deleted_from.filter(waits));
+            if segments.iter().any(|it| i128::from(it.time.min) < expired && it.rollup.is_none()) {
                 closings.push(Intent::from(RollupChange::Close { now }.of(database)));
+            } else if !waiting.is_empty() {
+                closings.push(database.closing_of(&waiting, now));
             } else {
                 let again_at = Instant::now() + expiry_step(period).min(chores.interval);
                 self.had_none.insert(database.id, (database.invalidated, again_at));

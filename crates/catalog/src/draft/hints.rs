@@ -31,6 +31,12 @@ impl Draft<'_> {
             Hint::FirstDefault | Hint::ResolvedAt { .. } | Hint::Final | Hint::Fitting { .. } => {
                 self.change(change)
             }
+            Hint::OnlyTable { table } => {
+                self.only_table = Some(table);
+                let outcome = self.change(change);
+                self.only_table = None;
+                outcome
+            }
             Hint::Undoable { until } => match self.catalog.undoable(change, until) {
                 Some(changes) => changes.iter().try_for_each(|change| self.change(change)),
                 None => self.change(change),

@@ -121,6 +121,8 @@ pub struct Draft<'a> {
     undo: Option<HashMap<Part, PartState>>,
     /// Whether the intent in hand has [`Hint::Final`].
     is_final: bool,
+    /// That of the change in hand, if it has [`Hint::OnlyTable`].
+    only_table: Option<TableId>,
     /// The wall clock of the node that drafts it.
     wall: Option<i64>,
     is_tail_full: bool,
@@ -142,6 +144,7 @@ impl<'a> Draft<'a> {
             records: Vec::new(),
             undo: None,
             is_final: false,
+            only_table: None,
             wall: None,
             is_tail_full: false,
         }

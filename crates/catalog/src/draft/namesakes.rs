@@ -45,6 +45,9 @@ impl Draft<'_> {
         table: &TableSchema,
         is_meant: impl Fn(&str) -> bool,
     ) -> Step {
+        if self.only_table.is_some() {
+            return Ok(());
+        }
         for dropped in self.namesakes(table)? {
             let fields = dropped.columns().filter(|it| it.kind != ColumnKind::Tag && is_meant(it.name));
             let (columns, database): (ColumnSet, _) =

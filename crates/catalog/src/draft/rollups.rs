@@ -36,9 +36,10 @@ impl Draft<'_> {
                     self.write(Scope::Database(database.id), &DropRollup { id });
                 }
             }
-            RollupChange::Close { now } => {
-                self.close_rollups(&database, |closed| closed.advance(&database, now))
-            }
+            RollupChange::Close { now } => match self.only_table {
+                Some(table) => self.close_table(&database, table, now),
+                None => self.close_rollups(&database, |closed| closed.advance(&database, now)),
+            },
             RollupChange::Seal { through } => {
                 let sequence = self.catalog.sequence;
                 self.edit_rollups(&database, |rollup| {
@@ -141,7 +142,7 @@ impl Draft<'_> {
         wanted: Option<Duration>,
         now: i64,
     ) -> Step {
-        let (database, sequence) = (self.database(database)?, self.catalog.sequence);
+        let database = self.database(database)?;
         let Some(table) = table else {
             if kept_from(wanted, now) < kept_from(database.retention, now) && database.has_tables() {
                 self.close_rollups(&database, |closed| closed.advance(&database, now));
@@ -156,16 +157,26 @@ impl Draft<'_> {
         };
         let expired = database.kept_from(table, now);
         let lengthens = kept_from(wanted.or(database.retention), now) < expired;
-        let is_new = database.may_take_history(table);
-        self.edit_rollups(&database, |rollup| match rollup.covers(table) {
-            true if is_new => rollup.set_horizons(|horizon| horizon.set(table, i64::MIN)),
-            true if lengthens && rollup.closed.of(table) < expired => {
+        if database.may_take_history(table) {
+            self.edit_rollups(&database, |rollup| {
+                if rollup.covers(table) {
+                    rollup.set_horizons(|horizon| horizon.set(table, i64::MIN));
+                }
+            });
+        } else if lengthens {
+            self.close_table(&database, table, now);
+        }
+        Ok(())
+    }
+
+    fn close_table(&mut self, database: &Database, table: TableId, now: i64) {
+        let (expired, sequence) = (database.kept_from(table, now), self.catalog.sequence);
+        self.edit_rollups(database, |rollup| {
+            if rollup.covers(table) && rollup.closed.of(table) < expired {
                 rollup.closed.set(table, expired);
                 rollup.closed_at = sequence;
             }
-            _ => {}
         });
-        Ok(())
     }
 
     /// Refuses a deletion that a rollup could not follow.

@@ -127,16 +127,20 @@ impl FinalExpiry {
         holds.then(|| self.before.min(database.kept_from(table, now)))
     }
 
-    /// Whether a rollup has yet to take over from some of its rows.
-    pub fn awaits_rollups(&self, database: &Database) -> bool {
-        let mut all = self.progress(database).zip(database.rollups());
-        all.any(|(taken_over, rollup)| taken_over < rollup.bucket_start(self.before))
+    /// Whether a rollup cannot take over from some of a table's rows until more of its time is closed.
+    pub fn awaits_closing(&self, database: &Database, table: TableId) -> bool {
+        self.covers(table)
+            && database.rollups_of(table).any(|it| it.closed.of(table) < it.bucket_start(self.before))
     }
 
     /// It changes whenever [`Self::frees_before`] has moved on.
     pub fn progress<'a>(&'a self, database: &'a Database) -> impl Iterator<Item = i64> {
         let table = if self.is_of_one() { self.tables[0] } else { TableId(u32::MAX) };
-        database.rollups().iter().map(move |it| self.taken_over_by(it, table))
+        database.rollups().iter().flat_map(move |rollup| {
+            let own =
+                rollup.sealed.own.iter().map(|own| own.0).filter(move |&it| it != table && self.covers(it));
+            own.chain([table]).map(move |it| self.taken_over_by(rollup, it))
+        })
     }
 
     pub(super) fn is_of_one(&self) -> bool {

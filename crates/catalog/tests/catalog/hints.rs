@@ -80,8 +80,9 @@ fn their_bytes_never_change() {
         Hint::Undoable { until: 9 },
         Hint::FirstDefault,
         Hint::ResolvedAt { sequence: Sequence(5) },
+        Hint::OnlyTable { table: FIRST },
     ];
-    assert_eq!(hints.map(|hint| hex::encode(hint.encode())), ["0101", "0212", "03", "0405"]);
+    assert_eq!(hints.map(|hint| hex::encode(hint.encode())), ["0101", "0212", "03", "0405", "0701"]);
 }
 
 #[test]

@@ -63,7 +63,17 @@ pub(super) async fn destroy(
     };
     let sets_period = changes.iter().find_map(period).is_some();
     if at_once || session.undo_window.is_zero() || !can_wait && !sets_period {
-        let changes: Vec<_> = changes.iter().cloned().chain(sequels).collect();
+        // A drop that is final only for its size leaves whole what can still be brought back.
+        let is_meant_final = at_once || session.undo_window.is_zero();
+        let confined = |change: &Change| match *change {
+            Change::DropField { database, table, .. } | Change::DropFields { database, table, .. }
+                if !is_meant_final =>
+            {
+                vec![Hint::OnlyTable { table }.on(database), change.clone()]
+            }
+            _ => vec![change.clone()],
+        };
+        let changes: Vec<_> = changes.iter().flat_map(confined).chain(sequels).collect();
         return Ok(Destroyed { catalog: commit(session, changes).await?, until: None });
     }
     // The latest of the three, since a slow clock would cut the time short.
