@@ -12,4 +12,4 @@ Found by an independent test of backups, before this round's fixes. `tests/bugs/
 
 **Tests.** The script, with and without `--control`.
 
-**Still open.** Nothing pins segments in the segment store, so a long listing of a cluster that merges all the time can still use up the 20 tries.
+**Later.** A long listing of a cluster that merges all the time could [use up the 20 tries](backup-tiered_backup_never_catches_up_with_merges.md).

@@ -274,7 +274,13 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         Backup::open_at(&args.ends.place_alone()?, at).await?,
         args.new_name.unwrap_or_else(|| database.clone()),
     );
-    family::restore(backup, &database, &name, args.connection.open()?, args.ends.accept_loss).await
+    let restored =
+        family::restore(backup.clone(), &database, &name, args.connection.open()?, args.ends.accept_loss)
+            .await;
+    if let (Err(error), None) = (&restored, at) {
+        backup.check_not_replaced().await.with_context(|| format!("{error:#}"))?;
+    }
+    restored
 }
 
 fn report(Copied { objects, bytes, unchanged, rescued, old_bucket }: Copied) {

@@ -17,6 +17,8 @@ pub struct BackupBackend {
     backup: Backup,
     /// Objects that it gives as if the backup had them.
     beside: BTreeMap<String, Bytes>,
+    /// Whether an object is said to be lost only if no later backup has removed it.
+    is_for_repair: bool,
     /// The keys that have been read, each with why that failed, if it did.
     read: Mutex<BTreeMap<String, Option<String>>>,
 }
@@ -26,12 +28,17 @@ impl BackupBackend {
         Ok(Self::of(Backup::open(&crate::backup::place(name, own)?).await?))
     }
 
+    pub async fn open_for_repair(name: &Path, own: &S3Args) -> Result<Arc<Self>> {
+        let backup = Backup::open(&crate::backup::place(name, own)?).await?;
+        Ok(Arc::new(Self { backup, beside: BTreeMap::new(), is_for_repair: true, read: Mutex::default() }))
+    }
+
     pub fn of(backup: Backup) -> Arc<Self> {
         Self::with(backup, BTreeMap::new())
     }
 
     pub fn with(backup: Backup, beside: BTreeMap<String, Bytes>) -> Arc<Self> {
-        Arc::new(Self { backup, beside, read: Mutex::default() })
+        Arc::new(Self { backup, beside, is_for_repair: false, read: Mutex::default() })
     }
 
     pub fn backup(&self) -> &Backup {
@@ -65,6 +72,9 @@ impl Backend for BackupBackend {
                 let body = self.backup.try_read(key).await.map_err(outage);
                 let flat = body.clone().map_err(|error| error.to_string()).flatten();
                 self.read.lock().insert(key.into(), flat.err());
+                if self.is_for_repair && matches!(body, Ok(Err(_))) {
+                    self.backup.check_not_replaced().await.map_err(outage)?;
+                }
                 body?.ok()
             }
         };

@@ -82,6 +82,9 @@ pub async fn verify(Args { backup, common }: Args) -> Result<()> {
     let backup = BackupBackend::open(&place, &own).await?;
     let report = audit::verify(&env, &Bucket::new(&env, backup.clone()), Depth::Contents).await;
     let failures = backup.failures().await;
+    if !failures.is_empty() {
+        backup.backup().check_not_replaced().await?;
+    }
     failures.values().for_each(|why| println!("{why}"));
     let found = report.iter().flat_map(|report| &report.findings).map(|finding| &finding.damage.key);
     let mut suspects = failures.keys().chain(found).peekable();
@@ -101,7 +104,7 @@ pub async fn verify(Args { backup, common }: Args) -> Result<()> {
 pub async fn repair(RepairArgs { backup, mut accept_loss, set_aside, common }: RepairArgs) -> Result<()> {
     let (env, store) = (Env::system(), common.bucket.main.store()?);
     let backup = match backup {
-        Some(place) => Some(Bucket::new(&env, BackupBackend::open(&place, &store).await?)),
+        Some(place) => Some(Bucket::new(&env, BackupBackend::open_for_repair(&place, &store).await?)),
         None => None,
     };
     let bucket = common.bucket.connect()?;

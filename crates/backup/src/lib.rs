@@ -136,6 +136,15 @@ impl Backup {
         }
     }
 
+    /// Ask this before an object is taken for lost. A run that finishes removes what only the backup before it had.
+    pub async fn check_not_replaced(&self) -> Result<()> {
+        ensure!(
+            finished_index(&self.files).await?.is_none_or(|index| index == self.index),
+            "a later backup has finished in that place while this one was read; run this again"
+        );
+        Ok(())
+    }
+
     /// What is in the place of an object, which may be damaged.
     pub async fn read_unchecked(&self, key: &str) -> Result<Option<Bytes>> {
         self.files.read(&format!("{OBJECTS}{key}")).await
@@ -149,8 +158,10 @@ impl Backup {
 
 async fn read_copy(files: &Files, key: &str, entry: Entry) -> Result<Result<Bytes, String>> {
     let mut problem = "missing from";
-    for name in [format!("{OBJECTS}{key}"), format!("{INCOMING}{key}"), dated::version_name(entry)] {
-        match files.read(&name).await? {
+    // Its own place again, since a run that is finishing may have just moved it there.
+    let own = format!("{OBJECTS}{key}");
+    for name in [&own, &format!("{INCOMING}{key}"), &dated::version_name(entry), &own] {
+        match files.read(name).await? {
             Some(body) if xxh3_128(&body) == entry.sum => return Ok(Ok(body)),
             Some(_) => problem = "damaged in",
             None => {}

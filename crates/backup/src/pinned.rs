@@ -39,15 +39,7 @@ pub struct Renewal {
 impl Run {
     /// `None` if the cluster's level has no pins, or the keys may only read.
     pub(crate) async fn copy_under_a_pin(&mut self, source: &Source) -> Result<Option<Index>> {
-        let pinned = (self.contents.pin)(source.main_bucket().clone()).await;
-        let warn = |why: &_| eprintln!("cannot pin the bucket, so a quiet moment is waited for: {why}");
-        let Ok(Some(pin)) = pinned.inspect_err(warn) else { return Ok(None) };
-        let keep = async {
-            loop {
-                sleep(RENEW_EVERY).await;
-                pin.renew().await?;
-            }
-        };
+        let Some(pin) = self.pin(source).await else { return Ok(None) };
         let copy = async {
             for _ in 0..MAX_ROUNDS {
                 if let Some(index) = self.look_under(source, &*pin).await? {
@@ -58,14 +50,14 @@ impl Run {
             }
             bail!("the catalog was checkpointed or packed during each of {MAX_ROUNDS} looks")
         };
-        let index = tokio::select! {
-            biased;
-            index = copy => index,
-            ended = keep => ended,
-        };
-        // It would lapse in any case.
-        _ = pin.end().await;
-        index.map(Some)
+        kept_during(&*pin, copy).await.map(Some)
+    }
+
+    /// `None` in the same cases.
+    pub(crate) async fn pin(&self, source: &Source) -> Option<Box<dyn Pin>> {
+        let pinned = (self.contents.pin)(source.main_bucket().clone()).await;
+        let warn = |why: &_| eprintln!("cannot pin the bucket, so a quiet moment is waited for: {why}");
+        pinned.inspect_err(warn).ok()?
     }
 
     /// `None` if the catalog was checkpointed or packed at the wrong moment.
@@ -118,6 +110,24 @@ impl Run {
         };
         Ok(Some(Index(state.into_keys().chain(manifests.into_keys()).filter_map(line).collect())))
     }
+}
+
+/// Renews a pin until `work` is done, and then ends it.
+pub(crate) async fn kept_during<T>(pin: &dyn Pin, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let keep = async {
+        loop {
+            sleep(RENEW_EVERY).await;
+            pin.renew().await?;
+        }
+    };
+    let done = tokio::select! {
+        biased;
+        done = work => done,
+        ended = keep => ended,
+    };
+    // It would lapse in any case.
+    _ = pin.end().await;
+    done
 }
 
 fn folder_of(key: &str) -> &str {

@@ -43,6 +43,7 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     ensure!(backup.keys().any(|key| key.starts_with(CATALOG)), "the backup holds no cluster");
     let (own, was_running) =
         (Entry::of(&backup.index.encode(), &Version("".into())), backup.index.get(STILL_RUNNING).is_some());
+    let last = args.at.is_none().then(|| backup.clone());
     backup.index.0.retain(|key, _| !is_left_out(key));
     let marker = bucket.get(RESTORE_MARKER).await?.map(|it| Index::decode(&it.body).unwrap_or_default());
     let named = marker.iter().flat_map(|it| &it.0).find(|(key, _)| key.starts_with(NAME));
@@ -162,6 +163,10 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
         }
     }
 
+    if let Some(last) = last.filter(|_| !failures.is_empty()) {
+        bucket.put(RESTORE_MARKER, note(&done)).await?;
+        last.check_not_replaced().await?;
+    }
     let not_put: Vec<String> = failures.keys().filter(|key| present.contains_key(*key)).cloned().collect();
     for key in backup.index.gaps() {
         failures.entry(key.clone()).or_insert(format!("{key} was damaged when the backup was taken"));

@@ -136,7 +136,11 @@ async fn back_up_to(files: &Files, args: &BackupArgs, live: &Source) -> Result<C
         (index.0.keys().filter(is_rescued).count(), index.0.len().saturating_sub(run.copied.objects));
     run.keep_outdated(&mut index).await?;
     if old_bucket == OldBucket::InUse || run.is_left_behind(live, has_members).await? {
-        run.files.write(&format!("{OBJECTS}{STILL_RUNNING}"), Bytes::new()).await?;
+        // The last backup may have it too, and may be being read.
+        let name = format!("{OBJECTS}{STILL_RUNNING}");
+        if run.files.read(&name).await?.is_none_or(|it| !it.is_empty()) {
+            run.files.write(&name, Bytes::new()).await?;
+        }
         index.0.insert(STILL_RUNNING.into(), Some(Entry::of(&[], &Version("".into()))));
     }
     run.finish(&index, terms(args, live, run.cluster).await).await?;
