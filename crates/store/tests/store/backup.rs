@@ -9,7 +9,7 @@ use tokio::net::{TcpListener, TcpStream};
 use windlass_backup::{Backup, BackupArgs, Contents, Place, backup, restore};
 use windlass_base::ClusterId;
 use windlass_blob::s3::S3Args;
-use windlass_blob::{Bucket, RESTORE_MARKER, RESTORED_KEY};
+use windlass_blob::{Bucket, MOVED_IN_KEY, RESTORE_MARKER, RESTORED_KEY};
 
 use crate::cluster::{Cluster, bucket_at, files};
 use crate::minio::Minio;
@@ -153,7 +153,9 @@ async fn a_second_run_copies_only_what_is_new_to_a_folder_or_a_bucket_and_back()
             assert_eq!((copied.objects, copied.unchanged), (2, 10));
         }
         let mut restored = contents(&target.bucket()).await;
-        assert_eq!(restored.extract_if(.., |(key, _)| key == RESTORED_KEY).count(), 1);
+        for own in [RESTORED_KEY, MOVED_IN_KEY] {
+            assert_eq!(restored.extract_if(.., |(key, _)| key == own).count(), 1);
+        }
         assert!(restored == contents(&bucket).await);
         let kept = if to_bucket { contents(&vault.bucket()).await.len() } else { files(&folder).len() };
         assert_eq!(kept, 12 + 2, "the objects, and the index in two forms");
