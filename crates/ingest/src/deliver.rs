@@ -33,6 +33,9 @@ pub(crate) struct Parcel {
     pub rows: Rows,
 }
 
+/// Whether the sender may write there by a catalog.
+pub(crate) type Allowed<'a> = &'a (dyn Fn(&Catalog) -> bool + Sync);
+
 pub(crate) enum Delivered {
     Saved,
     /// Something was dropped. The rows at these places, in order, left nothing behind and must be resolved again. The
@@ -58,13 +61,18 @@ struct Left {
 type Load<'a> = Vec<(&'a Shard, Piece)>;
 
 /// Sends until every row is saved, stale or in doubt. Never gives up.
-pub(crate) async fn deliver(shared: &Shared, mut parcel: Parcel, progress: &Progress) -> Delivered {
+pub(crate) async fn deliver(
+    shared: &Shared,
+    mut parcel: Parcel,
+    is_allowed: Allowed<'_>,
+    progress: &Progress,
+) -> Delivered {
     let (count, mut sent) = (parcel.rows.len(), 0);
     // One after another, so that a later line still wins.
     while sent < count {
         let slice = Piece::new(parcel.rows.take_front(SLICE_BYTES), sent);
         sent += slice.rows.len();
-        match deliver_slice(shared, &parcel, slice, progress).await {
+        match deliver_slice(shared, &parcel, slice, is_allowed, progress).await {
             Delivered::Saved => {}
             Delivered::Stale(places) => {
                 return Delivered::Stale(places.into_iter().chain(sent as u32..count as u32).collect());
@@ -75,14 +83,20 @@ pub(crate) async fn deliver(shared: &Shared, mut parcel: Parcel, progress: &Prog
     Delivered::Saved
 }
 
-async fn deliver_slice(shared: &Shared, parcel: &Parcel, slice: Piece, progress: &Progress) -> Delivered {
+async fn deliver_slice(
+    shared: &Shared,
+    parcel: &Parcel,
+    slice: Piece,
+    is_allowed: Allowed<'_>,
+    progress: &Progress,
+) -> Delivered {
     let (mut pending, mut stale, mut last_call) = (vec![slice], Vec::new(), LAST_CALL);
     loop {
         if progress.is_too_late(last_call) {
             std::future::pending::<()>().await;
         }
         let (catalog, began) = (shared.log.current(), Instant::now());
-        let left = round(shared, &catalog, parcel, pending, progress).await;
+        let left = round(shared, &catalog, parcel, pending, is_allowed, progress).await;
         stale.extend(left.stale);
         let has_lost_premise = progress.premise.is_some() && !(left.refused.is_empty() && stale.is_empty());
         if left.in_doubt || has_lost_premise {
@@ -112,6 +126,7 @@ async fn round(
     catalog: &Catalog,
     parcel: &Parcel,
     pieces: Vec<Piece>,
+    is_allowed: Allowed<'_>,
     progress: &Progress,
 ) -> Left {
     let rows = pieces.iter().flat_map(|piece| piece.rows.iter());
@@ -132,7 +147,8 @@ async fn round(
             }
         }
     }
-    let sends = loads.into_iter().map(|(stream, load)| append(shared, catalog, stream, load, progress));
+    let sends =
+        loads.into_iter().map(|(stream, load)| append(shared, catalog, stream, load, is_allowed, progress));
     for each in join_all(sends).await {
         left.refused.extend(each.refused);
         left.stale.extend(each.stale);
@@ -146,11 +162,12 @@ async fn append(
     catalog: &Catalog,
     stream: StreamId,
     load: Load<'_>,
+    is_allowed: Allowed<'_>,
     progress: &Progress,
 ) -> Left {
     let content = Content::Rows(load.iter().map(|(shard, piece)| (shard.range, &piece.rows)).collect());
     let batch = Batch { database: load[0].0.database, content };
-    let (verdict, sequence) = send(shared, catalog, stream, batch, progress).await;
+    let (verdict, sequence) = send(shared, catalog, stream, batch, is_allowed, progress).await;
     let mut left = Left { sequence, ..Left::default() };
     match verdict {
         Verdict::Saved => {}
@@ -169,6 +186,7 @@ pub(crate) async fn send(
     catalog: &Catalog,
     stream: StreamId,
     batch: Batch<'_>,
+    is_allowed: Allowed<'_>,
     progress: &Progress,
 ) -> (Verdict, Sequence) {
     let turn = shared.streams.turn(stream, batch.database, batch.bytes()).await;
@@ -176,6 +194,13 @@ pub(crate) async fn send(
         drop(turn);
         return std::future::pending().await;
     }
+    // Its token may have been revoked while it waited for its turn, or for a writer that takes it.
+    let newest = shared.log.current();
+    if !is_allowed(&newest) {
+        progress.expose(1);
+        return (Verdict::Refused(Cause::Stale), newest.sequence());
+    }
+    drop(newest);
     let ticket = shared.tickets.issue();
     let sender = Sender {
         turn,

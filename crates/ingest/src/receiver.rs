@@ -307,6 +307,8 @@ impl Shared {
             if !(request.permit)(&catalog, database) {
                 return progress.fail(Obstacle::Forbidden);
             }
+            let checked_at = catalog.sequence();
+            let is_allowed = |now: &Catalog| now.sequence() == checked_at || (request.permit)(now, database);
             let means_default = is_open && policy.is_none();
             let attempt = Request { database, body, means_default, ..*request };
             let Ok(resolved) = resolve(self, catalog, &attempt, progress).await else {
@@ -319,7 +321,7 @@ impl Shared {
                 return progress.fail(Obstacle::Dropped);
             }
             let delivered = match resolved.parcel {
-                Some(parcel) => deliver(self, parcel, progress).await,
+                Some(parcel) => deliver(self, parcel, &is_allowed, progress).await,
                 None => Delivered::Saved,
             };
             match delivered {

@@ -102,7 +102,9 @@ pub(crate) async fn refer(
         };
         let text = text.encode();
         let batch = Batch { database: database.id, content: Content::Text(&text) };
-        let sending = timeout_at(progress.deadline(), send(shared, &catalog, stream, batch, &progress));
+        let is_allowed = |now: &Catalog| now.sequence() == catalog.sequence() || permit(now, target.name());
+        let sending =
+            timeout_at(progress.deadline(), send(shared, &catalog, stream, batch, &is_allowed, &progress));
         let (cause, sequence) = match shared.env.run(sending).await {
             Some(Ok((Verdict::Saved, _))) => return Some(Outcome::Saved),
             Some(Ok((Verdict::Refused(cause), sequence))) => (cause, sequence),

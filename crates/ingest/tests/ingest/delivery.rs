@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_batch::{Cause, Verdict};
-use windlass_catalog::{Change, Destination, Handoff, Position, RowFilter};
+use windlass_catalog::{Catalog, Change, Destination, Handoff, Position, RowFilter};
 use windlass_ingest::{Outcome, Precision, Target, WriteOptions};
 
 use crate::{Act, Batch, Fixture, refused_numbers};
@@ -176,6 +176,31 @@ async fn a_large_request_goes_in_slices_that_keep_its_order() {
     assert_eq!(it.write(&body).await, Outcome::Saved);
     assert_eq!(it.writer.lock().received.len(), 4);
     assert!(it.times().into_iter().eq((0..16).chain(8..20)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn refused_rows_are_not_sent_again_once_their_sender_has_lost_its_grant() {
+    let it = two_tables().await;
+    let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
+    let granted_at = it.admin.fresh().await.unwrap().sequence();
+    let permit = |catalog: &Catalog, _: &str| catalog.sequence() <= granted_at;
+    it.script(repeat_n(BUSY, 1_000));
+    let write = it.receiver.write_after(
+        Duration::ZERO,
+        Target::Database("db"),
+        &permit,
+        "m,s=x a=1 1".into(),
+        options,
+    );
+    let meanwhile = async {
+        sleep(Duration::from_millis(700)).await;
+        // Any entry stands for the revocation.
+        it.drop_table("n").await;
+        sleep(Duration::from_secs(1)).await;
+        it.script([]);
+    };
+    let outcome = tokio::join!(write, meanwhile).0;
+    assert!(matches!(&outcome, Outcome::Unavailable(why) if why.contains("lost its grant")), "{outcome:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -19,7 +19,7 @@ use crate::routes::input::{Document, Parameters};
 
 const EVERY_DATABASE: &str = "*";
 /// Within the time that its client waits for an answer.
-const SETTLE_PATIENCE: Duration = Duration::from_secs(3);
+const SETTLE_PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -134,10 +134,13 @@ pub(super) async fn revoke(State(server): Shared, Parameters(named): Parameters<
     let token =
         token.ok_or_else(|| ApiError::not_found(format!("no token is named {}", named.token_name)))?;
     commit(&session, Change::RevokeToken { hash: token.hash }).await?;
-    // Its writes that are past their last check settle before the answer. The token is revoked whether or not they do in time.
+    // Its writes that are past their last check settle before the answer.
     let written =
         catalog.listed_databases().filter(|it| catalog.is_granted(&it.name, |name| token.may_write(name)));
     let written = Vec::from_iter(written.map(|it| it.id));
-    _ = timeout(SETTLE_PATIENCE, session.shards.streams().fence(&written)).await;
-    Ok(())
+    timeout(SETTLE_PATIENCE, session.shards.streams().fence(&written)).await.map_err(|_| {
+        ApiError::unknown_outcome(
+            "the token is revoked, but a writer does not answer, and may yet save what it had sent",
+        )
+    })
 }
