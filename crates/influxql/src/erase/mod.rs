@@ -14,8 +14,9 @@ use windlass_sql::{Error, Result};
 use self::filters::{may_hide_rows, row_filters};
 use self::terms::{MEASUREMENT, TagTest, tag_tests};
 use crate::read::{Databases, Policies, Table};
+use crate::show::series;
 use crate::syntax::Erase;
-use crate::time::Clock;
+use crate::time::{Clock, Condition};
 use crate::{Host, Outcome, invalid};
 
 /// The databases that a statement may erase from, with all of their policies. `database` is the request's.
@@ -59,7 +60,7 @@ pub(crate) async fn changes(
         }
         let deletion = |rows| Change::DeleteRows { database, table: id, rows, nonce };
         let filters = filters?;
-        let stand_in = filters.is_empty().then(|| of_no_rows(&table, nonce)).flatten();
+        let stand_in = if filters.is_empty() { of_no_rows(&table, nonce).await? } else { None };
         changes.extend(filters.into_iter().chain(stand_in).map(deletion));
         if changes.len() > MAX_DELETES_PER_DATABASE {
             return Err(invalid(format!(
@@ -71,11 +72,18 @@ pub(crate) async fn changes(
 }
 
 /// Stands for a statement that has matched nothing in `table`, where `undelete` would otherwise take back an earlier one.
-fn of_no_rows(table: &Table, nonce: u64) -> Option<RowFilter> {
-    let (catalog, last) = (table.view.catalog(), table.schema.undoable_deletes().last()?);
-    (catalog.offers_undo() && catalog.keeps(last.sequence) && last.rows.first < i64::MAX).then_some(())?;
-    let tags = vec![(table.tags().next()?.id, format!("(none matched, {nonce:016x})"))];
-    Some(RowFilter { first: i64::MAX, last: i64::MAX, tags })
+async fn of_no_rows(table: &Table, nonce: u64) -> Result<Option<RowFilter>> {
+    let (catalog, last) = (table.view.catalog(), table.schema.undoable_deletes().last());
+    if !last.is_some_and(|it| catalog.offers_undo() && catalog.keeps(it.sequence) && it.rows.first < i64::MAX)
+    {
+        return Ok(None);
+    }
+    let tags =
+        Vec::from_iter(table.tags().take(1).map(|tag| (tag.id, format!("(none matched, {nonce:016x})"))));
+    let end = Condition { range: TimeRange { min: i64::MAX, max: i64::MAX }, rest: None };
+    let matches_none =
+        !tags.is_empty() || !may_hide_rows(table) && series(table, &end, &[]).await?.is_empty();
+    Ok(matches_none.then_some(RowFilter { first: i64::MAX, last: i64::MAX, tags }))
 }
 
 /// Whether for good or not.
