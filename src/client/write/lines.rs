@@ -60,6 +60,8 @@ struct Cutter<'a> {
     doubted_line: Option<u64>,
     /// How many lines in a row have ended as those of an export do.
     exported_lines: usize,
+    /// A line has had no time, so this is no export.
+    is_typed: bool,
 }
 
 impl<'a> Cutter<'a> {
@@ -80,6 +82,7 @@ impl<'a> Cutter<'a> {
             is_skipping: false,
             doubted_line: None,
             exported_lines: 0,
+            is_typed: false,
         }
     }
 
@@ -195,7 +198,9 @@ impl<'a> Cutter<'a> {
 
     /// Whether `rest` is the unended last line of what seems to be an export without a heading.
     fn may_end_export(&self, rest: &[u8]) -> bool {
-        self.exported_lines >= TELLING_POINTS && memchr::memchr2(b'\n', b'\r', rest).is_none()
+        !self.is_typed
+            && self.exported_lines >= TELLING_POINTS
+            && memchr::memchr2(b'\n', b'\r', rest).is_none()
     }
 
     /// Of the line that `text` starts with, if that is whole.
@@ -224,6 +229,7 @@ impl<'a> Cutter<'a> {
     fn add(&mut self, line: &[u8]) -> Result<()> {
         let has_nanos = matches!(line.trim_ascii_end().last_chunk::<20>(), Some([b' ', time @ ..]) if time.iter().all(u8::is_ascii_digit));
         self.exported_lines = if has_nanos { self.exported_lines + 1 } else { 0 };
+        self.is_typed = self.is_typed || !has_nanos && timestamp(line).is_none();
         if self.rewriter.needs_nanos(line) {
             self.flush()?;
             self.rewriter.give_nanos();
