@@ -9,9 +9,9 @@ use std::sync::Arc;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, OrderByKind, PipeOperator, Query, Select, SelectItem, SelectItemQualifiedWildcardKind,
-    SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, Value, Visit, Visitor,
-    WildcardAdditionalOptions,
+    Expr, GroupByExpr, Join, JoinOperator, OrderByKind, PipeOperator, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, Value,
+    Visit, Visitor, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use windlass_base::TableId;
@@ -40,6 +40,11 @@ impl Growth {
         Self { tables: [(table.id, table.clone())].into(), is_plain: true, ..Self::default() }
     }
 
+    /// Of at least so many columns, which do not move.
+    pub fn steady(count: usize) -> Self {
+        Self { fixed: count, ..Self::default() }
+    }
+
     /// As other texts see it, which name it as a view.
     pub fn unmentioned(self) -> Self {
         Self { mentions: BTreeSet::new(), ..self }
@@ -48,10 +53,15 @@ impl Growth {
     /// Of the columns of `parts`, which are tables of `from`.
     fn side_by_side(parts: Vec<Self>, from: &[TableWithJoins]) -> Self {
         let begins_steady = parts.first().is_some_and(|it| it.tables.is_empty());
-        let of_first = parts.iter().find(|it| !it.tables.is_empty()).map_or(0, |it| it.fixed);
-        let of_first = from.iter().map(shared_keys).fold(of_first, usize::saturating_sub);
+        let leading = from.iter().map(left_out).fold(Self::leading(&parts), usize::saturating_sub);
         let all = Self::mixed(parts);
-        Self { fixed: all.fixed.max(begins_steady.into()).max(of_first), ..all }
+        Self { fixed: all.fixed.max(begins_steady.into()).max(leading), ..all }
+    }
+
+    /// How many columns stay in their places, if those of `parts` follow each other.
+    fn leading(parts: &[Self]) -> usize {
+        let steady = parts.iter().take_while(|it| it.tables.is_empty()).count();
+        parts.iter().take(steady + 1).map(|it| it.fixed).sum()
     }
 
     /// Of columns that come from all of `parts`, in whatever way.
@@ -165,6 +175,7 @@ impl Growing {
                 None => Growth::default(),
             },
             PipeOperator::Extend { exprs } => Growth { followers: rows.followers + exprs.len(), ..rows },
+            PipeOperator::Drop { .. } => Growth { fixed: 0, ..rows },
             PipeOperator::Join(join) => Growth::mixed([rows, self.of_table(&join.relation)]),
             other => {
                 Growth::mixed([rows].into_iter().chain(branches(other).iter().map(|it| self.of_query(it))))
@@ -196,15 +207,15 @@ impl Growing {
             SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(of), options) => {
                 star(last_part(of), options)
             }
-            _ => Growth::default(),
+            _ => Growth::steady(1),
         }));
-        match items.iter().position(|it| !it.tables.is_empty()) {
+        let first = items.iter().position(|it| !it.tables.is_empty());
+        match first {
             Some(0) if select.projection[1..].iter().all(is_one_column) => {
                 Growth { followers: items[0].followers + items.len() - 1, ..items[0].clone() }
             }
-            Some(first) => Growth { fixed: first + items[first].fixed, ..Growth::mixed(items) },
             None if items.is_empty() => star(None, &Default::default()),
-            None => Growth::default(),
+            _ => Growth { fixed: Growth::leading(&items).max(first.unwrap_or(0)), ..Growth::mixed(items) },
         }
     }
 
@@ -267,10 +278,17 @@ fn branches(step: &PipeOperator) -> &[Query] {
     queries
 }
 
-/// How many columns `*` may leave out of one of these tables, since it shows them with another.
-fn shared_keys(from: &TableWithJoins) -> usize {
+/// How many columns `*` may leave out of these tables, since it shows them with another or the table only filters.
+fn left_out(from: &TableWithJoins) -> usize {
+    use JoinOperator::{Anti, LeftAnti, LeftSemi, RightAnti, RightSemi, Semi};
     let keys = keys_of(joins_of(from));
-    if keys.contains(&None) { usize::MAX } else { keys.len() }
+    let filters = |join: &Join| {
+        matches!(
+            join.join_operator,
+            Semi(_) | LeftSemi(_) | RightSemi(_) | Anti(_) | LeftAnti(_) | RightAnti(_)
+        )
+    };
+    if keys.contains(&None) || joins_of(from).into_iter().any(filters) { usize::MAX } else { keys.len() }
 }
 
 fn alias_of(table: &TableFactor) -> Option<&TableAlias> {

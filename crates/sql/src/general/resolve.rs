@@ -112,7 +112,9 @@ impl<'a> Resolver<'a> {
             // A failure counts only once the planner asks, since the name may be that of a `WITH` query.
             let found = self.source(&name, &home, table.as_ref(), survey, weight).await;
             let of_view = self.growing.get(&home.full_name(PUBLIC, name.table())).cloned();
-            if let Some(growth) = of_view.or(table.as_ref().map(Growth::of)) {
+            let steady = || Some(Growth::steady(found.as_ref().ok()?.as_ref()?.schema().fields().len()));
+            let growth = of_view.or(table.as_ref().map(Growth::of)).filter(|it| !it.tables.is_empty());
+            if let Some(growth) = growth.or_else(steady) {
                 growing.add(name.table(), growth);
             }
             names.tables.extend(found.transpose().map(|found| (name, found)));

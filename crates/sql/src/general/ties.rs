@@ -21,6 +21,8 @@ use crate::{Error, Result, fold_case, quoted_name};
 
 /// A join by `USING` may show its keys with the other table, so that later columns move up. Lists allow for so many.
 const MAX_SPARE: usize = 3;
+/// For each of so many lists, the view is planned a few times more.
+const MAX_SHORTENED: usize = 8;
 
 /// Refuses a view that was stored without ties at the entry `since`, unless the places that it goes by cannot have moved.
 pub(super) fn check(reliances: &[Reliance], catalog: &Catalog, since: Sequence) -> Result<()> {
@@ -85,13 +87,15 @@ pub(crate) async fn tied(
             Vec::from_iter(whole.schema().fields().iter().map(|it| quoted_name(it.name()))),
         ));
     }
-    // An open list has `spare` columns beyond those that are relied on. A closed one has all, and takes no new ones.
-    let listing = |spare: Option<usize>| {
+    // An open list has so many columns, and then any others. A closed one has all, and takes no new ones.
+    let listing = |lengths: &[Option<usize>]| {
         let (mut query, mut aliases) = (view.query.clone(), Vec::new());
-        for (Mention { text, implied_alias, .. }, count, all) in &lists {
-            let first =
-                all[..spare.map_or(usize::MAX, |it| count.saturating_add(it)).min(all.len())].join(", ");
-            let rest = if spare.is_some() { format!(", * EXCLUDE ({first})") } else { String::new() };
+        for ((Mention { text, implied_alias, .. }, _, all), length) in lists.iter().zip(lengths) {
+            let first = all[..length.unwrap_or(all.len())].join(", ");
+            if first.is_empty() {
+                continue;
+            }
+            let rest = if length.is_some() { format!(", * EXCLUDE ({first})") } else { String::new() };
             let alias =
                 implied_alias.as_ref().map(|name| format!(" AS {}", quoted_name(name))).unwrap_or_default();
             query.replace_range(
@@ -102,13 +106,33 @@ pub(crate) async fn tied(
         }
         Result::<_>::Ok(StoredView { query: with_bare_qualifiers(&query, &aliases)?, ..view.clone() })
     };
+    let holds = async |lengths: &[Option<usize>]| {
+        Result::<_>::Ok(plan(&listing(lengths)?).await?.reliances.is_empty())
+    };
+    let mut lengths = vec![None; lists.len()];
     for spare in 0..=MAX_SPARE {
-        let open = listing(Some(spare))?;
-        if plan(&open).await?.reliances.is_empty() {
-            return Ok(open);
+        let open = Vec::from_iter(
+            lists.iter().map(|(_, count, all)| Some(count.saturating_add(spare).min(all.len()))),
+        );
+        if holds(&open).await? {
+            lengths = open;
+            break;
         }
     }
-    listing(None)
+    // The view fails once a listed column is dropped, so each list is made as short as it can be.
+    for (at, (.., all)) in lists.iter().enumerate().take(MAX_SHORTENED) {
+        let mut untried = 0..lengths[at].unwrap_or(all.len() + 1);
+        while !untried.is_empty() {
+            let (length, mut shorter) = (untried.start.midpoint(untried.end), lengths.clone());
+            shorter[at] = Some(length);
+            if holds(&shorter).await? {
+                (lengths, untried.end) = (shorter, length);
+            } else {
+                untried.start = length + 1;
+            }
+        }
+    }
+    listing(&lengths)
 }
 
 /// Whether a stored text has a subquery of the form that [`tied`] writes.
