@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::Statement;
 use futures::{StreamExt, stream};
@@ -255,7 +255,7 @@ impl Engine {
     }
 
     /// Plans a query as far as its types, and gives those of the expressions that are [`crate::probed`], by their tags.
-    pub async fn probe(&self, source: &dyn Source, request: Request) -> Result<Vec<(u64, DataType)>> {
+    pub async fn probe(&self, source: &dyn Source, request: Request) -> Result<Vec<crate::Probed>> {
         let admitted = self.admit(source, request, None)?;
         let work = async {
             let session = self.open(source, &admitted).await?;

@@ -65,7 +65,7 @@ pub use overtaken::{check_new_fields, met_new_field, without_new_tags};
 pub use params::{Param, ParamType, Params};
 pub use parse::{Dialect, MAX_SQL_BYTES, array_items, fold_case, is_change, quoted_name, refuse_any};
 pub use pass::{Pass, count_schema};
-pub use probe::probed;
+pub use probe::{Probed, probed};
 pub use push::zone_grain;
 pub use rollup::{chartable, check_exact, listable, overlapping_series, rollup_of};
 pub use route::Route;

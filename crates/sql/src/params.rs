@@ -62,6 +62,8 @@ pub enum ParamType {
     Interval,
     /// In hexadecimal.
     Bytes,
+    /// A float of 32 bits. No ticket has one.
+    Real,
 }
 
 impl Param {

@@ -3,8 +3,8 @@
 Kind: wrong
 Promise: `/` of two integers, signed or not, drops the remainder (docs/sql.md); asyncpg works (docs/postgres.md)
 Takes: plain use
-Shows: every run. 0.8.0 has the third, and refuses the others. PostgreSQL drops the remainder, as this build does for a literal
-Trigger: an integer is bound beside a rank, an unsigned field or a sum of small integers. The control casts the parameter.
+Shows: every run. 0.8.0 refuses them. PostgreSQL drops the remainder, as this build does for a literal
+Trigger: an integer is bound beside a rank or a sum of small integers. The control casts the parameter.
 Cause: a rank is unsigned, so the parameter is described as `numeric`, and a bound decimal makes a quotient a float (`of_bound` in
     crates/sql/src/mend/decimals.rs). Every `sum` is in `FRACTIONAL_ELSEWHERE`, though PostgreSQL's sum of `integer` is a `bigint`.
 Siblings: `ntile`, `rank` and `dense_rank`; the sums also with a parameter that is sent without a type.
@@ -19,7 +19,6 @@ from rig import DB, plant, report, uri
 CASES = [
     ("SELECT count(DISTINCT batch) FROM (SELECT (row_number() OVER (ORDER BY time) - 1) / $1 AS batch FROM meter) s", 3),
     ("SELECT count(DISTINCT batch) FROM (SELECT row_number() OVER (ORDER BY time) / $1 AS batch FROM meter) s", 3),
-    ("SELECT max(word / $1) FROM meter", 2),
     ("SELECT sum(CASE WHEN word > 0 THEN 1 ELSE 0 END) / $1 FROM meter", 2),
 ]
 

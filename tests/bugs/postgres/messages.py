@@ -23,9 +23,9 @@ def exchange(link: socket.socket, sent: bytes, last: bytes = b"Z") -> dict[bytes
     return answers
 
 
-def prepared(cluster: Cluster, sql: str, *types: int) -> socket.socket:
+def prepared(cluster: Cluster, sql: str, *types: int, node: int = 0) -> socket.socket:
     """A new connection, on which the statement has the name `s`."""
-    host, port = cluster.nodes[0].entry["pg_address"].split(":")
+    host, port = cluster.nodes[node].entry["pg_address"].split(":")
     link = socket.create_connection((host, int(port)))
     exchange(link, message(b"", struct.pack("!i", 3 << 16) + f"user\0me\0database\0{DB}\0\0".encode()), b"R")
     exchange(link, message(b"p", cluster.token.encode() + b"\0"))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use windlass_base::HashMap;
 use windlass_door::{Reading, StatusCode};
-use windlass_sql::{Dialect, FILLED_BY_NAME, Param};
+use windlass_sql::{Dialect, FILLED_BY_NAME, Param, Probed};
 
 use super::places::{Clue, Role};
 use super::question::{Question, Target};
@@ -57,10 +57,11 @@ pub(crate) async fn infer(
     if types.contains(&None)
         && let Some(Question { clues, target }) = unless_refused(question.await)?
     {
-        let (met, decimals) = match clues.iter().any(|(_, clue)| matches!(clue, Clue::Meets { .. })) {
-            true => probe(reading, settings, sql, declared).await?,
-            false => Default::default(),
-        };
+        let Findings { met, decimals, fractions } =
+            match clues.iter().any(|(_, clue)| matches!(clue, Clue::Meets { .. })) {
+                true => probe(reading, settings, sql, declared).await?,
+                false => Default::default(),
+            };
         let columns = match target {
             Some(target) => columns(reading, &settings.database, target).await?,
             None => Vec::new(),
@@ -68,8 +69,7 @@ pub(crate) async fn infer(
         for (index, clue) in clues {
             are_alike[index] &=
                 matches!(clue, Clue::Meets { tag, role: Role::Alike, .. } if !decimals.contains(&tag));
-            are_whole[index] &=
-                matches!(clue, Clue::Meets { tag, may_have_fraction: false, .. } if !decimals.contains(&tag));
+            are_whole[index] &= matches!(clue, Clue::Meets { tag, .. } if !decimals.contains(&tag) && !fractions.contains(&tag));
             let kind = match clue {
                 Clue::Is(kind) => Some(kind),
                 Clue::LocalOrigin => {
@@ -77,9 +77,7 @@ pub(crate) async fn infer(
                 }
                 Clue::Instant => is_told.then_some(Scalar::Timestamptz.into()),
                 Clue::Fills(column) => columns.get(column).copied().flatten(),
-                Clue::Meets { tag, role, may_have_fraction } => {
-                    beside(met.get(&tag).copied(), role, may_have_fraction)
-                }
+                Clue::Meets { tag, role } => beside(met.get(&tag).copied(), role, fractions.contains(&tag)),
             };
             // As in PostgreSQL its first place settles it, but a number loses nothing that a later one could use.
             types[index] = match (types[index], kind) {
@@ -121,13 +119,22 @@ fn unless_refused<T>(outcome: Result<T, impl Into<Error>>) -> Result<Option<T>> 
     }
 }
 
-/// For each tag, the widest type of what has it. And the tags that a decimal has.
+#[derive(Default)]
+struct Findings {
+    /// For each tag, the widest type of what has it.
+    met: HashMap<u64, Type>,
+    /// The tags that a decimal has.
+    decimals: Vec<u64>,
+    /// Those of what would have a fraction in PostgreSQL.
+    fractions: Vec<u64>,
+}
+
 async fn probe(
     reading: &Reading,
     settings: &Settings,
     sql: &Arc<str>,
     declared: &Arc<[Option<Type>]>,
-) -> Result<(HashMap<u64, Type>, Vec<u64>)> {
+) -> Result<Findings> {
     let (engine, open) = (&reading.door.engine.uncounted().for_drivers(), declared.clone());
     let as_question = Dialect::new(move |tree| {
         Question::of(tree, &open);
@@ -138,15 +145,18 @@ async fn probe(
         bound.values.extend(SCALARS.iter().map(|it| (it.name.into(), sample(it.scalar, &text))));
         ask(reading, settings, bound, move |request| engine.probe(reading, request))
     };
-    let (mut met, mut decimals) = (HashMap::default(), Vec::new());
-    for (tag, kind) in unless_refused(with_some_text(attempt).await)?.unwrap_or_default() {
+    let Findings { mut met, mut decimals, mut fractions } = Findings::default();
+    for Probed { tag, kind, may_have_fraction } in
+        unless_refused(with_some_text(attempt).await)?.unwrap_or_default()
+    {
         decimals.extend(kind.is_decimal().then_some(tag));
+        fractions.extend(may_have_fraction.then_some(tag));
         if !kind.is_null() {
             let kind = Type::of(&kind);
             met.entry(tag).and_modify(|known| *known = wider(*known, kind)).or_insert(kind);
         }
     }
-    Ok((met, decimals))
+    Ok(Findings { met, decimals, fractions })
 }
 
 /// The types of the columns that an `INSERT` fills, as far as they exist.

@@ -1,7 +1,6 @@
 //! The values that a client binds, as the engine's parameters.
 
 mod decode;
-mod fractions;
 mod infer;
 mod places;
 mod question;
@@ -62,6 +61,14 @@ pub(crate) fn needs_types(declared: &[Option<Type>], formats: &Formats, sent: &[
         .any(|(index, bytes)| formats.is_binary(index) || !decode::is_only_text(bytes))
 }
 
+fn as_real(value: Param) -> Param {
+    match value {
+        Param::Number(number) => Param::Typed(number.to_string(), ParamType::Real),
+        Param::List(items) => Param::List(items.into_iter().map(as_real).collect()),
+        other => other,
+    }
+}
+
 /// A value that stands for any of its type, by which a statement can be planned.
 fn sample(scalar: Scalar, text: &Param) -> Param {
     let typed = |text: &str, kind| Param::Typed(text.into(), kind);
@@ -107,10 +114,10 @@ impl Bound {
         Self { sql: sql.clone(), values: names.zip(values).collect(), first_step: None }
     }
 
-    /// The client knows the types that are `declared`. The others are as `inferred`, or else text.
+    /// The client knows the types that are `declared`, and has `named` some itself. The others are as `inferred`, or else text.
     pub fn new(
         sql: &Arc<str>,
-        (declared, inferred): (&[Option<Type>], &[Inferred]),
+        (named, declared, inferred): (&[Option<Type>], &[Option<Type>], &[Inferred]),
         formats: &Formats,
         sent: &[Option<Bytes>],
     ) -> Result<Self> {
@@ -135,6 +142,8 @@ impl Bound {
                         Param::Text(text) if text.trim_start().starts_with('{') && sql.contains("||") => {
                             Param::Typed(text, ParamType::Text)
                         }
+                        // It has this type since it meets a `real`, which a longer float would not equal.
+                        other if named[index].is_none() && kind.scalar == Scalar::Float4 => as_real(other),
                         other => other,
                     })
                 }

@@ -11,7 +11,6 @@ use datafusion::sql::sqlparser::ast::{
 };
 use windlass_sql::probed;
 
-use super::fractions::Fractions;
 use crate::catalog::syntax::{arguments_mut, expression, last_name, text_of};
 use crate::types::{Scalar, Type};
 
@@ -33,7 +32,6 @@ pub(super) enum Clue {
     Meets {
         tag: u64,
         role: Role,
-        may_have_fraction: bool,
     },
     /// The value for an `INSERT`'s column at this position.
     Fills(usize),
@@ -50,7 +48,6 @@ pub(super) struct Places<'a> {
     /// How many selects have begun, and for each query that is being visited, the number of its latest.
     selects: usize,
     scopes: Vec<usize>,
-    fractions: Fractions,
 }
 
 /// The type that a function takes in a place, if it takes only one.
@@ -94,7 +91,7 @@ pub(super) fn selected(query: &mut Query) -> impl Iterator<Item = &mut Expr> {
 
 impl<'a> Places<'a> {
     pub fn new(declared: &'a [Option<Type>]) -> Self {
-        Self { declared, clues: Vec::new(), selects: 0, scopes: Vec::new(), fractions: Fractions::default() }
+        Self { declared, clues: Vec::new(), selects: 0, scopes: Vec::new() }
     }
 
     pub fn search(&mut self, query: &mut Query) {
@@ -141,11 +138,10 @@ impl<'a> Places<'a> {
                 .clues
                 .iter()
                 .find(|(index, _)| open_peers.contains(index) || open.iter().any(|it| it.0 == *index));
-            if let Some(&(_, Clue::Meets { tag, role: Role::Alike, may_have_fraction })) = of_open {
+            if let Some(&(_, Clue::Meets { tag, role: Role::Alike })) = of_open {
                 for index in open.iter().map(|it| it.0).chain(open_peers) {
                     let is_new = self.clues.iter().all(|it| it.0 != index);
-                    self.clues
-                        .extend(is_new.then_some((index, Clue::Meets { tag, role, may_have_fraction })));
+                    self.clues.extend(is_new.then_some((index, Clue::Meets { tag, role })));
                 }
             }
             return false;
@@ -164,10 +160,9 @@ impl<'a> Places<'a> {
         // What is written twice, as in `GROUP BY`, must stay the same, also under another number.
         let mut hasher = DefaultHasher::new();
         (self.scopes.last(), role, &peers).hash(&mut hasher);
-        let (tag, may_have_fraction) =
-            (hasher.finish(), peers.iter_mut().any(|it| self.fractions.may_be_in(it)));
+        let tag = hasher.finish();
         for (index, expr) in open {
-            self.clues.push((index, Clue::Meets { tag, role, may_have_fraction }));
+            self.clues.push((index, Clue::Meets { tag, role }));
             take(expr);
         }
         peers.into_iter().for_each(|peer| *peer = probed(take(peer), tag));
@@ -278,7 +273,6 @@ impl VisitorMut for Places<'_> {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         self.scopes.push(0);
-        self.fractions.enter(query);
         if let Some(LimitClause::LimitOffset { limit, offset, .. }) = &mut query.limit_clause {
             let offset = offset.as_mut().map(|it| &mut it.value);
             limit.iter_mut().chain(offset).for_each(|it| self.expect(it, Scalar::Int8));
@@ -289,13 +283,11 @@ impl VisitorMut for Places<'_> {
 
     fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Infallible> {
         self.scopes.pop();
-        self.fractions.leave();
         ControlFlow::Continue(())
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Infallible> {
         self.selects += 1;
-        self.fractions.read_from(select);
         self.scopes.last_mut().into_iter().for_each(|latest| *latest = self.selects);
         select.selection.iter_mut().chain(&mut select.having).for_each(|it| self.expect(it, Scalar::Bool));
         // With the same samples in them, two would have one name.

@@ -10,9 +10,11 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_STATEMENT,
 };
 use windlass_base::{Reservation, Sequence};
+use windlass_sql::Source;
 
 use super::Session;
 use crate::command::Command;
+use crate::described::Note;
 use crate::error::{Error, Result};
 use crate::params::{Bound, Inferred, declared, infer, needs_types};
 use crate::room::Taken;
@@ -29,12 +31,15 @@ pub(super) type Kept = (Taken, Reservation);
 pub(super) struct Prepared {
     sql: Arc<str>,
     command: Option<Command>,
-    /// Those that its client has named, or been told.
+    /// The types of its parameters that its client has named.
+    named: Arc<[Option<Type>]>,
+    /// Those, and the ones that it has been told.
     types: Mutex<Arc<[Option<Type>]>>,
     /// All of them, once a client that did not ask has bound a value that needs one. They hold at that entry of the log.
     inferred: Mutex<Option<(Sequence, Vec<Inferred>)>>,
     /// Its client listed the types, if only as unknown.
     has_listed_types: bool,
+    has_name: bool,
     pub told: Mutex<Option<Told>>,
     /// It has been described, and not bound since.
     awaits_values: AtomicBool,
@@ -53,7 +58,7 @@ pub(super) struct Portal {
     statement: Arc<Prepared>,
     formats: Formats,
     state: State,
-    /// Its client sent binary values without naming their types, so it has had the statement described, if not here.
+    /// Its client has had the statement described, if not here. One that sends binary values without naming their types must have.
     knows_description: bool,
     /// It outlasts its transaction.
     pub is_held: bool,
@@ -81,14 +86,16 @@ impl Portal {
 }
 
 impl Prepared {
-    fn new(sql: Arc<str>, oids: &[u32], kept: Option<Kept>) -> Result<Arc<Self>> {
-        let (command, types) = (Command::of(&sql)?, Mutex::new(declared(&sql, oids)?.into()));
+    fn new(name: &str, sql: Arc<str>, oids: &[u32], kept: Option<Kept>) -> Result<Arc<Self>> {
+        let (command, named) = (Command::of(&sql)?, Arc::<[_]>::from(declared(&sql, oids)?));
         Ok(Arc::new(Self {
             sql,
             command,
-            types,
+            types: Mutex::new(named.clone()),
+            named,
             inferred: Mutex::default(),
             has_listed_types: !oids.is_empty(),
+            has_name: !name.is_empty(),
             told: Mutex::default(),
             awaits_values: false.into(),
             _kept: kept,
@@ -96,7 +103,7 @@ impl Prepared {
     }
 }
 
-impl Session<'_> {
+impl<'a> Session<'a> {
     pub(super) fn keep(&self, bytes: usize) -> Result<Kept> {
         let own = self.kept.try_reserve(bytes);
         let own =
@@ -108,6 +115,16 @@ impl Session<'_> {
     fn keep_for(&self, name: &str, bytes: usize) -> Result<Option<Kept>> {
         let is_free = name.is_empty() && bytes <= crate::wire::BUFFER_BYTES;
         (!is_free).then(|| self.keep(name.len() + bytes + OVERHEAD_BYTES)).transpose()
+    }
+
+    /// `None` unless its client has named it and its types, and has had no columns of it on this connection.
+    fn note_of(&self, statement: &Prepared) -> Option<Note<'a>> {
+        let is_named_query = statement.has_name && statement.has_listed_types && statement.command.is_none();
+        (is_named_query && statement.told.lock().is_none()).then(|| {
+            let types = Vec::from_iter(statement.named.iter().map(|it| it.map(Type::oid)));
+            let token = self.reading.origin().token.map(|token| token.hash);
+            self.described.of((token, &self.settings.database, &statement.sql, types))
+        })
     }
 
     fn statement(&self, name: Option<String>) -> Result<Arc<Prepared>> {
@@ -150,7 +167,8 @@ impl Session<'_> {
         }
         let parameters = declared(sql, &type_oids)?.len();
         let kept = self.keep_for(&name, 2 * sql.len() + parameters * size_of::<Type>())?;
-        self.statements.insert(name, Prepared::new(sql.into(), &type_oids, kept)?);
+        let statement = Prepared::new(&name, sql.into(), &type_oids, kept)?;
+        self.statements.insert(name, statement);
         self.outbox.put(ParseComplete::new())
     }
 
@@ -206,10 +224,12 @@ impl Session<'_> {
             false => Vec::new(),
         };
         statement.awaits_values.store(false, Relaxed);
-        let bound = Bound::new(&statement.sql, (&declared, &inferred), &sent_as, &bind.parameters)?;
+        let bound =
+            Bound::new(&statement.sql, (&statement.named, &declared, &inferred), &sent_as, &bind.parameters)?;
         let formats = Formats(bind.result_column_format_codes);
         let _kept = self.keep_for(&name, bound.bytes() + size_of_val(&formats.0[..]))?;
-        let knows_description = !statement.has_listed_types && !declared.is_empty() && sent_as.0.contains(&1);
+        let knows_description = !statement.has_listed_types && !declared.is_empty() && sent_as.0.contains(&1)
+            || self.note_of(&statement).is_some_and(|it| it.was_by_statement());
         let state = State::Bound(bound);
         self.add_portal(
             name,
@@ -223,6 +243,7 @@ impl Session<'_> {
             (self.describe_statement(&*self.statement(name)?).await?, Formats::default())
         } else {
             let (name, mut portal) = self.take_portal(&name.unwrap_or_default())?;
+            self.note_of(&portal.statement).inspect(Note::by_portal);
             let described = (self.start(&mut portal, true).await?, portal.formats.clone());
             self.portals.insert(name, portal);
             described
@@ -246,10 +267,12 @@ impl Session<'_> {
                 kind.scalar = Scalar::Timestamptz;
             }
         }
+        let note = self.note_of(statement);
         let columns = match &statement.command {
             Some(command) => self.columns_of(command)?,
             None => Some(self.settle_columns(statement, &types).await?),
         };
+        note.inspect(Note::by_statement);
         self.outbox.put(ParameterDescription::new(types.iter().map(|it| it.oid()).collect()))?;
         *statement.types.lock() = types.into_iter().map(Some).collect();
         statement.awaits_values.store(true, Relaxed);
@@ -294,7 +317,7 @@ impl Session<'_> {
 
     /// One statement of a simple query.
     pub(super) async fn run_whole(&mut self, sql: &str) -> Result {
-        let (statement, state) = (Prepared::new(sql.into(), &[], None)?, State::Bound(Bound::plain(sql)));
+        let (statement, state) = (Prepared::new("", sql.into(), &[], None)?, State::Bound(Bound::plain(sql)));
         // With no `Bind` to name the formats, a cursor's own hold.
         let formats = match &statement.command {
             Some(Command::Fetch { name, .. }) if let Some(cursor) = self.portals.get(name) => {
@@ -368,7 +391,7 @@ impl Session<'_> {
                 };
                 let query: Arc<str> = query.into();
                 let (statement, bound) =
-                    (Prepared::new(query.clone(), &[], None)?, Bound { sql: query, ..bound });
+                    (Prepared::new("", query.clone(), &[], None)?, Bound { sql: query, ..bound });
                 if statement.command.is_some() {
                     return Err(Error::unsupported("a cursor for anything but a query"));
                 }

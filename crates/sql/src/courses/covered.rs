@@ -11,7 +11,6 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result, exec_err};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, Operator};
-use windlass_scan::TimeRange;
 
 use super::grid::finer;
 use super::picks::{is_narrowed, own_conditions};
@@ -127,7 +126,7 @@ impl Checks {
         for (own, listed) in keys {
             match own {
                 Key::Time(key) => {
-                    grids.push(key.grid(TimeRange::ALL, self.constants)?);
+                    grids.push(key.grid_of_join(self.constants)?);
                     periods.push((key, listed));
                 }
                 Key::Device | Key::Field => others.push(listed),

@@ -10,7 +10,7 @@ use windlass_scan::{TimeBucket, TimeRange};
 
 use crate::functions::Buckets;
 use crate::gapfill::twins;
-use crate::mend::{keeps_order, unaliased};
+use crate::mend::{is_epoch, keeps_order, unaliased};
 use crate::push::{Constants, DAY, HOUR, MINUTE, SECOND, common_grain, zone_grain};
 use crate::table::TIME_TYPE;
 
@@ -77,7 +77,13 @@ impl TimeKey {
 
     /// Buckets in each of which it has one value, for times in `range`.
     pub fn grid(&self, range: TimeRange, constants: Constants) -> Option<TimeBucket> {
-        Search { schema: self.schema(), range, constants }.grid(&self.value)
+        Search { schema: self.schema(), range, constants, may_sample: true }.grid(&self.value)
+    }
+
+    /// The same for the key of a join.
+    pub fn grid_of_join(&self, constants: Constants) -> Option<TimeBucket> {
+        Search { schema: self.schema(), range: TimeRange::ALL, constants, may_sample: false }
+            .grid(&self.value)
     }
 }
 
@@ -98,16 +104,19 @@ struct Search {
     schema: DFSchema,
     range: TimeRange,
     constants: Constants,
+    /// Most arithmetic on seconds may then pick points, as `to_unixtime(time) % 60 = 0` does, and not periods.
+    may_sample: bool,
 }
 
 impl Search {
     /// `expr` has the clock in it.
     fn grid(&self, expr: &Expr) -> Option<TimeBucket> {
-        if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right }) = expr
-            && matches!(&**left, Expr::ScalarFunction(call) if call.name() == "to_unixtime" && call.args == [clock()])
-            && let Some(ScalarValue::Int64(Some(seconds @ 1..))) = right.as_literal()
+        let divides_seconds = matches!(expr, Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, .. })
+            if matches!(&**left, Expr::ScalarFunction(call) if call.name() == "to_unixtime"));
+        if (divides_seconds || !self.may_sample)
+            && let Some((unit, true)) = self.count(expr)
         {
-            return Some(TimeBucket { width: seconds.checked_mul(SECOND)?, origin: 0 });
+            return Some(unit);
         }
         let mut operands = Vec::new();
         _ = expr.apply_children(|operand| {
@@ -129,6 +138,52 @@ impl Search {
         }
         let grids = operands.into_iter().map(|operand| self.grid(operand));
         grids.collect::<Option<Vec<_>>>()?.into_iter().reduce(finer)
+    }
+
+    /// If `expr` counts buckets from their origin, as `extract(epoch FROM time) / 900` does: those, and whether it is whole.
+    fn count(&self, expr: &Expr) -> Option<(TimeBucket, bool)> {
+        let whole = |number: &Expr| match self.constants.value(number)?.cast_to(&DataType::Float64).ok()? {
+            ScalarValue::Float64(Some(it)) if it.fract() == 0.0 => Some(it as i64),
+            _ => None,
+        };
+        let is_clock = |time: &Expr| *instant(time, &self.schema) == clock();
+        let seconds = TimeBucket { width: SECOND, origin: 0 };
+        let (unit, is_whole) = match expr {
+            Expr::ScalarFunction(call) => {
+                return match (call.name(), &call.args[..]) {
+                    ("to_unixtime", [time]) if is_clock(time) => Some((seconds, true)),
+                    ("date_part", [part, time]) if is_epoch(part) && is_clock(time) => Some((seconds, false)),
+                    ("floor", [value]) => Some((self.count(value)?.0, true)),
+                    _ => None,
+                };
+            }
+            Expr::Cast(cast)
+                if matches!(
+                    cast.field.data_type(),
+                    DataType::Float64 | DataType::Int64 | DataType::Int32
+                ) =>
+            {
+                self.count(&cast.expr)?
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+                let ((TimeBucket { width, origin }, is_whole), number) = (self.count(left)?, whole(right)?);
+                let span = width.checked_mul(number)?;
+                match op {
+                    Operator::Divide if number > 0 => (TimeBucket { width: span, origin }, false),
+                    Operator::Plus => {
+                        return Some((TimeBucket { width, origin: origin.checked_sub(span)? }, is_whole));
+                    }
+                    Operator::Minus => {
+                        return Some((TimeBucket { width, origin: origin.checked_add(span)? }, is_whole));
+                    }
+                    _ => return None,
+                }
+            }
+            _ => return None,
+        };
+        // An integer is cut toward zero, so before its origin it has other edges.
+        let is_cut = !is_whole && expr.get_type(&self.schema).ok()?.is_integer();
+        (!is_cut || unit.origin.abs() <= DAY).then_some((unit, is_whole || is_cut))
     }
 
     /// Whether `expr` goes by the face of a clock that may be changed within the range.

@@ -199,7 +199,7 @@ fn as_float(value: Expr, kind: &DataType) -> Expr {
     cast(if is_long { cast(value, DataType::Utf8) } else { value }, DataType::Float64)
 }
 
-/// Gives `operands` twice as many digits, if an integer that may not fit meets a long fraction such as a third.
+/// Gives `operands` twice as many digits, if a number that may not fit meets a long fraction such as a third.
 fn widen(purpose: Purpose, operands: Vec<Operand>) -> bool {
     let mut places = 0;
     for kind in operands.iter().map(|it| &it.kind).filter(|kind| !kind.is_integer() && !kind.is_null()) {
@@ -208,7 +208,10 @@ fn widen(purpose: Purpose, operands: Vec<Operand>) -> bool {
     }
     let whole_digits = usize::from(DECIMAL128_MAX_PRECISION.saturating_sub(places.unsigned_abs()));
     let fits = |constant: &ScalarValue| constant.to_string().trim_start_matches('-').len() <= whole_digits;
-    let may_not_fit = |it: &Operand| it.kind.is_integer() && !it.constant().is_some_and(fits);
+    let may_not_fit = |it: &Operand| match it.kind {
+        DataType::Decimal128(digits, own) => usize::from(digits.saturating_sub_signed(own)) > whole_digits,
+        _ => it.kind.is_integer() && !it.constant().is_some_and(fits),
+    };
     if places <= PLACES_BESIDE_INTEGERS || !operands.iter().any(may_not_fit) {
         return false;
     }

@@ -11,7 +11,7 @@ use windlass_base::HashSet;
 
 use super::bound::marked;
 use super::unsigned::holds_decimals;
-use super::{input_schema, type_of};
+use super::{aggregate_call, input_schema, type_of};
 
 /// One way in which values come about.
 #[derive(Clone, Copy)]
@@ -37,7 +37,8 @@ impl Origin<'_> {
                 Expr::OuterReferenceColumn(field, column) => Some((self.presumes)(column, field)),
                 Expr::ScalarSubquery(inner) => Some(!self.columns(&inner.subquery).is_empty()),
                 Expr::Column(column) => Some(passed_on(column)),
-                _ => (self.makes)(part, schema),
+                _ => (self.makes)(part, schema)
+                    .or_else(|| Some(sources(part)?.into_iter().any(|it| self.gives(it, schema, passed_on)))),
             };
             found = verdict == Some(true);
             Ok(match verdict {
@@ -91,6 +92,16 @@ impl Origin<'_> {
         };
         let columns = plan.schema().columns().into_iter().enumerate();
         columns.filter(|(index, column)| is_such(*index, column)).map(|(_, column)| column).collect()
+    }
+}
+
+/// The operands that give `expr` its value, if it also has others, which only pick or sort.
+fn sources(expr: &Expr) -> Option<Vec<&Expr>> {
+    match expr {
+        Expr::Case(case) => {
+            Some(case.when_then_expr.iter().map(|it| &*it.1).chain(case.else_expr.as_deref()).collect())
+        }
+        _ => Some(aggregate_call(expr)?.1.iter().collect()),
     }
 }
 

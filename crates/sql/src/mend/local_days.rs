@@ -2,8 +2,9 @@
 //!
 //! A time without a zone is in UTC, even if it is made of a date. So where a step compares zoned times with both, its dates
 //! stay in UTC too. Otherwise a range from a date to `coalesce(valid_to, now())` would have its ends on two clocks.
+//! Those ends can be in different steps, so one that is made of a date and is in UTC takes all such ends there.
 
-use std::cell::Cell;
+use std::cell::{Cell, LazyCell};
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
@@ -12,61 +13,143 @@ use arrow::datatypes::{DataType, Date32Type, TimeUnit};
 use chrono::{DateTime, TimeZone};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
 
 use super::comparisons::compares;
+use super::lineage::{Lineage, Origin};
 use super::meetings::{self, Operand, Purpose};
 use super::times::strictly;
 use super::zones::instant_of;
 use super::{apply, input_schema, kernel, subquery_of, type_of};
 use crate::push::DAY;
 
-pub(super) fn in_node(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let (has_date, has_utc) = (Cell::new(false), Cell::new(false));
-    let node = each_meeting(node, &|_, is_difference, operands| {
-        for it in operands {
-            match it.kind {
-                DataType::Date32 if is_difference => has_utc.set(true),
-                DataType::Date32 => has_date.set(true),
-                DataType::Timestamp(_, None) if !is_near_now(it.value) => has_utc.set(true),
-                _ => {}
-            }
-        }
-        false
-    })?;
-    if !has_date.get() || has_utc.get() || bins_in_utc(&node.data)? {
-        return Ok(node);
-    }
-    each_meeting(node.data, &|zone, _, operands| at_midnight(zone, operands))
+/// Dates, and the times without a zone that are made of them. A bound date has been read in its zone by now.
+const OF_DATE: Origin = Origin {
+    holds: |kind| matches!(kind, DataType::Date32 | DataType::Timestamp(_, None)),
+    makes: |expr, schema| (type_of(expr, schema) == DataType::Date32).then_some(true),
+    presumes: &|_, field| *field.data_type() == DataType::Date32,
+};
+
+/// How a time in a zone meets other values.
+#[derive(Clone, Copy, PartialEq)]
+enum Meeting {
+    Difference,
+    /// They are ends of a range.
+    Ends,
+    Equality,
+    /// One is picked, as by `greatest`, and may become such an end.
+    Choice,
 }
 
-/// Gives `meet` the operands of each comparison with a time in a zone, and of each difference, and that zone.
+/// By which clocks the steps of one query have read dates that are ends of ranges.
+#[derive(Default)]
+pub(super) struct Clocks {
+    has_local: Cell<bool>,
+    has_utc: Cell<bool>,
+    /// An earlier pass has found both.
+    keeps_to_utc: bool,
+}
+
+/// What `plan` gives, once all such dates are on one clock.
+pub(super) fn on_one_clock(plan: impl Fn(&Clocks) -> Result<LogicalPlan>) -> Result<LogicalPlan> {
+    let clocks = Clocks::default();
+    let first = plan(&clocks)?;
+    if clocks.has_local.get() && clocks.has_utc.get() {
+        plan(&Clocks { keeps_to_utc: true, ..clocks })
+    } else {
+        Ok(first)
+    }
+}
+
+impl Clocks {
+    pub fn in_node(&self, node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+        if let LogicalPlan::Values(_) = node {
+            return Ok(Transformed::no(node));
+        }
+        let [has_date, ends_at_date, has_utc] = <[Cell<bool>; 3]>::default();
+        let inputs = Vec::from_iter(node.inputs().into_iter().cloned());
+        let dated = LazyCell::new(|| {
+            let inputs = Vec::from_iter(&inputs);
+            (Lineage::new(OF_DATE, &inputs), merge_schema(&inputs))
+        });
+        each_meeting(node.clone(), &|zone, meeting, operands| {
+            for it in &operands {
+                match it.kind {
+                    DataType::Date32 if meeting == Meeting::Difference => has_utc.set(true),
+                    DataType::Date32 => {
+                        has_date.set(true);
+                        ends_at_date.update(|so_far| so_far || meeting != Meeting::Equality);
+                    }
+                    DataType::Timestamp(_, None) if meeting != Meeting::Choice && !is_near_now(it.value) => {
+                        has_utc.set(true);
+                        if meeting == Meeting::Ends && dated.0.gives(it.value, &dated.1) {
+                            self.has_utc.set(true);
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            // What this choice meets must see that it is in the zone.
+            meeting == Meeting::Choice && at_midnight(zone, operands)
+        })?;
+        if ends_at_date.get() && has_utc.get() {
+            self.has_utc.set(true);
+        }
+        if !has_date.get() || has_utc.get() || bins_in_utc(&node)? {
+            return Ok(Transformed::no(node));
+        }
+        self.has_local.update(|so_far| so_far || ends_at_date.get());
+        each_meeting(node, &|zone, meeting, operands| {
+            (!self.keeps_to_utc || meeting == Meeting::Equality) && at_midnight(zone, operands)
+        })
+    }
+}
+
+/// Gives `meet` the operands of each comparison, choice or difference with a time in a zone, and that zone.
 fn each_meeting(
     node: LogicalPlan,
-    meet: &dyn Fn(&str, bool, Vec<Operand>) -> bool,
+    meet: &dyn Fn(&str, Meeting, Vec<Operand>) -> bool,
 ) -> Result<Transformed<LogicalPlan>> {
-    let in_zone = |is_difference, operands: Vec<Operand>| {
+    let in_zone = |meeting, operands: Vec<Operand>| {
         let zone = operands.iter().find_map(|it| zone_of(&it.kind));
-        zone.is_some_and(|zone| meet(&zone, is_difference, operands))
+        zone.is_some_and(|zone| meet(&zone, meeting, operands))
     };
-    let compared = |purpose, operands: Vec<Operand>| purpose == Purpose::Compared && in_zone(false, operands);
+    let compared = |are_ends| {
+        move |purpose, operands: Vec<Operand>| match purpose {
+            Purpose::Chosen => in_zone(Meeting::Choice, operands),
+            Purpose::Compared => in_zone(if are_ends { Meeting::Ends } else { Meeting::Equality }, operands),
+        }
+    };
     let rule = |expr: &Expr, schema: &DFSchema| match expr {
         Expr::BinaryExpr(it)
             if it.op == Operator::Minus
                 && matches!(type_of(&it.right, schema), DataType::Date32 | DataType::Timestamp(..)) =>
         {
             let mut it = it.clone();
-            in_zone(true, [&mut *it.left, &mut it.right].map(|side| Operand::new(side, schema)).into());
+            in_zone(
+                Meeting::Difference,
+                [&mut *it.left, &mut it.right].map(|side| Operand::new(side, schema)).into(),
+            );
             Ok(None)
         }
         Expr::BinaryExpr(it) if !compares(it.op) => Ok(None),
-        Expr::ScalarFunction(_) | Expr::Alias(_) | Expr::Cast(_) => Ok(None),
+        Expr::ScalarFunction(call) if meetings::first_choice(call.name()).is_none() => Ok(None),
+        Expr::Alias(_) | Expr::Cast(_) => Ok(None),
         _ if subquery_of(expr).is_some() || has_zoned_operand(expr, schema) => {
-            meetings::in_expr(expr, schema, &mut { compared })
+            use Operator::{Gt, GtEq, Lt, LtEq};
+            let are_ends = matches!(
+                expr,
+                Expr::Between(_) | Expr::BinaryExpr(BinaryExpr { op: Lt | LtEq | Gt | GtEq, .. })
+            );
+            meetings::in_expr(expr, schema, &mut compared(are_ends))
         }
         _ => Ok(None),
     };
-    meetings::between_inputs(node, &mut { compared })?.transform_data(|node| apply(node, &[rule]))
+    let has_nearest = matches!(node, LogicalPlan::AsOfJoin(_));
+    let mut as_keys =
+        |purpose, keys: Vec<Operand>| purpose == Purpose::Compared && compared(has_nearest)(purpose, keys);
+    meetings::between_inputs(node, &mut as_keys)?.transform_data(|node| apply(node, &[rule]))
 }
 
 fn zone_of(kind: &DataType) -> Option<Arc<str>> {

@@ -12,6 +12,7 @@ mod dates;
 mod decimals;
 mod defaults;
 mod distant;
+mod elsewhere;
 mod ends;
 mod fractions;
 mod integers;
@@ -55,6 +56,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Window};
 pub use distant::{endless, finite};
+pub(crate) use elsewhere::{Elsewhere, of_picked as elsewhere};
 pub(crate) use integers::{CHECKED_PRODUCT, divisions};
 pub(crate) use intervals::parse as parse_interval;
 pub(crate) use kernel::kernel;
@@ -66,11 +68,13 @@ pub(crate) use percentile::{Overflow, estimate, estimated};
 pub(crate) use places::BARE_NUMERIC;
 pub(crate) use sets::is_set_operation;
 pub(crate) use sliding::Wrapped;
+pub(crate) use times::is_epoch;
 pub(crate) use using::{FILTERED, MERGED_KEYS, UsingJoins};
 pub(crate) use zones::{buckets_of_unit, is_by_the_clock, keeps_order};
 
 use self::bound::Bound;
 use self::defaults::Quotes;
+use self::local_days::Clocks;
 use crate::guard::{guard_constant_match, guard_match};
 use crate::push::Constants;
 
@@ -118,6 +122,7 @@ const AFTER_COERCION: &[Rule] = &[
     zones::truncated,
     zones::frame_on_the_clock,
     distant::on_the_calendar,
+    times::nearest_epoch,
 ];
 const AFTER_PUSH_DOWN: &[Rule] = &[
     ends::as_first_value,
@@ -130,7 +135,9 @@ const AFTER_PUSH_DOWN: &[Rule] = &[
 
 /// Takes a plan from the SQL planner to one whose types all fit.
 pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState, constants: Constants) -> Result<LogicalPlan> {
-    let plan = defaults::with_most_unquoted(|quotes| coerce(plan.clone(), state, constants, quotes))?;
+    let plan = defaults::with_most_unquoted(|quotes| {
+        local_days::on_one_clock(|clocks| coerce(plan.clone(), state, constants, quotes, clocks))
+    })?;
     let mend = |node| {
         times::parts_of_durations(node)?
             .transform_data(|node| apply(node, AFTER_COERCION))?
@@ -147,6 +154,7 @@ fn coerce(
     state: &SessionState,
     constants: Constants,
     quotes: &Quotes,
+    clocks: &Clocks,
 ) -> Result<LogicalPlan> {
     let plan = upwards(plan, &mut defaults::keep_labels)?.data;
     let plan =
@@ -176,7 +184,7 @@ fn coerce(
             .transform_data(retype::union)?
             .transform_data(one_row::in_join)?
             .transform_data(as_written)?
-            .transform_data(local_days::in_node)?
+            .transform_data(|node| clocks.in_node(node))?
             .transform_data(retype::values)?
             .transform_data(one_row::in_node)?
             .transform_data(|node| {
@@ -189,8 +197,8 @@ fn coerce(
                 if !places::has_decimals(&node) {
                     return Ok(Transformed::no(node));
                 }
-                let rounded = places::of_results(&node);
-                apply(node, &[&places::of_quotient as &AnyRule, &rounded])
+                let (divided, rounded) = (places::of_quotients(&node), places::of_results(&node));
+                apply(node, &[&divided as &AnyRule, &rounded])
             })?
             .transform_data(fractions::in_node)?
             .transform_data(|node| percentile::of_decimals(node, constants))?
@@ -253,8 +261,9 @@ pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Res
     let in_days: Rule = |expr, schema| {
         times::parts_of_duration(expr, schema, &lineage::Lineage::new(times::OF_DURATION, &[]))
     };
-    let coerced =
-        mend(coerce(mend(written, &[places::of_quotient, rounded, fractions::exactly])?)?, &[in_days])?;
+    let divided: Rule =
+        |expr, schema| Ok(places::of_quotient(expr, schema, &lineage::Lineage::new(decimals::WRITTEN, &[])));
+    let coerced = mend(coerce(mend(written, &[divided, rounded, fractions::exactly])?)?, &[in_days])?;
     mend(mend(coerced, AFTER_COERCION)?, &[comparisons::of_constant_floats, guard_match])
 }
 

@@ -270,3 +270,21 @@ pub(super) fn fractional_seconds(expr: &Expr, schema: &DFSchema) -> Result<Optio
     let is_float = type_of(seconds, schema) == DataType::Float64;
     Ok(is_float.then(|| kernel("from_seconds", TIME_TYPE, run, vec![seconds.clone()])))
 }
+
+/// DataFusion rounds the nanoseconds to a float, in steps of 256, before it divides them.
+pub(super) fn nearest_epoch(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
+    let ("date_part", [part, time]) = (call.name(), &call.args[..]) else { return Ok(None) };
+    let run = |of: &[ArrayRef], _: &DataType| {
+        let seconds = |nanos: i64| (nanos / SECOND) as f64 + (nanos % SECOND) as f64 / SECOND as f64;
+        Ok(Arc::new(of[1].as_primitive::<TimestampNanosecondType>().unary::<_, Float64Type>(seconds)) as _)
+    };
+    let applies =
+        is_epoch(part) && matches!(type_of(time, schema), DataType::Timestamp(TimeUnit::Nanosecond, _));
+    // Later steps know it by this name and these arguments.
+    Ok(applies.then(|| kernel(call.name(), DataType::Float64, run, call.args.clone())))
+}
+
+pub(crate) fn is_epoch(part: &Expr) -> bool {
+    part.as_literal().and_then(|it| it.try_as_str()?).is_some_and(|it| it.eq_ignore_ascii_case("epoch"))
+}

@@ -294,6 +294,7 @@ fn typed(text: &str, kind: &ParamType) -> Expr {
     match kind {
         ParamType::Text => cast(quoted(text), DataType::Text),
         ParamType::Float => cast(quoted(text), DataType::Double(ExactNumberInfo::None)),
+        ParamType::Real => cast(quoted(text), DataType::Real),
         ParamType::Decimal { digits, places } => marked(
             text,
             DataType::Decimal(ExactNumberInfo::PrecisionAndScale((*digits).into(), (*places).into())),

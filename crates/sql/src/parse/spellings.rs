@@ -51,11 +51,11 @@ pub(super) fn respell(expr: &mut Expr) -> Result<()> {
             *expr = Expr::UnaryOp { op: UnaryOperator::Minus, expr: Expr::Nested(take(expr).into()).into() };
         }
         // To the planner a row is never NULL. It is if all of its values are, and is not if none is.
-        Expr::IsNull(row) | Expr::IsNotNull(row)
-            if let Expr::Tuple(values) = &**row
-                && (1..=super::MAX_NESTING).contains(&values.len()) =>
-        {
-            let values = values.clone().into_iter().map(|it| Box::new(Expr::Nested(it.into())));
+        Expr::IsNull(row) | Expr::IsNotNull(row) if let Some(values) = values_of_row(row) => {
+            if !(1..=super::MAX_NESTING).contains(&values.len()) {
+                return Err(Error::Invalid("a row that is tested for NULL must be short".into()));
+            }
+            let values = values.into_iter().map(|it| Box::new(Expr::Nested(it.into())));
             let tests = values.map(if let Expr::IsNull(_) = expr { Expr::IsNull } else { Expr::IsNotNull });
             let all = tests.reduce(|left, right| Expr::BinaryOp {
                 left: left.into(),
@@ -63,9 +63,6 @@ pub(super) fn respell(expr: &mut Expr) -> Result<()> {
                 right: right.into(),
             });
             *expr = Expr::Nested(all.expect("the row is not empty").into());
-        }
-        Expr::IsNull(row) | Expr::IsNotNull(row) if matches!(**row, Expr::Tuple(_)) => {
-            return Err(Error::Invalid("a row that is tested for NULL must be short".into()));
         }
         // To the planner these have no zone, so it would take them for local times.
         Expr::AtTimeZone { timestamp, time_zone } if is_instant(timestamp) => {
@@ -99,6 +96,25 @@ pub(super) fn respell(expr: &mut Expr) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Those of `(a, b)` or `ROW(a, b)`.
+fn values_of_row(row: &Expr) -> Option<Vec<Expr>> {
+    match row {
+        Expr::Nested(inner) => values_of_row(inner),
+        Expr::Tuple(values) => Some(values.clone()),
+        Expr::Function(call)
+            if let FunctionArguments::List(list) = &call.args
+                && last_part(&call.name).is_some_and(|it| it == "row") =>
+        {
+            let value = |argument: &FunctionArg| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value.clone()),
+                _ => None,
+            };
+            list.args.iter().map(value).collect()
+        }
+        _ => None,
+    }
 }
 
 /// To the planner, a cast that names the digits of a bare `NUMERIC` is one. Unlike that it rounds, so a wider one does first.

@@ -1,0 +1,22 @@
+"""Behind a pooler that uses several nodes, a client that names its parameters' types and has its statement described gets a float for the decimal that it was told of.
+
+Kind: wrong
+Promise: rows have the types that they were described with (docs/postgres.md)
+Takes: a rare combination, behind a pooler
+Trigger: `n * $1` with a decimal is described as a statement, and run at another node for binary rows. The control has two connections to one.
+Cause: A value can give other types than the statement's samples. The other node cannot tell this client from one that had its portal described.
+"""
+
+import struct
+
+from finding import CONTROL
+from messages import NUMERIC, RUN, exchange, message, prepared
+from rig import DB, plant, report
+
+BIND = message(b"B", b"\0s\0" + struct.pack("!hhi4shh", 0, 1, 4, b"1.25", 1, 1))
+with plant(nodes=2) as cluster:
+    assert cluster.write(DB, "meter n=7i 1") == 204
+    one, other = (prepared(cluster, "SELECT n * $1 AS x FROM meter", NUMERIC, node=node) for node in (0, 0 if CONTROL else 1))
+    first = exchange(one, message(b"D", b"Ss\0") + BIND + RUN)
+    again = exchange(other, BIND + RUN)
+report([] if first[b"D"] == again[b"D"] else [f"8.75 came as {first[b'D'][6:].hex()}, then as {again[b'D'][6:].hex()}"], "both had one type")
