@@ -30,7 +30,7 @@ fn no_statement_panics() {
             if let Ok(types) = declared(sql, &[]) {
                 _ = Bound::new(
                     &sql.into(),
-                    (&types, &[]),
+                    (&types, &types, &[]),
                     &Formats::default(),
                     &vec![Some("{a,b}".into()); types.len()],
                 );
@@ -53,6 +53,7 @@ fn no_value_or_message_panics() {
         _ = Bound::new(
             &"$1".into(),
             (
+                &[None],
                 &[random.random::<bool>().then_some(kind)],
                 &[crate::params::Inferred { kind, may_stay_quoted: true, may_be_integer: true }],
             ),
