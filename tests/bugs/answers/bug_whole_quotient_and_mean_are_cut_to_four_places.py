@@ -24,5 +24,7 @@ CASES = [
     for kind in ("decimal(12)", "decimal(12, 2)")
 ]
 CASES.append(kept("integers", "SELECT max((word + 1) / 3), avg(word + 1) FROM t", [(2, 8)]))
-CASES.append(kept("integers of an outer row", "SELECT max(n) FROM (SELECT n, word + 1 AS w FROM t) x WHERE EXISTS (SELECT 1 FROM t WHERE t.n + 1 = w / 3)", [(1,)]))
+CASES.append(
+    kept("integers of an outer row", "SELECT max(n) FROM (SELECT n, word + 1 AS w FROM t) x WHERE EXISTS (SELECT 1 FROM t WHERE t.n + 1 = w / 3)", [(1,)])
+)
 rig.judge([f"t n={min(at, 1)}i,word=7u {START + at}" for at in range(3)], CASES)
