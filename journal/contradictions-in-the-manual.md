@@ -37,7 +37,7 @@ Each was compared twice with the pages of 0.8.1, and the second pass found that 
 | Whether a course takes any range | Page mended: it points to the ranges that get 400 |
 | Whether a rollup's chart takes `date_trunc` | Product fixed: `reports/chart_of_rollup_by_date_trunc_is_refused` |
 | Whether a bucket that is given whole is true | No contradiction: it is that whole bucket's figure, and the table below the promise says so |
-| Whether groups by a tag need bounded memory | Fixed for the latest readings of millions. **Other forms are [open](../docs/known-issues.md), and the promise stands** |
+| Whether groups by a tag need bounded memory | Fixed for several tags, and for the latest readings of millions. **Other forms are [open](../docs/known-issues.md), and the promise stands** |
 | Whether nodes keep nothing between calls | Page mended |
 | Whether Flight can run replaced values | Fixed among new nodes. **Open** beside two of 0.6.0, which `clients.md` now says |
 | Whether a roll fails a PostgreSQL statement | The README links to that exception |
@@ -93,7 +93,7 @@ Each was compared twice with the pages of 0.8.1, and the second pass found that 
 | Kept by a fix | `verify` reads the past. No node of 0.5.0 joins. A correction is not blamed on the release from level 91. Two volumes can be put back in turn. A small node refuses what it cannot hold |
 | Changed with a feature | The level falls at a lowering. P1 and P6 hold within a site. Query nodes do not take over. SQL and Flight write, and can get 504. Deleted rows stay for the undo window. PostgreSQL's connections close with their node. Tokens and retentions go by clocks. Old releases need a migration, and the store has level 3. Older segments are left for 14 days |
 | Narrowed by earlier fixes, where the old words gave wrong answers or passed the memory | Escapes and precision by endpoint. Repeating a drop. The limits on new columns, names and large sorts. Courses and loads that are refused. A rollup's edges and digits. `restore --db` and `repair` need consent. A token's queries end without the catalog. Series with a tag that is newer than a query's plan |
-| Still weaker, with a known issue | Groups by tags can get 400 for memory. A slow export can be broken off. A half-closed client can go without an answer. A single correction below level 91 |
+| Still weaker, with a known issue | Some groups by tags can get 400 for memory. A slow export can be broken off. A half-closed client can go without an answer. A single correction below level 91 |
 
 ## Limits that had stood in for fixes
 

@@ -73,12 +73,13 @@ fn visit(plan: LogicalPlan, above: Above, session: &Session) -> BoxFuture<'_, Re
                 return Ok(plan);
             }
             let (parts, is_even) = cut(&plan, way, &spread, above, session);
-            if is_even {
+            let must_fit = parts.way.scans.iter().any(|(fetch, _)| fetch.is_merged() && !fetch.spills_well());
+            if is_even && (parts.fits || !must_fit) {
                 best = Some(parts);
                 break;
             }
             // Uneven parts still bound memory. Where that is not at stake, dividing the rows below does better.
-            if parts.way.holds_rows() || !keys::reads_rows(&plan) {
+            if is_even || parts.way.holds_rows() || !keys::reads_rows(&plan) {
                 best = best.into_iter().chain([parts]).max_by_key(|parts| parts.shares.len());
             }
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use windlass_base::ColumnKind;
+use windlass_base::{ColumnId, ColumnKind};
 use windlass_scan::{
     Aggregate, Column, Comparison, Datum, Literal, Output, Predicate, Scan, Test, TimeRange,
 };
@@ -123,7 +123,12 @@ async fn count(
     session: &Session,
 ) -> Result<Option<BTreeMap<Option<String>, Count>>> {
     let (width, groups) = (fetch.picks.len() as u64 + 1, Groups::of(plan, fetch).unwrap_or_default());
-    let mut frames = session.scan_alike(&fetch.table, &counting(fetch, key)).await?;
+    // Other groups go on in files, which costs less than more parts.
+    let further = match &fetch.scan.output {
+        Output::Aggregate { group_by, .. } if fetch.is_merged() && !fetch.spills_well() => &group_by[..],
+        _ => &[],
+    };
+    let mut frames = session.scan_alike(&fetch.table, &counting(fetch, key, further)).await?;
     let mut counts = BTreeMap::<_, Count>::new();
     while let Some(frame) = frames.try_next().await? {
         let [tag @ .., rows, first, last] = &frame.vectors[..] else { continue };
@@ -148,15 +153,20 @@ async fn count(
     Ok(Some(counts))
 }
 
-/// Conditions on fields are left out, since owners would have to read the rows for them.
-fn counting(fetch: &Fetch, key: Key) -> Scan {
+/// Conditions on fields are left out, since owners would have to read the rows for them. A dividing tag comes before the `further` ones.
+fn counting(fetch: &Fetch, key: Key, further: &[ColumnId]) -> Scan {
     let is_of_tags = |filter: &&Predicate| {
         let mut so_far = true;
         filter.for_each_column(&mut |column| so_far &= column.kind == ColumnKind::Tag);
         so_far
     };
     let output = Output::Aggregate {
-        group_by: if let Key::Tag(tag) = key { vec![tag] } else { Vec::new() },
+        group_by: match key {
+            Key::Tag(tag) => {
+                [tag].into_iter().chain(further.iter().copied().filter(|&it| it != tag)).collect()
+            }
+            Key::Time => Vec::new(),
+        },
         bucket: None,
         aggregates: vec![Aggregate::CountRows, Aggregate::MinTime, Aggregate::MaxTime],
     };
