@@ -10,7 +10,7 @@ Each was compared twice with the pages of 0.8.1, and the second pass found that 
 |---|---|
 | Whether a roll fails no request without condition | The README and `upgrading.md` name room and notice. The 504 in a roll is fixed: `erasing/order_starves_under_old_coordinator` |
 | Whether a query node can be the steward | Page mended: only while no worker is fit (code) |
-| Whether a restore has a dead writer's last second | Product fixed: `sites/restore_lacks_last_writes_of_dead_writer` |
+| Whether a restore has a dead writer's last second | Product fixed: `sites/restore_lacks_last_writes_of_dead_writer`. The exception for a catalog that cannot commit is gone too |
 | When deleted rows free their space | Page mended: `shards.md` counts from when the deletion is final |
 | Whether a write waits for an owner | `architecture.md` and `streams.md` mended: only for one that is far behind, and a home is both |
 | How long a lost zone holds requests up | `zones.md` gives both figures, each with its machines |
@@ -66,7 +66,7 @@ Each was compared twice with the pages of 0.8.1, and the second pass found that 
 | Whether a lowering drops nothing and fails no request | The past now goes last. The page names it, and the requests that need the higher level |
 | Whether open bugs are given as limits | A dead writer's last second is fixed. Four pages that describe an open bug now call it a known issue |
 | Whether the lesser known issues lose no data | As in the core |
-| What damage cannot be noticed | `damage.md` lists a copy's old manifest. Rot at a standby is a known issue |
+| What damage cannot be noticed | `damage.md` lists a copy's old manifest. `standby.md` has rot at a standby |
 | Whether `verify` checks the past | Product fixed: `admitted/verify_passes_lost_reel`. `damage.md` says what it leaves out |
 | Whether the store restarts beside one peer | The changelog links to the conditions |
 | Whether the store goes by no clock and misses no key | No contradiction: its promises are those without `--accept-loss` |
@@ -121,16 +121,17 @@ From `git diff 2e53debc -- docs README.md`. Words that only brought a page into 
 | `past.md` | Restores and undeletes wait for a backup's pin, and get 504 after ten minutes | The backup lacked their rows |
 | `past.md` | A database takes 100,000 final deletes in a window | In 0.8.0, 20,000 ended every database's past |
 | `past.md` | An undrop lacks what a final delete of its name has erased | Erased rows came back |
-| `past.md` | After a final retention, a restore lacks the figures of rows that were not rolled up by its time | **The figures cannot be computed without the erased rows.** That it says nothing of it is a bug |
+| `past.md` | After a final retention, a restore lacks the figures of rows that were not rolled up by its time | They cannot be computed without the erased rows |
 | `past.md`, `standby.md` | A promotion can leave an undelete part done on a slow link | 0.8.0 always did. **The rest is open** |
 | `http-api.md` | A half-closed client is answered later, and not if it closes late or only its TLS | Its write could replace a later one. **The missing answer is a regression** |
 | `standby.md`, `tokens.md` | A superseded site refuses scoped tokens, and a lagging standby gives an unknown one 503 | Revoked tokens worked there |
 | `standby.md` | The lag is null after a full restart | It was taken from a clock that may be slow |
-| `tokens.md` | A revocation waits up to 3 s for writes | They could land after its answer. **One that takes longer still can** |
+| `tokens.md` | A revocation waits for writes, and gets 504 beside a silent writer | They could land after its answer |
 | `limits.md`, `feed.md`, `followers.md` | Small nodes take fewer databases and names. A full tail of the log, old indexes, large rows of the feed and a pin's slots have bounds | Each passed `--memory`, or the store's room |
 | `sql.md`, `influxql.md` | A running `*` fails at a row with a newer field, and matching ends after 5 s | The row was shown without it, and matching outlived the time limit |
 | `historian.md`, `assets.md`, `loading-files.md`, `cli.md`, `clients.md`, `postgres.md` | More queries, views of 0.8.0, files, runs without fresh values and time zones are refused | Each could give or save wrong values. **Some right ones are refused with them,** which are [listed](open/siblings-of-the-fixes-in-0.8.1.md) |
 | `store.md` | A restart beside one peer has more conditions, and a ring that moves must name every ring | An old disk could vote, and a copy could join its original |
+| `postgres.md` | A pooler should use one node | **It stands for an open bug,** which the README lists |
 | `two-tiers.md` | Repairing the pairing of 0.5.0 needs `--accept-loss` | It could take a copy's bucket |
 
 The changelog of 0.8.0 said that earlier releases let an overwritten value win when a stream came back to a node. [None does](bugs/writes-stream_that_returns_reorders_slots.md), and the line is gone.
