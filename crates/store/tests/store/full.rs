@@ -44,10 +44,13 @@ impl SmallDisk {
         while file.write_all(&[1; 1 << 16]).is_ok() {}
     }
 
+    /// Never takes more, or the store could go on for a moment by a reading from just then.
     fn fill_but_for(&self, bytes: usize) {
-        self.fill();
-        let file = File::options().write(true).open(self.path.join("foreign")).unwrap();
-        file.set_len(file.metadata().unwrap().len() - bytes as u64).unwrap();
+        let mut file = File::options().create(true).append(true).open(self.path.join("foreign")).unwrap();
+        let free = || rustix::fs::statvfs(&self.path).map(|it| (it.f_bavail * it.f_frsize) as usize).unwrap();
+        while let Some(excess @ 1..) = free().checked_sub(bytes) {
+            file.write_all(&[1; 1 << 16][..excess.min(1 << 16)]).unwrap();
+        }
     }
 
     fn relieve(&self) {
