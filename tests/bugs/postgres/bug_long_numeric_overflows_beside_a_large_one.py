@@ -25,6 +25,7 @@ CASES = [
     ("SELECT greatest(cost, %s::numeric) FROM site", [SMALL], LARGE),
     ("SELECT coalesce(cost, %s::numeric) FROM site", [SMALL], LARGE),
     ("SELECT sum(cost) FROM (SELECT cost FROM site UNION ALL SELECT %s::numeric) s", [SMALL], LARGE + SMALL),
+    ("SELECT round(x * x) FROM (SELECT greatest(cost, rate) AS x FROM site, (SELECT %s::numeric AS rate) r) s", [SMALL], LARGE * LARGE),
     ("SELECT sum(x) FROM unnest(%s::numeric[]) u(x)", [[0.25 if CONTROL else 0.1 + 0.2 - 0.3, 25000000.5]], LARGE),
 ]
 

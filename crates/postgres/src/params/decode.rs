@@ -28,8 +28,6 @@ pub(super) fn untyped(bytes: &[u8], kind: Type, max_items: usize) -> Option<Para
             Scalar::Timestamp => Some(time(instant(text.trim()), kind.scalar)),
             // The engine reads it by the zone of what it meets.
             Scalar::Timestamptz => Some(Param::Text(instant(text.trim()))),
-            // It is subtracted from a time, as a time can be.
-            Scalar::Interval if day_of(text.trim()).parse::<NaiveDate>().is_ok() => None,
             Scalar::Float4 | Scalar::Float8 if is_lost_as_float(text.trim()) => None,
             Scalar::Date if has_more_than_a_time(text.trim()) => None,
             scalar => from_text(text, scalar),
@@ -146,6 +144,8 @@ fn from_text(text: &str, scalar: Scalar) -> Option<Param> {
             time(trimmed[..offset.unwrap_or(trimmed.len())].trim_end().into(), scalar)
         }
         Scalar::Timestamptz => time(instant(trimmed), scalar),
+        // It is subtracted from a time, as a time can be.
+        Scalar::Interval if day_of(trimmed).parse::<NaiveDate>().is_ok() => Param::Text(instant(trimmed)),
         Scalar::Interval => Param::Typed(
             trimmed.split(' ').map(clock_in_units).collect::<Vec<_>>().join(" "),
             ParamType::Interval,

@@ -12,8 +12,9 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Cast, Expr, LogicalPlan, Operator, TryCast, binary_expr, cast, lit};
 
 use super::bound::marked;
-use super::lineage::Origin;
+use super::lineage::{Lineage, Origin};
 use super::meetings::{self, Operand, Purpose};
+use super::places::LENGTHENED;
 use super::unsigned::ASKED;
 use super::{aggregate_call, kernel, type_of, with_arguments};
 
@@ -107,8 +108,16 @@ pub(super) fn meet(purpose: Purpose, mut operands: Vec<Operand>) -> bool {
     if !operands.iter().any(is_float) {
         let has_changed = operands.iter_mut().fold(false, |so_far, it| so_far | as_written(it))
             | (purpose == Purpose::Chosen && unquote_fractions(&mut operands));
+        let has_long_source = |it: &Operand| {
+            let (inputs, nothing) = (Vec::from_iter(it.side), DFSchema::empty());
+            let schema = it.side.map_or(&nothing, |side| side.schema());
+            [LENGTHENED, BOUND]
+                .into_iter()
+                .any(|origin| Lineage::new(origin, &inputs).gives(it.value, schema))
+        };
         return has_changed
-            | (purpose == Purpose::Compared && beside_text(&mut operands) || widen(purpose, operands));
+            | (purpose == Purpose::Compared && beside_text(&mut operands)
+                || widen(purpose, operands, &has_long_source));
     }
     for Operand { value, kind, .. } in operands.into_iter().filter(|it| it.kind.is_decimal()) {
         *value = as_float(std::mem::take(value), &kind);
@@ -200,7 +209,13 @@ fn as_float(value: Expr, kind: &DataType) -> Expr {
 }
 
 /// Gives `operands` twice as many digits, if a number that may not fit meets a long fraction such as a third.
-fn widen(purpose: Purpose, operands: Vec<Operand>) -> bool {
+/// Not every client reads those, so a choice among decimals gets them only for a fraction that `has_long_source`: it is bound or
+/// lengthened.
+pub(super) fn widen(
+    purpose: Purpose,
+    operands: Vec<Operand>,
+    has_long_source: &dyn Fn(&Operand) -> bool,
+) -> bool {
     let mut places = 0;
     for kind in operands.iter().map(|it| &it.kind).filter(|kind| !kind.is_integer() && !kind.is_null()) {
         let DataType::Decimal128(_, own) = kind else { return false };
@@ -208,8 +223,12 @@ fn widen(purpose: Purpose, operands: Vec<Operand>) -> bool {
     }
     let whole_digits = usize::from(DECIMAL128_MAX_PRECISION.saturating_sub(places.unsigned_abs()));
     let fits = |constant: &ScalarValue| constant.to_string().trim_start_matches('-').len() <= whole_digits;
+    let is_longest = |it: &&Operand| matches!(it.kind, DataType::Decimal128(_, own) if own == places);
     let may_not_fit = |it: &Operand| match it.kind {
-        DataType::Decimal128(digits, own) => usize::from(digits.saturating_sub_signed(own)) > whole_digits,
+        DataType::Decimal128(digits, own) => {
+            usize::from(digits.saturating_sub_signed(own)) > whole_digits
+                && (purpose == Purpose::Compared || operands.iter().filter(is_longest).any(has_long_source))
+        }
         _ => it.kind.is_integer() && !it.constant().is_some_and(fits),
     };
     if places <= PLACES_BESIDE_INTEGERS || !operands.iter().any(may_not_fit) {

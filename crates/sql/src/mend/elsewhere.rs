@@ -17,10 +17,9 @@ const FRACTIONAL_CALLS: [&str; 9] =
 const RANKS: [&str; 4] = ["row_number", "rank", "dense_rank", "ntile"];
 
 const FRACTIONAL: Origin = Origin {
-    // The plan's types do not all fit yet.
-    holds: |kind| kind.is_numeric() || kind.is_null(),
+    holds: may_hold_numbers,
     makes: |expr, schema| match (name_of(expr), aggregate_call(expr)) {
-        (Some("count"), _) => Some(false),
+        (Some("count" | "cardinality" | "array_length" | "array_position"), _) => Some(false),
         (_, Some(("sum", [value]))) if is_short(value, schema) => Some(false),
         (Some(name), _) => FRACTIONAL_CALLS.contains(&name).then_some(true),
         _ => matches!(expr, Expr::Cast(_) | Expr::TryCast(_)).then_some(false),
@@ -39,8 +38,16 @@ const WIDE: Origin = Origin {
     ..FRACTIONAL
 };
 
+/// The plan's types do not all fit yet, so some are not known.
+fn may_hold_numbers(kind: &DataType) -> bool {
+    kind.is_numeric() || kind.is_null() || matches!(kind, DataType::List(_))
+}
+
 fn is_wide(kind: &DataType) -> bool {
-    kind.is_numeric() && !kind.is_signed_integer()
+    match kind {
+        DataType::List(item) => is_wide(item.data_type()),
+        _ => kind.is_numeric() && !kind.is_signed_integer(),
+    }
 }
 
 fn name_of(call: &Expr) -> Option<&str> {

@@ -95,6 +95,7 @@ const BEFORE_COERCION: &[Rule] = &[
     times::negative_interval,
     times::date_plus_hours,
     times::finer_unit,
+    times::seconds_of_span,
     times::text_in_utc,
     times::written_zone_cast,
     zones::local_origin,

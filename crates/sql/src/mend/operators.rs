@@ -3,9 +3,13 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray};
+use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::{cast, try_binary};
-use arrow::datatypes::{DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
+use arrow::datatypes::{
+    DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit,
+};
 use arrow::error::ArrowError;
+use chrono::Utc;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::math::power;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
@@ -28,12 +32,16 @@ impl ExprPlanner for Operators {
         mut raw: RawBinaryExpr,
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawBinaryExpr>> {
-        use BinaryOperator::{BitwiseXor, Divide, Eq, Multiply, NotEq, StringConcat};
+        use BinaryOperator::{BitwiseXor, Divide, Eq, Minus, Multiply, NotEq, StringConcat};
         let planned = match raw.op {
             BitwiseXor => Some(caret(&raw, schema)?),
             Multiply => scaled(&raw.left, &raw.right, false, schema)
                 .or_else(|| scaled(&raw.right, &raw.left, false, schema)),
             Divide => scaled(&raw.left, &raw.right, true, schema),
+            Minus => {
+                unquote_time(&mut raw.right, &raw.left, schema);
+                None
+            }
             StringConcat => {
                 super::arrays::unquote(&mut raw.right, &raw.left, schema);
                 super::arrays::unquote(&mut raw.left, &raw.right, schema);
@@ -80,6 +88,16 @@ fn unquote(value: &mut Expr, other: &Expr, schema: &DFSchema) -> bool {
         *value = logical::cast(std::mem::take(value), DataType::Boolean);
     }
     applies
+}
+
+/// Text that is taken from a time would be read as an interval, even if it is a time.
+fn unquote_time(value: &mut Expr, other: &Expr, schema: &DFSchema) {
+    let text = value.as_literal().and_then(|it| it.try_as_str()?);
+    if text.is_some_and(|it| string_to_datetime(&Utc, it).is_ok())
+        && let DataType::Timestamp(_, zone) = type_of(other, schema)
+    {
+        *value = logical::cast(std::mem::take(value), DataType::Timestamp(TimeUnit::Nanosecond, zone));
+    }
 }
 
 pub(super) fn quoted_booleans(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {

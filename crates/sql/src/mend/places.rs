@@ -8,8 +8,9 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, LogicalPlan, Operator, lit};
 
 use super::bound::marked;
-use super::decimals::WRITTEN;
+use super::decimals::{WRITTEN, widen};
 use super::lineage::{Lineage, Origin};
+use super::meetings::{self, Operand, Purpose};
 use super::times::strictly;
 use super::unsigned::ASKED;
 use super::{aggregate_call, kernel, type_of, with_arguments};
@@ -23,7 +24,7 @@ const LONG: &str = "long";
 /// What is computed from those is rounded to this many places, which leaves it 20 whole digits.
 const MOST_PLACES: i8 = 18;
 /// If its constants make it so small that it would have fewer digits than this, it gets more places.
-const LEAST_DIGITS: f64 = 16.0;
+const LEAST_DIGITS: f64 = 12.0;
 /// A product of two operands with so many places leaves 256 bits as many whole digits as a bare `NUMERIC` has.
 const WIDE_PLACES: i8 = 24;
 /// The sum of a billion values with so many whole digits fits while their mean is computed.
@@ -150,7 +151,18 @@ fn wide(values: &ArrayRef) -> Result<ArrayRef> {
 pub(super) fn of_results(node: &LogicalPlan) -> impl Fn(&Expr, &DFSchema) -> Result<Option<Expr>> + use<> {
     let has_decimals = has_decimals(node);
     let long = Lineage::new(LENGTHENED, &node.inputs());
-    move |expr, schema| if has_decimals { of_result(expr, schema, &long) } else { Ok(None) }
+    move |expr, schema| {
+        if !has_decimals {
+            return Ok(None);
+        }
+        // Only here is it known which columns are such.
+        let is_long = |it: &Operand| long.gives(it.value, schema);
+        let mut meet = |purpose, operands: Vec<Operand>| {
+            purpose == Purpose::Chosen && widen(purpose, operands, &is_long)
+        };
+        meetings::in_expr(expr, schema, &mut meet)?
+            .map_or_else(|| of_result(expr, schema, &long), |it| Ok(Some(it)))
+    }
 }
 
 /// The places that are added here would leave a product or a sum too few whole digits. It is computed in 256 bits, and rounded.

@@ -161,6 +161,17 @@ pub(super) fn parts_of_durations(node: LogicalPlan) -> Result<Transformed<Logica
     apply(node, &[|expr: &Expr, schema: &DFSchema| parts_of_duration(expr, schema, &differences)])
 }
 
+/// The seconds of a difference or an interval have their fraction, so that its parts add up to it.
+pub(super) fn seconds_of_span(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
+    let ("date_part", [unit, span]) = (call.name(), &call.args[..]) else { return Ok(None) };
+    let unit = unit.as_literal().and_then(|it| it.try_as_str()?).unwrap_or_default();
+    let applies = ["second", "seconds"].iter().any(|it| unit.eq_ignore_ascii_case(it))
+        && matches!(type_of(span, schema), DataType::Duration(_) | DataType::Interval(_));
+    let micros = || with_arguments(expr, vec![lit("microsecond"), span.clone()]);
+    Ok(applies.then(|| cast(micros(), DataType::Float64) / lit(1e6)))
+}
+
 /// Intervals by way of such a difference, which coercion makes one of when it meets one.
 pub(super) const OF_DURATION: Origin = Origin {
     holds: is_interval,
