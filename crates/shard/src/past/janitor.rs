@@ -333,11 +333,14 @@ impl<'a> Janitor<'a> {
     }
 
     /// A lowering gives the past up last, so that one which is abandoned loses none of it. An overdue graft ends only with it.
+    /// But release 0.8.0 keeps no past during a lowering, and yet offers to undo deletes while there is a horizon.
     fn must_clear(&self, catalog: &Catalog) -> bool {
         let is_overdue = |until| until <= self.owner.clock.for_undoing();
         let is_next = || match catalog.grafts().map(|it| it.1.until).max() {
             Some(until) => is_overdue(until),
-            None => !catalog.has_more_to_undo_than_the_past(),
+            None => {
+                catalog.roster().any(|it| it.version == "0.8.0") || !catalog.has_more_to_undo_than_the_past()
+            }
         };
         catalog.is_undoing(CUTS) && (catalog.horizon().is_none() || is_next())
     }
