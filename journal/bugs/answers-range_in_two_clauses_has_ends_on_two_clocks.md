@@ -6,6 +6,6 @@ Script: `tests/bugs/answers/bug_range_in_two_clauses_has_ends_on_two_clocks.py`.
 
 **Cause.** Each step of a plan chose its own clock.
 
-**Fix.** If one step reads such an end locally, and another has one in UTC that is made of a date, the query is analysed again with all of them in UTC. Equalities stay local.
+**Fix.** If two steps each test one end from a column of dates, by different clocks, the query is analysed again with both in UTC. Doing so for all ends [moved the days of views](sql-filter_moves_local_day_of_view.md).
 
 **Cost.** Such a query is analysed twice.

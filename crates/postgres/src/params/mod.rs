@@ -135,7 +135,8 @@ impl Bound {
             let value = match (declared[index], formats.is_binary(index)) {
                 (None, false) => inferred
                     .and_then(|it| it.plain_number(bytes))
-                    .or_else(|| decode::untyped(bytes, kind, MAX_PARAMETERS)),
+                    .or_else(|| decode::untyped(bytes, kind, MAX_PARAMETERS))
+                    .map(|value| if kind == Scalar::Float4.array() { as_real(value) } else { value }),
                 (_, is_binary) => {
                     decode::value(bytes, kind, is_binary, MAX_PARAMETERS).map(|value| match value {
                         // In bare quotes, it would be an array beside another.

@@ -132,7 +132,19 @@ pub(crate) async fn tied(
             }
         }
     }
-    listing(&lengths)
+    let listed = listing(&lengths)?;
+    // The planner shows a key of `USING` with the table whose name sorts first, and an alias has no schema.
+    if lists.iter().any(|(it, ..)| it.implied_alias.is_some() && view.query[it.text.clone()].contains('.')) {
+        let names = async |query: &String| {
+            let planned = plan(&StoredView { columns: Vec::new(), query: query.clone() }).await.ok()?;
+            Some(Vec::from_iter(planned.plan.schema().fields().iter().map(|it| it.name().clone())))
+        };
+        if names(&view.query).await != names(&listed.query).await {
+            let why = "the places of this view's columns cannot be kept: give each joined table an alias, or list the columns";
+            return Err(Error::Invalid(why.into()));
+        }
+    }
+    Ok(listed)
 }
 
 /// Whether a stored text has a subquery of the form that [`tied`] writes.

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use windlass_base::HashSet;
 
@@ -18,9 +18,9 @@ const RANKS: [&str; 4] = ["row_number", "rank", "dense_rank", "ntile"];
 
 const FRACTIONAL: Origin = Origin {
     holds: may_hold_numbers,
-    makes: |expr, schema| match (name_of(expr), aggregate_call(expr)) {
+    makes: |expr, _| match (name_of(expr), aggregate_call(expr)) {
         (Some("count" | "cardinality" | "array_length" | "array_position"), _) => Some(false),
-        (_, Some(("sum", [value]))) if is_short(value, schema) => Some(false),
+        (_, Some(("sum", [value]))) if is_short(value) => Some(false),
         (Some(name), _) => FRACTIONAL_CALLS.contains(&name).then_some(true),
         _ => matches!(expr, Expr::Cast(_) | Expr::TryCast(_)).then_some(false),
     },
@@ -58,13 +58,14 @@ fn name_of(call: &Expr) -> Option<&str> {
 }
 
 /// Whether it has 32 bits in PostgreSQL, so that its sum is an integer there too.
-fn is_short(value: &Expr, schema: &DFSchema) -> bool {
+fn is_short(value: &Expr) -> bool {
     match value {
-        Expr::Literal(..) => !is_wide(&type_of(value, schema)),
+        Expr::Literal(ScalarValue::Int64(Some(number)), _) => i32::try_from(*number).is_ok(),
+        Expr::Literal(constant, _) => constant.is_null(),
         Expr::Cast(cast) => matches!(cast.field.data_type(), DataType::Int16 | DataType::Int32),
         Expr::Case(case) => {
             let mut results = case.when_then_expr.iter().map(|it| &it.1).chain(&case.else_expr);
-            results.all(|it| is_short(it, schema))
+            results.all(|it| is_short(it))
         }
         _ => false,
     }

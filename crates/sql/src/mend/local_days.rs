@@ -2,7 +2,7 @@
 //!
 //! A time without a zone is in UTC, even if it is made of a date. So where a step compares zoned times with both, its dates
 //! stay in UTC too. Otherwise a range from a date to `coalesce(valid_to, now())` would have its ends on two clocks.
-//! Those ends can be in different steps, so one that is made of a date and is in UTC takes all such ends there.
+//! A period's ends can be in different steps. So steps that test just one end from a column of dates share their clock.
 
 use std::cell::{Cell, LazyCell};
 use std::sync::Arc;
@@ -38,11 +38,11 @@ enum Meeting {
     /// They are ends of a range.
     Ends,
     Equality,
-    /// One is picked, as by `greatest`, and may become such an end.
+    /// One is picked, as by `greatest`.
     Choice,
 }
 
-/// By which clocks the steps of one query have read dates that are ends of ranges.
+/// By which clocks the steps of one query have read such lone ends.
 #[derive(Default)]
 pub(super) struct Clocks {
     has_local: Cell<bool>,
@@ -67,7 +67,9 @@ impl Clocks {
         if let LogicalPlan::Values(_) = node {
             return Ok(Transformed::no(node));
         }
-        let [has_date, ends_at_date, has_utc] = <[Cell<bool>; 3]>::default();
+        let [has_date, has_utc] = <[Cell<bool>; 2]>::default();
+        // The ends that are made of a column of dates.
+        let ends = Cell::new(0);
         let inputs = Vec::from_iter(node.inputs().into_iter().cloned());
         let dated = LazyCell::new(|| {
             let inputs = Vec::from_iter(&inputs);
@@ -75,17 +77,15 @@ impl Clocks {
         });
         each_meeting(node.clone(), &|zone, meeting, operands| {
             for it in &operands {
+                if meeting == Meeting::Ends && it.value.any_column_refs() && dated.0.gives(it.value, &dated.1)
+                {
+                    ends.update(|count| count + 1);
+                }
                 match it.kind {
                     DataType::Date32 if meeting == Meeting::Difference => has_utc.set(true),
-                    DataType::Date32 => {
-                        has_date.set(true);
-                        ends_at_date.update(|so_far| so_far || meeting != Meeting::Equality);
-                    }
+                    DataType::Date32 => has_date.set(true),
                     DataType::Timestamp(_, None) if meeting != Meeting::Choice && !is_near_now(it.value) => {
                         has_utc.set(true);
-                        if meeting == Meeting::Ends && dated.0.gives(it.value, &dated.1) {
-                            self.has_utc.set(true);
-                        }
                     }
                     _ => {}
                 }
@@ -93,15 +93,17 @@ impl Clocks {
             // What this choice meets must see that it is in the zone.
             meeting == Meeting::Choice && at_midnight(zone, operands)
         })?;
-        if ends_at_date.get() && has_utc.get() {
-            self.has_utc.set(true);
-        }
+        let picks_rows =
+            matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_));
+        let has_half_a_range = picks_rows && ends.get() == 1;
+        self.has_utc.update(|so_far| so_far || has_half_a_range && has_utc.get());
         if !has_date.get() || has_utc.get() || bins_in_utc(&node)? {
             return Ok(Transformed::no(node));
         }
-        self.has_local.update(|so_far| so_far || ends_at_date.get());
+        self.has_local.update(|so_far| so_far || has_half_a_range);
         each_meeting(node, &|zone, meeting, operands| {
-            (!self.keeps_to_utc || meeting == Meeting::Equality) && at_midnight(zone, operands)
+            !(self.keeps_to_utc && has_half_a_range && meeting == Meeting::Ends)
+                && at_midnight(zone, operands)
         })
     }
 }

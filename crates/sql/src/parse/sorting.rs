@@ -24,7 +24,17 @@ pub(super) fn in_order_by(query: &mut Query, functions: &SessionState) {
     else {
         return;
     };
+    let mut copied = Vec::new();
     for key in keys.iter_mut().map(|key| &mut key.expr) {
+        if let Expr::Value(value) = key
+            && let Value::Number(place, _) = &value.value
+            && let Ok(place) = place.parse()
+            && !copied.contains(&place)
+            && let Some(figure) = unnamed_figure(select, place, functions)
+        {
+            *key = figure;
+            copied.push(place);
+        }
         if is_column(key) || matches!(key, Expr::Value(_)) {
             continue;
         }
@@ -41,6 +51,29 @@ pub(super) fn in_order_by(query: &mut Query, functions: &SessionState) {
             });
         }
     }
+}
+
+/// What `select` computes from aggregates at `place`, if that has no alias. The planner would look for it among the groups.
+fn unnamed_figure(select: &Select, place: usize, functions: &SessionState) -> Option<Expr> {
+    let shown =
+        select.projection.get(..place).filter(|it| select.distinct.is_none() && items(it).is_some())?;
+    let SelectItem::UnnamedExpr(figure) = shown.last()? else { return None };
+    // A cast has the name of its operand, by which the planner does find it.
+    let mut named = figure;
+    while let Expr::Cast { expr, .. } | Expr::Nested(expr) = named {
+        named = expr;
+    }
+    let (mut has_aggregate, mut may_differ) = (false, is_aggregate(named, functions));
+    let (mut figure, aliases) = (figure.clone(), aliases(&select.projection));
+    own_exprs(&mut figure, |part| {
+        has_aggregate |= is_aggregate(part, functions);
+        may_differ |= match part {
+            Expr::Identifier(name) => aliases.contains(&fold_case(name)),
+            Expr::Function(call) => call.over.is_some(),
+            other => matches!(other, Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. }),
+        };
+    });
+    (has_aggregate && !may_differ).then_some(figure)
 }
 
 /// The planner adds a sort key to the results, where a cast of that column without an alias already has its name.
