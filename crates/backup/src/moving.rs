@@ -9,6 +9,7 @@ use windlass_blob::{RESTORED_KEY, StoreError};
 
 use crate::Place;
 use crate::place::Files;
+use crate::restore::NAME;
 use crate::source::Source;
 use crate::take::Run;
 
@@ -55,7 +56,7 @@ pub(crate) async fn end(files: &Files, restore: &str) {
 pub async fn note_attempt(place: &Place) {
     // The backup says what is wrong with its place.
     if let Ok(files) = Files::new(place) {
-        _ = clear(&files, CURRENT).await;
+        _ = remove_of_prepared(&files, &[CURRENT]).await;
     }
 }
 
@@ -78,8 +79,11 @@ pub(crate) fn old_bucket(state: Option<Bytes>) -> OldBucket {
     }
 }
 
-async fn clear(files: &Files, folder: &str) -> Result<()> {
-    files.remove(files.list(folder).await?.into_keys().map(|name| format!("{folder}{name}"))).await
+/// It goes by their names, since the place may turn out to be no backup.
+async fn remove_of_prepared(files: &Files, folders: &[&str]) -> Result<()> {
+    let restores = files.list(PREPARED).await?.into_keys().filter(|name| name.starts_with(NAME));
+    let names = restores.flat_map(|name| folders.iter().map(move |folder| format!("{folder}{name}")));
+    files.remove(Vec::from_iter(names)).await
 }
 
 /// Call this before the bucket is opened. Unless the move `is_given_up`, a later backup closes it again.
@@ -88,7 +92,7 @@ pub async fn note_reopening(place: &Place, is_given_up: bool) -> Result<()> {
     if files.read(STATE).await?.is_some() {
         files.commit(STATE, REOPENED.into()).await?;
     }
-    if is_given_up { clear(&files, PREPARED).await } else { Ok(()) }
+    if is_given_up { remove_of_prepared(&files, &[PREPARED, CURRENT]).await } else { Ok(()) }
 }
 
 impl Run {
@@ -98,7 +102,7 @@ impl Run {
             (self.files.read(SOURCE).await?.unwrap_or_default(), self.files.list(PREPARED).await?);
         let is_another = last != source || prepared.keys().any(|it| source == *it);
         if is_another {
-            clear(&self.files, PREPARED).await?;
+            remove_of_prepared(&self.files, &[PREPARED, CURRENT]).await?;
         }
         if last != source {
             self.files.commit(SOURCE, source).await?;

@@ -29,7 +29,7 @@ use crate::{
 
 /// In the marker, a key that begins with this is the restore's name, which all its runs share. It has the checksum of the
 /// index that the last run went by.
-const NAME: &str = "restore-";
+pub(crate) const NAME: &str = "restore-";
 /// The marker of a prepared bucket has the same checksum under this key, with those of what later runs left in the place.
 const PREPARED: &str = "prepared";
 
@@ -65,10 +65,8 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     let place = Entry { sum: marks.fold(own.sum, |sum, mark| sum.wrapping_add(xxh3_128(mark))), ..own };
     let (ends_move, is_changed) = (!prepare && prepared_from.is_some(), prepared_from != Some(place));
     let is_closed = moving::old_bucket(state.clone()) == OldBucket::Closed;
-    let has_failed = match is_changed {
-        true => unfinished.is_some(),
-        false => !is_closed && moving::has_failed_since(&backup.files, &name).await?,
-    };
+    let has_failed =
+        is_changed && unfinished.is_some() || moving::has_failed_since(&backup.files, &name).await?;
     ensure!(
         !(ends_move && has_failed),
         "a later backup has begun and not finished, so the new store would lack what that was to bring; back up \

@@ -35,8 +35,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use windlass_base::metrics::Counter;
-use windlass_base::{Budget, ColumnKind, Env, Sequence};
-use windlass_catalog::{Catalog, Happened, TableSchema};
+use windlass_base::{Budget, ColumnKind, Env, HashMap, Sequence};
+use windlass_catalog::{Catalog, Happening, TableSchema};
 use windlass_clock::Clock;
 use windlass_log::{Log, LogError};
 use windlass_scan::Frame;
@@ -187,13 +187,31 @@ impl Feeds {
         request::answer(&self.0, request, consumer).await
     }
 
-    /// What a cursor has passed since the entry `after`. This node must have read from that cursor.
-    pub async fn passed(&self, after: Sequence, cursor: &Cursor) -> Result<Vec<Arc<Happened>>, Error> {
-        Ok(self
-            .0
-            .history
-            .between(cursor.database, after.min(cursor.sequence), cursor.sequence)
-            .await?
-            .happened)
+    /// The renames that a cursor has passed since the entry `after`: each table's name then, and the field's two. This node
+    /// must have read from that cursor.
+    pub async fn renames_passed(
+        &self,
+        after: Sequence,
+        cursor: &Cursor,
+    ) -> Result<Vec<[Arc<str>; 3]>, Error> {
+        let (Node { log, history, .. }, mut renames) = (&*self.0, Vec::new());
+        let all =
+            history.between(cursor.database, after, log.current().sequence().max(after)).await?.happened;
+        // Backwards, since a table that was dropped later had the name under which it went.
+        let mut dropped = HashMap::default();
+        for (at, it) in all.iter().enumerate().rev() {
+            dropped.extend(names::dropped_tables(&all[at..=at]));
+            if let (Happening::Renamed { from, to }, Some((database, id))) = (&it.what, it.scope.table())
+                && it.sequence <= cursor.sequence
+            {
+                let table = match dropped.get(&id) {
+                    Some(&name) => Some(name.clone()),
+                    None => log.table_by_id(database, id).await?.map(|it| it.name.clone()),
+                };
+                renames.extend(table.map(|table| [table, from.clone(), to.clone()]));
+            }
+        }
+        renames.reverse();
+        Ok(renames)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use chrono::DateTime;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use windlass_base::{Budget, Reservation, Sequence, TableId};
+use windlass_base::{Budget, Reservation, Sequence};
 use windlass_batch::{Row, Rows, RowsBuilder, SeriesKey, Value};
 use windlass_catalog::{Scope, TableSchema};
 
@@ -227,10 +227,6 @@ impl Line<'_> {
 impl NamedRow<'_> {
     pub fn table(&self) -> &str {
         &self.table.name
-    }
-
-    pub fn table_id(&self) -> TableId {
-        self.table.id
     }
 
     pub fn time(&self) -> i64 {

@@ -106,12 +106,15 @@ pub async fn lines(log: &Log, feeds: &Feeds, database: &str, cursor: Option<Stri
     let cursor = if let Some(cursor) = cursor { cursor } else { cursor_at(log, &fork, found.id).await? };
     let request = Request { database, cursor: Some(&cursor), ..Request::default() };
     let (page, mut text) = (feeds.read(request, &Everything).await?, Vec::new());
-    let mut renames = Renames::among(&feeds.passed(fork.after, &Cursor::parse(&cursor)?).await?);
-    for (at, line) in page.lines(0).enumerate() {
-        match (line, page.origin_of_line(at)) {
-            (Line::Row(row), _) => write_row(&row, &renames, &mut text).map_err(refused)?,
-            (Line::Event(event), Some((scope, _))) => renames.follow(event, scope)?,
-            _ => {}
+    let mut renames = Renames::default();
+    for [table, from, to] in feeds.renames_passed(fork.after, &Cursor::parse(&cursor)?).await? {
+        renames.add(&table, &from, &to);
+    }
+    for line in page.lines(0) {
+        match line {
+            Line::Row(row) => write_row(&row, &renames, &mut text).map_err(refused)?,
+            Line::Event(event) => renames.follow(event)?,
+            Line::Cursor(_) => {}
         }
     }
     Ok(Lines { text, next: (!page.has_caught_up).then(|| page.cursor().into()) })
@@ -137,7 +140,7 @@ fn write_row(row: &NamedRow<'_>, renames: &Renames, out: &mut Vec<u8>) -> Result
             write_value(value, out);
         }
         _ = writeln!(out, " {}", row.time());
-        renames.write_comment(row.table_id(), |name| fields.iter().any(|it| it.0 == name), out);
+        renames.write_comment(row.table(), |name| fields.iter().any(|it| it.0 == name), out);
     }
     Ok(())
 }

@@ -4,11 +4,8 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::sync::Arc;
 
 use serde_json::{Value, json};
-use windlass_base::TableId;
-use windlass_catalog::{Happened, Happening, Scope};
 
 use crate::{Result, refused, unavailable};
 
@@ -17,40 +14,28 @@ const COMMENT: &str = "# AFTER-RENAMES: ";
 /// The former name of a field, and its next.
 pub(super) type Rename = (String, String);
 
-/// Those since the fork, by table.
+/// Those since the fork, by the name of their table, as rows are merged.
 #[derive(Default)]
-pub(super) struct Renames(BTreeMap<TableId, Vec<Rename>>);
+pub(super) struct Renames(BTreeMap<String, Vec<Rename>>);
 
 impl Renames {
-    pub fn among(happened: &[Arc<Happened>]) -> Self {
-        let mut all = Self::default();
-        for it in happened {
-            if let Happening::Renamed { from, to } = &it.what {
-                all.add(it.scope, from, to);
-            }
-        }
-        all
+    pub fn add(&mut self, table: &str, from: &str, to: &str) {
+        add(self.0.entry(table.into()).or_default(), from, to);
     }
 
-    pub fn follow(&mut self, event: &str, scope: Scope) -> Result<()> {
+    pub fn follow(&mut self, event: &str) -> Result<()> {
         let event: Value = serde_json::from_str(event).map_err(unavailable)?;
-        if let [Some("rename_field"), Some(from), Some(to)] =
-            ["event", "field", "to"].map(|key| event[key].as_str())
+        if let [Some("rename_field"), Some(table), Some(from), Some(to)] =
+            ["event", "table", "field", "to"].map(|key| event[key].as_str())
         {
-            self.add(scope, from, to);
+            self.add(table, from, to);
         }
         Ok(())
     }
 
-    fn add(&mut self, field: Scope, from: &str, to: &str) {
-        if let Some((_, table)) = field.table() {
-            add(self.0.entry(table).or_default(), from, to);
-        }
-    }
-
     /// Notes those that concern a line, which `has` some fields.
-    pub fn write_comment(&self, table: TableId, has: impl Fn(&str) -> bool, out: &mut Vec<u8>) {
-        let all = self.0.get(&table).into_iter().flatten();
+    pub fn write_comment(&self, table: &str, has: impl Fn(&str) -> bool, out: &mut Vec<u8>) {
+        let all = self.0.get(table).into_iter().flatten();
         let own = Vec::from_iter(all.filter(|(from, to)| has(from) || has(to)));
         if !own.is_empty() {
             _ = writeln!(out, "{COMMENT}{}", json!(own));
