@@ -30,6 +30,8 @@ pub struct Lull {
     pub next: Cut,
     /// The wall time by which that had been committed. It may have been held up on its way.
     pub end: i64,
+    /// The entries in it whose cut was overdue by the time: when the first was made, and the last.
+    pub overdue: Option<(i64, Sequence)>,
 }
 
 struct Era {
@@ -113,7 +115,7 @@ impl Past<'_> {
             return Ok(None);
         }
         let first = self.entry(cut.sequence).await?.author;
-        let (mut last, mut sequence) = (cut, cut.sequence);
+        let (mut last, mut sequence, mut overdue) = (cut, cut.sequence, None);
         let mut entries = pin!(read_entries(self.bucket, sequence.next(), READS_AT_ONCE));
         let (next, author) = loop {
             sequence = sequence.next();
@@ -127,6 +129,9 @@ impl Past<'_> {
             let is_dated = entry.author.incarnation == first.incarnation && wall >= first.wall_time;
             if is_dated && made <= time && last.sequence.next() == sequence {
                 last = Cut { sequence, time: made };
+            }
+            if is_dated && made.saturating_add(PROMPT) < time {
+                overdue = Some((overdue.map_or(made, |(since, _)| since), sequence));
             }
             if made.saturating_add(PROMPT) < time
                 && Records::new(&entry.records).flatten().any(|it| it.id == DESCENT)
@@ -147,7 +152,8 @@ impl Past<'_> {
         }
         // A coordinator that lives makes a cut after each entry.
         let last = if author.incarnation == first.incarnation { cut } else { last };
-        Ok(Some(Lull { last, next, end: next.time.max(author.wall_time) }))
+        let overdue = overdue.filter(|(since, _)| since.saturating_add(PROMPT) < author.wall_time);
+        Ok(Some(Lull { last, next, end: next.time.max(author.wall_time), overdue }))
     }
 
     /// The same, unless that cut was held up on its way until well after `time`, and may hold what was sent meanwhile.

@@ -45,7 +45,7 @@ pub enum Unrestored {
     TooEarly(i64),
     /// With the nearest times on either side that can be had.
     #[error(
-        "the state at that time is not known: no cut has the last writes before it, since their writer was paused or \
+        "the state at that time is not known: no cut has the last changes before it, since a node was paused or \
          the catalog could not commit"
     )]
     Uncut([i64; 2]),

@@ -43,11 +43,13 @@ pub(super) async fn at(owner: &Owner, name: &str, time: i64) -> Result<(Arc<Cata
     let Some(database) = then.database_meant(name).map(|it| it.id) else {
         let is_new =
             async { Ok(past.catalog_at(lull.next.sequence, None).await?.0.database_meant(name).is_some()) };
+        Box::pin(check_for_late_orders(owner, &then, name, (cut, &lull))).await?;
         Box::pin(check_for_late_cut(owner, (cut, &lull), time, is_new)).await?;
         return Ok((then, last));
     };
     let (state, below, is_whole) =
         with_uncut_writes(owner, then.clone(), database, (cut, &lull), time).await?;
+    Box::pin(check_for_late_orders(owner, &state, name, (cut, &lull))).await?;
     if !is_whole {
         let lacks_rows = has_rows(owner, &then, database, below.sequence..lull.next.sequence);
         Box::pin(check_for_late_cut(owner, (cut, &lull), time, lacks_rows)).await?;
@@ -79,6 +81,22 @@ async fn cut_after(owner: &Owner, time: i64) -> Result<Arc<Catalog>, Error> {
         catalog = log.current();
     }
     Ok(catalog)
+}
+
+/// Refuses a state that lacks a change to the database `name` whose cut was overdue.
+async fn check_for_late_orders(
+    owner: &Owner,
+    state: &Arc<Catalog>,
+    name: &str,
+    (cut, lull): (Cut, &Lull),
+) -> Result<(), Unrestored> {
+    let Some((since, last)) = lull.overdue.filter(|it| state.sequence() < it.1) else { return Ok(()) };
+    let later = owner.past().catalog_after(Some(state.clone()), last).await?;
+    let [had, has] = [state, &later].map(|catalog| {
+        catalog.database_meant(name).map(|it| (it.id, it.invalidated, Vec::from_iter(it.grafts())))
+    });
+    let since = owner.log.current().cut_owed_since(cut.sequence).map_or(since, |rows| rows.min(since));
+    if had == has { Ok(()) } else { Err(Unrestored::Uncut([since.saturating_add(MARGIN), lull.end])) }
 }
 
 /// Refuses a state that lacks writes from the lull, if a living writer had acknowledged any well before `time`.
