@@ -262,9 +262,9 @@ impl<'a> Janitor<'a> {
             && share > 0
             && !self.spares_grafts(room_with(tally), horizon)
         {
-            // Half of it first. If that is not enough, most of it is recent.
+            // Half of it first. If that is not enough, most of it is recent, or a long quiet has no cut to move to.
             let kept = now.saturating_sub(horizon.time) / share;
-            share = if kept < LOOK_EVERY.as_nanos() as i64 { 0 } else { (share * 2).min(16) };
+            share = if kept < LOOK_EVERY.as_nanos() as i64 { 0 } else { share * 2 };
             self.shorten((share > 0).then_some(now - kept), room_with(tally)).await?;
             tally = self.pass(BTreeMap::new(), true, true).await?;
             self.metrics.shortenings.inc();
