@@ -13,6 +13,11 @@ independent but for the last row. No test was removed, and no limit, time-out or
 | `windlass-check faults` | It puts back a garbled slot that was trimmed | As strict. It ended the excuse for a slot that it had left lost |
 | `access/slow_store_fails_token_write` | Pauses between the six tries | As strict: both tokens get them, and the bound is the same |
 
+Two of these have been narrowed since, as [the fourth check](fourth-check-of-changed-tests.md) found:
+
+- The roll's restores: only the newer node may refuse, in exact words and leaving no database, and only if 0.8.0's copy lacks rows.
+- `windlass-check sites`: only the site that lost an object may name it, and only for a request sent before the switch returned.
+
 ## As strict, or stricter
 
 | Test | Change |
@@ -29,4 +34,6 @@ independent but for the last row. No test was removed, and no limit, time-out or
 ## The guard of the past's objects
 
 `admitted/damage_to_any_object_of_past` failed in one run of the gate. Its restore mostly needs no reel. In that run it did, and it failed and named the reel after the repair too, as
-[the manual](../docs/damage.md) says, since no backup has the past. The guard now accepts that one refusal, so its verdict is looser. It still meets that case only by chance.
+[the manual](../docs/damage.md) says, since no backup has the past. The guard accepts that one refusal, so its verdict is looser. It still meets that case only by chance.
+
+It has been narrowed since. After a repair only a `restore` that exits with an error may name the object, and not a query of the copy. A folder may stand for the key only in such an error, and only if its table of contents is lost.
