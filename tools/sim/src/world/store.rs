@@ -300,6 +300,11 @@ impl Backend for Connection {
             .await
     }
 
+    /// Each key is a request of its own here, with its own delay and faults.
+    fn deletes_in_bulk(&self) -> bool {
+        false
+    }
+
     /// Not a snapshot: a key that comes or goes during the call may or may not be listed.
     async fn list(&self, directory: &str, after: Option<&str>) -> Answer<Vec<Listed>> {
         let tier = self.tier;
