@@ -11,8 +11,6 @@ Cause: crates/sql/src/general/latest.rs merged the owners' rows in memory, also 
 Siblings: bug_later_branch_of_a_union_gets_400.py. InfluxQL's `last`.
 """
 
-import json
-
 from finding import CONTROL, conclude
 from generate import START, load
 from rig import need, smallest
@@ -27,22 +25,16 @@ SUBQUERIES = {
     "SELECT id, min(v) AS v FROM m GROUP BY id": sum(range(DEVICES)),
 }
 
-
-def ask(sql: str) -> tuple:
-    status, text = node.sql(sql, seconds=120)
-    return status, json.loads(text) if status == 200 else text
-
-
 with smallest() as node:
     for step, count in enumerate((DEVICES, LATER)):
         lines = (f"m,id=m{number} v={number + step} {START + step}" for number in range(count))
         load(node.cluster, "plant", ("\n".join(next(lines) for _ in range(LINES)).encode() for _ in range(count // LINES)), writers=2)
         node.flush()
-    status, rows = ask("SELECT id, last_value(v ORDER BY time) AS v FROM m GROUP BY id")
+    status, rows = node.cluster.query("plant", "SELECT id, last_value(v ORDER BY time) AS v FROM m GROUP BY id", seconds=120)
     is_right = status == 200 and len(rows) == DEVICES and {it["id"]: it["v"] for it in rows} == LATEST
     wrong = [] if is_right else [f"the rows got {status} {str(rows[:70])[:70]}"]
     for sql, total in SUBQUERIES.items():
-        answer = ask(f"SELECT count(*) AS n, sum(v) AS total FROM ({sql})")
+        answer = node.cluster.query("plant", f"SELECT count(*) AS n, sum(v) AS total FROM ({sql})", seconds=120)
         if answer != (200, [{"n": DEVICES, "total": total}]):
             wrong.append(f"{sql[:30]} got {str(answer)[:70]}")
     need(node.node.alive(), "the node died")
