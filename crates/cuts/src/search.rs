@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use windlass_base::Sequence;
 use windlass_catalog::records::DESCENT;
 use windlass_catalog::{Catalog, Cut, Entry, Records};
-use windlass_log::stored::{entry_key, read_entries};
+use windlass_log::stored::{entry_key, read_entries, read_one};
 
 use crate::{Past, PastError};
 
@@ -173,8 +173,7 @@ impl Past<'_> {
 
     /// An entry that has been committed.
     pub async fn entry(self, sequence: Sequence) -> Result<Entry, PastError> {
-        let entry = pin!(read_entries(self.bucket, sequence, 1)).try_next().await?;
-        entry.ok_or_else(|| PastError::missing(&entry_key(sequence)))
+        read_one(self.bucket, sequence).await?.ok_or_else(|| PastError::missing(&entry_key(sequence)))
     }
 
     /// It passes over those that are dated after `latest`.

@@ -72,6 +72,13 @@ pub async fn read_entry(bucket: &Bucket, sequence: Sequence) -> Result<Option<En
     Ok(Some(decode_entry(sequence, object.body)?))
 }
 
+/// Reads one entry as [`read_entries`] would, without the rest of its stretch.
+pub async fn read_one(bucket: &Bucket, sequence: Sequence) -> Result<Option<Entry>, LogError> {
+    let own = read_entry(bucket, sequence).await;
+    // Last, since a key that was freed meanwhile says nothing.
+    read_packed(bucket, sequence).await?.map_or(own, |mut packed| packed.next().transpose())
+}
+
 /// Decodes what is stored as the entry `sequence`.
 pub(crate) fn decode_entry(sequence: Sequence, object: Bytes) -> Result<Entry, Halt> {
     let entry = Entry::decode(object);
