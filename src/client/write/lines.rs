@@ -60,7 +60,7 @@ struct Cutter<'a> {
     doubted_line: Option<u64>,
     /// How many lines in a row have ended as those of an export do.
     exported_lines: usize,
-    /// A line has had no time, so this is no export.
+    /// A point has had no time, so this is no export.
     is_typed: bool,
 }
 
@@ -229,7 +229,7 @@ impl<'a> Cutter<'a> {
     fn add(&mut self, line: &[u8]) -> Result<()> {
         let has_nanos = matches!(line.trim_ascii_end().last_chunk::<20>(), Some([b' ', time @ ..]) if time.iter().all(u8::is_ascii_digit));
         self.exported_lines = if has_nanos { self.exported_lines + 1 } else { 0 };
-        self.is_typed = self.is_typed || !has_nanos && timestamp(line).is_none();
+        self.is_typed = self.is_typed || !has_nanos && timestamp(line).is_none() && is_point(line);
         if self.rewriter.needs_nanos(line) {
             self.flush()?;
             self.rewriter.give_nanos();

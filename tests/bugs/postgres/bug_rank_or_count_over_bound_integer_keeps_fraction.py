@@ -34,6 +34,8 @@ async def faults_at(address: str) -> list[str]:
             continue
         if got != expected:
             faults.append(f"{sql}: {got!r} for {expected}")
+    # An unsigned field is described as `numeric`, so only a cast drops the fraction (docs/postgres.md).
+    assert [await link.fetchval(f"SELECT max(word / {it}) FROM meter", 4) for it in ("$1", "$1::bigint")] == [2.5, 2]
     await link.close()
     return faults
 

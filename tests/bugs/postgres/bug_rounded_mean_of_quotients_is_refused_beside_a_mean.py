@@ -20,6 +20,8 @@ CASES = [
     (f"round({MEAN} * sum(qty), 2) - avg(price)", 16),
     (f"round({MEAN}, 2) * sum(qty) - avg(price)", 16),
     (f"round({MEAN}, 2) * sum(qty) - sum(price / qty)", 24),
+    (f"greatest(round({MEAN} * sum(qty), 2), avg(price))", 32),
+    (f"round({MEAN} * sum(qty), 2) / avg(price)", 2),
 ]
 
 faults = []

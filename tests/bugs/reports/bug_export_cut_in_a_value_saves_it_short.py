@@ -18,4 +18,6 @@ with one_node() as cluster:
         done = write(cluster, (lines if CONTROL else lines[:-24]).replace(b"\n", end), db=db)
         short = rows(cluster, "SELECT * FROM t WHERE kw <> 1234", db)
         faults[db] = repr(short) if short or (done.returncode == 0) != CONTROL else ""
+    write(cluster, lines if CONTROL else b"garbled\n" + lines[:-24], db="garbled")
+    faults["after a malformed line"] = "".join(map(repr, rows(cluster, "SELECT * FROM t WHERE kw <> 1234", "garbled")))
 report(faults)

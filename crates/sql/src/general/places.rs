@@ -53,9 +53,10 @@ impl Growth {
     /// Of the columns of `parts`, which are tables of `from`.
     fn side_by_side(parts: Vec<Self>, from: &[TableWithJoins]) -> Self {
         let begins_steady = parts.first().is_some_and(|it| it.tables.is_empty());
-        let leading = from.iter().map(left_out).fold(Self::leading(&parts), usize::saturating_sub);
+        let leading = Self::leading(&parts).max(begins_steady.into());
+        let leading = from.iter().map(left_out).fold(leading, usize::saturating_sub);
         let all = Self::mixed(parts);
-        Self { fixed: all.fixed.max(begins_steady.into()).max(leading), ..all }
+        Self { fixed: all.fixed.max(leading), ..all }
     }
 
     /// How many columns stay in their places, if those of `parts` follow each other.

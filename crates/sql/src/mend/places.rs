@@ -137,7 +137,15 @@ pub(super) fn of_quotient(expr: &Expr, schema: &DFSchema, written: &Lineage) -> 
         let dividend = strictly(&of[0], &DataType::Decimal256(most, kept + 1 - ADDED))?;
         strictly(&div(&dividend, &wide(&of[1])?)?, kind)
     };
-    let (name, kind) = (format!("{LONG}_quotient"), DataType::Decimal128(most, kept));
+    // No more digits than it can have, since the mean of a decimal of 38 has 256 bits, which few other types can meet.
+    let digits = match type_of(left, schema) {
+        DataType::Decimal128(digits, places) if is_cut => {
+            let shift = places_of(&type_of(right, schema)).unwrap_or(0).max(0);
+            most.min(digits.saturating_add_signed(kept - places + shift + 1))
+        }
+        _ => most,
+    };
+    let (name, kind) = (format!("{LONG}_quotient"), DataType::Decimal128(digits, kept));
     is_cut.then(|| kernel(name, kind, run, vec![(**left).clone(), (**right).clone()]))
 }
 
@@ -194,7 +202,11 @@ pub(super) fn of_result(expr: &Expr, schema: &DFSchema, long: &Lineage) -> Resul
         strictly(&compute(&wide(&of[0])?, &wide(&of[1])?)?, kind)
     };
     // Arrow would first multiply a dividend by ten to its divisor's places.
-    if exact <= MOST_PLACES && (op != Divide || one < BARE_NUMERIC.1) {
+    let may_overflow = op == Divide && one >= BARE_NUMERIC.1;
+    // One that has all the digits of 256 bits has no common type with a decimal of more places.
+    let is_full = |side: &Expr| matches!(type_of(side, schema), DataType::Decimal256(_, own) if own < exact);
+    let lacks_type = matches!(op, Plus | Minus | Modulo) && (is_full(left) || is_full(right));
+    if exact <= MOST_PLACES && !may_overflow && !lacks_type {
         return Ok(None);
     }
     let wanted = (LEAST_DIGITS - magnitude(expr).log10()).ceil() as i8;
