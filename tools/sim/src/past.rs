@@ -8,7 +8,7 @@ use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use windlass_base::Sequence;
 use windlass_blob::Backend;
-use windlass_catalog::PastChange;
+use windlass_catalog::{Cut, Entry, PastChange};
 use windlass_node::Session;
 use windlass_shard::Unrestored;
 
@@ -21,12 +21,16 @@ const TABLES: [Table; 2] =
 const AMID: [&str; 3] = ["amid1", "amid2", "amid3"];
 const AFTER: [&str; 3] = ["after1", "after2", "after3"];
 const PATIENCE: Duration = Duration::from_secs(90);
+/// The client sees an entry within so many nanoseconds.
+const SEEN_WITHIN: i64 = 100_000_000;
 
 /// What the client has seen and done.
 #[derive(Default)]
 pub(crate) struct Restores {
     /// When each entry of the catalog was stored.
     entries: Vec<Span>,
+    /// The true times by which the cuts among them were.
+    cuts: Vec<i64>,
     /// The restored databases, with their cuts.
     copies: Vec<(&'static str, Sequence)>,
 }
@@ -52,7 +56,7 @@ impl Restorer {
             horizon.zip(first_saved(sim)).map_or(end, |(kept, saved)| kept.max(saved) + 2_000_000_000);
         let is_kept = sim.config.lock().cluster.undo_window > PATIENCE && !sim.world.clocks.were_ever_wrong();
         for name in AFTER.into_iter().filter(|_| first < end) {
-            match restore(sim.clone(), name, sim.world.range(first..end)).await {
+            match restore(sim.clone(), name, sim.world.range(first..end), restores.cuts.clone()).await {
                 Ok(copy) => restores.copies.push(copy),
                 Err(why) if is_kept => sim.world.violate(format_args!("P8: a restore failed: {why}")),
                 Err(_) => {}
@@ -70,28 +74,48 @@ fn first_saved(sim: &Sim) -> Option<i64> {
 
 async fn watch(sim: Sim, mut stopped: oneshot::Receiver<()>) -> Restores {
     let (mut entries, mut requests, mut names, mut start) = (Vec::new(), JoinSet::new(), AMID.iter(), 0);
+    let mut cuts = Vec::new();
     while stopped.try_recv().is_err() {
         sleep(Duration::from_millis(20)).await;
         let (world, end) = (&sim.world, sim.tick());
-        while world.store.objects.get(&format!("catalog/log/{:020}", entries.len() + 1), None).await.is_ok() {
+        while let Ok(it) =
+            world.store.objects.get(&format!("catalog/log/{:020}", entries.len() + 1), None).await
+        {
+            cuts.extend(
+                Entry::decode(it.body).ok().and_then(|it| Cut::in_entry(&it)).map(|_| world.true_time()),
+            );
             entries.push(Span { start, end });
         }
         start = end;
         if let Some(name) = world.chance(0.004).then(|| names.next()).flatten() {
             let time = world.true_time() - world.any_scale(6_000).as_nanos() as i64;
-            requests.spawn(restore(sim.clone(), name, time));
+            requests.spawn(restore(sim.clone(), name, time, cuts.clone()));
         }
     }
-    Restores { entries, copies: requests.join_all().await.into_iter().flatten().collect() }
+    Restores { entries, cuts, copies: requests.join_all().await.into_iter().flatten().collect() }
 }
 
 /// As the server does it.
-async fn restore(sim: Sim, name: &'static str, time: i64) -> Result<(&'static str, Sequence), String> {
+async fn restore(
+    sim: Sim,
+    name: &'static str,
+    time: i64,
+    cuts: Vec<i64>,
+) -> Result<(&'static str, Sequence), String> {
+    // Only a fault keeps a change out of every cut for a second.
+    let was_held_up = move |before: i64| {
+        let owed = before - 1_000_000_000 + SEEN_WITHIN..time - SEEN_WITHIN;
+        !cuts.iter().any(|cut| owed.contains(cut))
+    };
     let ask = async move |session: Arc<Session>| {
         let prepare = |time| session.shards.prepare_restore(TABLES[0].database, None, time, name);
         let prepared = match prepare(time).await {
             // The time that such a refusal offers must be granted.
-            Err(Unrestored::Uncut([before, after])) if before < time && time < after => prepare(after).await,
+            Err(Unrestored::Uncut([before, after]))
+                if before < time && time < after && was_held_up(before) =>
+            {
+                prepare(after).await
+            }
             prepared => prepared,
         };
         let prepared = prepared.map_err(|why| why.to_string())?;
