@@ -99,6 +99,7 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
             flushes.mark_unchanged();
             while let Err(error) = Box::pin(reclaim(&owner, &tenure, &mut seen)).await
                 && !matches!(error, Error::Damage(_))
+                && Terms::of(&owner.log.current(), &tenure) == terms
             {
                 tracing::warn!(shard = %tenure.shard.id, %error, "cannot free erased rows yet");
                 sleep(owner.env.jitter(compact::RETRY_AFTER)).await;
