@@ -121,8 +121,12 @@ pub(crate) async fn catch_up_from(
     goal: Goal,
     pushed: &Bytes,
 ) -> Result<usize, Stuck> {
-    let fetching = &view.fetching;
-    if !view.follows && owner.log.current().route(&view.shard).is_none() {
+    let (fetching, shard) = (&view.fetching, &view.shard);
+    // A shard that has just been replaced or dropped may have no route either, but its stream has rows for it.
+    let has_no_stream_yet = |catalog: &Catalog| {
+        catalog.route(shard).is_none() && owner.holds_in(catalog, (shard.id, shard.epoch))
+    };
+    if !view.follows && has_no_stream_yet(&owner.log.current()) {
         return Ok(0);
     }
     if goal == Goal::Upkeep {
