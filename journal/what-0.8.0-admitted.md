@@ -72,7 +72,7 @@ A reader collected all that the journal and the manual of 0.8.0 admitted, and di
 | R65 | Others are held up | open (flood); the other three parts not tried | Six senders of new series on three nodes of 512 MiB, one run on a busy machine: another database's count took 5 ms in the median and 0.64 s at most, and none of 335 failed. No fix was tried. Orders in one batch with an unreadable table, later slots behind a contested batch, and the 504 after a missed trim were not run |
 | R66 | Root from before a lowering asks for a newer release | open for older binaries | By reading, it needs a binary below the former level, so 0.8.1 cannot meet it yet. Not run |
 | R67 | 0.5.0 can join later | fixed | `a_node_of_0_5_0_cannot_join_later`. Not under a coordinator of an earlier release |
-| R68 | Queries that get 400 for memory | open | Fixed: strain/latest_readings_of_millions_get_400. Open: strain/groups_by_several_tags_get_400, strain/later_branch_of_a_union_gets_400. Did not occur: 200,000 rows sorted by a text of 1 KB with 48 MiB got 200 |
+| R68 | Queries that get 400 for memory | fixed in part | strain/latest_readings_of_millions_get_400 and strain/groups_by_several_tags_get_400 hold. Open: strain/later_branch_of_a_union_gets_400; last values beside other aggregates. Did not occur: 200,000 rows sorted by a text of 1 KB with 48 MiB got 200 |
 | R69 | Valid SQL is refused | fixed | reports/subquery_in_values_is_an_internal_error, any_of_empty_list_is_refused, chart_of_rollup_by_date_trunc_is_refused; sliding frames: `a_course_over_a_sliding_frame_has_the_points_of_that_frame` (new) |
 | R70 | 409 for restore and undelete at a standby | fixed | Run: both get 503 |
 | R71 | A lowering is slow and takes more space | space: by design; speed and moves: open, no fix tried | tools/load/volume/lowering.py with 200,000 meters: 7 MB became 13 MB in 5.5 s and 6.7 s. The older format has no layout across series. Moves that put off its end were not run |
