@@ -36,6 +36,7 @@ pub fn histories() -> Vec<History> {
         release_0_5_0(),
         release_0_8_0(),
         sites_of_0_8_0(),
+        release_0_9_0(),
     ]
 }
 
@@ -383,6 +384,19 @@ fn release_0_8_0() -> History {
         changes.extend(intent);
     }
     History { release: "0.8.0", level, model, changes, refusals: Vec::new() }
+}
+
+fn release_0_9_0() -> History {
+    let level = windlass_catalog::SUPPORTED_LEVEL;
+    let mut model = Model::new(Level(94), &[("a", level), ("b", level)]);
+    let mut changes = Vec::new();
+    let mut commit = |model: &mut Model, change: Change| {
+        model.commit(change.clone()).unwrap();
+        changes.push(change);
+    };
+    commit(&mut model, ensure("wind", "turbine", &[("site", ColumnKind::Tag), ("kw", ColumnKind::Float)]));
+    commit(&mut model, Change::Raise { level, despite_hold: true });
+    History { release: "0.9.0", level, model, changes, refusals: Vec::new() }
 }
 
 /// Zones, the past and a second site.
