@@ -6,7 +6,7 @@ Script: `tests/bugs/store/bug_first_ring_founds_a_new_store.py`. Found by an ind
 
 **Cause.** Their `--peers` named only themselves, so nothing told them from a new store.
 
-**Fix.** While a store has rings that a process's `--peers` does not name, it keeps a file in `/var/tmp` and in `/dev/shm`. On an empty folder it then waits for a process that remembers it. One machine with the file is enough. [New machines have none](../open/store-first_ring_on_new_machines_founds_a_new_store.md).
+**Fix.** While a store has rings that a process's `--peers` does not name, it keeps a file in `/var/tmp` and in `/dev/shm`. On an empty folder it then waits for a process that remembers it. One machine with the file is enough. [New machines have none](store-first_ring_on_new_machines_founds_a_new_store.md).
 
 **Cost.** To found a new store with the very same flags, the operator must delete those files. The log and `/ready` name them.
 

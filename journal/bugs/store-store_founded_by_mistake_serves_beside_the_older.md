@@ -1,6 +1,6 @@
 # A store that was founded by mistake served beside the older one
 
-Script: `tests/bugs/store/bug_store_founded_by_mistake_serves_beside_the_older.py`. Found by reading, during an attempt at [its sibling](../open/store-first_ring_on_new_machines_founds_a_new_store.md).
+Script: `tests/bugs/store/bug_store_founded_by_mistake_serves_beside_the_older.py`. Found by reading, during an attempt at [its sibling](store-first_ring_on_new_machines_founds_a_new_store.md).
 
 **How it showed.** A first ring had founded a store on new machines. It went on giving 404 and 200 after the other rings had started.
 

@@ -38,9 +38,14 @@ impl Supervisor {
     pub async fn start(&mut self) -> Result<()> {
         // The secrets are on disk before any data depends on them.
         self.cluster.write(&self.dir)?;
+        // Every folder of the store is here, so if all are empty, no other process can have its data.
+        let is_new = !self.cluster.with_role(Role::Store).any(|it| windlass_store::has_joined(&it.dir));
         for role in [Role::Store, Role::Node] {
             for process in self.cluster.processes.iter_mut().filter(|process| process.role == role) {
-                let child = process.spawn(Lifetime::Bound)?;
+                let mut started =
+                    if is_new && role == Role::Store { process.founding() } else { process.clone() };
+                let child = started.spawn(Lifetime::Bound)?;
+                process.pid = started.pid;
                 self.children.push((process.clone(), child));
             }
             self.cluster.write(&self.dir)?;

@@ -147,7 +147,7 @@ impl Fixture {
         for store in self.names(Role::Store) {
             self.wipe(&store).unwrap();
         }
-        self.names(Role::Store).iter().for_each(|store| self.spawn(store).unwrap());
+        self.found_store().unwrap();
     }
 
     /// A request without a token to node number `node`, counted from zero and round.

@@ -123,6 +123,8 @@ class Kubelet:
             for mount in spec["volumeMounts"]
         }
         env: dict[str, str] = {}
+        for source in spec.get("envFrom", []):
+            env |= self.settings(source["configMapRef"])
         for variable in spec["env"]:
             value = (
                 self.value_from(pod, address, variable["valueFrom"])
@@ -145,14 +147,7 @@ class Kubelet:
         if secret := source.get("secretKeyRef"):
             return self.secret(secret["name"])[secret["key"]].decode()
         if setting := source.get("configMapKeyRef"):
-            status, found = self.api.attempt(
-                "GET", f"{NAMESPACE}/configmaps/{setting['name']}"
-            )
-            return (
-                None
-                if status == 404 and setting["optional"]
-                else str(found["data"][setting["key"]])
-            )
+            return self.settings(setting).get(setting["key"])
         field = source["fieldRef"]["fieldPath"]
         if label := re.fullmatch(r"metadata\.labels\['(.*)'\]", field):
             return str(pod["metadata"]["labels"].get(label[1], ""))
@@ -161,6 +156,11 @@ class Kubelet:
             if field == "status.podIP"
             else str(pod["metadata"][field.removeprefix("metadata.")])
         )
+
+    def settings(self, reference: Json) -> dict[str, str]:
+        path = f"{NAMESPACE}/configmaps/{reference['name']}"
+        status, found = self.api.attempt("GET", path)
+        return {} if status == 404 and reference["optional"] else dict(found["data"])
 
     def secret(self, name: str) -> dict[str, bytes]:
         data = self.api.call("GET", f"{NAMESPACE}/secrets/{name}")["data"]

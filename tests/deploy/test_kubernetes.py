@@ -64,8 +64,11 @@ class Installation:
         (folder / "mine/kustomization.yaml").write_text(
             OVERLAY.format(variant=self.variant)
         )
+        first_start = "configmap", "windlass-first-start"
+        kubectl("create", *first_start, "--from-literal=WINDLASS_STORE_FOUND=true")
         kubectl("apply", "--warnings-as-errors", "-k", folder / "mine")
         self.settle()
+        kubectl("delete", *first_start)
         cluster = json.loads(self.windlass("upgrade", "status", "--json"))["cluster_id"]
         kubectl(
             "create", "configmap", "windlass", f"--from-literal=cluster-id={cluster}"

@@ -40,6 +40,8 @@ def start(
     env = dict(word.split("=", 1) for word in service["Environment"].split())
     example = settings(DEPLOY / "systemd" / Path(service["EnvironmentFile"]).name)
     env |= {name: value or filled_in[name] for name, value in example.items()}
+    if host == "store1":
+        env["WINDLASS_STORE_FOUND"] = "true"
     return subprocess.Popen(
         service["ExecStart"].replace(INSTALLED, str(BINARY)).split(), env=env
     )

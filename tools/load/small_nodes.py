@@ -146,6 +146,7 @@ class Fleet:
         ]
         env = {
             **os.environ,
+            "WINDLASS_STORE_FOUND": "true",
             **{
                 f"WINDLASS_{key}": self.token + key.replace("TOKEN", "") for key in keys
             },

@@ -79,6 +79,7 @@ class Site:
         peers = [f"127.0.0.1:{8981 + index}" for index in range(3)]
         for index, address in enumerate(peers):
             flags = f"--dir {self.folder}/store{index} --listen {address} --peers {','.join(peers)} --index {index}"
+            flags += "" if f"store{index}" in self.children else " --found"
             self.spawn(f"store{index}", str(self.binary), "store", *flags.split())
 
     def start_nodes(self, count: int, more: str) -> None:

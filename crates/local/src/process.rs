@@ -72,6 +72,14 @@ impl Process {
         self.argv[0] = binary.display().to_string();
     }
 
+    /// This store process as it is started to begin a new store, which `cluster.json` never has.
+    pub fn founding(&self) -> Self {
+        let mut first = self.clone();
+        // A variable, which an earlier release passes over.
+        first.env.insert("WINDLASS_STORE_FOUND".into(), "true".into());
+        first
+    }
+
     /// The ID of the process if it is running, whoever started it.
     pub fn running_pid(&self) -> Option<u32> {
         PidFile::holder(Path::new(self.env.get(PID_FILE_VARIABLE)?))

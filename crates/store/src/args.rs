@@ -37,6 +37,11 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_STORE_ACCEPT_LOSS")]
     pub accept_loss: bool,
 
+    /// Begin a new store, if no process in --peers has any data. Give it to process 0 at its first start, and never
+    /// keep it in lasting settings. Without it, processes on empty folders wait for their disks.
+    #[arg(long, env = "WINDLASS_STORE_FOUND")]
+    pub found: bool,
+
     /// How long a process may be down before others take its place, where the store has more than three.
     #[arg(long, env = "WINDLASS_STORE_REPLACE_AFTER", default_value = "10m", value_parser = humantime::parse_duration)]
     pub replace_after: Duration,
@@ -86,8 +91,7 @@ pub struct Args {
     pub tls_ca: Option<PathBuf>,
 }
 
-/// An empty one, as from a label that is not set, is the same as none.
-/// Reads `--zone`.
+/// Reads `--zone`. An empty one, as from a label that is not set, is the same as none.
 pub fn parse_zone(text: &str) -> Result<String, String> {
     let is_plain = text.len() <= 63 && text.bytes().all(|it| it.is_ascii_graphic());
     is_plain

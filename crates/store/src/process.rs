@@ -100,6 +100,9 @@ fn prepare(args: &Args) -> anyhow::Result<File> {
     if args.accept_loss {
         tracing::warn!("--accept-loss is on; take it off once this process is ready");
     }
+    if args.found {
+        tracing::warn!("--found is on; take it off once this process is ready");
+    }
     disk::room::keep_reserve_in(&args.dir);
     Ok(lock)
 }

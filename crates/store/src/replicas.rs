@@ -18,8 +18,8 @@ use crate::beat::next_beat;
 use crate::disk::{memo, patiently};
 use crate::group::Group;
 use crate::group::storage::{Storage, blocking};
-use crate::layout::GroupId;
-use crate::peer::Peers;
+use crate::layout::{GroupId, Slot};
+use crate::peer::{Peers, UNFOUNDED};
 use crate::seating::Seating;
 
 const LOOK_WHILE_JOINING: Duration = Duration::from_millis(20);
@@ -67,8 +67,8 @@ impl Replicas {
 
     /// Joins the store, and runs the replicas. Returns only if the process must stop.
     pub async fn run(&self) -> anyhow::Result<()> {
-        if let Some(why) = self.peers.waits_for_a_ring() {
-            tracing::warn!("{why}");
+        if self.peers.me == Slot(0) && self.peers.waits_to_be_founded() {
+            tracing::warn!("{UNFOUNDED}");
         }
         if self.peers.is_returning().await {
             Group::return_all(&self.all(), &self.peers).await?;

@@ -45,8 +45,9 @@ class Process:
         return self.name
 
     def start(self) -> None:
+        first = {} if self.child else {"WINDLASS_STORE_FOUND": "true"}
         with self.log.open("ab") as log:
-            self.child = subprocess.Popen(self.argv, env=os.environ | self.rig.env, stdout=log, stderr=log, group=self.group)
+            self.child = subprocess.Popen(self.argv, env=os.environ | self.rig.env | first, stdout=log, stderr=log, group=self.group)
 
     def alive(self) -> bool:
         return self.child is not None and self.child.poll() is None

@@ -30,6 +30,7 @@ with up("--nodes", "1", "--", "--grace", "0s") as cluster:
     for folder in folders:
         os.rename(folder, f"{folder}.volume")
         os.mkdir(folder, 0o700)
+    os.environ["WINDLASS_STORE_FOUND"] = "true"
     for process in cluster.processes:
         process.start()
     until(node.ready, 20)

@@ -23,10 +23,9 @@ with store("---") as processes:
     start_all(added := processes.add("---"))
     for process in processes.all:
         process.stop()
-    processes.forget_growth()
     for process in first:
         process.wipe()
-    start_all(first)
+    start_all(first, "--found")
     first[0].save("catalog/key", b"restored")
     for process in first:
         process.stop(signal.SIGTERM)

@@ -168,13 +168,22 @@ impl Cluster {
 
     /// Starts a stopped process and returns at once.
     pub fn spawn(&self, name: &str) -> Result<()> {
+        self.spawn_as(name, Process::clone)
+    }
+
+    /// Starts every store process, so that they begin a new store if their folders are empty. Returns at once.
+    pub fn found_store(&self) -> Result<()> {
+        self.names(Role::Store).iter().try_for_each(|name| self.spawn_as(name, Process::founding))
+    }
+
+    fn spawn_as(&self, name: &str, this_time: fn(&Process) -> Process) -> Result<()> {
         let mut state = self.state.lock();
         ensure!(state.pid(name).is_none(), "{name} is already running");
         let process = state.file.process_mut(name)?;
         for (variable, value) in self.origin.iter().flat_map(|origin| &origin.up.env) {
             process.env.entry(variable.clone()).or_insert_with(|| value.clone());
         }
-        let child = Owned::spawn(process)?;
+        let child = Owned::spawn(&this_time(process))?;
         process.pid = child.0.id();
         state.children.insert(name.into(), child);
         state.file.write(&self.dir)

@@ -9,7 +9,7 @@ use s3s::Body;
 use crate::group::Group;
 use crate::metrics::METRICS;
 use crate::orders::RETIRED;
-use crate::peer::Disk;
+use crate::peer::{Disk, UNFOUNDED};
 use crate::router::Router;
 
 /// A bucket with one of these names could not be listed.
@@ -43,8 +43,11 @@ fn why_not_ready(router: &Router) -> String {
     if peers.disk() == Disk::Hung {
         return if peers.is_out_of_space() { "the disk is full\n" } else { "the disk is hung\n" }.into();
     }
-    if let Some(why) = peers.dispute().or_else(|| peers.waits_for_a_ring()) {
+    if let Some(why) = peers.dispute() {
         return format!("{why}\n");
+    }
+    if peers.waits_to_be_founded() {
+        return format!("{UNFOUNDED}\n");
     }
     if let Some(trouble) = router.groups.all().iter().find_map(|group| group.trouble()) {
         return format!("in {trouble}\n");

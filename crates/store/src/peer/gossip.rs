@@ -16,7 +16,6 @@ use windlass_tls::Secrets;
 
 use super::joining::SHORTEST_SECRET;
 use super::message::{Health, Profile, Reply, Request};
-use super::reminder::Reminder;
 use super::{Disk, Listed, Own, Peers, Sender, zones};
 use crate::beat::next_beat;
 use crate::disk::sealed::{self, Loaded};
@@ -118,11 +117,11 @@ impl Peers {
         Ok(Arc::new(Self {
             me,
             accepts_loss: args.accept_loss,
+            may_found: args.found || !replicated,
             vital: args.vital.clone(),
             secrets: secret.as_deref().map(Secrets::of_store),
             tls,
             roster_path: path,
-            reminder: Reminder::of(args),
             began_blank: roster.store.is_none(),
             roster: Mutex::new(roster),
             stored_zones: Mutex::new(zones::load(&args.dir)),
@@ -362,7 +361,6 @@ impl Peers {
         if let Err(error) = new.check_level() {
             halt(format_args!("{error}"));
         }
-        self.keep_reminder(&new);
         *roster = new;
         self.up.send_modify(|_| {});
         self.news.send_replace(());
@@ -371,7 +369,6 @@ impl Peers {
     /// Writes the roster again if a copy of it is damaged or gone.
     pub fn scrub_roster(&self) -> io::Result<()> {
         let roster = self.roster.lock();
-        self.keep_reminder(&roster);
         if roster.generation(self.me) > Generation(0) && !sealed::is_sound(&self.roster_path)? {
             self.save(&roster)?;
         }

@@ -14,6 +14,9 @@ use crate::{LEVEL, halt};
 
 pub const SHORTEST_SECRET: usize = 16;
 
+pub const UNFOUNDED: &str = "--dir is empty, and no other process has told of a store; start the others, or put the disks back; \
+                             to begin a new store, start process 0 once with --found";
+
 /// How long a process with a short secret listens for a store that already has that secret.
 const LISTEN_FOR_A_STORE: Duration = Duration::from_secs(3);
 
@@ -26,11 +29,8 @@ const LONGEST_STEP: u32 = 1 << 12;
 
 impl Peers {
     /// A process joins once all that share a group with it have answered. A new store is founded only when every
-    /// process has answered, and none remembers one.
+    /// process has answered, none remembers one, and the operator has said so.
     pub fn hears_enough_to_join(&self) -> anyhow::Result<bool> {
-        if self.waits_for_a_ring().is_some() {
-            return Ok(false);
-        }
         let roster = self.roster();
         if roster.store.is_some() && roster.members.iter().any(|it| it.generation > Generation(0)) {
             let groups = roster.groups_on(self.me);
@@ -51,7 +51,8 @@ impl Peers {
             ensure!(!is_new, "a new store needs a {flag} of at least {SHORTEST_SECRET} characters");
             return Ok(false);
         }
-        if is_blank && roster.members.len() > 1 && self.started.elapsed() < LISTEN_FOR_A_RING {
+        let listens = is_blank && roster.members.len() > 1 && self.started.elapsed() < LISTEN_FOR_A_RING;
+        if listens || self.waits_to_be_founded() {
             return Ok(false);
         }
         for slot in roster.serving().filter(|_| hears_all && !self.accepts_loss) {
@@ -66,22 +67,11 @@ impl Peers {
         Ok(hears_all)
     }
 
-    /// Why this process must not help to found a store, if it must not.
-    pub fn waits_for_a_ring(&self) -> Option<String> {
-        let is_empty = self.profile(self.me).is_some_and(|it| it.held.is_empty());
-        let seems_new = is_empty && !self.has_joined(self.me) && !self.is_replacement(self.me);
-        let files = seems_new.then(|| self.reminder.find()).filter(|files| !files.is_empty())?;
-        Some(format!(
-            "--dir is empty, but this process was part of a store with more rings than --peers names; put the disk back, \
-             correct --dir, or start those rings; to found a new store instead, delete {}",
-            files.join(" and ")
-        ))
-    }
-
-    pub(super) fn keep_reminder(&self, roster: &Roster) {
-        if roster.end_of_joined() > self.named && roster.generation(self.me) > Generation(0) {
-            self.reminder.leave();
-        }
+    /// Processes whose volumes are missing look just like those of a new store, so only the operator can tell.
+    pub fn waits_to_be_founded(&self) -> bool {
+        let roster = self.roster();
+        let is_empty = |slot| self.profile(slot).is_none_or(|it| it.held.is_empty());
+        !self.may_found && roster.store.is_none() && roster.serving().all(is_empty)
     }
 
     /// Whether this disk, which `theirs` shows to have been replaced, could be a volume that was only not mounted.

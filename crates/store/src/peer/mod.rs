@@ -6,7 +6,6 @@ mod health;
 mod joining;
 pub mod link;
 pub mod message;
-mod reminder;
 mod zones;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -24,9 +23,9 @@ use windlass_tls::Secrets;
 
 pub use self::health::Disk;
 use self::health::Own;
+pub use self::joining::UNFOUNDED;
 use self::link::{Link, Stream};
 use self::message::{Ask, Health, Profile, Reply, Request, RunId, ToGroup};
-use self::reminder::Reminder;
 use crate::body::BLOCK;
 use crate::command::{ChunkId, Operation};
 use crate::disk::stamp::Stamp;
@@ -111,6 +110,8 @@ pub struct Peers {
     pub me: Slot,
     /// `--accept-loss`.
     pub accepts_loss: bool,
+    /// `--found`. A lone process needs none, since no other can hold its store.
+    may_found: bool,
     /// `--vital`.
     pub vital: Vec<String>,
     secrets: Option<Secrets>,
@@ -121,7 +122,6 @@ pub struct Peers {
     began_blank: bool,
     /// Whether any roster of this store has reached this run.
     has_heard: AtomicBool,
-    reminder: Reminder,
     /// As in the file [`zones`].
     stored_zones: Mutex<Zones>,
     health: Mutex<Health>,

@@ -58,6 +58,8 @@ pub struct Process {
     pub replica_secret: String,
     /// A `windlass` binary to run in place of this crate's own.
     pub binary: Option<PathBuf>,
+    /// Whether its next start is one that may begin the store.
+    pub founds: bool,
     child: Option<Child>,
     _port_lock: File,
 }
@@ -106,6 +108,7 @@ impl Cluster {
             secret_key: SECRET_KEY.into(),
             replica_secret: "test-replica-secret".into(),
             binary: std::env::var_os("WINDLASS_STORE_BINARY").map(PathBuf::from),
+            founds: at == 0,
             child: None,
             _port_lock: lock,
         });
@@ -138,6 +141,7 @@ impl Cluster {
             .arg("--dir")
             .arg(&process.dir)
             .args(&process.flags)
+            .env("WINDLASS_STORE_FOUND", std::mem::take(&mut process.founds).to_string())
             .stderr(log)
             .spawn();
         assert!(process.child.replace(child.unwrap()).is_none(), "already running");

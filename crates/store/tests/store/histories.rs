@@ -84,7 +84,7 @@ async fn a_process_that_moves_learns_the_rings_that_it_does_not_name() {
 }
 
 #[tokio::test]
-async fn a_first_ring_without_its_disks_founds_a_store_only_once_its_reminders_are_deleted() {
+async fn a_first_ring_without_its_disks_founds_a_store_only_when_it_is_told_to() {
     let (mut cluster, first_ring) = grown().await;
     retire(&cluster, 2).await;
     cluster.kill_all().await;
@@ -93,11 +93,14 @@ async fn a_first_ring_without_its_disks_founds_a_store_only_once_its_reminders_a
         fs::remove_dir_all(&cluster.processes[at].dir).unwrap();
         cluster.start(at);
     }
-    for at in 0..2 {
-        let files = async || Some(cluster.page(at, "/ready").await?.1.split_once("delete ")?.1.to_owned());
-        eventually("it names its reminder", async || files().await.is_some()).await;
+    for at in 0..3 {
+        let says_why = async || cluster.page(at, "/ready").await.is_some_and(|it| it.1.contains("--found"));
+        eventually("it names the flag", says_why).await;
         assert!(cluster.client().get("catalog/key", None).await.is_err());
-        files().await.unwrap().trim().split(" and ").for_each(|path| fs::remove_file(path).unwrap());
     }
-    cluster.ready(0).await;
+    cluster.kill(0).await;
+    cluster.processes[0].founds = true;
+    cluster.start(0);
+    cluster.start_all().await;
+    assert!(cluster.bucket().get("catalog/key").await.unwrap().is_none());
 }

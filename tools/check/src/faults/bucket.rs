@@ -48,8 +48,8 @@ impl Driver {
         let stores = self.rig.stores.iter().map(|name| cluster.process(name)).collect::<Result<Vec<_>>>()?;
         for store in &stores {
             std::fs::rename(&store.dir, store.dir.with_extension("kept"))?;
-            cluster.spawn(&store.name)?;
         }
+        cluster.found_store()?;
         self.expect_refusal(nodes).await;
         self.begin("EmptiedBucket, restarting a node on it".into(), (0..nodes.len()).collect());
         self.rig.inflict(&[Harm::Kill(nodes[0].clone())]).await?;

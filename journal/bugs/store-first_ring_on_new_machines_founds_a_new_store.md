@@ -1,6 +1,6 @@
 # A first ring on new machines founds a new store beside the second
 
-Script: `tests/bugs/store/bug_first_ring_on_new_machines_founds_a_new_store.py`. Found by an independent test of the store. It is open.
+Script: `tests/bugs/store/bug_first_ring_on_new_machines_founds_a_new_store.py`. Found by an independent test of the store. It stayed open in 0.8.1, for the reason below, and [0.9.0 fixes it](#the-fix).
 
 The first three processes of a grown store start on new machines or in new containers, on empty folders, with a `--peers` that names only themselves, while the others are silent. They found a
 new store, and give other S3 clients 404 and 200. Database nodes refuse it by its ID.
@@ -34,7 +34,25 @@ So any fix gives up 1 or 2, or assumes that a running ring is heard within a fix
 | Going by the memos that the earlier processes left in `/dev/shm` | It would pass the script, whose new machines are new folders. A real new machine has none. |
 | Taking in a ring only once the first ring's `--peers` names it | It gives up 2, and does nothing for stores that have grown already. |
 
-**Built, and left out:** [an explicit first start](../../experiments/first-start/README.md). The script then holds, with 503 for the key, if its rig gives the flag at each first start. With the rig as it is,
+**Built, and left out:** an explicit first start. The script then holds, with 503 for the key, if its rig gives the flag at each first start. With the rig as it is,
 which starts a store as the documents say, no process gets ready. Every existing provisioning script would fail alike, which a patch release must not cause. It is the fix to take in a release that may change the first start.
 
 An operator closes it by adding the `+` to the first ring's `--peers`, as `docs/store.md` says.
+
+## The fix
+
+0.9.0 gives up the first of the two promises. Empty processes begin a store only if process 0 has `--found`, and `/ready` says so. If any process has a roster or a group's files, the store exists and needs no flag.
+
+- `windlass up` gives the flag when none of its store's folders has a roster. It sees every folder, so it cannot be wrong. The flag goes to that start alone, and not into `cluster.json`.
+- A lone process needs none. No other process can hold its store, and requiring it would break the smallest set-ups for little.
+- The files in `/var/tmp` and `/dev/shm` by which a machine remembered a growth are deleted, with their `unsafe` call: they guarded only the case that now waits anyway.
+- The wait of 0.6 s and the stop beside an older store's rings stay, for an operator who gives the flag by mistake.
+
+| Considered for Kubernetes and systemd | Why not |
+|---|---|
+| An order over S3, such as `windlass stores found` | A second mechanism, and the front would have to answer before a store exists |
+| Refusing to start with the flag once the store exists | It would force the flag out of lasting settings, but a pod that restarts during the installation would crash until the operator acts. It warns instead |
+
+Both read the variable from a source that is optional and that the installation removes: a ConfigMap, or a file in `/run`.
+
+**Cost.** One more step for each new store. **Tests.** The script, `a_first_ring_without_its_disks_founds_a_store_only_when_it_is_told_to`, and `tests/deploy`.
