@@ -8,6 +8,6 @@ Script: `tests/bugs/store/bug_first_ring_with_a_wrong_dir_founds_a_new_store.py`
 
 **Fix.** A second file is named after `--peers`, `--index`, the access key and the network namespace, and is a link to the true folder's roster. It counts only while that exists. Merely leaving `--dir` out of the name would have held up every later store at those addresses, long after the grown one was deleted.
 
-**Cost.** A new store with the addresses and key of a grown one whose folders are still on the machine waits until the files that `/ready` names are deleted. A wrong `--dir` together with a volume that is not mounted is like [a new machine](../open/store-first_ring_on_new_machines_founds_a_new_store.md).
+**Cost.** A new store with the addresses and key of a grown one whose folders are still on the machine waits until the files that `/ready` names are deleted. A wrong `--dir` together with a volume that is not mounted is like [a new machine](store-first_ring_on_new_machines_founds_a_new_store.md).
 
 **Tests.** The script.

@@ -53,6 +53,8 @@ impl Rig {
             Cluster::start(Options { nodes: 1, later_nodes, store_latency: None, ..options.clone() }).await?;
         cluster.kill("node1").await?;
         cluster.wipe("node1")?;
+        // The history is of another cluster than the one that `up` has noted.
+        cluster.edit("node1", |process| _ = process.env.remove("WINDLASS_CLUSTER_ID"))?;
         let bucket = bucket_of(&cluster)?;
         for object in bucket.list("", None).await? {
             bucket.delete(&object.key).await?;

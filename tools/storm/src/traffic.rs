@@ -17,11 +17,13 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use windlass_load::client::{Body, Nodes, WRITE_TIMEOUT, rows};
 use windlass_load::data::Rng;
-use windlass_load::mix::Latency;
+use windlass_load::mix::{Latency, unix_now};
 
 use crate::estate::Estate;
 
 const RACED: f64 = 0.2;
+/// Agents stamp lines as they gather them, and send them in a batch later.
+const LINE_AGE: Duration = Duration::from_secs(5);
 const FAILURES_SHOWN: usize = 12;
 const PLAIN_FIELDS: usize = 20;
 /// Each takes a socket. Further writes wait here, which counts in their latency.
@@ -233,6 +235,7 @@ impl Traffic {
         for (index, name) in fields.enumerate() {
             let _ = write!(line, "{}{name}={value}", if index == 0 { ' ' } else { ',' });
         }
+        let _ = write!(line, " {}", (unix_now() - LINE_AGE).as_nanos());
         let _open = timeout(MAX_QUEUED, self.open_writes[usize::from(node.is_some())].acquire())
             .await
             .map_err(|_| None)?;
@@ -241,7 +244,7 @@ impl Traffic {
             self.race.map_or((MAX_ATTEMPTS, RESEND_AFTER), |_| (RACERS_ATTEMPTS, RETRY_AFTER));
         for _ in 0..attempts {
             let node = node.take().unwrap_or_else(|| self.nodes.pick());
-            match self.nodes.write(node, &database, &body, WRITE_TIMEOUT).await {
+            let asked = match self.nodes.write(node, &database, &body, WRITE_TIMEOUT).await {
                 Ok(()) => return Ok(()),
                 Err(failure) if failure.is_final() => return Err(failure.status),
                 Err(failure) => {
@@ -251,10 +254,11 @@ impl Traffic {
                             .then(|| format!("{}: {failure}", self.nodes.urls[node])),
                     );
                     status = failure.status;
+                    failure.retry_after
                 }
-            }
+            };
             self.tally.lock().resends += 1;
-            sleep(pause).await;
+            sleep(asked.unwrap_or_default().max(pause)).await;
         }
         Err(status)
     }

@@ -96,6 +96,11 @@ impl Kind {
             / self.round as f64
     }
 
+    /// Whether it is silent for a part of each round.
+    pub fn is_bursty(&self) -> bool {
+        self.window < self.round
+    }
+
     /// How many whole rounds the gap holds.
     pub fn gap_rounds(&self) -> i64 {
         GAP_SECONDS * SECOND / self.round

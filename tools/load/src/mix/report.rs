@@ -14,6 +14,8 @@ use super::{Class, Gates, Phase, PhaseKind, Run, Tally};
 use crate::data::Shape;
 use crate::local::bytes_per_replica;
 
+/// The phases that the gates for latency apply to.
+const CALM: [PhaseKind; 3] = [PhaseKind::Steady, PhaseKind::Burst, PhaseKind::Planned];
 const SECONDS_PER_MONTH: f64 = 30.0 * 86_400.0;
 const BILLED_NODES: f64 = 150.0;
 /// A run stands for [`BILLED_NODES`] if each of its nodes has this many times the load of one of those.
@@ -62,6 +64,8 @@ pub struct Report {
     pub points_per_second: f64,
     /// Average cores by kind of process: `node`, `store`, and `load` for this tool.
     pub cores: BTreeMap<String, f64>,
+    /// Those of the nodes and the store together, in each phase.
+    pub cluster_cores_by_phase: BTreeMap<&'static str, f64>,
     pub peak_node_memory_mib: Option<f64>,
     /// When the load ended.
     pub bytes_per_point: BytesPerPoint,
@@ -106,6 +110,7 @@ impl Report {
             seconds: seconds.len(),
             points_per_second: seconds.iter().map(|second| second.tally.points).sum::<u64>() as f64 / length,
             cores,
+            cluster_cores_by_phase: cluster_cores_by_phase(seconds, before),
             peak_node_memory_mib: memory.map(|&bytes| bytes as f64 / MIB),
             bytes_per_point: BytesPerPoint::of(run, segment_bytes, disk_bytes),
             compacted_bytes_per_point: None,
@@ -116,7 +121,7 @@ impl Report {
             phases: run.recorder.phases(),
             audits: Vec::new(),
             gates: Vec::new(),
-            has_gate_for_cores: run.args.scale == 1.0 && run.args.analysts == 0 && !run.args.catch_up,
+            has_gate_for_cores: run.args.is_the_whole_calm_mix(),
         }
     }
 
@@ -140,8 +145,7 @@ impl Report {
     pub fn judge(&mut self, gates: Gates, s3_like: bool) {
         use Class::*;
         let limits = gates.limits(s3_like);
-        let (calm, planned) =
-            (self.during(&[PhaseKind::Steady, PhaseKind::Planned]), self.during(&[PhaseKind::Planned]));
+        let (calm, planned) = (self.during(&CALM), self.during(&[PhaseKind::Planned]));
         let at = |tally: &Tally, classes: &[Class], quantile| {
             Some(tally.of(classes))
                 .filter(|latency| latency.count() > 0)
@@ -205,6 +209,17 @@ impl Report {
     pub fn passed(&self) -> bool {
         self.gates.iter().all(|gate| gate.value.is_none_or(|value| value <= gate.limit))
     }
+}
+
+/// `before` is the time of the reading before the first.
+fn cluster_cores_by_phase(seconds: &[Second], mut before: f64) -> BTreeMap<&'static str, f64> {
+    let mut sums = BTreeMap::<_, (f64, f64)>::new();
+    for second in seconds {
+        let (cpu, length) = sums.entry(second.phase.name).or_default();
+        *cpu += second.cpu.iter().filter(|(name, _)| *name != "load").map(|(_, used)| used).sum::<f64>();
+        *length += second.elapsed - std::mem::replace(&mut before, second.elapsed);
+    }
+    sums.into_iter().map(|(phase, (cpu, length))| (phase, cpu / length)).collect()
 }
 
 fn bill_at_150_nodes(dollars: f64, scale: f64, nodes: usize) -> Option<f64> {
@@ -271,12 +286,13 @@ impl fmt::Display for Report {
         if let Some(compacted) = &self.compacted_bytes_per_point {
             writeln!(f, "after a full compaction: {compacted}")?;
         }
-        let late = self.during(&[PhaseKind::Steady, PhaseKind::Planned]).lateness;
+        let late = self.during(&CALM).lateness;
         let [p99, max] = [0.99, 1.0].map(|quantile| late.millis(quantile));
         writeln!(f, "this tool sent requests late by {p99:.1} ms at p99 and {max:.1} ms at most")?;
         writeln!(f, "store requests a second: {:.1?}", self.store_requests_per_second)?;
         writeln!(f, "S3 requests a month: ${:.0}", self.dollars_per_month)?;
         writeln!(f, "peak memory of a node: {} MiB", number(self.peak_node_memory_mib))?;
+        writeln!(f, "cores of the cluster in each phase: {:.2?}", self.cluster_cores_by_phase)?;
         writeln!(f, "{:.2?}\ncluster cores: {}", self.cores, number(self.cluster_cores()))?;
         write!(f, "{}", if self.passed() { "gates passed" } else { "GATES FAILED" })
     }

@@ -46,7 +46,7 @@ impl Run {
             self.tasks.spawn(sender.clone().replay(measured, end));
         }
         // A fleet that sends in bursts begins one with the measurement.
-        self.schedule(sender.send_live(if kind.window < kind.round { measured } else { start }, end));
+        self.schedule(sender.send_live(if kind.is_bursty() { measured } else { start }, end));
     }
 }
 
