@@ -150,8 +150,17 @@ pub enum Lowering {
     /// Recorded before the order is sent.
     Ordered,
     Abandoned,
-    /// The level has fallen, which ends the past and the feeds' cursors.
+    /// The level has fallen.
     Done,
+}
+
+/// A time in which every disk of the store is full.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Shortage {
+    Begun,
+    SparedThePast,
+    /// It is over, and a node has logged that it shortened the past for lack of room, which may end cursors.
+    ShortenedThePast,
 }
 
 /// One node's answer to `GET /api/cluster`.
@@ -275,6 +284,7 @@ pub enum Event {
     StoreStopped(bool),
     /// Whether, from now on, any disk of the store may be full.
     FullDisks(bool),
+    Shortage(Shortage),
     /// All faults are healed and every node serves again.
     Calm,
     /// A process, the checker or the whole machine has just got going again. It excuses nothing.

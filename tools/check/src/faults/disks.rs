@@ -12,7 +12,7 @@ use windlass_load::data::Rng;
 
 use super::mounts::{Medium, OwnDisk, copy};
 use super::{Driver, Fault};
-use crate::event::Event;
+use crate::event::{Event, Shortage};
 use crate::rig::Harm;
 
 /// How long writes go on between two steps of a fault, at most.
@@ -106,6 +106,26 @@ impl Driver {
         }
         sleep(STEP).await;
         Ok(())
+    }
+
+    /// The store then has no room for the past, and the manual lets it give that up.
+    pub(super) async fn fill_all_disks(&mut self, stores: &[String]) -> Result<()> {
+        let before = self.shortenings()?;
+        self.workload.history.record(Event::Shortage(Shortage::Begun));
+        self.fill_disks(stores).await?;
+        let end =
+            if self.shortenings()? > before { Shortage::ShortenedThePast } else { Shortage::SparedThePast };
+        self.workload.history.record(Event::Shortage(end));
+        Ok(())
+    }
+
+    /// By the nodes' logs, since a count in their metrics would not outlast a restart.
+    fn shortenings(&self) -> Result<usize> {
+        let count = |node: &String| {
+            let log = fs::read(self.rig.cluster.process(node)?.log)?;
+            Ok(String::from_utf8_lossy(&log).matches("short of disk, so the past has been shortened").count())
+        };
+        self.rig.nodes.iter().map(count).sum()
     }
 
     /// Moves store processes to small file systems, which a stranger's file then fills and later frees.

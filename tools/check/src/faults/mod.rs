@@ -143,7 +143,7 @@ impl Driver {
             Fault::BlockedStoreLog => self.block_log(&stores[0], &stores[1..2]).await?,
             Fault::FullDisk => self.fill_disks(&stores[..1]).await?,
             Fault::PowerCut => self.cut_power(&stores).await?,
-            Fault::AllDisksFull => self.fill_disks(&stores).await?,
+            Fault::AllDisksFull => self.fill_all_disks(&stores).await?,
             Fault::PauseSegmentStore => self.pause_segment_store().await?,
             Fault::RetireStore => self.retire_store(&stores[0]).await?,
             Fault::CordonZone => self.cordon_zone_of(&nodes[0]).await?,

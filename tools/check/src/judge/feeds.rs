@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use super::Breaches;
 use super::points::Points;
-use crate::event::{Call, Consumer, Line, LineId, Lowering, Promise, Row, Time};
+use crate::event::{Call, Consumer, Line, LineId, Promise, Row, Shortage, Time};
 use crate::history::clock;
 use crate::keys::{Table, series_of};
 
@@ -24,10 +24,10 @@ pub(super) struct Feeds {
     consumers: BTreeMap<Consumer, Feed>,
     /// The lines after which a feed has delivered another for the same point: when, and which.
     superseded: HashMap<LineId, (Time, LineId)>,
-    /// When the level last fell. No cursor from before that need work.
-    lowered_at: Time,
-    /// While a lowering is under way, the cursors that have ended. Only the fall of the level excuses them.
-    ended_in_lowering: Option<Breaches>,
+    /// The end of the last shortage for which the past was shortened. No cursor from before that need work.
+    shortened_at: Time,
+    /// While every disk of the store is full, the cursors that have ended. Only a shortening of the past excuses them.
+    ended_in_shortage: Option<Breaches>,
 }
 
 #[derive(Default)]
@@ -122,18 +122,18 @@ impl Feeds {
 
     pub fn failed(&mut self, now: Time, consumer: Consumer, code: u16, text: &str, out: &mut Breaches) {
         let caught_up = self.consumers[&consumer].caught_up;
-        let is_old = now > caught_up + CURSOR_LASTS || caught_up < self.lowered_at;
+        let is_old = now > caught_up + CURSOR_LASTS || caught_up < self.shortened_at;
         if !(code == 410 && is_old) {
-            let breaches = self.ended_in_lowering.as_mut().filter(|_| code == 410).unwrap_or(out);
+            let breaches = self.ended_in_shortage.as_mut().filter(|_| code == 410).unwrap_or(out);
             breaches.push((Promise::P9, format!("{consumer} got {code}: {text}")));
         }
     }
 
-    pub fn lowering(&mut self, now: Time, step: Lowering, out: &mut Breaches) {
+    pub fn shortage(&mut self, now: Time, step: Shortage, out: &mut Breaches) {
         match step {
-            Lowering::Ordered => _ = self.ended_in_lowering.get_or_insert_default(),
-            Lowering::Abandoned => out.extend(self.ended_in_lowering.take().unwrap_or_default()),
-            Lowering::Done => (self.lowered_at, self.ended_in_lowering) = (now, None),
+            Shortage::Begun => self.ended_in_shortage = Some(Breaches::new()),
+            Shortage::SparedThePast => out.extend(self.ended_in_shortage.take().unwrap_or_default()),
+            Shortage::ShortenedThePast => (self.shortened_at, self.ended_in_shortage) = (now, None),
         }
     }
 }

@@ -235,10 +235,8 @@ impl Judge {
                 self.latest_step = what.clone();
             }
             Event::Spoiled(keys) => self.answers.spoiled.clone_from(keys),
-            Event::Lowering(step) => {
-                self.past.lowerings.set(now, *step == Lowering::Ordered);
-                self.feeds.lowering(now, *step, &mut breaches);
-            }
+            Event::Lowering(step) => self.past.lowerings.set(now, *step == Lowering::Ordered),
+            Event::Shortage(step) => self.feeds.shortage(now, *step, &mut breaches),
             Event::WrongClocks(lasts) => self.past.wrong_clocks.set(now, *lasts),
             Event::AllClocksWrong(lasts) => self.past.all_clocks_wrong.set(now, *lasts),
             Event::StoreStopped(lasts) => self.past.stopped_store.set(now, *lasts),

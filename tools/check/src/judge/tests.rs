@@ -148,7 +148,8 @@ fn a_feed_skips_nothing_invents_nothing_and_keeps_the_order() {
     });
     doctored(P9, |it, wrong| {
         let gone = Event::FeedFailed { consumer: CONSUMER, code: 410, text: String::new() };
-        it.feed(&[], true).wait(1).event(Event::Lowering(Lowering::Done)).wait(1).feed(&[], wrong).event(gone)
+        let shortened = Event::Shortage(Shortage::ShortenedThePast);
+        it.feed(&[], true).wait(1).event(shortened).wait(1).feed(&[], wrong).event(gone)
     });
 }
 
@@ -176,10 +177,14 @@ fn a_feed_may_fail_for_an_object_only_by_its_name_and_while_it_is_spoiled() {
 }
 
 #[test]
-fn only_a_lowering_that_ends_may_end_a_cursor() {
+fn only_a_full_store_that_shortens_the_past_may_end_a_young_cursor() {
     doctored(P9, |s, d| {
-        s.feed(&[], true).event(Event::Lowering(Lowering::Ordered)).event(feed_failure(410, ""));
-        s.event(Event::Lowering(pick(d, Lowering::Done, Lowering::Abandoned)))
+        s.feed(&[], true).event(Event::Shortage(Shortage::Begun)).event(feed_failure(410, ""));
+        s.event(Event::Shortage(pick(d, Shortage::ShortenedThePast, Shortage::SparedThePast)))
+    });
+    doctored(P9, |s, d| {
+        let cause = pick(d, Event::Shortage(Shortage::ShortenedThePast), Event::Lowering(Lowering::Done));
+        s.feed(&[], true).wait(1).event(cause).wait(1).event(feed_failure(410, ""))
     });
 }
 
