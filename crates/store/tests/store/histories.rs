@@ -101,6 +101,6 @@ async fn a_first_ring_without_its_disks_founds_a_store_only_when_it_is_told_to()
     cluster.kill(0).await;
     cluster.processes[0].founds = true;
     cluster.start(0);
-    cluster.start_all().await;
-    assert!(cluster.bucket().get("catalog/key").await.unwrap().is_none());
+    cluster.ready(0).await;
+    assert!(bucket_at(&cluster.args(0..3)).get("catalog/key").await.unwrap().is_none());
 }
