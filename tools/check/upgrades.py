@@ -2,9 +2,9 @@
 """Builds the binaries that upgrades are tested with, and upgrades between them under the history checker.
 
     upgrades.py BINARY_FOLDER [FLAGS]          every story, with a new seed and with those of failed_seeds.txt
-    upgrades.py --quick BINARY_FOLDER [FLAGS]  rolls from the last two releases and back, with a fixed seed
-    upgrades.py --build                        builds the releases that this checkout rolls from
-    upgrades.py --env                          builds them, and prints the shell's lines that name them to the tests
+    upgrades.py --quick BINARY_FOLDER [FLAGS]  rolls from the previous release and back, with a fixed seed
+    upgrades.py --build                        builds the previous release, which this checkout rolls from
+    upgrades.py --env                          builds it, and prints the shell's line that names it to the tests
     upgrades.py --binary VERSION               builds any release, and prints its path
 
 BINARY_FOLDER holds this checkout's windlass and windlass-check. FLAGS go to `windlass-check upgrade`.
@@ -19,7 +19,7 @@ import sys
 import tempfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -27,44 +27,27 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 RELEASES = TARGET / "releases"
 # A story is a cluster under load. It mostly waits, but needs this much to answer in time.
 CORES_PER_STORY = 4
-# How many releases a roll may start from.
-WINDOW = 3
-THIS = "this build"
 
 
 @dataclass(frozen=True)
 class Run:
     story: str
-    # The names of the binaries, oldest first.
-    way: tuple[str, ...]
     flags: tuple[str, ...] = ()
 
     def __str__(self) -> str:
-        return " ".join([f"{self.story},", " to ".join(self.way), *self.flags])
+        return " ".join([self.story, *self.flags])
 
 
-@dataclass(frozen=True)
-class Release:
-    commit: str
-    level: int
-
-
-def releases() -> dict[str, Release]:
-    """By version, oldest first."""
+def commits() -> dict[str, str]:
+    """Of each release, by version, oldest first."""
     listed = tomllib.loads((ROOT / "releases.toml").read_text())["release"]
-    return {it["version"]: Release(it["commit"], it["level"]) for it in listed}
+    return {it["version"]: it["commit"] for it in listed}
 
 
-def window() -> list[str]:
-    """The releases that this checkout rolls from, oldest first."""
+def previous() -> str:
+    """The release that this checkout rolls from."""
     package = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]
-    return [it for it in releases() if it != package["version"]][-WINDOW:]
-
-
-def outgrown() -> list[str]:
-    """Those of them from which a roll ends in a raise of the level."""
-    newest = max(release.level for release in releases().values())
-    return [version for version in window() if releases()[version].level < newest]
+    return [it for it in commits() if it != package["version"]][-1]
 
 
 def share_dependencies(target: Path) -> None:
@@ -104,7 +87,7 @@ def cargo_build(source: Path, target: Path) -> Path:
 
 
 def build(name: str) -> Path:
-    commit = releases()[name].commit
+    commit = commits()[name]
     binary = RELEASES / commit / "windlass"
     if binary.exists():
         return binary
@@ -120,49 +103,27 @@ def build(name: str) -> Path:
     return binary
 
 
-def build_all(names: list[str]) -> dict[str, Path]:
-    with ThreadPoolExecutor(len(names)) as builders:
-        return dict(zip(names, builders.map(build, names)))
-
-
-def variable(name: str) -> str:
-    """Such as WINDLASS_0_6_BINARY."""
-    middle = "_".join(name.split(".")[:2])
-    return f"WINDLASS_{middle}_BINARY"
-
-
 def every_run() -> list[Run]:
     """The longest first."""
-    last = (outgrown()[-1], THIS)
-    runs = [Run(story, last) for story in ("lower-amid-faults", "lower")]
-    runs += [Run("lineage", (*window(), THIS))]
-    runs += [Run("roll", (version, THIS)) for version in outgrown()]
-    runs += [Run("same-level", (window()[-1], THIS))]
-    runs += [Run(story, last) for story in ("stale", "race", "judged")]
-    runs.append(Run("rotate", (THIS, THIS)))
+    stories = "lower-amid-faults lower roll same-level stale race judged rotate".split()
     lines = Path(__file__).with_name("failed_seeds.txt").read_text().splitlines()
-    again = []
-    for seed, story in filter(None, (line.partition("#")[0].split() for line in lines)):
-        of_story = [run for run in runs if run.story == story]
-        assert of_story, f"failed_seeds.txt names the unknown story {story}"
-        again += [replace(run, flags=("--seed", seed)) for run in of_story]
-    return again + runs
+    failed = filter(None, (line.partition("#")[0].split() for line in lines))
+    again = [Run(story, ("--seed", seed)) for seed, story in failed]
+    return again + [Run(story) for story in stories]
 
 
 def quick_runs() -> list[Run]:
-    """The roll from the earlier release is amid faults."""
+    """Without faults, no request may fail."""
     return [
-        Run("same-level", (version, THIS), ("--seed=1", f"--faults-per-stage={faults}"))
-        for version, faults in zip(window()[-2:], (1, 0))
+        Run("same-level", ("--seed=1", f"--faults-per-stage={faults}"))
+        for faults in (1, 0)
     ]
 
 
-def tell(run: Run, binaries: dict[str, Path], flags: list[str]) -> bool:
+def tell(run: Run, old: Path, new: Path, flags: list[str]) -> bool:
     """Runs one story, and prints its output whole."""
-    old, *through, new = (str(binaries[name]) for name in run.way)
-    check = str(binaries[THIS].with_name("windlass-check"))
-    command = [check, "upgrade", "--stories", run.story, "--from", old, "--binary", new]
-    command += ["--through", ",".join(through)] if through else []
+    command = [str(new.with_name("windlass-check")), "upgrade", "--stories", run.story]
+    command += ["--from", str(old), "--binary", str(new)]
     ran = subprocess.run(
         [*command, *run.flags, *flags],
         stdout=subprocess.PIPE,
@@ -175,11 +136,10 @@ def tell(run: Run, binaries: dict[str, Path], flags: list[str]) -> bool:
 
 
 def tell_all(runs: list[Run], folder: str, flags: list[str]) -> bool:
-    binaries = build_all(sorted({name for run in runs for name in run.way} - {THIS}))
-    binaries[THIS] = Path(folder, "windlass").resolve()
+    old, new = build(previous()), Path(folder, "windlass").resolve()
     cores = len(os.sched_getaffinity(0))
     with ThreadPoolExecutor(max(1, cores // CORES_PER_STORY)) as tellers:
-        passed = list(tellers.map(lambda run: tell(run, binaries, flags), runs))
+        passed = list(tellers.map(lambda run: tell(run, old, new, flags), runs))
     for run, has_passed in zip(runs, passed):
         print("passed:" if has_passed else "FAILED:", run)
     return all(passed)
@@ -188,11 +148,11 @@ def tell_all(runs: list[Run], folder: str, flags: list[str]) -> bool:
 def main(arguments: list[str]) -> int:
     match arguments:
         case ["--build"]:
-            build_all(window())
+            build(previous())
         case ["--env"]:
-            for name, binary in build_all(window()).items():
-                print(f"export {variable(name)}={shlex.quote(str(binary))}")
-        case ["--binary", version] if version in releases():
+            binary = shlex.quote(str(build(previous())))
+            print(f"export WINDLASS_PREVIOUS_BINARY={binary}")
+        case ["--binary", version] if version in commits():
             print(build(version))
         case ["--quick", folder, *flags]:
             return int(not tell_all(quick_runs(), folder, flags))

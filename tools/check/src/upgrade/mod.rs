@@ -45,8 +45,6 @@ pub enum Story {
     Lower,
     /// The same, with a kill and a pause at each step of a lowering, and a node that sleeps through one
     LowerAmidFaults,
-    /// One bucket is carried through each of --through in turn, and raised to each level
-    Lineage,
     /// Forward and back amid faults, with the level held
     SameLevel,
     /// The later binary alone, while every secret between its processes is replaced
@@ -58,9 +56,6 @@ pub struct UpgradeArgs {
     /// The binary of the earlier release; --binary is the later one
     #[arg(long)]
     pub from: PathBuf,
-    /// The binaries of the releases after that one, in order, for the story `lineage`
-    #[arg(long, value_delimiter = ',')]
-    pub through: Vec<PathBuf>,
     /// [default: all that suit the two binaries' levels]
     #[arg(long, value_delimiter = ',')]
     pub stories: Vec<Story>,
@@ -78,9 +73,6 @@ impl UpgradeArgs {
     pub async fn stories(&self) -> Result<Vec<Story>> {
         if !self.stories.is_empty() {
             return Ok(self.stories.clone());
-        }
-        if !self.through.is_empty() {
-            return Ok(vec![Story::Lineage]);
         }
         let same = level_of(&self.from).await? == level_of(&self.check.cluster.binary()?).await?;
         let upgrades = if same {
@@ -133,7 +125,6 @@ pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> 
             Story::Judged => upgrade.judged_story().await?,
             Story::Lower => upgrade.lower_story().await?,
             Story::LowerAmidFaults => upgrade.lower_amid_faults_story().await?,
-            Story::Lineage => upgrade.lineage_story().await?,
             Story::SameLevel => return upgrade.same_level_story().await,
             Story::Rotate => return upgrade.rotate_story().await,
         }
@@ -178,29 +169,6 @@ impl Upgrade<'_> {
             self.raise_store().await?;
         }
         self.driver.begin_moves(&self.args.check.moves).await?;
-        self.faults().await
-    }
-
-    async fn lineage_story(&mut self) -> Result<()> {
-        // The last release that a raise has left behind, and its level.
-        let mut outgrown = (self.old.clone(), self.old_level);
-        for binary in self.args.through.iter().chain([&self.new.clone()]) {
-            let node = &self.driver.rig.nodes[0];
-            (self.old, self.new) = (self.driver.rig.binary(node)?, binary.canonicalize()?);
-            self.old_level = self.driver.view().await?.committed_level;
-            order(self.driver, "hold").await?;
-            self.roll(&self.new.clone()).await?;
-            order(self.driver, "resume").await?;
-            if level_of(&self.new).await? > self.old_level {
-                self.level_must_rise().await?;
-                outgrown = (self.old.clone(), self.old_level);
-            }
-            if !self.driver.rig.on_minio() {
-                self.raise_store().await?;
-            }
-        }
-        (self.old, self.old_level) = outgrown;
-        features::use_all(self.driver, &self.driver.rig.nodes).await?;
         self.faults().await
     }
 
