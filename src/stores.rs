@@ -8,10 +8,9 @@ use bytes::Bytes;
 use windlass_base::Env;
 use windlass_blob::Bucket;
 use windlass_blob::s3::S3;
-use windlass_catalog::SUPPORTED_LEVEL;
 use windlass_store::orders;
 
-use crate::bucket::{WhichBucket, cluster_in};
+use crate::bucket::WhichBucket;
 use crate::columns::align;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -63,11 +62,6 @@ pub async fn run(args: Args) -> Result<()> {
         Command::Status { store } => store.connect()?,
         Command::Raise { store } => {
             let bucket = store.connect()?;
-            let level = cluster_in(&bucket).await?.map_or(SUPPORTED_LEVEL, |(_, level)| level);
-            ensure!(
-                level >= SUPPORTED_LEVEL,
-                "the database is at level {level}, and could still be rolled back; finish its upgrade first"
-            );
             order(&bucket, orders::RAISE).await?;
             bucket
         }

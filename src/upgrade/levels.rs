@@ -1,8 +1,9 @@
 //! Whether a release can still run in a cluster, found out before any process is stopped for it.
 
 use anyhow::{Result, anyhow, ensure};
+use windlass_base::Level;
 use windlass_cluster::{Membership, OLDEST_RELEASE};
-use windlass_roll::{knows_bases, level_of, numbers};
+use windlass_roll::level_of;
 use windlass_server::api::ClusterView;
 
 /// Fails if this command does not roll the cluster, or if a node of the release `to` could not join it.
@@ -11,29 +12,24 @@ pub fn check_release(view: &ClusterView, to: Option<&str>) -> Result<()> {
     ensure!(
         committed >= level.0,
         "the cluster is at level {committed}, but this release rolls only from level {level}; nothing was restarted. \
-         With the binary of release {oldest}, roll the cluster to that and run `windlass upgrade finalize` first"
+         With the binary of release {oldest}, roll the cluster to that and run `windlass upgrade finalize` first, \
+         or stop every node and start this release with --migrate"
+    );
+    ensure!(
+        view.upgrade.lowering.as_ref().is_none_or(|it| it.to_level >= level.0),
+        "the level is being lowered below {level}, where this release does not run; nothing was restarted. \
+         `windlass upgrade lower --abandon` ends that"
     );
     for node in &view.nodes {
         Membership::check_neighbour(&node.name, &node.version)
             .map_err(|why| anyhow!("{why}. Nothing was restarted"))?;
     }
     let Some((to, supported)) = to.and_then(|to| Some((to, level_of(to)?))) else { return Ok(()) };
+    Membership::check_way_back(to, Level(supported))
+        .map_err(|why| anyhow!("{why}. Nothing was restarted"))?;
     ensure!(
         supported >= committed,
         "the cluster is at level {committed}, and release {to} has only level {supported}; nothing was restarted"
-    );
-    ensure!(
-        numbers(to) >= numbers(oldest),
-        "this release rolls back no further than to {oldest}; nothing was restarted"
-    );
-    view.lowered_at.map_or(Ok(()), |_| check_knows_bases(to))
-}
-
-/// For a cluster whose level has been lowered.
-pub fn check_knows_bases(release: &str) -> Result<()> {
-    ensure!(
-        knows_bases(release),
-        "the cluster's level has been lowered, after which release {release} cannot join; nothing was restarted"
     );
     Ok(())
 }
@@ -78,19 +74,13 @@ fn levels_come_from_the_version_or_from_the_list_of_releases() {
 }
 
 #[test]
-fn a_release_is_refused_if_the_level_or_a_lowering_keeps_it_out() {
-    let passes = |committed_level, lowered_at, to| {
-        check_release(&ClusterView { committed_level, lowered_at, ..ClusterView::default() }, to).is_ok()
+fn a_release_is_refused_if_the_level_keeps_it_out_or_it_is_too_old() {
+    let passes = |committed_level, to| {
+        check_release(&ClusterView { committed_level, ..ClusterView::default() }, to).is_ok()
     };
-    assert!(
-        passes(67, None, Some("0.6.0"))
-            && passes(67, Some(9), Some("0.7.0"))
-            && passes(99, None, Some("9.0.0"))
-    );
-    assert!(
-        !passes(67, None, Some("0.4.0"))
-            && !passes(67, None, Some("0.5.0"))
-            && !passes(67, Some(9), Some("0.6.0"))
-            && !passes(22, None, None)
-    );
+    assert!(passes(94, None) && passes(94, Some("0.8.1")) && passes(99, Some("9.0.0")));
+    for (level, to) in [(94, Some("0.8.0")), (94, Some("0.7.0")), (95, Some("0.8.1")), (93, None), (22, None)]
+    {
+        assert!(!passes(level, to), "{level} {to:?}");
+    }
 }

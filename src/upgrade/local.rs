@@ -22,7 +22,7 @@ use windlass_store::orders;
 
 use self::stores::Store;
 use super::binaries::Binaries;
-use super::levels::{Levels, check_knows_bases};
+use super::levels::Levels;
 use super::restart::{POLL, Patience, Release};
 use crate::bucket::local_store;
 use crate::client::Client;
@@ -53,10 +53,7 @@ fn version_of(binary: &Path) -> Result<String> {
 }
 
 /// Fails if a binary of this version cannot take the part of `process` at the `committed` levels.
-fn check_level(version: &str, process: &Process, committed: Levels, is_lowered: bool) -> Result<()> {
-    if is_lowered && process.role == Role::Node && Levels::of(version).is_some() {
-        check_knows_bases(version.split_whitespace().next().unwrap_or_default())?;
-    }
+fn check_level(version: &str, process: &Process, committed: Levels) -> Result<()> {
     let binding = match process.role {
         Role::Node => Levels { store: 0, ..committed },
         Role::Store => Levels { database: 0, ..committed },
@@ -96,16 +93,14 @@ impl Local {
                     unknown.insert(version)
                 }
             };
-            check_level(version, &process, committed, view.lowered_at.is_some())?;
+            check_level(version, &process, committed)?;
             if process.role == Role::Node {
                 releases.insert(Levels::of(version).and(version.split_whitespace().next().map(String::from)));
             }
             due.push((process, version.clone()));
         }
         self.binaries.lock().note(&due, |process, earlier| {
-            version_of(earlier).is_ok_and(|version| {
-                check_level(&version, process, committed, view.lowered_at.is_some()).is_ok()
-            })
+            version_of(earlier).is_ok_and(|version| check_level(&version, process, committed).is_ok())
         })?;
         Ok(releases.pop_first().flatten().filter(|_| releases.is_empty()))
     }

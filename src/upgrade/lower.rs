@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use reqwest::Method;
 use tokio::time::{Instant, sleep, timeout};
+use windlass_base::Level;
+use windlass_cluster::Membership;
 use windlass_server::api::ClusterView;
 
 use super::order;
@@ -18,9 +20,12 @@ const ANSWER_PATIENCE: Duration = Duration::from_secs(5);
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(120);
 
 /// Returns once the release `to` can join.
-pub(super) async fn run(client: Client, to: &str, forget_past: bool) -> Result<ClusterView> {
-    let parameters = [("to", to)].into_iter().chain(forget_past.then_some(("forget_past", "true")));
-    let view = order(&client, "lower", &Vec::from_iter(parameters)).await?;
+pub(super) async fn run(client: Client, to: &str) -> Result<ClusterView> {
+    // A node of the previous release would take the order.
+    if let Some(level) = to.parse().ok().or_else(|| windlass_roll::level_of(to)) {
+        Membership::check_way_back(to, Level(level)).map_err(|why| anyhow!(why))?;
+    }
+    let view = order(&client, "lower", &[("to", to)]).await?;
     let Some(level) = view.upgrade.lowering.as_ref().map(|it| it.to_level) else { return Ok(view) };
     println!(
         "The cluster goes on with this if the command is stopped. Run it again to watch, or with --abandon."

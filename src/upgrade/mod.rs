@@ -22,9 +22,9 @@ pub mod watch;
 
 use std::fmt::{Display, Write};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use reqwest::Method;
-use windlass_catalog::LOWEST_LEVEL;
+use windlass_cluster::OLDEST_RELEASE;
 use windlass_server::api::{ClusterView, HoldView};
 
 use crate::client::{Client, Connection};
@@ -73,9 +73,6 @@ enum Command {
         /// End a lowering that is under way, and write the newer formats again
         #[arg(long, conflicts_with = "to")]
         abandon: bool,
-        /// Make the deletes final that could still be undone, if that release keeps no past
-        #[arg(long, conflicts_with = "abandon")]
-        forget_past: bool,
     },
     /// Stop expecting a retired node back
     Forget { name: String },
@@ -100,16 +97,8 @@ pub async fn run(args: Args) -> Result<()> {
             named_hold(open()?, Method::DELETE, &[("name", &name)]).await?
         }
         Command::Finalize { to: None } => order(&open()?, "finalize", &[]).await?,
-        Command::Finalize { to: Some(to) } => {
-            // A node before 0.7.0 passes over the target, but can raise the level no further than this.
-            let view: ClusterView = open()?.get("/api/cluster").await?;
-            ensure!(
-                view.committed_level >= LOWEST_LEVEL.0,
-                "--to needs a cluster at level {LOWEST_LEVEL} or above"
-            );
-            order(&open()?, "finalize", &[("to", &to)]).await?
-        }
-        Command::Lower { to: Some(to), forget_past, .. } => lower::run(open()?, &to, forget_past).await?,
+        Command::Finalize { to: Some(to) } => order(&open()?, "finalize", &[("to", &to)]).await?,
+        Command::Lower { to: Some(to), .. } => lower::run(open()?, &to).await?,
         Command::Lower { to: None, .. } => order(&open()?, "abandon", &[]).await?,
         Command::Forget { name } => order(&open()?, "forget", &[("name", &name)]).await?,
     };
@@ -157,13 +146,13 @@ fn status(view: &ClusterView) -> Result<String, std::fmt::Error> {
             if upgrade.unlocks.is_empty() { "nothing named".into() } else { upgrade.unlocks.join(", ") };
         writeln!(text, "Level {} unlocks: {unlocks}", upgrade.newest_level)?;
         writeln!(text, "Rollback: possible, to any release that supports level {committed}")?;
-    } else if committed > LOWEST_LEVEL.0 {
-        writeln!(text, "Rollback: to a release below level {committed}, after `windlass upgrade lower`")?;
+    } else if committed > OLDEST_RELEASE.1.0 {
+        writeln!(text, "Rollback: to release {}, after `windlass upgrade lower`", OLDEST_RELEASE.0)?;
     } else {
         writeln!(text, "Rollback: not possible to a release below level {committed}")?;
     }
     if let Some(entry) = view.lowered_at {
-        writeln!(text, "The level was lowered in entry {entry}, so no release before 0.7.0 can join")?;
+        writeln!(text, "The level was lowered in entry {entry}")?;
     }
     writeln!(text, "{}", upgrade.summary)?;
     for HoldView { name, owner, since, reason } in &upgrade.holds {

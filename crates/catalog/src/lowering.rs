@@ -11,7 +11,7 @@ use crate::records::{ERASURE, LOWERED, RISEN, SEGMENT_STORE};
 use crate::wire::{Reader, Wire};
 use crate::{Catalog, Change, Record, RecordId, RowDelete, Scope, wire_struct};
 
-/// The level never falls below this. Everything may rely on what came before.
+/// No release has let the level fall below this. How far this one lets it fall is its nodes' policy.
 pub const LOWEST_LEVEL: Level = SEGMENT_STORE.level();
 
 /// The last time that the level fell. It is on record for good.

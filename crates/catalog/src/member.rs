@@ -21,9 +21,11 @@ pub struct NodeInfo {
     pub version: String,
 }
 
-/// Whether this release cannot work beside that one, though no level keeps the two apart.
+/// Whether a release is before 0.8.1. This one cannot work beside those, and 0.8.0 has the same level as 0.8.1. No other
+/// decision may go by a version.
 pub fn is_outdated_release(version: &str) -> bool {
-    version.starts_with("0.5.")
+    let numbers: Vec<u64> = version.split('.').map_while(|it| it.parse().ok()).collect();
+    numbers.len() == 3 && numbers[..] < [0, 8, 1][..]
 }
 
 /// Whether a member may be given work.

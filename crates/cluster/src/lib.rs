@@ -20,6 +20,7 @@ mod placement;
 mod probe;
 mod stand_in;
 mod steward;
+mod store_level;
 mod survey;
 mod tags;
 mod undo;

@@ -55,25 +55,28 @@ impl Membership {
     ) -> Result<Incarnation, CommitError> {
         // Side by side, since each may have to watch the heartbeat for a while.
         let admission = async { Ok(await_admission(env, self, log, name, arrival).await?) };
-        let ((), (), mut dead) =
+        let ((), migrates, mut dead) =
             futures::try_join!(check_not_moved(self, log), migration::check(env, self, log), admission)?;
         let (before, oldest) = (log.current(), OLDEST_RELEASE.1);
-        if before.level() < oldest {
+        let migrates = migrates && before.committed_level() < oldest;
+        if migrates {
             dead.extend(before.members().map(|member| member.incarnation));
         }
         // Once sent, a join may land at any time. Until we know how it ended, we prove nobody's death.
         self.prober.set_standing(Standing::Joining);
         log.suspect(dead);
         let joined = match arrival {
-            Arrival::Start => log.join_with([name, url, version], migration::changes).await,
+            Arrival::Start if migrates => log.join_with([name, url, version], migration::changes).await,
+            Arrival::Start => log.join(name, url, version).await,
             Arrival::AfterEviction => log.rejoin(name, url, version).await,
         };
         log.suspect([]);
-        if joined.is_ok() && before.level() < oldest {
-            tracing::info!(from = %before.level(), to = %oldest, "migrated the cluster");
+        if joined.is_ok() && migrates {
+            tracing::info!(from = %before.committed_level(), to = %oldest, "migrated the cluster");
         }
         self.prober.set_standing(joined.as_ref().map_or(Standing::Outside, |me| Standing::Member(*me)));
         let me = joined?;
+        migration::check_again(log).await?;
         check_not_moved(self, log).await.map(|()| me)
     }
 

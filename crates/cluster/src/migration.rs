@@ -1,26 +1,26 @@
-//! Opening a cluster that is below the oldest level at which this release runs.
+//! Which clusters this release joins, and opening one that is too old for that.
 //!
-//! A node is never a member there. It waits until every earlier member is plainly dead, and then commits one entry that
-//! holds its own join, their evictions and the raise. So a crash leaves either the cluster as it was or an ordinary
-//! one, whose shards are switched to streams as they are taken over. An old node that was only asleep reads that entry
-//! before it acknowledges anything, as after any eviction.
+//! A node is never a member below the [oldest level](OLDEST_RELEASE). It waits until every earlier member is plainly dead,
+//! and then commits one entry that holds its own join, their evictions and the raise. So a crash leaves either the cluster
+//! as it was or an ordinary one, whose shards are switched to streams as they are taken over. An old node that was only
+//! asleep reads that entry before it acknowledges anything, as after any eviction.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use windlass_base::{Env, Level};
-use windlass_catalog::records::SEGMENT_STORE;
-use windlass_catalog::{Catalog, Change, Hold, Member, Refusal, is_outdated_release};
+use windlass_catalog::records::{CLOSURE, SEGMENT_STORE};
+use windlass_catalog::{Catalog, Change, DescentStep, Hold, Member, Refusal, is_outdated_release};
 use windlass_log::{CommitError, Log, LogError};
 use windlass_shard::{Error, Files};
 
-use crate::Membership;
 use crate::heartbeat::Pulse;
 use crate::probe::Answer;
+use crate::{Membership, store_level};
 
-/// The oldest release that this one rolls from, and its level. It is also the newest that runs below that level.
-pub const OLDEST_RELEASE: (&str, Level) = ("0.6.0", SEGMENT_STORE.level());
+/// The release that this one rolls from and goes back to, and its level.
+pub const OLDEST_RELEASE: (&str, Level) = ("0.8.1", CLOSURE.level());
 
 /// After a raise, the owners of that release switch their shards to streams one after another, this far apart.
 const SWITCH_GAP: Duration = Duration::from_millis(300);
@@ -35,38 +35,105 @@ impl Membership {
         let oldest = OLDEST_RELEASE.0;
         Err(format!(
             "{name} is running release {version}, but this release works only beside {oldest} or later. Roll the cluster \
-         to release {oldest} first, with that release's binary, or stop every node"
+             to release {oldest} first, with that release's binary, or {MIGRATE}"
         ))
+    }
+
+    /// Fails unless this release goes back to `to`, which is a release of that level, or the level itself.
+    pub fn check_way_back(to: &str, level: Level) -> Result<(), String> {
+        let (release, oldest) = OLDEST_RELEASE;
+        if level >= oldest && !is_outdated_release(to) {
+            return Ok(());
+        }
+        Err(format!(
+            "this release goes back no further than to {release}, at level {oldest}. Run `windlass upgrade lower --to \
+             {release}` if the level has risen, roll every node back to that, and go on to {to} with that release's binary"
+        ))
+    }
+
+    /// Ends a lowering below the oldest level, which a node of the oldest release can order. This release undoes none of
+    /// those rows, and the level cannot fall without its report.
+    pub async fn abandon_deep_lowering(log: &Log) -> Result<(), LogError> {
+        let Some(descent) = log.current().descent().filter(|it| it.to < OLDEST_RELEASE.1) else {
+            return Ok(());
+        };
+        match log.commit(DescentStep::Abandon { since: descent.since }).await {
+            Ok(_) => tracing::warn!(
+                to = %descent.to,
+                "abandoned a lowering that this release cannot take part in; roll every node back to {} first",
+                OLDEST_RELEASE.0
+            ),
+            // Another member has come first.
+            Err(CommitError::Refused(_)) => {}
+            Err(CommitError::Log(error)) => return Err(error),
+        }
+        Ok(())
     }
 }
 
-/// Returns once the cluster is one that this node may join, with [`changes`] if need be. A refusal writes nothing.
-pub(crate) async fn check(env: &Env, node: &Membership, log: &Log) -> Result<(), CommitError> {
-    let oldest = OLDEST_RELEASE.1;
+const MIGRATE: &str = "stop every node and start this release with --migrate";
+
+/// What keeps this release out of a cluster that is not migrated, and the step that ends it while the cluster runs.
+fn obstacle(catalog: &Catalog, low_store: Option<u16>) -> Option<(String, String)> {
+    let (release, oldest) = OLDEST_RELEASE;
+    let (level, committed) = (catalog.level(), catalog.committed_level());
+    if committed < oldest {
+        let why =
+            format!("the cluster is at level {committed}, but this release runs only from level {oldest}");
+        return Some((
+            why,
+            format!("Roll the cluster to release {release} and run `windlass upgrade finalize`"),
+        ));
+    }
+    if level < oldest {
+        let why =
+            format!("the level is being lowered to {level}, but this release runs only from level {oldest}");
+        return Some((why, "Run `windlass upgrade lower --abandon`".into()));
+    }
+    let needed = store_level::NEEDED;
+    let why = format!("the store is at level {}, but this release needs store level {needed}", low_store?);
+    Some((why, format!("Roll the store to release {release} and run `windlass stores raise`")))
+}
+
+/// Returns once the cluster is one that this node may join, and whether it must do so with [`changes`]. A refusal writes
+/// nothing.
+pub(crate) async fn check(env: &Env, node: &Membership, log: &Log) -> Result<bool, CommitError> {
+    let refuse = |why: String| Err(Refusal::Invalid(why).into());
     let mut catalog = log.current();
-    while catalog.level() < oldest {
-        let refuse =
-            |why| Err(Refusal::Invalid(format!("the cluster is at level {}{why}", catalog.level())).into());
+    let migrates = loop {
+        let low_store = store_level::if_too_low(&node.bucket).await.map_err(LogError::from)?;
+        let Some((why, step)) = obstacle(&catalog, low_store) else { break false };
         match survey(node, &catalog).await {
             Sign::Runs(member) => {
-                return refuse(format!(
-                    " and {} is running release {}, but this release joins only from level {oldest}. Roll the cluster to \
-                     release {} and run `windlass upgrade finalize` first, or stop every node and start \
-                     this release with --migrate",
-                    member.name, member.version, OLDEST_RELEASE.0
-                ));
+                let (name, version) = (&member.name, &member.version);
+                // It may be one that has migrated the cluster meanwhile.
+                catalog = log.fresh().await?;
+                let low_store = store_level::if_too_low(&node.bucket).await.map_err(LogError::from)?;
+                if obstacle(&catalog, low_store).is_some() {
+                    return refuse(format!(
+                        "{why}, and {name} is running release {version}. {step} first, or {MIGRATE}"
+                    ));
+                }
             }
             Sign::Stopped if !node.config.migrate => {
                 return refuse(format!(
-                    ", but this release runs only from level {oldest}. Start it with --migrate (WINDLASS_MIGRATE=true) \
-                     to raise the level. No release before 0.5.0 can open it after that, so take a backup first"
+                    "{why}. Start it with --migrate (WINDLASS_MIGRATE=true) to raise the level. Older releases cannot \
+                     open it after that, so take a backup first"
                 ));
             }
             Sign::Stopped => {
                 let surveyed = std::mem::replace(&mut catalog, log.fresh().await?);
                 if catalog.members().all(|member| surveyed.member(member.incarnation).is_some()) {
-                    mark_losses(Files { env, bucket: &node.bucket, cluster: catalog.cluster() }).await?;
-                    break;
+                    if low_store.is_some()
+                        && let Err(objection) =
+                            store_level::raise(&node.bucket).await.map_err(LogError::from)?
+                    {
+                        return refuse(format!("{why}, and cannot raise it: {objection}"));
+                    }
+                    if catalog.committed_level() < SEGMENT_STORE.level() {
+                        mark_losses(Files { env, bucket: &node.bucket, cluster: catalog.cluster() }).await?;
+                    }
+                    break true;
                 }
             }
             Sign::Unclear => {
@@ -74,14 +141,24 @@ pub(crate) async fn check(env: &Env, node: &Membership, log: &Log) -> Result<(),
                 catalog = log.fresh().await?;
             }
         }
-    }
+    };
     let mut outdated: Vec<_> = catalog.members().cloned().collect();
     outdated.retain(|member| is_outdated_release(&member.version));
     for member in running(node, outdated).await {
         Membership::check_neighbour(&member.name, &member.version).map_err(Refusal::Invalid)?;
     }
     await_switches(node, log).await;
-    Ok(())
+    Ok(migrates)
+}
+
+/// A node of the oldest release may have begun to lower the level since the [`check`], and may even have finished.
+pub(crate) async fn check_again(log: &Log) -> Result<(), CommitError> {
+    Membership::abandon_deep_lowering(log).await?;
+    let catalog = log.current();
+    match obstacle(&catalog, None).filter(|_| catalog.committed_level() < OLDEST_RELEASE.1) {
+        Some((why, step)) => Err(Refusal::Invalid(format!("{why}. {step} first, or {MIGRATE}")).into()),
+        None => Ok(()),
+    }
 }
 
 async fn mark_losses(files: Files<'_>) -> Result<(), LogError> {
@@ -102,13 +179,19 @@ async fn mark_losses(files: Files<'_>) -> Result<(), LogError> {
 /// What goes into the entry of a join, after the join itself.
 pub(crate) fn changes(catalog: &Catalog) -> Vec<Change> {
     let level = OLDEST_RELEASE.1;
-    if catalog.level() >= level {
+    if catalog.committed_level() >= level {
         return Vec::new();
     }
     let evictions = catalog.members().map(|member| Change::Evict { member: member.incarnation });
     let holds = catalog.firm_holds().map(|hold| Hold::end(&hold.name));
     let roll = catalog.roll().map(|_| Change::set_roll(None));
-    evictions.chain(holds).chain(roll).chain([Change::Raise { level, despite_hold: true }]).collect()
+    let lowering = catalog.descent().map(|it| Change::Descend(DescentStep::Abandon { since: it.since }));
+    evictions
+        .chain(holds)
+        .chain(roll)
+        .chain(lowering)
+        .chain([Change::Raise { level, despite_hold: true }])
+        .collect()
 }
 
 enum Sign {

@@ -125,15 +125,10 @@ impl Past<'_> {
         let mut packs: BTreeSet<_> =
             self.bucket.list(ANCHOR_PACKS, None).await?.into_iter().map(|it| it.key).collect();
         let Some((newest, _)) = NEWEST.read_root(self.bucket, KNOWN).await? else { return Ok(()) };
-        let is_due = newest.sequence().0 >= due;
         // The newest's packs stay in any case, since a rival may be copying it.
-        for (from, to) in packs_of(&newest).into_iter().filter(|(_, to)| !packs.remove(to) && is_due) {
-            // A newer checkpoint has replaced it, and is copied the next time.
-            let Some(pack) = self.bucket.get(&from).await? else { return Ok(()) };
-            self.bucket.put(&to, pack.body).await?;
-        }
-        if is_due {
-            self.bucket.put(&keys::anchor(newest.sequence()), newest.encode().into()).await?;
+        let lacking = Vec::from_iter(packs_of(&newest).into_iter().filter(|(_, to)| !packs.remove(to)));
+        if newest.sequence().0 >= due && !self.copy_anchor(&newest, lacking).await? {
+            return Ok(());
         }
         for &anchor in &anchors[spent..] {
             match self.anchor(anchor).await {
@@ -144,6 +139,34 @@ impl Past<'_> {
         }
         self.bucket.delete_all(&Vec::from_iter(anchors[..spent].iter().copied().map(keys::anchor))).await?;
         Ok(self.bucket.delete_all(&Vec::from_iter(packs)).await?)
+    }
+
+    /// Sees to an anchor from after the last lowering, and returns whether there is one by now. A binary of the lower level
+    /// would otherwise reach every later state from an earlier anchor, through entries that it cannot apply.
+    pub async fn anchor_lowering(self, catalog: &Catalog) -> Result<bool, PastError> {
+        if !catalog.is_lowered_since(self.anchors().await?.last().copied().unwrap_or_default()) {
+            return Ok(true);
+        }
+        match NEWEST.read_root(self.bucket, KNOWN).await? {
+            Some((newest, _)) if !catalog.is_lowered_since(newest.sequence()) => {
+                self.copy_anchor(&newest, packs_of(&newest)).await
+            }
+            _ => Ok(false),
+        }
+    }
+
+    /// Copies a checkpoint with these of its packs. Returns false if a newer one has replaced it.
+    async fn copy_anchor(
+        self,
+        root: &Root,
+        packs: impl IntoIterator<Item = (String, String)>,
+    ) -> Result<bool, PastError> {
+        for (from, to) in packs {
+            let Some(pack) = self.bucket.get(&from).await? else { return Ok(false) };
+            self.bucket.put(&to, pack.body).await?;
+        }
+        self.bucket.put(&keys::anchor(root.sequence()), root.encode().into()).await?;
+        Ok(true)
     }
 }
 

@@ -24,11 +24,6 @@ pub fn store_level_of(version: &str) -> Option<u16> {
     LEVELS.iter().find(|it| it.0 == version).map(|it| it.2)
 }
 
-/// Whether this release can run a cluster whose level has been lowered.
-pub fn knows_bases(version: &str) -> bool {
-    numbers(version) >= numbers("0.7.0")
-}
-
 /// Versions are ordered by these.
 pub fn numbers(version: &str) -> Vec<u64> {
     version.split(['.', '-']).map_while(|it| it.parse().ok()).collect()

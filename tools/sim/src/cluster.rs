@@ -21,8 +21,8 @@ use crate::history::History;
 use crate::world::{Moment, NodeId, Process, Step, Tier, Trap, World};
 
 const NODE_MEMORY_BYTES: usize = 64 << 20;
-/// That of the releases from which a cluster rolls.
-pub const OLD_LEVEL: Level = records::SEGMENT_STORE.level();
+/// That of the release from which a cluster rolls.
+pub const OLD_LEVEL: Level = records::CLOSURE.level();
 /// That of the release to which it rolls.
 pub const NEW_LEVEL: Level = SUPPORTED_LEVEL;
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -88,8 +88,7 @@ impl Sim {
         *self.newest_binary.lock() = level.max(self.newest_binary());
         let mut config = self.config.lock().clone();
         (config.name, config.version, config.log.level) = (Self::name(id), format!("level-{level}"), level);
-        let committed = self.catalogs.newest().map_or(level, |catalog| catalog.level());
-        config.log.query_node = self.is_for_queries(id) && committed >= records::QUERY_ROLE.level();
+        config.log.query_node = self.is_for_queries(id);
         config.zone = self.has_zones().then(|| Self::zone(id).into());
         let process = Process::new(&self.world, id);
         self.envs.lock().push(process.env.clone());
@@ -110,7 +109,7 @@ impl Sim {
         self.has_segment_store.store(is_given, Relaxed);
     }
 
-    /// From now on every third node starts as a query node, if the level allows.
+    /// From now on every third node starts as a query node.
     pub fn use_query_nodes(&self) {
         self.has_query_nodes.store(true, Relaxed);
     }

@@ -6,8 +6,6 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use windlass_base::Sequence;
-use windlass_catalog::records::FEED;
 use windlass_feed::{Error, Everything, Line, Page, Request};
 
 use crate::Sim;
@@ -59,13 +57,10 @@ impl Consumers {
 }
 
 async fn consume(sim: Sim, database: &'static str, think: u64, is_done: Arc<AtomicBool>) {
-    let (world, mut cursor, mut feed) =
-        (&sim.world, None, Feed { database, deliveries: Vec::new(), is_cut_short: false });
+    let (world, mut cursor, mut feed) = (&sim.world, None, Feed { database, deliveries: Vec::new() });
     sim.until(|| !sim.nodes().is_empty()).await;
-    let mut cursor_since = Sequence(0);
     loop {
         let (is_last, start) = (is_done.load(Relaxed), sim.tick());
-        let since = sim.catalogs.newest().map_or(Sequence(0), |it| it.sequence());
         let wait =
             if cursor.is_some() && world.chance(0.7) { Duration::from_secs(1) } else { Duration::ZERO };
         let page = sim.follow(world.pick(&sim.nodes()), database, cursor.clone(), wait).await;
@@ -74,14 +69,7 @@ async fn consume(sim: Sim, database: &'static str, think: u64, is_done: Arc<Atom
             Ok(page) => {
                 let (span, rows) = (Span { start, end: sim.tick() }, page.lines(0).filter_map(row).collect());
                 feed.deliveries.push(Delivery { span, rows, has_caught_up: page.has_caught_up });
-                if cursor.replace(page.cursor().into()).is_none() || page.has_caught_up {
-                    cursor_since = since;
-                }
-            }
-            Err(Error::Gone(_)) if cursor.is_some() && sim.catalogs.has_lowering_ended_past(cursor_since) => {
-                let deliveries = std::mem::take(&mut feed.deliveries);
-                sim.history.lock().feeds.push(Feed { database, deliveries, is_cut_short: true });
-                cursor = None;
+                cursor = Some(page.cursor().into());
             }
             Err(Error::Unavailable(_)) => {}
             Err(Error::NoDatabase(_)) if cursor.is_none() => {}
@@ -89,8 +77,7 @@ async fn consume(sim: Sim, database: &'static str, think: u64, is_done: Arc<Atom
             Err(error) => break world.violate(format_args!("P9: feed {start} failed for good: {error}")),
         }
         let has_caught_up = page.is_ok_and(|page| page.has_caught_up);
-        feed.is_cut_short = is_last && sim.catalog().level() < FEED.level();
-        if is_last && (has_caught_up || cursor.is_none() || feed.is_cut_short) {
+        if is_last && (has_caught_up || cursor.is_none()) {
             break;
         }
         sleep(world.millis(0..=if has_caught_up { think } else { 200 })).await;

@@ -81,8 +81,6 @@ pub struct Read {
 pub struct Feed {
     pub database: &'static str,
     pub deliveries: Vec<Delivery>,
-    /// A lowering of the level has ended it.
-    pub is_cut_short: bool,
 }
 
 #[derive(Clone, Debug)]

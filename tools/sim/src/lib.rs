@@ -40,13 +40,12 @@ pub use zones::Trouble;
 const LONGEST_RUN: Duration = Duration::from_secs(1_200);
 
 /// Metrics that show whether the rare paths were taken at all.
-pub const COUNTERS: [&str; 11] = [
+pub const COUNTERS: [&str; 10] = [
     "evictions",
     "stream_takeovers",
     "stream_stored_read_bytes",
     "write_retries",
     "compacted_bytes",
-    "shared_scans",
     "delete_retirements",
     "catalog_packs",
     "catalog_relayed_reads",

@@ -20,8 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
 use windlass_blob::Backend;
-use windlass_catalog::records::{FEED, PARTITION, PASSED_BODIES, QUERY_ROLE};
-use windlass_catalog::{Change, SUPPORTED_LEVEL};
+use windlass_catalog::Change;
 use windlass_ingest::Outcome;
 use windlass_stream::slot::SlotId;
 
@@ -49,7 +48,7 @@ const FIRST_DENSE_SEED: u64 = 1_000_000_000;
 /// From this seed on, a cluster keeps its past, and a database is restored to earlier times.
 pub const FIRST_REWOUND_SEED: u64 = 90_000_000_000;
 
-/// From this seed on, a cluster is raised to the level of partitions, and its databases keep changing their orders.
+/// From this seed on, databases keep changing their orders.
 pub const FIRST_PARTITIONED_SEED: u64 = 81_000_000_000;
 const PARTITIONED_SEEDS: std::ops::Range<u64> =
     FIRST_PARTITIONED_SEED..FIRST_PARTITIONED_SEED + FIRST_DENSE_SEED;
@@ -58,18 +57,18 @@ const PARTITIONED_SEEDS: std::ops::Range<u64> =
 pub const FIRST_FOLLOWED_SEED: u64 = 72_000_000_000;
 const FOLLOWED_SEEDS: std::ops::Range<u64> = FIRST_FOLLOWED_SEED..FIRST_FOLLOWED_SEED + FIRST_DENSE_SEED;
 
-/// From this seed on, the newest binary has homes, and half of the clusters are large enough to pass bodies to them.
+/// From this seed on, half of the clusters are large enough to pass bodies to their homes.
 pub const FIRST_HOMED_SEED: u64 = 83_000_000_000;
 
 /// From this seed on, the same with zones, heirs and cordons.
 pub const FIRST_ZONED_SEED: u64 = 86_000_000_000;
 
-/// From this seed on, the level is lowered from that of homes: in a storm, or with even seeds amid clients that may not notice.
+/// From this seed on, the level is lowered: in a storm, or with even seeds amid clients that may not notice.
 pub const FIRST_LOWERED_SEED: u64 = 68_000_000_000;
-/// From this seed on, the newest binary has the change feed, and consumers follow it.
+/// From this seed on, consumers follow the change feed.
 pub const FIRST_FED_SEED: u64 = 91_000_000_000;
 
-/// From this seed on, a cluster has this build's level, and all at once: zones, homes, restores and consumers.
+/// From this seed on, a cluster has all at once: zones, homes, restores and consumers.
 pub const FIRST_COMBINED_SEED: u64 = 94_000_000_000;
 
 /// From this seed on, the level of such a cluster is lowered too.
@@ -95,21 +94,13 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     if is_homed {
         sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);
     }
-    let later_level = is_followed
-        .then_some(QUERY_ROLE.level().max(SUPPORTED_LEVEL))
-        .or(is_homed.then_some(PASSED_BODIES.level()));
-    let later_level = is_zoned.then_some(windlass_catalog::records::CORDON.level()).or(later_level);
     let is_rewound = is_combined || is_from(FIRST_REWOUND_SEED);
-    let later_level = is_rewound.then_some(windlass_catalog::records::CUTS.level()).or(later_level);
     let restorer = is_rewound.then(|| crate::past::Restorer::start(sim.clone()));
     let is_fed = is_combined || is_from(FIRST_FED_SEED);
-    let later_level = later_level.or(is_fed.then_some(FEED.level()));
-    let later_level = is_combined.then_some(SUPPORTED_LEVEL).or(later_level);
-    let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || later_level.is_some() && seed % 8 == 7;
-    let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && later_level.is_none();
+    let has_theme = is_followed || is_homed || is_rewound || is_fed;
+    let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || has_theme && seed % 8 == 7;
+    let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && !has_theme;
     let shape = Shape {
-        level: later_level.unwrap_or(SUPPORTED_LEVEL),
-        new_level: later_level.unwrap_or(NEW_LEVEL),
         is_crowded: world.chance(if is_dense || is_homed { 0.5 } else { 0.12 }),
         packs: world.chance(if is_dense { 0.6 } else { 0.15 }),
         tiering: match world.chance(if is_dense { 0.7 } else { 0.4 }) {
@@ -129,7 +120,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
         2 if seed % 16 == 2 => erasures(&sim, shape).await,
         2 => damage(&sim, shape).await,
         6 if is_zoned => {
-            shape.start(&sim, world.pick(&[3, 6, 8]), shape.level).await;
+            shape.start(&sim, world.pick(&[3, 6, 8]), NEW_LEVEL).await;
             recover(&sim).await;
             crate::zones::lose_a_zone(&sim).await;
         }
@@ -157,9 +148,6 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
 /// What may go with any scenario.
 #[derive(Clone, Copy, Debug)]
 struct Shape {
-    /// That of a cluster which is not rolled, and that to which one is.
-    level: Level,
-    new_level: Level,
     /// Past 8 nodes, requests are referred and the tail is relayed. Past 12 there are reserves.
     is_crowded: bool,
     /// Whether the log grows fast enough to be packed.
@@ -235,12 +223,10 @@ async fn storm(sim: &Sim, shape: Shape, is_partitioned: bool) {
         sim.config.lock().shards.unflushed_bytes = 4 << 10;
     }
     let (size, is_amid_a_roll) = (world.pick(&[1, 2, 3, 3, 3, 4, 5]), world.chance(0.35));
-    let [level, new_level] =
-        if is_partitioned { [PARTITION.level().max(shape.level); 2] } else { [shape.level, shape.new_level] };
-    shape.start(sim, size, if is_amid_a_roll { OLD_LEVEL } else { level }).await;
+    shape.start(sim, size, if is_amid_a_roll { OLD_LEVEL } else { NEW_LEVEL }).await;
     if is_amid_a_roll {
         // Most nodes have the new binary, so that a raise may come at any time.
-        roll(sim, new_level, 0.8).await;
+        roll(sim, NEW_LEVEL, 0.8).await;
     }
 
     // No clock is set before the cluster has first recorded the time.
@@ -303,7 +289,7 @@ async fn storm(sim: &Sim, shape: Shape, is_partitioned: bool) {
 }
 
 async fn erasures(sim: &Sim, shape: Shape) {
-    shape.start(sim, sim.world.range(1..=4), shape.level).await;
+    shape.start(sim, sim.world.range(1..=4), NEW_LEVEL).await;
     let end = Instant::now() + Duration::from_secs(4);
     let workload = Workload { think: 100, drops: true, retention: false, strict: true, avoid: None };
     join_all([(); 6].map(|()| workload.client(sim.clone(), move |now| now > end))).await;
@@ -312,7 +298,7 @@ async fn erasures(sim: &Sim, shape: Shape) {
 /// Objects are lost or garbled while nodes crash, and are then put back.
 async fn damage(sim: &Sim, shape: Shape) {
     let world = &sim.world;
-    shape.start(sim, world.range(1..=4), shape.level).await;
+    shape.start(sim, world.range(1..=4), NEW_LEVEL).await;
     let end = Instant::now() + Duration::from_secs(12);
     let workload = Workload { think: 400, drops: false, retention: false, strict: false, avoid: None };
     let clients = join_all([(); 3].map(|()| workload.client(sim.clone(), move |now| now > end)));
@@ -347,7 +333,7 @@ async fn damage(sim: &Sim, shape: Shape) {
 async fn one_failure(sim: &Sim, shape: Shape) {
     const LASTS: Duration = Duration::from_secs(10);
     let world = &sim.world;
-    shape.start(sim, world.range(3..=6), shape.level).await;
+    shape.start(sim, world.range(3..=6), NEW_LEVEL).await;
     // The first write opens a stream, whose writer is then a likely victim.
     recover(sim).await;
     let (nodes, before, failure) = (sim.nodes(), sim.catalog(), world.range(0..5));
@@ -393,17 +379,12 @@ async fn upgrade(sim: &Sim, shape: Shape) {
     let (done, clients) = strict_clients(sim);
     reshape(sim, Fault::Split).await;
     if world.chance(0.5) {
-        roll(sim, shape.new_level, 0.7).await;
+        roll(sim, NEW_LEVEL, 0.7).await;
         roll(sim, OLD_LEVEL, 1.0).await;
     }
-    roll(sim, shape.new_level, 1.0).await;
-    if let Err(error) = sim.commit(0, Change::Raise { level: shape.new_level, despite_hold: false }).await {
+    roll(sim, NEW_LEVEL, 1.0).await;
+    if let Err(error) = sim.commit(0, Change::Raise { level: NEW_LEVEL, despite_hold: false }).await {
         world.violate(format_args!("P7: the level could not be raised: {error}"));
-    }
-    for node in sim.nodes().into_iter().filter(|&node| sim.is_for_queries(node)) {
-        sim.drain(node).await;
-        sim.start(node);
-        sim.until(|| sim.ready_nodes().contains(&node)).await;
     }
     reshape(sim, Fault::Split).await;
     reshape(sim, Fault::Reshard).await;
@@ -412,12 +393,12 @@ async fn upgrade(sim: &Sim, shape: Shape) {
     clients.join_all().await;
 }
 
-/// Raises the level to that of partitions and changes orders, with splits and merges between, all under load.
+/// Raises the level and changes orders, with splits and merges between, all under load.
 async fn repartitions(sim: &Sim, shape: Shape) {
     shape.start(sim, sim.world.range(2..=5), OLD_LEVEL).await;
     let (done, clients) = strict_clients(sim);
     reshape(sim, Fault::Split).await;
-    roll(sim, PARTITION.level().max(shape.level), 1.0).await;
+    roll(sim, NEW_LEVEL, 1.0).await;
     Fault::Raise.decide(sim, 0).await;
     let mut was_cut_by_tag = false;
     for how in [Fault::Repartition, Fault::Repartition, Fault::Split, Fault::Reshard].repeat(4) {

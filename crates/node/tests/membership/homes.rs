@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use windlass_catalog::records::PASSED_BODIES;
 use windlass_ingest::Outcome;
 
 use crate::fleet::{Fleet, seconds};
@@ -11,7 +10,7 @@ use crate::fleet::{Fleet, seconds};
 async fn with_homes(nodes: u64, databases: u64) -> Fleet {
     let mut fleet = Fleet::default();
     for node in 0..nodes {
-        fleet.start(node, |config| config.log.level = PASSED_BODIES.level()).joined().await.unwrap();
+        fleet.start(node, |_| {}).joined().await.unwrap();
     }
     seconds(1.0).await;
     for database in 0..databases {
@@ -48,7 +47,7 @@ async fn a_roll_of_a_small_cluster_opens_no_stream() {
     let before = streams(&fleet);
     for node in 0..6 {
         fleet.stop(node).await;
-        fleet.start(node, |config| config.log.level = PASSED_BODIES.level()).joined().await.unwrap();
+        fleet.start(node, |_| {}).joined().await.unwrap();
         seconds(10.0).await;
     }
     assert_eq!((before.len(), streams(&fleet)), (1, before));

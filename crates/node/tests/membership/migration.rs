@@ -6,7 +6,7 @@ use bytes::Bytes;
 use windlass_base::{ColumnId, ColumnKind, Env, Level, Seal, Writer};
 use windlass_batch::{RowsBuilder, Value};
 use windlass_blob::Bucket;
-use windlass_catalog::{Change, Hold, ShardRange};
+use windlass_catalog::{Change, DescentStep, Hold, LOWEST_LEVEL, ShardRange};
 use windlass_cluster::OLDEST_RELEASE;
 use windlass_ingest::Outcome;
 use windlass_log::{Log, LogConfig};
@@ -106,12 +106,12 @@ async fn old_fleet() -> (Fleet, Vec<Old>) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cluster_of_0_5_0_is_joined_only_once_it_has_stopped() {
+async fn a_cluster_of_0_8_0_is_joined_only_once_it_has_stopped() {
     let mut fleet = Fleet::default();
-    let old = Old::start(&fleet, "0", ("0.5.0", OLDEST_RELEASE.1)).await;
+    let old = Old::start(&fleet, "0", ("0.8.0", OLDEST_RELEASE.1)).await;
     let refusal = fleet.start(7, |_| ()).fatal().await.to_string();
     assert!(
-        refusal.contains("0 is running release 0.5.0") && refusal.contains("to release 0.6.0"),
+        refusal.contains("0 is running release 0.8.0") && refusal.contains("to release 0.8.1"),
         "{refusal}"
     );
     assert_eq!(old.log.fresh().await.unwrap().members().len(), 1);
@@ -122,13 +122,13 @@ async fn a_cluster_of_0_5_0_is_joined_only_once_it_has_stopped() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_of_0_5_0_cannot_join_later() {
+async fn a_node_of_0_8_0_cannot_join_later() {
     let mut fleet = Fleet::default();
-    Old::start(&fleet, "0", ("0.5.0", OLDEST_RELEASE.1)).await.env.cancel();
+    Old::start(&fleet, "0", ("0.8.0", OLDEST_RELEASE.1)).await.env.cancel();
     let node = fleet.start(7, |_| ());
     seconds(30.0).await;
     assert!(node.is_ready());
-    for (name, version, refusal) in [("1", "0.5.0", Some(true)), ("2", OLDEST_RELEASE.0, None)] {
+    for (name, version, refusal) in [("1", "0.8.0", Some(true)), ("2", OLDEST_RELEASE.0, None)] {
         let (env, config) = (
             Env::seeded(name.parse().unwrap()),
             LogConfig { level: OLDEST_RELEASE.1, ..LogConfig::default() },
@@ -136,7 +136,26 @@ async fn a_node_of_0_5_0_cannot_join_later() {
         let log =
             Log::open(&env, Bucket::new(&env, fleet.store.clone()), fleet.hub.network(name), config).await;
         let error = log.unwrap().join(name, "", version).await.err();
-        assert_eq!(error.map(|it| it.to_string().contains("does not work beside 0.5.0")), refusal);
+        assert_eq!(error.map(|it| it.to_string().contains("does not work beside 0.8.0")), refusal);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_amid_a_lowering_to_67_is_not_joined_and_a_migration_abandons_that() {
+    for level in [Level(83), OLDEST_RELEASE.1] {
+        let mut fleet = Fleet::default();
+        let old = Old::start(&fleet, "0", (OLDEST_RELEASE.0, level)).await;
+        let before = old.log.commit(DescentStep::Begin { to: LOWEST_LEVEL }).await.unwrap().sequence();
+        let refusal = fleet.start(7, migrating).fatal().await.to_string();
+        let step = if level == OLDEST_RELEASE.1 { "lower --abandon" } else { "upgrade finalize" };
+        assert!(refusal.contains("0 is running") && refusal.contains(step), "{refusal}");
+        assert_eq!(old.log.fresh().await.unwrap().sequence(), before);
+        old.env.cancel();
+        assert!(fleet.start(8, |_| {}).fatal().await.to_string().contains("--migrate"));
+        fleet.start(9, migrating).joined().await.unwrap();
+        assert_eq!((fleet.catalog().level(), fleet.catalog().descent()), (OLDEST_RELEASE.1, None));
+        seconds(20.0).await;
+        assert_eq!(fleet.write(9, 0, "t v=1 1".into()).await, Outcome::Saved);
     }
 }
 

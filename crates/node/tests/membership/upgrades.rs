@@ -1,15 +1,14 @@
 use std::time::Duration;
 
 use windlass_base::Level;
-use windlass_catalog::Change;
-use windlass_catalog::records::DESCENT_REPORT;
+use windlass_catalog::{Change, DescentStep, LOWEST_LEVEL, SUPPORTED_LEVEL};
 use windlass_cluster::{OLDEST_RELEASE, Outlook, UpgradeStatus};
 use windlass_node::NodeConfig;
 
 use crate::fleet::{Fleet, seconds};
 
 const OLD: Level = OLDEST_RELEASE.1;
-const NEW: Level = DESCENT_REPORT.level();
+const NEW: Level = SUPPORTED_LEVEL;
 
 fn old(config: &mut NodeConfig) {
     config.log.level = OLD;
@@ -100,4 +99,15 @@ async fn a_release_whose_nodes_keep_restarting_is_never_committed() {
         fleet.start(2, new).joined().await.unwrap();
     }
     assert_eq!(fleet.catalog().level(), OLD);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lowering_below_the_oldest_level_is_abandoned_by_whichever_member_hears_of_it() {
+    let fleet = fleet(1).await;
+    let log = &fleet.processes[&2].node.session().unwrap().log;
+    let begun = log.commit(DescentStep::Begin { to: LOWEST_LEVEL }).await.unwrap();
+    assert_eq!(begun.level(), LOWEST_LEVEL);
+    seconds(1.0).await;
+    let catalog = fleet.catalog();
+    assert_eq!((catalog.level(), catalog.descent(), catalog.lowering()), (OLD, None, None));
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use windlass_base::metrics::Metrics;
-use windlass_catalog::records::CUTS;
-use windlass_catalog::{Catalog, Change, DescentStep, Left, PastChange};
+use windlass_catalog::{Catalog, DescentStep, Left};
+use windlass_cluster::Membership;
 use windlass_door::{commit, patiently};
 use windlass_node::Session;
 
@@ -16,8 +16,6 @@ use crate::error::{ApiError, ApiResult};
 
 /// How long an answer waits for the base, which takes a rewrite and a copy of the checkpoint.
 const BASE_PATIENCE: Duration = Duration::from_secs(20);
-/// A refusal names this many tables.
-const MAX_NAMED: usize = 20;
 const BASE_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
@@ -26,36 +24,19 @@ pub(super) struct Order {
     to: String,
     /// `false` only follows a lowering, so that asking cannot begin one anew that somebody has abandoned.
     begin: Option<bool>,
-    /// Makes the deletes final that could still be undone.
-    forget_past: Option<bool>,
 }
 
 /// Gives a catalog in which the lowering is under way, or else one that the release can join. It may be repeated.
 pub(super) async fn lower(session: &Session, catalog: &Catalog, order: Order) -> ApiResult<Catalog> {
-    let (level, Order { to, begin, forget_past }) = (level_meant(catalog, &order.to)?, order);
-    let is_above = level < catalog.committed_level();
-    if (is_above || catalog.lowering().is_some())
-        && to.parse::<u16>().is_err()
-        && !windlass_roll::knows_bases(&to)
-    {
-        return Err(ApiError::conflict(format!("release {to} cannot join once the level has been lowered")));
-    }
-    let catalog = match is_above && level != catalog.level() {
+    let (level, Order { to, begin }) = (level_meant(catalog, &order.to)?, order);
+    Membership::check_way_back(&to, level).map_err(ApiError::conflict)?;
+    let catalog = match level < catalog.committed_level() && level != catalog.level() {
         true if begin == Some(false) => return Err(ApiError::conflict("the lowering has been abandoned")),
-        true if level < CUTS.level()
-            && CUTS.level() <= catalog.committed_level()
-            && forget_past != Some(true) =>
-        {
-            refuse_undoable_deletes(session).await?;
-            let unless_deleted = PastChange::NoUndoSince { entry: catalog.sequence() };
-            let order = vec![Change::Descend(DescentStep::Begin { to: level }), unless_deleted.into()];
-            Catalog::clone(&*commit(session, order).await?)
-        }
         true => Catalog::clone(&*commit(session, DescentStep::Begin { to: level }).await?),
         false => catalog.clone(),
     };
     let stored = async {
-        while catalog.descent().is_none() && !patiently(session.log.has_base()).await? {
+        while catalog.descent().is_none() && !patiently(session.settle_lowering()).await? {
             sleep(BASE_POLL).await;
         }
         Ok(catalog)
@@ -63,20 +44,6 @@ pub(super) async fn lower(session: &Session, catalog: &Catalog, order: Order) ->
     let late =
         "the level is lowered, but the catalog's base is still being stored: ask again before you go back";
     timeout(BASE_PATIENCE, stored).await.unwrap_or_else(|_| Err(ApiError::unknown_outcome(late)))
-}
-
-/// The lower level keeps no past.
-async fn refuse_undoable_deletes(session: &Session) -> ApiResult<()> {
-    let tables =
-        session.shards.tables_with_undoable_deletes(MAX_NAMED).await.map_err(ApiError::unavailable)?;
-    match tables.is_empty() {
-        true => Ok(()),
-        false => Err(ApiError::conflict(format!(
-            "the lower level keeps no past, and deletes from {} can still be undone; take them back with `windlass undelete`, \
-             or make them final with --forget-past",
-            tables.join(", ")
-        ))),
-    }
 }
 
 pub(super) fn abandon(catalog: &Catalog) -> ApiResult<DescentStep> {

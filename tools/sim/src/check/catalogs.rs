@@ -14,12 +14,6 @@ use crate::world::{NodeId, World};
 pub(crate) struct Catalogs(Mutex<BTreeMap<Sequence, Arc<Catalog>>>);
 
 impl Catalogs {
-    /// Whether a lowering has got as far as to end the past since `entry`, though it may then have been abandoned.
-    pub fn has_lowering_ended_past(&self, entry: Sequence) -> bool {
-        let has_ended = |it: &Catalog| it.descent().is_some() && it.horizon().is_none();
-        self.0.lock().range(entry..).any(|(_, it)| has_ended(it) || it.is_lowered_since(entry))
-    }
-
     /// Checks a snapshot held by a node whose binary has `level`. Nodes get theirs by replay, from
     /// the coordinator and from checkpoints, so this also checks that the three agree.
     pub fn observe(&self, world: &World, node: NodeId, level: Level, catalog: &Arc<Catalog>) {

@@ -81,7 +81,7 @@ pub(super) fn check(table: Table, facts: &Facts<'_>, feed: &Feed, reads: &[&Read
         }
     }
     // Nothing is written after a table's last query.
-    let shown = reads.last().filter(|_| !feed.is_cut_short).into_iter().flat_map(|read| &read.contents.rows);
+    let shown = reads.last().into_iter().flat_map(|read| &read.contents.rows);
     for (place, name, id) in
         shown.flat_map(|(place, fields)| fields.iter().map(move |(name, id)| (*place, name, *id)))
     {

@@ -90,31 +90,6 @@ fn a_scan_that_reaches_a_deaf_owner_late_hides_nothing_that_a_longer_retention_s
     });
 }
 
-#[test]
-fn a_scan_that_starts_again_shared_hides_nothing_that_a_longer_retention_saved() {
-    play(async |sim| {
-        sim.config.lock().shards.shared_scan_points = 1;
-        sim.config.lock().cluster.failure_timeout = Duration::from_secs(120);
-        // Above it, followers take the place of shared scans.
-        let it = Stage::new(sim, windlass_sim::OLD_LEVEL).await;
-        it.save(RECEIVER, START_NANOS).await;
-        it.flush(A).await;
-        let slow = it.world.trap(B, Moment::Before, Step::Get, "-0");
-        it.move_to(B).await;
-        retain(&it, ADMIN, Some(it.world.elapsed() + Duration::from_millis(400))).await;
-        // Several, since only aggregates are shared, and half of all queries are that.
-        let queries = [RECEIVER; 8].map(|node| it.ask(node));
-        settle().await;
-        retain(&it, ADMIN, None).await;
-        sleep(Duration::from_millis(1500)).await;
-        drop(slow);
-        for query in queries {
-            assert_eq!(query.await.unwrap(), Some(1));
-        }
-        assert!(it.count("shared_scans") > 0);
-    });
-}
-
 async fn delete_all(it: &Stage) {
     assert!(it.remove(ADMIN, TABLE, Target::Rows { series: None, times: 0..=9 }).await);
 }

@@ -3,18 +3,15 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use windlass_catalog::Change;
-use windlass_catalog::DescentStep;
-use windlass_catalog::records::{FEED, PASSED_BODIES};
 use windlass_feed::{Error, Line};
-use windlass_sim::{FIRST_FED_SEED, Sim, run_seed};
+use windlass_sim::{FIRST_FED_SEED, NEW_LEVEL, OLD_LEVEL, Sim, run_seed};
 
 use crate::{A, ADMIN, B, RECEIVER, Stage, TABLE, play};
 
 /// A cursor, and after it the rows of the times 1 to 3, each in a slot of its own.
 async fn scene(sim: Sim) -> (Stage, String) {
     sim.config.lock().cluster.undo_window = Duration::ZERO;
-    let stage = Stage::new(sim, FEED.level()).await;
+    let stage = Stage::new(sim, NEW_LEVEL).await;
     let cursor = stage.follow(B, TABLE.database, None, Duration::ZERO).await.unwrap().cursor().into();
     for time in 1..=3 {
         stage.save(RECEIVER, time).await;
@@ -54,7 +51,7 @@ fn a_cursor_lasts_five_minutes_with_no_undo_window_and_is_later_refused() {
         sleep(Duration::from_mins(5)).await;
         assert_eq!(stage.slots().await, []);
         stage.nodes().into_iter().for_each(|node| stage.kill(node));
-        stage.start_cluster(stage.nodes().len(), FEED.level()).await;
+        stage.start_cluster(stage.nodes().len(), NEW_LEVEL).await;
         assert_eq!(times_after(&stage, &cursor).await, Ok(vec![1, 2, 3]));
         sleep(Duration::from_mins(10)).await;
         assert!(matches!(times_after(&stage, &cursor).await, Err(Error::Gone(_))));
@@ -94,7 +91,7 @@ fn a_slot_that_is_lost_after_its_flush_is_named_until_it_is_back_and_holds_no_ot
             }
             for _ in 0..restarts {
                 stage.nodes().into_iter().for_each(|node| stage.kill(node));
-                stage.start_cluster(stage.nodes().len(), FEED.level()).await;
+                stage.start_cluster(stage.nodes().len(), NEW_LEVEL).await;
                 for time in 4..=6 {
                     stage.save(RECEIVER, time).await;
                 }
@@ -119,19 +116,12 @@ fn a_slot_that_is_lost_after_its_flush_is_named_until_it_is_back_and_holds_no_ot
 }
 
 #[test]
-fn a_cursor_from_before_a_lowering_is_refused() {
+fn a_cursor_outlasts_a_lowering_and_a_roll_back() {
     play(async |sim| {
         let (stage, cursor) = scene(sim).await;
-        let to = PASSED_BODIES.level();
-        stage.commit(ADMIN, DescentStep::Begin { to }).await.unwrap();
-        assert!(
-            matches!(times_after(&stage, &cursor).await, Err(Error::Unavailable(why)) if why.contains("level 91"))
-        );
-        stage.until(|| stage.catalog().committed_level() == to).await;
+        stage.lower(ADMIN).await;
         stage.save(RECEIVER, 4).await;
-        while stage.commit(ADMIN, Change::Raise { level: FEED.level(), despite_hold: true }).await.is_err() {
-            sleep(Duration::from_secs(1)).await;
-        }
-        assert!(matches!(times_after(&stage, &cursor).await, Err(Error::Gone(_))));
+        stage.start_cluster(stage.nodes().len(), OLD_LEVEL).await;
+        assert_eq!(times_after(&stage, &cursor).await, Ok(vec![1, 2, 3, 4]));
     });
 }

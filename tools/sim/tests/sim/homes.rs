@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use windlass_catalog::records::PASSED_BODIES;
 use windlass_catalog::{Catalog, Change, Shard};
 use windlass_sim::history::{Place, Table};
-use windlass_sim::{FIRST_HOMED_SEED, OLD_LEVEL, Sim, run_seed};
+use windlass_sim::{FIRST_HOMED_SEED, NEW_LEVEL, OLD_LEVEL, Sim, run_seed};
 
 use crate::{SAVED, play};
 
@@ -36,19 +35,18 @@ fn owners(catalog: &Catalog) -> BTreeSet<String> {
 }
 
 #[test]
-fn a_raise_gathers_shards_on_homes_and_a_spare_stands_in_for_one_that_is_away() {
+fn a_roll_leaves_shards_on_homes_and_a_spare_stands_in_for_one_that_is_away() {
     play(async |sim| {
         sim.start_cluster(NODES, OLD_LEVEL).await;
         for name in DATABASES {
             sim.commit(0, Change::EnsureDatabase { name: name.into() }).await.unwrap();
         }
-        assert_eq!(owners(&sim.catalog()).len(), NODES);
         for node in 0..NODES {
             sim.drain(node).await;
-            sim.start_at(node, PASSED_BODIES.level());
+            sim.start_at(node, NEW_LEVEL);
             sim.until(|| sim.ready_nodes().contains(&node)).await;
         }
-        sim.commit(0, Change::Raise { level: PASSED_BODIES.level(), despite_hold: true }).await.unwrap();
+        sim.commit(0, Change::Raise { level: NEW_LEVEL, despite_hold: true }).await.unwrap();
         let homes = settled_homes(&sim, 0).await;
         assert_eq!(homes.len(), 3);
 

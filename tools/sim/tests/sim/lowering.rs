@@ -5,14 +5,13 @@ use std::time::Duration;
 use tokio::time::timeout;
 use windlass_base::Level;
 use windlass_catalog::Change;
-use windlass_catalog::records::PASSED_BODIES;
 use windlass_sim::world::Moment::Before;
 use windlass_sim::world::{NodeId, Step};
 use windlass_sim::{FIRST_LOWERED_SEED, OLD_LEVEL, Sim, run_seed};
 
 use crate::{A, ADMIN, RECEIVER, SAVED, Stage, play};
 
-const HIGH: Level = PASSED_BODIES.level();
+const HIGH: Level = windlass_sim::NEW_LEVEL;
 /// A part of the key of each kind of object that a home puts.
 const PUTS: [&str; 3] = ["wal/", "shard/", "manifest"];
 

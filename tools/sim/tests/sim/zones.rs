@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
-use windlass_catalog::records::CORDON;
 use windlass_catalog::{Ailment, Catalog, Change};
 use windlass_sim::history::{Place, Table};
 use windlass_sim::world::{Moment, Outage, Step, Tier};
@@ -23,7 +22,7 @@ async fn start(sim: &Sim, nodes: usize) {
     sim.use_zones();
     sim.config.lock().cluster.heir_above = 0;
     for node in 0..nodes {
-        sim.start_at(node, CORDON.level());
+        sim.start(node);
         sim.until(|| sim.ready_nodes().contains(&node)).await;
     }
     use_all(sim, 1, 0).await;
