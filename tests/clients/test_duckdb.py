@@ -134,10 +134,10 @@ LARGE = [
 
 @pytest.mark.parametrize("is_mixed", [False, True])
 def test_answers_in_parts_and_in_files_match_duckdb(is_mixed: bool) -> None:
-    """In a mixed cluster the rows go to nodes of $WINDLASS_0_6_BINARY, and the queries to a new node."""
-    old = os.environ.get("WINDLASS_0_6_BINARY") if is_mixed else None
+    """In a mixed cluster the rows go to nodes of $WINDLASS_PREVIOUS_BINARY, and the queries to a new node."""
+    old = os.environ.get("WINDLASS_PREVIOUS_BINARY") if is_mixed else None
     if is_mixed and not old:
-        pytest.skip("WINDLASS_0_6_BINARY is not set")
+        pytest.skip("WINDLASS_PREVIOUS_BINARY is not set")
     duck = duckdb.connect(config={"autoinstall_known_extensions": False, "threads": 1})
     duck.execute(
         "CREATE TABLE t AS SELECT 'd' || i % 200 AS id, 's' || i % 5 AS site, make_timestamp(i // 200 * 1000000) AS time, "

@@ -239,11 +239,10 @@ def test_courses_are_those_of_the_points(cluster: Cluster, db: str, seed: int) -
     through_every_stage(Farm(cluster, db, seed))
 
 
-@pytest.mark.parametrize("release", ["0_6", "0_7"])
-def test_owners_of_a_past_release_give_the_same(release: str) -> None:
-    binary = os.environ.get(f"WINDLASS_{release}_BINARY")
+def test_owners_of_a_past_release_give_the_same() -> None:
+    binary = os.environ.get("WINDLASS_PREVIOUS_BINARY")
     if not binary:
-        pytest.skip(f"WINDLASS_{release}_BINARY is not set")
+        pytest.skip("WINDLASS_PREVIOUS_BINARY is not set")
     flags = ["--split-above", "1", "--balance-interval", "300ms"]
     with started(*flags, nodes=2, binary=binary) as cluster:
         farm = Farm(cluster, "db", 7)

@@ -11,12 +11,17 @@ Releases: 0.8.0 leaves the ten restored rows as they are.
 Siblings: By reading, `backup` into that place refuses, and advises this very repair.
 """
 
+import os
+
+from cluster import lower_to_67, previous, product
 from finding import CONTROL, conclude
 from rig import command, count, flush, folder, kill, main_bucket, must, need, put_rows, quiet_moment, small, starts, until
 
+new, os.environ["WINDLASS_BINARY"] = product(), str(previous())
+
 with small("--grace", "0s") as cluster, folder() as place:
     bucket = main_bucket(cluster)
-    must(cluster, "upgrade", "lower", "--to", "0.7.0")
+    lower_to_67(cluster.folder)
     put_rows(cluster, "plant", 0, 10)
     quiet_moment()
     must(cluster, "backup", place, "--keep", "1d")
@@ -28,6 +33,7 @@ with small("--grace", "0s") as cluster, folder() as place:
     kill(cluster)
     bucket.delete(*bucket.keys())
     cluster.nodes[0].wipe()
+    cluster.binary, cluster.nodes[0].entry["argv"][0] = new, str(new)
     must(cluster, "restore", place, "--at", moment)
     need(starts(cluster) and count(cluster, "plant") == 10, "the earlier state")
     repaired = command(cluster, "repair", "--backup", place).returncode

@@ -4,10 +4,10 @@ Kind: other
 Promise: P3, P7
 Takes: an upgrade, and a way back from it
 Shows: always
-Trigger: beside a writer, this build raises the level, writes a record of its own and lowers the level, and its coordinator is killed as it does. One node
-    sleeps throughout. 0.7.0 then takes over, loses its checkpoint and its base in turn, and is backed up and restored. This build raises again.
+Trigger: beside a writer, this build raises the level, makes a view and lowers the level, and its coordinator is killed as it does. One node
+    sleeps throughout. The previous release then takes over, loses its checkpoint and its base in turn, and is backed up and restored. This build raises again.
     In the control the level never rises.
-Expected: every step works, no acknowledged row is lost, and 0.6.0 stops without touching the bucket.
+Expected: every step works, and no acknowledged row is lost.
 Got: a replay stops at the raise.
 Cause: crates/log/src/audit.rs, open.rs and repair/checkpoint.rs all began at entry 1.
 """
@@ -20,16 +20,16 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import Cluster, product, wait_for
+from cluster import Cluster, previous, previous_version, product, wait_for
 from finding import CONTROL, conclude
 from network import call, column, coordinator, read, save, write
 from proxy import minio
 from rig import START, flush, folder, kill, main_bucket, need, new_bucket, said, shown, small, start_on_empty_folders, stop
 
-LAST, EARLIER = (Path(os.environ[f"WINDLASS_{name}_BINARY"]) for name in ("0_7", "0_6"))
+LAST = previous()
 NEW, ENTRIES = product(), 300
 os.environ["WINDLASS_BINARY"] = str(LAST)
-CREATE, DROP = "CREATE VIEW newer AS SELECT v FROM t", "DROP VIEW newer"
+CREATE = "CREATE VIEW newer AS SELECT v FROM t"
 acknowledged, columns, ended = set(), itertools.count(), threading.Event()
 
 
@@ -79,44 +79,31 @@ def is_sound(cluster: Cluster, when: str) -> None:
 
 
 def raise_and_lower(cluster: Cluster, place: Path) -> None:
-    sleeper = cluster.nodes[-1]
+    sleeper, level = cluster.nodes[-1], cluster.status()["committed_level"]
     sleeper.send(signal.SIGSTOP)
     wait_for("the sleeper's eviction", lambda: len(cluster.status()["nodes"]) == 3)
     for node in cluster.nodes[:3]:
         node.restart(NEW)
-    works(cluster, "upgrade", "finalize", "--to", "83", binary=NEW)
-    need(is_granted(cluster, CREATE), "the newer record")
+    works(cluster, "upgrade", "finalize", binary=NEW)
+    need(is_granted(cluster, CREATE), "a view")
     grow(cluster, ENTRIES)
     works(cluster, "backup", place, binary=NEW)
-    expect("level 83" in said(run(cluster, LAST, "catalog", "verify")), "0.7.0 is kept out above its level")
-    expect("'plant' has a view 'newer'" in said(run(cluster, NEW, "upgrade", "lower", "--to", "0.7.0")), "a lowering names what is in its way")
-    need(is_granted(cluster, DROP), "the newer record's removal")
+    expect("run a newer release" in said(run(cluster, LAST, "catalog", "verify")), "the previous release is kept out above its level")
     doomed = coordinator(cluster)
     asked = next(node for node in cluster.nodes if node is not doomed)
     with ThreadPoolExecutor(1) as pool:
-        pool.submit(call, cluster, asked, "POST", "/api/upgrade/lower?to=0.7.0", None, 40)
-        wait_for("the lowering", lambda: '"committed_level":67' in call(cluster, asked, "GET", "/api/cluster")[1])
+        pool.submit(call, cluster, asked, "POST", f"/api/upgrade/lower?to={previous_version()}", None, 40)
+        wait_for("the lowering", lambda: f'"committed_level":{level},' in call(cluster, asked, "GET", "/api/cluster")[1])
         doomed.stop(signal.SIGKILL)
     doomed.start(NEW)
     wait_for("the killed node", doomed.ready)
-    works(cluster, "upgrade", "lower", "--to", "0.7.0", binary=NEW)
+    works(cluster, "upgrade", "lower", "--to", previous_version(), binary=NEW)
     expect("base        of entry" in works(cluster, "catalog", "verify", binary=NEW), "this build finds the base equal to the whole log")
     sleeper.send(signal.SIGCONT)
     wait_for("the sleeper's return", lambda: len(cluster.status()["nodes"]) == 4 or not sleeper.alive())
     expect(sleeper.alive(), "a node that slept across the raise and the lowering joins again")
     for node in cluster.nodes[:3]:
         node.restart(LAST)
-
-
-def keeps_earlier_release_out(cluster: Cluster, place: Path) -> None:
-    bucket, node = main_bucket(cluster), cluster.nodes[0]
-    before = bucket.sizes()
-    for words in (["catalog", "verify"], ["verify"], ["repair", "--accept-loss"], ["backup", place]):
-        done = run(cluster, EARLIER, *words)
-        expect(done.returncode != 0 and "run a newer release" in said(done), f"0.6.0 refuses to {words[0]}")
-    node.start(EARLIER)
-    wait_for("0.6.0 to exit or join", lambda: not node.alive() or node.ready())
-    expect(not node.alive() and bucket.sizes() == before, "0.6.0 exits, and has changed nothing")
 
 
 with minio() as gateway, folder() as places:
@@ -135,8 +122,6 @@ with minio() as gateway, folder() as places:
         grow(cluster, 2 * ENTRIES)
         wait_for("packs of the log", lambda: len(bucket.keys("catalog/history/")) >= packs + 3, 90)
         kill(cluster)
-        if not CONTROL:
-            keeps_earlier_release_out(cluster, places / "other")
         bucket.delete(*bucket.keys("catalog/checkpoint/"))
         start_on_empty_folders(cluster)
         is_sound(cluster, "without a checkpoint")
@@ -167,8 +152,10 @@ with minio() as gateway, folder() as places:
         is_sound(cluster, "after a restore")
         for node in cluster.nodes:
             node.restart(NEW)
+        expect(CONTROL or is_granted(cluster, "SELECT * FROM newer"), "the view is kept")
+        level = cluster.status()["committed_level"]
         works(cluster, "upgrade", "finalize", binary=NEW)
-        expect(is_granted(cluster, CREATE), "the level rises again")
+        expect(cluster.status()["committed_level"] > level, "the level rises again")
         works(cluster, "catalog", "verify", binary=NEW)
         is_whole(cluster, acknowledged, "after the second raise")
 

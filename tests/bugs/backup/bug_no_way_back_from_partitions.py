@@ -4,9 +4,9 @@ Kind: other
 Promise: P1, P6, P7
 Takes: an upgrade, and a way back from it
 Shows: always
-Trigger: clients overwrite, delete and read their rows while 0.7.0 is rolled to this build, which cuts the databases by site. One lowering is abandoned, one
+Trigger: clients overwrite, delete and read their rows while the previous release is rolled to this build, which cuts the databases by site. One lowering is abandoned, one
     is calm, and during a third each node is killed in turn. One database is idle by then, one is dropped, and one has a volume. In the control the level never rises.
-Expected: no answer is wrong, and no request fails before the kills. No manifest is left above level 67. 0.7.0 then has every row and every figure of the rollup,
+Expected: no answer is wrong, and no request fails before the kills. No manifest is left above that release's level. It keeps the partitions, has every row and every figure of the rollup,
     merges the shards, verifies, takes a backup, and deletes the newer segments that were left unlisted.
 Got: "this release cannot undo segments in the order of places".
 Cause: nothing rewrote them. See crates/shard/src/compact/revert.rs.
@@ -14,7 +14,6 @@ Cause: nothing rewrote them. See crates/shard/src/compact/revert.rs.
 
 import contextlib
 import json
-import os
 import random
 import signal
 import subprocess
@@ -24,14 +23,14 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import Cluster, up, wait_for
+from cluster import Cluster, previous, previous_version, product, up, wait_for
 from finding import CONTROL, conclude
 from network import call, query_path, read, revive, write_path
 from rig import SECOND, START, count, fill_a_volume, folder, main_bucket, said, shown, start_on_empty_folders
 
-OLD, NEW = (Path(os.environ[name]).resolve() for name in ("WINDLASS_0_7_BINARY", "WINDLASS_BINARY"))
+OLD, NEW = previous(), product()
 FLAGS = ["--memory=2GiB", "--grace=0s", "--flush-interval=2s", "--balance-interval=1s", "--split-above=100"]
-LOWER, SITES, DEVICES, LEVEL = ("upgrade", "lower", "--to", "0.7.0", "--forget-past"), 24, 20, 67
+LOWER, SITES, DEVICES = ("upgrade", "lower", "--to", previous_version()), 24, 20
 
 
 def expect(holds: object, what: str) -> None:
@@ -110,18 +109,18 @@ class Client:
 
 
 def newer(cluster: Cluster, of_manifests: bool) -> list[str]:
-    """By their own seals, since 0.7.0 has a reader for the unfinished formats of its day."""
+    """By their own seals, since an older release need not read all of an object."""
     bucket, found = main_bucket(cluster), []
     for key in (key for key in bucket.keys("shard/") if key.endswith("/manifest") == of_manifests):
         with contextlib.suppress(bucket.s3.exceptions.NoSuchKey):
             body = bucket.get(key)
             at = 0 if of_manifests else body.rindex(b"WLSG")
-            found += [key] * (int.from_bytes(body[at + 4 : at + 6], "little") > LEVEL)
+            found += [key] * (int.from_bytes(body[at + 4 : at + 6], "little") > level)
     return found
 
 
 def begin_lowering(cluster: Cluster) -> None:
-    status, text = call(cluster, cluster.nodes[0], "POST", "/api/upgrade/lower?to=0.7.0&forget_past=true")
+    status, text = call(cluster, cluster.nodes[0], "POST", f"/api/upgrade/lower?to={previous_version()}")
     expect(status == 200, f"a lowering begins ({text})")
 
 
@@ -144,12 +143,9 @@ def raise_and_lower(cluster: Cluster, plant: Client, others: list[Client]) -> in
     with plant.busy():
         works(cluster, NEW, "upgrade", "finalize")
         plant.live_by_site()
-        expect(newer(cluster, True) and newer(cluster, False), "the newer forms are in use")
         begin_lowering(cluster)
-        wait_for("the order by hash", lambda: plant.is_cut_by(None))
         works(cluster, NEW, "upgrade", "lower", "--abandon")
         plant.live_by_site()
-        expect("the shards need feature level 80" in works(cluster, NEW, "verify"), "verify tells of them")
         works(cluster, NEW, *LOWER)
         expect(not newer(cluster, True), "a calm lowering leaves no newer manifest")
     works(cluster, NEW, "upgrade", "finalize")
@@ -168,18 +164,19 @@ def raise_and_lower(cluster: Cluster, plant: Client, others: list[Client]) -> in
             revive(cluster)
         works(cluster, NEW, *LOWER)
     expect(not newer(cluster, True), "no newer manifest is left")
-    expect("need feature level" not in works(cluster, NEW, "verify"), "no newer segment is listed")
+    works(cluster, OLD, "verify")
     works(cluster, NEW, "database", "undrop", "dropped")
     return rows
 
 
 with folder() as place, up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS, binary=OLD) as cluster:
+    level = cluster.status()["committed_level"]
     plant, *others = clients = [Client(cluster, db) for db in ("plant", "idle", "dropped")]
     for client in clients * 10:
         client.step()
     works(cluster, OLD, "rollup", "create", "--db", "plant", "--every", "10min", "r")
     with plant.busy():
-        wait_for("a split", lambda: plant.is_cut_by(None))
+        wait_for("a split", lambda: plant.shards() > 1)
     for node in cluster.nodes:
         node.restart(NEW)
     rows = fill_unsplit_volume(cluster) if CONTROL else raise_and_lower(cluster, plant, others)
@@ -187,7 +184,8 @@ with folder() as place, up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS, b
     with plant.busy(may_fail=True):
         for node in cluster.nodes:
             node.restart(OLD)
-    wait_for("0.7.0 to merge the shards", lambda: plant.shards() == 1, 100)
+    expect(CONTROL or "site" in works(cluster, OLD, "database", "list"), "the database is still cut by site")
+    wait_for("the previous release to merge the shards", lambda: plant.shards() == 1, 100)
     start_on_empty_folders(cluster)
     for client in clients:
         client.check("a")

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: O7, the documented move loses nothing; docs/backup.md: a restore "after a backup that has failed" is refused
-Takes: nodes of 0.8.0, which join a closed bucket again, a wrong key for the old store, and an operator who gives the restore all the same
+Takes: a backup that cannot close the bucket, a wrong key for the old store, and an operator who gives the restore all the same
 Shows: always. 0.8.0 has it too
 Trigger: A move is prepared, the node stops, and a backup finishes. The node is started on the old store again, saves more rows and stops. The last backup
     is refused by the store, and `restore` follows. In the control the backup in between is left out.
@@ -11,22 +11,21 @@ Cause: `restore` in crates/backup/src/restore.rs asks `has_failed_since` only if
 Siblings: By reading, the same with nodes of any release if the backup in between could not close the bucket, as with keys that only read.
 """
 
-import os
-from pathlib import Path
-
 from cluster import up
 from finding import CONTROL, conclude
 from proxy import minio
 from rig import count, folder, main_bucket, need, new_bucket, put_rows, said, start_on_empty_folders, stop, tool
 
-flags, release = ("--nodes", "1", "--store-nodes", "1", "--", "--grace", "0s", "--memory", "2GiB"), Path(os.environ["WINDLASS_0_8_BINARY"])
+flags = ("--nodes", "1", "--store-nodes", "1", "--", "--grace", "0s", "--memory", "2GiB")
 
-with minio() as gateway, up(*flags, binary=release) as cluster, folder() as place:
+with minio() as gateway, up(*flags) as cluster, folder() as place:
     old, new, (node,) = main_bucket(cluster), new_bucket(gateway), cluster.nodes
     put_rows(cluster, "plant", 0, 10)
     need(not tool("backup", place, *old.flags()).returncode and not tool("restore", place, "--prepare", *new.flags()).returncode, "step 1")
     stop(cluster)
     need(CONTROL or not tool("backup", place, *old.flags()).returncode, "the backup in between")
+    # As if that backup could not close the bucket.
+    old.delete("cluster/landmarks/moved")
     start_on_empty_folders(cluster)
     put_rows(cluster, "plant", 10, 10)
     stop(cluster)

@@ -16,7 +16,7 @@ Siblings: bug_no_way_back_after_raise.py
 import itertools
 from pathlib import Path
 
-from cluster import product, wait_for
+from cluster import previous, previous_version, product, wait_for
 from finding import CONTROL, conclude
 from network import save
 from rig import START, command, count, folder, main_bucket, must, put_rows, small, stop
@@ -26,14 +26,15 @@ ROOT, columns = "catalog/checkpoint/root", itertools.count()
 
 def raise_and_lower() -> bytes:
     """Returns a root from in between."""
+    node.restart(product())
     must(cluster, "upgrade", "finalize")
     for _ in range(2):
         before = bucket.get(ROOT) if ROOT in bucket.keys(ROOT) else None
         while ROOT not in bucket.keys(ROOT) or bucket.get(ROOT) == before:
             save(cluster, node, "plant", f"wide c{next(columns)}=1 {START}")
     root = bucket.get(ROOT)
-    must(cluster, "upgrade", "lower", "--to", "0.7.0")
-    node.restart(product())
+    must(cluster, "upgrade", "lower", "--to", previous_version())
+    node.restart(previous())
     return root
 
 
@@ -46,8 +47,9 @@ with small("--grace", "0s") as cluster, folder() as place:
     stop(cluster)
     bucket.put(ROOT, old)
     if not CONTROL:
+        cluster.binary = previous()
         command(cluster, "repair", "--backup", place)
-    node.start(product())
+    node.start(previous())
     wait_for("the node to start or exit", lambda: node.ready() or not node.alive())
     if not node.alive():
         conclude(True, "the node exits: " + Path(node.entry["log"]).read_text().splitlines()[-1])

@@ -12,14 +12,11 @@ Cause: crates/server/src/routes/write.rs:135 reads InfluxDB 1's escapes at once,
 Siblings: `\\=` and `\\"` in the name of a table or a field fork that table or column in the same way.
 """
 
-import os
-from pathlib import Path
-
-from cluster import http, product, up
+from cluster import http, previous, product, up
 from finding import CONTROL, conclude
 
 LINE = b"disk,path=D:%slogs free=1 5" % (b"/" if CONTROL else b"\\\\")
-with up("--nodes", "2", "--store-nodes", "1", binary=Path(os.environ["WINDLASS_0_6_BINARY"])) as cluster:
+with up("--nodes", "2", "--store-nodes", "1", binary=previous()) as cluster:
     cluster.nodes[1].restart(product())
     for node in cluster.nodes:
         status, said = http(f"{node.url}/write?db=d", cluster.token, LINE)

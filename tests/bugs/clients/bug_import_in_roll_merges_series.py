@@ -12,10 +12,7 @@ Cause: src/client/write/send.rs:42 leaves the escapes to `/write`, where a token
 Siblings: any doubled backslash is halved in this way, so loading the file again after the roll counts such a point twice.
 """
 
-import os
-from pathlib import Path
-
-from cluster import product, up
+from cluster import previous, product, up
 from finding import CONTROL, conclude
 
 FILE = r"""# DML
@@ -23,7 +20,7 @@ FILE = r"""# DML
 disk,path=\\nas\logs free=1 1740787200000000000
 disk,path=\nas\logs free=2 1740787200000000000
 """
-with up("--nodes", "2", "--store-nodes", "1", binary=Path(os.environ["WINDLASS_0_6_BINARY"])) as cluster:
+with up("--nodes", "2", "--store-nodes", "1", binary=previous()) as cluster:
     assert cluster.write("d", "other v=1") == 204
     made = cluster.command("token", "create", "agent", "--write", "d", *(["--read", "d"] if CONTROL else []))
     assert made.returncode == 0, made

@@ -11,17 +11,15 @@ Got: it is in `plant`.
 Cause: src/client/write/send.rs, `aim_at_default` asks for the default policy even when `--db` names one, and 0.3.0 answers `autogen`.
 """
 
-import os
 import subprocess
-from pathlib import Path
 
-from cluster import product, up
+from cluster import previous, product, up
 from finding import CONTROL, conclude
 from rig import rows_of
 
 HEADING = "" if CONTROL else "# DML\n# CONTEXT-DATABASE: plant\n"
 
-with up("--nodes", "1", "--store-nodes", "1", binary=Path(os.environ["WINDLASS_0_6_BINARY"]).resolve()) as cluster:
+with up("--nodes", "1", "--store-nodes", "1", binary=previous()) as cluster:
     assert [cluster.write(db, "other v=0 1") for db in ("plant", "plant/year")] == [204, 204]
     (cluster.folder / "import.txt").write_text(f"{HEADING}t v=1 1740823200000000000\n")
     done = subprocess.run([product(), "write", "--db", "plant/year", "import.txt"], cwd=cluster.folder, timeout=120)

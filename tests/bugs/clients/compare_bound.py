@@ -13,7 +13,6 @@ import os
 import sys
 from datetime import date, datetime
 from decimal import Decimal
-from pathlib import Path
 from zoneinfo import ZoneInfo
 
 import cluster
@@ -165,7 +164,7 @@ def ask(connection, sql, values=None):
 
 with contextlib.ExitStack() as stack:
     connections = []
-    for binary in [cluster.product(), Path(os.environ["WINDLASS_0_6_BINARY"])]:
+    for binary in [cluster.product(), cluster.previous()]:
         running = stack.enter_context(cluster.up("--nodes", "1", "--store-nodes", "1", binary=binary))
         cluster.PORT += 2000
         assert post(running, "d", ROWS)[0] == 204

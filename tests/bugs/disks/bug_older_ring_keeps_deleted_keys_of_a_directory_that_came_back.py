@@ -28,7 +28,7 @@ with stores.store("---+---") as processes:
     time.sleep(1)
     for number in range(6):
         home[0].save(f"data/{number}/sub/new", b"new")
-    os.environ["WINDLASS_BINARY"] = os.environ["WINDLASS_0_8_BINARY"]
+    os.environ["WINDLASS_BINARY"] = os.environ["WINDLASS_PREVIOUS_BINARY"]
     stores.go_back(ring, copy)
     deleted, renewed = keys[:80], dict.fromkeys(keys[80:], b"again")
     for key, body in renewed.items():

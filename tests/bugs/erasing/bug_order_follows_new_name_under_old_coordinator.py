@@ -12,17 +12,14 @@ Cause: such a coordinator passes over `Hint::ResolvedAt`, and the asked node doe
 Siblings: bug_delete_follows_renamed_table.py, bug_final_order_follows_new_name.py
 """
 
-import os
-from pathlib import Path
-
-from cluster import product, up, wait_for
+from cluster import previous, product, up, wait_for
 from finding import CONTROL, conclude
 from network import coordinator
 from proxy import minio
 from rig import Rig, need
 from stall import stalled
 
-API, LAST, lost = "/api/v3/configure/", Path(os.environ["WINDLASS_0_6_BINARY"]), []
+API, LAST, lost = "/api/v3/configure/", previous(), []
 # For each database, a word of the order's deed, and the order.
 CASES = {
     "deleted": (b"delete rows", lambda it: it.call("POST", "/query", {"db": "deleted", "q": "DELETE FROM t WHERE host = 'a'"})),

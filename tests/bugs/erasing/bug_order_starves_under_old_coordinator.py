@@ -14,19 +14,17 @@ Siblings: bug_order_follows_new_name_under_old_coordinator.py
 """
 
 import itertools
-import os
 import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from cluster import Process, product, up
+from cluster import Process, previous, product, up
 from finding import CONTROL, conclude
 from network import call, coordinator, save, write
 from proxy import Request, minio
 
-FIRST, PUT_SECONDS = product() if CONTROL else Path(os.environ["WINDLASS_0_6_BINARY"]), 0.15
+FIRST, PUT_SECONDS = product() if CONTROL else previous(), 0.15
 # An order fails in about every second one. The first failure ends the run.
 MINUTES = 8
 ended, answers = threading.Event(), []

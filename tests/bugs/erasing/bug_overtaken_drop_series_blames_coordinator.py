@@ -10,15 +10,13 @@ Got: 503, "the coordinator runs a release that would also take a measurement's o
 Cause: crates/influxql/src/erase/mod.rs, `commit`. Where releases are mixed it takes every 404 for the guard's, also that of an overtaken statement.
 """
 
-import os
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-from cluster import product, up, wait_for
+from cluster import previous, product, up, wait_for
 from finding import CONTROL, conclude
 from rig import Rig
 
-LAST, DROP, ROUNDS = Path(os.environ["WINDLASS_0_6_BINARY"]), "DROP SERIES FROM t", 100
+LAST, DROP, ROUNDS = previous(), "DROP SERIES FROM t", 100
 
 with up("--nodes", "2", "--store-nodes", "1", "--", "--grace", "0s", binary=LAST) as cluster, ThreadPoolExecutor(1 if CONTROL else 2) as pool:
     it, (new, old) = Rig(cluster), cluster.nodes

@@ -5,16 +5,15 @@ Promise: U11 and U29; a roll sends "test queries … about recent rows of up to 
     (docs/limits.md). 0.8.0 finds them
 Takes: plain use: so many tables that their names cannot be fetched in 3 s
 Shows: 3 of 3
-Trigger: A database has 100,000 tables with rows, and the command reaches the cluster over a link of 1 MB/s. The control gives the same command with 0.8.0.
+Trigger: A database has 100,000 tables with rows, and the command reaches the cluster over a link of 1 MB/s. The control gives the same command with the previous release.
 Cause: `about` (src/upgrade/questions.rs:119) asks for all names, where 0.8.0 had `LIMIT 1000`. A reply that takes over 3 s counts as an empty list.
 Siblings: With no link between, 900,000 short names took 2.4 s.
 """
 
-import os
 import time
 
 from finding import CONTROL, conclude
-from rig import NEW, need, up, upgrade, within
+from rig import NEW, OLD, need, up, upgrade, within
 
 with up("--nodes", "2", "--store-nodes", "1", grace="200ms") as cluster:
     for first in range(0, 100_000, 5000):
@@ -28,7 +27,7 @@ with up("--nodes", "2", "--store-nodes", "1", grace="200ms") as cluster:
     for name in cluster.names:
         flags = cluster.faulty(name, narrow)
         cluster.restart(name, NEW, *flags)
-    driver = os.environ["WINDLASS_0_8_BINARY"] if CONTROL else NEW
+    driver = OLD if CONTROL else NEW
     roll = upgrade.Roll([driver, "upgrade", "roll", "--url", flags[1], "--token", cluster.token, "--window", "1s", "--exec", "false"], cluster.folder)
     cluster.children.append(roll.child)
     roll.wait()

@@ -24,7 +24,7 @@ CONFIGURE, TABLE = "/api/v3/configure/", {"db": "plant", "table": "t"}
 rig = Rig(2, "--grace", "0s", stores=1)
 first, new = rig.nodes
 if not CONTROL:
-    first.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
+    first.argv[0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
 
 with rig:
     assert new.call("POST", CONFIGURE + "database", {"db": "plant", "retention_period": "9d"})[0] == 200

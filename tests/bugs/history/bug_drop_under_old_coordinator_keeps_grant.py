@@ -25,7 +25,7 @@ CONFIGURE = "/api/v3/configure/"
 rig = Rig(2, stores=1)
 old, new = rig.nodes
 if not CONTROL:
-    old.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
+    old.argv[0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
 with rig:
     new.save("plant", "t v=1i")
     assert rig.coordinator() is old

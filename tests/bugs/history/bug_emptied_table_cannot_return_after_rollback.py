@@ -23,7 +23,7 @@ CONFIGURE, TABLE = "/api/v3/configure/", {"db": "plant", "table": "t"}
 
 rig = Rig(2, "--grace", "0s", stores=1)
 old, new = rig.nodes
-old.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
+old.argv[0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
 
 
 def hand_over(node: Process) -> None:

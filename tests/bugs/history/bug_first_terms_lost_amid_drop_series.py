@@ -27,7 +27,7 @@ CONFIGURE, ROUNDS = "/api/v3/configure/", 200
 rig = Rig(2, "--grace", "0s", stores=1)
 first, new = rig.nodes
 if not CONTROL:
-    first.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
+    first.argv[0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
 
 
 def send(method: str, path: str, body: Any = None) -> int:

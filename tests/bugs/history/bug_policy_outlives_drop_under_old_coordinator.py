@@ -25,7 +25,7 @@ ROUNDS = 100
 rig = Rig(2, "--grace", "0s", stores=1)
 first, new = rig.nodes
 if not CONTROL:
-    first.argv[0] = os.environ["WINDLASS_0_6_BINARY"]
+    first.argv[0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
 
 
 def send(statement: str) -> tuple[int, str]:

@@ -23,7 +23,7 @@ lost = []
 for dropped in "table?table=t&", "database?":
     rig = Rig(3, "--grace", "100ms")
     founder, new = rig.nodes[0], os.environ["WINDLASS_BINARY"]
-    founder.argv[0] = os.environ["WINDLASS_0_7_BINARY"]
+    founder.argv[0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
     with rig:
         assert founder.call("POST", "/api/upgrade/hold")[0] == 200
         founder.stop(signal.SIGTERM)

@@ -11,16 +11,13 @@ Got: the earlier values, whichever node is asked.
 Cause: a node of 0.5.0 or 0.6.0 neither hands its values over nor asks for those of others, and never uses them up.
 """
 
-import os
-from pathlib import Path
-
-from cluster import product, up
+from cluster import previous, product, up
 from finding import CONTROL, conclude
 from network import save
 from prepared import Spread
 from rig import need
 
-with up("--nodes", "2", "--store-nodes", "1", binary=product() if CONTROL else Path(os.environ["WINDLASS_0_6_BINARY"])) as cluster:
+with up("--nodes", "2", "--store-nodes", "1", binary=product() if CONTROL else previous()) as cluster:
     old, new = cluster.nodes
     save(cluster, old, "plant", "t v=1")
     if not CONTROL:

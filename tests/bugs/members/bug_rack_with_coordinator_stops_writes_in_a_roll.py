@@ -4,7 +4,7 @@ Kind: outage
 Promise: W7 (a writer that the store fails gives its stream up)
 Takes: ordinary fault, in a roll from 0.7.0 or after a lowering
 Shows: always
-Trigger: Twelve nodes are held at level 67. The four oldest and the writer lose their links to the store. The control cuts off only the writer.
+Trigger: Twelve nodes are held at the previous release's level. The four oldest and the writer lose their links to the store. The control cuts off only the writer.
 Cause: crates/log/src/exchange.rs, `doubt`. The sealer excuses a silent coordinator if its own read of the tail is slow. That read goes through the writer.
 Siblings: bug_rack_without_store_evicted_in_pairs.py
 """
@@ -23,7 +23,7 @@ WATCHED, LIMIT = 60, 20
 rig = Rig(12, "--grace", "0s")
 founder, *later = rig.nodes
 del rig.nodes[1:]
-this, founder.argv[0] = founder.argv[0], os.environ["WINDLASS_0_7_BINARY"]
+this, founder.argv[0] = founder.argv[0], os.environ["WINDLASS_PREVIOUS_BINARY"]
 with rig:
     founder.save("plant0", "t v=1i 1")
     assert founder.call("POST", "/api/upgrade/hold")[0] == 200

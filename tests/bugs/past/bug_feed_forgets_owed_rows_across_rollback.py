@@ -14,11 +14,12 @@ Cause: Release 0.8.0 hands the cursor's mark on. `look` (crates/feed/src/step.rs
 import os
 import time
 
-from cluster import product
+from cluster import lower, product
 from finding import CONTROL, conclude
 from rig import DAY, count, follow, need, site
 
 with site() as plant:
+    lower(plant.folder)
     plant.save("plant", "meter kwh=0")
     _, cursor = follow(plant, "plant")
     plant.save("plant", f"meter kwh=5 {time.time_ns() - 10 * DAY}")
@@ -28,7 +29,7 @@ with site() as plant:
     lines, cursor = follow(plant, "plant", cursor)
     for is_back in (True, False):
         plant.kill(*plant.nodes)
-        plant.nodes[0].entry["argv"][0] = os.environ["WINDLASS_0_8_BINARY"] if is_back and not CONTROL else str(product())
+        plant.nodes[0].entry["argv"][0] = os.environ["WINDLASS_PREVIOUS_BINARY"] if is_back and not CONTROL else str(product())
         plant.revive()
         plant.await_ready()
         if is_back:

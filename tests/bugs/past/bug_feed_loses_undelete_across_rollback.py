@@ -17,10 +17,12 @@ Siblings: rolling/bug_feed_loses_undelete_between_releases.py, in which 0.8.0 ru
 import os
 from concurrent.futures import ThreadPoolExecutor
 
+from cluster import lower
 from finding import CONTROL, conclude
 from rig import count, follow, need, order, site
 
 with site(nodes=2, latency="150,30") as plant, ThreadPoolExecutor() as pool:
+    lower(plant.folder)
     for part in range(4):
         plant.save("plant", "\n".join(f"meter,id=m{number} kwh=1 {10**18 + part}" for number in range(100_000)))
     order(plant, "POST", "delete", {"db": "plant", "table": "meter", "start": "2000-01-01T00:00:00Z"})
@@ -31,7 +33,7 @@ with site(nodes=2, latency="150,30") as plant, ThreadPoolExecutor() as pool:
     lines, cursor = follow(plant, "plant", cursor)
     need(not undelete.done(), "an undelete that is under way")
     undelete.result()
-    plant.nodes[0].restart(None if CONTROL else os.environ["WINDLASS_0_8_BINARY"])
+    plant.nodes[0].restart(None if CONTROL else os.environ["WINDLASS_PREVIOUS_BINARY"])
     need(count(plant, "plant", "meter") == 400_000, "the rows to be back")
     events = [it.get("event") for it in lines + follow(plant, "plant", cursor)[0]]
     conclude("undelete" not in events, f"400,000 rows are back, and the consumer has caught up with the events {events}")

@@ -13,12 +13,14 @@ import os
 import time
 from collections import Counter
 
+from cluster import lower
 from finding import CONTROL, conclude
 from rig import DAY, follow, need, order, site
 
 ROWS = 60_000
 
 with site() as plant:
+    lower(plant.folder)
     plant.save("plant", "other v=1")
     _, cursor = follow(plant, "plant")
     old = time.time_ns() - 10 * DAY
@@ -42,7 +44,7 @@ with site() as plant:
     others = {"meter.young": 1, "meter.third": 1, "other.v": 1}
     wanted = [others | {"meter.kwh": ROWS, "meter.second": 1}, {}, {}] if CONTROL else [others, {"second.second": 1}, {"first.kwh": ROWS * 2 // 3}]
     plant.kill(*plant.nodes)
-    plant.nodes[0].entry["argv"][0] = os.environ["WINDLASS_0_8_BINARY"]
+    plant.nodes[0].entry["argv"][0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
     plant.revive()
     plant.await_ready()
     handed_on = follow(plant, "plant", cursors[1])[1]

@@ -10,12 +10,10 @@ Cause: crates/flight/src/parameters.rs:46 puts such a decimal into the ticket as
 Siblings: Infinity and NaN, `LIMIT ?`, and the tickets of 0.7.0.
 """
 
-import os
 from decimal import Decimal
-from pathlib import Path
 
 from adbc_driver_flightsql import dbapi
-from cluster import product, up
+from cluster import previous, product, up
 from finding import CONTROL
 from rig import DB, report, save
 
@@ -39,7 +37,7 @@ def count(condition: str, bound_at: int, run_at: int) -> int | str:
         return cursor.fetchall()[0][0]
 
 
-with up("--nodes", "2", "--store-nodes", "1", "--", "--memory", "512MiB", binary=Path(os.environ["WINDLASS_0_6_BINARY"])) as cluster:
+with up("--nodes", "2", "--store-nodes", "1", "--", "--memory", "512MiB", binary=previous()) as cluster:
     cluster.nodes[NEW].restart(product())
     save(cluster, *(f"turbine,id={number} starts={3 * number}i 1" for number in range(12)))
     faults = {}

@@ -4,7 +4,7 @@ Kind: loss
 Promise: E19, PA1 and PA8, "`windlass undelete` takes it back within `--undo-window`" (docs/managing-data.md). 0.8.0 keeps it
 Takes: plain use: a clean-up of 20,000 series in the last 4,096 entries before the raise
 Shows: in each round whose horizon stays at its first cut
-Trigger: On 0.7.0, 21 InfluxQL statements delete 990 series each from `crm`. The node is upgraded and the level raised. Rows of `plant` are deleted by mistake,
+Trigger: At level 67, 21 InfluxQL statements delete 990 series each from `crm`. The cluster is migrated. Rows of `plant` are deleted by mistake,
     with a day to undo that, and `crm` gets one delete with `--now`. The node is restarted, only so that the janitor's half-hourly pass comes at once.
     The control has 19 statements.
 Cause: `before_the_past` (crates/shard/src/past/scrub/unrecorded.rs) records up to `MAX_DELETES_PER_DATABASE` earlier deletes as `Final`. That is all
@@ -15,12 +15,14 @@ Siblings: past/bug_final_deletes_elsewhere_end_undo.py, which takes 20,001 final
 import time
 import urllib.parse
 
+from cluster import lower_to_67
 from finding import CONTROL, conclude
-from rig import LAST, NEW, START, need, site, within
+from rig import NEW, OLD, START, need, site, within
 
 # If the horizon moves past its first cut at once, nothing is recorded. That is a race, so such a round is given up.
 for _ in range(60):
-    with site("--flush-interval", "2s", binary=LAST) as plant:
+    with site("--flush-interval", "2s", binary=OLD) as plant:
+        lower_to_67(plant.cluster.folder)
         plant.save("plant", f"turbine,id=a kw=1 {START}\nturbine,id=b kw=1 {START}")
         for table in range(19 if CONTROL else 21):
             plant.save("crm", "\n".join(f"visit{table},customer={name} pages=1i {START}" for name in ["kept", *(f"c{n}" for n in range(990))]))

@@ -17,7 +17,7 @@ import os
 from finding import CONTROL, conclude
 from rig import NEW, START, need, site
 
-ROWS, REQUESTS, PREVIOUS = 100_000, 30, os.environ["WINDLASS_0_8_BINARY"]
+ROWS, REQUESTS, PREVIOUS = 100_000, 30, os.environ["WINDLASS_PREVIOUS_BINARY"]
 
 with site(binary=PREVIOUS, nodes=2) as plant:
     plant.cluster.restart(plant.cluster.names[1], PREVIOUS if CONTROL else NEW)

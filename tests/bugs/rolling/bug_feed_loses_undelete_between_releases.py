@@ -20,7 +20,7 @@ from rig import NEW, START, Site, need, site, within
 
 ROWS, PARTS = 100_000, 6
 
-with site(binary=os.environ["WINDLASS_0_8_BINARY"], nodes=2) as old, ThreadPoolExecutor(1) as operator:
+with site(binary=os.environ["WINDLASS_PREVIOUS_BINARY"], nodes=2) as old, ThreadPoolExecutor(1) as operator:
     new = Site(old.cluster)
     new.node = old.cluster.names[1]
     old.cluster.restart(new.node, NEW)

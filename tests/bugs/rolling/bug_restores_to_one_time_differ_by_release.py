@@ -6,20 +6,22 @@ Takes: a failed writer, and two restores to a time before its failover, while bo
 Shows: always
 Trigger: The nodes are killed just after 19 writes. One comes back as 0.8.0. Each of two restores the database to a time in the outage. In the control
     none is of 0.8.0.
-Expected: the same rows. Only if the copy of 0.8.0 lacks some may this release refuse, with that reason and no copy. Once no node runs 0.8.0 it restores all.
+Expected: all rows in each copy.
 Cause: A node of this release adds the writes that no cut had yet (crates/shard/src/past/restore/moment.rs). One of 0.8.0 takes the last cut.
 """
 
 import os
 import time
 
+from cluster import lower
 from finding import CONTROL, conclude
 from rigs import rig_of
 
 sites = rig_of("sites")
-REFUSAL = "a node of release 0.8.0 would restore that time without its last writes"
+
 
 with sites.site(nodes=2) as east:
+    lower(east.folder)
     east.save("plant", "t v=0i 0")
     east.save("quiet", "t v=0i 0")
     time.sleep(3)
@@ -29,25 +31,21 @@ with sites.site(nodes=2) as east:
     at = sites.rfc3339(time.time() + 3)
     time.sleep(5)
     if not CONTROL:
-        east.nodes[0].entry["argv"][0] = os.environ["WINDLASS_0_8_BINARY"]
+        east.nodes[0].entry["argv"][0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
     east.revive()
     east.await_ready()
 
-    def restored(db, number, name, may_be_refused=False):
-        """The rows of a copy, or None if it is refused on account of release 0.8.0."""
+    def restored(db, number, name):
         done = east.command("restore", "--db", db, "--at", at, "--as", name, "--url", east.nodes[number].url, "--token", east.token)
-        if may_be_refused and done.returncode == 1 and REFUSAL in done.stderr:
-            assert str(east.sql(name, "SELECT 1")).startswith("404"), "a refused restore has left a database"
-            return None
         assert done.returncode == 0, done.stderr
         return east.sql(name, "SELECT count(*) AS n FROM t")[0]["n"]
 
-    rows = [restored("plant", 1, "plant1", may_be_refused=not CONTROL), restored("plant", 0, "plant0")]
+    rows = [restored("plant", 1, "plant1"), restored("plant", 0, "plant0")]
     quiet = [restored("quiet", number, f"quiet{number}") for number in (1, 0)]
     east.kill(east.nodes[0])
     east.nodes[0].entry["argv"][0] = east.nodes[1].entry["argv"][0]
     east.revive()
     east.await_ready()
     later = restored("plant", 1, "later")
-    differ = (rows[1] == 20 if rows[0] is None else rows[0] != rows[1]) or quiet != [1, 1] or later != 20
+    differ = rows != [20, 20] or quiet != [1, 1] or later != 20
     conclude(differ, f"of 20 rows, the copies have {rows}, and {later} after the roll; those of a quiet database have {quiet} of 1")

@@ -5,7 +5,7 @@ Promise: P1, "`verify` then finds the bucket sound", and B6
 Takes: plain use
 Shows: always. Release 0.8.0 does not check the past's segments, and calls the same bucket sound
 Trigger: At level 67, a shard is split, and its heirs compact its segment some seconds apart. A minute later the first heir deletes that segment, and the
-    level is raised just then, as at the end of an upgrade from 0.7.0. In the control it is raised once the second heir's minute is over too.
+    level is raised just then, as at the end of an upgrade from 0.7.0. In the control it is migrated once the second heir's minute is over too.
 Cause: Each heir finds that none lists the segment, waits 30 s for unknown scans, and calls `delete_unlisted` (`sweep_ancestors`, crates/shard/src/sweep.rs).
     By then the second sees a horizon, so it puts a marker for a segment that is gone, and that no cut ever listed. `damage_of`
     (crates/shard/src/audit/kept.rs) takes that for a lost segment of the past.
@@ -13,15 +13,17 @@ Siblings: A raise after a lowering, in which all heirs rewrite at once, and a lo
     `--undo-window`, if the janitor deletes the segment between the two heirs' markers.
 """
 
+import signal
 import time
 
+from cluster import lower_to_67
 from finding import CONTROL, conclude
-from rig import START, need, site, within
+from rig import NEW, OLD, START, need, site, within
 from rigs import rig_of
 
 APART = 6
 
-with site("--flush-interval", "10m", "--split-above", "2000", "--balance-interval", "500ms", nodes=2) as plant:
+with site("--flush-interval", "10m", "--split-above", "2000", "--balance-interval", "500ms", binary=OLD, nodes=2) as plant:
     cluster = plant.cluster
     entry = cluster.entries[plant.node]
     url, name = (entry["argv"][entry["argv"].index(flag) + 1] for flag in ("--store", "--store-bucket"))
@@ -37,7 +39,7 @@ with site("--flush-interval", "10m", "--split-above", "2000", "--balance-interva
         save()
         return len({row.get("owner") for row in plant.rows("plant", "SELECT owner FROM system.shards")} - {None}) > 1
 
-    need(within(30, lambda: plant.must("POST", "/api/upgrade/lower?to=0.7.0")["committed_level"] == 67), "the level did not fall")
+    lower_to_67(cluster.folder)
     save()
     for node in cluster.names:
         on(node, "flush")
@@ -51,7 +53,10 @@ with site("--flush-interval", "10m", "--split-above", "2000", "--balance-interva
         time.sleep(APART)
     need(within(90, lambda: not inherited & set(bucket.keys("shard/"))), "the inherited segment was not deleted")
     time.sleep(APART + 2 if CONTROL else 0)
-    plant.must("POST", "/api/upgrade/finalize")
+    for node in cluster.names:
+        cluster.stop(node, signal.SIGKILL)
+    for node in cluster.names:
+        cluster.restart(node, NEW)
     time.sleep(APART + 2)
     need(plant.rows("plant", "SELECT count(*) AS n FROM meter") == [{"n": 1000}], "rows are missing")
     done = cluster.run("verify")

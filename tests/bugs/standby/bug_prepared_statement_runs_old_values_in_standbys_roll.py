@@ -10,11 +10,11 @@ Cause: `Departures::seats` (crates/sql/src/bindings.rs) goes by `Head::losses` (
 Siblings: bug_prepared_statement_runs_old_values_at_standby.py. By reading, a new node that is killed is not counted either while one of 0.8.0 leads.
 """
 
-import os
 import sys
 from pathlib import Path
 
 import cluster
+from cluster import lower, previous
 from finding import CONTROL, conclude
 from rig import SMALL, site
 
@@ -22,9 +22,11 @@ sys.path.append(str(Path(cluster.__file__).parent / "known"))
 from prepared import Spread  # noqa: E402
 
 with site(*SMALL, nodes=1) as east, site(*SMALL, number=1, of=east) as west:
+    lower(east.folder)
+    west.catch_up()
     east.save("plant", "t v=1i 1")
     new, old = west.nodes
-    old.restart(None if CONTROL else Path(os.environ["WINDLASS_0_8_BINARY"]))
+    old.restart(None if CONTROL else previous())
     west.catch_up()
     statement = Spread(west, new)
     statement.bind(new, "earlier")

@@ -12,6 +12,7 @@ Cause: Beside 0.8.0 the feed tells of an undelete as it begins, so twice here. E
 import os
 import time
 
+from cluster import lower
 from finding import CONTROL, conclude
 from rig import SMALL, column, link_cut, need, site
 from rigs import rig_of
@@ -21,6 +22,8 @@ FLAGS = (*SMALL, "--grace", "0s", "--flush-interval", "1s")
 DELETE = ("delete", "--db", "plant", "t", "--stop", "2024-01-01T00:00:40Z")
 
 with site(*FLAGS, nodes=1) as east, site(*FLAGS, number=1, of=east) as west:
+    lower(east.folder)
+    west.catch_up()
     east.save("plant", "t v=0i 0")
     west.catch_up()
     with link_cut(east, west):
@@ -29,7 +32,7 @@ with site(*FLAGS, nodes=1) as east, site(*FLAGS, number=1, of=east) as west:
         west.must("standby", "promote")
         west.await_ready()
     west.kill(west.nodes[1])
-    west.nodes[1].entry["argv"][0] = os.environ["WINDLASS_0_8_BINARY"]
+    west.nodes[1].entry["argv"][0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
     west.revive()
     west.await_ready()
     west.must(*DELETE)

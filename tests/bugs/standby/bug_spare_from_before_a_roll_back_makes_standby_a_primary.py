@@ -9,9 +9,7 @@ Cause: 0.8.0 keeps no `site/spare`, and `from_spare` in crates/standby/src/head.
 Siblings: spare_from_before_a_roll_back_shows_old_cut, stale_spare_takes_standby_back_in_time.
 """
 
-import os
-from pathlib import Path
-
+from cluster import lower, previous
 from finding import CONTROL, conclude
 from rig import last_words, pair, restart_without_head
 from rigs import rig_of
@@ -19,8 +17,10 @@ from rigs import rig_of
 backup = rig_of("backup")
 
 with pair("--grace", "0s") as (east, west):
+    lower(east.folder)
+    west.catch_up()
     east.save("plant", "t v=1i 1")
-    east.nodes[0].restart(None if CONTROL else Path(os.environ["WINDLASS_0_8_BINARY"]))
+    east.nodes[0].restart(None if CONTROL else previous())
     west.catch_up()
     west.must("standby", "switch")
     east.await_role("standby")

@@ -9,17 +9,18 @@ Cause: 0.8.0 keeps no `site/spare`, and `from_spare` in crates/standby/src/head.
 Siblings: spare_from_before_a_roll_back_makes_standby_a_primary, stale_spare_takes_standby_back_in_time.
 """
 
-import os
 import time
-from pathlib import Path
 
+from cluster import lower, previous
 from finding import CONTROL, conclude
 from rig import column, last_words, need, pair, restart_without_head
 
 with pair("--grace", "0s") as (east, west):
+    lower(east.folder)
+    west.catch_up()
     east.save("plant", "t v=1i 1")
     west.catch_up()
-    west.nodes[0].restart(None if CONTROL else Path(os.environ["WINDLASS_0_8_BINARY"]))
+    west.nodes[0].restart(None if CONTROL else previous())
     time.sleep(8)
     east.save("plant", "t v=2i 2")
     west.catch_up()

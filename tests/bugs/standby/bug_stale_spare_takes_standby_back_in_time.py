@@ -14,10 +14,9 @@ Siblings: Seen too at a site that went back to 0.8.0, handed over in a switch, a
     spare's puts take over `SPARE_PATIENCE`.
 """
 
-import os
 import time
-from pathlib import Path
 
+from cluster import lower, previous
 from finding import CONTROL, conclude
 from rig import SMALL, attempt, need, site
 from rigs import rig_of
@@ -25,9 +24,11 @@ from rigs import rig_of
 SQL, BOTH = "SELECT v FROM t ORDER BY time", (200, [{"v": 1}, {"v": 2}])
 
 with site(*SMALL, nodes=1) as east, site(*SMALL, "--grace", "0s", number=1, of=east) as west:
+    lower(east.folder)
+    west.catch_up()
     east.save("plant", "t v=1i 1")
     leader, new = west.nodes
-    leader.restart(None if CONTROL else Path(os.environ["WINDLASS_0_8_BINARY"]))
+    leader.restart(None if CONTROL else previous())
     new.stop()
     time.sleep(1.5)
     new.start()

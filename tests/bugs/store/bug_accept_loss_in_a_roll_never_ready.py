@@ -23,7 +23,7 @@ from rig import binary, soon, store, tally, unreadable, until_ready
 new = binary()
 with store() as processes:
     first, *upgraded = processes.add("---")
-    os.environ["WINDLASS_BINARY"] = new if CONTROL else os.environ["WINDLASS_0_6_BINARY"]
+    os.environ["WINDLASS_BINARY"] = new if CONTROL else os.environ["WINDLASS_PREVIOUS_BINARY"]
     first.start()
     os.environ["WINDLASS_BINARY"] = new
     for process in upgraded:

@@ -19,7 +19,7 @@ import time
 from finding import CONTROL, conclude
 from rig import Process, binary, soon, store, until_ready
 
-NEW, OLD = binary(), os.environ["WINDLASS_0_8_BINARY"]
+NEW, OLD = binary(), os.environ["WINDLASS_PREVIOUS_BINARY"]
 
 
 def start(process: Process, release: str) -> None:

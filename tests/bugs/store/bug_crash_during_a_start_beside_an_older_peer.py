@@ -29,7 +29,7 @@ def inode(path: Path) -> int | None:
 
 with store() as processes:
     crashing, peer, down = processes.add("---")
-    for process, release in [(peer, os.environ["WINDLASS_0_8_BINARY"]), (down, binary()), (crashing, binary())]:
+    for process, release in [(peer, os.environ["WINDLASS_PREVIOUS_BINARY"]), (down, binary()), (crashing, binary())]:
         os.environ["WINDLASS_BINARY"] = release
         process.start()
     until_ready(processes.all)

@@ -4,22 +4,23 @@ Kind: outage
 Promise: L5, "A node stays within `--memory`". This is part of R56
 Takes: plain use
 Shows: 3 runs of 3
-Trigger: Release 0.6.0 stores a reading from each of 4 million meters. A node of 320 MiB sums them, and then compacts them. The control has 30,000.
+Trigger: The previous release, at level 67, stores a reading from each of 4 million meters. A node of 320 MiB sums them, and then compacts them. The control has 30,000.
 Cause: Only indexes of the third format can be read in bands, and nothing bounded the others. A merge sorted them anew in 128 MiB on any node.
 Siblings: The first step of a rollup over such segments.
 """
 
 import os
 
-from cluster import product
+from cluster import lower_to_67, previous, product
 from finding import CONTROL, conclude
 from generate import ONE_NODE, START, load, watched
 from rig import SMALLEST_MIB, Lone, is_past_smallest, need
 
 METERS, LINES = 30_000 if CONTROL else 4_000_000, 10_000
-new, os.environ["WINDLASS_BINARY"] = product(), os.environ["WINDLASS_0_6_BINARY"]
+new, os.environ["WINDLASS_BINARY"] = product(), str(previous())
 
 with watched(*ONE_NODE, serve="--memory 2GiB") as (cluster, watchdog):
+    lower_to_67(cluster.folder)
     node = Lone(cluster, watchdog)
     lines = (f"meter,id=m{number} kwh={number}i {START}" for number in range(METERS))
     load(cluster, "plant", ("\n".join(next(lines) for _ in range(LINES)).encode() for _ in range(METERS // LINES)), writers=1)

@@ -10,18 +10,15 @@ Cause: src/upgrade/observer.rs went by the answers alone, in which one correctio
 Siblings: bug_one_correction_turns_sound_release_back.py, at levels that have no feed
 """
 
-import os
 import threading
 import time
 
 from finding import CONTROL, conclude
-from rig import NEW, SECOND, doubled, need, up, version_of
-
-EARLIER = os.environ.get("WINDLASS_0_8_BINARY", "")
+from rig import NEW, OLD, SECOND, doubled, need, up, version_of
 
 
 def passes(event: str) -> bool:
-    with up(EARLIER) as rig:
+    with up(OLD) as rig:
         start, restarted, is_wrong = int(time.time()), [], threading.Event()
 
         def forecast(name: str, field: str) -> None:
@@ -42,7 +39,7 @@ def passes(event: str) -> bool:
                 need(rig.run("delete", "--db", "site", "forecast", "--tag", "id=a").returncode == 0, "the rows were not deleted")
 
         forecast(rig.names[0], "kw=0.5")
-        roll = rig.roll("--to", version_of(NEW), "--exec", rig.command(upgrade), "--undo-exec", rig.into(EARLIER))
+        roll = rig.roll("--to", version_of(NEW), "--exec", rig.command(upgrade), "--undo-exec", rig.into(OLD))
         need(roll.wait() == 0 or "before the roll" in roll.said, "the roll stopped for another reason")
         return roll.child.returncode == 0
 

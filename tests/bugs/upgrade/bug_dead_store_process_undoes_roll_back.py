@@ -15,16 +15,13 @@ Siblings: A roll in either direction that is interrupted among the store's proce
     A node that is killed as it goes back leads to the same last line.
 """
 
-import os
 import signal
 
 from finding import CONTROL, conclude
-from rig import NEW, last_line, need, up, version_of
+from rig import NEW, OLD, last_line, need, up, version_of
 
-LAST = os.environ["WINDLASS_0_6_BINARY"]
-
-with up(LAST, stores=3) as rig:
-    need(rig.run("upgrade", "hold", binary=LAST).returncode == 0, "a hold")
+with up(OLD, stores=3) as rig:
+    need(rig.run("upgrade", "hold", binary=OLD).returncode == 0, "a hold")
     rig.fill()
     need(rig.roll("--binary", NEW, "--no-judge").wait() == 0, "the roll forward")
     checked = []
@@ -34,7 +31,7 @@ with up(LAST, stores=3) as rig:
             rig.stop("store3", signal.SIGKILL)
         checked.append(name)
 
-    roll = rig.roll("--binary", LAST, "--check", rig.command(kill_at_first_check))
+    roll = rig.roll("--binary", OLD, "--check", rig.command(kill_at_first_check))
     status = roll.wait()
     need(checked, "the check ran")
     versions, ending = sorted(rig.versions().values()), last_line(roll.said)[:60]

@@ -10,17 +10,15 @@ Cause: src/upgrade/questions.rs, `last_erasure`, looks for the table's name in t
 Siblings: bug_correction_or_delete_is_blamed_despite_the_feed.py
 """
 
-import os
 import time
 from urllib.parse import urlencode
 
 from finding import CONTROL, conclude
-from rig import NEW, SECOND, need, up, version_of
+from rig import NEW, OLD, SECOND, need, up, version_of
 
-EARLIER = os.environ.get("WINDLASS_0_8_BINARY", "")
 OTHERS = [f"substation_transformer_readings_{number}" for number in range(10)]
 
-with up(EARLIER) as rig:
+with up(OLD) as rig:
     start, restarted = int(time.time()), []
 
     def fill(name: str, tables: list[str]) -> None:
@@ -42,7 +40,7 @@ with up(EARLIER) as rig:
     fill(rig.names[0], OTHERS)
     delete(rig.names[0], "DELETE WHERE time < now()")
     fill(rig.names[0], ["turbine"])
-    roll = rig.roll("--to", version_of(NEW), "--exec", rig.command(upgrade), "--undo-exec", rig.into(EARLIER))
+    roll = rig.roll("--to", version_of(NEW), "--exec", rig.command(upgrade), "--undo-exec", rig.into(OLD))
     need(roll.wait() == 0 or "before the roll" in roll.said, "the roll stopped for another reason")
     has_passed = roll.child.returncode == 0
 conclude(not has_passed, f"whether the roll of a sound release passed: {has_passed}")

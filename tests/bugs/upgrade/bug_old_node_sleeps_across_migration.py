@@ -1,10 +1,10 @@
-"""A node of 0.6.0 that is paused while its cluster is migrated acknowledges writes that nobody replays.
+"""A node of an earlier release that is paused while its cluster is migrated acknowledges writes that nobody replays.
 
 Kind: loss
 Promise: P1
 Takes: a pause
 Shows: never. It guards the migration, and was not found as a bug
-Trigger: 0.6.0 runs a cluster that is held at level 32, under writes. It is paused, a node with --migrate opens the cluster and takes writes, and
+Trigger: The previous release runs a cluster that is held at level 67, under writes. It is paused, a node with --migrate opens the cluster and takes writes, and
     the old one is resumed. In the control it is killed.
 Expected: While the old node runs, the new one exits and names the step. Afterwards each acknowledged row is there, and none that got 503.
 Cause: none. The migration's entry evicts the old node, which reads the catalog's tail after each put.
@@ -13,16 +13,15 @@ Siblings: none seen.
 
 import copy
 import itertools
-import os
 import signal
 import threading
 import time
 from pathlib import Path
 
-from cluster import Process, http, wait_for
+from cluster import Process, http, lower_to_67, previous, previous_version, product, up, wait_for
 from finding import CONTROL, conclude
 from rig import need
-from stored import starts, stored
+from stored import starts
 
 answers: dict[int, int] = {}
 times, done = itertools.count(1), threading.Event()
@@ -47,7 +46,8 @@ def start_writers(node: Process) -> list[threading.Thread]:
     return threads
 
 
-with stored("held-at-32") as (cluster, _):
+with up("--nodes", "1", "--store-nodes", "1", "--", "--grace", "0s", "--flush-interval", "1h", binary=previous()) as cluster:
+    lower_to_67(cluster.folder)
     (old,) = cluster.nodes
     new = Process(copy.deepcopy(old.entry))
     new.url, new.entry["log"] = "http://127.0.0.1:7181", str(cluster.folder / "new.log")
@@ -56,9 +56,8 @@ with stored("held-at-32") as (cluster, _):
     new.entry["env"] = {name: value.replace("node1", "new") for name, value in new.entry["env"].items()}
     cluster.nodes.append(new)
     cluster.processes.append(new)
-    old.start(Path(os.environ["WINDLASS_0_6_BINARY"]))
-    wait_for("the old node", old.ready)
-    need(cluster.status()["committed_level"] == 32, "the hold")
+    argv[0] = str(product())
+    need(cluster.status()["committed_level"] == 67, "the lowering")
     writers = start_writers(old)
     await_acknowledgements(50)
     has_started, said = starts(new), Path(new.entry["log"]).read_text()
@@ -70,7 +69,7 @@ with stored("held-at-32") as (cluster, _):
     await_acknowledgements(50)
     if not CONTROL:
         old.send(signal.SIGCONT)
-        wait_for("the old node to join again", lambda: b'"0.6.0"' in http(f"{new.url}/api/cluster", cluster.token)[1])
+        wait_for("the old node to join again", lambda: previous_version().encode() in http(f"{new.url}/api/cluster", cluster.token)[1])
     await_acknowledgements(200)
     done.set()
     for writer in writers:

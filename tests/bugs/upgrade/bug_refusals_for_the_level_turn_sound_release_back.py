@@ -18,11 +18,11 @@ import json
 import time
 
 from finding import CONTROL, conclude
-from rig import LAST, NEW, call, last_line, need, up, version_of
+from rig import NEW, OLD, call, last_line, need, up, version_of
 
 STATEMENT = "SELECT nothing FROM turbine" if CONTROL else "CREATE VIEW power AS SELECT id, kw FROM turbine"
 
-with up(LAST, "--memory", "700MiB", nodes=2) as rig:
+with up(OLD, "--memory", "700MiB", nodes=2) as rig:
     rig.fill()
 
     def asker(name: str):
@@ -32,7 +32,7 @@ with up(LAST, "--memory", "700MiB", nodes=2) as rig:
 
     statuses = [rig.client(asker(name), 0.05) for name in rig.names * 3]
     time.sleep(1)
-    roll = rig.roll("--to", version_of(NEW), "--exec", rig.into(NEW), "--undo-exec", rig.into(LAST), "--stop-after", "canary", window="2s")
+    roll = rig.roll("--to", version_of(NEW), "--exec", rig.into(NEW), "--undo-exec", rig.into(OLD), "--stop-after", "canary", window="2s")
     is_blamed = roll.wait() != 0 and "failed, where" in roll.said
     # A debug build, or a crowded machine, can also get a verdict for its speed.
     need(roll.child.returncode == 0 or "the verdict is bad" in roll.said, roll.said)

@@ -12,14 +12,11 @@ Got: "the backup's catalog is damaged, so the rows of its streams are left out",
 Cause: crates/shard/src/audit/unflushed.rs (`settled`) takes a catalog that it cannot open for a damaged one, also when its level is the reason. 0.8.0 has the same code.
 """
 
-import os
-from pathlib import Path
-
-from cluster import product
+from cluster import previous, previous_version, product
 from finding import CONTROL, conclude
 from rigs import rig_of
 
-rig, LAST = rig_of("backup"), Path(os.environ["WINDLASS_0_7_BINARY"])
+rig, LAST = rig_of("backup"), previous()
 
 with rig.small("--grace", "0s") as cluster, rig.folder() as place:
     (node,), bucket = cluster.nodes, rig.main_bucket(cluster)
@@ -27,7 +24,7 @@ with rig.small("--grace", "0s") as cluster, rig.folder() as place:
     rig.flush(cluster)
     rig.put_rows(cluster, "plant", 100, 100)
     rig.must(cluster, "backup", place)
-    rig.must(cluster, "upgrade", "lower", "--to", "0.7.0")
+    rig.must(cluster, "upgrade", "lower", "--to", previous_version())
     node.restart(LAST)
     rig.need(rig.count(cluster, "plant", seconds=60) == 200, "the rows after the way back")
     rig.stop(cluster)

@@ -15,12 +15,10 @@ Siblings: If the store is down when a roll begins, `start_essentials` cannot ask
     upgrade/retired_store_process_blocks_roll.
 """
 
-import os
-
 from finding import CONTROL, conclude
-from rig import NEW, need, up, within
+from rig import NEW, OLD, need, up, within
 
-with up(os.environ["WINDLASS_0_6_BINARY"], nodes=1, stores=4) as rig:
+with up(OLD, nodes=1, stores=4) as rig:
     rig.fill()
     # This release, behind a script that holds the fourth store process at its start until it is retired.
     binary, reached, go = rig.folder / "windlass", rig.folder / "reached", rig.folder / "go"

@@ -14,21 +14,18 @@ Cause: src/upgrade/local.rs, `restart_stores`, looks at the other processes only
 Siblings: A roll forward from 0.5.0 or earlier, whose processes vouch for no disk.
 """
 
-import os
 import signal
 
 from finding import CONTROL, conclude
-from rig import NEW, need, up, within
+from rig import NEW, OLD, need, up, within
 
-LAST = os.environ["WINDLASS_0_6_BINARY"]
-
-with up(LAST, stores=3) as rig:
-    need(rig.run("upgrade", "hold", binary=LAST).returncode == 0, "a hold")
+with up(OLD, stores=3) as rig:
+    need(rig.run("upgrade", "hold", binary=OLD).returncode == 0, "a hold")
     rig.fill()
     need(rig.roll("--binary", NEW, "--no-judge").wait() == 0, "the roll forward")
     # The earlier release, behind a script that holds its first store process at the start until the third is dead.
     binary, reached, go = rig.folder / "windlass", rig.folder / "reached", rig.folder / "go"
-    binary.write_text(f'#!/bin/sh\n[ "$1" = store ] && touch {reached} && until [ -e {go} ]; do sleep 0.05; done\nexec {LAST} "$@"\n')
+    binary.write_text(f'#!/bin/sh\n[ "$1" = store ] && touch {reached} && until [ -e {go} ]; do sleep 0.05; done\nexec {OLD} "$@"\n')
     binary.chmod(0o755)
     roll = rig.roll("--binary", str(binary))
     need(within(90, reached.exists), "the roll has reached the store")

@@ -13,13 +13,12 @@ Cause: src/upgrade/local/stores.rs, after 0.6.0. The keepers run only in the las
 Siblings: Two of three store processes. upgrade/roll_waits_while_store_is_down.
 """
 
-import os
 import signal
 
 from finding import CONTROL, conclude
-from rig import NEW, last_line, need, up
+from rig import NEW, OLD, last_line, need, up
 
-with up(os.environ["WINDLASS_0_6_BINARY"], nodes=2) as rig:
+with up(OLD, nodes=2) as rig:
     rig.fill()
     checked = []
 
