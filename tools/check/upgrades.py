@@ -21,6 +21,7 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+from queue import SimpleQueue
 
 ROOT = Path(__file__).resolve().parents[2]
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
@@ -105,7 +106,8 @@ def build(name: str) -> Path:
 
 def every_run() -> list[Run]:
     """The longest first."""
-    stories = "lower-amid-faults lower roll same-level stale race judged rotate".split()
+    stories = ["lower-amid-faults", "lower", "roll", "same-level", "stale"]
+    stories += ["race", "judged", "rotate"]
     lines = Path(__file__).with_name("failed_seeds.txt").read_text().splitlines()
     failed = filter(None, (line.partition("#")[0].split() for line in lines))
     again = [Run(story, ("--seed", seed)) for seed, story in failed]
@@ -120,12 +122,12 @@ def quick_runs() -> list[Run]:
     ]
 
 
-def tell(run: Run, old: Path, new: Path, flags: list[str]) -> bool:
+def tell(run: Run, old: Path, new: Path, flags: list[str], cores: list[int]) -> bool:
     """Runs one story, and prints its output whole."""
     command = [str(new.with_name("windlass-check")), "upgrade", "--stories", run.story]
     command += ["--from", str(old), "--binary", str(new)]
     ran = subprocess.run(
-        [*command, *run.flags, *flags],
+        ["taskset", "-c", ",".join(map(str, cores)), *command, *run.flags, *flags],
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         text=True,
@@ -137,9 +139,20 @@ def tell(run: Run, old: Path, new: Path, flags: list[str]) -> bool:
 
 def tell_all(runs: list[Run], folder: str, flags: list[str]) -> bool:
     old, new = build(previous()), Path(folder, "windlass").resolve()
-    cores = len(os.sched_getaffinity(0))
-    with ThreadPoolExecutor(max(1, cores // CORES_PER_STORY)) as tellers:
-        passed = list(tellers.map(lambda run: tell(run, old, new, flags), runs))
+    cores, free = sorted(os.sched_getaffinity(0)), SimpleQueue[list[int]]()
+    at_once = min(len(runs), max(1, len(cores) // CORES_PER_STORY))
+    for first in range(at_once):
+        free.put(cores[first::at_once])
+
+    def on_own_cores(run: Run) -> bool:
+        own = free.get()
+        try:
+            return tell(run, old, new, flags, own)
+        finally:
+            free.put(own)
+
+    with ThreadPoolExecutor(at_once) as tellers:
+        passed = list(tellers.map(on_own_cores, runs))
     for run, has_passed in zip(runs, passed):
         print("passed:" if has_passed else "FAILED:", run)
     return all(passed)
