@@ -9,6 +9,7 @@ use windlass_cuts::Past;
 use windlass_cuts::keys::{self, Kept};
 
 use super::follow::{PACE, Progress};
+use super::needs::undeletes::may_need;
 use super::{Mirror, Shown};
 use crate::message::{Request, contents};
 use crate::{Result, unavailable};
@@ -23,7 +24,7 @@ const QUICK_PASS: Duration = Duration::from_secs(2);
 /// take less than this.
 const QUICK_STEP: Duration = Duration::from_secs(1);
 /// A guess.
-const REEL_BYTES: u64 = 256 << 10;
+pub(super) const REEL_BYTES: u64 = 256 << 10;
 
 /// What one switch has copied.
 #[derive(Default)]
@@ -42,15 +43,12 @@ impl Reels {
         match keys::parse_contents(key) {
             // A stream may have gone on after an end that this site noted in an earlier term.
             Some((stream, slots)) if slots.end == u64::MAX => {
-                self.runs.contains(key) && cut.catalog.has_closed(stream)
+                (self.runs.contains(key) || may_need(&cut.catalog, key)) && cut.catalog.has_closed(stream)
             }
             Some((stream, slots)) => {
                 cut.catalog.has_closed(stream) || slots.end <= cut.held.cut.rows.end_of(stream)
             }
-            None => {
-                matches!(Kept::parse(key), Some((_, Kept::Reel(_))))
-                    || super::needs::undeletes::may_need(&cut.catalog, key)
-            }
+            None => matches!(Kept::parse(key), Some((_, Kept::Reel(_)))) || may_need(&cut.catalog, key),
         }
     }
 }

@@ -1,0 +1,47 @@
+"""A standby never gets what an undelete reads if one object takes it over 20 s, so a promotion leaves that half done however late it comes.
+
+Kind: loss
+Promise: docs/past.md: a standby "copies what an undelete reads, and finishes it after a promotion"
+Takes: the loss of a site during an undelete, and a slow link or store
+Shows: always
+Trigger: One shard finishes an undelete while the standby is paused. Each read of its list then takes 22 s. The primary is killed after twice that, and the
+    standby promoted. In the control the reads are prompt.
+Cause: crates/standby/src/mirror/needs/undeletes.rs drops a copy after 20 s, and each later one after 3 s.
+Siblings: bug_promotion_leaves_slowly_copied_undelete_half_done.py
+"""
+
+import signal
+import time
+
+from finding import CONTROL, conclude
+from proxy import Request, minio
+from rig import SPLITTING, must, need, sites, total, undelete_half_done, until
+
+with (
+    minio() as gateway,
+    sites.site(*SPLITTING, "--flush-interval", "2s", flags=gateway.flags) as east,
+    sites.site(*SPLITTING, number=1, nodes=1, of=east) as west,
+):
+
+    def pause_standby() -> None:
+        west.catch_up()
+        west.nodes[0].send(signal.SIGSTOP)
+
+    with undelete_half_done(east, gateway, pause_standby, spare_reads=True) as (rows, _):
+        need(until(lambda: total(east, "plant") > 0, 60), "a shard that has finished")
+        inner = gateway.rule
+
+        def rule(request: Request) -> bytes:
+            if request.method == "GET" and request.key.startswith("past/1/parts/") and not CONTROL:
+                time.sleep(22)
+            return inner(request)
+
+        gateway.rule = rule
+        west.nodes[0].send(signal.SIGCONT)
+        time.sleep(44)
+        east.kill()
+    must(west, "standby", "promote")
+    west.await_ready()
+    until(lambda: total(west, "plant") == rows, 30)
+    back = total(west, "plant")
+conclude(back != rows, f"the promoted site has {back} of the {rows} rows")
