@@ -1,6 +1,7 @@
 //! `windlass standby rejoin`.
 //!
-//! The stranded rows are first saved to a file, then merged into the primary, and only then given up. Each step can be made again.
+//! The primary first follows what this site has revoked and erased. The stranded rows are then saved to a file, merged into the primary,
+//! and only then given up. Each step can be made again.
 
 use std::fmt;
 use std::fs::{File, OpenOptions};
@@ -16,7 +17,9 @@ use reqwest::{Method, RequestBuilder, StatusCode};
 use serde::de::DeserializeOwned;
 use windlass_door::body::READ_TIMEOUT;
 use windlass_line::{Clock, Line, Precision, first_line, next_line};
-use windlass_server::api::sites::{LinesView, MergedView, SiteView, StrandedDatabase, StrandedView};
+use windlass_server::api::sites::{
+    LinesView, MergedView, SiteView, StrandedDatabase, StrandedView, WithdrawnView,
+};
 
 use super::tenants::Tenants;
 use crate::client::write::OWN_HEADING;
@@ -45,6 +48,18 @@ pub struct Args {
     /// Go on even if this site can no longer tell which rows those are
     #[arg(long)]
     accept_loss: bool,
+
+    /// What becomes of the final erasures that only this site has made
+    #[arg(long, value_enum, value_name = "CHOICE")]
+    erasures: Option<Erasures>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Erasures {
+    /// Make them at the primary, where they also take what has been written there since
+    Repeat,
+    /// Leave them undone, so that their rows show at both sites
+    Skip,
 }
 
 /// A file that `windlass write` loads. It is made with its first rows.
@@ -63,6 +78,16 @@ impl fmt::Display for TooLarge {
     }
 }
 
+/// A node's release lacks the request.
+#[derive(Debug)]
+struct Unknown(String);
+
+impl fmt::Display for Unknown {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
 /// Some of one database's lines in such a file.
 type Chunk<'a> = (&'a StrandedDatabase, Range<u64>);
 
@@ -70,7 +95,10 @@ pub async fn run(args: &Args, client: &Client) -> Result<()> {
     let order = |path| client.request(Method::POST, path).query(&[("of", &args.of)]);
     let met = ask::<Option<StrandedView>>(|| order("/api/standby/meet")).await?;
     match &met {
-        Ok(Some(stranded)) => hand_over(args, client, stranded).await?,
+        Ok(Some(stranded)) => {
+            withdraw(args, &client.at(&args.of), stranded).await?;
+            hand_over(args, client, stranded).await?;
+        }
         Err(why) if !args.accept_loss => bail!("{why}"),
         _ => {}
     }
@@ -108,6 +136,9 @@ async fn ask<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Resul
                 return Ok(Err(reason(response).await.0));
             }
             Ok(response) if response.status() == StatusCode::PAYLOAD_TOO_LARGE => bail!(TooLarge),
+            Ok(response) if response.status() == StatusCode::NOT_FOUND => {
+                bail!(Unknown(reason(response).await.0))
+            }
             Ok(response) if response.status().is_client_error() => bail!(reason(response).await.0),
             Ok(response) => anyhow::Error::msg(reason(response).await.0),
             Err(error) => error.into(),
@@ -119,6 +150,50 @@ async fn ask<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Resul
         }
         tokio::time::sleep(PAUSE).await;
     }
+}
+
+async fn withdraw(args: &Args, primary: &Client, stranded: &StrandedView) -> Result<()> {
+    let Some(withdrawals) = &stranded.withdrawals else { return Ok(()) };
+    let request = || {
+        let request =
+            primary.request(Method::POST, "/api/standby/withdraw").query(&[("term", stranded.term)]);
+        request.query(&[("erase", args.erasures == Some(Erasures::Repeat))]).body(withdrawals.clone())
+    };
+    let answer = ask(request).await.and_then(|it| it.map_err(anyhow::Error::msg));
+    let WithdrawnView { revoked, erasures } = match answer {
+        Ok(view) => view,
+        Err(why) if args.erasures == Some(Erasures::Skip) && why.is::<Unknown>() => return Ok(()),
+        Err(why) => {
+            let advice = match why.is::<Unknown>() {
+                true => "Upgrade it, or repeat them there and pass `--erasures skip`",
+                false => "Run this again",
+            };
+            bail!(
+                "the primary has not followed this site's revocations and final erasures ({why}). {advice}. This site's changes are:{}",
+                listed(&stranded.changes)
+            )
+        }
+    };
+    if !revoked.is_empty() {
+        println!("These tokens were revoked only here, and are now at the primary too:{}", listed(&revoked));
+    }
+    match args.erasures {
+        _ if erasures.is_empty() => {}
+        Some(Erasures::Repeat) => {
+            println!("These final erasures are repeated at the primary:{}", listed(&erasures))
+        }
+        Some(Erasures::Skip) => println!("These final erasures are left undone:{}", listed(&erasures)),
+        None => bail!(
+            "only this site has made these final erasures:{}\nRun this again with `--erasures repeat` to make them at the primary, where they \
+             also take what has been written there since, or with `--erasures skip` to let their rows show at both sites",
+            listed(&erasures)
+        ),
+    }
+    Ok(())
+}
+
+fn listed(items: &[String]) -> String {
+    items.iter().map(|item| format!("\n  {}", item.replace(char::is_control, " "))).collect()
 }
 
 async fn hand_over(args: &Args, client: &Client, stranded: &StrandedView) -> Result<()> {
@@ -154,8 +229,10 @@ async fn hand_over(args: &Args, client: &Client, stranded: &StrandedView) -> Res
         merge(&primary, &tenants, stranded.term, &all, chunks, file("-unplaced.lp")).await?;
     }
     if !stranded.changes.is_empty() {
-        println!("These changes were made only here, and are not applied at the primary:");
-        stranded.changes.iter().for_each(|change| println!("  {}", change.replace(char::is_control, " ")));
+        println!(
+            "These changes were made only here. Other than as said above, they are not applied at the primary:{}",
+            listed(&stranded.changes)
+        );
     }
     Ok(())
 }

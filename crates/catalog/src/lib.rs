@@ -57,6 +57,7 @@ mod undo;
 mod unfit;
 mod whole;
 pub mod wire;
+mod withdrawal;
 mod zone;
 
 pub use announcement::{Announcement, AnnouncementId, Threat};
@@ -106,3 +107,4 @@ pub use token::{Grant, MAX_TOKENS, Terms, Token, TokenHash};
 pub use undo::{Hidden, MAX_UNDOABLE, MAX_UNDOABLE_FIELDS, Shortening};
 pub use whole::WholeCatalog;
 pub use windlass_batch::{PlaceBy, Places};
+pub use withdrawal::{Withdrawal, Withdrawals, Withdrawn};

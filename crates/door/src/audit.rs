@@ -44,9 +44,17 @@ pub(crate) fn lapsing_author() -> Option<Caller> {
 
 /// Notes an order that is carried out by other means than [`crate::commit`], once it has taken effect.
 pub async fn note_deed(log: &Log, action: &str, database: &str, detail: String) {
+    commit_deed(log, Deed { database: database.into(), detail, ..new_deed(action) }).await;
+}
+
+/// One of the request's author.
+pub fn new_deed(action: &str) -> Deed {
     let author = AUTHOR.try_with(|(_, deed)| deed.clone()).unwrap_or_default();
-    let deed =
-        Deed { nonce: rand::random(), action: action.into(), database: database.into(), detail, ..author };
+    Deed { nonce: rand::random(), action: action.into(), ..author }
+}
+
+/// As [`note_deed`]. It adds nothing if the catalog has that deed.
+pub async fn commit_deed(log: &Log, deed: Deed) {
     if !matches!(timeout(CATALOG_PATIENCE, log.commit(Change::Record(deed.clone()))).await, Ok(Ok(_))) {
         tracing::warn!(?deed, "an order may be missing from the audit trail");
     }

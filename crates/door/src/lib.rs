@@ -45,7 +45,7 @@ use windlass_statements::Statements;
 
 pub use crate::access::{Caller, Confirm, Rights, mint, token_time};
 use crate::admission::Admission;
-pub use crate::audit::{note_deed, on_behalf_of};
+pub use crate::audit::{commit_deed, new_deed, note_deed, on_behalf_of};
 pub use crate::error::{Error, Result, StatusCode};
 pub use crate::follow::Follow;
 pub use crate::meter::Meter;

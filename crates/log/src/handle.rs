@@ -221,7 +221,7 @@ impl Log {
 
     /// The newest catalog that this node has. Others may have newer ones.
     pub fn current(&self) -> Arc<Catalog> {
-        self.0.chain.current()
+        self.veiled(self.0.chain.current())
     }
 
     /// Follows [`Self::current`].
@@ -237,13 +237,13 @@ impl Log {
     /// A catalog with every entry that was committed before this future was first polled.
     /// It is never one in which this incarnation has departed.
     pub async fn fresh(&self) -> Result<Arc<Catalog>, LogError> {
-        self.0.fresh().await
+        Ok(self.veiled(self.0.fresh().await?))
     }
 
     /// A moment at most `age` before the call, and a catalog with every entry that was committed before then.
     /// On a busy node this takes no read.
     pub async fn recent(&self, age: Duration) -> Result<(Instant, Arc<Catalog>), LogError> {
-        self.0.recent(age).await
+        self.0.recent(age).await.map(|(at, catalog)| (at, self.veiled(catalog)))
     }
 
     /// A catalog at least as new as `sequence`, which some node must already have seen.

@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use windlass_base::{Env, Incarnation, Sequence};
 use windlass_blob::Bucket;
-use windlass_catalog::{Catalog, Entry};
+use windlass_catalog::{Catalog, Entry, Withdrawal};
 use windlass_peer::MemoryHub;
 
 use crate::replica::Replica;
@@ -36,6 +36,15 @@ pub(crate) struct Mirror {
     replica: Weak<Replica>,
     is_keeper: AtomicBool,
     catalogs: Mutex<Catalogs>,
+    veil: Mutex<Veil>,
+}
+
+/// What the primary has withdrawn in entries that this site lacks.
+#[derive(Default)]
+struct Veil {
+    withdrawals: Vec<Withdrawal>,
+    /// The last catalog that was seen through it.
+    last: Option<Arc<Catalog>>,
 }
 
 #[derive(Default)]
@@ -91,6 +100,7 @@ impl Log {
             replica: Arc::downgrade(&replica),
             is_keeper: false.into(),
             catalogs: Mutex::default(),
+            veil: Mutex::default(),
         });
         mirror.catalogs.lock().add(replica.chain.current());
         replica.follow();
@@ -109,6 +119,27 @@ impl Log {
     /// Says whether this mirror does a coordinator's upkeep: checkpoints, packing and scrubbing.
     pub fn set_keeper(&self, is_keeper: bool) {
         self.mirror().is_keeper.store(is_keeper, Relaxed);
+    }
+
+    /// Has a mirror's [`Self::current`], [`Self::fresh`] and [`Self::recent`] hide these, in place of any before.
+    pub fn set_veil(&self, withdrawals: &[Withdrawal]) {
+        let mut veil = self.mirror().veil.lock();
+        if veil.withdrawals != withdrawals {
+            *veil = Veil { withdrawals: withdrawals.into(), last: None };
+        }
+    }
+
+    /// What queries may see of one of this log's catalogs.
+    pub fn veiled(&self, catalog: Arc<Catalog>) -> Arc<Catalog> {
+        let Some(mut veil) = self.0.chain.identity.mirror.get().map(|it| it.veil.lock()) else {
+            return catalog;
+        };
+        let Veil { withdrawals, last } = &mut *veil;
+        if withdrawals.iter().all(|it| it.sequence <= catalog.sequence()) {
+            return catalog;
+        }
+        last.take_if(|it| it.sequence() != catalog.sequence());
+        last.get_or_insert_with(|| Arc::new(catalog.without(withdrawals))).clone()
     }
 
     /// Applies a mirror's entries up to one that is known to be stored, with all before it.

@@ -13,9 +13,11 @@ use futures::TryStreamExt;
 use regex::Regex;
 use windlass_base::{ClusterId, Env, Seal, Sequence};
 use windlass_blob::{Bucket, Created, Swapped, Version};
-use windlass_catalog::records::STANDBY;
-use windlass_catalog::wire::Wire;
-use windlass_catalog::{Promotion, Reach, SiteId, SiteNode, wire_enum, wire_struct};
+use windlass_catalog::records::{STANDBY, WITHDRAWALS};
+use windlass_catalog::wire::{DecodeError, Reader, Wire};
+use windlass_catalog::{
+    Catalog, Deed, Promotion, Reach, SiteId, SiteNode, Withdrawal, wire_enum, wire_struct,
+};
 use windlass_log::stored::{entry_key, read_entries};
 
 use crate::cut::{Cut, REQUESTS_AT_ONCE};
@@ -58,6 +60,23 @@ pub(crate) struct Standing {
     pub order: Option<Order>,
     /// Why it is not following, for people.
     pub problem: Option<String>,
+    pub annex: Annex,
+}
+
+/// It is empty below the level of [`WITHDRAWALS`], and then takes no bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Annex {
+    pub ahead: Ahead,
+    /// Who has given the order.
+    pub author: Option<Deed>,
+}
+
+/// What the primary has withdrawn after the shown cut.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Ahead {
+    /// That of the primary. Another gives the newer IDs to other things.
+    pub term: u32,
+    pub withdrawals: Vec<Withdrawal>,
 }
 
 /// Where the primary's nodes were last known to be.
@@ -100,12 +119,37 @@ pub(crate) enum Order {
     Switch { nonce: u64 },
 }
 
-wire_struct!(Standing { source, seats, leader, stage, shown, next, reach, order, problem });
+wire_struct!(Standing { source, seats, leader, stage, shown, next, reach, order, problem, annex });
+wire_struct!(Ahead { term, withdrawals });
 wire_struct!(Source { urls, addresses });
 wire_struct!(Seat { node, run, is_up });
 wire_struct!(Held { number, cut, asked_at });
 wire_enum!(Stage { 1 => Clearing, 2 => Following, 3 => TakingOver(entry) });
 wire_enum!(Order { 1 => Promote, 2 => Switch { nonce } });
+
+/// It must come last.
+impl<'a> Wire<'a> for Annex {
+    fn put(&self, out: &mut Vec<u8>) {
+        if *self != Self::default() {
+            self.ahead.put(out);
+            self.author.put(out);
+        }
+    }
+
+    fn take(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        if reader.rest().is_empty() {
+            return Ok(Self::default());
+        }
+        Wire::take(reader).map(|(ahead, author)| Self { ahead, author })
+    }
+}
+
+impl Ahead {
+    /// Those that hold for the history of `catalog`.
+    pub fn after(&self, catalog: &Catalog) -> &[Withdrawal] {
+        if self.term == catalog.site_term() { &self.withdrawals } else { &[] }
+    }
+}
 
 /// Any token may read a site's URLs and its problem.
 pub(crate) fn without_passwords(text: &str) -> String {
@@ -122,13 +166,6 @@ impl Source {
         let (urls, addresses) =
             nodes.iter().map(|it| (it.info.url.clone(), it.info.peer_address.clone())).unzip();
         Self { urls, addresses }
-    }
-}
-
-impl Standing {
-    /// Whether a node of 0.8.0 has a seat.
-    pub fn has_first_release(&self) -> bool {
-        self.seats.iter().any(|it| it.node.info.version == "0.8.0")
     }
 }
 
@@ -166,7 +203,12 @@ impl Head {
 
     /// `nonce` makes the bytes differ from any rival's.
     pub(crate) fn encode(&self, nonce: u64) -> Bytes {
-        let seal = Seal { magic: MAGIC, level: STANDBY.level(), cluster: self.cluster };
+        let has_annex = self.standby.as_ref().is_some_and(|it| it.annex != Annex::default());
+        let seal = Seal {
+            magic: MAGIC,
+            level: if has_annex { WITHDRAWALS } else { STANDBY }.level(),
+            cluster: self.cluster,
+        };
         let object = seal.wrap(|out| {
             ((self.site, self.counter), nonce).put(out);
             self.standby.put(out);

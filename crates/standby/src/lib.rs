@@ -28,7 +28,7 @@ pub mod stranded;
 
 pub use head::{DIRECTORY, Head};
 pub use mirror::Mirror;
-pub use orders::Meeting;
+pub use orders::{Meeting, deed_of};
 pub use site::{Contact, Discover, Site, SiteConfig};
 pub use status::{Follower, Role, Status};
 use windlass_base::DecodeError;

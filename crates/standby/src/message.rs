@@ -1,10 +1,10 @@
-//! What the nodes of two sites say to each other, and a standby's among themselves. All of it is frozen with `STANDBY`.
+//! What the nodes of two sites say to each other, and a standby's among themselves. All of it is frozen.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use windlass_base::{Sequence, ShardId, StreamPosition};
-use windlass_catalog::{Promotion, SiteId, SiteNode, Standby, wire_enum, wire_struct};
+use windlass_catalog::{Deed, Promotion, SiteId, SiteNode, Standby, wire_enum, wire_struct};
 
 pub use crate::cut::Cut;
 
@@ -12,7 +12,7 @@ pub use crate::cut::Cut;
 pub enum Request {
     /// To any node. Answered with [`Reply::Report`].
     Report,
-    /// To the primary, as are the next six. Answered with [`Reply::Offer`] or [`Reply::HandedOver`].
+    /// To the primary, as are the next eight. Answered with [`Reply::Offer`] or [`Reply::HandedOver`].
     Cut(Wish),
     /// Answered with [`Reply::Entries`], which may stop short.
     Entries { first: Sequence, last: Sequence },
@@ -26,6 +26,10 @@ pub enum Request {
     Yield { to: SiteId, nonce: u64 },
     /// From a standby that has the whole of a site that has yielded. Answered with [`Reply::HandedOver`].
     HandOver { to: SiteId, after: Sequence, ends: Vec<StreamPosition> },
+    /// The same, with who has ordered it. From the level of `WITHDRAWALS` on, as is the next.
+    HandOverFor { to: SiteId, after: Sequence, ends: Vec<StreamPosition>, author: Deed },
+    /// Names a standby's last entry, and that one's hash. Answered with [`Reply::Entries`], which is empty if it has them all.
+    EntriesAfter((Sequence, u64)),
     /// From a standby's leader to one of its nodes: fetch these and store them. Answered with [`Reply::Gone`].
     Copy { from: String, keys: Vec<String> },
     /// From such a node to the leader, with the number of the oldest cut that it reads. Answered with [`Reply::Report`].
@@ -96,6 +100,8 @@ wire_enum!(Request {
     8 => Copy { from, keys },
     9 => Beat { run, oldest },
     10 => Reels(since),
+    11 => HandOverFor { to, after, ends, author },
+    12 => EntriesAfter(has),
 });
 wire_enum!(Reply {
     1 => Done,

@@ -1,10 +1,11 @@
 //! What an operator can order. A standby's orders go into its head, so any leader that ran when they were given carries them out.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use windlass_base::Sequence;
-use windlass_catalog::{Catalog, Entry, Promotion, Reach, SiteChange, SiteId};
+use windlass_catalog::records::WITHDRAWALS;
+use windlass_catalog::{Catalog, Deed, Entry, Promotion, Reach, SiteChange, SiteId};
 use windlass_log::stored::entry_key;
 
 use crate::head::{Head, Order, Source, Stage, Standing, promotion_after};
@@ -17,16 +18,16 @@ const LOOKUP_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Site {
     /// Returns once this site is the primary, as of its last cut. Its nodes then join. `None` if it was that already.
-    pub async fn promote(&self) -> Result<Option<Promotion>> {
-        self.order(Order::Promote).await
+    pub async fn promote(&self, author: Deed) -> Result<Option<Promotion>> {
+        self.order(Order::Promote, author).await
     }
 
     /// The same, once the primary has handed over all that it has.
-    pub async fn switch(&self) -> Result<Option<Promotion>> {
-        self.order(Order::Switch { nonce: self.0.env.random() }).await
+    pub async fn switch(&self, author: Deed) -> Result<Option<Promotion>> {
+        self.order(Order::Switch { nonce: self.0.env.random() }, author).await
     }
 
-    async fn order(&self, order: Order) -> Result<Option<Promotion>> {
+    async fn order(&self, order: Order, author: Deed) -> Result<Option<Promotion>> {
         let Some(mirror) = self.0.mirror() else {
             let catalog = self.0.primary().ok_or_else(|| unavailable(STARTING))?.log.fresh().await?;
             return match catalog.site_term() {
@@ -41,9 +42,9 @@ impl Site {
         let shown = mirror.standing(|it| it.shown.as_ref().map_or(Sequence(0), |it| it.cut.rows.sequence));
         // One that was there already may end because it has lapsed.
         let is_left_over = mirror.read_head().await.is_ok() && mirror.standing(|it| it.order.is_some());
-        give(&mirror, order).await?;
+        give(&mirror, order, &author).await?;
         if is_left_over && mirror.standing(|it| it.shown.is_some()) {
-            give(&mirror, order).await?;
+            give(&mirror, order, &author).await?;
         }
         match mirror.standing(|it| it.shown.is_some().then(|| it.problem.clone())) {
             Some(why) => Err(refused(format!(
@@ -164,11 +165,25 @@ impl Site {
     }
 }
 
+/// What the audit trail says of a promotion that `author` has ordered.
+pub fn deed_of(promotion: &Promotion, author: Deed) -> Deed {
+    let as_of = UNIX_EPOCH + Duration::from_nanos(promotion.as_of.max(0) as u64);
+    let action = if promotion.from.is_some() { "switch sites" } else { "promote standby" };
+    Deed {
+        action: action.into(),
+        detail: format!("as of {}", humantime::format_rfc3339_seconds(as_of)),
+        ..author
+    }
+}
+
 /// Returns once no order stands.
-async fn give(mirror: &Mirror, order: Order) -> Result<()> {
+async fn give(mirror: &Mirror, order: Order, author: &Deed) -> Result<()> {
+    let may_name = mirror.shown().is_some_and(|it| it.catalog.level() >= WITHDRAWALS.level());
     let put = |it: &mut Standing| {
         it.shown.as_ref().ok_or_else(|| refused("this standby has not finished its first copy"))?;
-        it.order = if order == Order::Promote { Some(order) } else { it.order.or(Some(order)) };
+        if order == Order::Promote || it.order.is_none() {
+            (it.order, it.annex.author) = (Some(order), may_name.then(|| author.clone()));
+        }
         Ok(())
     };
     mirror.update(put).await?;

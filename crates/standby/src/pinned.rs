@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use windlass_base::{ClusterId, DatabaseId, Level, Sequence, ShardId, StreamId, StreamPosition};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Closure, NodeInfo, Promotion, Reach, SiteChange, SiteId, SiteNode, Standby};
+use windlass_catalog::{Closure, Deed, NodeInfo, Promotion, Reach, SiteChange, SiteId, SiteNode, Standby};
 use windlass_shard::{AsOf, ManifestCopy};
 
-use crate::head::{Head, Held, Order, Seat, Source, Stage, Standing};
+use crate::head::{Ahead, Annex, Head, Held, Order, Seat, Source, Stage, Standing};
 use crate::message::{Cut, Offer, Reply, Report, Request, Wish};
 
 const SITE: SiteId = SiteId(7);
@@ -133,6 +133,7 @@ fn the_head() {
         reach: Reach::default(),
         order: Some(Order::Switch { nonce: 3 }),
         problem: Some("w".into()),
+        annex: Annex::default(),
     });
     let head = Head { cluster: ClusterId(1), site: SITE, counter: 2, standby };
     assert_eq!(
@@ -140,5 +141,20 @@ fn the_head() {
         "575349545c0001000000000000000000000000000000107c1edf0702030101017501017001016e0175017001765e0101\
          01010301650102090101080102030401010a080102090101080102030401010a0801016b00000000010203010177"
     );
+    assert_eq!(Head::decode(&head.encode(3)), Ok(head));
+}
+
+#[test]
+fn what_came_with_withdrawals() {
+    let author = Deed { nonce: 1, token: "t".into(), ..Deed::default() };
+    let requests = vec![
+        Request::HandOverFor { to: SITE, after: Sequence(9), ends: vec![END], author: author.clone() },
+        Request::EntriesAfter((Sequence(9), 4)),
+    ];
+    assert_bytes(requests, "020b07090101080100017400000000000c0904");
+    let annex = Annex { ahead: Ahead { term: 2, withdrawals: Vec::new() }, author: Some(author) };
+    assert_eq!(hex(&annex.encode()), "020001010001740000000000");
+    let standby = Some(Standing { annex, ..Standing::default() });
+    let head = Head { cluster: ClusterId(1), site: SITE, counter: 2, standby };
     assert_eq!(Head::decode(&head.encode(3)), Ok(head));
 }

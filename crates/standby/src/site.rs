@@ -251,7 +251,9 @@ impl Shared {
     async fn answer(&self, request: Request) -> Result<Reply> {
         let asker = match &request {
             Request::Cut(wish) => Some((wish.standby.site, wish.has.0)),
-            &Request::HandOver { to, after, .. } => Some((to, after)),
+            &(Request::HandOver { to, after, .. } | Request::HandOverFor { to, after, .. }) => {
+                Some((to, after))
+            }
             _ => None,
         };
         let answer = match (self.primary(), self.mirror()) {

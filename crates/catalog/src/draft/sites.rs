@@ -1,15 +1,13 @@
 //! The rules for [sites](crate::site).
 
-use windlass_base::DatabaseId;
-
 use super::pins::relies_on_a_flush;
-use super::{Draft, Step, Stop};
-use crate::records::{CLOSURE, CORDON, OpenGeneration, PROMOTION, STANDBY, SkipIds};
+use super::{Draft, Loaded, Step, Stop, Verdict};
+use crate::records::{CLOSURE, CORDON, DeleteRows, OpenGeneration, PROMOTION, STANDBY, SkipIds};
 use crate::site::record;
 use crate::wire::Wire;
 use crate::{
-    Author, Catalog, Change, Closure, Departure, Entry, Generation, Limits, PastChange, Promotion, Reach,
-    Refusal, SiteChange, SiteId, SiteNode, Standby,
+    Author, Catalog, Change, Closure, Deed, Departure, Entry, Generation, Limits, PastChange, Promotion,
+    Reach, Refusal, SiteChange, SiteId, SiteNode, Standby, Withdrawal,
 };
 
 impl Draft<'_> {
@@ -135,26 +133,55 @@ impl Draft<'_> {
     }
 }
 
+impl Draft<'_> {
+    /// The old primary has judged it, so no limit holds it up. What that took from namesakes is listed by itself.
+    fn withdraw(&mut self, withdrawal: &Withdrawal, nonce: u64) -> Step {
+        let schema =
+            withdrawal.scope.table().map_or(Ok(None), |(database, table)| self.table(database, table))?;
+        let has_column = |id| schema.as_ref().is_some_and(|it| it.column_by_id(id).is_some());
+        for change in withdrawal.changes(&self.catalog, has_column, nonce) {
+            match change {
+                Change::DeleteRows { database, table, rows, nonce } => {
+                    self.write(withdrawal.scope, &DeleteRows { rows, nonce });
+                    self.note_delete(database, table, true)?;
+                }
+                Change::DropFields { database, table, columns } => {
+                    let schema = self.existing_table(database, table)?;
+                    self.write_drop_of_fields(schema, columns);
+                }
+                change => match self.make(&change) {
+                    // Nothing may keep a site from taking over, and `rejoin` brings it up again.
+                    Err(Stop::Refused(_)) => {}
+                    made => made?,
+                },
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Catalog {
-    /// The entry by which a standby that has come this far takes over without the primary. It also drops the databases that
-    /// the primary is known to have `destroyed` since.
+    /// The entry by which a standby that has come this far takes over without the primary. It also carries out what the
+    /// primary is known to have `withdrawn` since. An error is [`Verdict::Refused`] or [`Verdict::Needs`].
     pub fn promoted(
         &self,
-        promotion: &Promotion,
-        reach: &Reach,
-        destroyed: &[DatabaseId],
+        (promotion, reach): (&Promotion, &Reach),
+        (withdrawn, deed): (&[Withdrawal], Option<&Deed>),
+        loaded: Loaded<'_>,
         author: Author,
-    ) -> Result<Entry, Refusal> {
-        let mut no_tables = |_| None;
-        let mut draft = Draft::new(self, Limits::default(), &mut no_tables);
-        let mut destroyed = destroyed.iter().filter_map(|&id| self.database(id));
-        let promoted = draft.promote(promotion, reach);
-        // The grants under a hidden one's name are another database's.
-        match promoted.and_then(|()| destroyed.try_for_each(|it| draft.drop_database(it.id, it.is_hidden())))
-        {
+    ) -> Result<Entry, Verdict> {
+        let mut draft = Draft::new(self, Limits::default(), loaded);
+        // This site lacks the place to which rows may have moved, so it keeps them where they were.
+        let due =
+            self.outstanding(withdrawn.iter().filter(|it| it.sequence > self.sequence && !it.may_have_moved));
+        let made = draft.promote(promotion, reach).and_then(|()| {
+            due.into_iter().try_for_each(|it| draft.withdraw(it, author.nonce))?;
+            deed.map_or(Ok(()), |deed| draft.make(&Change::Record(deed.clone())))
+        });
+        match made {
             Ok(()) => Ok(draft.seal(author)),
-            Err(Stop::Refused(refusal)) => Err(refusal),
-            Err(Stop::Needs(_)) => unreachable!("a promotion looks at no table"),
+            Err(Stop::Refused(refusal)) => Err(Verdict::Refused(refusal)),
+            Err(Stop::Needs(part)) => Err(Verdict::Needs(part)),
         }
     }
 }

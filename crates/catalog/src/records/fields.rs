@@ -17,7 +17,7 @@ wire_struct!(ColumnSet { stretches });
 
 impl ColumnSet {
     /// The IDs, unless the set is malformed.
-    pub(crate) fn ids(&self) -> Result<impl Iterator<Item = ColumnId> + '_, DecodeError> {
+    pub fn ids(&self) -> Result<impl Iterator<Item = ColumnId> + '_, DecodeError> {
         self.stretches.iter().try_fold(0, |least, &(first, more)| {
             let end = u64::from(first.0) + u64::from(more) + 1;
             ensure(

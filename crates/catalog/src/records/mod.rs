@@ -193,9 +193,9 @@ registry! {
     100 EXACT_MEANS    Format                  "rollups that keep a mean's remainder" => Undo::Waiting;
     101 LASTING_MARKER Format                  "markers that outlast the undo window" => Undo::Waiting;
     102 WHOLE_UNDELETE Format                  "an undelete that shows in one entry" => Undo::Waiting;
-    103 WHOLE_RENAMES  Format                  "whole lists of renames" => Undo::Waiting;
+    103 LINEAGES       Format                  "stranded rows that trace their fields" => Undo::Waiting;
     104 RESERVED_104   Format                  "reserved" => Undo::Waiting;
-    105 RESERVED_105   Format                  "reserved" => Undo::Waiting;
+    105 WITHDRAWALS    Format                  "erasures that go ahead to a standby" => Undo::Waiting;
     106 RESERVED_106   Format                  "reserved" => Undo::Waiting;
     107 RESERVED_107   Format                  "reserved" => Undo::Waiting;
     108 RESERVED_108   Format                  "reserved" => Undo::Waiting;

@@ -16,3 +16,4 @@ mod pinned;
 mod readers;
 mod rollups;
 mod rules;
+mod withdrawals;

@@ -7,7 +7,7 @@ use windlass_base::{Env, Level};
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::records::{CLOSURE, TYPES};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Change, DescentStep, LOWEST_LEVEL, PastChange, RowFilter};
+use windlass_catalog::{Change, Deed, DescentStep, LOWEST_LEVEL, PastChange, RowFilter};
 use windlass_feed::{Everything, Line, Request};
 use windlass_ingest::Outcome;
 use windlass_node::NodeConfig;
@@ -196,8 +196,8 @@ async fn a_switch_loses_nothing_whoever_is_killed_during_it() {
             seconds((dice.random() % 1500) as f64 / 1000.0).await;
             sites.fleets[victim as usize / 10].kill(victim);
         };
-        if tokio::join!(site.switch(), kill).0.is_err() {
-            site.switch().await.unwrap();
+        if tokio::join!(site.switch(Deed::default()), kill).0.is_err() {
+            site.switch(Deed::default()).await.unwrap();
         }
         sites.start(victim);
         sites.settle(new, Role::Primary).await;
@@ -213,7 +213,7 @@ async fn a_site_that_is_promoted_back_no_longer_tells_of_its_hand_over() {
     let (standby, mut catalogs) =
         (sites.site(1), sites.fleets[0].processes[&0].node.session().unwrap().log.subscribe());
     let yielded = tokio::select! {
-        _ = standby.switch() => panic!("it has switched without a yield"),
+        _ = standby.switch(Deed::default()) => panic!("it has switched without a yield"),
         catalog = catalogs.wait_for(|it| it.closure().is_some()) => catalog.unwrap().clone(),
     };
     // The test goes on in the standby's place, and then loses the reply.
@@ -231,7 +231,7 @@ async fn a_site_that_is_promoted_back_no_longer_tells_of_its_hand_over() {
     sites.settle(0, Role::Standby).await;
     assert!(matches!(ask(&hand_over).await, Reply::HandedOver(_)));
 
-    sites.site(0).promote().await.unwrap();
+    sites.site(0).promote(Deed::default()).await.unwrap();
     sites.settle(0, Role::Primary).await;
     assert!(!matches!(ask(&hand_over).await, Reply::HandedOver(_)));
     sites.write(0, 1).await;
@@ -253,7 +253,7 @@ async fn some_site_takes_writes_whichever_object_the_standby_loses_just_before_a
         for key in &lost {
             sites.fleets[1].store.delete(key).await.unwrap();
         }
-        let primary = match sites.site(1).switch().await {
+        let primary = match sites.site(1).switch(Deed::default()).await {
             Ok(_) => 1,
             Err(why) if directory == CHECKPOINT && why.to_string().contains(CHECKPOINT) => 0,
             Err(why) => panic!("{directory}: {why}"),
@@ -283,7 +283,7 @@ async fn a_cursor_whose_slots_are_trimmed_goes_on_after_a_switch() {
         seconds(12.0).await;
     }
     seconds(20.0).await;
-    sites.site(1).switch().await.unwrap();
+    sites.site(1).switch(Deed::default()).await.unwrap();
     sites.settle(1, Role::Primary).await;
     sites.write(1, 10).await;
     seconds(20.0).await;
@@ -301,7 +301,7 @@ async fn a_primary_takes_writes_again_if_its_standby_dies_in_a_switch() {
     let (standby, mut catalogs) =
         (sites.site(1), sites.fleets[0].processes[&0].node.session().unwrap().log.subscribe());
     tokio::select! {
-        _ = standby.switch() => panic!("it has switched without a yield"),
+        _ = standby.switch(Deed::default()) => panic!("it has switched without a yield"),
         _ = catalogs.wait_for(|it| it.closure().is_some()) => {}
     }
     NODES[1].into_iter().for_each(|node| sites.fleets[1].kill(node));
@@ -330,7 +330,7 @@ async fn a_promoted_site_passes_over_copies_that_land_late_and_the_old_one_stops
     for key in sites.keys(0, "wal/").await {
         late.push((sites.fleets[0].store.get(&key, None).await.unwrap().body, key));
     }
-    sites.site(1).promote().await.unwrap();
+    sites.site(1).promote(Deed::default()).await.unwrap();
     for (body, key) in late {
         sites.fleets[1].store.put(&key, body, Condition::Always).await.unwrap();
     }
@@ -380,7 +380,7 @@ async fn a_promoted_site_passes_over_copies_that_land_late_and_the_old_one_stops
     sites.site(0).rejoin(sites.site(0).meet("10").await.unwrap()).await.unwrap();
     sites.catch_up(0).await;
     sites.assert_rows(0, shared + 200).await;
-    sites.site(0).switch().await.unwrap();
+    sites.site(0).switch(Deed::default()).await.unwrap();
     sites.settle(0, Role::Primary).await;
     sites.assert_rows(0, shared + 200).await;
 }

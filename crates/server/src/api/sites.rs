@@ -57,11 +57,23 @@ pub struct StrandedView {
     pub term: u32,
     pub since: String,
     pub databases: Vec<StrandedDatabase>,
-    /// For people. None is applied at the primary.
+    /// For people.
     pub changes: Vec<String>,
     /// The names of the tokens that those have made.
     #[serde(default)]
     pub new_tokens: Vec<String>,
+    /// Its revocations and final erasures, as the primary takes them. Null if there are none.
+    #[serde(default)]
+    pub withdrawals: Option<String>,
+}
+
+/// Which of those the primary had not made too.
+#[derive(Serialize, Deserialize)]
+pub struct WithdrawnView {
+    /// The names of the tokens that it has now revoked.
+    pub revoked: Vec<String>,
+    /// For people. They have been made only if that was asked for.
+    pub erasures: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]

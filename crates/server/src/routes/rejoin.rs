@@ -1,28 +1,34 @@
-//! The steps of `windlass standby rejoin`: three at the site that returns, and one at the primary.
+//! The steps of `windlass standby rejoin`: three at the site that returns, and two at the primary.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
+use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use windlass_base::DatabaseId;
-use windlass_catalog::Deed;
-use windlass_door::{Caller, note_deed, timestamp};
-use windlass_standby::stranded::{self, Merge, Stranded};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Change, Deed};
+use windlass_door::{Caller, commit_unsigned, new_deed, note_deed, timestamp};
+use windlass_standby::stranded::{self, Due, Merge, REPEAT_ERASURE, REPEAT_REVOCATION, Stranded};
 
 use super::Shared;
 use super::input::Parameters;
 use super::standby::failed;
 use crate::Server;
-use crate::api::sites::{LinesView, MergedView, StrandedDatabase, StrandedView};
+use crate::api::sites::{LinesView, MergedView, StrandedDatabase, StrandedView, WithdrawnView};
 use crate::error::{ApiError, ApiResult};
+
+/// Every node holds the latest deeds.
+const MAX_DETAIL_BYTES: usize = 256;
 
 pub(super) fn routes() -> Router<Arc<Server>> {
     Router::new()
         .route("/api/standby/meet", post(meet))
         .route("/api/standby/stranded", get(lines))
+        .route("/api/standby/withdraw", post(withdraw))
         .route("/api/standby/merge", post(merge))
         .route("/api/standby/rejoin", post(rejoin))
 }
@@ -45,7 +51,7 @@ async fn meet(
         return Ok(Json(None));
     }
     let session = server.door.session().await?;
-    let Stranded { fork, databases, copies, deeds, changed_assets } =
+    let Stranded { fork, databases, copies, deeds, changed_assets, withdrawals } =
         stranded::survey(&session.log, session.shards.streams()).await.map_err(failed)?;
     let order = |Deed { time, token, action, database, table, detail, .. }| {
         let words = [action, database, table, detail].into_iter().filter(|word| !word.is_empty());
@@ -69,6 +75,7 @@ async fn meet(
             .map(|it| it.detail.clone())
             .collect(),
         changes: deeds.into_iter().map(order).chain(assets).collect(),
+        withdrawals: (!withdrawals.is_empty()).then(|| hex::encode(withdrawals.encode())),
     })))
 }
 
@@ -86,6 +93,51 @@ async fn lines(
     let session = server.door.session().await?;
     let found = stranded::lines(&session.log, &session.feeds, &db, cursor).await.map_err(failed)?;
     Ok(Json(LinesView { lines: String::from_utf8_lossy(&found.text).into(), cursor: found.next }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Following {
+    term: u32,
+    erase: bool,
+}
+
+async fn withdraw(
+    State(server): Shared,
+    Parameters(Following { term, erase }): Parameters<Following>,
+    request: Request,
+) -> ApiResult<Json<WithdrawnView>> {
+    let body = server.door.bodies.read(false, request.into_body()).await?;
+    let withdrawals = hex::decode(&*body).ok().and_then(|bytes| Vec::decode(&bytes).ok());
+    let withdrawals =
+        withdrawals.ok_or_else(|| ApiError::invalid("the body is not as `standby rejoin` sends it"))?;
+    let (session, _) = server.door.before_change().await?;
+    let mut due =
+        stranded::due(&session.log, term, &withdrawals, server.door.env.random()).await.map_err(failed)?;
+    // So that no erasure which is refused keeps a token alive.
+    due.sort_by_key(|it| !it.is_revocation);
+    let mut view = WithdrawnView { revoked: Vec::new(), erasures: Vec::new() };
+    for Due { is_revocation, mut changes, database, table, detail } in due {
+        let (list, text, action) = match is_revocation {
+            true => (&mut view.revoked, detail.clone(), REPEAT_REVOCATION),
+            false => (
+                &mut view.erasures,
+                format!("{}: {detail}", format!("{database} {table}").trim_end()),
+                REPEAT_ERASURE,
+            ),
+        };
+        list.push(text);
+        if is_revocation || erase {
+            let detail = detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)].into();
+            changes.push(Change::Record(Deed { database, table, detail, ..new_deed(action) }));
+            match commit_unsigned(&session, changes).await {
+                // An earlier one has taken what it was to erase from.
+                Err(error) if error.status == StatusCode::NOT_FOUND => {}
+                outcome => _ = outcome?,
+            }
+        }
+    }
+    Ok(Json(view))
 }
 
 #[derive(Deserialize)]

@@ -11,9 +11,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use windlass_base::metrics::Metrics;
-use windlass_catalog::{Catalog, Promotion, SiteId, SiteNode};
-use windlass_door::{note_deed, timestamp};
-use windlass_standby::{Error, Follower, Role, Status};
+use windlass_catalog::{Catalog, Deed, Promotion, SiteId, SiteNode};
+use windlass_door::{commit_deed, new_deed, note_deed, timestamp};
+use windlass_standby::{Error, Follower, Role, Status, deed_of};
 
 use super::Shared;
 use super::input::Parameters;
@@ -64,11 +64,13 @@ pub(super) async fn contact(State(server): Shared) -> ApiResult<Json<ContactView
 }
 
 async fn promote(State(server): Shared) -> ApiResult<Json<SiteView>> {
-    take_over(&server, server.door.node.site().promote()).await
+    let deed = new_deed("");
+    take_over(&server, server.door.node.site().promote(deed.clone()), deed).await
 }
 
 async fn switch(State(server): Shared) -> ApiResult<Json<SiteView>> {
-    take_over(&server, server.door.node.site().switch()).await
+    let deed = new_deed("");
+    take_over(&server, server.door.node.site().switch(deed.clone()), deed).await
 }
 
 /// Returns once this node takes writes, and the others that ran have joined or had the time to. One that drains never
@@ -76,6 +78,7 @@ async fn switch(State(server): Shared) -> ApiResult<Json<SiteView>> {
 async fn take_over(
     server: &Arc<Server>,
     order: impl Future<Output = Result<Option<Promotion>, Error>>,
+    deed: Deed,
 ) -> ApiResult<Json<SiteView>> {
     let (node, late) =
         (&server.door.node, "this site has not taken over yet; `windlass standby status` says why");
@@ -97,8 +100,8 @@ async fn take_over(
         })));
     }
     if let Some((promotion, session)) = promotion.zip(node.session()) {
-        let action = if promotion.from.is_some() { "switch sites" } else { "promote standby" };
-        note_deed(&session.log, action, "", format!("as of {}", timestamp(promotion.as_of))).await;
+        // The promotion's entry has it, unless the level is too low for that or another order came first.
+        commit_deed(&session.log, deed_of(&promotion, deed)).await;
     }
     let _ = once(CHANGE_PATIENCE / 2, || catalog().filter(|it| it.members().len() >= expected)).await;
     view(State(server.clone())).await

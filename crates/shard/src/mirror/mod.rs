@@ -57,8 +57,11 @@ struct Replica {
 pub(crate) async fn snapshot(owner: &Owner, open: &Open) -> Result<(ShardSnapshot, Arc<Catalog>), Reply> {
     let cut =
         AsOf::decode(&open.pushed).map_err(|_| Reply::Retry("this node is of a standby site".into()))?;
-    let catalog = owner.log.catalog_at(cut.sequence);
+    let catalog = owner.log.catalog_at(cut.sequence).map(|it| owner.log.veiled(it));
     let catalog = catalog.ok_or_else(|| Reply::Retry("this node no longer has that cut".into()))?;
+    if catalog.is_shard_dropped(open.shard) {
+        return Err(Reply::Dropped);
+    }
     let found = catalog.shard(open.shard).zip(cut.manifest_of(open.shard));
     let (shard, manifest) = found.ok_or_else(|| Reply::Failed("a scan's cut lacks its shard".into()))?;
     let shared = owner.replicas.of((shard.id, manifest.hash));

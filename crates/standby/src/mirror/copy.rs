@@ -7,7 +7,6 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_blob::pairing::SEGMENTS;
 use windlass_cuts::keys::Kept;
-use windlass_shard::audit::fault_in;
 
 use super::Mirror;
 use crate::cut::REQUESTS_AT_ONCE;
@@ -96,10 +95,9 @@ impl Mirror {
         Ok(is_segment(key) && self.site.bucket.segments().get_range(key, 0..1).await?.is_some())
     }
 
-    async fn store(&self, key: String, body: Bytes) -> Result<()> {
-        let (bucket, cluster, copy) = (&self.site.bucket, self.cluster, (key.clone(), body.clone()));
-        let check = move || fault_in(cluster, &copy.0, &copy.1);
-        if let Some(fault) = if is_segment(&key) { self.env.compute(check).await } else { check() } {
+    pub(super) async fn store(&self, key: String, body: Bytes) -> Result<()> {
+        let bucket = &self.site.bucket;
+        if let Some(fault) = self.fault_in(&key, body.clone()).await {
             return Err(unavailable(format!(
                 "{key} is damaged at the primary ({fault}); run `windlass repair` there"
             )));

@@ -62,6 +62,8 @@ impl Mirror {
             biased;
             never = self.follow(&progress) => never,
             never = self.keep_house(&progress) => never,
+            never = self.look_ahead() => never,
+            never = self.keep_rereading() => never,
         }
     }
 
@@ -102,7 +104,7 @@ impl Mirror {
         }
     }
 
-    async fn tell(&self, problem: Option<String>) {
+    pub(super) async fn tell(&self, problem: Option<String>) {
         let told = self.standing(|it| it.problem.clone());
         if told != problem && self.update_as_leader(|it| it.problem.clone_from(&problem)).await.is_ok() {
             match (told, problem) {

@@ -1,11 +1,13 @@
 //! A node of a standby site.
 
+mod ahead;
 mod copy;
 mod entries;
 mod follow;
 mod link;
 mod needs;
 mod reels;
+mod reread;
 mod room;
 mod seats;
 mod seed;
@@ -72,13 +74,16 @@ pub(crate) struct Shown {
     counter: u64,
     pub held: Held,
     pub catalog: Arc<Catalog>,
+    /// That, without what the primary has withdrawn since.
+    visible: Arc<Catalog>,
     nodes: Vec<Arc<Member>>,
     seating: Seating,
 }
 
 impl Moment for Shown {
+    #[expect(clippy::misnamed_getters, reason = "queries read it")]
     fn catalog(&self) -> &Arc<Catalog> {
-        &self.catalog
+        &self.visible
     }
 
     fn locate(&self, shard: &Shard) -> Bytes {
@@ -202,14 +207,16 @@ impl Mirror {
         }
         let catalog =
             log.catalog_at(held.cut.rows.sequence).ok_or_else(|| unavailable("a later cut has come"))?;
+        self.draw_veil(log);
         let others = seats.iter().filter(|it| it.is_up && it.node.info.name != self.site.me.info.name);
         let nodes =
             others.map(|it| (&it.node, it.run)).chain([(&self.site.me, self.run)]).map(as_member).collect();
         let is_seated = seats.iter().any(|it| it.is_up && it.run == self.run);
         let seating = Seating { losses: head.losses(), is_seated };
-        let shown = Arc::new(Shown { counter: head.counter, held: held.clone(), catalog, nodes, seating });
         let mut shows = self.shown.lock();
         if shows.newest.as_ref().is_none_or(|it| it.counter < head.counter) {
+            let (held, visible) = (held.clone(), log.veiled(catalog.clone()));
+            let shown = Arc::new(Shown { counter: head.counter, held, catalog, visible, nodes, seating });
             shows.all.retain(|it| it.strong_count() > 0);
             shows.all.push(Arc::downgrade(&shown));
             shows.newest = Some(shown);
@@ -244,6 +251,7 @@ impl Mirror {
             }
             is_newer
         });
+        self.log.get().inspect(|log| self.draw_veil(log));
         self.head.borrow().clone()
     }
 

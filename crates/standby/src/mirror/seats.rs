@@ -27,10 +27,6 @@ impl Mirror {
             if let Ok(head) = self.read_head().await {
                 if std::mem::replace(&mut counter, head.counter) != head.counter {
                     changed = Instant::now();
-                    // That release keeps none.
-                    if self.standing(Standing::has_first_release) {
-                        head.keep_spare(&self.site.bucket).await;
-                    }
                 }
                 if let Err(error) = self.tend_seats(began.saturating_duration_since(changed)).await {
                     tracing::debug!(%error, "cannot change the standby's head");
@@ -117,7 +113,6 @@ impl Mirror {
                 biased;
                 () = self.wait_for(|head| !leads(head)) => {}
                 never = self.lead() => match never {},
-                never = self.make_room() => match never {},
             }
         }
     }

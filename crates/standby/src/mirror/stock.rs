@@ -66,7 +66,12 @@ impl Mirror {
             return Ok(Stock::LacksManifest(key));
         }
         loop {
-            let needs = self.needs(&shown.catalog, rows, None).await?;
+            let needs = match self.needs(&shown.catalog, rows, None).await {
+                Ok(needs) => needs,
+                Err(error) => {
+                    return self.rotten_manifest(shown).await?.map(Stock::LacksManifest).ok_or(error);
+                }
+            };
             let needed: HashMap<_, _> =
                 needs.objects.into_iter().chain(rows.manifests.iter().map(|it| (it.key(), 0))).collect();
             let mut lacking = Vec::from_iter(needed.clone());

@@ -1,15 +1,17 @@
 //! Becoming the primary. Each step can be made again by another leader, and does no harm if it lands late.
 
+use std::collections::hash_map;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
-use windlass_base::HashSet;
+use windlass_base::{HashMap, HashSet};
 use windlass_blob::{Created, Swapped, Version};
-use windlass_catalog::{Author, Catalog, Closure, Entry, Promotion, Standby};
+use windlass_catalog::{Author, Catalog, Closure, Entry, Part, PartState, Promotion, Standby, Verdict};
 use windlass_cuts::keys;
+use windlass_log::Log;
 use windlass_log::stored::entry_key;
 use windlass_manifest::Manifest;
 use windlass_shard::{AsOf, manifest_key};
@@ -19,10 +21,10 @@ use super::follow::Progress;
 use super::reels::Reels;
 use super::{Mirror, Shown};
 use crate::cut::{REQUESTS_AT_ONCE, put_all};
-use crate::head::{Head, Order, Stage};
+use crate::head::{Annex, Head, Order, Stage};
 use crate::message::{Request, contents};
 use crate::primary::FULL;
-use crate::{Error, Result, unavailable};
+use crate::{Error, Result, deed_of, unavailable};
 
 /// The primary is asked to yield once a round has taken no longer than this.
 const CAUGHT_UP: Duration = Duration::from_secs(3);
@@ -48,7 +50,7 @@ impl Mirror {
     async fn call_off(&self, order: Order, why: &str) -> Result<()> {
         self.update_as_leader(|it| {
             if it.stage == Stage::Following && it.order.take_if(|it| *it == order).is_some() {
-                it.problem = Some(why.into());
+                (it.problem, it.annex.author) = (Some(why.into()), None);
             }
         })
         .await
@@ -77,14 +79,36 @@ impl Mirror {
             urls: Standby { site: self.id, nodes }.some_urls(),
         };
         let author = Author { nonce: self.env.random(), wall_time, ..Author::default() };
-        let entry = catalog.promoted(&promotion, &reach, &self.given_up(held).await?, author);
-        self.begin_to_take_over(entry.map_err(unavailable)?.object).await
+        let Annex { ahead, author: deed } = self.standing(|it| it.annex.clone());
+        let (mut withdrawn, deed) = (ahead.after(catalog).to_vec(), deed.map(|it| deed_of(&promotion, it)));
+        withdrawn.extend(self.given_up(held).await?);
+        let (log, mut parts) = (self.log().await?, HashMap::default());
+        let entry = loop {
+            let mut loaded = |part| parts.get(&part).cloned();
+            match catalog.promoted((&promotion, &reach), (&withdrawn, deed.as_ref()), &mut loaded, author) {
+                Ok(entry) => break entry,
+                Err(Verdict::Needs(first)) => {
+                    let named =
+                        withdrawn.iter().filter_map(|it| it.scope.table()).map(|it| Part::table(it.0, it.1));
+                    for part in named.filter(|it| it.may_exist_in(catalog)).chain([first]) {
+                        if let hash_map::Entry::Vacant(place) = parts.entry(part) {
+                            place.insert(load(&log, part).await?);
+                        }
+                    }
+                }
+                Err(refusal) => return Err(unavailable(format!("it cannot take over: {refusal:?}"))),
+            }
+        };
+        self.begin_to_take_over(entry.object).await
     }
 
     /// Has the primary hand over, or else ends the order and says why.
     pub(super) async fn switch(self: &Arc<Self>, progress: &mut Progress, nonce: u64) -> Result<()> {
         if self.has_lapsed(Order::Switch { nonce }).await? {
             return Ok(());
+        }
+        if let Err(error) = self.reread_for_switch(progress).await {
+            return self.call_off(Order::Switch { nonce }, &error.to_string()).await;
         }
         self.bring_reels_ahead(progress).await;
         let (mut failure, mut is_ready) =
@@ -123,7 +147,11 @@ impl Mirror {
                 _ = tokio::time::timeout(LAST_REELS_PATIENCE, self.bring_reels(&mut progress.reels, None))
                     .await;
                 let AsOf { sequence: after, ends, .. } = shown.held.cut.rows.clone();
-                let reply = self.ask_primary(&Request::HandOver { to: self.id, after, ends }).await?;
+                let request = match self.standing(|it| it.annex.author.clone()) {
+                    Some(author) => Request::HandOverFor { to: self.id, after, ends, author },
+                    None => Request::HandOver { to: self.id, after, ends },
+                };
+                let reply = self.ask_primary(&request).await?;
                 return self.begin_to_take_over(contents!(reply, HandedOver)?).await;
             } else if had_yielded {
                 return Ok(());
@@ -231,6 +259,13 @@ impl Mirror {
         self.log().await?;
         Ok(self.shown().expect("an open log has shown a cut"))
     }
+}
+
+async fn load(log: &Log, Part { database, table }: Part) -> Result<PartState> {
+    Ok(match table {
+        Some(table) => PartState::Table(log.table_by_id(database, table).await?),
+        None => PartState::Directory(log.tables(database).await?),
+    })
 }
 
 /// They fence nobody here, but `verify` expects them.

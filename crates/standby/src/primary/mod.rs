@@ -78,7 +78,15 @@ impl Primary {
             }
             Request::Yield { to, nonce } => self.give_way(to, nonce).await.map(|()| Reply::Done),
             Request::HandOver { to, after, ends } => {
-                self.hand_over(to, after, ends).await.map(|()| Reply::Done)
+                self.hand_over(to, after, ends, None).await.map(|()| Reply::Done)
+            }
+            Request::HandOverFor { to, after, ends, author } => {
+                self.hand_over(to, after, ends, Some(author)).await.map(|()| Reply::Done)
+            }
+            Request::EntriesAfter(has) => {
+                let present = self.log.fresh().await?;
+                self.check_history(&present, has).await?;
+                self.entries(has.0.next(), present.sequence()).await.map(Reply::Entries)
             }
             Request::Copy { .. } | Request::Beat { .. } => {
                 Err(crate::unavailable("it is of the primary site now"))

@@ -37,9 +37,6 @@ impl Primary {
     pub(super) async fn offer(&self, Wish { standby, has, base, is_thorough }: Wish) -> Result<Offer> {
         let (as_of, present) = (self.env.wall_nanos(), self.log.fresh().await?);
         present.require("a standby site", CLOSURE.level()).map_err(refused)?;
-        if present.is_superseded() {
-            return Err(refused("the site that it follows is superseded"));
-        }
         self.check_history(&present, has).await?;
         if present.standby(standby.site).as_ref() != Some(&standby) {
             Head::found(&self.env, &self.site.bucket, present.cluster(), None).await?;
@@ -79,7 +76,15 @@ impl Primary {
         }
     }
 
-    async fn check_history(&self, present: &Catalog, (sequence, hash): (Sequence, u64)) -> Result<()> {
+    /// Fails unless a standby with this last entry may follow.
+    pub(super) async fn check_history(
+        &self,
+        present: &Catalog,
+        (sequence, hash): (Sequence, u64),
+    ) -> Result<()> {
+        if present.is_superseded() {
+            return Err(refused("the site that it follows is superseded"));
+        }
         let is_shared = sequence == Sequence(0)
             || sequence <= present.sequence()
                 && self.log.entries(sequence..=sequence, 0).await?[0].hash() == hash;

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
 use windlass_base::{Sequence, StreamPosition};
 use windlass_blob::Bucket;
-use windlass_catalog::{Catalog, Closure, Promotion, Reach, SiteChange, SiteId};
+use windlass_catalog::{Catalog, Change, Closure, Deed, Promotion, Reach, SiteChange, SiteId};
 use windlass_log::Log;
 use windlass_log::stored::read_entries;
 use windlass_shard::Files;
@@ -21,7 +21,7 @@ use crate::cut::{Cut, REQUESTS_AT_ONCE, copy_of, put_all};
 use crate::head::{Head, Held, Source, Standing};
 use crate::message::Reply;
 use crate::site::Shared;
-use crate::{Result, refused};
+use crate::{Result, deed_of, refused};
 
 /// A site takes writes again once it has yielded for this long.
 const LONGEST_YIELD: Duration = Duration::from_secs(7);
@@ -41,14 +41,17 @@ impl Primary {
         to: SiteId,
         after: Sequence,
         ends: Vec<StreamPosition>,
+        author: Option<Deed>,
     ) -> Result<()> {
         let catalog = self.log.catch_up(after).await?;
         let standby = catalog.standby(to).ok_or_else(|| refused("the primary does not know this standby"))?;
         let from = Some(Head::found(&self.env, &self.site.bucket, catalog.cluster(), None).await?.site);
         let (term, as_of) = (catalog.site_term() + 1, self.env.wall_nanos());
         let promotion = Promotion { term, site: to, from, after, ends, as_of, urls: standby.some_urls() };
+        let deed = author.map(|author| Change::Record(deed_of(&promotion, author)));
         // The standby has copied nothing beyond this catalog.
-        self.commit(SiteChange::Promote { promotion, reach: Reach::default() }).await
+        let promote = Change::Site(SiteChange::Promote { promotion, reach: Reach::default() });
+        Ok(self.log.commit(Vec::from_iter([promote].into_iter().chain(deed))).await.map(drop)?)
     }
 
     pub(super) async fn end_abandoned_switches(self: Arc<Self>) {

@@ -7,11 +7,12 @@ use windlass_base::{DatabaseId, Sequence};
 use windlass_catalog::records::{CREATE_DATABASE, DEED, DROP_DATABASE};
 use windlass_catalog::wire::{Reader, Wire};
 use windlass_catalog::{
-    Catalog, Deed, Entry, Happened, Happening, Promotion, Records, Scope, Sought, family_of,
+    Catalog, Deed, Entry, Happened, Happening, Promotion, Records, Scope, Sought, Withdrawals, family_of,
 };
 use windlass_log::Log;
 
 use super::statements::Step;
+use super::withdrawn::REPEAT_ERASURE;
 use crate::Result;
 
 const ENTRY_BYTES_AT_ONCE: usize = 4 << 20;
@@ -23,6 +24,9 @@ pub(super) struct Course {
     /// Oldest first.
     pub deeds: Vec<Deed>,
     pub steps: Vec<Step>,
+    pub withdrawals: Withdrawals,
+    /// The entries that repeat the other site's erasures. Its stranded rows came after those, or are not handed over.
+    pub repeats: BTreeSet<Sequence>,
     /// The last name of each database that an entry has named.
     names: BTreeMap<DatabaseId, Arc<str>>,
     /// A final drop has no name. For an older database, this is the list of names in its deed.
@@ -35,7 +39,10 @@ impl Course {
         while next <= catalog.sequence() {
             let entries = log.entries(next..=catalog.sequence(), ENTRY_BYTES_AT_ONCE).await?;
             next = Sequence(next.0 + entries.len() as u64);
-            entries.iter().try_for_each(|entry| course.follow(entry))?;
+            for entry in &entries {
+                course.follow(entry)?;
+                course.withdrawals.take(entry, catalog)?;
+            }
         }
         Ok(course)
     }
@@ -53,6 +60,9 @@ impl Course {
                 _ => self.steps.extend(Sought::read(&record).map(Step::Sought)),
             }
         }
+        if self.deeds[earlier_deeds..].iter().any(|it| it.action == REPEAT_ERASURE) {
+            self.repeats.insert(entry.sequence);
+        }
         if destroys_unnamed {
             self.destroyed.extend(self.deeds[earlier_deeds..].iter().map(|it| it.database.clone()));
         }
@@ -64,6 +74,7 @@ impl Course {
                 }
                 (Scope::Database(id), Happening::Restoring(_)) => _ = self.restored.insert(id),
                 (_, Happening::TableCreated | Happening::ColumnsAdded(_) | Happening::Deleted(_)) => {}
+                (_, Happening::Dropped { .. }) if self.repeats.contains(&entry.sequence) => {}
                 (Scope::Table(..), _) => self.steps.push(Step::Happened(happened)),
                 _ => {}
             }

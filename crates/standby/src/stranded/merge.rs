@@ -17,7 +17,7 @@ use windlass_log::Log;
 
 use super::course::Course;
 use super::pending::{Erasure, Pending, Subject};
-use super::{cursor_at, series_of, statements};
+use super::{cursor_at, promotion_of, series_of, statements};
 use crate::{Error, Result, refused, unavailable};
 
 const DROPPED: &str = "the primary has dropped that database";
@@ -56,6 +56,7 @@ type Origin = (Scope, Sequence);
 struct Place {
     cursor: String,
     failed_undeletes: BTreeSet<Origin>,
+    repeats: BTreeSet<Sequence>,
 }
 
 impl Merge<'_> {
@@ -90,8 +91,7 @@ impl Merge<'_> {
 
     async fn start(&self, pending: &mut Pending) -> Result<Place> {
         let mut catalog = self.log.fresh().await?;
-        let fork = catalog.promotions().find(|it| it.term == self.term);
-        let fork = fork.ok_or_else(|| refused(format!("this site has had no promotion {}", self.term)))?;
+        let fork = promotion_of(&catalog, self.term)?;
         let course = Course::read(self.log, &fork, &catalog).await?;
         if self.shared.is_none() {
             // The name is all that ties the two sites' databases together, so it must have meant no other.
@@ -115,6 +115,7 @@ impl Merge<'_> {
         Ok(Place {
             cursor: cursor_at(self.log, &fork, found.id).await?,
             failed_undeletes: course.failed_undeletes(),
+            repeats: course.repeats,
         })
     }
 
@@ -153,7 +154,7 @@ impl Merge<'_> {
 
     async fn catch_up(
         &self,
-        Place { cursor, failed_undeletes }: &mut Place,
+        Place { cursor, failed_undeletes, repeats }: &mut Place,
         pending: &mut [&mut Pending],
     ) -> Result<()> {
         loop {
@@ -161,11 +162,15 @@ impl Merge<'_> {
             let page = self.feeds.read(request, &Everything).await?;
             for pending in &mut *pending {
                 for (at, line) in page.lines(0).enumerate() {
-                    overtake(pending, line, page.origin_of_line(at), failed_undeletes)?;
+                    let origin = page.origin_of_line(at);
+                    if !matches!(line, Line::Event(_)) || origin.is_none_or(|it| !repeats.contains(&it.1)) {
+                        overtake(pending, line, origin, failed_undeletes)?;
+                    }
                 }
             }
             *cursor = page.cursor().into();
             if page.has_caught_up {
+                pending.iter_mut().for_each(|it| it.settle());
                 return Ok(());
             }
         }

@@ -6,7 +6,9 @@ mod course;
 mod merge;
 mod pending;
 mod renames;
+mod row;
 mod statements;
+mod withdrawn;
 
 use std::io::Write;
 use std::time::Duration;
@@ -14,7 +16,8 @@ use std::time::Duration;
 use tokio::time::timeout;
 use windlass_base::DatabaseId;
 use windlass_batch::Value;
-use windlass_catalog::{Catalog, Closure, Deed, Promotion};
+use windlass_catalog::records::LINEAGES;
+use windlass_catalog::{Catalog, Closure, Deed, Promotion, Withdrawal};
 use windlass_feed::{Cursor, Everything, Feeds, Line, NamedRow, Request};
 use windlass_line::spell::{self, Unspellable};
 use windlass_log::Log;
@@ -23,6 +26,7 @@ use windlass_stream::Streams;
 use self::course::Course;
 pub use self::merge::{Merge, Merged};
 use self::renames::Renames;
+pub use self::withdrawn::{Due, REPEAT_ERASURE, REPEAT_REVOCATION, due};
 use crate::{Error, Result, refused, unavailable};
 
 /// A row may be wider than a line can be.
@@ -40,6 +44,8 @@ pub struct Stranded {
     pub deeds: Vec<Deed>,
     /// The tables without time whose rows have changed, as `DATABASE.TABLE`.
     pub changed_assets: Vec<String>,
+    /// What this site has taken away for good, of what both had.
+    pub withdrawals: Vec<Withdrawal>,
 }
 
 /// Some of a database's stranded rows.
@@ -69,6 +75,11 @@ fn fork_of(catalog: &Catalog) -> Result<Promotion> {
     }
 }
 
+fn promotion_of(catalog: &Catalog, term: u32) -> Result<Promotion> {
+    let found = catalog.promotions().find(|it| it.term == term);
+    found.ok_or_else(|| refused(format!("this site has had no promotion {term}")))
+}
+
 async fn cursor_at(log: &Log, fork: &Promotion, database: DatabaseId) -> Result<String> {
     let entry = log.entries(fork.after..=fork.after, 0).await?.remove(0);
     Ok(Cursor::at_cut(&log.current(), database, &entry, &fork.ends).encode())
@@ -82,7 +93,7 @@ pub async fn survey(log: &Log, streams: &Streams) -> Result<Stranded> {
     let unsettled = |_| unavailable("this site has writes in flight, which its store has yet to answer");
     let all = Vec::from_iter(catalog.databases().map(|it| it.id));
     timeout(SETTLE_PATIENCE, streams.fence(&all)).await.map_err(unsettled)?;
-    let Course { created, restored, mut deeds, .. } = Course::read(log, &fork, &catalog).await?;
+    let Course { created, restored, mut deeds, withdrawals, .. } = Course::read(log, &fork, &catalog).await?;
     // The rows of an `INSERT` into a time series are stranded rows like any others.
     let is_asset =
         |it: &Deed| catalog.database_named(&it.database).is_none_or(|of| of.asset_table(&it.table).is_some());
@@ -95,7 +106,14 @@ pub async fn survey(log: &Log, streams: &Streams) -> Result<Stranded> {
     let changed = assets.filter(|(_, table)| table.rows.version > fork.after);
     let changed_assets =
         changed.map(|(database, table)| format!("{}.{}", database.name, table.name)).collect();
-    Ok(Stranded { fork, databases, copies, deeds, changed_assets })
+    Ok(Stranded {
+        fork,
+        databases,
+        copies,
+        deeds,
+        changed_assets,
+        withdrawals: withdrawals.of_older_things(),
+    })
 }
 
 /// In the order in which they took effect, from `cursor` or else from the fork.
@@ -112,7 +130,9 @@ pub async fn lines(log: &Log, feeds: &Feeds, database: &str, cursor: Option<Stri
     }
     for line in page.lines(0) {
         match line {
-            Line::Row(row) => write_row(&row, &renames, &mut text).map_err(refused)?,
+            Line::Row(row) => {
+                write_row(&row, (&renames, catalog.level() < LINEAGES.level()), &mut text).map_err(refused)?
+            }
             Line::Event(event) => renames.follow(event)?,
             Line::Cursor(_) => {}
         }
@@ -129,7 +149,11 @@ fn series_of(row: &NamedRow<'_>) -> Result<Vec<u8>, Unspellable> {
     Ok(series)
 }
 
-fn write_row(row: &NamedRow<'_>, renames: &Renames, out: &mut Vec<u8>) -> Result<(), Unspellable> {
+fn write_row(
+    row: &NamedRow<'_>,
+    (renames, with_list): (&Renames, bool),
+    out: &mut Vec<u8>,
+) -> Result<(), Unspellable> {
     let series = series_of(row)?;
     for fields in Vec::from_iter(row.fields()).chunks(FIELDS_PER_LINE) {
         out.extend(&series);
@@ -140,7 +164,7 @@ fn write_row(row: &NamedRow<'_>, renames: &Renames, out: &mut Vec<u8>) -> Result
             write_value(value, out);
         }
         _ = writeln!(out, " {}", row.time());
-        renames.write_comment(row.table(), |name| fields.iter().any(|it| it.0 == name), out);
+        renames.write_comment(row.table(), &Vec::from_iter(fields.iter().map(|it| it.0)), with_list, out);
     }
     Ok(())
 }

@@ -9,7 +9,8 @@ use windlass_base::{ColumnKind, TableId};
 use windlass_catalog::Scope;
 use windlass_line::{Clock, Line, Precision, first_line, next_line, spell};
 
-use super::renames::{Rename, noted_in};
+use super::renames::noted_in;
+use super::row::{Point, Row};
 use crate::{Result, refused};
 
 const CLOCK: Clock = Clock { precision: Precision::Nanoseconds, now: 0 };
@@ -20,6 +21,8 @@ pub(super) struct Pending {
     /// By ID, since an undrop may give them any name. Those without points are listed too.
     dropped: BTreeMap<TableId, Table>,
     dropped_fields: BTreeSet<Scope>,
+    /// Points have come by new names since it was last settled.
+    is_unsettled: bool,
 }
 
 /// What an event is about: a table or one of its fields.
@@ -32,31 +35,6 @@ pub(super) struct Subject<'a> {
 
 /// By time, and then by the start of the line.
 type Table = BTreeMap<i64, BTreeMap<Vec<u8>, Row>>;
-
-#[derive(Default)]
-struct Row {
-    /// By name, each as `,name=value`.
-    tags: BTreeMap<String, Vec<u8>>,
-    fields: BTreeMap<String, Point>,
-    dropped: BTreeMap<Scope, Point>,
-    /// Those whose names have gone to the points of other fields.
-    displaced: Vec<(String, Point)>,
-    /// The fields that the primary has written, if a point has renames.
-    written: BTreeSet<String>,
-}
-
-struct Point {
-    /// As a line has it.
-    value: Vec<u8>,
-    /// Those that cover it, and have not been taken back.
-    erasures: Vec<Arc<Erasure>>,
-    /// Those from or to its name that came before it, and that the primary has not repeated so far.
-    renames: Vec<Rename>,
-    /// Its field has its name by the last of those, and has not merely taken one that was left.
-    is_renamed: bool,
-    /// Where its line ends in the text.
-    end: usize,
-}
 
 /// The rows that a delete covers.
 #[derive(PartialEq)]
@@ -78,35 +56,6 @@ impl Erasure {
 }
 
 impl Row {
-    /// For a point of another field than that which may have the name.
-    fn place(&mut self, name: &str, point: Point) {
-        self.displaced.extend(self.fields.insert(name.into(), point).map(|other| (name.into(), other)));
-    }
-
-    fn rename(&mut self, from: &str, to: &str) {
-        // The drop that has made way for this rename was of another field.
-        let is_meant = |point: &Point| {
-            point.is_renamed && point.renames.last().is_some_and(|it| it.0 == from && it.1 == to)
-        };
-        let dropped = self.dropped.extract_if(.., |_, point| is_meant(point)).next();
-        dropped.into_iter().for_each(|(_, point)| self.place(to, point));
-        let mut has_had_it = |name: &str| {
-            let point = self.fields.get_mut(name);
-            point.and_then(|it| it.renames.extract_if(.., |it| it.0 == from && it.1 == to).next()).is_some()
-        };
-        let (stays, is_there) = (has_had_it(from), has_had_it(to));
-        match (!stays).then(|| self.fields.remove(from)).flatten() {
-            Some(point) if !is_there => self.place(to, point),
-            // Both are of the same field.
-            Some(point) if point.end > self.fields[to].end => _ = self.fields.insert(to.into(), point),
-            _ => {}
-        }
-        if self.written.remove(from) {
-            self.written.insert(to.into());
-            self.fields.retain(|name, _| !is_there || name != to);
-        }
-    }
-
     fn tag_values(&self) -> BTreeMap<String, String> {
         // A tag's value is spelt like a field's name.
         let value = |name, tag: &[u8]| {
@@ -116,9 +65,9 @@ impl Row {
         self.tags.iter().filter_map(|(name, tag)| Some((name.clone(), value(name, tag)?))).collect()
     }
 
-    /// The names and values of those that are not erased.
-    fn points(&self) -> impl Iterator<Item = (&String, &[u8])> {
-        self.fields.iter().filter(|it| it.1.erasures.is_empty()).map(|(name, it)| (name, &it.value[..]))
+    /// The names and values of those that are not overtaken.
+    fn standing(&self) -> impl Iterator<Item = (&String, &[u8])> {
+        self.points.iter().filter_map(Point::standing)
     }
 }
 
@@ -137,7 +86,7 @@ impl Pending {
             let (mut series, mut row) = (spelt(spell::table, &line.table), Row::default());
             at += series.len();
             start = next_line(text, line.end);
-            let renames = noted_in(&text[line.end.min(text.len())..start.unwrap_or(text.len())])?;
+            let mut lineages = noted_in(&text[line.end.min(text.len())..start.unwrap_or(text.len())])?;
             for column in line.columns {
                 let (name, whole) =
                     ([spelt(spell::name, &column.name), b"=".into()].concat(), text.get(at..column.end));
@@ -147,30 +96,30 @@ impl Pending {
                 match column.kind {
                     ColumnKind::Tag => _ = row.tags.insert(column.name.into(), whole.into()),
                     _ => {
-                        let own = renames.iter().filter(|it| it.0 == column.name || it.1 == column.name);
-                        let point = Point {
-                            value: value.into(),
-                            erasures: vec![],
-                            end: line.end,
-                            is_renamed: own.clone().next_back().is_some_and(|it| it.1 == column.name),
-                            renames: own.cloned().collect(),
-                        };
-                        row.fields.insert(column.name.into(), point);
+                        let unrenamed = || [(); 2].map(|()| (column.name.to_string(), 0));
+                        let lineage = lineages.remove(&*column.name).unwrap_or_else(unrenamed);
+                        row.points.push(Point::new(value, lineage, line.end));
                     }
                 }
                 at = column.end;
             }
             series.extend(row.tags.values().flatten());
             let rows = pending.tables.entry(line.table.into()).or_default().entry(line.time).or_default();
-            let known = rows.entry(series).or_insert(Row { tags: row.tags, ..Row::default() });
-            for (name, point) in row.fields {
-                match known.fields.get_mut(&name) {
-                    Some(earlier) if earlier.renames == point.renames => *earlier = point,
-                    _ => known.place(&name, point),
-                }
-            }
+            rows.entry(series).or_insert(Row::new(row.tags)).points.extend(row.points);
         }
+        pending.is_unsettled = true;
         Ok(pending)
+    }
+
+    /// Call this once all that the primary has done so far is applied, and before any lines are taken.
+    pub fn settle(&mut self) {
+        if std::mem::take(&mut self.is_unsettled) {
+            self.tables
+                .values_mut()
+                .flat_map(|it| it.values_mut())
+                .flat_map(|it| it.values_mut())
+                .for_each(Row::settle);
+        }
     }
 
     pub fn rows(&self) -> usize {
@@ -178,7 +127,7 @@ impl Pending {
             .values()
             .flat_map(|table| table.values())
             .flat_map(|it| it.values())
-            .filter(|it| it.points().next().is_some())
+            .filter(|it| it.standing().next().is_some())
             .count()
     }
 
@@ -210,11 +159,7 @@ impl Pending {
         fields: impl Iterator<Item = &'a str>,
     ) {
         if let Some(row) = self.tables.get_mut(table).and_then(|it| it.get_mut(&time)?.get_mut(&series())) {
-            let has_renames = row.fields.values().any(|it| !it.renames.is_empty());
-            for field in fields {
-                row.fields.remove(field);
-                row.written.extend(has_renames.then(|| field.into()));
-            }
+            row.overwrite(fields.collect());
         }
     }
 
@@ -234,10 +179,7 @@ impl Pending {
         let in_time = self.table(subject).into_iter().flatten().filter(|it| erasure.times.contains(it.0));
         let has_tags = |row: &&mut Row| erasure.tags.iter().all(|it| row.tags.get(&it.0) == it.1.as_ref());
         let rows = in_time.flat_map(|it| it.1.values_mut()).filter(has_tags);
-        rows.flat_map(|Row { fields, dropped, displaced, .. }| {
-            fields.values_mut().chain(dropped.values_mut()).chain(displaced.iter_mut().map(|it| &mut it.1))
-        })
-        .for_each(change);
+        rows.flat_map(|row| row.points.iter_mut().chain(&mut row.displaced)).for_each(change);
     }
 
     fn table(&mut self, subject: Subject<'_>) -> Option<&mut Table> {
@@ -256,18 +198,19 @@ impl Pending {
     }
 
     pub fn undrop_table(&mut self, subject: Subject<'_>) {
+        self.is_unsettled = true;
         let dropped = subject.scope.table().and_then(|(_, id)| self.dropped.remove(&id));
         let (table, name) =
             (self.tables.entry(subject.table.into()).or_default(), spelt(spell::table, subject.table));
         for (time, rows) in dropped.into_iter().flatten() {
-            for Row { tags, fields, dropped, displaced, written } in rows.into_values() {
-                let series = name.iter().chain(tags.values().flatten()).copied().collect();
-                let row =
-                    table.entry(time).or_default().entry(series).or_insert(Row { tags, ..Row::default() });
-                fields.into_iter().for_each(|(name, point)| row.place(&name, point));
-                row.displaced.extend(displaced);
-                row.written.extend(written);
-                row.dropped.extend(dropped);
+            for row in rows.into_values() {
+                let series = name.iter().chain(row.tags.values().flatten()).copied().collect();
+                table
+                    .entry(time)
+                    .or_default()
+                    .entry(series)
+                    .or_insert(Row::new(row.tags.clone()))
+                    .absorb(row);
             }
         }
     }
@@ -275,23 +218,19 @@ impl Pending {
     /// Like [`Self::drop_table`]. Many fields that go for good at once have their table as the subject.
     pub fn drop_field(&mut self, subject: Subject<'_>, name: &str) {
         if subject.scope.column().is_none() || self.dropped_fields.insert(subject.scope) {
-            for row in self.rows_of(subject) {
-                row.dropped.extend(Some(subject.scope).zip(row.fields.remove(name)));
-            }
+            self.rows_of(subject).for_each(|row| row.drop_field(subject.scope, name));
         }
     }
 
     pub fn undrop_field(&mut self, subject: Subject<'_>, name: &str) {
         self.dropped_fields.remove(&subject.scope);
-        for row in self.rows_of(subject) {
-            if let Some(point) = row.dropped.remove(&subject.scope) {
-                row.place(name, point);
-            }
-        }
+        self.rows_of(subject).for_each(|row| row.undrop_field(subject.scope, name));
+        self.is_unsettled = true;
     }
 
     pub fn rename_field(&mut self, subject: Subject<'_>, from: &str, to: &str) {
         self.rows_of(subject).for_each(|row| row.rename(from, to));
+        self.is_unsettled = true;
     }
 
     /// Takes out the first rows, of about so many points.
@@ -307,7 +246,7 @@ impl Pending {
                     rows.remove();
                     continue;
                 };
-                count += row.points().count();
+                count += row.standing().count();
                 taken
                     .tables
                     .entry(name.clone())
@@ -322,15 +261,12 @@ impl Pending {
 
     /// With `apart`, each field has a line of its own, and so is not refused for another's fault.
     pub fn lines(&self, apart: bool) -> Vec<u8> {
-        self.spell(if apart { 1 } else { super::FIELDS_PER_LINE }, |row| row.points().collect())
+        self.spell(if apart { 1 } else { super::FIELDS_PER_LINE }, |row| row.standing().collect())
     }
 
     /// The lines of the points whose names have gone to others.
     pub fn displaced(&self) -> Vec<u8> {
-        self.spell(1, |row| {
-            let standing = row.displaced.iter().filter(|it| it.1.erasures.is_empty());
-            standing.map(|(name, it)| (name, &it.value[..])).collect()
-        })
+        self.spell(1, |row| row.displaced.iter().filter_map(Point::standing).collect())
     }
 
     fn spell(&self, per_line: usize, points: impl Fn(&Row) -> Vec<(&String, &[u8])>) -> Vec<u8> {
@@ -360,6 +296,7 @@ fn a_point_gets_each_rename_once_and_none_is_lost() {
         let mut pending = Pending::parse(text.replace('#', "# AFTER-RENAMES: ").as_bytes()).unwrap();
         pending.overwrite("t", 1, || b"t".into(), written.iter().copied());
         renames.iter().for_each(|(from, to)| pending.rename_field(subject, from, to));
+        pending.settle();
         assert_eq!(
             [pending.lines(false), pending.displaced()].map(|it| String::from_utf8(it).unwrap()),
             wanted
@@ -368,10 +305,11 @@ fn a_point_gets_each_rename_once_and_none_is_lost() {
     let (after, once) = ("t a=1,b=2 1\n#[[\"a\",\"b\"]]\n", [("a", "b")]);
     check(after, &[], &once, ["t a=1,b=2 1\n", ""]);
     check(after, &[], &[("a", "b"), ("b", "c")], ["t a=1,c=2 1\n", ""]);
-    check(after, &["a"], &once, ["", ""]);
+    check(after, &["a"], &once, ["t a=1 1\n", ""]);
+    check("t b=2 1\n", &["a"], &once, ["", "t b=2 1\n"]);
     check("t a=1,b=2 1\n", &[], &once, ["t b=1 1\n", "t b=2 1\n"]);
     check(&format!("t a=0 1\n{}", after.replace("a=1,", "")), &[], &once, ["t b=2 1\n", ""]);
-    check(&format!("t a=0 1\n{}", after.replace(",b=2", "")), &[], &once, ["t a=1 1\n", "t a=0 1\n"]);
+    check(&format!("t a=0 1\n{}", after.replace(",b=2", "")), &[], &once, ["t a=1,b=0 1\n", ""]);
     let exchange = [("a", "x"), ("b", "a"), ("x", "b")];
     check(&format!("t a=1,b=2 1\n#{}\n", serde_json::json!(exchange)), &[], &exchange, ["t a=1,b=2 1\n", ""]);
 }
@@ -384,4 +322,37 @@ fn a_drop_spares_a_renamed_point_only_if_the_primary_repeats_that_rename() {
     assert_eq!(pending.rows(), 0);
     pending.rename_field(subject, "a", "b");
     assert_eq!(pending.lines(false), b"t b=2 1\n");
+}
+
+#[test]
+fn a_point_stays_with_its_field_whenever_both_sites_make_the_same_renames() {
+    let subject = Subject { table: "t", scope: Scope::Table(windlass_base::DatabaseId(1), TableId(1)) };
+    for seed in 0..2000 {
+        let (dice, names) = (windlass_base::Env::seeded(seed), ["a", "b", "c", "d"]);
+        // Each field holds its own number. Those that are made later take the names that others have left.
+        let mut fields = BTreeMap::from([("a", 0), ("b", 1)]);
+        let (mut renames, mut made, mut text, mut saved) =
+            (super::Renames::default(), vec![], vec![], vec![]);
+        for time in 2..14 {
+            let [from, to] = [(); 2].map(|()| names[dice.random() as usize % names.len()]);
+            if dice.random().is_multiple_of(4) {
+                _ = writeln!(text, "t {from}={} {time}", fields.entry(from).or_insert(time));
+                renames.write_comment("t", &[from], true, &mut text);
+                saved.push((fields[from], time));
+            } else if !fields.contains_key(to)
+                && let Some(field) = fields.remove(from)
+            {
+                fields.insert(to, field);
+                renames.add("t", from, to);
+                made.push((from, to));
+            }
+        }
+        let mut pending = Pending::parse(&text).unwrap();
+        made.iter().for_each(|(from, to)| pending.rename_field(subject, from, to));
+        pending.settle();
+        let name_of = |field| fields.iter().find(|it| *it.1 == field).unwrap().0;
+        let wanted: String =
+            saved.iter().map(|&(field, time)| format!("t {}={field} {time}\n", name_of(field))).collect();
+        assert_eq!(String::from_utf8(pending.lines(false)).unwrap(), wanted, "seed {seed}: {made:?}");
+    }
 }

@@ -1,6 +1,6 @@
-//! The renames that the old site had made when it saved a stranded row. If the primary repeats one, that row has had it already.
+//! Which field a stranded point belongs to, after the renames that the old site had made when it saved it.
 //!
-//! A comment after the row's line lists them, since the lines may be sent in any pieces.
+//! A comment after the row's line says so, since the lines may be sent in any pieces.
 
 use std::collections::BTreeMap;
 use std::io::Write;
@@ -9,18 +9,36 @@ use serde_json::{Value, json};
 
 use crate::{Result, refused, unavailable};
 
-const COMMENT: &str = "# AFTER-RENAMES: ";
+const COMMENT: &str = "# LINEAGES: ";
+/// It has the renames from or to the line's names, and is all that a primary knows below the level of `LINEAGES`.
+const LIST_COMMENT: &str = "# AFTER-RENAMES: ";
 
 /// The former name of a field, and its next.
-pub(super) type Rename = (String, String);
+type Rename = (String, String);
+
+/// A name, and how many renames had taken that name from other fields since the fork.
+pub(super) type Holder = (String, u32);
+
+/// How a field came by its name: what it was first, at the fork or at its creation, and what it is now.
+pub(super) type Lineage = [Holder; 2];
 
 /// Those since the fork, by the name of their table, as rows are merged.
 #[derive(Default)]
-pub(super) struct Renames(BTreeMap<String, Vec<Rename>>);
+pub(super) struct Renames(BTreeMap<String, OfTable>);
+
+#[derive(Default)]
+struct OfTable {
+    /// What each renamed field was first, by its present name.
+    origins: BTreeMap<String, Holder>,
+    /// How often each name has been left.
+    left: BTreeMap<String, u32>,
+    /// For [`LIST_COMMENT`].
+    list: Vec<Rename>,
+}
 
 impl Renames {
     pub fn add(&mut self, table: &str, from: &str, to: &str) {
-        add(self.0.entry(table.into()).or_default(), from, to);
+        self.0.entry(table.into()).or_default().add(from, to);
     }
 
     pub fn follow(&mut self, event: &str) -> Result<()> {
@@ -33,18 +51,43 @@ impl Renames {
         Ok(())
     }
 
-    /// Notes those that concern a line, which `has` some fields.
-    pub fn write_comment(&self, table: &str, has: impl Fn(&str) -> bool, out: &mut Vec<u8>) {
-        let all = self.0.get(table).into_iter().flatten();
-        let own = Vec::from_iter(all.filter(|(from, to)| has(from) || has(to)));
+    /// Notes what concerns a line with these fields. A primary passes over the comments that it does not know.
+    pub fn write_comment(&self, table: &str, fields: &[&str], with_list: bool, out: &mut Vec<u8>) {
+        let Some(table) = self.0.get(table) else { return };
+        let lineages = Vec::from_iter(fields.iter().filter_map(|name| table.lineage(name)));
+        if !lineages.is_empty() {
+            _ = writeln!(out, "{COMMENT}{}", json!(lineages));
+        }
+        let concerns =
+            |(from, to): &&Rename| with_list && (fields.contains(&&**from) || fields.contains(&&**to));
+        let own = Vec::from_iter(table.list.iter().filter(concerns));
         if !own.is_empty() {
-            _ = writeln!(out, "{COMMENT}{}", json!(own));
+            _ = writeln!(out, "{LIST_COMMENT}{}", json!(own));
         }
     }
 }
 
+impl OfTable {
+    fn holder(&self, name: &str) -> Holder {
+        (name.into(), self.left.get(name).copied().unwrap_or(0))
+    }
+
+    fn add(&mut self, from: &str, to: &str) {
+        let origin = self.origins.remove(from).unwrap_or_else(|| self.holder(from));
+        self.origins.insert(to.into(), origin);
+        *self.left.entry(from.into()).or_default() += 1;
+        add_to_list(&mut self.list, from, to);
+    }
+
+    /// `None` if no rename has touched the name.
+    fn lineage(&self, name: &str) -> Option<Lineage> {
+        let left = || self.left.contains_key(name).then(|| self.holder(name));
+        Some([self.origins.get(name).cloned().or_else(left)?, self.holder(name)])
+    }
+}
+
 /// A field that gets an earlier name back has had none of its renames since then.
-fn add(all: &mut Vec<Rename>, from: &str, to: &str) {
+fn add_to_list(all: &mut Vec<Rename>, from: &str, to: &str) {
     let (mut name, mut own) = (from, Vec::new());
     for (at, (former, next)) in all.iter().enumerate().rev() {
         if next == name && name != to {
@@ -58,9 +101,20 @@ fn add(all: &mut Vec<Rename>, from: &str, to: &str) {
     }
 }
 
-/// Those that are noted in the text between a line and the next.
-pub(super) fn noted_in(text: &[u8]) -> Result<Vec<Rename>> {
-    let mut lines = text.split(|&byte| byte == b'\n');
-    let noted = lines.find_map(|line| line.strip_prefix(COMMENT.as_bytes()));
-    noted.map_or(Ok(Vec::new()), |it| serde_json::from_slice(it).map_err(refused))
+/// Those that are noted in the text between a line and the next, by the fields' names.
+pub(super) fn noted_in(text: &[u8]) -> Result<BTreeMap<String, Lineage>> {
+    let noted = |comment: &str| {
+        text.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(comment.as_bytes()))
+    };
+    let lineages: Vec<Lineage> = match (noted(COMMENT), noted(LIST_COMMENT)) {
+        (Some(lineages), _) => serde_json::from_slice(lineages).map_err(refused)?,
+        (None, Some(list)) => {
+            let (list, mut table) =
+                (serde_json::from_slice::<Vec<Rename>>(list).map_err(refused)?, OfTable::default());
+            list.iter().for_each(|(from, to)| table.add(from, to));
+            table.origins.keys().chain(table.left.keys()).filter_map(|name| table.lineage(name)).collect()
+        }
+        (None, None) => Vec::new(),
+    };
+    Ok(lineages.into_iter().map(|it| (it[1].0.clone(), it)).collect())
 }

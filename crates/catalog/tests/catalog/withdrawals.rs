@@ -1,0 +1,136 @@
+//! A site that lacks the last entries follows what those have taken away for good, and nothing else.
+
+use std::time::Duration;
+
+use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Sequence, TableId};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{
+    Author, Catalog, Change, Grant, Hint, PastChange, Promotion, Reach, RowFilter, SUPPORTED_LEVEL, Scope,
+    SiteId, Terms, Token, Withdrawal, Withdrawals, Withdrawn,
+};
+
+use crate::model::{Model, ensure};
+
+/// Most are refused, or find nothing to do. A final deletion has the time `step`, and any other that less a thousand.
+fn random_intent(catalog: &Catalog, dice: &Env, step: i64) -> Vec<Change> {
+    let pick = |count: u32| (dice.random() % u64::from(count)) as u32;
+    let (database, table, column) = (DatabaseId(1 + pick(3)), TableId(1 + pick(6)), ColumnId(pick(3)));
+    let delete = |at| Change::DeleteRows {
+        database,
+        table,
+        rows: RowFilter { first: at, last: at, tags: vec![] },
+        nonce: 1,
+    };
+    let drop = match pick(7) {
+        0 => Change::DropDatabase { database },
+        1 | 2 => Change::DropTable { database, table },
+        _ => Change::DropField { database, table, column },
+    };
+    let hash = [pick(4) as u8; 32];
+    let grants = vec![Grant { database: None, read: true, write: false }];
+    match pick(14) {
+        0..4 => {
+            let field = (["a", "b", "c"][pick(3) as usize], ColumnKind::Float);
+            vec![ensure(&format!("d{}", pick(2)), &format!("t{}", pick(3)), &[field])]
+        }
+        4 => vec![drop],
+        5 => catalog.undoable(&drop, 9).unwrap_or_default(),
+        6 => catalog.overdue(9).take(1).collect(),
+        7 | 8 => vec![delete(step), Hint::Final.on(database)],
+        9 => vec![delete(step - 1000)],
+        10 | 11 => vec![
+            Token { name: format!("k{}", hash[0]), hash, grants, created_at: 0, terms: Terms::default() }
+                .creation(),
+        ],
+        12 => vec![Change::RevokeToken { hash }],
+        _ => {
+            let retention = Some(Duration::from_secs(1000 - step as u64));
+            vec![Change::SetRetention { database, table: Some(table), retention, now: 0 }]
+        }
+    }
+}
+
+#[test]
+fn a_veil_and_a_promotion_take_just_what_the_primary_has_taken_for_good() {
+    let mut kinds = std::collections::BTreeSet::new();
+    for seed in 0..300 {
+        let (dice, mut primary) = (Env::seeded(seed), Model::new(SUPPORTED_LEVEL, &[("a", SUPPORTED_LEVEL)]));
+        primary.commit(PastChange::Cut { time: 5, after: Sequence(0) }).unwrap();
+        let mut standby = primary.clone();
+        for step in 0..80 {
+            let intent = random_intent(&primary.catalog, &dice, step);
+            // A revoked token's secret is never given out again.
+            if step < 40 || !matches!(intent[..], [Change::CreateToken(_)]) {
+                _ = primary.commit(intent);
+            }
+            if step == 39 {
+                standby = primary.clone();
+            }
+        }
+        let (cut, mut found) = (standby.clone(), Withdrawals::default());
+        primary.entries[cut.entries.len()..].iter().for_each(|it| found.take(it, &cut.catalog).unwrap());
+        kinds.extend(found.of_older_things().iter().map(|it| it.what.encode()[0]));
+
+        let ends = cut
+            .catalog
+            .streams()
+            .map(|it| windlass_base::StreamPosition { stream: it.id, slot: 0 })
+            .collect();
+        let after = cut.catalog.sequence();
+        let promotion =
+            Promotion { term: 1, site: SiteId(1), from: None, after, ends, as_of: 6, urls: vec![] };
+        let (mut loaded, reach) = (|part| Some(cut.part(part)), Reach::default());
+        let entry =
+            cut.catalog.promoted((&promotion, &reach), (&found.all, None), &mut loaded, Author::default());
+        standby.apply(entry.unwrap()).unwrap();
+
+        let (was, is) = (&cut.catalog, &primary.catalog);
+        for follower in [&was.without(&found.all), &was.without(&found.of_older_things()), &standby.catalog] {
+            assert!(follower.tokens().eq(is.tokens()), "seed {seed}");
+            for schema in
+                cut.parts.iter().filter(|it| it.0.table.is_some()).filter_map(|it| it.1.clone().into_table())
+            {
+                let (database, table) = (schema.database, schema.id);
+                let state = |catalog: &Catalog| {
+                    let of =
+                        catalog.database(database).filter(|_| !catalog.is_table_dropped(database, table))?;
+                    let fields =
+                        (0..schema.next_column().0).map(|id| Scope::Column(database, table, ColumnId(id)));
+                    let finals = of.rules(table).deletes.iter().map(|it| it.rows.first).filter(|&it| it >= 0);
+                    let gone = fields.filter(|&it| catalog.is_destroyed(it));
+                    Some((Vec::from_iter(gone), Vec::from_iter(finals), of.retention_of(table)))
+                };
+                assert_eq!(state(follower), state(is), "seed {seed}");
+            }
+            let deletes =
+                follower.databases().flat_map(|it| it.tables_with_rules()).flat_map(|it| &it.1.deletes);
+            assert!(deletes.filter(|it| it.sequence > after).all(|it| it.rows.first >= 0), "seed {seed}");
+        }
+    }
+    assert_eq!(Vec::from_iter(kinds), [1, 2, 3, 4, 6]);
+}
+
+#[test]
+fn its_bytes_are_pinned_and_no_damage_makes_it_panic() {
+    let mut model = Model::new(SUPPORTED_LEVEL, &[("a", SUPPORTED_LEVEL)]);
+    model.commit(ensure("d", "t", &[("a", ColumnKind::Float)])).unwrap();
+    let kinds = [
+        Withdrawn::Fields([ColumnId(0)].into_iter().collect()),
+        Withdrawn::Rows(RowFilter { first: 1, last: 2, tags: vec![] }),
+        Withdrawn::Rollup(windlass_base::RollupId(3)),
+        Withdrawn::Period { retention: None, now: 4 },
+        Withdrawn::All,
+    ];
+    assert_eq!(kinds.to_vec().encode(), [5, 3, 1, 0, 0, 4, 2, 4, 0, 5, 3, 6, 0, 8, 2]);
+    assert_eq!(Withdrawn::Token([7; 32]).encode(), [&[1][..], &[7; 32]].concat());
+    let scope = Scope::Table(DatabaseId(1), TableId(1));
+    let all = kinds.map(|what| Withdrawal { sequence: Sequence(9), scope, what, may_have_moved: true });
+    assert_eq!(all[4].encode(), [&[9][..], &scope.encode(), &[2, 1]].concat());
+    let bytes = all.to_vec().encode();
+    for (at, byte) in (0..bytes.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
+        if let Ok(damaged) = Vec::<Withdrawal>::decode(&[&bytes[..at], &[byte], &bytes[at + 1..]].concat()) {
+            model.catalog.without(&damaged);
+            damaged.iter().for_each(|it| _ = it.changes(&model.catalog, |_| true, 1));
+        }
+    }
+}
