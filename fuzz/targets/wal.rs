@@ -1,9 +1,9 @@
 //! WAL objects, replayed into a memtable that is then read.
 #![no_main]
 
-#[path = "../../crates/shard/src/wal/format.rs"]
+#[path = "../../crates/files/src/wal/format.rs"]
 mod format;
-#[path = "../../crates/shard/src/layout.rs"]
+#[path = "../../crates/files/src/layout.rs"]
 mod layout;
 
 use anyhow::Error;

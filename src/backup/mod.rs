@@ -22,7 +22,7 @@ use windlass_blob::s3::S3Args;
 use windlass_catalog::records::SEGMENT_STORE;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, RawRecord, RecordId};
-use windlass_shard::audit::{self, Kinship};
+use windlass_repair::{self as audit, Kinship};
 
 use crate::bucket::{WhichBuckets, cluster_in, refuse_standby};
 use crate::client::Connection;

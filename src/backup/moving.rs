@@ -35,7 +35,7 @@ async fn close(files: Files<'_>) -> Result<OldBucket> {
     if log.current().members().next().is_some() && windlass_backup::has_heartbeat(bucket).await? {
         return Ok(OldBucket::InUse);
     }
-    match files.require_whole(&log).await {
+    match windlass_repair::require_whole(files, &log).await {
         Err(LogError::Halted(_)) => return Ok(OldBucket::StaysOpen),
         checked => checked?,
     }
@@ -53,7 +53,7 @@ async fn close(files: Files<'_>) -> Result<OldBucket> {
             draft.seal(Author { nonce: env.random(), wall_time: env.wall_nanos(), ..Author::default() });
         bucket.create(&entry_key(entry.sequence), entry.object).await?;
     }
-    match files.seal_streams().await {
+    match windlass_repair::seal_streams(files).await {
         Err(Error::Store(error)) => Err(error.into()),
         sealed => Ok(sealed.map(|()| OldBucket::Closed)?),
     }

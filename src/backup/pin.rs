@@ -9,7 +9,7 @@ use windlass_catalog::Pin;
 use windlass_catalog::records::PIN;
 use windlass_log::{Log, LogConfig};
 use windlass_peer::MemoryHub;
-use windlass_shard::audit::is_after_cut;
+use windlass_repair::is_after_cut;
 
 struct BackupPin {
     env: Env,

@@ -9,7 +9,7 @@ use chrono::{DateTime, Utc};
 use windlass_base::ColumnKind;
 use windlass_catalog::TableSchema;
 use windlass_line::spell;
-use windlass_shard::audit::{Rival, Rivals};
+use windlass_repair::{Rival, Rivals};
 
 /// Appends to the file of that database and repair, and returns its name with what to do about it.
 pub fn save(

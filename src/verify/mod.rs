@@ -14,7 +14,7 @@ use windlass_blob::pairing::{self, Pairer};
 use windlass_blob::s3::S3Args;
 use windlass_catalog::LOWEST_LEVEL;
 use windlass_catalog::records::SEGMENT_STORE;
-use windlass_shard::audit::{self, Depth, Finding, Outcome, Repair, Report, Rivals, Rows};
+use windlass_repair::{self as audit, Depth, Finding, Outcome, Repair, Report, Rivals, Rows};
 
 use self::backup::BackupBackend;
 use crate::bucket::{WhichBuckets, cluster_in, refuse_standby};

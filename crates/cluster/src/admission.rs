@@ -69,7 +69,8 @@ pub(crate) async fn await_admission(
     // No member would know if the log had lost its last entries, and our join would take the place of the first.
     let catalog = log.current();
     if required(&catalog, name, arrival).iter().all(|member| dead.contains(&member.incarnation)) {
-        Files { env, bucket: &node.bucket, cluster: catalog.cluster() }.require_whole(log).await?;
+        windlass_repair::require_whole(Files { env, bucket: &node.bucket, cluster: catalog.cluster() }, log)
+            .await?;
     }
     Ok(dead)
 }

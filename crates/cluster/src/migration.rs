@@ -162,7 +162,7 @@ pub(crate) async fn check_again(log: &Log) -> Result<(), CommitError> {
 }
 
 async fn mark_losses(files: Files<'_>) -> Result<(), LogError> {
-    match Box::pin(files.mark_lost_wal_objects()).await {
+    match Box::pin(windlass_repair::mark_lost_wal_objects(files)).await {
         Ok(false) => {}
         Ok(true) => tracing::warn!(
             "the old nodes left rows in their WALs, which are replayed; if the store has lost one of a WAL's last eight \

@@ -3,27 +3,27 @@
 pub(crate) mod revert;
 pub(crate) mod spare;
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::Level;
-use windlass_catalog::Catalog;
-use windlass_catalog::records::{KEYED_SEGMENT, SEGMENT_V2};
+use windlass_files::Error;
 use windlass_segment::{
     Effort, Engine, Keep, Plan, RangeReader, SegmentError, SegmentFormat, Summary, plan_compaction,
     plan_compaction_within,
 };
 
 use self::spare::Spared;
+pub(crate) use windlass_files::merging::{explain, layers};
+pub(crate) use windlass_files::segment_format as format;
+
 use crate::cache::{StoredSegment, warm};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::view::Phase;
-use crate::{Error, sweep, volume};
+use crate::{sweep, volume};
 use windlass_manifest::{Edit, Part, Rank};
 
 /// A shard that has not flushed for this many flush intervals is idle.
@@ -33,17 +33,12 @@ const IDLE_INTERVALS: u32 = 10;
 const IDLE_AMPLIFICATION: u64 = 8;
 /// What an idle shard may rewrite in any case.
 const IDLE_MIN_BYTES: u64 = 4 << 20;
-/// With two, small shards do not wait behind one long merge.
-const MERGES_AT_ONCE: usize = 2;
 /// About how long a shard that has come home leaves its node to the rest of the takeover.
 const AFTER_TAKEOVER: Duration = Duration::from_secs(2);
 /// A shard that was flushed for a move has left by then, and the move would have cut its merge short.
 const MOVE_TIME: Duration = Duration::from_secs(5);
 /// Rewriting segments of an old format rests so many times as long as it works.
 const RENEWAL_REST: u32 = 4;
-/// The most that a merge holds of the series that it re-sorts, and about how much larger they are than when stored.
-const RESORTED_BYTES: u64 = 128 << 20;
-const RESORTED_GROWTH: u64 = 8;
 /// How long a failed compaction rests.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(10);
 
@@ -79,16 +74,6 @@ pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
     }
 }
 
-/// The format in which segments are written. Only a repair meets a level that needs the first.
-pub(crate) fn format(catalog: &Catalog) -> SegmentFormat {
-    const { assert!(SegmentFormat::THIRD.level().0 == KEYED_SEGMENT.level().0) };
-    match catalog.level() {
-        level if level >= KEYED_SEGMENT.level() => SegmentFormat::THIRD,
-        level if level >= SEGMENT_V2.level() => SegmentFormat::SECOND,
-        _ => SegmentFormat::FIRST,
-    }
-}
-
 /// The second format is never rewritten for its age alone.
 pub(crate) fn is_outdated(segment: &StoredSegment) -> bool {
     segment.part.summary.format == SegmentFormat::FIRST
@@ -120,42 +105,6 @@ fn plan_renewal(segments: &[Arc<StoredSegment>]) -> Option<Plan> {
     let (anchor, set_of) = ((0..segments.len()).rfind(is_old)?, |at: usize| segments[at].part.summary.id.set);
     let count = (0..=anchor).rev().take_while(|at| is_old(at) && set_of(*at) == set_of(anchor)).count();
     Some(Plan { inputs: (anchor + 1 - count..=anchor).collect(), anchor })
-}
-
-/// Bounds how many merges a node runs at once, and the memory that they take.
-pub(crate) struct Turns {
-    merges: Semaphore,
-    mebibytes: Semaphore,
-    /// The most that one merge is charged, so that it can always run, and a small one beside it.
-    largest_charge: u32,
-}
-
-impl Turns {
-    pub fn new(working_bytes: usize) -> Self {
-        let mebibytes = (working_bytes >> 20).clamp(8, 1 << 20);
-        let largest_charge = (mebibytes - mebibytes / 8) as u32;
-        Self { merges: Semaphore::new(MERGES_AT_ONCE), mebibytes: Semaphore::new(mebibytes), largest_charge }
-    }
-
-    pub async fn wait(&self) -> impl Sized {
-        self.merges.acquire().await
-    }
-
-    /// A merge holds one segment of each input set, and about as much again of output as the largest. It re-sorts the
-    /// inputs that are not in the order of `format`.
-    pub async fn reserve(&self, inputs: &[Arc<StoredSegment>], format: SegmentFormat) -> impl Sized {
-        let is_placed = |format| format == SegmentFormat::THIRD;
-        let resorted = summaries(inputs).into_iter().filter(|it| is_placed(it.format) != is_placed(format));
-        let resorted = RESORTED_BYTES.min(resorted.map(|it| it.bytes * RESORTED_GROWTH).sum());
-        let sets = inputs.chunk_by(|a, b| a.part.summary.id.set == b.part.summary.id.set);
-        let held = sets.filter_map(|set| set.iter().map(|segment| segment.part.summary.bytes).max());
-        self.reserve_bytes(held.clone().sum::<u64>() + held.max().unwrap_or(0) + resorted).await
-    }
-
-    /// Whoever needs a turn as well takes that first.
-    pub async fn reserve_bytes(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
-        self.mebibytes.acquire_many((bytes >> 20).min(self.largest_charge.into()) as u32).await.ok()
-    }
 }
 
 pub(crate) fn inputs(segments: &[Arc<StoredSegment>], plan: &Plan) -> Vec<Arc<StoredSegment>> {
@@ -217,21 +166,6 @@ impl Bounds {
             },
         )
     }
-}
-
-/// The raw segments, and then those of each rollup, with their positions. The order of one layer's is no matter to another.
-pub(crate) fn layers(
-    segments: &[Arc<StoredSegment>],
-) -> impl Iterator<Item = (Vec<usize>, Vec<Arc<StoredSegment>>)> {
-    let rollups: BTreeSet<_> = segments.iter().map(|segment| segment.part.summary.rollup).collect();
-    rollups.into_iter().map(|rollup| {
-        segments
-            .iter()
-            .enumerate()
-            .filter(|it| it.1.part.summary.rollup == rollup)
-            .map(|(at, it)| (at, it.clone()))
-            .unzip()
-    })
 }
 
 fn plan(segments: &[Arc<StoredSegment>], bounds: Bounds, effort: Effort, held_bytes: u64) -> Option<Plan> {
@@ -381,11 +315,6 @@ pub(crate) async fn merge_by(
     // No manifest was ever asked to list these.
     sweep::delete_segments(owner, tenure.shard.database, outputs.iter().map(Part::file)).await;
     Err(error)
-}
-
-/// The damage among `inputs` that made reading them fail, or else the `error` itself.
-pub(crate) async fn explain(inputs: &[Arc<StoredSegment>], error: SegmentError) -> Error {
-    StoredSegment::examine_suspects(inputs).await.map_or(error.into(), Error::Damage)
 }
 
 /// Lists `outputs` in place of a plan's `inputs`, which are then deleted.

@@ -5,9 +5,8 @@
 //! | Its manifest, or a WAL object that it must replay | Takes no write and answers no query, and looks again |
 //! | A segment | Takes writes, fails the scans that need the segment, and compacts around it |
 //!
-//! Nothing is given up here: that takes an operator's order, which [`crate::audit`] carries out.
+//! Nothing is given up here: that takes an operator's order, which `windlass_repair` carries out.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,58 +19,12 @@ use windlass_segment::RangeReader;
 
 use crate::cache::StoredSegment;
 use crate::owner::Owner;
-use crate::sweep;
 use crate::tenure::Tenure;
+use crate::{sweep, tiers};
 
 /// How often a missing or damaged object is looked at again.
 pub(crate) const LOOK_AGAIN: Duration = Duration::from_secs(3);
 const LOOKS_PER_MESSAGE: u32 = 20;
-
-/// An object that must exist, and cannot be used.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
-#[error("the object {key} {fault}")]
-pub struct Damage {
-    pub key: String,
-    pub fault: Fault,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
-pub enum Fault {
-    #[error("is missing")]
-    Missing,
-    #[error("cannot be read ({0})")]
-    Unreadable(String),
-    /// It is intact, and a bug is to blame.
-    #[error("holds rows that this release cannot apply ({0})")]
-    Poison(String),
-}
-
-impl Damage {
-    pub fn missing(key: impl Into<String>) -> Self {
-        Self { key: key.into(), fault: Fault::Missing }
-    }
-
-    pub fn unreadable(key: impl Into<String>, why: impl fmt::Display) -> Self {
-        Self { key: key.into(), fault: Fault::Unreadable(why.to_string()) }
-    }
-
-    pub fn of_slot(key: String, damage: windlass_stream::slot::Damage) -> Self {
-        match damage {
-            windlass_stream::slot::Damage::Missing => Self::missing(key),
-            unreadable => Self::unreadable(key, unreadable),
-        }
-    }
-
-    /// The message for a client or the log.
-    pub fn with_advice(&self) -> String {
-        match self.fault {
-            Fault::Poison(_) => {
-                format!("{self}; they are kept, and are tried again by the shard's next owner")
-            }
-            _ => format!("{self}; `windlass verify` says what it held, and `windlass repair` mends it"),
-        }
-    }
-}
 
 /// Keeps looking at the segments that were found missing or damaged, until they are back or no longer listed.
 pub(crate) async fn watch(owner: Arc<Owner>) {
@@ -118,7 +71,8 @@ async fn look_again(owner: Arc<Owner>, tenure: Arc<Tenure>, is_loud: bool) {
     let mut mended = false;
     for segment in tenure.segments().iter().filter(|segment| segment.damage().is_some()) {
         // While the store is away there is nothing to learn.
-        let Ok(damage) = segment.restore(&owner, &tenure).and_then(|()| segment.examine()).await else {
+        let put = |key, copy| tiers::put_again(&owner, &tenure, key, copy);
+        let Ok(damage) = segment.restore(put).and_then(|()| segment.examine()).await else {
             return;
         };
         match damage {

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
 use windlass_base::Task;
+use windlass_files::Fenced;
 
-use crate::error::Fenced;
 use crate::owner::Owner;
 use crate::stream::poison;
 use crate::takeover::ReplaySize;

@@ -23,11 +23,12 @@ use std::time::Duration;
 use tokio::time::sleep;
 use windlass_base::{DatabaseId, ShardId};
 use windlass_catalog::{Catalog, Position, Shard};
+use windlass_files::Error;
+use windlass_files::layout::{FileId, database_directory, shard_directory};
 
-use crate::layout::{FileId, database_directory, shard_directory};
+use crate::keep;
 use crate::owner::Owner;
-use crate::past::keep;
-use crate::{Error, sweep};
+use crate::sweep;
 
 const LOOK_EVERY: Duration = Duration::from_secs(3600);
 

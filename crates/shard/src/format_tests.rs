@@ -5,14 +5,14 @@ use windlass_base::{
     StreamId, TableId,
 };
 use windlass_batch::{RowsBuilder, SeriesKey, Value};
+use windlass_files::layout::Slot;
+use windlass_files::wal::format::{self, Identity, Logged};
 use windlass_gather::SegmentInfo;
 use windlass_gather::message::{CursorId, Help, Open, Page, QueryId, Reply, Request};
 use windlass_scan::{Column, Frame, Scan, TimeRange};
 use windlass_segment::{SegmentId, Summary};
 use windlass_stream::Push;
 
-use crate::layout::Slot;
-use crate::wal::format::{self, Identity, Logged};
 use windlass_catalog::Region;
 use windlass_manifest::{Manifest, Part, Rank, Unflushed};
 

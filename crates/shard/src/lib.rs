@@ -19,30 +19,25 @@
 //!
 //! This crate never looks inside a row or a segment, and never decides who owns what.
 
-pub mod audit;
 mod cache;
-mod claim;
 mod compact;
 mod config;
 mod damage;
-mod erase;
-mod error;
-mod files;
 mod flush;
 mod follower;
 mod forgotten;
 #[cfg(test)]
 mod format_tests;
-mod layout;
-
+mod graft;
+mod keep;
 mod meter;
 mod metrics;
 mod mirror;
 mod owner;
-mod past;
 mod pins;
 mod purge;
 mod reclaim;
+mod replay;
 mod rollup;
 mod scan;
 mod shards;
@@ -55,21 +50,18 @@ mod tiers;
 mod traffic;
 mod view;
 mod volume;
-mod wal;
 
 pub use config::Config;
-pub use damage::{Damage, Fault};
-pub use error::Error;
-pub use files::Files;
-pub use layout::{manifest_key, wal_key};
 pub use meter::Samples;
 pub use mirror::{AsOf, ManifestCopy};
-pub use past::graft::needs::objects_of_graft;
-pub use past::restore::{Prepared, Unrestored};
 pub use shards::profile::{POINTS_PER_SCAN, Profile, SPLIT_BYTES, SPLIT_SERIES};
 pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};
 pub use stream::poison::{Sandbox, try_rows};
 pub use traffic::{RowSample, ScanSample, TagSample, Traffic};
-pub use wal::format::{Identity as WalIdentity, Logged, encode as encode_wal_object};
-pub use wal::trim::delete_departed_wals;
+pub use windlass_files::layout::{manifest_key, wal_key};
+pub use windlass_files::wal::format::{Identity as WalIdentity, Logged, encode as encode_wal_object};
+pub use windlass_files::wal::trim::delete_departed_wals;
+pub use windlass_files::{Error, Files};
+pub use windlass_past::{Prepared, Unrestored, objects_of_graft};
+pub use windlass_repair as audit;
 pub use windlass_stream::PutBudget;

@@ -8,21 +8,24 @@ use tokio::sync::{Notify, Semaphore, watch};
 use windlass_base::{Budget, ClusterId, DatabaseId, Env, HashSet, Incarnation};
 use windlass_blob::Bucket;
 use windlass_clock::Clock;
+use windlass_cuts::Past;
+use windlass_files::cache::{self, Cache};
+use windlass_files::manifests::Manifests;
+use windlass_files::{Files, merging};
 use windlass_gather::Reader;
 use windlass_log::Log;
+use windlass_past::Keeper;
 use windlass_peer::Network;
 use windlass_segment::Engine;
 use windlass_stream::Streams;
 
-use crate::cache::Cache;
-use crate::claim::Manifests;
 use crate::follower::Followers;
 use crate::metrics::ShardMetrics;
 use crate::pins::Tickets;
+use crate::replay::Fetches;
 use crate::scan::Scans;
 use crate::tenures::Tenures;
-use crate::wal::replay::Fetches;
-use crate::{Config, Files, compact};
+use crate::{Config, compact};
 
 const CLAIMS_AT_ONCE: usize = 128;
 /// A drain flushes hundreds of small shards, each waiting for two puts.
@@ -52,7 +55,7 @@ pub(crate) struct Owner {
     pub scans: Scans,
     pub tickets: Tickets,
     pub followers: Followers,
-    pub scanned: crate::past::loans::Scanned,
+    pub keeper: Arc<Keeper>,
     /// At a standby site, in place of tenures and followers.
     pub replicas: crate::mirror::Replicas,
     /// The bytes of replaced segments and untrimmed slots that wait for other readers.
@@ -70,7 +73,7 @@ pub(crate) struct Owner {
 pub(crate) struct Turns {
     pub claims: Semaphore,
     pub flushes: Semaphore,
-    pub compactions: compact::Turns,
+    pub compactions: Arc<merging::Turns>,
     pub rolling: crate::rollup::Rest,
 }
 
@@ -85,8 +88,16 @@ impl Owner {
         let catalog = log.current();
         let only_follows =
             log.is_mirror() || catalog.member(log.incarnation()).is_some_and(|me| catalog.is_query_node(me));
-        Self {
+        let cache = cache::Config {
+            memory_bytes: config.memory_cache_bytes,
+            folder: config.cache_dir.clone(),
+            disk_bytes: config.disk_cache_bytes,
+        };
+        let Config { undo_window, past_bytes, flush_interval, working_bytes, .. } = config;
+        let keeper = Arc::new(Keeper {
             env: env.clone(),
+            bucket: bucket.clone(),
+            log: log.clone(),
             cluster,
             me: log.incarnation(),
             streams: Streams::start(env, bucket.clone(), network.clone(), log.clone(), streams, flushed),
@@ -96,7 +107,20 @@ impl Owner {
                 .with_scans_of(Scans::bytes_each(&config))
                 .with_rows_of(config.row_bytes)
                 .within(config.process_bytes),
-            cache: Arc::new(Cache::new(env, bucket.clone(), cluster, &config)),
+            cache: Arc::new(Cache::new(env, bucket.clone(), cluster, &cache)),
+            config: windlass_past::Config { undo_window, past_bytes, flush_interval, working_bytes },
+            turns: Arc::new(merging::Turns::new(working_bytes)),
+            scanned: Default::default(),
+        });
+        Self {
+            env: env.clone(),
+            cluster,
+            me: log.incarnation(),
+            streams: keeper.streams.clone(),
+            reader: keeper.reader.clone(),
+            clock: keeper.clock.clone(),
+            engine: keeper.engine.clone(),
+            cache: keeper.cache.clone(),
             backlog: crate::tiers::Backlog::new(env.metrics()),
             metrics: ShardMetrics::new(env.metrics()),
             unflushed: Budget::new(config.unflushed_bytes),
@@ -104,7 +128,6 @@ impl Owner {
             scans: Scans::new(&config),
             tickets: Tickets::default(),
             replicas: Default::default(),
-            scanned: Default::default(),
             followers: Followers::new(
                 config.unflushed_bytes / if only_follows { 1 } else { FOLLOWERS_SHARE },
             ),
@@ -115,10 +138,11 @@ impl Owner {
                 claims: Semaphore::new(CLAIMS_AT_ONCE),
                 flushes: Semaphore::new(FLUSHES_AT_ONCE),
                 rolling: Default::default(),
-                compactions: compact::Turns::new(config.working_bytes),
+                compactions: keeper.turns.clone(),
             },
             reverts: Default::default(),
             tenures: RwLock::default(),
+            keeper,
             bucket,
             log,
             config,
@@ -127,6 +151,10 @@ impl Owner {
 
     pub fn files(&self) -> Files<'_> {
         Files { env: &self.env, bucket: &self.bucket, cluster: self.cluster }
+    }
+
+    pub fn past(&self) -> Past<'_> {
+        self.files().past()
     }
 
     pub fn manifests(&self, database: DatabaseId) -> Manifests<'_> {

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use windlass_base::HashSet;
+use windlass_files::Error;
 
 use crate::owner::Owner;
 use crate::stream::{Goal, Stuck, catch_up};
 use crate::tenure::Tenure;
-use crate::{Error, flush, reclaim, rollup};
+use crate::{flush, reclaim, rollup};
 
 /// Leaves a serving tenure with no row that a deletion in this node's catalog applies to, in its memory, its stream
 /// or its segments, and with none that its rollups lack for a closed time. Returns false if the tenure ended first.
@@ -27,7 +28,7 @@ pub(crate) async fn purge(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bo
         if Box::pin(purged.reload(&owner)).await.is_err() {
             return Ok(false);
         }
-        Box::pin(crate::past::graft::carry_out(&owner, &purged)).await?;
+        Box::pin(crate::graft::carry_out(&owner, &purged)).await?;
         // A restore does not wait for more. The catalog retires and seals nothing on the word of such a purge.
         if catalog.database(purged.shard.database).is_some_and(|it| !it.is_whole_at(catalog.sequence())) {
             return Ok(!purged.has_ended());

@@ -9,14 +9,15 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{HashMap, HashSet, Sequence, TableId};
 use windlass_catalog::{Catalog, Places, Region, expiry_step};
+use windlass_files::Error;
+use windlass_files::erase::erasures;
+use windlass_files::layout::FileId;
 use windlass_segment::{Effort, Engine, Erase, Erasures, Keep, Plan, SegmentError, Summary};
 
 use crate::cache::StoredSegment;
-use crate::erase::erasures;
-use crate::layout::FileId;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
-use crate::{Error, compact, volume};
+use crate::{compact, volume};
 use windlass_manifest::Part;
 
 /// A segment is rewritten once one part in this many is waste, so freeing a byte costs at most three.
@@ -243,7 +244,7 @@ async fn judge(
     let (engine, keep) = tenure.rewriter(owner);
     if segment.part.volume.is_some() {
         let doubtful = match engine.may_erase_from(&segment.for_engine(), &keep, known).await {
-            Ok(true) => volume::contents(owner.cluster, segment, &Region::ALL).await,
+            Ok(true) => windlass_files::volume::contents(owner.cluster, segment, &Region::ALL).await,
             Ok(false) => return Ok(Fate::Keep),
             Err(error) => Err(error),
         };
@@ -332,7 +333,7 @@ async fn keeps_lenders_rows(
     } else if !part.loans.is_empty() {
         return owner.engine.has_vanished_tables(&segment.for_engine()).await;
     }
-    for part in volume::contents(owner.cluster, segment, &Region::ALL).await? {
+    for part in windlass_files::volume::contents(owner.cluster, segment, &Region::ALL).await? {
         let listed = Arc::new(StoredSegment::new(owner.cache.clone(), tenure.shard.database, part));
         if listed.part.has_loans() && Box::pin(keeps_lenders_rows(owner, tenure, &listed, erased)).await? {
             return Ok(true);

@@ -10,15 +10,15 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 use windlass_base::Sequence;
 use windlass_catalog::{Catalog, Database, Rollup};
+use windlass_files::{Error, Fenced};
 use windlass_manifest::{Edit, Part};
 use windlass_scan::TimeRange;
 use windlass_segment::Rolled;
 
 use crate::cache::StoredSegment;
-use crate::error::Fenced;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
-use crate::{Error, compact, sweep};
+use crate::{compact, sweep};
 
 /// One step reads about this much, and then lets merges have their turn.
 const STEP_BYTES: u64 = 256 << 20;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{Env, HashSet, ShardId};
@@ -65,7 +66,12 @@ impl Shards {
             env.spawn(compact::spare::note_rise(owner.clone()));
             env.spawn(damage::watch(owner.clone()));
             env.spawn(crate::tiers::run(owner.clone()));
-            crate::past::start(&owner);
+            let for_past = owner.clone();
+            let outlast = move |copy| {
+                let owner = for_past.clone();
+                async move { crate::pins::outlast_database(&owner, copy).await }.boxed()
+            };
+            windlass_past::start(&owner.keeper, Box::new(outlast));
             if owner.log.supported_level() >= PIN.level() {
                 env.spawn(crate::pins::end_spent(owner.clone()));
             }
@@ -89,6 +95,11 @@ impl Shards {
 
     pub fn handover(&self) -> windlass_gather::Handover {
         self.0.scans.handover.clone()
+    }
+
+    /// For restores and undeletes.
+    pub fn past(&self) -> &windlass_past::Keeper {
+        &self.0.keeper
     }
 
     pub fn streams(&self) -> &Streams {

@@ -19,14 +19,14 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::cache::warm;
 use crate::damage::LOOK_AGAIN;
-use crate::error::Fenced;
 use crate::owner::Owner;
+use crate::replay::{self, Heir};
 use crate::tenure::Tenure;
 use crate::view::Phase;
-use crate::wal::Survey;
-use crate::wal::replay::{self, Heir};
-use crate::{Error, compact, flush, reclaim, sweep};
+use crate::{compact, flush, reclaim, sweep};
 use windlass_base::{StreamPosition, insist};
+use windlass_files::wal::Survey;
+use windlass_files::{Error, Fenced};
 use windlass_manifest::Unflushed;
 
 /// How long a claimed shard waits for others' claims, so as to share their replay.

@@ -10,13 +10,13 @@ use tokio::time::Instant;
 use windlass_base::{Epoch, ShardId, insist};
 use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::Shard;
+use windlass_files::erase::erasures;
+use windlass_files::layout::manifest_key;
+use windlass_files::manifests::Stored;
+use windlass_files::{Error, Fenced};
 use windlass_manifest::{Edit, Manifest, Part, Rank};
 use windlass_segment::{Built, Engine, Keep};
 
-use crate::claim::Stored;
-use crate::erase::erasures;
-use crate::error::{Error, Fenced};
-use crate::layout::manifest_key;
 use crate::owner::Owner;
 use crate::sweep::{self, Unswept};
 use crate::view::{Contents, Phase, View};
@@ -182,7 +182,7 @@ impl Tenure {
             if next == stored.manifest {
                 break;
             }
-            Box::pin(crate::past::keep::version(owner, self, &stored.manifest, &edit)).await?;
+            Box::pin(crate::keep::version(owner, self, &stored.manifest, &edit)).await?;
             let write = || owner.manifests(self.shard.database).write(Some(&stored.version), next.clone());
             match insist(&self.env, "write a manifest", write).await {
                 Some(written) => break *stored = written,
@@ -199,7 +199,7 @@ impl Tenure {
     pub async fn keep_version(&self, owner: &Owner) -> Result<(), Fenced> {
         let stored = self.manifest.lock().await;
         let stored = stored.as_ref().expect("only a claimed manifest is kept");
-        Box::pin(crate::past::keep::version(owner, self, &stored.manifest, &Edit::Touch)).await
+        Box::pin(crate::keep::version(owner, self, &stored.manifest, &Edit::Touch)).await
     }
 
     /// Waits until scans see every change of the manifest that the store had at the call.

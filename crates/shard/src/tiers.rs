@@ -16,11 +16,11 @@ use tokio::time::sleep;
 use windlass_base::metrics::{Counter, Gauge, Metrics};
 use windlass_base::{Epoch, HashMap, HashSet, ShardId};
 use windlass_blob::{Bucket, StoreError};
+use windlass_files::Error;
+use windlass_files::layout::{database_directory, shard_directory};
 use windlass_manifest::{FileId, Part};
 
-use crate::Error;
 use crate::cache::StoredSegment;
-use crate::layout::{database_directory, shard_directory};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::view::Phase;
@@ -84,12 +84,12 @@ pub(crate) async fn put(
 pub(crate) async fn put_again(
     owner: &Owner,
     tenure: &Tenure,
-    key: &str,
+    key: String,
     body: Bytes,
 ) -> Result<(), StoreError> {
-    match owner.bucket.segments().put(key, body.clone()).await {
+    match owner.bucket.segments().put(&key, body.clone()).await {
         Err(_) if owner.bucket.segments().are_tiered() => {
-            put_in_main_bucket(owner, &owner.bucket, tenure, key, body).await
+            put_in_main_bucket(owner, &owner.bucket, tenure, &key, body).await
         }
         put => put,
     }
@@ -180,7 +180,7 @@ async fn in_main_bucket(owner: &Owner, tenure: &Tenure) -> Result<HashMap<FileId
         let mut objects = owner.bucket.list(&shard_directory(tenure.shard.database, writer), None).await?;
         // Besides the manifest there is seldom any.
         if objects.len() > 1 {
-            let marked = crate::past::keep::marked(owner, tenure.shard.database, Some(writer)).await?;
+            let marked = crate::keep::marked(owner, tenure.shard.database, Some(writer)).await?;
             objects.retain(|it| !marked.contains(&it.key));
         }
         found.extend(objects.iter().filter_map(|it| Some((FileId::parse(&it.key)?, it.size as i64))));

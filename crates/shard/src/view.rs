@@ -10,17 +10,16 @@ use tokio::time::Instant;
 use windlass_base::{Budget, Env, Epoch, Reservation, Sequence};
 use windlass_batch::{Packed, Row};
 use windlass_catalog::{Catalog, Progress, Shard};
+use windlass_files::{Damage, Fenced, Places};
 use windlass_gather::SegmentInfo;
 use windlass_manifest::{Manifest, Part};
 use windlass_segment::{Memtable, Snapshot, Summary, WriteOrder};
 
 use crate::cache::StoredSegment;
-use crate::damage::Damage;
-use crate::error::Fenced;
 use crate::meter::Meter;
 use crate::owner::Owner;
 use crate::scan::burden::Burden;
-use crate::stream::{Fetching, Places, poison};
+use crate::stream::{Fetching, poison};
 
 /// How far a takeover has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -108,7 +108,7 @@ async fn restore(
         !cuts.iter().any(|cut| owed.contains(cut))
     };
     let ask = async move |session: Arc<Session>| {
-        let prepare = |time| session.shards.prepare_restore(TABLES[0].database, None, time, name);
+        let prepare = |time| session.shards.past().prepare_restore(TABLES[0].database, None, time, name);
         let prepared = match prepare(time).await {
             // The time that such a refusal offers must be granted.
             Err(Unrestored::Uncut([before, after]))
@@ -121,7 +121,7 @@ async fn restore(
         let prepared = prepared.map_err(|why| why.to_string())?;
         let graft = PastChange::Graft { database: prepared.database, graft: prepared.graft.clone() };
         session.log.commit(graft).await.map_err(|why| why.to_string())?;
-        let catalog = session.shards.see_through(prepared.database, &prepared.graft).await?;
+        let catalog = session.shards.past().see_through(prepared.database, &prepared.graft).await?;
         catalog.database_named(name).map(|_| (name, prepared.cut.sequence)).ok_or("called off".to_owned())
     };
     let answer = sim.on(sim.world.pick(&sim.nodes()), async move |it| timeout(PATIENCE, ask(it)).await).await;

@@ -76,7 +76,7 @@ async fn offer_of_undo(session: &Session, changes: &[Change]) -> ApiResult<Optio
     if tables.is_empty() || session.undo_window.is_zero() || session.log.current().level() < CUTS.level() {
         return Ok(None);
     }
-    Ok(Some(session.shards.offer_undo(&tables).await.map_err(ApiError::unavailable)?.1))
+    Ok(Some(session.shards.past().offer_undo(&tables).await.map_err(ApiError::unavailable)?.1))
 }
 
 /// What one caller's statements may change.

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
 use windlass_blob::StoreError;
+use windlass_files::volume;
 
 use super::StoredSegment;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
-use crate::volume;
+use crate::tiers;
 
 /// One pass runs at a time, and at most one more waits for it.
 pub(crate) async fn scrub(owner: Arc<Owner>) {
@@ -22,7 +23,7 @@ pub(crate) async fn scrub(owner: Arc<Owner>) {
     for tenure in owner.tenures() {
         // These handles keep the segments from being deleted.
         for segment in tenure.segments().iter().take_while(|_| !tenure.has_ended()) {
-            failure = segment.scrub(&owner, &tenure).await.err().or(failure);
+            failure = compare(segment, &owner, &tenure).await.err().or(failure);
         }
     }
     match failure {
@@ -31,23 +32,26 @@ pub(crate) async fn scrub(owner: Arc<Owner>) {
     }
 }
 
-impl StoredSegment {
-    /// With those that it lists for `tenure`, if it is a volume.
-    async fn scrub(&self, owner: &Owner, tenure: &Tenure) -> Result<(), StoreError> {
-        if let Some(copy) = self.cached_copy().await {
-            let stored = self.cache.bucket.segments().get(&self.key).await;
-            if !stored.is_ok_and(|stored| stored.is_some_and(|it| it.body == copy)) {
-                self.restore_alone(owner, tenure).await?;
-            }
+/// With those that it lists for `tenure`, if it is a volume.
+async fn compare(segment: &StoredSegment, owner: &Owner, tenure: &Tenure) -> Result<(), StoreError> {
+    if let Some(copy) = segment.cached_copy().await {
+        let stored = owner.bucket.segments().get(&segment.key).await;
+        if !stored.is_ok_and(|stored| stored.is_some_and(|it| it.body == copy)) {
+            segment.restore_alone(|key, copy| tiers::put_again(owner, tenure, key, copy)).await?;
         }
-        // What a lost volume lists is found by a repair.
-        if self.part.volume.is_some()
-            && let Ok(parts) = volume::contents(self.cache.cluster, self, &tenure.shard.region()).await
-        {
-            for part in parts {
-                Box::pin(Self::new(self.cache.clone(), self.database, part).scrub(owner, tenure)).await?;
-            }
-        }
-        Ok(())
     }
+    // What a lost volume lists is found by a repair.
+    if segment.part.volume.is_some()
+        && let Ok(parts) = volume::contents(owner.cluster, segment, &tenure.shard.region()).await
+    {
+        for part in parts {
+            Box::pin(compare(
+                &StoredSegment::new(owner.cache.clone(), tenure.shard.database, part),
+                owner,
+                tenure,
+            ))
+            .await?;
+        }
+    }
+    Ok(())
 }

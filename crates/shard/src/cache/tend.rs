@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use windlass_base::{HashSet, Sequence};
+use windlass_files::cache::disk::Disk;
 
 use crate::owner::Owner;
 
@@ -27,7 +28,7 @@ pub(crate) async fn run(owner: Arc<Owner>) {
             }
             unused_until = std::mem::replace(&mut round_began, disk.clock());
         }
-        let tidy = move |disk: &super::Disk| {
+        let tidy = move |disk: &Disk| {
             if has_changed || unused_until > 0 {
                 disk.remove_if(|name, used, database| {
                     (used <= unused_until && !listed.contains(&name))

@@ -8,10 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use windlass_files::cache::disk::Disk;
+use windlass_files::cache::{StoredSegment, blocks};
 use windlass_segment::{Built, Keep, SegmentError};
 
-use super::disk::Disk;
-use super::{StoredSegment, blocks};
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 

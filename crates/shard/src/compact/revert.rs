@@ -18,6 +18,7 @@ use tokio::time::sleep;
 use windlass_base::{Epoch, HashMap, Level, Sequence, ShardId};
 use windlass_catalog::records::PARTITION;
 use windlass_catalog::{Catalog, Graft, GraftKind, LOWEST_LEVEL, Left, OrderId, Position, Shard};
+use windlass_files::Error;
 use windlass_manifest::Part;
 use windlass_segment::{Effort, Plan};
 
@@ -26,7 +27,7 @@ use crate::cache::StoredSegment;
 use crate::owner::Owner;
 use crate::stream::{Goal, Stuck, catch_up};
 use crate::tenure::Tenure;
-use crate::{Error, flush, volume};
+use crate::{flush, volume};
 
 /// One step takes this much of a set. A merge reads each input once for every 128 MiB of them all that it re-sorts, and
 /// what comes of less than 86 MiB would be merged again.

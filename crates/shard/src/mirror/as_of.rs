@@ -4,12 +4,11 @@ use bytes::Bytes;
 use windlass_base::{ClusterId, DatabaseId, Sequence, ShardId, StreamId, StreamPosition};
 use windlass_blob::Bucket;
 use windlass_catalog::wire_struct;
+use windlass_files::volume::{Met, Volumes};
+use windlass_files::{Damage, Error};
 use windlass_manifest::{Manifest, Part};
 use windlass_scan::TimeRange;
 use xxhash_rust::xxh3::xxh3_64;
-
-use crate::volume::{Met, Volumes};
-use crate::{Damage, Error};
 
 /// The rows of a cut: those in its manifests, and those in the slots from there to its ends.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use windlass_base::{Sequence, StreamId, StreamPosition};
 use windlass_batch::Packed;
 use windlass_catalog::{Catalog, Shard, ShardRange, Stream};
+use windlass_files::{Damage, Error};
 use windlass_stream::history;
 use windlass_stream::slot::{self, Part, SlotId, SlotIndex};
 
 use crate::owner::Owner;
-use crate::{Damage, Error};
 
 const GETS_AT_ONCE: usize = 32;
 

@@ -10,6 +10,8 @@ use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, TableId};
 use windlass_batch::Places;
 use windlass_catalog::records::PIN;
 use windlass_catalog::{Catalog, PinId};
+use windlass_files::Fault;
+use windlass_files::erase::erasures_for_queries;
 use windlass_gather::message::{Answerer, CursorId, Help, Open, Page, QueryId, Reply, Terms};
 use windlass_scan::{Frame, Scan, TimeRange};
 use windlass_segment::{Execution, SegmentError, Size, Snapshot};
@@ -18,13 +20,12 @@ use super::admission::Seat;
 use super::burden::Burden;
 use super::{Outlet, share};
 use crate::cache::StoredSegment;
-use crate::erase::erasures_for_queries;
 use crate::owner::Owner;
 use crate::pins::Ticket;
 use crate::stream::{self, Goal, Stuck};
 use crate::tenure::Tenure;
 use crate::view::ShardSnapshot;
-use crate::{Fault, flush, purge};
+use crate::{flush, purge};
 use windlass_manifest::Part;
 
 /// How long a scan waits for a takeover or for a flush.

@@ -4,10 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use windlass_blob::Bucket;
+use windlass_files::manifests::Manifests;
 use windlass_log::Log;
 use windlass_stream::Flushed;
-
-use crate::claim::Manifests;
 
 /// A manifest that cannot be read is passed over, or it would stop every shard of its stream.
 const PATIENCE: Duration = Duration::from_secs(1);

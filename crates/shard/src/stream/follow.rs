@@ -8,13 +8,13 @@ use bytes::Bytes;
 use tokio::sync::{MutexGuard, Notify};
 use tokio::task::yield_now;
 use tokio::time::sleep;
-use windlass_base::{Epoch, StreamId, StreamPosition, obeys};
+use windlass_base::{StreamId, StreamPosition, obeys};
 use windlass_catalog::Catalog;
-use windlass_segment::WriteOrder;
+use windlass_files::{Damage, Fault, STREAMED};
 use windlass_stream::{Piece, Push, Run, Setback, Want};
 
 use super::{poison, switch};
-use crate::damage::{Damage, Fault, LOOK_AGAIN};
+use crate::damage::LOOK_AGAIN;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::view::{Contents, View};
@@ -28,8 +28,6 @@ const KEPT_FOR_QUERIES: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// Between looks at a stream whose writer is about to end its generation. Each reply brings news of the catalog.
 const END_PAUSE: Duration = Duration::from_millis(3);
-/// Streamed rows rank above those of an earlier owner's WAL, and among themselves by the order in which they are applied.
-pub(crate) const STREAMED: WriteOrder = WriteOrder { epoch: Epoch(1 << 62), slot: 0, position: 0 };
 
 /// One view's fetching.
 #[derive(Default)]

@@ -7,11 +7,9 @@
 mod attend;
 mod flushed;
 mod follow;
-mod places;
 pub(crate) mod poison;
 mod switch;
 
 pub(crate) use attend::attend_streams;
 pub(crate) use flushed::flushed_by_manifests;
-pub(crate) use follow::{Fetching, Goal, STREAMED, Stuck, catch_up, catch_up_from, run};
-pub(crate) use places::Places;
+pub(crate) use follow::{Fetching, Goal, Stuck, catch_up, catch_up_from, run};

@@ -18,14 +18,13 @@ use futures::future::BoxFuture;
 use windlass_base::{ClusterId, DecodeError, Env, Sequence, StreamId, StreamPosition};
 use windlass_batch::Packed;
 use windlass_catalog::wire::Wire;
+use windlass_files::STREAMED;
+use windlass_files::layout::manifest_key;
+use windlass_files::{Damage, Fault, Fenced};
 use windlass_segment::{Engine, Memtable};
 use windlass_stream::Piece;
 use windlass_stream::slot::SlotId;
 
-use super::follow::STREAMED;
-use crate::damage::{Damage, Fault};
-use crate::error::Fenced;
-use crate::layout::manifest_key;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::view::{Contents, View};

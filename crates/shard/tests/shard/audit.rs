@@ -7,8 +7,8 @@ use std::sync::Arc;
 use windlass_base::Env;
 use windlass_blob::{Backend, Bucket};
 use windlass_catalog::Position;
+use windlass_repair::{Depth, Outcome, Repair, Report, Rivals, verify};
 use windlass_shard::Config;
-use windlass_shard::audit::{Depth, Outcome, Repair, Report, Rivals, verify};
 
 use crate::harness::{Cluster, Node, Point, Table, add_table, fleet, pass};
 use crate::past::Past;

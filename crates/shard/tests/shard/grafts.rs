@@ -14,13 +14,14 @@ use crate::rollups::Plant;
 impl Cluster {
     async fn begin_undelete(&self, Table { database, id }: Table) -> Result<Graft, String> {
         let schema = self.client.log.table_by_id(database, id).await.unwrap().unwrap();
-        let graft = self.client.shards.prepare_undelete(&schema).await.map_err(|why| why.to_string())?;
+        let graft =
+            self.client.shards.past().prepare_undelete(&schema).await.map_err(|why| why.to_string())?;
         self.commit(PastChange::Graft { database, graft: graft.clone() }.into()).await;
         Ok(graft)
     }
 
     async fn end_graft(&self, table: Table, graft: &Graft) -> Result<(), String> {
-        let catalog = self.client.shards.see_through(table.database, graft).await?;
+        let catalog = self.client.shards.past().see_through(table.database, graft).await?;
         catalog.database(table.database).unwrap().failure_of(graft).map_or(Ok(()), Err)
     }
 
@@ -30,7 +31,7 @@ impl Cluster {
 
     /// The copy's table `t`.
     pub async fn try_restore(&self, source: &str, at: i64, name: &str) -> Result<Table, String> {
-        let prepared = self.client.shards.prepare_restore(source, None, at, name).await;
+        let prepared = self.client.shards.past().prepare_restore(source, None, at, name).await;
         let Prepared { database, graft, .. } = prepared.map_err(|why| why.to_string())?;
         self.commit(PastChange::Graft { database, graft: graft.clone() }.into()).await;
         let table = Table { database, id: self.client.log.table(database, "t").await.unwrap().unwrap().id };
@@ -115,7 +116,8 @@ async fn a_restore_is_answered_when_its_node_is_evicted_or_a_lowering_begins() {
             is_evicted.then(|| b.env.cancel());
             b.link.release("list past/1/version/");
         };
-        let prepare = timeout(Duration::from_secs(20), b.shards.prepare_restore("db", None, at, "copy"));
+        let prepare =
+            timeout(Duration::from_secs(20), b.shards.past().prepare_restore("db", None, at, "copy"));
         assert!(tokio::join!(prepare, disturb).0.is_ok(), "evicted: {is_evicted}");
         cluster.env.cancel();
     }

@@ -4,7 +4,7 @@ use futures::TryStreamExt;
 use windlass_blob::Backend;
 use windlass_catalog::{Change, PastDeletes, RowFilter};
 use windlass_cuts::keys::marked_segment;
-use windlass_shard::audit::{is_segment, needs};
+use windlass_repair::{is_segment, needs};
 
 use crate::erasing::{SECOND, delete_device, retain};
 use crate::harness::{Cluster, Point, Table, fleet, pass};

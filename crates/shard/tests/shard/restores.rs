@@ -59,23 +59,23 @@ impl Cluster {
         name: &str,
     ) -> Result<Table, Unrestored> {
         let Prepared { database, graft, .. } =
-            self.client.shards.prepare_restore(source, only, at, name).await?;
+            self.client.shards.past().prepare_restore(source, only, at, name).await?;
         self.client.log.commit(PastChange::Graft { database, graft }).await?;
         Ok(Table { database, id: self.client.log.table(database, "t").await?.unwrap().id })
     }
 
     pub async fn restore(&self, source: &str, only: Option<&str>, at: i64, name: &str) -> Table {
         let copy = self.begin_restore(source, only, at, name).await.unwrap();
-        let catalog = self.client.shards.finish_grafts(copy.database).await.unwrap();
+        let catalog = self.client.shards.past().finish_grafts(copy.database).await.unwrap();
         assert_eq!(catalog.database_named(name).map(|it| it.id), Some(copy.database));
         copy
     }
 
     pub async fn undelete(&self, Table { database, id }: Table) -> Result<(), Unrestored> {
         let schema = self.client.log.table_by_id(database, id).await?.unwrap();
-        let graft = self.client.shards.prepare_undelete(&schema).await?;
+        let graft = self.client.shards.past().prepare_undelete(&schema).await?;
         self.client.log.commit(PastChange::Graft { database, graft }).await?;
-        self.client.shards.finish_grafts(database).await.unwrap();
+        self.client.shards.past().finish_grafts(database).await.unwrap();
         Ok(())
     }
 
@@ -373,7 +373,8 @@ async fn the_coordinator_finishes_a_restore_whose_node_has_gone_and_the_past_wai
     pass(100).await;
     a.shards.compact_all().await.unwrap();
     b.link.hold("get past/");
-    let Prepared { database, graft, .. } = a.shards.prepare_restore("db", None, at, "copy").await.unwrap();
+    let Prepared { database, graft, .. } =
+        a.shards.past().prepare_restore("db", None, at, "copy").await.unwrap();
     let copy = Table { database, id: cluster.client.log.table(database, "t").await.unwrap().unwrap().id };
     cluster.hand(copy, &b).await;
     cluster.commit(PastChange::Graft { database, graft }.into()).await;

@@ -80,7 +80,8 @@ async fn a_final_delete_in_the_source_takes_no_bucket_from_a_copy_that_is_being_
     let (Table { database: source, id: table }, first) = (plant.table, (plant.now() / WIDTH - 50) * WIDTH);
     plant.write(&[(1, first, 1), (1, first + 1, 2)]).await;
     pass(400).await;
-    let prepared = a.shards.prepare_restore("db", None, plant.cluster.moment().await, "copy").await.unwrap();
+    let prepared =
+        a.shards.past().prepare_restore("db", None, plant.cluster.moment().await, "copy").await.unwrap();
     let (database, log) = (prepared.database, &plant.cluster.client.log);
     plant.table = Table { database, id: log.table(database, "t").await.unwrap().unwrap().id };
     plant.cluster.hand(plant.table, &b).await;
@@ -95,7 +96,7 @@ async fn a_final_delete_in_the_source_takes_no_bucket_from_a_copy_that_is_being_
     pass(200).await;
     b.link.release("get past/");
     plant.readings.pop_first();
-    plant.cluster.client.shards.finish_grafts(database).await.unwrap();
+    plant.cluster.client.shards.past().finish_grafts(database).await.unwrap();
     plant.check().await;
 }
 

@@ -49,7 +49,7 @@ pub(super) async fn restore(
     } else if catalog.database_meant(name).is_some() {
         return Err(ApiError::conflict(format!("database {name} exists; a restore makes a new one")));
     }
-    let prepared = session.shards.prepare_restore(&order.db, order.table.as_deref(), time, name).await;
+    let prepared = session.shards.past().prepare_restore(&order.db, order.table.as_deref(), time, name).await;
     let Prepared { database, graft, cut, original, lacking } = prepared.map_err(explain)?;
     let purge = Change::Purge { scope: Scope::Database(database), until: graft.until };
     let discard = || async { _ = session.log.commit(purge).await };
@@ -98,7 +98,7 @@ pub(super) async fn undelete(
 ) -> ApiResult<Json<Value>> {
     let (session, table) = find_table(&server, &order.db, &order.table).await?;
     let (database, sequence) = (table.database, session.log.current().sequence());
-    let mut graft = session.shards.prepare_undelete(&table).await.map_err(explain)?;
+    let mut graft = session.shards.past().prepare_undelete(&table).await.map_err(explain)?;
     let resolved = Hint::ResolvedAt { sequence }.on(database);
     // One that has its entry was begun by an earlier request.
     if graft.since.0 == 0
@@ -142,6 +142,7 @@ async fn finish(session: &Session, database: DatabaseId, graft: &Graft) -> ApiRe
     let unfinished = |why| format!("it has begun, and the cluster finishes it by itself once it can: {why}");
     session
         .shards
+        .past()
         .see_through(database, graft)
         .await
         .map_err(|why| ApiError::unknown_outcome(unfinished(why)))

@@ -198,7 +198,7 @@ async fn has_expired_rows(session: &Session, database: &Database, table: TableId
         rollup: Some(rollup.id),
         ..Scan::rows(table, Vec::new())
     };
-    if Box::pin(session.shards.may_undelete(database.id, table, scan.time)).await.ok()? {
+    if Box::pin(session.shards.past().may_undelete(database.id, table, scan.time)).await.ok()? {
         return Some(true);
     }
     let frames = session.reader.begin().await.ok()?.scan(database.id, scan).await.ok()?;

@@ -73,7 +73,7 @@ pub(super) async fn remove(
         true => (None, Some(Hint::Final.on(table.database)).filter(|_| order.now)),
         false if session.log.current().level() < CUTS.level() => (None, None),
         false => {
-            let offer = session.shards.offer_undo(&[(table.database, table.id)]).await;
+            let offer = session.shards.past().offer_undo(&[(table.database, table.id)]).await;
             Some(offer.map_err(ApiError::unavailable)?).unzip()
         }
     };
@@ -87,7 +87,7 @@ pub(super) async fn remove(
         && until.is_none()
         && !session.undo_window.is_zero()
     {
-        let offer = session.shards.offer_undo(&[(table.database, table.id)]).await;
+        let offer = session.shards.past().offer_undo(&[(table.database, table.id)]).await;
         let (end, note) = offer.map_err(ApiError::unknown_outcome)?;
         let catalog = session.log.commit(note).await.map_err(ApiError::unknown_outcome)?;
         until = catalog.keeps(delete.sequence).then_some(end);

@@ -6,11 +6,11 @@
 use windlass_base::DatabaseId;
 use windlass_catalog::records::CUTS;
 use windlass_cuts::keys::Kept;
+use windlass_files::Error;
+use windlass_files::layout::{database_directory, shard_directory, shard_of_manifest};
+use windlass_files::manifests::Stored;
 
 use super::{ceiling, is_stored_below_ceiling};
-use crate::Error;
-use crate::claim::Stored;
-use crate::layout::{database_directory, shard_directory, shard_of_manifest};
 use crate::owner::Owner;
 
 /// Returns whether none is left, and no living shard can leave another.

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use windlass_base::{ColumnId, Env};
 use windlass_blob::{Backend, Bucket, Condition};
 use windlass_catalog::{Change, RowFilter, Shard};
+use windlass_repair::{Depth, Outcome, Repair, Rivals};
 use windlass_shard::Config;
-use windlass_shard::audit::{Depth, Outcome, Repair, Rivals};
 
 use crate::harness::{Cluster, Node, Point, Site, Table, fleet, pass};
 

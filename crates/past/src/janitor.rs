@@ -1,0 +1,613 @@
+//! The coordinator's care of the past: moving the horizon, and deleting what no cut from there on and no copy needs.
+//!
+//! The horizon is committed first, and a restore commits only if its cut is still within that. Two janitors at once do no harm.
+
+mod begin;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use windlass_base::metrics::{Counter, Gauge};
+use windlass_base::{DatabaseId, Sequence, StreamId, obeys};
+use windlass_blob::Listed;
+use windlass_catalog::records::CUTS;
+use windlass_catalog::{Borrower, Catalog, Cut, Intent, PastChange};
+use windlass_cuts::Past;
+use windlass_cuts::keys::{self, Kept};
+use windlass_files::Error;
+use windlass_files::layout::database_directory;
+
+pub(super) use self::begin::begin;
+use super::lists::StandIns;
+use super::loans;
+use super::restore::sealed;
+use super::scrub::{Scrub, unrecorded};
+use crate::Keeper;
+
+/// Reels stay this long whatever the window is, so that a feed's cursor lasts five minutes.
+const REELS_KEPT_FOR: Duration = Duration::from_secs(360);
+/// With less room than this in the store, not even a restore or an undelete keeps the past from being shortened.
+const LAST_ROOM: u64 = 16 << 20;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// The store is asked for its room at each look while the catalog grows, and otherwise this often.
+const IDLE_ROOM_EVERY: Duration = Duration::from_secs(30);
+/// The past so lasts up to a sixteenth longer than the window, and half an hour at most.
+const PASSES_PER_WINDOW: u32 = 16;
+const PASS_EVERY: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(1800)];
+/// A past that has a bound, and may be growing, is counted after this, or after so many times as long as that took.
+const COUNT_AFTER: (Duration, u32) = (Duration::from_secs(10), 20);
+/// A scrub looks several times in a flush interval, until it has found nothing for this many of those.
+const SCRUB_INTERVALS: u32 = 20;
+const SCRUBS_PER_INTERVAL: u32 = 8;
+
+/// For each database that has been scrubbed further, the segments that no list names.
+type Scrubbed = Mutex<BTreeMap<DatabaseId, BTreeSet<String>>>;
+
+pub(super) async fn run(keeper: Arc<Keeper>) {
+    keeper.env.spawn(sealed::keep_noting(keeper.clone()));
+    let is_ours = |catalog: &Catalog| {
+        catalog.coordinator() == Some(keeper.me)
+            && catalog.closure().is_none()
+            && catalog.committed_level() >= CUTS.level()
+    };
+    let mut topology = keeper.log.subscribe_topology();
+    while topology.wait_for(|catalog| is_ours(catalog)).await.is_ok() {
+        let (scrubbed, mut janitor) = (Scrubbed::default(), Janitor::new(&keeper));
+        tokio::select! {
+            biased;
+            () = async { drop(topology.wait_for(|catalog| !is_ours(catalog)).await) } => {}
+            () = Box::pin(janitor.work(&scrubbed)) => {}
+            () = Box::pin(keep_scrubbing(&keeper, &scrubbed)) => {}
+        }
+        [janitor.metrics.bytes, janitor.metrics.seconds].iter().for_each(|gauge| _ = gauge.set(0));
+    }
+}
+
+/// How far back the past is to reach.
+fn window(keeper: &Keeper, catalog: &Catalog) -> Duration {
+    catalog.undo_window(keeper.config.undo_window, keeper.clock.for_undoing())
+}
+
+fn pass_every(keeper: &Keeper, catalog: &Catalog) -> Duration {
+    let least = PASS_EVERY[0].max(keeper.config.flush_interval / SCRUBS_PER_INTERVAL).min(PASS_EVERY[1]);
+    (window(keeper, catalog) / PASSES_PER_WINDOW).clamp(least, PASS_EVERY[1])
+}
+
+/// Beside the janitor, since a scrub may take hours, and a disk that runs short cannot wait.
+async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
+    let (interval, mut scrubs) =
+        (keeper.config.flush_interval, BTreeMap::<DatabaseId, (Scrub, Instant)>::new());
+    let (mut last, mut dropped) = (keeper.log.current(), BTreeMap::<DatabaseId, [Instant; 2]>::new());
+    let look_every = (interval / SCRUBS_PER_INTERVAL).min(5 * LOOK_EVERY);
+    loop {
+        keeper.env.doze(look_every).await;
+        let (catalog, now) = (keeper.log.current(), Instant::now());
+        for gone in std::mem::replace(&mut last, catalog.clone())
+            .databases()
+            .filter(|it| catalog.database(it.id).is_none())
+        {
+            let lenders = gone.borrower().into_iter().flat_map(|it| it.lenders);
+            dropped.extend(lenders.chain([gone.id]).map(|id| (id, [now; 2])));
+        }
+        // A dropped database's folder is cleaned at doubling intervals, since its last reels are yet to come.
+        dropped.retain(|&id, [since, due]| {
+            if *due <= now {
+                scrubbed.lock().entry(id).or_default();
+                *due = now + (now - *since).max(look_every);
+            }
+            now - *since < (interval * SCRUB_INTERVALS).max(REELS_KEPT_FOR)
+        });
+        // Reels may be older than the horizon, as after a switch of sites, so no erasure is too old.
+        scrubs.retain(|&id, _| catalog.horizon().is_some() && catalog.database(id).is_some());
+        let kept = catalog.databases().filter(|_| catalog.horizon().is_some());
+        for (database, due) in kept.filter_map(|it| Some((it, Scrub::new(&catalog, it)?))) {
+            if scrubs.get(&database.id).is_none_or(|it| !it.0.is_as_good_as(&due)) {
+                scrubs.remove(&database.id);
+            }
+            let (scrub, again) = scrubs.entry(database.id).or_insert((due, Instant::now()));
+            // The next look tries again.
+            _ = scrub.look_for_unread(keeper, database.id).await;
+            if scrub.busy_at.elapsed() > (interval * SCRUB_INTERVALS).max(REELS_KEPT_FOR)
+                && Instant::now() < *again
+            {
+                continue;
+            }
+            // What this puts on record calls for another scrub.
+            let recorded = unrecorded::shortenings(keeper, database.id).await;
+            match scrub.go_on(keeper, &catalog, database).await.and(recorded) {
+                Ok(_) => _ = scrubbed.lock().insert(database.id, scrub.garbage.clone()),
+                Err(error) => {
+                    tracing::warn!(database = %database.id, %error, "cannot take erased rows out of the past yet")
+                }
+            }
+            *again = Instant::now() + pass_every(keeper, &catalog);
+        }
+    }
+}
+
+pub(super) struct Metrics {
+    bytes: Gauge,
+    seconds: Gauge,
+    shortenings: Counter,
+}
+
+struct Janitor<'a> {
+    keeper: &'a Keeper,
+    metrics: Metrics,
+    /// The catalog at the horizon, whose floors tell which reels are needed.
+    at_horizon: Option<Arc<Catalog>>,
+    /// Those of the last passes, for the reels of a short window.
+    recent: VecDeque<(Instant, Arc<Catalog>)>,
+    /// What the last whole pass left, and the store's room then.
+    left: Option<(Tally, Option<u64>)>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Tally {
+    bytes: u64,
+    /// Those in the main bucket.
+    near_bytes: u64,
+    /// The last entry below which a state needs any of it.
+    until: Sequence,
+}
+
+/// What one pass goes by.
+struct Terms {
+    catalog: Arc<Catalog>,
+    /// Reels below its floors may go.
+    floors: Option<Arc<Catalog>>,
+    lent: BTreeSet<String>,
+    /// The lenders of a copy that could not tell what it needs.
+    unsure: BTreeSet<DatabaseId>,
+}
+
+impl Metrics {
+    pub fn new(keeper: &Keeper) -> Self {
+        let all = keeper.env.metrics();
+        Self {
+            bytes: all.gauge(
+                "past_bytes",
+                "What the store holds only for the past, by the coordinator's last count",
+            ),
+            seconds: all.gauge("past_seconds", "How far back a restore can reach, on the coordinator"),
+            shortenings: all
+                .counter("past_shortenings", "Times that the past was cut short for lack of room"),
+        }
+    }
+}
+
+impl<'a> Janitor<'a> {
+    fn new(keeper: &'a Keeper) -> Self {
+        Self { keeper, metrics: Metrics::new(keeper), at_horizon: None, recent: VecDeque::new(), left: None }
+    }
+
+    async fn work(&mut self, scrubbed: &Scrubbed) {
+        let keeper = self.keeper;
+        let (mut due, mut asked, mut room) = (Instant::now(), (Instant::now(), Sequence(0)), None);
+        let (mut has_begun, mut counted) = (false, (Instant::now(), [Sequence(0); 2]));
+        loop {
+            has_begun =
+                keeper.log.current().level() >= CUTS.level() && (has_begun || self.begin().await.is_ok());
+            keeper.env.doze(LOOK_EVERY).await;
+            let catalog = keeper.log.current();
+            if asked.1 != catalog.sequence() || asked.0.elapsed() > IDLE_ROOM_EVERY {
+                (asked, room) = ((Instant::now(), catalog.sequence()), keeper.bucket.room().await);
+            }
+            let reach = catalog
+                .horizon()
+                .map_or(0, |it| keeper.clock.for_tokens().saturating_sub(it.time) / 1_000_000_000);
+            self.metrics
+                .seconds
+                .set(reach.min(keeper.config.undo_window.as_secs().try_into().unwrap_or(i64::MAX)));
+            let garbage = std::mem::take(&mut *scrubbed.lock());
+            // It is counted twice after the last entry, since a merge may follow that.
+            let began = Instant::now();
+            let may_outgrow = keeper.config.past_bytes < u64::MAX
+                && counted.0 <= began
+                && counted.1[0] < catalog.sequence();
+            let is_whole = due <= began || may_outgrow || self.may_lack_room(room);
+            let outcome = match is_whole {
+                _ if self.must_clear(&catalog) => self.clear().await,
+                true => self.whole_pass(garbage, room).await,
+                false if garbage.is_empty() => Ok(()),
+                false => self.pass(garbage, false, false).await.map(drop),
+            };
+            if let Err(error) = &outcome {
+                tracing::warn!(%error, "cannot clean up the past yet");
+            }
+            if is_whole {
+                let pause = COUNT_AFTER.0.max(began.elapsed() * COUNT_AFTER.1);
+                counted = (Instant::now() + pause, [counted.1[1], catalog.sequence()]);
+                let rest = pass_every(keeper, &catalog);
+                due = Instant::now() + if outcome.is_ok() { rest } else { rest.min(IDLE_ROOM_EVERY) };
+            }
+        }
+    }
+
+    async fn begin(&self) -> Result<(), Error> {
+        begin(self.keeper).await?;
+        Box::pin(unrecorded::before_the_past(self.keeper)).await
+    }
+
+    /// All that the store has lost of its room since the last count may have gone to the past.
+    fn may_lack_room(&self, room: Option<u64>) -> bool {
+        let (Some((tally, Some(before))), Some(room)) = (self.left, room) else { return false };
+        room < before && tally.near_bytes + (before - room) > room
+    }
+
+    /// The past takes no more than the store has left besides. So it is gone by the time that the store is full.
+    async fn whole_pass(
+        &mut self,
+        garbage: BTreeMap<DatabaseId, BTreeSet<String>>,
+        room: Option<u64>,
+    ) -> Result<(), Error> {
+        let keeper = self.keeper;
+        let has_finals = keeper
+            .log
+            .current()
+            .databases()
+            .any(|it| it.has_finals() || it.final_expiries().chain(it.veils()).next().is_some());
+        if has_finals || self.left.is_none_or(|(tally, _)| tally.bytes > 0) {
+            keeper.clock.catch_up().await?;
+            self.move_horizon().await?;
+        }
+        let first = self.pass(garbage, true, false).await?;
+        let (mut tally, mut share) = (first, 2);
+        let room_with =
+            |tally: Tally| room.map(|room| room + first.near_bytes.saturating_sub(tally.near_bytes));
+        while let Some(why) = self.shortage(tally, room_with(tally))
+            && let (Some(horizon), now) = (keeper.log.current().horizon(), keeper.clock.for_cuts())
+            && share > 0
+            && !self.spares_grafts(room_with(tally), horizon)
+        {
+            // Half of it first. If that is not enough, most of it is recent, or a long quiet has no cut to move to.
+            let kept = now.saturating_sub(horizon.time) / share;
+            share = if kept < LOOK_EVERY.as_nanos() as i64 { 0 } else { share * 2 };
+            self.shorten((share > 0).then_some(now - kept), room_with(tally)).await?;
+            tally = self.pass(BTreeMap::new(), true, true).await?;
+            self.metrics.shortenings.inc();
+            tracing::warn!("{why}, so the past has been shortened to {} s", kept / 1_000_000_000);
+        }
+        self.left = Some((tally, room_with(tally)));
+        self.metrics.bytes.set(tally.bytes as i64);
+        let catalog = keeper.log.current();
+        // What was replaced after the last cut expires only with a later one.
+        if catalog.last_cut().is_some_and(|cut| cut.sequence <= tally.until) {
+            windlass_cuts::make(&keeper.log, || keeper.clock.for_cuts()).await?;
+        }
+        if let Some(horizon) = catalog.horizon() {
+            keeper.past().tend_anchors(&catalog, horizon.sequence).await?;
+        }
+        Ok(())
+    }
+
+    fn shortage(&self, tally: Tally, room: Option<u64>) -> Option<&'static str> {
+        match () {
+            () if room.is_some_and(|room| tally.near_bytes > room) => {
+                Some("the store is running short of disk")
+            }
+            () => (tally.bytes > self.keeper.config.past_bytes)
+                .then_some("the past takes more than --undo-space"),
+        }
+    }
+
+    /// The oldest entry that a restore or an undelete needs, unless the store is about to be full.
+    fn needed_by_grafts(&self, room: Option<u64>) -> Option<Sequence> {
+        let (catalog, now) = (self.keeper.log.current(), self.keeper.clock.for_undoing());
+        let oldest = catalog.grafts().filter(|it| now < it.1.until).map(|it| it.1.below).min();
+        oldest.filter(|_| room.is_none_or(|room| room > LAST_ROOM))
+    }
+
+    fn spares_grafts(&self, room: Option<u64>, horizon: Cut) -> bool {
+        self.needed_by_grafts(room).is_some_and(|needed| needed <= horizon.sequence)
+    }
+
+    /// Gives up the past before a time, or all of it, but for what grafts need.
+    async fn shorten(&self, to: Option<i64>, room: Option<u64>) -> Result<(), Error> {
+        let (Keeper { log, clock, .. }, past) = (self.keeper, self.keeper.past());
+        if to.is_none() {
+            windlass_cuts::make(log, || clock.for_cuts()).await?;
+        }
+        let Some(mut cut) = past.cut_at(&*log.fresh().await?, to.unwrap_or(i64::MAX)).await? else {
+            return Ok(());
+        };
+        if let Some(sequence) = self.needed_by_grafts(room).filter(|&it| it < cut.sequence) {
+            let entry = past.entry(sequence).await?;
+            cut =
+                Cut::in_entry(&entry).unwrap_or(Cut { sequence, time: entry.author.wall_time.min(cut.time) });
+        }
+        let now = room.is_none_or(|room| room > LAST_ROOM).then(|| clock.for_undoing());
+        Ok(log.commit(PastChange::Horizon { cut, now }).await.map(drop)?)
+    }
+
+    /// The grafts that are not overdue hold it back.
+    async fn move_horizon(&self) -> Result<(), Error> {
+        let (keeper, catalog) = (self.keeper, self.keeper.log.fresh().await?);
+        let Some(cut) = keeper.lapsed_cut(&catalog).await? else { return Ok(()) };
+        if catalog.horizon() != Some(cut) {
+            keeper.log.commit(PastChange::Horizon { cut, now: Some(keeper.clock.for_undoing()) }).await?;
+        }
+        Ok(())
+    }
+
+    /// A lowering gives the past up last, so that one which is abandoned loses none of it. An overdue graft ends only with it.
+    /// But release 0.8.0 keeps no past during a lowering, and yet offers to undo deletes while there is a horizon.
+    fn must_clear(&self, catalog: &Catalog) -> bool {
+        let is_overdue = |until| until <= self.keeper.clock.for_undoing();
+        let is_next = || match catalog.grafts().map(|it| it.1.until).max() {
+            Some(until) => is_overdue(until),
+            None => {
+                catalog.roster().any(|it| it.version == "0.8.0") || !catalog.has_more_to_undo_than_the_past()
+            }
+        };
+        catalog.is_undoing(CUTS) && (catalog.horizon().is_none() || is_next())
+    }
+
+    /// For a lowering. It then waits for the last cut's record, which goes when all else has.
+    async fn clear(&mut self) -> Result<(), Error> {
+        let log = &self.keeper.log;
+        if log.current().horizon().is_some() {
+            // Owners hear of this before the next look.
+            return Ok(log.commit(PastChange::Forget { is_cleared: false }).await.map(drop)?);
+        }
+        let had_copies = log.current().databases().any(|it| it.borrower().is_some());
+        self.pass(BTreeMap::new(), true, true).await?;
+        // A pass does without a segment store that is away.
+        let far =
+            self.keeper.bucket.segments().store().filter(|_| self.keeper.bucket.segments().are_tiered());
+        if let Some(far) = far
+            && far.has_any(keys::ROOT).await?
+        {
+            return Ok(());
+        }
+        if !had_copies && log.current().last_cut().is_some() {
+            log.commit(PastChange::Forget { is_cleared: true }).await?;
+        }
+        Ok(())
+    }
+
+    /// Cleans all folders, or only those of the scrubbed databases and their lenders. Returns what is left in them.
+    async fn pass(
+        &mut self,
+        mut garbage: BTreeMap<DatabaseId, BTreeSet<String>>,
+        is_whole: bool,
+        is_pressed: bool,
+    ) -> Result<Tally, Error> {
+        let (keeper, mut tally) = (self.keeper, Tally::default());
+        let terms = self.terms(is_pressed).await?;
+        let copies = terms.catalog.databases().filter(|it| is_whole || garbage.contains_key(&it.id));
+        let mut databases: BTreeSet<_> =
+            copies.filter_map(|it| it.borrower()).flat_map(|it| it.lenders).collect();
+        databases.extend(garbage.keys());
+        // The tables of contents go before their reels.
+        for folder in if is_whole { keeper.past().folders().await? } else { BTreeSet::new() } {
+            if let Some(database) = keys::database_of(&folder) {
+                databases.insert(database);
+                continue;
+            }
+            let listed = keeper.bucket.list(&folder, None).await?;
+            let keeps_none = terms.keeps_none(keeper).await?;
+            let is_spent = |it: &Listed| {
+                keys::parse_contents(&it.key).is_some_and(|(id, slots)| terms.is_behind(id, slots.end))
+            };
+            let (spent, kept): (Vec<_>, Vec<_>) =
+                listed.into_iter().partition(|it| keeps_none || is_spent(it));
+            // Anchors are as large as the catalog, however short the past is.
+            kept.iter()
+                .filter(|it| keys::parse_contents(&it.key).is_some())
+                .for_each(|it| tally.add(it.size, true, None));
+            let spent = Vec::from_iter(spent.into_iter().map(|it| it.key));
+            // Nothing may keep a full store from being freed.
+            let hasty = Past { bucket: &keeper.bucket.with_patience(LOOK_EVERY), cluster: keeper.cluster };
+            if !keeps_none && let Err(error) = Box::pin(hasty.remember(&terms.catalog, &spent)).await {
+                tracing::warn!(%error, "the old cursors of quiet databases will end");
+            }
+            keeper.bucket.delete_all(&spent).await?;
+        }
+        for database in databases {
+            let garbage = garbage.remove(&database).unwrap_or_default();
+            terms.clean(keeper, (database, is_whole), &garbage, &mut tally).await?;
+        }
+        Ok(tally)
+    }
+
+    async fn terms(&mut self, is_pressed: bool) -> Result<Terms, Error> {
+        let (keeper, catalog) = (self.keeper, self.keeper.log.fresh().await?);
+        let floors = self.floors(&catalog, is_pressed).await?;
+        let (mut lent, mut unsure) = (BTreeSet::new(), BTreeSet::new());
+        for (copy, borrower) in catalog.databases().filter_map(|it| Some((it, it.borrower()?))) {
+            match loans::needed(keeper, &catalog, copy).await {
+                Ok(keys) if keys.is_empty() && borrower.whole_since.is_some() => {
+                    _ = keeper.log.commit(Borrower::end(copy.id)).await;
+                }
+                Ok(keys) => {
+                    lent.extend(keys.into_iter().filter(|_| obeys("A segment stays while a copy needs it")))
+                }
+                Err(error) => {
+                    tracing::warn!(database = %copy.id, %error, "cannot tell which segments a restored database needs");
+                    unsure.extend(borrower.lenders);
+                }
+            }
+        }
+        Ok(Terms { catalog, floors, lent, unsure })
+    }
+
+    async fn floors(
+        &mut self,
+        catalog: &Arc<Catalog>,
+        is_pressed: bool,
+    ) -> Result<Option<Arc<Catalog>>, Error> {
+        let (past, Some(horizon)) = (self.keeper.past(), catalog.horizon()) else { return Ok(None) };
+        // A switch brings the last reels along, and no other past.
+        let recent = self.keeper.env.wall_nanos() - REELS_KEPT_FOR.as_nanos() as i64;
+        if !is_pressed && catalog.promotions().any(|it| it.from.is_some() && it.as_of > recent) {
+            return Ok(None);
+        }
+        if self.at_horizon.as_ref().is_none_or(|it| it.sequence() != horizon.sequence) {
+            self.at_horizon = Some(past.catalog_after(self.at_horizon.clone(), horizon.sequence).await?);
+        }
+        if is_pressed || window(self.keeper, catalog) >= REELS_KEPT_FOR {
+            return Ok(self.at_horizon.clone());
+        }
+        if self.recent.back().is_none_or(|(at, _)| at.elapsed() > REELS_KEPT_FOR / PASSES_PER_WINDOW) {
+            self.recent.extend(self.at_horizon.clone().map(|it| (Instant::now(), it)));
+        }
+        let old = self.recent.iter().take_while(|(at, _)| at.elapsed() > REELS_KEPT_FOR).count();
+        self.recent.drain(..old.saturating_sub(1));
+        Ok(self.recent.front().filter(|_| old > 0).map(|it| it.1.clone()))
+    }
+}
+
+impl Tally {
+    fn add(&mut self, bytes: u64, is_near: bool, until: Option<Sequence>) {
+        self.bytes += bytes.max(1);
+        self.near_bytes += if is_near { bytes } else { 0 };
+        self.until = self.until.max(until.unwrap_or_default());
+    }
+}
+
+impl Terms {
+    /// Whether the slots before `end` are needed no more.
+    fn is_behind(&self, stream: StreamId, end: u64) -> bool {
+        self.floors.as_ref().is_some_and(|then| match then.stream(stream) {
+            Some(open) => end <= open.trimmed_to(),
+            None => then.streams().any(|later| later.id > stream),
+        })
+    }
+
+    /// Call this after a listing. A lowering may have been abandoned, and a new past begun, since the catalog was read.
+    async fn keeps_none(&self, keeper: &Keeper) -> Result<bool, Error> {
+        Ok(self.catalog.horizon().is_none() && keeper.log.fresh().await?.horizon().is_none())
+    }
+
+    /// Whether shards may be listing parts of a database's past that `lent` does not show. Those of a graft that begins after
+    /// the stand-ins were listed go by them.
+    async fn may_be_grafting(
+        &self,
+        keeper: &Keeper,
+        source: DatabaseId,
+        has_stand_ins: bool,
+    ) -> Result<bool, Error> {
+        let later = match has_stand_ins {
+            true => &keeper.log.fresh().await?,
+            false => &self.catalog,
+        };
+        let copies = |catalog: &Catalog| Vec::from_iter(catalog.borrowers_of(source).map(|it| it.borrower()));
+        let mut grafts = self.catalog.grafts().chain(later.grafts());
+        Ok(grafts.any(|(_, graft)| graft.source == source) || copies(later) != copies(&self.catalog))
+    }
+
+    /// Only a whole pass has deleted the tables of contents. A reel that went before its own would be taken for lost.
+    async fn clean(
+        &self,
+        keeper: &Keeper,
+        (id, is_whole): (DatabaseId, bool),
+        garbage: &BTreeSet<String>,
+        tally: &mut Tally,
+    ) -> Result<(), Error> {
+        let (catalog, tiers) = (&self.catalog, keeper.bucket.segments());
+        let (folder, mut near) = (keys::of_database(id), BTreeSet::new());
+        let (listed, is_partial) = match tiers.unless_away(tiers.list(&folder)).await {
+            Some(listed) => (listed?, false),
+            None => (keeper.bucket.list(&folder, None).await?, true),
+        };
+        // What the segment store did not take in time stays in the main bucket.
+        for folder in [folder, database_directory(id)].into_iter().filter(|_| tiers.are_tiered()) {
+            near.extend(keeper.bucket.list(&folder, None).await?.into_iter().map(|it| it.key));
+        }
+        let is_near = |key: &String| !tiers.are_tiered() || near.contains(key);
+        let listed = Vec::from_iter(listed.into_iter().filter_map(|it| Some((Kept::parse(&it.key)?.1, it))));
+        let stand_ins = StandIns::among(listed.iter().map(|it| it.0.clone()));
+        let is_grafting = self.may_be_grafting(keeper, id, !stand_ins.0.is_empty()).await?;
+        let spares_reels = !is_whole && !catalog.is_database_dropped(id);
+        let is_over = catalog.is_database_dropped(id) && !is_grafting || self.keeps_none(keeper).await?;
+        let is_scrubbed = |key: &String| {
+            !is_grafting && (garbage.contains(key) || stand_ins.0.contains_key(&StandIns::name_of_own(key)))
+        };
+        let markers = Vec::from_iter(
+            listed.iter().filter(|it| matches!(it.0, Kept::Marker { .. })).map(|it| it.1.key.clone()),
+        );
+        // A backup may have read a copy's manifest before that let go.
+        let is_unsure = self.unsure.contains(&id)
+            || catalog.is_being_copied() && catalog.borrowers_of(id).next().is_some();
+        let is_lent = |key: &String| is_unsure || self.lent.contains(key);
+        let (mut segments, mut spent, mut oldest_reel) = (Vec::new(), Vec::new(), Sequence(u64::MAX));
+        // An undelete that a promotion has brought along is older than the horizon.
+        let grafts = catalog.database(id).into_iter().flat_map(|it| it.grafts());
+        let first = catalog.horizon().map(|it| grafts.map(|graft| graft.below).fold(it.sequence, Ord::min));
+        for (kept, Listed { key, size, .. }) in listed {
+            let has_expired = is_over || kept.until().zip(first).is_some_and(|(until, first)| until < first);
+            match (&kept, keys::marked_segment(&key)) {
+                (_, Some(segment)) if is_lent(&segment) => {}
+                (_, Some(segment)) if has_expired || is_scrubbed(&segment) => {
+                    segments.push(segment);
+                    spent.push(key);
+                }
+                (&Kept::Marker { bytes, .. }, Some(segment)) => {
+                    tally.add(bytes, is_near(&segment), kept.until())
+                }
+                (Kept::Reel(reel), _)
+                    if spares_reels || !has_expired && !self.is_behind(reel.stream, reel.end) =>
+                {
+                    oldest_reel = oldest_reel.min(reel.stamp);
+                    tally.add(size, is_near(&key), None);
+                }
+                _ if has_expired || kept.until().is_none() => spent.push(key),
+                _ => tally.add(size, true, kept.until()),
+            }
+        }
+        // Each heir of a split marks a segment. It goes with the last marker, or `verify` would take it for lost.
+        let going = BTreeSet::from_iter(&spent);
+        let lasting = BTreeSet::from_iter(
+            markers.iter().filter(|it| !going.contains(it)).filter_map(|it| keys::marked_segment(it)),
+        );
+        segments.retain(|it| !lasting.contains(it));
+        // The coordinator's other chores leave a dropped lender's folder alone.
+        if is_over && catalog.is_database_dropped(id) && catalog.borrowers_of(id).next().is_some() {
+            segments.extend(keeper.files().of_database(id).await?.into_iter().filter(|key| !is_lent(key)));
+        }
+        tiers.delete_all(&segments).await?;
+        tiers.delete_all(&spent).await?;
+        if is_partial { Ok(()) } else { self.forget_finals(keeper, id, oldest_reel).await }
+    }
+
+    /// A final deletion is off the record once the horizon's catalog has retired it, and no reel is from before it. So is
+    /// a shorter period. Those that were recorded late count from then, since their reels may be yet to come.
+    async fn forget_finals(
+        &self,
+        keeper: &Keeper,
+        id: DatabaseId,
+        oldest_reel: Sequence,
+    ) -> Result<(), Error> {
+        let Some((now, floors)) = self.catalog.database(id).zip(self.floors.as_ref()) else { return Ok(()) };
+        let Some(then) = floors.database(id) else { return Ok(()) };
+        if now.late_erasure() >= Some(floors.sequence()) {
+            return Ok(());
+        }
+        let oldest = floors.sequence().min(oldest_reel);
+        let old = now.finals().take_while(|it| it.delete.sequence < oldest);
+        let is_retired =
+            |table, entry| then.rules(table).deletes.first().is_none_or(|first| first.sequence > entry);
+        let retired = old.filter(|it| is_retired(it.table, it.delete.sequence));
+        let echoes = now.echoes().take_while(|it| it.delete.sequence < oldest);
+        let echoes = echoes.filter(|it| it.tables.iter().all(|&table| is_retired(table, it.delete.sequence)));
+        let expiries = now.final_expiries().filter(|it| it.sequence < oldest).map(|it| it.forget(id));
+        let veils = now.veils().filter(|it| it.sequence < oldest).map(|it| it.lift(id));
+        let fringes = now.fringes().filter(|it| it.delete.sequence < oldest).map(|it| it.forget_fringe(id));
+        let intents: Vec<Intent> = retired
+            .map(|it| it.forget(id))
+            .chain(echoes.map(|it| it.forget(id)))
+            .chain(expiries)
+            .chain(veils)
+            .chain(fringes)
+            .map(Intent::from)
+            .collect();
+        if !intents.is_empty() {
+            keeper.log.commit_all(intents).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,216 @@
+//! Fitting the shards and the streams to a catalog that has lost a split, a merge, a new order or a change of stream.
+//!
+//! The IDs of those shards, orders and streams will be given out again, so nothing may keep one. But their segments may be
+//! all that is left of older rows. So each shard that the catalog has is made the heir of its own heirs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use windlass_base::{DatabaseId, Sequence, ShardId, StreamId, StreamPosition};
+use windlass_blob::LANDMARKS;
+use windlass_catalog::{Catalog, Region, Shard};
+use windlass_cuts::keys::{self, Kept};
+use windlass_files::layout::NO_SHARD;
+use windlass_files::layout::{SHARD_ROOT, WAL_ROOT, database_of, manifest_key, shard_of};
+use windlass_files::{Error, is_off_route, is_reshaped, is_unborn, is_unborn_shard};
+use windlass_manifest::{FileId, Inheritance, Manifest, Part};
+use windlass_stream::slot::SlotId;
+use windlass_stream::slot::landmark::{self, Landmark};
+
+use crate::census::Census;
+use crate::{give_up, slots};
+
+/// What the bucket has of the time of the lost entries.
+pub(super) struct Remains {
+    /// The shards that they made, in the databases that the catalog has.
+    heirs: BTreeMap<DatabaseId, BTreeSet<ShardId>>,
+    /// The objects that bear IDs which they gave out.
+    unborn: Vec<String>,
+    /// For each open stream, the end of the slots that were packed for the past.
+    packed: Vec<StreamPosition>,
+    /// The newest entry under which anything was kept for the past. No later cut may find that.
+    pub kept_until: Sequence,
+}
+
+impl Remains {
+    pub async fn find(census: &Census) -> Result<Self, Error> {
+        let (catalog, tiers) = (&census.catalog, census.bucket.segments());
+        let (heirs, unborn, packed) = Default::default();
+        let mut found = Self { heirs, unborn, packed, kept_until: Sequence(0) };
+        let is_unborn_stream = |id| catalog.stream(id).is_none() && !catalog.has_closed(id);
+        // The past comes first, since only the other objects show a later run that there is work left.
+        for key in tiers.list(keys::ROOT).await?.into_iter().map(|it| it.key) {
+            let is_lost = match (Kept::parse(&key), keys::parse_contents(&key)) {
+                (Some((database, kept)), _) => {
+                    found.kept_until = found.kept_until.max(kept.until().unwrap_or_default());
+                    is_unborn(catalog, database)
+                        || match kept {
+                            Kept::Version { shard, .. } => is_unborn_shard(catalog, shard),
+                            Kept::Marker { .. } => keys::marked_segment(&key)
+                                .and_then(|it| shard_of(&it))
+                                .is_some_and(|it| is_unborn_shard(catalog, it)),
+                            Kept::Reel(reel) => is_unborn_stream(reel.stream),
+                            Kept::Parts { .. } | Kept::Instead { .. } => false,
+                        }
+                }
+                (_, Some((stream, slots))) => {
+                    found.packed.push(StreamPosition { stream, slot: slots.end });
+                    is_unborn_stream(stream)
+                }
+                _ => stream_of_folder(&key).is_some_and(is_unborn_stream),
+            };
+            found.unborn.extend(is_lost.then_some(key));
+        }
+        let is_lost_generation = |(stream, generation)| match catalog.stream(stream) {
+            Some(stream) => stream.current().number < generation,
+            None => is_unborn_stream(stream),
+        };
+        for folder in [LANDMARKS, WAL_ROOT] {
+            let keys = census.bucket.list(folder, None).await?.into_iter().map(|it| it.key);
+            found.unborn.extend(keys.filter(|key| {
+                let of_slot = SlotId::parse(key).map(|id| (id.stream, id.generation));
+                of_slot.or(landmark::parse(key)).is_some_and(is_lost_generation)
+            }));
+        }
+        for key in tiers.list(SHARD_ROOT).await?.into_iter().map(|it| it.key) {
+            let Some(database) = database_of(&key) else { continue };
+            if is_unborn(catalog, database) {
+                found.unborn.push(key);
+            } else if let Some(heir) = shard_of(&key).filter(|&it| is_unborn_shard(catalog, it)) {
+                found.heirs.entry(database).or_default().insert(heir);
+                found.unborn.push(key);
+            }
+        }
+        Ok(found)
+    }
+
+    /// The shards that may have had heirs.
+    pub fn parents(&self, census: &Census) -> Vec<Arc<Shard>> {
+        let sealed = census.sound().filter(|(shard, it)| it.shard == shard.id && it.sealed).map(|it| it.0);
+        let unknown = census.unknown().map(|it| it.0).filter(|it| self.heirs.contains_key(&it.database));
+        sealed.chain(unknown).cloned().collect()
+    }
+
+    /// Gives a shard all that its heirs had of its range. Its sealed manifest is kept for the cuts up to `last`.
+    pub async fn take_back(&self, census: &Census, shard: &Shard, last: Sequence) -> Result<(), Error> {
+        let (database, key) = (shard.database, manifest_key(shard.database, shard.id));
+        let heirs = self.heirs.get(&database).cloned().unwrap_or_default();
+        let own = census.files().sound_manifest(shard).await?;
+        if let Some(own) = &own {
+            give_up::keep_version(census, database, own, last).await?;
+        }
+        let Some(mut manifest) = inherit(census, shard, &heirs).await? else {
+            return leave_to_a_rebuild(census, shard, &heirs).await;
+        };
+        let parts = census.volumes(database).flatten(manifest.parts).await?;
+        let is_foreign = |part: &Part| {
+            let is_own = [shard.id, NO_SHARD].contains(&part.shard) || shard.ancestors.contains(&part.shard);
+            part.loans.is_empty() && (!is_own || known_bounds(shard, &part.visible) != part.visible)
+        };
+        let narrow = |part: Part| match is_foreign(&part) {
+            true => Some(Part { visible: part.visible.intersect(&shard.region())?, ..part }),
+            false => Some(part),
+        };
+        manifest.parts = parts.into_iter().filter_map(narrow).collect();
+        manifest.forget_marks();
+        give_up::rewrite_where(census, database, &mut manifest, is_foreign).await?;
+        manifest.parts.iter_mut().for_each(|part| part.visible = known_bounds(shard, &part.visible));
+        manifest.logs.iter_mut().for_each(|log| log.visible = known_bounds(shard, &log.visible));
+        manifest.ahead.retain(|(region, _)| known_bounds(shard, region) == *region);
+        manifest.counter = own.map_or(0, |it| it.counter);
+        let base = census.bucket.get(&key).await?.map(|it| it.version);
+        give_up::put_manifest(census, database, base, manifest).await
+    }
+
+    pub async fn delete(&self, census: &Census) -> Result<(), Error> {
+        for keys in self.unborn.chunk_by(|a, b| a.starts_with(keys::ROOT) == b.starts_with(keys::ROOT)) {
+            census.bucket.segments().delete_all(keys).await?;
+        }
+        Ok(())
+    }
+
+    /// Has each shard that has flushed a stream to which the catalog does not send it go on from the end of its own. It had
+    /// flushed all its rows in that one before.
+    pub async fn return_to_routes(&self, census: &Census) -> Result<(), Error> {
+        let (catalog, mut ends) = (&census.catalog, BTreeMap::new());
+        for stream in catalog.streams() {
+            let used = noted_places(catalog).chain(self.packed.iter().copied());
+            let used = used.filter(|it| it.stream == stream.id).map(|it| it.slot).max().unwrap_or(0);
+            let end = slots::known_end(census, stream).await?.max(used);
+            // Those numbers must not be used again, though their slots may have been trimmed.
+            Landmark::new(catalog, end).put(&census.landmarks, (stream.id, stream.current().number)).await?;
+            ends.insert(stream.id, StreamPosition { stream: stream.id, slot: end });
+        }
+        for (shard, _) in Vec::from_iter(census.sound().filter(|(shard, it)| is_reshaped(catalog, shard, it)))
+        {
+            let Some(stored) = census.manifests(shard.database).read(shard.id).await? else { continue };
+            let (mut next, end) = (stored.manifest, catalog.route(shard).and_then(|it| ends.get(&it.stream)));
+            let fit = |place: &mut StreamPosition| {
+                !is_off_route(catalog, shard, *place) || end.map(|&end| *place = end).is_some()
+            };
+            next.streamed.retain_mut(|(_, place)| fit(place));
+            next.ahead.retain_mut(|(_, place)| fit(place));
+            give_up::put_manifest(census, shard.database, Some(stored.version), next).await?;
+        }
+        Ok(())
+    }
+}
+
+fn stream_of_folder(key: &str) -> Option<StreamId> {
+    key.strip_prefix(keys::ROOT)?.strip_prefix('s')?.split_once('/')?.0.parse().ok().map(StreamId)
+}
+
+fn noted_places(catalog: &Catalog) -> impl Iterator<Item = StreamPosition> {
+    let notes = catalog.shards().filter_map(|shard| catalog.progress(shard.database, shard.id));
+    notes.flat_map(|noted| noted.places).map(|(_, place)| place)
+}
+
+/// A region without its bounds in the orders that came after a shard's.
+fn known_bounds(shard: &Shard, region: &Region) -> Region {
+    let later = region.ranges().iter().filter(|(order, _)| order.id() > shard.order.id());
+    later.fold(region.clone(), |region, (order, _)| region.factor(order).1)
+}
+
+/// What the newest manifests have of a shard's range. `None` if one that may count is lost.
+async fn inherit(
+    census: &Census,
+    shard: &Shard,
+    heirs: &BTreeSet<ShardId>,
+) -> Result<Option<Manifest>, Error> {
+    let mut inheritance = Inheritance::new(shard.id, &shard.order, shard.range);
+    // If an heir of another order was never claimed, its range is taken from all the shards of this one.
+    let others = census.catalog.database(shard.database).into_iter().flat_map(|it| it.shards());
+    let others = Vec::from_iter(others.map(|it| it.id).filter(|&id| id != shard.id));
+    for id in Vec::from_iter(heirs.iter().rev().copied().chain([shard.id]).chain(others)) {
+        if inheritance.is_complete() {
+            break;
+        }
+        match census.manifests(shard.database).read_newest(id, &census.catalog).await {
+            // Even the copy that an unclaimed shard has got counts, since none that is older is offered.
+            Ok(Some(it)) if !heirs.contains(&id) => {
+                _ = inheritance.offer(&Manifest { sealed: false, ..it.manifest })
+            }
+            Ok(Some(it)) => _ = inheritance.offer(&it.manifest),
+            Ok(None) => {}
+            Err(Error::Damage(_)) => return Ok(None),
+            Err(error) => return Err(error),
+        }
+    }
+    // The first form of manifest does not say which range it speaks for.
+    Ok(inheritance.finish().filter(|it| it.range.is_some() || heirs.is_empty()))
+}
+
+/// Gives a shard its heirs' segments and no manifest, which a repair then makes anew from those.
+async fn leave_to_a_rebuild(census: &Census, shard: &Shard, heirs: &BTreeSet<ShardId>) -> Result<(), Error> {
+    for &heir in heirs {
+        for listed in census.stored_by(shard.database, heir).await? {
+            if let Some(file) = FileId::parse(&listed.key)
+                && let Some(object) = census.bucket.segments().get(&listed.key).await?
+            {
+                let key = FileId { shard: shard.id, ..file }.key(shard.database);
+                census.bucket.segments().put(&key, object.body).await?;
+            }
+        }
+    }
+    Ok(census.bucket.delete(&manifest_key(shard.database, shard.id)).await?)
+}

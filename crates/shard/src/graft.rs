@@ -1,0 +1,94 @@
+//! An owner's part in a restore or an undelete: listing parts out of the past beneath its own.
+//!
+//! A graft runs like a merge, under one catalog, in which it is pending. Its segments have that catalog's stamp, so every
+//! later deletion applies to them, and none is retired before they are listed, since a purge waits for the same lock.
+//! Carrying it out twice, as after a move, therefore only costs space.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use windlass_catalog::Shard;
+use windlass_files::Error;
+use windlass_manifest::{Part, Rank};
+use windlass_past::graft::{Stock, edits, is_pending};
+use windlass_segment::{Built, Engine, Keep};
+
+use crate::cache::StoredSegment;
+use crate::owner::Owner;
+use crate::tenure::Tenure;
+use crate::{compact, sweep};
+
+/// Carries out the grafts in this node's catalog, and gives up those that need a lost object. Only the tenure's end may cut
+/// this short.
+pub(crate) async fn carry_out(owner: &Owner, tenure: &Tenure) -> Result<(), Error> {
+    let (database, id) = (tenure.shard.database, tenure.shard.id);
+    let pending = || {
+        let (catalog, done) = (owner.log.current(), tenure.grafted.lock());
+        let graft = catalog.database(database)?.grafts().find(|it| !done.contains(&it.id))?;
+        Some((catalog, graft))
+    };
+    while pending().is_some() && !tenure.has_ended() {
+        let _alone = tenure.compacting.lock().await;
+        let Some((catalog, graft)) = pending() else { break };
+        let edits = match edits(&owner.keeper, &Owned { owner, tenure }, &catalog, &graft).await {
+            // Every purge begins here, so to go on trying would keep all of the database's erased rows in the bucket.
+            Err(error) if error.is_lasting() => {
+                if is_pending(&*owner.log.fresh().await?, database, &graft) {
+                    tracing::error!(shard = %id, %error, "a restore or an undelete is given up");
+                    owner.log.commit(graft.fail(database, error.to_string())).await?;
+                }
+                continue;
+            }
+            edits => edits?,
+        };
+        for edit in edits {
+            if tenure.commit(owner, edit, |_| {}).await.is_err() {
+                return Ok(());
+            }
+        }
+        if tenure.keep_version(owner).await.is_err() {
+            return Ok(());
+        }
+        tenure.grafted.lock().push(graft.id);
+        owner.backlog.look_again(tenure);
+        tenure.flushed.send_modify(|_| {});
+    }
+    Ok(())
+}
+
+struct Owned<'a> {
+    owner: &'a Owner,
+    tenure: &'a Tenure,
+}
+
+#[async_trait]
+impl Stock for Owned<'_> {
+    fn shard(&self) -> &Arc<Shard> {
+        &self.tenure.shard
+    }
+
+    fn parts(&self) -> Vec<Part> {
+        self.tenure.segments().iter().map(|it| it.part.clone()).collect()
+    }
+
+    fn next_rank(&self) -> Rank {
+        self.tenure.next_rank()
+    }
+
+    async fn store(&self, built: Built, rank: Rank) -> Part {
+        self.tenure.store(self.owner, built, rank).await
+    }
+
+    async fn merge(
+        &self,
+        writer: (&Engine, Keep),
+        inputs: &[Arc<StoredSegment>],
+        rank: Rank,
+    ) -> Result<Vec<Part>, Error> {
+        compact::merge_by(self.owner, self.tenure, writer, inputs, rank).await
+    }
+
+    async fn discard(&self, parts: Vec<Part>) {
+        sweep::delete_segments(self.owner, self.tenure.shard.database, parts.iter().map(Part::file)).await
+    }
+}
