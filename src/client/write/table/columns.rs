@@ -114,7 +114,7 @@ impl<'a> Survey<'a> {
                 _ => {}
             }
         }
-        let zone = zones[reading].clone();
+        let zone = zones[reading].clone().settle(args.table.repeated_hour)?;
         Ok(Reading { header, time, kinds, order, decimal, zone, guesses })
     }
 }

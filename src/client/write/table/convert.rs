@@ -8,7 +8,7 @@ use super::columns::Reading;
 use super::notes::Notes;
 use super::number::is_missing;
 use super::row::{Fate, Form, Row};
-use super::time::Reader;
+use super::time::{Reader, TICKS};
 use super::{Repeats, value};
 use crate::client::write::lines::newlines;
 use crate::client::write::{Args, CHUNK_BYTES, Chunk, Numbers, Step, Steps};
@@ -116,6 +116,9 @@ impl<'a> Converter<'a> {
         let (reading, text, line) = (&mut self.reading, &mut self.text, row.line);
         let written = row.time(&reading.time);
         let time = self.times.read(&written).ok_or_else(|| match written.parse::<f64>() {
+            Ok(count) if TICKS.contains(&(count as i64)) => format!(
+                "{written} may be .NET's ticks: write those as dates, or pass --precision ns if it counts from 1970"
+            ),
             Ok(_) => {
                 format!("{written} is no likely time: if it counts from 1970, name its unit with --precision")
             }

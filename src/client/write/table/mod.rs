@@ -49,6 +49,7 @@ use self::number::Decimal;
 pub use self::repeats::Repeats;
 use self::row::Row;
 use self::time::DateOrder;
+use self::zone::Pass;
 use super::{Args, Steps, input};
 
 #[derive(clap::Args)]
@@ -82,6 +83,10 @@ pub struct Options {
     /// The zone of times that give none, such as Europe/Oslo
     #[arg(long, default_value = "UTC", requires = "table")]
     zone: Tz,
+
+    /// Which pass of the hour that clocks repeat a series' rows are of, where their times do not step back [default: as the file shows]
+    #[arg(long, value_name = "PASS", requires = "table")]
+    repeated_hour: Option<Pass>,
 
     /// Whether 01/02/25 has the day, the month or the year first [default: as the file shows]
     #[arg(long, requires = "table")]

@@ -263,6 +263,58 @@ fn gaps_in_hourly_rows_do_not_move_the_second_pass() {
 }
 
 #[test]
+fn any_cut_of_a_repeated_hour_is_saved_at_its_instants_or_refused() {
+    // Every 15 minutes from 01:00 to 03:45 in Oslo. The steps 4 to 11 are the two passes. `b` has few rows.
+    let instant = |step: i64| 1_761_433_200 + 900 * step;
+    let local =
+        |step| chrono::DateTime::from_timestamp(instant(step), 0).unwrap().with_timezone(&Tz::Europe__Oslo);
+    let rows_of = |step| {
+        let ids = if step == 9 { &["a", "b"][..] } else { &["a"] };
+        ids.iter().map(move |id| (format!("{},{id},{step}\n", local(step).naive_local()), step))
+    };
+    let is_right = |rows: &[(String, i64)], flags: &[&str]| {
+        let file = rows.iter().fold("time,id,v\n".to_owned(), |file, row| file + &row.0);
+        let loaded = load(file, &[&["--zone=Europe/Oslo"], flags].concat())?;
+        let meant = |step| format!("v={step} {}000000000", instant(step));
+        anyhow::Ok(
+            loaded.lines().count() == rows.len()
+                && loaded.lines().zip(rows).all(|(it, row)| it.ends_with(&meant(row.1))),
+        )
+    };
+    for (from, to) in (0..16).flat_map(|from| (from..16).map(move |to| (from, to))) {
+        let mut rows: Vec<_> = (from..=to).flat_map(rows_of).collect();
+        // These have a single step, which is as likely to be their order as the clocks' change.
+        if (from, to) == (7, 8) {
+            continue;
+        }
+        for _ in 0..2 {
+            match is_right(&rows, &[]) {
+                Ok(is_right) => assert!(is_right, "{rows:?}"),
+                Err(refusal) => {
+                    assert!(
+                        from >= 4 && to < 12 && refusal.to_string().contains("--repeated-hour"),
+                        "{rows:?}"
+                    );
+                    let flag = if to < 8 { "--repeated-hour=first" } else { "--repeated-hour=second" };
+                    assert!(from < 8 && to >= 8 || is_right(&rows, &[flag]).unwrap(), "{rows:?}");
+                }
+            }
+            rows.reverse();
+        }
+    }
+    let mut sorted: Vec<_> = (0..16).flat_map(rows_of).filter(|row| row.0.contains(",a,")).collect();
+    sorted.sort_by_key(|row| local(row.1).naive_local());
+    assert!(is_right(&sorted, &[]).is_err() && is_right(&sorted, &["--repeated-hour=both"]).unwrap());
+}
+
+#[test]
+fn ticks_are_not_taken_for_nanoseconds() {
+    let file = "time,id,v\n638763840000000000,a,1";
+    assert!(load(file, &[]).unwrap().starts_with("2: 638763840000000000 may be .NET's ticks"));
+    assert_eq!(load(file, &["--precision=ns"]).unwrap(), "t,id=a v=1 638763840000000000\n");
+}
+
+#[test]
 fn a_later_header_is_told_from_units_and_from_a_row_without_its_time() {
     let row = "2025-01-01,a,1,2\n";
     for (before, line, is_header) in [

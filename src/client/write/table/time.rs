@@ -30,6 +30,8 @@ const TIMES: [&str; 8] =
 const OFFSETS: RangeInclusive<i32> = -12 * 3600..=14 * 3600;
 /// A count since 1970 whose unit is guessed must fall from 1990 to 2100. A spreadsheet's count of days does not.
 const LIKELY: Range<i64> = 631_152_000_000_000_000..4_102_444_800_000_000_000;
+/// .NET's ticks, which count 100 ns from the year 1, of the years until 2100. As nanoseconds they would fall in 1990.
+pub const TICKS: Range<i64> = 621_355_968_000_000_000..662_380_416_000_000_000;
 
 type Forms = Vec<Vec<Item<'static>>>;
 
@@ -194,7 +196,8 @@ impl Reader {
         } else {
             part as i64
         })?;
-        (self.precision != Precision::Auto || LIKELY.contains(&nanos)).then_some(nanos)
+        (self.precision != Precision::Auto || LIKELY.contains(&nanos) && !TICKS.contains(&count))
+            .then_some(nanos)
     }
 }
 
