@@ -4,6 +4,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -76,6 +77,8 @@ struct Shared {
     scope: CancellationToken,
     metrics: Arc<Metrics>,
     first_beat: Instant,
+    /// How far the wall clock is known to be ahead, in nanoseconds.
+    clock_error: Arc<AtomicI64>,
 }
 
 /// The result of a spawned task, or an error if its scope was cancelled. Dropping this detaches the task.
@@ -88,6 +91,7 @@ impl Env {
             scope: CancellationToken::new(),
             metrics: Arc::default(),
             first_beat: Instant::now(),
+            clock_error: Arc::default(),
         }))
     }
 
@@ -109,12 +113,13 @@ impl Env {
     /// A scope that ends with this one, and can also be cancelled alone.
     #[must_use]
     pub fn child(&self) -> Self {
-        let Shared { ref host, ref scope, ref metrics, first_beat } = *self.0;
+        let Shared { ref host, ref scope, ref metrics, first_beat, ref clock_error } = *self.0;
         Self(Arc::new(Shared {
             host: host.clone(),
             scope: scope.child_token(),
             metrics: metrics.clone(),
             first_beat,
+            clock_error: clock_error.clone(),
         }))
     }
 
@@ -234,6 +239,16 @@ impl Env {
     /// Nanoseconds since 1970. May jump either way; no promise may rest on it.
     pub fn wall_nanos(&self) -> i64 {
         self.0.host.wall_nanos()
+    }
+
+    /// What users mean by "now", in queries and for lines without a time: the wall clock, less its known error.
+    pub fn present_nanos(&self) -> i64 {
+        self.wall_nanos().saturating_sub(self.0.clock_error.load(Relaxed))
+    }
+
+    /// Says how far the wall clock is ahead, for all scopes of this process.
+    pub fn correct_clock(&self, nanos_ahead: i64) {
+        self.0.clock_error.store(nanos_ahead, Relaxed);
     }
 
     /// If the machine tells it.

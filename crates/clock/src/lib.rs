@@ -1,4 +1,4 @@
-//! The time by which rows expire. No one wall clock decides it: see [`sources`].
+//! The time by which rows expire, and what "now" means. No one wall clock decides it: see [`sources`].
 //!
 //! The cluster keeps one small object that holds a time which has certainly passed. Its date of
 //! modification is how a node reads the store's clock. Rows are destroyed only by a time that is recorded
@@ -34,7 +34,7 @@ const COMPARE_EVERY: Duration = Duration::from_secs(3600);
 const PROMPT: Duration = Duration::from_secs(1);
 /// A wall clock that has moved this much more or less than the monotonic one was set, or the machine has slept.
 const STEP: Duration = Duration::from_secs(1);
-/// How long tokens wait for a reading, from when the first of them needs it.
+/// How long requests wait for a reading, from when the first of them needs it.
 const WALL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The record is moved for a joiner after each of these, since it is not known when that first reads it.
@@ -74,7 +74,7 @@ struct State {
     put_at: Option<Instant>,
     /// This node's wall clock when the last complete reading began.
     wall: Option<Steady>,
-    /// Since when tokens have needed a newer reading.
+    /// Since when requests have needed a newer reading.
     wall_doubted: Option<Instant>,
     /// This node's wall clock when it first read the record.
     first_read: Option<i64>,
@@ -165,6 +165,12 @@ impl Clock {
         state.sources.shown(self.env.wall_nanos(), first_join).unwrap_or(i64::MIN)
     }
 
+    /// Whether queries hide rows by a jump of the clocks that [`Self::settled`] has not made yet.
+    pub fn hides_by_doubted_jump(&self, catalog: &Catalog) -> bool {
+        let (shown, settled) = (self.for_queries(catalog), self.settled_by_last_reading());
+        shown > settled && distance(shown, settled) > TOLERANCE
+    }
+
     /// The time by which rows are destroyed. Ask for it before taking the catalog: a retention that was
     /// lengthened before this time is then in that catalog, however long the node has been cut off.
     pub fn for_destroying(&self) -> i64 {
@@ -230,7 +236,8 @@ impl Clock {
     }
 
     /// Takes a reading unless there has been one since this node's wall clock last stepped, as there mostly has. If none
-    /// can be had soon, the clock stays unchecked until the regular readings succeed: tokens do not depend on the record.
+    /// can be had soon, the clock stays unchecked until the regular readings succeed: no request depends on the record.
+    /// Call it before [`Self::for_tokens`] or [`Env::present_nanos`].
     pub async fn check_wall(&self) {
         let is_checked = || self.state.lock().has_reading_for(self.env.wall_nanos());
         if is_checked() {
@@ -243,6 +250,11 @@ impl Clock {
         };
         if Instant::now() < deadline {
             let _ = timeout_at(deadline, read).await;
+        }
+        // The error that was known is of the clock before its step, which has most likely mended it.
+        let state = self.state.lock();
+        if !state.has_reading_for(self.env.wall_nanos()) {
+            self.env.correct_clock(0);
         }
     }
 
@@ -316,6 +328,8 @@ impl Clock {
             recorded.as_ref().map(Record::confirmed).min(settled),
         );
         state.wall_doubted = None;
+        let wall = self.env.wall_nanos();
+        self.env.correct_clock(state.sources.present(wall).map_or(0, |present| wall.saturating_sub(present)));
         Ok(())
     }
 

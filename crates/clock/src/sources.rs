@@ -189,13 +189,15 @@ impl Sources {
         Some(distance(self.jump.as_ref()?.to.now(), self.count?.now()))
     }
 
-    /// The present as a user means it: `wall` if the store's clock bears it out, and else the middle source.
+    /// The present as a user means it: `wall` if the store's clock bears it out, and else the one of the two that is
+    /// nearer to the count. The count itself would not do, since it lags by as much as the record did.
     pub fn present(&self, wall: i64) -> Option<i64> {
-        let (early, late) = self.walls(wall)?;
-        if distance(early, late) <= NEAR {
+        let store = self.store()?;
+        if distance(wall, store) <= NEAR {
             return Some(wall);
         }
-        self.count.map(|count| count.now().clamp(early, late))
+        let count = self.count?.now();
+        Some(if distance(count, wall) <= distance(count, store) { wall } else { store })
     }
 
     /// The present to the second, for what ends soon after it begins. The count lags by as much as the record did, so
@@ -430,6 +432,11 @@ mod tests {
         assert_eq!(sources.present(YEAR + 1), Some(YEAR + 1));
         assert_eq!([YEAR - HOUR, YEAR + HOUR].map(|wall| sources.present(wall)), [Some(YEAR); 2]);
         sources.hear_store(YEAR + HOUR);
+        assert_eq!(sources.present(YEAR), Some(YEAR));
+        // Nor does a count that lags, or a store that is only a little off, move it.
+        let second = HOUR / 3600;
+        assert_eq!(sources.present(YEAR + 20 * second), Some(YEAR + 20 * second));
+        sources.hear_store(YEAR + 40 * second);
         assert_eq!(sources.present(YEAR), Some(YEAR));
     }
 }

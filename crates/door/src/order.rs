@@ -40,6 +40,14 @@ pub async fn commit_unsigned(session: &Session, intent: impl Into<Intent>) -> Re
 pub(crate) async fn give(session: &Session, intent: Intent, what: String) -> Result<Arc<Catalog>> {
     crate::check_open(session)?;
     let (patience, clock) = (PATIENCE.try_get().unwrap_or(CATALOG_PATIENCE), session.shards.clock());
+    let catalog = session.log.current();
+    if intent.changes.iter().any(|it| lengthens(&catalog, it)) && clock.hides_by_doubted_jump(&catalog) {
+        return Err(Error::conflict(
+            "the time has jumped, as it does after a stop, and a longer period would bring back the rows that have \
+             expired by that. If the clocks are right, POST to /api/clock/confirm, and otherwise set them",
+        ));
+    }
+    drop(catalog);
     let author = audit::lapsing_author();
     let confirm = |catalog: &Catalog| author.iter().try_for_each(|it| it.confirm(session, catalog).map(drop));
     if author.is_some() {
@@ -69,6 +77,19 @@ pub(crate) async fn give(session: &Session, intent: Intent, what: String) -> Res
     outcome.map_err(|error| match error {
         CommitError::Refused(_) if let Err(lapsed) = confirm(&session.log.current()) => lapsed,
         error => uncommitted(error),
+    })
+}
+
+/// Whether `change` sets a longer period than the one by which rows are freed.
+fn lengthens(catalog: &Catalog, change: &Change) -> bool {
+    let Change::SetRetention { database, table, retention, .. } = *change else { return false };
+    catalog.database(database).is_some_and(|it| {
+        let (kept, wanted) = match table {
+            Some(table) if !change.is_for_created() => (it.retention_of(table), retention.or(it.retention)),
+            Some(_) => return false,
+            None => (it.retention, retention),
+        };
+        wanted.unwrap_or(Duration::MAX) > kept.unwrap_or(Duration::MAX)
     })
 }
 

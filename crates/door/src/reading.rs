@@ -90,6 +90,11 @@ impl Source for Reading {
         self.caller.rights(&catalog).ok()?.may_read(name).then(|| catalog.database_meant(name).cloned())?
     }
 
+    async fn check_clock(&self) -> Result<(), Error> {
+        self.door.session().await?.shards.clock().check_wall().await;
+        Ok(())
+    }
+
     async fn databases(&self) -> Result<Vec<Arc<str>>, Error> {
         let (session, catalog) = self.door.fresh().await?;
         let rights = self.caller.confirm(&session, &catalog)?;

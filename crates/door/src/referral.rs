@@ -81,8 +81,9 @@ pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> O
     if is_query_node || referrals.keeps(database.id) || !request.params.is_empty() {
         return None;
     }
-    // This node stamps the lines that it is sent by its own clock, so that is the one which must give `now()`.
-    let (table, sql) = request.as_one_scan(door.env.wall_nanos())?;
+    // This node stamps the lines that it is sent, so it is the one which must give `now()`.
+    session.shards.clock().check_wall().await;
+    let (table, sql) = request.as_one_scan(door.env.present_nanos())?;
     let has_homes = catalog.level() >= PASSED_BODIES.level();
     let shards = match database.shards() {
         only @ [_] => only,

@@ -138,7 +138,7 @@ impl InfluxQl {
             Ok(_) => Err("send this statement to /query"),
             Err(_) => Err("send one InfluxQL statement at a time"),
         };
-        let (job, databases) = self.begin(database, None, query, &named)?;
+        let (job, databases) = self.begin(database, None, query, &named).await?;
         let prepared = job.run(Prepared::new(read.map_err(invalid)?, databases, job.now())).await?;
         let tables = prepared.tables();
         let batches = encode(prepared, |prepared| Batches::new(prepared.layout().clone()));
@@ -153,11 +153,11 @@ impl InfluxQl {
             return syntax::parse(query, &params);
         }
         // Who may see its text is not known until it is parsed, so it is listed without.
-        let ((job, _), query) = (self.begin(database, None, "", &[])?, query.to_owned());
+        let ((job, _), query) = (self.begin(database, None, "", &[]).await?, query.to_owned());
         job.run(async move { syntax::parse(&query, &params) }).await
     }
 
-    fn begin(
+    async fn begin(
         &self,
         database: &str,
         policy: Option<&str>,
@@ -167,6 +167,7 @@ impl InfluxQl {
         let listed =
             policy.filter(|it| !it.is_empty()).map_or(database.into(), |it| policy_database(database, it));
         let request = Request { database: listed, sql: query.into(), ..Request::default() };
+        self.source.check_clock().await?;
         let job = self.engine.job(&*self.source, request, named.to_vec())?;
         let databases = Databases::new(&job, self.source.clone(), database, policy);
         Ok((job, databases))

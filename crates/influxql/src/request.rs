@@ -173,13 +173,13 @@ impl Runner {
                 Prepared::Fixed(Layout::default(), None)
             }
             Statement::Read(Read::Select(select)) if select.into.is_some() => {
-                let (job, databases) = self.begin()?;
+                let (job, databases) = self.begin().await?;
                 let written = into::write(select, job, databases, &*self.host).await?;
                 effect = if written > 0 { Effect::Wrote } else { effect };
                 into::result(written)
             }
             Statement::Read(read) => {
-                let (job, databases) = self.begin()?;
+                let (job, databases) = self.begin().await?;
                 let prepared = Prepared::new(read, databases, job.now());
                 return Ok(job.stream(stream::once(prepared).map_ok(as_json).try_flatten().boxed()));
             }
@@ -192,9 +192,9 @@ impl Runner {
         self.given.db.as_deref().unwrap_or("")
     }
 
-    fn begin(&self) -> windlass_sql::Result<(Job, Databases)> {
+    async fn begin(&self) -> windlass_sql::Result<(Job, Databases)> {
         let query = self.given.q.as_deref().unwrap_or("");
-        self.influxql.begin(self.database(), self.given.rp.as_deref(), query, &self.named)
+        self.influxql.begin(self.database(), self.given.rp.as_deref(), query, &self.named).await
     }
 
     async fn erase(&self, statement: Arc<Erase>) -> Outcome<()> {
@@ -206,7 +206,7 @@ impl Runner {
             if statement.keeps_terms {
                 self.host.fence(&reach).await?;
             }
-            let ((job, databases), planned) = (self.begin()?, statement.clone());
+            let ((job, databases), planned) = (self.begin().await?, statement.clone());
             let is_relative = statement.condition.as_ref().is_some_and(erase::names_now);
             let now = if is_relative { self.host.present_time().await? } else { job.now() };
             // Drops that keep coming count as having come before this statement, or a long search would never end.

@@ -248,7 +248,7 @@ impl Receiver {
         let extra = Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64);
         let mut progress = Progress::new(shared.patience + extra, waited);
         progress.premise = premise;
-        let clock = Clock { precision: options.precision, now: shared.env.wall_nanos() };
+        let clock = Clock { precision: options.precision, now: shared.env.present_nanos() };
         let (accept_partial, means_default) =
             (options.accept_partial, matches!(target, Target::DefaultOf(_)));
         let first_catalog = &*shared.log.current();

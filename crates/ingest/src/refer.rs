@@ -95,7 +95,7 @@ pub(crate) async fn refer(
         }
         let text = Text {
             precision: options.precision.name(),
-            now: shared.env.wall_nanos(),
+            now: shared.env.present_nanos(),
             means_default: matches!(target, Target::DefaultOf(_)),
             is_gzipped: sent.is_gzipped,
             body: sent.bytes,

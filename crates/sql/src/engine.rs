@@ -173,6 +173,7 @@ impl Engine {
     }
 
     async fn begin(&self, source: &dyn Source, request: Request, format: Option<Format>) -> Result<Begun> {
+        source.check_clock().await?;
         let admitted = self.admit(source, request, format)?;
         let (request, pool) = (&admitted.request, &self.shared.pool);
         let is_of_writer = self.is_of_writer(source, request);

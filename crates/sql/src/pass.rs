@@ -1,6 +1,7 @@
 //! What a statement that changes something needs of the engine. The engine itself changes nothing.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::{self, Statement};
@@ -50,6 +51,11 @@ impl Job {
 impl Pass {
     pub fn request(&self) -> &Request {
         &self.0.admitted.request
+    }
+
+    /// Is set once a query of this attempt, or a view that it reads, asks for the present time.
+    pub fn reads_clock(&self) -> Arc<AtomicBool> {
+        self.0.reads_clock.clone()
     }
 
     pub fn view(&self) -> &dyn View {

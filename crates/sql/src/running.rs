@@ -52,7 +52,7 @@ pub(crate) struct Entry {
     named: Vec<Named>,
     /// True while nobody knows whether its token still holds. The nodes' own token always does.
     doubt: Option<watch::Receiver<bool>>,
-    /// By the wall clock, in nanoseconds.
+    /// In nanoseconds since 1970. It is the query's `now()`.
     pub started: i64,
     pub since: Instant,
     pub memory: Quota,
@@ -204,7 +204,8 @@ impl Running {
         tenant.admitted.fetch_add(1, Relaxed);
         let (opened, doubt) =
             (Mutex::new(Some(Vec::new())), origin.token.as_ref().map(|_| self.doubt.subscribe()));
-        let (started, since, (ended, ending)) = (self.env.wall_nanos(), Instant::now(), Default::default());
+        let (started, since, (ended, ending)) =
+            (self.env.present_nanos(), Instant::now(), Default::default());
         let tasks = TaskTracker::new();
         tasks.close();
         let entry = Entry {

@@ -54,6 +54,8 @@ pub(crate) struct Session {
     pub shown_whole: Mutex<Vec<TableId>>,
     /// Whether an earlier plan has found its rows or groups too many to hold.
     pub must_spill: AtomicBool,
+    /// For [`crate::Pass::reads_clock`].
+    pub reads_clock: Arc<AtomicBool>,
 }
 
 impl Session {
@@ -80,6 +82,7 @@ impl Session {
             met_new_column: false.into(),
             shown_whole: Mutex::default(),
             must_spill: false.into(),
+            reads_clock: Arc::default(),
         }
     }
 

@@ -76,6 +76,11 @@ pub trait Source: Send + Sync {
         None
     }
 
+    /// Comes before a query takes its `now()`. It waits if the node has yet to learn whether its clock is right.
+    async fn check_clock(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// The names of the listed databases that the sender may read, as of now.
     async fn databases(&self) -> Result<Vec<Arc<str>>> {
         Ok(Vec::new())

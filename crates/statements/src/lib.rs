@@ -16,6 +16,7 @@ mod turns;
 mod values;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::{Int64Array, RecordBatch};
@@ -48,7 +49,7 @@ pub trait Host: Source {
     /// Fails unless the statement's permit holds. Gives false if the changes were refused because something that they name has changed or gone.
     async fn commit(&self, changes: Vec<Change>, permit: Option<&Permit>) -> Result<bool>;
 
-    /// The time by which rows expire.
+    /// The present, unless the clocks are in doubt.
     async fn present_time(&self) -> Result<i64>;
 
     /// Saves lines in this very database. Gives how many were refused, if any, and why the first was.
@@ -165,10 +166,12 @@ impl Statements {
         load: Option<(String, Bytes)>,
     ) -> Result<Done> {
         let (env, database) = (self.engine.env(), request.database.clone());
+        host.check_clock().await?;
         let job = self.engine.job(&*host, request, Vec::new())?;
         let contender = Arc::new(Contender::new(self.queues.clone()));
         loop {
             let (pass, began) = (job.pass(host.begin(&database).await?), Instant::now());
+            let reads_clock = pass.reads_clock();
             let context =
                 Context { env: env.clone(), host: host.clone(), pass, contender: contender.clone() };
             let effect = match job.run(context.prepare(load.clone()).map(Stop::failure_first)).await? {
@@ -183,6 +186,10 @@ impl Statements {
                 }
                 Err(_) => continue,
             };
+            // What these replace is gone for good, so they do not go by clocks that are in doubt.
+            if matches!(effect.command, "DELETE" | "UPDATE") && reads_clock.load(Relaxed) {
+                host.present_time().await?;
+            }
             let deed = effect.deed(env, &*host);
             let Effect { command, target, rows, mut changes, points } = effect;
             if !changes.is_empty() || points.is_some() {

@@ -120,7 +120,7 @@ impl Door {
             return Err(abandoned());
         }
         let (read, bytes) = (Instant::now(), self.bodies.text_bytes(&received));
-        let age = self.bodies.as_sent(&received).age(options.precision, self.env.wall_nanos());
+        let age = self.bodies.as_sent(&received).age(options.precision, self.env.present_nanos());
         let turn = async {
             ticket.give_way(bytes, age).await?;
             ticket.wait(bytes).await
@@ -131,6 +131,7 @@ impl Door {
         let gives_way = || bytes >= FLOOD_BYTES && self.env.is_giving_way();
         let _aside = if bytes >= LARGE_BYTES || gives_way() { Some(step_aside().await) } else { None };
         let session = self.open_session().await?;
+        session.shards.clock().check_wall().await;
         let permit = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
         // Its client may since have written a newer value through another node, which this one would replace.
         if sender.is_abandoned(true).await {

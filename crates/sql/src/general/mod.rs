@@ -163,10 +163,27 @@ pub(crate) fn analyse(plan: LogicalPlan, session: &Session) -> Result<LogicalPla
     queries_only.verify_plan(&plan).map_err(|_| read_only())?;
     guard::check_types(&plan)?;
     check_bucket_widths(&plan, constants)?;
+    if crate::is_change(&session.admitted.request.sql) && reads_clock(&plan)? {
+        session.reads_clock.store(true, Relaxed);
+    }
 
     guard::claim_for_optimising(&plan)?;
     let plan = gapfill::gather(orders::drop_unseen_sorts(tolerance::apply(plan, constants)?)?)?;
     Ok(mend::analyse(plan, &session.engine.state, constants)?)
+}
+
+fn reads_clock(plan: &LogicalPlan) -> Result<bool> {
+    let is_such = |part: &Expr| {
+        Ok(
+            matches!(part, Expr::ScalarFunction(call) if matches!(call.name(), "now" | "current_date" | "current_time")),
+        )
+    };
+    let end = plan.apply_with_subqueries(|node| {
+        node.apply_expressions(|expr| {
+            Ok(if expr.exists(is_such)? { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        })
+    })?;
+    Ok(end == TreeNodeRecursion::Stop)
 }
 
 /// Analyses, mends and optimises what the SQL planner has made.
