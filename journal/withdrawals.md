@@ -37,3 +37,5 @@ So such a drop is hidden, and not carried out. That used to hold for any drop wh
 
 - Setting the veil only when a node shows a cut. A node that only scans for others never does, so it is set at each read of the head.
 - Stating a shorter period as a delete. That takes the rollups' figures too, so periods are replayed, the longer ones among them.
+- Letting a look take as long as it likes. It holds its cut, and after a healed partition no sweep ended. I first blamed reading until a reply is empty, which a busy log
+  indeed never gives. The cause in that test was a question that the partition had swallowed, so a look now ends once eight cuts have passed it.

@@ -1,11 +1,11 @@
-"""A standby never gets what an undelete reads if one object takes it over 20 s, so a promotion leaves that half done however late it comes.
+"""A standby never gets what an undelete reads if that is held up for 20 s and slow after that, so a promotion leaves that half done however late it comes.
 
 Kind: loss
 Promise: docs/past.md: a standby "copies what an undelete reads, and finishes it after a promotion"
 Takes: the loss of a site during an undelete, and a slow link or store
 Shows: always
-Trigger: One shard finishes an undelete while the standby is paused. Each read of its list then takes 22 s. The primary is killed after twice that, and the
-    standby promoted. In the control the reads are prompt.
+Trigger: One shard finishes an undelete while the standby is paused. Reads of its list are then held for 24 s, and take 4 s from then on. The primary is killed
+    after 50 s, and the standby promoted. In the control the reads are prompt.
 Cause: crates/standby/src/mirror/needs/undeletes.rs drops a copy after 20 s, and each later one after 3 s.
 Siblings: bug_promotion_leaves_slowly_copied_undelete_half_done.py
 """
@@ -29,16 +29,16 @@ with (
 
     with undelete_half_done(east, gateway, pause_standby, spare_reads=True) as (rows, _):
         need(until(lambda: total(east, "plant") > 0, 60), "a shard that has finished")
-        inner = gateway.rule
+        inner, held_until = gateway.rule, time.monotonic() + 24
 
         def rule(request: Request) -> bytes:
             if request.method == "GET" and request.key.startswith("past/1/parts/") and not CONTROL:
-                time.sleep(22)
+                time.sleep(max(4, held_until - time.monotonic()))
             return inner(request)
 
         gateway.rule = rule
         west.nodes[0].send(signal.SIGCONT)
-        time.sleep(44)
+        time.sleep(50)
         east.kill()
     must(west, "standby", "promote")
     west.await_ready()

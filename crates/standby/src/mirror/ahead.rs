@@ -16,11 +16,14 @@ use windlass_log::Log;
 use super::{Mirror, Shown};
 use crate::head::{Ahead, Standing};
 use crate::message::{Request, contents};
+use crate::primary::REPLY_BYTES;
 use crate::{Error, Result};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// With less lag, the next cut is as quick.
 const BEHIND: Duration = Duration::from_secs(2);
+/// A look holds its cut, which keeps the sweep waiting, and its question may have been lost on a link that is back.
+const MAX_CUTS_PER_LOOK: u64 = 8;
 /// Each query reads the head, and a full store takes twice this.
 const MAX_BYTES: usize = 128 << 10;
 
@@ -41,13 +44,22 @@ impl Mirror {
             }
             if self.standing(|it| it.shown.is_none() || !is_behind && it.annex.ahead == Ahead::default()) {
                 lookout = None;
-            } else if let Err(error) = self.look(&mut lookout).await {
-                lookout.take_if(|_| matches!(error, Error::Refused(_)));
-                tracing::debug!(%error, "cannot read the primary's log ahead");
+                continue;
+            }
+            let number = |it: &Standing| it.shown.as_ref().map_or(0, |it| it.number);
+            let last = self.standing(number) + MAX_CUTS_PER_LOOK;
+            tokio::select! {
+                biased;
+                looked = self.look(&mut lookout) => if let Err(error) = looked {
+                    lookout.take_if(|_| matches!(error, Error::Refused(_)));
+                    tracing::debug!(%error, "cannot read the primary's log ahead");
+                },
+                () = self.wait_for(|head| head.standby.as_ref().is_some_and(|it| number(it) > last)) => {}
             }
         }
     }
 
+    /// This may be dropped at any time.
     async fn look(self: &Arc<Self>, lookout: &mut Option<Lookout>) -> Result<()> {
         let shown = self.newest().await?;
         lookout.take_if(|it| it.catalog.sequence() <= shown.catalog.sequence());
@@ -58,18 +70,20 @@ impl Mirror {
         found.all.retain(|it| it.sequence > shown.catalog.sequence());
         loop {
             let entries = self.entries_after(catalog, &shown).await?;
+            // A busy log has more by the next question, so only a reply that is not full tells that this was all.
+            let is_end = entries.iter().map(|it| it.object.len()).sum::<usize>() <= REPLY_BYTES;
             for entry in &entries {
                 let next = catalog.apply(entry, self.config.level)?;
                 found.take(entry, catalog)?;
                 *catalog = next;
             }
             if catalog.level() >= WITHDRAWALS.level() {
-                self.publish(&shown.catalog, catalog, &found.all, entries.is_empty()).await?;
+                self.publish(&shown.catalog, catalog, &found.all, is_end).await?;
             } else {
                 // After a lowering, the list empties as the cuts arrive.
                 self.publish(&shown.catalog, &shown.catalog, &[], false).await?;
             }
-            if entries.is_empty() {
+            if is_end {
                 return self.make_room(&shown, &found.all).await;
             }
         }

@@ -28,7 +28,7 @@ use crate::mirror::is_segment;
 use crate::site::Shared;
 
 /// What one reply holds, give or take an object.
-const REPLY_BYTES: usize = 8 << 20;
+pub(crate) const REPLY_BYTES: usize = 8 << 20;
 
 pub(crate) struct Primary {
     pub env: Env,
