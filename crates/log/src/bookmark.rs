@@ -1,7 +1,8 @@
 //! The newest entry that a node had, kept across its restarts.
 //!
 //! A bucket that was put back while all nodes were stopped looks sound, and lacks acknowledged rows. Only what a node
-//! remembers can show that. A restore puts a bucket back on purpose, and leaves a new mark in it to say so.
+//! remembers can show that. A restore puts a bucket back on purpose, and leaves a new mark in it to say so. That
+//! excuses nothing in another bucket than the node's own, which may still have the rows, as after a move that went wrong.
 
 use windlass_base::{ClusterId, Level, Seal, Sequence};
 use windlass_blob::{Bucket, RESTORED_KEY, StoreError};
@@ -14,7 +15,7 @@ use crate::{Halt, Log, LogError};
 
 const MAGIC: [u8; 4] = *b"WMRK";
 /// What the error says of such a bucket.
-pub const WENT_BACK: &str = "was put back to an earlier state, and not by `windlass restore`";
+pub const WENT_BACK: &str = "is behind what this node has seen";
 
 /// An entry, and the mark of the last restore before it was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,6 +24,8 @@ pub struct Bookmark {
     sequence: Sequence,
     hash: u64,
     restored: Option<Vec<u8>>,
+    /// Not stored. Whether it was read from another bucket than the one to be checked.
+    is_from_elsewhere: bool,
 }
 
 pub(crate) async fn last_restore(bucket: &Bucket) -> Result<Option<Vec<u8>>, StoreError> {
@@ -33,7 +36,14 @@ impl Bookmark {
     /// Marks the newest entry of a log on `bucket`.
     pub async fn new(bucket: &Bucket, log: &Log) -> Result<Self, LogError> {
         let (restored, catalog) = (last_restore(bucket).await?, log.current());
-        Ok(Self { cluster: catalog.cluster(), sequence: catalog.sequence(), hash: catalog.hash(), restored })
+        let (cluster, sequence, hash) = (catalog.cluster(), catalog.sequence(), catalog.hash());
+        Ok(Self { cluster, sequence, hash, restored, is_from_elsewhere: false })
+    }
+
+    /// The same for a node that has been given another bucket since.
+    #[must_use]
+    pub fn elsewhere(self) -> Self {
+        Self { is_from_elsewhere: true, ..self }
     }
 
     /// Moves on to the log's newest entry, and returns whether there is a newer one.
@@ -52,7 +62,7 @@ impl Bookmark {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (Seal { cluster, .. }, body) = Seal::inspect(MAGIC, bytes).ok()?;
         let ((sequence, hash), restored): (_, Option<&[u8]>) = Wire::decode(body).ok()?;
-        Some(Self { cluster, sequence, hash, restored: restored.map(Vec::from) })
+        Some(Self { cluster, sequence, hash, restored: restored.map(Vec::from), is_from_elsewhere: false })
     }
 
     /// Fails if a log that has been read to its end is this cluster's, but lacks the entry or has another in its place.
@@ -60,12 +70,19 @@ impl Bookmark {
         let (bucket, catalog) = (&replica.bucket, replica.chain.current());
         if catalog.cluster() != self.cluster
             || self.sequence <= catalog.sequence() && !self.is_replaced(replica).await?
-            || last_restore(bucket).await?.is_some_and(|mark| Some(mark) != self.restored)
         {
             return Ok(());
         }
+        let is_restored = last_restore(bucket).await?.is_some_and(|mark| Some(mark) != self.restored);
+        let how = match is_restored {
+            true if self.is_from_elsewhere => {
+                "was restored from a backup of a bucket that this node has used since"
+            }
+            true => return Ok(()),
+            false => "was put back to an earlier state, and not by `windlass restore`",
+        };
         let why = format!(
-            "it {WENT_BACK}: it lacks entry {} as this node read it before its restart",
+            "it {how}: it lacks entry {} as this node read it before its restart, and so {WENT_BACK}",
             self.sequence
         );
         Err(Halt::WrongBucket(why).into())

@@ -159,6 +159,8 @@ async fn a_bucket_that_went_back_behind_a_bookmark_is_refused_unless_it_was_rest
     cluster.join("n").await.commit(column("t", "other")).await.unwrap();
     assert!(is_wrong_bucket(cluster.open("m", config.clone()).await));
     cluster.bucket().put(RESTORED_KEY, "mark".into()).await.unwrap();
+    let moved = LogConfig { bookmark: Bookmark::decode(&noted).map(Bookmark::elsewhere), ..config.clone() };
+    assert!(is_wrong_bucket(cluster.open("m", moved).await));
     assert!(cluster.open("m", config).await.is_ok());
 }
 
