@@ -179,6 +179,19 @@ def backed_up() -> None:
         kill_and_pack(cluster, "backup")
 
 
+def flushed_after_a_backup() -> None:
+    with founded_by("0.6.0") as cluster:
+        put_rows(cluster, "plant", 0, 100)
+        flush(cluster)
+        backup.let_the_wal_go(cluster)
+        backup.must(cluster, "backup", cluster.folder / "backup")
+        put_rows(cluster, "plant", 100, 100)
+        flush(cluster)
+        backup.let_the_wal_go(cluster)
+        backup.stop(cluster)
+        kill_and_pack(cluster, "backup")
+
+
 def long_log() -> None:
     with at_level_32() as cluster:
         rig_of("catalog").grow(cluster, cluster.nodes[0], 410 - cluster.status()["sequence"])
@@ -345,6 +358,8 @@ RECIPES = {
     "0.5.0-store-forgot-directories": partial(store_after, store_losses.forgot_directories),
     "0.5.0-store-forgot-its-growth": partial(store_after, store_losses.forgot_its_growth),
     "0.5.0-store-went-back": partial(store_after, store_losses.went_back),
+    "0.6.0-flushed-after-a-backup": flushed_after_a_backup,
+    "0.8.0-store-was-raised": partial(store_after, store_losses.was_raised),
     "0.6.0-merged": partial(split_and_merged, False),
     "0.6.0-restarted-and-merged": partial(split_and_merged, True),
     "32-long-log": long_log,

@@ -1,4 +1,4 @@
-"""For record_stored.py: stores in which 0.5.0, which begins no era, has accepted a loss. Each story returns its archive's notes."""
+"""For record_stored.py: stores of past releases, most of them after a loss that 0.5.0 accepted. Each story returns its archive's notes."""
 
 from __future__ import annotations
 
@@ -140,4 +140,26 @@ def went_back(processes: Any, binary: Binaries) -> dict[str, Any]:
         first.save(key, b"")
         need(soon(lambda key=key: first.s3("DELETE", key)[0] == 204, 20), "a key is not deleted")
     need(soon(lambda: first.gauges("directories")[0] <= len(keys), 90), "the empty directories stay in the map")
+    return {"keys": keys}
+
+
+def was_raised(processes: Any, binary: Binaries) -> dict[str, Any]:
+    """No loss yet. At level 2, keys that a fast clock had dated left the first ring, of which `copy` is a disk from before, and were deleted
+    and put again. 0.8.0 then raised the store to level 3."""
+    start_with(binary("0.6.0"))
+    processes.add("---+---")
+    ring, (fast, other, _) = processes.rings
+    fast.clock_ahead = 120
+    rig.start_all(processes.all)
+    keys = [f"data/{n}/key" for n in range(12)]
+    for key in keys:
+        fast.save(key, b"first")
+    rig.move_keys_off(ring)
+    for key in keys:
+        need(soon(lambda key=key: other.s3("DELETE", key)[0] == 204, 20), "a key is not deleted")
+        other.save(key, b"second")
+    start_with(binary("0.8.0"))
+    rig.restart_each(processes.all)
+    other.save(".store/raise", b"")
+    time.sleep(2)
     return {"keys": keys}

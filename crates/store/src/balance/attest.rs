@@ -1,4 +1,5 @@
-//! At store level 2, noting in each group that it has been found to hold only what the map gives it.
+//! Noting in each group that it has been found to hold only what the map gives it. That matters for the objects from before
+//! store level 3, which outlast the raise.
 //!
 //! A group without an era may still have gone back under 0.5.0, and have keys that it had given away. One that has been
 //! attested has none, so `merge` can prefer its values without looking at dates.

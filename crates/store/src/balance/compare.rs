@@ -39,7 +39,7 @@ impl Balancer {
                 if known_era != era {
                     self.realign(root, group).await?;
                 }
-                if self.router.peers.level() == 2 && self.compared.get(&group) != Some(&(root_era, era)) {
+                if self.router.peers.level() >= 2 && self.compared.get(&group) != Some(&(root_era, era)) {
                     self.attest(root, group, root_era).await?;
                 }
                 Ok::<_, Refusal>(true)
