@@ -91,7 +91,7 @@ pub async fn owners(client: &Client, database: &str) -> Vec<String> {
     column(&ask(client, database, "SELECT owner FROM system.shards").await, "owner")
 }
 
-fn quoted(name: &str) -> String {
+pub fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 

@@ -2,6 +2,7 @@
 
 mod args;
 mod obstacles;
+mod twins;
 
 use std::time::Duration;
 
@@ -70,6 +71,7 @@ pub async fn run(args: Args, connection: &Connection) -> Result<()> {
     let mut fleet = Fleet::open(client).await?;
     check_site(&args, &fleet).await?;
     fleet.check_tls()?;
+    twins::check_twins(&fleet).await?;
     let (ledger, stored) = Ledger::open(&fleet).await;
     if args.exec.is_some() {
         // A rejected release may be the very reason why the view is stale.
