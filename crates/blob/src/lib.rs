@@ -18,7 +18,7 @@ pub use bucket::{Bucket, Created, StoreError, Swapped};
 pub use kind::StoreKind;
 pub use memory::{MemoryBackend, listed_in};
 pub use restoring::{
-    INHERITED_KEY, LANDMARKS, MOVED_IN_KEY, RESTORE_MARKER, RESTORED_KEY, is_being_restored,
+    INHERITED_KEY, LANDMARKS, MOVED_IN_KEY, RESTORE_MARKER, RESTORED_KEY, SHARD_LANDMARKS, is_being_restored,
     is_restored_copy, last_inherited, note_inherited,
 };
 pub use tiers::{Segments, pairing};

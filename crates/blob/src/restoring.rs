@@ -17,6 +17,9 @@ pub const INHERITED_KEY: &str = "cluster/inherited";
 /// The folder of the objects that say how far this very bucket has come. No backup holds them.
 pub const LANDMARKS: &str = "cluster/landmarks/";
 
+/// The same for the manifests, of which there are too many to be listed with those.
+pub const SHARD_LANDMARKS: &str = "cluster/shards/";
+
 /// The restore that ends a move leaves its name here too. Its bucket is no copy, but takes the old one's place.
 pub const MOVED_IN_KEY: &str = "cluster/landmarks/moved-in";
 

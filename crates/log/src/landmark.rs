@@ -45,16 +45,58 @@ impl Landmarks {
     }
 
     pub async fn get<T: for<'a> Wire<'a>>(&self, key: &str) -> Result<Option<T>, StoreError> {
+        self.decode(self.object(key).await?.as_ref()).await
+    }
+
+    async fn object(&self, key: &str) -> Result<Option<Object>, StoreError> {
         let hasty = self.bucket.with_patience(ROT_PATIENCE);
-        let object = match hasty.get(key).await {
-            Ok(object) => object,
-            // A store that lists, and still fails the get, has let the object rot.
-            Err(_) => {
-                self.bucket.list(LANDMARKS, None).await?;
-                hasty.get(key).await.unwrap_or_default()
+        // The mark's error comes again where that is needed.
+        if let (Ok(object), _) = futures::join!(hasty.get(key), self.restored()) {
+            return Ok(object);
+        }
+        // A store that lists, and still fails the get, has let the object rot.
+        self.bucket.list(LANDMARKS, None).await?;
+        Ok(hasty.get(key).await.unwrap_or_default())
+    }
+
+    /// Puts a value unless the one in place `is_as_new`.
+    pub async fn raise<T: for<'a> Wire<'a> + Sync>(
+        &self,
+        key: &str,
+        value: &T,
+        is_as_new: impl Fn(T) -> bool,
+    ) -> Result<(), StoreError> {
+        let mut found = self.object(key).await?;
+        while !self.decode(found.as_ref()).await?.is_some_and(&is_as_new) {
+            match self.swap(key, found.as_ref().map(|it| &it.version), value).await? {
+                Ok(_) => break,
+                Err(other) => found = other,
             }
+        }
+        Ok(())
+    }
+
+    /// By compare-and-set, so that a slow node's put does not take back a later one. Gives the new version, or else the rival.
+    async fn swap<T: for<'a> Wire<'a> + Sync>(
+        &self,
+        key: &str,
+        base: Option<&Version>,
+        value: &T,
+    ) -> Result<Result<Option<Version>, Option<Object>>, StoreError> {
+        let (body, hasty) = (self.encode(value).await?, self.bucket.with_patience(ROT_PATIENCE));
+        let put = match base {
+            Some(version) => hasty.swap(key, version, body.clone()).await,
+            None => hasty.create(key, body.clone()).await.map(|created| match created {
+                Created::Won(version) => Swapped::Won(version),
+                Created::Lost(found) => Swapped::Lost(Some(found)),
+            }),
         };
-        self.decode(object.as_ref()).await
+        match put {
+            Ok(Swapped::Won(version)) => Ok(Ok(Some(version))),
+            Ok(Swapped::Lost(found)) => Ok(Err(found)),
+            // No condition holds for an object that has rotted.
+            Err(_) => self.bucket.put(key, body).await.map(|()| Ok(None)),
+        }
     }
 
     pub async fn put<T: for<'a> Wire<'a> + Sync>(&self, key: &str, value: &T) -> Result<(), StoreError> {
@@ -96,28 +138,16 @@ impl LastOrder {
         Self { landmarks: Landmarks::new(bucket, cluster), known: Mutex::default() }
     }
 
-    /// By compare-and-set, so that a slow node's put does not take back a later one.
     async fn raise(&self, log: &Log, entry: Sequence) -> Result<(), StoreError> {
-        let (mut known, bucket) =
-            (self.known.lock().await, self.landmarks.bucket.with_patience(ROT_PATIENCE));
+        let mut known = self.known.lock().await;
         while known.0 < entry {
             let newest = log.current().sequence();
-            let body = self.landmarks.encode(&newest).await?;
-            let put = match &known.1 {
-                Some(version) => bucket.swap(LAST_ORDER, version, body.clone()).await,
-                None => bucket.create(LAST_ORDER, body.clone()).await.map(|created| match created {
-                    Created::Won(version) => Swapped::Won(version),
-                    Created::Lost(found) => Swapped::Lost(Some(found)),
-                }),
-            };
-            *known = match put {
-                Ok(Swapped::Won(version)) => (newest, Some(version)),
-                Ok(Swapped::Lost(found)) => (
+            *known = match self.landmarks.swap(LAST_ORDER, known.1.as_ref(), &newest).await? {
+                Ok(version) => (newest, version),
+                Err(found) => (
                     self.landmarks.decode(found.as_ref()).await?.unwrap_or_default(),
                     found.map(|it| it.version),
                 ),
-                // No condition holds for an object that has rotted.
-                Err(_) => self.landmarks.bucket.put(LAST_ORDER, body).await.map(|()| (newest, None))?,
             };
         }
         Ok(())
