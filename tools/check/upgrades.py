@@ -107,7 +107,7 @@ def build(name: str) -> Path:
 def every_run() -> list[Run]:
     """The longest first."""
     stories = ["lower-amid-faults", "lower", "roll", "same-level", "stale"]
-    stories += ["race", "judged", "rotate"]
+    stories += ["there-and-back", "race", "judged", "rotate"]
     lines = Path(__file__).with_name("failed_seeds.txt").read_text().splitlines()
     failed = filter(None, (line.partition("#")[0].split() for line in lines))
     again = [Run(story, ("--seed", seed)) for seed, story in failed]
@@ -116,10 +116,8 @@ def every_run() -> list[Run]:
 
 def quick_runs() -> list[Run]:
     """Without faults, no request may fail."""
-    return [
-        Run("same-level", ("--seed=1", f"--faults-per-stage={faults}"))
-        for faults in (1, 0)
-    ]
+    stories = [("there-and-back", 1), ("same-level", 1), ("same-level", 0)]
+    return [Run(story, ("--seed=1", f"--faults-per-stage={faults}")) for story, faults in stories]
 
 
 def tell(run: Run, old: Path, new: Path, flags: list[str], cores: list[int]) -> bool:

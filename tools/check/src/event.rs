@@ -12,9 +12,6 @@ pub type Time = u64;
 pub type LineId = u64;
 pub type RequestId = u64;
 
-/// From this feature level on, a cluster keeps its past.
-pub const PAST_LEVEL: u64 = 90;
-
 /// What is promised: the numbered promises, and the rules around them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Promise {

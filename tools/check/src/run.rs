@@ -200,14 +200,7 @@ pub(crate) async fn check_with(
     workload.seed().await?;
     mix.preload().await?;
 
-    let mut driver = Driver {
-        rig,
-        workload,
-        mix,
-        rng: Rng::new(seed, 101),
-        timely: !args.untimed,
-        has_past_releases: false,
-    };
+    let mut driver = Driver { rig, workload, mix, rng: Rng::new(seed, 101), timely: !args.untimed };
     let audited = drive(&mut driver, args.rate, script).await.unwrap_or_else(|error| {
         history.broken(Promise::Recovery, format!("the run ended early: {error:#}"));
         0

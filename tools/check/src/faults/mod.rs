@@ -56,7 +56,6 @@ pub struct Driver {
     pub rng: Rng,
     /// Off on a machine so starved that nodes may be evicted for being slow.
     pub timely: bool,
-    pub has_past_releases: bool,
 }
 
 impl Driver {
@@ -245,9 +244,8 @@ impl Driver {
         self.workload.tasks.spawn(send(self.workload.nodes.post(node, chore).timeout(SERVES_WITHIN), 200));
     }
 
-    /// Past releases keep a node that has lost the store for 24 s.
     fn time_to_recover(&self) -> Duration {
-        if self.timely && !self.has_past_releases { RECOVERS_WITHIN } else { SERVES_WITHIN }
+        if self.timely { RECOVERS_WITHIN } else { SERVES_WITHIN }
     }
 
     /// While the fault lasts, every node but the victims must serve; if all are victims, some node must.

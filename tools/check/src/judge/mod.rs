@@ -19,7 +19,7 @@ use self::catalog::Catalog;
 use self::feeds::Feeds;
 use self::points::{Fate, Points};
 use self::restores::Past;
-use crate::event::{Call, Entry, Event, Line, Lowering, Outcome, Promise, RequestId, Time};
+use crate::event::{Call, Entry, Event, Line, Outcome, Promise, RequestId, Time};
 use crate::history::clock;
 
 const EXAMPLES_PER_PROMISE: usize = 5;
@@ -178,7 +178,7 @@ impl Judge {
             Event::RewindFailed { rewind, call, at, status, text } => {
                 self.count(format!("{rewind:?} failed with {status:?}"), 1);
                 if self.answers.must_succeed(call) {
-                    self.past.failed(*rewind, [*at, call.start], *status, text, &mut breaches);
+                    self.past.failed(*rewind, *at, *status, text, &mut breaches);
                 }
             }
             Event::Followed { consumer, call, is_first, rows, has_caught_up } => {
@@ -235,7 +235,7 @@ impl Judge {
                 self.latest_step = what.clone();
             }
             Event::Spoiled(keys) => self.answers.spoiled.clone_from(keys),
-            Event::Lowering(step) => self.past.lowerings.set(now, *step == Lowering::Ordered),
+            Event::Lowering(_) => {}
             Event::Shortage(step) => self.feeds.shortage(now, *step, &mut breaches),
             Event::WrongClocks(lasts) => self.past.wrong_clocks.set(now, *lasts),
             Event::AllClocksWrong(lasts) => self.past.all_clocks_wrong.set(now, *lasts),

@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use super::Breaches;
-use crate::event::{Chain, PAST_LEVEL, Promise, Rewind, Time, View};
+use crate::event::{Chain, Promise, Rewind, Time, View};
 use crate::history::clock;
 
 const SECOND: Time = 1_000_000;
 /// How far the effects of a fault or a raise may reach into the cuts beside it.
 const MARGIN: Time = 2 * SECOND;
-/// Amid faults it restores to other times than those asked for.
-const UNTIMELY_RELEASE: &str = "0.8.0";
+/// What a binary says of an entry or an anchor above its level.
+pub(super) const TOO_NEW: &str = "but this binary supports level";
 pub(super) const UNKNOWN_STATE: &str = "the state at that time is not known";
 
 /// Stretches of time, of which the last may not have ended.
@@ -42,11 +42,11 @@ pub(super) struct Past {
     /// A restore's time is by the cluster's clocks.
     pub all_clocks_wrong: Periods,
     pub stopped_store: Periods,
-    /// A full store and a lowering may each give up all that came before.
+    /// A full store may give up all that came before.
     pub full_disks: Periods,
-    pub lowerings: Periods,
-    low_levels: Periods,
-    untimely_members: Periods,
+    /// While the level was above that at which the cluster began.
+    raised: Periods,
+    first_level: Option<u64>,
     newest_view: u64,
 }
 
@@ -54,14 +54,14 @@ impl Past {
     pub fn viewed(&mut self, now: Time, view: &View) {
         if view.sequence >= self.newest_view {
             self.newest_view = view.sequence;
-            self.low_levels.set(now, view.committed_level < PAST_LEVEL);
-            self.untimely_members.set(now, view.nodes.iter().any(|it| it.version == UNTIMELY_RELEASE));
+            self.raised
+                .set(now, view.committed_level > *self.first_level.get_or_insert(view.committed_level));
         }
     }
 
     /// Whether a restore to `at` must be within a second of that by the checker's clock, even if there was a fault.
     pub fn is_dated_truly(&self, at: Time) -> bool {
-        !(self.wrong_clocks.contain(at) || self.faults.contain(at) && self.untimely_members.outlast(at))
+        !self.wrong_clocks.contain(at)
     }
 
     /// That is `at`, unless the store was stopped then. No cut has the last second's writes before that.
@@ -70,25 +70,17 @@ impl Past {
         outages.find(|it| it.contains(&at)).map_or(at, |it| it.start)
     }
 
-    /// Judges a request that went to a ready node of a calm cluster at `asked`, and needed the past of time `at`.
-    pub fn failed(
-        &self,
-        rewind: Rewind,
-        [at, asked]: [Time; 2],
-        status: Option<u16>,
-        text: &str,
-        breaches: &mut Breaches,
-    ) {
+    /// Judges a request that went to a ready node of a calm cluster and needed the past of time `at`.
+    pub fn failed(&self, rewind: Rewind, at: Time, status: Option<u16>, text: &str, breaches: &mut Breaches) {
         let is_refusal = status.is_some_and(|it| it < 500);
         let may_be_gone = self.full_disks.outlast(at) || self.wrong_clocks.outlast(at);
         let may_be_unknown = rewind == Rewind::Restore
             && status == Some(409)
             && text.contains(UNKNOWN_STATE)
             && self.faults.contain(at);
-        // One that is abandoned keeps the past, but has made the deletes final.
-        let is_lowered = self.lowerings.outlast(if rewind == Rewind::Undelete { at } else { asked });
-        let lacks_level = self.low_levels.outlast(at) || is_lowered;
-        if !(lacks_level || is_refusal && (may_be_gone || may_be_unknown)) {
+        // The earlier release cannot replay the catalog of a time at which the level was above its own.
+        let is_above_binary = text.contains(TOO_NEW) && self.raised.contain(at);
+        if !(is_refusal && (may_be_gone || may_be_unknown || is_above_binary)) {
             let what =
                 format!("{rewind:?} to {} failed with {status:?} while all was calm: {text}", clock(at));
             breaches.push((Promise::P8, what));

@@ -210,8 +210,8 @@ fn in_calm_a_restore_or_an_undelete_may_only_be_refused_and_only_for_a_cause() {
     doctored(P8, |s, d| fails(s, pick(d, kill(), nothing()), Rewind::Restore, 409));
     doctored(P8, |s, d| fails(s, kill(), Rewind::Restore, pick(d, 409, 503)));
     doctored(P8, |s, d| fails(s, kill(), Rewind::Restore, pick(d, 409, 400)));
-    let abandoned = || [Lowering::Ordered, Lowering::Abandoned].map(Event::Lowering);
-    doctored(P8, |s, d| fails(s, abandoned(), pick(d, Rewind::Undelete, Rewind::Restore), 409));
+    let lowering = || [Lowering::Ordered, Lowering::Done].map(Event::Lowering);
+    doctored(P8, |s, d| fails(s, pick(d, kill(), lowering()), Rewind::Restore, 409));
     doctored(P8, |s, d| {
         fails(s, pick(d, [true, false].map(Event::FullDisks), kill()), Rewind::Undelete, 409)
     });

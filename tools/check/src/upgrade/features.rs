@@ -8,7 +8,7 @@ use reqwest::Method;
 use serde_json::{Value as Json, json};
 use windlass_load::client::{Body, Failure, QUERY_TIMEOUT, send};
 
-use super::{numbers, order};
+use super::order;
 use crate::event::Promise;
 use crate::faults::Driver;
 use crate::rig::Rig;
@@ -18,17 +18,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const DESCRIPTION: &str = "written while versions were mixed";
 const HOLD: &str = "made-while-mixed";
 
-/// That of releases 0.5.0 to 0.7.0.
-const RELEASED_LEVEL: u64 = 67;
-/// Any above it.
-const NEXT_LEVEL: u64 = RELEASED_LEVEL + 1;
-
-/// Asks for each feature of a release whose level is above `level`, and gives its name and the answer.
-async fn ask_for_gated(
-    driver: &Driver,
-    node: usize,
-    level: u64,
-) -> Result<Vec<(&'static str, Result<(), Failure>)>> {
+/// Asks for each feature that once came with a level, and gives its name and the answer.
+async fn ask_for_gated(driver: &Driver, node: usize) -> Result<Vec<(&'static str, Result<(), Failure>)>> {
     let (nodes, database) = (&driver.workload.nodes, format!("gated_{node}"));
     nodes.write(node, &database, &Body::plain("t kept=1,junk_1=1,junk_2=1"), QUERY_TIMEOUT).await?;
     let pattern = format!("/api/v3/configure/field?db={database}&table=t&match=junk_*");
@@ -36,42 +27,23 @@ async fn ask_for_gated(
     let rollup = json!({ "db": database, "name": "ten", "every": "10min" });
     let view = json!({ "db": database, "q": "CREATE OR REPLACE VIEW v AS SELECT kept FROM t" });
     let requests = [
-        (NEXT_LEVEL, "creating a view", nodes.post(node, "/api/v3/query_sql").json(&view)),
-        (RELEASED_LEVEL, "creating a rollup", nodes.post(node, "/api/v3/configure/rollup").json(&rollup)),
-        (RELEASED_LEVEL, "dropping fields by a pattern", nodes.request(node, Method::DELETE, &pattern)),
+        ("creating a view", nodes.post(node, "/api/v3/query_sql").json(&view)),
+        ("creating a rollup", nodes.post(node, "/api/v3/configure/rollup").json(&rollup)),
+        ("dropping fields by a pattern", nodes.request(node, Method::DELETE, &pattern)),
         (
-            RELEASED_LEVEL,
             "limiting a database",
             nodes.request(node, Method::PUT, "/api/v3/configure/database/limits").json(&limit),
         ),
     ];
-    let ask = async |(_, name, request)| (name, send(request, 200).await.map(drop));
-    Ok(join_all(requests.into_iter().filter(|request| request.0 > level).map(ask)).await)
-}
-
-/// A new node must refuse each gated feature, and name both levels and a node that holds the level back.
-pub(super) async fn expect_refusals(driver: &Driver, node: usize, laggard: &str) -> Result<()> {
-    let level = driver.view().await?.committed_level;
-    let outcomes = ask_for_gated(driver, node, level).await?;
-    ensure!(!outcomes.is_empty(), "no feature is known that level {level} does not allow");
-    for (feature, outcome) in outcomes {
-        let clear = outcome.as_ref().is_err_and(|Failure { status, detail, .. }| {
-            let levels = numbers(detail).any(|n| n == level) && numbers(detail).any(|n| n > level);
-            *status == Some(503) && levels && detail.contains(laggard)
-        });
-        if !clear {
-            let what = format!("{feature} was not refused clearly while {laggard} is old: {outcome:?}");
-            driver.workload.history.broken(Promise::P3, what);
-        }
-    }
-    Ok(())
+    let ask = async |(name, request)| (name, send(request, 200).await.map(drop));
+    Ok(join_all(requests.map(ask)).await)
 }
 
 /// Each gated feature, and each erasure, must work through each of `nodes`. The workload goes on checking the erasures.
 pub(super) async fn use_all(driver: &Driver, nodes: &[String]) -> Result<()> {
     let use_on = async |name: &String| {
         let node = driver.rig.node_number(name).context("no such node")?;
-        for (feature, outcome) in ask_for_gated(driver, node, 0).await? {
+        for (feature, outcome) in ask_for_gated(driver, node).await? {
             outcome.with_context(|| format!("{feature} fails on {name} after the raise"))?;
         }
         let erase = async |erasure: Erasure| {

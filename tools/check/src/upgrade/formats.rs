@@ -1,4 +1,4 @@
-//! Using each format above level 67, and finding proof that it was used. A lowering of what was never written shows nothing.
+//! Using all that a lowering must keep or undo, and finding proof that it was used. What was never written shows nothing.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -33,11 +33,10 @@ const STORED: [(&str, &[u8; 4], u16, &str); 4] = [
 ];
 /// What `windlass catalog log` prints for each record.
 const LOGGED: [&str; 5] = [": PIN ", ": QUERY_ROLE ", ": ASSET_TABLE ", ": VIEW ", ": Repartition "];
-/// And for a plan of streams whose one extra is the choice of homes. It outlasts a lowering, and may not need to change.
+/// And for a plan of streams whose one extra is the choice of homes.
 const HOME_PLAN: &str = r#"STREAM_PLAN "" = "\x01\x00\x01\x01"#;
 
-/// Uses all of them, and returns the names of what only an operator can clear. The level was raised after entry `since`.
-pub(super) async fn use_all(driver: &Driver, since: u64) -> Result<[String; 3]> {
+pub(super) async fn use_all(driver: &Driver) -> Result<()> {
     let (nodes, last) = (&driver.workload.nodes, driver.rig.nodes.len() - 1);
     set_role(driver, "query").await?;
     write_meters(driver, last).await?;
@@ -58,15 +57,39 @@ pub(super) async fn use_all(driver: &Driver, since: u64) -> Result<[String; 3]> 
     expect_stored(driver, &STORED[..1]).await?;
     use_unasked(driver).await?;
 
-    let node = driver.rig.cluster.process(&driver.rig.nodes[0])?;
-    let log = driver.rig.on_bucket(&node, &["catalog", "log"])?.output().await?;
-    let log = String::from_utf8_lossy(&log.stdout);
-    ensure!(log.contains(HOME_PLAN), "no homes were ever chosen");
-    let (_, log) = log.split_once(&format!("entry {since}  ")).context("the log is not printed whole")?;
-    let unused = Vec::from_iter(LOGGED.into_iter().filter(|record| !log.contains(record)));
-    ensure!(unused.is_empty(), "the log has no record like {unused:?}");
-    driver.workload.history.note("every new format is in use");
-    Ok([VIEW.into(), ASSETS.into(), driver.rig.nodes[last].clone()])
+    expect_logged(driver).await?;
+    driver.workload.history.note("every format is in use");
+    Ok(())
+}
+
+/// The steward carries out a wish for partitions in its own time.
+async fn expect_logged(driver: &Driver) -> Result<()> {
+    let (node, deadline) = (driver.rig.cluster.process(&driver.rig.nodes[0])?, Instant::now() + PATIENCE);
+    loop {
+        let log = driver.rig.on_bucket(&node, &["catalog", "log"])?.output().await?;
+        let log = String::from_utf8_lossy(&log.stdout);
+        let unused = Vec::from_iter(LOGGED.into_iter().chain([HOME_PLAN]).filter(|it| !log.contains(it)));
+        if unused.is_empty() {
+            return Ok(());
+        }
+        ensure!(Instant::now() < deadline, "the log has no record like {unused:?}");
+        sleep(POLL).await;
+    }
+}
+
+/// What [`use_all`] has made must still be there, at whichever release the nodes run.
+pub(super) async fn expect_kept(driver: &Driver) -> Result<()> {
+    for node in [0, driver.rig.nodes.len() - 1] {
+        for (name, part) in [(VIEW, "\"state\":1"), (ASSETS, "north")] {
+            let rows = sql(driver, node, &format!("SELECT * FROM {name}")).await?;
+            ensure!(rows.contains(part), "{name} has not been kept: {rows}");
+        }
+    }
+    let listed =
+        ask(driver, driver.workload.nodes.get(0, "/api/v3/configure/database?format=json"), 200).await?;
+    let listed = String::from_utf8_lossy(&listed);
+    ensure!(listed.contains(r#""partition_tags":["series"]"#), "the partitions have not been kept: {listed}");
+    use_unasked(driver).await
 }
 
 /// Waits until those formats are in use that a cluster takes up by itself.
@@ -76,12 +99,6 @@ pub(super) async fn use_unasked(driver: &Driver) -> Result<()> {
     ensure!(plan.contains("Key(state)"), "the owners do not group by a field: {plan}");
     expect_homes(driver).await?;
     expect_passed_bodies(driver).await
-}
-
-pub(super) async fn clear_the_way(driver: &Driver) -> Result<()> {
-    sql(driver, 0, &format!("DROP VIEW {VIEW}")).await?;
-    sql(driver, 0, &format!("DROP TABLE {ASSETS}")).await?;
-    set_role(driver, "node").await
 }
 
 async fn set_role(driver: &Driver, role: &str) -> Result<()> {

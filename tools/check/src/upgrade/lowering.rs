@@ -1,4 +1,4 @@
-//! The way back after a raise: forward, finalize, use every new format, lower, roll back, and forward again.
+//! The way back after a raise: forward, finalize, use every format, lower, roll back, and forward again.
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use tokio::process::Child;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_load::client::send;
 
+use super::same_level::Uses;
 use super::{Upgrade, formats, order};
 use crate::event::{Event, Lowering};
 use crate::faults::Fault;
@@ -16,6 +17,8 @@ use crate::rig::{Harm, Rig};
 
 /// In a small cluster every member is a home, and no body is passed on.
 pub(super) const FEWEST_NODES: u16 = 12;
+/// As far as the earlier release can lower.
+const LOWEST_LEVEL: u64 = 67;
 const LOWERS_WITHIN: Duration = Duration::from_secs(300);
 const POLL: Duration = Duration::from_millis(20);
 
@@ -34,6 +37,45 @@ const KILLS: [Fault; 4] = [Fault::KillCoordinator, Fault::KillWriter, Fault::Kil
 const PAUSES: [Fault; 3] = [Fault::PauseCoordinator, Fault::PauseWriter, Fault::PauseHalf];
 
 impl Upgrade<'_> {
+    pub(super) async fn there_and_back_story(&mut self) -> Result<()> {
+        let (nodes, mut uses) = (self.driver.rig.nodes.clone(), Uses::default());
+        order(self.driver, "hold").await?;
+        self.switch(&nodes[0], &self.new).await?;
+        self.deep_lowering_is_abandoned(&nodes[1]).await?;
+        uses.add(self.driver, 1).await?;
+        self.switch_all(&self.new).await?;
+        self.finalize().await?;
+        uses.add(self.driver, 0).await?;
+        let mut command = self.begin_lowering().await?;
+        command.kill().await?;
+        self.faults().await?;
+        self.lower().await?;
+        uses.take_deletes_back(self.driver).await?;
+        uses.add(self.driver, 0).await?;
+        self.switch_all(&self.old).await?;
+        self.faults().await?;
+        uses.take_deletes_back(self.driver).await?;
+        self.verify_with_old_binary().await
+    }
+
+    /// An old node in a mixed cluster orders a lowering that the new release cannot take part in.
+    pub(super) async fn deep_lowering_is_abandoned(&self, old_node: &str) -> Result<()> {
+        let deeper = LOWEST_LEVEL.to_string();
+        let order = ["upgrade", "lower", "--to", &deeper, "--forget-past"];
+        self.driver.workload.history.note(format!("{old_node} orders a lowering to level {deeper}"));
+        let outcome = timeout(LOWERS_WITHIN, self.driver.rig.command(old_node, &order)).await?;
+        let status = self.status().await;
+        let has_stayed =
+            status["committed_level"] == self.old_level && status["upgrade"]["lowering"].is_null();
+        if !(has_stayed && outcome.as_ref().is_err_and(|it| format!("{it:#}").contains("abandoned"))) {
+            self.broken(format!(
+                "the lowering to {deeper} should be abandoned: {outcome:?}, {}",
+                status["upgrade"]
+            ));
+        }
+        Ok(())
+    }
+
     /// No fault is inflicted, so no request may fail.
     pub(super) async fn lower_story(&mut self) -> Result<()> {
         self.forward_and_use_all().await?;
@@ -79,15 +121,8 @@ impl Upgrade<'_> {
     async fn forward_and_use_all(&mut self) -> Result<()> {
         order(self.driver, "hold").await?;
         self.switch_all(&self.new).await?;
-        let since = self.driver.view().await?.sequence;
         self.finalize().await?;
-        let in_the_way = formats::use_all(self.driver, since).await?;
-        let refusal = self.lowering_command()?.output().await?;
-        let said = String::from_utf8_lossy(&refusal.stderr);
-        if refusal.status.success() || !in_the_way.iter().all(|name| said.contains(&format!("'{name}'"))) {
-            self.broken(format!("the lowering should be refused, and name {in_the_way:?}: {said}"));
-        }
-        formats::clear_the_way(self.driver).await
+        formats::use_all(self.driver).await
     }
 
     async fn back_and_forward_again(&mut self) -> Result<()> {
@@ -100,19 +135,20 @@ impl Upgrade<'_> {
                 Rig::until(LOWERS_WITHIN, async || self.driver.workload.read_everything(node).await).await;
             read.context("the old binary cannot read everything back")?;
         }
-        self.forward_and_use_all().await
+        formats::expect_kept(self.driver).await?;
+        self.switch_all(&self.new).await?;
+        self.finalize().await?;
+        formats::expect_kept(self.driver).await
     }
 
     /// The cluster's own judgement may hold the level until the restarts have worn off.
     async fn finalize(&self) -> Result<()> {
         let (rig, mut outcome) = (&self.driver.rig, Ok(()));
-        let mut words = vec!["upgrade", "finalize"];
-        words.extend(self.args.raise_to.iter().flat_map(|to| ["--to", to]));
         let finalize = async || {
             if !self.driver.timely {
                 _ = rig.command(&rig.nodes[0], &["upgrade", "resume", "figures"]).await;
             }
-            outcome = rig.command(&rig.nodes[0], &words).await;
+            outcome = rig.command(&rig.nodes[0], &["upgrade", "finalize"]).await;
             outcome.is_ok()
         };
         Rig::until(LOWERS_WITHIN, finalize).await;
@@ -129,7 +165,7 @@ impl Upgrade<'_> {
     }
 
     fn lowering_command(&self) -> Result<tokio::process::Command> {
-        self.new_command(&["upgrade", "lower", "--to", &self.old_version, "--forget-past"])
+        self.new_command(&["upgrade", "lower", "--to", &self.old_version])
     }
 
     async fn begin_lowering(&self) -> Result<Child> {

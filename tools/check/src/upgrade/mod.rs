@@ -47,6 +47,8 @@ pub enum Story {
     LowerAmidFaults,
     /// Forward and back amid faults, with the level held
     SameLevel,
+    /// A short way through all: forward, finalize, lower and back, amid faults. The earlier release cannot lower meanwhile
+    ThereAndBack,
     /// The later binary alone, while every secret between its processes is replaced
     Rotate,
 }
@@ -59,9 +61,6 @@ pub struct UpgradeArgs {
     /// [default: all that suit the two binaries' levels]
     #[arg(long, value_delimiter = ',')]
     pub stories: Vec<Story>,
-    /// How far the stories that lower the level raise it first [default: to the later binary's level]
-    #[arg(long, value_name = "LEVEL")]
-    pub raise_to: Option<String>,
     /// Random faults at each stage of the roll
     #[arg(long, default_value_t = 3)]
     pub faults_per_stage: usize,
@@ -78,7 +77,7 @@ impl UpgradeArgs {
         let upgrades = if same {
             &[Story::SameLevel][..]
         } else {
-            &[Story::Roll, Story::Stale, Story::Race, Story::Judged]
+            &[Story::Roll, Story::ThereAndBack, Story::Stale, Story::Race, Story::Judged]
         };
         Ok([upgrades, &[Story::Rotate]].concat())
     }
@@ -98,10 +97,6 @@ async fn version_of(binary: &Path) -> Result<String> {
     Ok(text.split_whitespace().nth(1).context("the binary gives no version")?.into())
 }
 
-async fn is_past_release(binary: &Path) -> Result<bool> {
-    Ok(version_of(binary).await? != env!("CARGO_PKG_VERSION"))
-}
-
 pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> Result<Verdict> {
     let (old, new) = (args.from.canonicalize().context("no binary at --from")?, args.check.cluster.binary()?);
     let old = if story == Story::Rotate { new.clone() } else { old };
@@ -114,7 +109,6 @@ pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> 
     let flags = Some(&*check.cluster.serve_flags).filter(|flags| !flags.is_empty()).unwrap_or(RESTLESS_FLAGS);
     check.cluster.serve_flags = format!("{flags} --soak {}s", SOAK.as_secs());
     check_with(&check, network, async |driver| {
-        driver.has_past_releases = is_past_release(&old).await?;
         let old_level = driver.view().await?.committed_level;
         let old_version = version_of(&old).await?;
         let mut upgrade = Upgrade { driver, args, old, new, old_level, old_version };
@@ -125,6 +119,7 @@ pub async fn run(args: &UpgradeArgs, story: Story, network: Option<Network>) -> 
             Story::Judged => upgrade.judged_story().await?,
             Story::Lower => upgrade.lower_story().await?,
             Story::LowerAmidFaults => upgrade.lower_amid_faults_story().await?,
+            Story::ThereAndBack => return upgrade.there_and_back_story().await,
             Story::SameLevel => return upgrade.same_level_story().await,
             Story::Rotate => return upgrade.rotate_story().await,
         }
@@ -151,9 +146,6 @@ impl Upgrade<'_> {
 
         self.roll(&new).await?;
         self.level_must_stay().await?;
-        if self.raise_store().await.is_ok() {
-            self.broken("the store's level rose before the database's".into());
-        }
         self.roll(&old).await?;
         // Old nodes alone now write checkpoints, and start cold from those of either release.
         self.driver.strike(Fault::KillAll).await?;
@@ -165,17 +157,8 @@ impl Upgrade<'_> {
         features::end_named_hold(self.driver).await?;
         self.level_must_rise().await?;
         features::use_all(self.driver, &self.driver.rig.nodes).await?;
-        if !self.driver.rig.on_minio() {
-            self.raise_store().await?;
-        }
         self.driver.begin_moves(&self.args.check.moves).await?;
         self.faults().await
-    }
-
-    async fn raise_store(&self) -> Result<()> {
-        let rig = &self.driver.rig;
-        self.driver.workload.history.note("ask for the store's level to be raised");
-        rig.bucket_command(&rig.cluster.process(&rig.nodes[0])?, &["stores", "raise"]).await
     }
 
     /// No fault is inflicted, so no request may fail.
@@ -224,8 +207,8 @@ impl Upgrade<'_> {
             )),
         }
         features::begin_named_hold(self.driver, canary).await?;
+        self.deep_lowering_is_abandoned(&laggard.name).await?;
         let canary = self.driver.rig.node_number(canary).context("no such node")?;
-        features::expect_refusals(self.driver, canary, &laggard.name).await?;
         features::describe(self.driver, canary).await
     }
 

@@ -1,4 +1,4 @@
-//! Forward and back between two releases of one level. No gate parts them, so each must read all that the other writes.
+//! Forward and back with the level held. No gate parts them, so each must read all that the other writes.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -12,7 +12,7 @@ use windlass_load::answer::time_text;
 use windlass_load::client::{Body, QUERY_TIMEOUT, send};
 
 use super::{Upgrade, order};
-use crate::event::{Event, PAST_LEVEL};
+use crate::event::Event;
 use crate::faults::Driver;
 use crate::rig::Rig;
 
@@ -27,10 +27,8 @@ impl Upgrade<'_> {
         let mut uses = Uses::default();
         for binary in [self.new.clone(), self.old.clone()] {
             self.switch(&self.driver.rig.nodes[0], &binary).await?;
-            if self.old_level >= PAST_LEVEL {
-                uses.add(self.driver, 0).await?;
-                uses.add(self.driver, 1).await?;
-            }
+            uses.add(self.driver, 0).await?;
+            uses.add(self.driver, 1).await?;
             compare_digests(self.driver).await?;
             self.roll(&binary).await?;
             uses.take_deletes_back(self.driver).await?;
@@ -54,7 +52,7 @@ async fn compare_digests(driver: &Driver) -> Result<()> {
 
 /// Views, restored copies and deletes that one release has made, and that the other must carry on with.
 #[derive(Default)]
-struct Uses {
+pub(super) struct Uses {
     /// By database, and table or view.
     sums: BTreeMap<(String, String), u64>,
     /// The tables with a delete that can be taken back.
@@ -63,7 +61,7 @@ struct Uses {
 
 impl Uses {
     /// Through `node`: a table of three rows with a view, one row erased and one deleted, and a copy from before both.
-    async fn add(&mut self, driver: &Driver, node: usize) -> Result<()> {
+    pub async fn add(&mut self, driver: &Driver, node: usize) -> Result<()> {
         let table = format!("t{}", self.sums.len());
         let lines = [1, 2, 4].map(|value| format!("{table},id={value} v={value}i 1\n")).concat();
         driver.workload.nodes.write(node, SOURCE, &Body::plain(lines), QUERY_TIMEOUT).await?;
@@ -85,7 +83,7 @@ impl Uses {
         self.compare(driver).await
     }
 
-    async fn take_deletes_back(&mut self, driver: &Driver) -> Result<()> {
+    pub async fn take_deletes_back(&mut self, driver: &Driver) -> Result<()> {
         self.compare(driver).await?;
         for table in std::mem::take(&mut self.deleted_from) {
             post(driver, 0, "undelete", json!({ "table": table })).await?;
@@ -98,7 +96,7 @@ impl Uses {
         self.sums.extend([table.into(), view_of(table)].map(|name| ((SOURCE.into(), name), sum)));
     }
 
-    async fn compare(&self, driver: &Driver) -> Result<()> {
+    pub async fn compare(&self, driver: &Driver) -> Result<()> {
         for node in 0..driver.rig.nodes.len() {
             for ((database, name), sum) in &self.sums {
                 let sql = format!("SELECT sum(v) AS total FROM {name}");

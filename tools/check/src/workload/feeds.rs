@@ -80,9 +80,7 @@ impl Workload {
         match code {
             200 => {}
             _ if cursor.is_none() => return None,
-            // The second comes from a release without a feed, after a lowering.
             503 => return None,
-            404 if text.contains("has no endpoint") => return None,
             _ => {
                 if code < 500 {
                     self.cursors.lock().remove(&consumer);

@@ -16,7 +16,7 @@ use windlass_load::answer::time_text;
 use windlass_load::client::{Failure, QUERY_TIMEOUT, rows, send};
 
 use super::Workload;
-use crate::event::{Chain, Event, PAST_LEVEL, Rewind, Time};
+use crate::event::{Chain, Event, Rewind, Time};
 
 const CHAINS: usize = 3;
 const DATABASES: usize = 3;
@@ -29,9 +29,6 @@ type Times = Mutex<Vec<(Time, Option<Time>)>>;
 
 impl Workload {
     pub(super) async fn restore_the_past(&self) {
-        while self.view(self.nodes.pick()).await.is_none_or(|view| view.committed_level < PAST_LEVEL) {
-            sleep(RESTORE_EVERY).await;
-        }
         let chains: [Times; CHAINS] = Default::default();
         let restore = async {
             loop {
