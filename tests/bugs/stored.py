@@ -15,6 +15,8 @@ from rigs import rig_of
 
 ARCHIVES = Path(__file__).resolve().parents[1] / "stored"
 backup = rig_of("backup")
+# So that an archive's past has not expired, however old the archive is.
+KEEP_THE_PAST = ("--undo-window", "100years")
 
 
 def unpack(name: str, folder: Path) -> dict[str, Any]:
@@ -25,9 +27,11 @@ def unpack(name: str, folder: Path) -> dict[str, Any]:
 
 
 @contextlib.contextmanager
-def stored(name: str, gateway: Gateway | None = None, flush_interval: str = "1h") -> Iterator[tuple[Cluster, dict[str, Any]]]:
+def stored(name: str, gateway: Gateway | None = None, flush_interval: str = "1h", serve: tuple[str, ...] = ()) -> Iterator[tuple[Cluster, dict[str, Any]]]:
     """A cluster whose bucket is the archive's, and whose one node has not started on it. The archive is unpacked in its folder."""
-    with up("--nodes", "1", *(gateway.flags if gateway else ["--store-nodes", "1"]), "--", "--grace", "0s", "--flush-interval", flush_interval) as cluster:
+    with up(
+        "--nodes", "1", *(gateway.flags if gateway else ["--store-nodes", "1"]), "--", "--grace", "0s", "--flush-interval", flush_interval, *serve
+    ) as cluster:
         bucket = backup.Bucket(gateway.direct_url, gateway.access_key, gateway.secret_key, BUCKET) if gateway else backup.main_bucket(cluster)
         (node,) = cluster.nodes
         backup.kill(cluster)

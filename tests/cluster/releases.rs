@@ -31,6 +31,8 @@ struct Recorded {
 #[derive(Deserialize)]
 struct Notes {
     answers: Vec<Recorded>,
+    #[serde(flatten)]
+    rest: Value,
 }
 
 fn versions() -> Vec<String> {
@@ -49,12 +51,11 @@ fn tar(mode: &str, archive: &Path, dir: &Path, names: &[String]) {
     assert!(tar.status().unwrap().success(), "tar {mode} failed for {}", archive.display());
 }
 
-fn unpack(name: &str) -> (TempDir, Vec<Recorded>) {
+fn unpack(name: &str) -> (TempDir, Notes) {
     let dir = tempfile::tempdir().unwrap();
     tar("-xzf", &Path::new(ROOT).join(format!("tests/stored/{name}.tar.gz")), dir.path(), &[]);
-    let notes: Notes =
-        serde_json::from_slice(&std::fs::read(dir.path().join("notes.json")).unwrap()).unwrap();
-    (dir, notes.answers)
+    let notes = serde_json::from_slice(&std::fs::read(dir.path().join("notes.json")).unwrap()).unwrap();
+    (dir, notes)
 }
 
 fn files_under(dir: &Path) -> Vec<PathBuf> {
@@ -79,14 +80,14 @@ async fn without_a_bucket() -> Fixture {
 }
 
 /// Its node is down, and its bucket is that of an archive.
-async fn with_bucket(name: &str) -> (Fixture, Vec<Recorded>) {
-    let ((dir, recorded), cluster) = (unpack(name), without_a_bucket().await);
+async fn with_bucket(name: &str) -> (Fixture, Notes) {
+    let ((dir, notes), cluster) = (unpack(name), without_a_bucket().await);
     let (objects, bucket) = (dir.path().join("objects"), bucket_of(&cluster));
     for file in files_under(&objects) {
         let key = file.strip_prefix(&objects).unwrap().to_str().unwrap();
         bucket.put(key, std::fs::read(&file).unwrap().into()).await.unwrap();
     }
-    (cluster, recorded)
+    (cluster, notes)
 }
 
 async fn assert_answers(cluster: &Fixture, recorded: &[Recorded], when: &str) {
@@ -117,7 +118,7 @@ async fn assert_whole(cluster: &Fixture, recorded: &[Recorded], name: &str) {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_that_crashed_before_amid_or_after_the_switch_to_streams_opens_whole() {
     for name in ["held-at-32", "held-at-55", "amid-the-switch", "idle-after-the-switch"] {
-        let (cluster, recorded) = with_bucket(name).await;
+        let (cluster, Notes { answers: recorded, .. }) = with_bucket(name).await;
         cluster.launch("node1").await.unwrap();
         assert_answers(&cluster, &recorded, &format!("{name}, before another crash")).await;
         cluster.kill("node1").await.unwrap();
@@ -128,8 +129,8 @@ async fn a_cluster_that_crashed_before_amid_or_after_the_switch_to_streams_opens
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_migration_needs_its_flag_and_survives_being_killed_again_and_again() {
-    for name in ["held-at-32", "held-at-55"] {
-        let (cluster, recorded) = with_bucket(name).await;
+    for name in ["held-at-32", "held-at-55", "0.8.1-lowered"] {
+        let (cluster, Notes { answers: recorded, .. }) = with_bucket(name).await;
         let bucket = bucket_of(&cluster);
         let objects = async || {
             let listed = bucket.list("", None).await.unwrap().into_iter();
@@ -163,9 +164,50 @@ async fn a_migration_needs_its_flag_and_survives_being_killed_again_and_again() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_crashed_amid_or_after_a_lowering_to_67_or_with_a_standby_opens_whole() {
+    for name in ["0.8.1-amid-lowering", "0.8.1-lowered", "0.8.1-primary"] {
+        let (cluster, Notes { answers, .. }) = with_bucket(name).await;
+        cluster.launch("node1").await.unwrap();
+        let view = cluster.get(0, "/api/cluster").await.expect(200).json();
+        assert_eq!((&view["committed_level"], &view["upgrade"]["lowering"]), (&94.into(), &Value::Null));
+        assert_whole(&cluster, &answers, name).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_standby_of_a_lost_primary_answers_and_is_promoted_whole() {
+    let (cluster, Notes { answers, .. }) = with_bucket("0.8.1-standby").await;
+    cluster.launch("node1").await.unwrap();
+    assert_answers(&cluster, &answers, "as a standby").await;
+    cluster.typed("standby promote").await.ok();
+    cluster.wait_ready("node1").await.unwrap();
+    assert_whole(&cluster, &answers, "the promoted standby").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stored_past_is_restored_undeleted_and_followed() {
+    let (cluster, Notes { answers, rest }) = with_bucket("0.8.1-past").await;
+    cluster.edit("node1", |node| node.set_flag("--undo-window", "100years")).unwrap();
+    cluster.launch("node1").await.unwrap();
+    assert_answers(&cluster, &answers, "as it was left").await;
+    let text = |note: &str| rest[note].as_str().unwrap();
+    let fed = cluster.get(0, &format!("/api/feed?db=plant2&cursor={}", text("cursor"))).await.expect(200);
+    assert_eq!(fed.text.matches("\"new1\"").count(), 8, "{}", fed.text);
+    assert_whole(&cluster, &answers, "the cluster with a past").await;
+
+    cluster.typed(&format!("restore --db plant0 --at {} --as then", text("moment"))).await.ok();
+    cluster.typed("undelete --db plant0 turbine").await.ok();
+    for (database, note) in [("then", "then"), ("plant0", "undeleted")] {
+        let found = cluster.sql(0, database, "SELECT * FROM turbine ORDER BY id, time").await;
+        assert_eq!(found.expect(200).json(), rest[note], "{note}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_backup_of_every_release_restores_whole() {
     for version in versions() {
-        let ((dir, recorded), cluster) = (unpack(&format!("backup-{version}")), without_a_bucket().await);
+        let ((dir, Notes { answers: recorded, .. }), cluster) =
+            (unpack(&format!("backup-{version}")), without_a_bucket().await);
         let backup = dir.path().join("backup").display().to_string();
         windlass(&cluster, &["restore", &backup]).await.ok();
         cluster.launch("node1").await.unwrap();
@@ -224,9 +266,11 @@ async fn write_until_split(cluster: &Fixture) {
 /// Leaves splits, compacted and fresh segments, a checkpoint with a tail, drops, deletes, a rollup, and writes that are only in
 /// the WAL of a killed node.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "run it once when cutting a release"]
-async fn write_the_store_of_this_release() {
-    let cluster = Fixture::start(2, &["--split-above", "1", "--balance-interval", "200ms"]).await;
+#[ignore = "run it once releases.toml lists a new release"]
+async fn write_the_store_of_the_previous_release() {
+    let serve_flags = ["--split-above", "1", "--balance-interval", "200ms"].map(String::from).into();
+    let binary = std::env::var("WINDLASS_PREVIOUS_BINARY").unwrap();
+    let cluster = Fixture::with(Options { nodes: 2, serve_flags, ..Options::new(binary) }).await;
     write_until_split(&cluster).await;
     cluster.drain("node2").await.unwrap();
     for column in 0..200 {
@@ -284,5 +328,5 @@ async fn write_the_store_of_this_release() {
     cluster.stop().await.unwrap();
     std::fs::write(cluster.dir().join(ANSWERS), serde_json::to_vec(&recorded).unwrap()).unwrap();
     let names = [cluster.names(Role::Store), vec![ANSWERS.into()]].concat();
-    tar("-czf", &archive(env!("CARGO_PKG_VERSION")), cluster.dir(), &names);
+    tar("-czf", &archive(versions().last().unwrap()), cluster.dir(), &names);
 }

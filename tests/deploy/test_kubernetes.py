@@ -205,7 +205,7 @@ def site(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Installatio
         ControlPlane(tmp_path),
     )
     first = (
-        Path(os.environ.get("WINDLASS_0_6_BINARY", BINARY))
+        Path(os.environ.get("WINDLASS_PREVIOUS_BINARY", BINARY))
         if request.param == "base"
         else BINARY
     )

@@ -12,32 +12,17 @@ Cause: `first_entry_here` (crates/shard/src/past/janitor/begin.rs) moves the hor
 Siblings: The same with the `restore` of 0.6.0. `last_run` (src/backup/mod.rs:210) of this build also goes on without that object after any error.
 """
 
-import os
-import subprocess
-import time
-
-from cluster import product, wait_for
 from finding import CONTROL, conclude
-from rig import command, count, flush, kill, listed, main_bucket, must, need, now_after_a_cut, put_rows, said, small, start_on_empty_folders
+from rig import command, count, main_bucket, must, start_on_empty_folders
+from stored import KEEP_THE_PAST, stored
 
-with small("--flush-interval", "1s") as cluster:
-    put_rows(cluster, "plant", 0, 100)
-    flush(cluster)
-    time.sleep(3)
-    moment = now_after_a_cut()
-    must(cluster, "delete", "--db", "plant", "t", "--stop", "2025-01-01T00:00:00Z")
-    wait_for("the delete to be carried out", lambda: not listed(cluster, "plant"))
-    must(cluster, "backup", "saved")
-
-    kill(cluster)
-    bucket = main_bucket(cluster)
-    bucket.delete(*bucket.keys())
-    restorer = product() if CONTROL else os.environ["WINDLASS_0_7_BINARY"]
-    restored = subprocess.run([restorer, "restore", "saved"], cwd=cluster.folder, capture_output=True, text=True, timeout=120)
-    need(restored.returncode == 0, said(restored))
+with stored("0.7.0-restored-0.8.1", flush_interval="1s", serve=KEEP_THE_PAST) as (cluster, notes):
+    if CONTROL:
+        bucket = main_bucket(cluster)
+        bucket.delete(*bucket.keys())
+        must(cluster, "restore", "backup")
     start_on_empty_folders(cluster)
-
-    has_copy = command(cluster, "restore", "--db", "plant", "--at", moment, "--as", "copy").returncode == 0
+    has_copy = command(cluster, "restore", "--db", "plant", "--at", notes["moment"], "--as", "copy").returncode == 0
     is_undeleted = command(cluster, "undelete", "--db", "plant", "t").returncode == 0
     outcomes = {"restore --at": count(cluster, "copy") if has_copy else "refused", "undelete": count(cluster, "plant") if is_undeleted else "refused"}
     conclude(any(it not in (100, "refused") for it in outcomes.values()), f"of 100 rows: {outcomes}")

@@ -8,20 +8,13 @@ Cause: `Growth::mixed` in crates/sql/src/general/places.rs forgets `is_plain` an
 Siblings: `ORDER BY 1, 2` over `cpu,host=a usage=1,idle=2`, whose fields were not written in the order of their names.
 """
 
-import os
-from pathlib import Path
-
-from cluster import up
 from finding import CONTROL
-from rig import report, save, send, sql
+from rig import report, send
+from stored import starts, stored
 
-VIEWS = {"doubled": "SELECT *, kw * 2 AS twice FROM t", "joined": "SELECT * FROM sites JOIN t USING (id)"}
-with up("--nodes", "1", "--store-nodes", "1", "--", "--memory", "1GiB", binary=Path(os.environ["WINDLASS_0_8_BINARY"])) as cluster:
-    save(cluster, "t,id=a kw=5 1")
-    sql(cluster, "CREATE TABLE sites (id TEXT PRIMARY KEY, site TEXT)")
-    sql(cluster, "INSERT INTO sites VALUES ('a', 'north')")
-    for name, query in VIEWS.items():
-        sql(cluster, f"CREATE VIEW {name} AS {query} ORDER BY {'id' if CONTROL else 1}")
-    cluster.nodes[0].restart(Path(os.environ["WINDLASS_BINARY"]))
-    answers = {name: send(cluster, f"SELECT kw FROM {name}", form="csv") for name in VIEWS}
+DB = "sorted_control" if CONTROL else "sorted"
+
+with stored("0.8.0-untied-views") as (cluster, _):
+    assert starts(cluster.nodes[0])
+    answers = {name: send(cluster, f"SELECT kw FROM {name}", DB, "csv") for name in ("doubled", "joined")}
 report({name: "" if got == (200, "kw\n5.0\n") else repr(got) for name, got in answers.items()})

@@ -8,26 +8,13 @@ Cause: once any set operation has such a `*`, `check_unions` (crates/sql/src/gen
 Siblings: the other union may be in a view that this one reads. A `WITH` query of listed columns that has a table's name counts as growing.
 """
 
-import os
-from pathlib import Path
-
-from cluster import product, up
 from finding import CONTROL
-from rig import START, report, save, send, sql
+from rig import report
+from stored import starts, stored
 
-STACK = "SELECT * FROM north UNION ALL SELECT * FROM south"
-AS_KW, AS_ID = (" AS kw", " AS id") if CONTROL else ("", "")
-VIEWS = {
-    "all_power": f"WITH wind AS ({STACK}) SELECT id, kw FROM wind UNION ALL SELECT panel{AS_ID}, output{AS_KW} FROM solar",
-    "chosen": f"{STACK} WHERE id IN (SELECT id FROM south UNION SELECT panel{AS_ID} FROM solar)",
-}
+DB = "unions_control" if CONTROL else "unions"
 
-with up("--nodes", "1", "--store-nodes", "1", "--", "--memory", "1GiB", binary=Path(os.environ["WINDLASS_0_8_BINARY"])) as cluster:
-    save(cluster, f"north,id=a kw=1 {START}", f"south,id=b kw=2 {START}", f"solar,panel=c output=3 {START}")
-    for name, query in VIEWS.items():
-        sql(cluster, f"CREATE VIEW {name} AS {query}")
-    before = {name: send(cluster, f"SELECT * FROM {name} ORDER BY id") for name in VIEWS}
-    assert all(status == 200 for status, _ in before.values()), before
-    cluster.nodes[0].restart(product())
-    after = {name: send(cluster, f"SELECT * FROM {name} ORDER BY id") for name in VIEWS}
-report({name: "" if after[name] == before[name] else str(after[name]) for name in VIEWS})
+with stored("0.8.0-untied-views") as (cluster, before):
+    assert starts(cluster.nodes[0])
+    after = {name: cluster.query(DB, f"SELECT * FROM {name} ORDER BY id") for name in before[DB]}
+report({name: "" if after[name] == (200, rows) else str(after[name]) for name, rows in before[DB].items()})

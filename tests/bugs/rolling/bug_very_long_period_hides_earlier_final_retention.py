@@ -11,24 +11,14 @@ Cause: 0.8.0 notes only its last final shortening, and `shortenings` (crates/sha
 Siblings: by reading, the same period on this build, before the coordinator has recorded the shortenings of 0.8.0.
 """
 
-import os
-import time
-
 from finding import CONTROL, conclude
-from rig import NEW, START, need, rfc3339, site, within
+from network import column, read
+from stored import KEEP_THE_PAST, backup, starts, stored
 
-with site(binary=os.environ["WINDLASS_0_8_BINARY"]) as plant:
-    plant.save("plant", f"meter v=1i {START}\nmeter v=2i {time.time_ns()}")
-    need(within(10, lambda: plant.metric("past_seconds") > 1), "no past is kept")
-    moment = rfc3339(time.time())
-    time.sleep(1.5)
-    need("final" in plant.cluster.run("table", "retain", "--db", "plant", "meter", "1d", "--now").stdout, "the period is not final")
-    need(plant.cluster.run("table", "retain", "--db", "plant", "meter", "forever").returncode == 0, "the period was not lengthened")
-    archive = {"db": "plant", "table": "archive", "tags": [], "fields": [], "retention_period": "99y" if CONTROL else "999y"}
-    plant.must("POST", "/api/v3/configure/table", archive)
-    plant.cluster.restart(plant.node, NEW)
-    plant.must("POST", "/api/v3/restore", {"db": "plant", "at": moment, "as": "copy"})
-    source, copy = ([row["v"] for row in plant.rows(db, "SELECT v FROM meter ORDER BY v")] for db in ("plant", "copy"))
-    need(source == [2] and 2 in copy, "the young row is missing, or the old one is not erased")
-
+with stored(f"0.8.0-period-{'99y' if CONTROL else '999y'}", serve=KEEP_THE_PAST) as (cluster, notes):
+    (node,) = cluster.nodes
+    backup.need(starts(node), "the start")
+    backup.must(cluster, "restore", "--db", "plant", "--at", notes["moment"], "--as", "copy")
+    source, copy = (column(read(cluster, node, db, "SELECT v FROM meter ORDER BY v"), "v") for db in ("plant", "copy"))
+    backup.need(source == [2] and 2 in copy, "the young row is there, and the old one erased")
 conclude(1 in copy, f"the table has the values {source}, and the copy {copy}")
