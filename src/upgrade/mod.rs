@@ -18,6 +18,7 @@ mod remote_stores;
 mod restart;
 mod roll;
 mod store_roll;
+mod views;
 pub mod watch;
 
 use std::fmt::{Display, Write};

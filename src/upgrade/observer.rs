@@ -9,7 +9,6 @@ use rand::seq::IndexedRandom;
 use reqwest::Method;
 use serde_json::Value;
 use tokio::time::sleep;
-use windlass_catalog::records::FEED;
 use windlass_roll::{Baseline, Figures, Latencies, Question, Tally, Window};
 use windlass_server::api::{ClusterView, NodeView};
 
@@ -19,6 +18,7 @@ use super::counters::Counters;
 use super::fleet::Fleet;
 use super::overwrites::{Overwrites, Owners};
 use super::questions::{self, PATIENCE, Reply, counted, difference, timed};
+use super::views::Views;
 use crate::client::Client;
 
 /// In each round one test request of each kind goes to a node on trial, and one to another. So the load that a roll
@@ -70,6 +70,7 @@ pub struct Observer {
     heard: BTreeSet<String>,
     /// The run of each node, and its totals, at the end of the last window.
     last: BTreeMap<String, (u64, Option<Counters>)>,
+    pub views: Views,
 }
 
 /// One node's replies in one round.
@@ -96,6 +97,7 @@ impl Observer {
             memory: u32::MAX,
             heard: BTreeSet::new(),
             last: BTreeMap::new(),
+            views: Views::default(),
         }
     }
 
@@ -158,10 +160,8 @@ impl Observer {
             members.iter().filter(can_be_asked).partition(|node| is_on_trial(node));
         let first_owners = self.owners(&fleet.client).await;
         let first_runs = Vec::from_iter(first_owners.iter().map(|names| runs_of(fleet, names)));
-        let has_feed = fleet.view.committed_level >= FEED.level().0;
-        let with_feed = self.known.iter().filter(|_| has_feed);
         let beginnings =
-            join_all(with_feed.map(|it| Corrections::from_now(&fleet.client, &it.question))).await;
+            join_all(self.known.iter().map(|it| Corrections::from_now(&fleet.client, &it.question))).await;
         let rounds = (0..ROUNDS).map(|number| {
             let [trial, other] = [&trial, &others].map(|nodes| nodes.choose(&mut rand::rng()).copied());
             self.round(fleet, number, trial, other)
@@ -208,6 +208,14 @@ impl Observer {
                 window.changed = self.changes(&fleet.client, &rounds, &owned).await;
                 self.learn(&rounds, &owned);
             }
+        }
+        let asked = |nodes: &[&'_ NodeView]| {
+            let heard = nodes.iter().filter(|node| self.heard.contains(&node.url));
+            Vec::from_iter(heard.map(|node| (node.name.clone(), fleet.at(node))))
+        };
+        let (trial, others) = (asked(&trial), asked(&others));
+        if let Some(trial) = trial.first().filter(|_| !others.is_empty()) {
+            window.differing.extend(self.views.compare(trial, &others).await);
         }
         self.outdated.extend(outdated.into_iter().rev().map(|index| self.known.remove(index).question));
         window

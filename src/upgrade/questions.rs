@@ -61,12 +61,12 @@ pub async fn timed(request: RequestBuilder) -> Reply {
     Reply { status: answer.map(|(status, _)| status.as_u16()), seconds, rows }
 }
 
-async fn ask(client: &Client, database: &str, sql: &str) -> Reply {
+pub async fn ask(client: &Client, database: &str, sql: &str) -> Reply {
     timed(client.request(Method::POST, "/api/v3/query_sql").json(&json!({"db": database, "q": sql}))).await
 }
 
 /// The texts in one column of an answer.
-fn column(reply: &Reply, name: &str) -> Vec<String> {
+pub fn column(reply: &Reply, name: &str) -> Vec<String> {
     let rows = reply.rows.iter().filter_map(Value::as_array).flatten();
     rows.filter_map(|row| Some(row[name].as_str()?.into())).collect()
 }
@@ -302,12 +302,14 @@ pub fn counted(rows: &Value) -> Option<u64> {
     rows.as_array()?.iter().map(|row| row["n"].as_u64()).sum()
 }
 
+/// Short enough for a sentence.
+pub fn quote(value: &Value) -> String {
+    let text = value.to_string();
+    text[..text.floor_char_boundary(MOST_QUOTED)].to_owned()
+}
+
 /// The first rows in which two answers differ, short enough to quote.
 pub fn difference(one: &Value, other: &Value) -> Option<[String; 2]> {
-    let quote = |value: &Value| {
-        let text = value.to_string();
-        text[..text.floor_char_boundary(MOST_QUOTED)].to_owned()
-    };
     let (Some(ones), Some(others)) = (one.as_array(), other.as_array()) else {
         return (one != other).then(|| [one, other].map(quote));
     };

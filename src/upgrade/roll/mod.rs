@@ -558,6 +558,14 @@ impl Driver<'_> {
         if self.was_judged && self.observer.is_outpaced() {
             println!("the rows that were asked about change too fast, so the roll cannot compare answers");
         }
+        if let views @ [_, ..] = &self.observer.views.not_compared()[..]
+            && self.was_judged
+        {
+            println!(
+                "these views take too long or have no steady rows, so compare them yourself: {}",
+                views.join(", ")
+            );
+        }
         if !self.roll.passed_over.is_empty() {
             let names = self.roll.passed_over.join(", ");
             println!(
