@@ -11,7 +11,6 @@ use windlass_base::{ClusterId, Env, Level, Sequence};
 use windlass_blob::Bucket;
 use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
 use windlass_catalog::SUPPORTED_LEVEL;
-use windlass_catalog::records::STANDBY;
 use windlass_local::{Cluster, Process, Role};
 use windlass_log::stored::{read_entries, read_root};
 use windlass_standby::Head;
@@ -117,7 +116,7 @@ pub fn local_store(dir: &Path) -> Result<S3Args> {
 
 /// A standby's bucket is not laid out as a cluster's until it takes over.
 pub async fn refuse_standby(bucket: &Bucket) -> Result<()> {
-    let is_standby = SUPPORTED_LEVEL >= STANDBY.level() && Head::is_standby(bucket).await?;
+    let is_standby = Head::is_standby(bucket).await?;
     ensure!(!is_standby, "this is the bucket of a standby site; run the command at its primary");
     Ok(())
 }

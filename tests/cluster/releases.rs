@@ -192,7 +192,7 @@ async fn a_stored_past_is_restored_undeleted_and_followed() {
     assert_answers(&cluster, &answers, "as it was left").await;
     let text = |note: &str| rest[note].as_str().unwrap();
     let fed = cluster.get(0, &format!("/api/feed?db=plant2&cursor={}", text("cursor"))).await.expect(200);
-    assert_eq!(fed.text.matches("\"new1\"").count(), 8, "{}", fed.text);
+    assert_eq!(fed.text.matches("\"time\"").count(), 8, "{}", fed.text);
     assert_whole(&cluster, &answers, "the cluster with a past").await;
 
     cluster.typed(&format!("restore --db plant0 --at {} --as then", text("moment"))).await.ok();

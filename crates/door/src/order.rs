@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_catalog::records::CUTS;
 use windlass_catalog::{Catalog, Change, Hint, Intent, Refusal};
 use windlass_log::{CommitError, Order};
 use windlass_node::Session;
@@ -24,7 +23,7 @@ pub async fn with_patience<T>(patience: Duration, work: impl Future<Output = T>)
 
 pub async fn commit(session: &Session, intent: impl Into<Intent>) -> Result<Arc<Catalog>> {
     let mut intent: Intent = intent.into();
-    if session.undo_window.is_zero() && session.log.supported_level() >= CUTS.level() {
+    if session.undo_window.is_zero() {
         let deleted_from =
             |it: &Change| if let Change::DeleteRows { database, .. } = *it { Some(database) } else { None };
         intent.changes.extend(intent.changes.iter().find_map(deleted_from).map(|it| Hint::Final.on(it)));

@@ -277,9 +277,7 @@ impl<C: Consumer> Walk<'_, C> {
         self.learn_names(outlook, shares).await?;
         let oldest = shares.iter().map(|it| it.piece.stamp).min().unwrap_or_default();
         let (erased, mut found) = (outlook.erased(self.node, oldest), Vec::new());
-        // Release 0.8.0 withholds nothing, and would take a cursor past an undrop without its arrears.
-        let (may_withhold, mut withheld) =
-            (outlook.catalog.roster().all(|it| it.version != "0.8.0"), Vec::new());
+        let mut withheld = Vec::new();
         for (at, Share { piece, rows, .. }) in shares.iter().enumerate() {
             let plain = piece.plain();
             for (id, run) in plain.runs.iter().filter(|it| outlook.may_follow(it.0)) {
@@ -291,7 +289,7 @@ impl<C: Consumer> Walk<'_, C> {
                     !gone.takes(row)
                         && row.fields().any(|(field, _)| table.schema.column_by_id(field).is_some())
                 };
-                let veiled = if may_withhold { erased.veiled_before(*id, piece.stamp) } else { i64::MIN };
+                let veiled = erased.veiled_before(*id, piece.stamp);
                 let owed = outlook.due.as_ref().map(|due| {
                     let is_veiled = || outlook.database.veils().any(|it| it.covers(*id));
                     withheld.extend((outlook.may_return_after(*id, due.after) && is_veiled()).then_some(*id));

@@ -40,18 +40,13 @@ pub(crate) struct Departures {
     all: u64,
     /// Those that the roster shows to have left in the planned way, and so spent their statements before.
     planned: BTreeSet<u64>,
-    /// At a standby, whose nodes are no members, this counts in their place. Release 0.8.0 does not give it.
+    /// At a standby, whose nodes are no members, this counts in their place.
     #[serde(skip_serializing_if = "Option::is_none")]
     seats: Option<u64>,
-    /// A standby's running nodes while any is of that release, which lets them go uncounted.
-    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
-    uncounted: BTreeSet<u64>,
 }
 
 impl Departures {
     fn of(view: &dyn View) -> Self {
-        let seated = view.reader().filter(|it| it.seating().is_some()).map(Reader::nodes);
-        let uncounted = seated.filter(|nodes| nodes.iter().any(|it| it.version == "0.8.0"));
         let catalog = view.catalog();
         let joins = catalog.roster().map(|entry| entry.incarnation.0 + 1).max().unwrap_or(0);
         let planned = catalog.roster().filter(|entry| entry.departure == Some(Departure::Left));
@@ -59,14 +54,13 @@ impl Departures {
             all: joins - catalog.members().count() as u64,
             planned: planned.map(|entry| entry.incarnation.0).collect(),
             seats: view.reader().and_then(Reader::seating).map(|it| it.losses),
-            uncounted: uncounted.iter().flatten().map(|it| it.incarnation.0).collect(),
         }
     }
 
     /// One that has left and returned since counts as lost, for the roster keeps only a name's last run.
     fn show_a_loss_since(&self, earlier: &Self) -> bool {
         match self.seats.zip(earlier.seats) {
-            Some((now, then)) => now > then || !earlier.uncounted.is_subset(&self.uncounted),
+            Some((now, then)) => now > then,
             None => self.all > earlier.all + self.planned.difference(&earlier.planned).count() as u64,
         }
     }

@@ -94,14 +94,6 @@ impl Site {
     /// Starts this node's part in `scope` if its site is a standby, or is to be one. Otherwise the node may open the log.
     pub async fn stand_by(&self, scope: &Env, log: &LogConfig) -> Result<Option<Arc<Mirror>>> {
         let Shared { bucket, config, me, .. } = &*self.0;
-        if me.level < CLOSURE.level() {
-            let why = format!(
-                "a standby needs feature level {}, but this binary supports {}",
-                CLOSURE.level(),
-                me.level
-            );
-            return if config.standby_of.is_empty() { Ok(None) } else { Err(refused(why)) };
-        }
         let head = match Head::read(bucket).await? {
             Some((head, _)) => {
                 head.keep_spare(bucket).await;
@@ -129,7 +121,7 @@ impl Site {
     /// False if that cannot be found out.
     pub async fn is_standby(&self) -> bool {
         let hasty = self.0.bucket.with_patience(primary::REPORT_PATIENCE);
-        self.0.me.level >= CLOSURE.level() && Head::is_standby(&hasty).await == Ok(true)
+        Head::is_standby(&hasty).await == Ok(true)
     }
 
     /// Whether a node may join a log that it has just opened. Its site may have handed over since [`Self::stand_by`]. If it

@@ -5,7 +5,7 @@ Promise: P9, the feed never skips
 Takes: plain use, and a consumer that is behind
 Shows: always; not in 0.8.0
 Trigger: That of bug_feed_skips_rows_that_undrop_brings_back.py, with several pages of rows, a delete and a new name among them, and two dropped tables that
-    come back one after the other. The cursors are then given to release 0.8.0. The control has no final retention.
+    come back one after the other. The cursors are then given to the previous release. The control has no final retention.
 Cause: The cursor did not remember that rows had been withheld.
 """
 
@@ -47,6 +47,6 @@ with site() as plant:
     plant.nodes[0].entry["argv"][0] = os.environ["WINDLASS_PREVIOUS_BINARY"]
     plant.revive()
     plant.await_ready()
-    handed_on = follow(plant, "plant", cursors[1])[1]
-    is_marked = len(handed_on) > 2 * len(cursors[0])
-    conclude(got != wanted or is_marked == CONTROL, f"before and after each undrop, the consumer got {got}")
+    handed_on = Counter(f"{it['table']}.{next(iter(it['fields']))}" for it in follow(plant, "plant", cursors[1])[0] if "time" in it)
+    is_alike = handed_on == wanted[1] | wanted[2]
+    conclude(got != wanted or not is_alike, f"before and after each undrop, the consumer got {got}, and from the previous release {handed_on}")

@@ -1,16 +1,12 @@
-//! Giving a database another order, once that has paid for itself or an operator wants it, and that by hash
-//! again for a lowering.
+//! Giving a database another order, once that has paid for itself or an operator wants it.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use windlass_base::{DatabaseId, HashMap, TableId};
-use windlass_catalog::records::PARTITION;
-use windlass_catalog::{Catalog, Database, Group, Order};
+use windlass_catalog::{Database, Group, Order};
 use windlass_log::LogError;
 
 use super::Steward;
@@ -18,8 +14,6 @@ use crate::placement::Planner;
 use crate::tags::{Choice, Schemas, Usage};
 
 const SCHEMAS_AT_ONCE: usize = 16;
-/// How soon a database is tried again that could not be cut by hash, as while one of its shards has no owner.
-const BETWEEN_RETURNS: Duration = Duration::from_millis(500);
 
 /// What is remembered of a database between rounds.
 #[derive(Default)]
@@ -32,19 +26,11 @@ struct Watch {
 
 impl Steward {
     pub(super) async fn choose_orders(&self) {
-        let (mut catalogs, interval) = (self.log.subscribe_topology(), self.node.config.balance_interval);
-        let mut watches = HashMap::<DatabaseId, Watch>::default();
-        while catalogs.wait_for(|catalog| catalog.committed_level() >= PARTITION.level()).await.is_ok() {
-            let is_undoing =
-                async { catalogs.wait_for(|catalog| catalog.is_undoing(PARTITION)).await.is_ok() };
-            let _ = timeout(interval, is_undoing).await;
+        let (interval, mut watches) =
+            (self.node.config.balance_interval, HashMap::<DatabaseId, Watch>::default());
+        loop {
+            sleep(interval).await;
             let catalog = self.log.current();
-            if catalog.level() < PARTITION.level() {
-                self.return_to_hashes(&catalog).await;
-                watches.clear();
-                sleep(interval.min(BETWEEN_RETURNS)).await;
-                continue;
-            }
             watches.retain(|&id, _| catalog.database(id).is_some());
             for database in Vec::from_iter(catalog.databases()) {
                 match self.due_groups(database, watches.entry(database.id).or_default(), interval).await {
@@ -59,18 +45,6 @@ impl Steward {
                 }
             }
         }
-    }
-
-    /// All go at once, since each such entry has every stream begin a new generation.
-    async fn return_to_hashes(&self, catalog: &Catalog) {
-        let keyed = catalog.databases().filter(|database| !database.order().groups().is_empty());
-        let plan =
-            |database: &Arc<_>| Planner::new(catalog, &self.loads.lock()).repartition(database, Vec::new());
-        let changes: Vec<_> = keyed.filter_map(plan).collect();
-        self.flush(catalog, &changes).await;
-        join_all(changes.into_iter().map(|it| self.commit(vec![it], "cutting a database by hash again")))
-            .await;
-        self.loads.lock().inherit(&self.log.current());
     }
 
     /// The groups of the order that a database should get now, if any.
