@@ -117,7 +117,10 @@ def every_run() -> list[Run]:
 def quick_runs() -> list[Run]:
     """Without faults, no request may fail."""
     stories = [("there-and-back", 1), ("same-level", 1), ("same-level", 0)]
-    return [Run(story, ("--seed=1", f"--faults-per-stage={faults}")) for story, faults in stories]
+    return [
+        Run(story, ("--seed=1", f"--faults-per-stage={faults}"))
+        for story, faults in stories
+    ]
 
 
 def tell(run: Run, old: Path, new: Path, flags: list[str], cores: list[int]) -> bool:
