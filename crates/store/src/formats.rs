@@ -263,6 +263,7 @@ fn moving_samples() -> Vec<(&'static str, Vec<u8>)> {
         moved: [(GroupId(1), vec![Slot(0), Slot(4), Slot(2)])].into_iter().collect(),
         change: Some(Change { group: GroupId(1), from: Slot(1), to: Slot(4) }),
         leaving: vec![Slot(1)],
+        earlier_starts: Vec::new(),
     };
     let (part, groups) = (Part { directory: "a/b/".into(), slices: 6 }, vec![GroupId(1), GroupId(2)]);
     let delete = Box::new(Command::Delete { keys: vec!["x".into()] });

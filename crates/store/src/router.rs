@@ -9,6 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::command::{ChunkId, Operation, Outcome, Refusal};
+use crate::group::Group;
 use crate::layout::{GroupId, Slot};
 use crate::peer::message::{Ask, Reply, Request, ToGroup};
 use crate::peer::{CallError, Disk, Peers, Unfetched, piece_together};
@@ -150,9 +151,9 @@ impl Router {
         let is_well =
             !self.peers.is_stopping() && self.peers.disk() != Disk::Hung && !self.peers.is_disputed();
         let caught_up = self.peers.health(self.peers.me).is_some_and(|health| health.caught_up);
-        is_well
-            && caught_up
-            && self.groups.all().iter().all(|group| self.peers.has_majority(group.id) && !group.doubts_map())
-            && !self.peers.is_retired(self.peers.me)
+        let serves = |group: &Arc<Group>| {
+            self.peers.has_majority(group.id) && !group.doubts_map() && !group.must_drop_revived()
+        };
+        is_well && caught_up && self.groups.all().iter().all(serves) && !self.peers.is_retired(self.peers.me)
     }
 }

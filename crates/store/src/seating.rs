@@ -9,9 +9,10 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use imbl::OrdMap;
 
-use crate::codec::codec;
+use crate::codec::{Codec, Encoder, Malformed, codec};
 use crate::layout::{GroupId, Layout, Slot};
 
 /// There is a group for each process.
@@ -34,8 +35,35 @@ pub struct Seating {
     pub change: Option<Change>,
     /// The processes that are to give up their seats, or have.
     pub leaving: Vec<Slot>,
+    /// How many changes there had been as each era before the latest began, in order. The first era is left out.
+    pub earlier_starts: Vec<u64>,
 }
-codec!(struct Seating { version, moved, change, leaving });
+
+/// No group has an ID from here on.
+const NO_GROUP: u16 = 1 << COUNT_BITS;
+
+/// The layout of level 3 has no place for `earlier_starts`. They go among the moved groups under IDs that no group has, with
+/// a seat for each era, since every release passes those on and looks at none.
+impl Codec for Seating {
+    fn put(&self, out: &mut Encoder) {
+        let mut moved = self.moved.clone();
+        for &start in &self.earlier_starts {
+            moved.entry(GroupId(NO_GROUP | start as u16)).or_default().push(Slot(0));
+        }
+        (self.version, moved).put(out);
+        self.change.put(out);
+        self.leaving.put(out);
+    }
+
+    fn get(input: &mut Bytes) -> Result<Self, Malformed> {
+        let ((version, all), (change, leaving)): ((_, OrdMap<GroupId, Vec<Slot>>), _) = Codec::get(input)?;
+        let starts =
+            all.range(GroupId(NO_GROUP)..).map(|(id, eras)| (u64::from(id.0 - NO_GROUP), eras.len()));
+        let earlier_starts = starts.flat_map(|(start, eras)| std::iter::repeat_n(start, eras)).collect();
+        let moved = all.into_iter().filter(|(id, _)| id.0 < NO_GROUP).collect();
+        Ok(Self { version, moved, change, leaving, earlier_starts })
+    }
+}
 
 /// A seat whose new holder is still copying. Until it is done, the former one keeps its files and serves them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,11 +91,24 @@ impl Seating {
 
     /// The same seats under `first`, which is one of those two, with their count of changes.
     pub fn announced_at(&self, first: u64) -> Self {
-        let counts = match first >> u32::BITS == self.era() {
-            true => self.version & (2 * COUNTS_ALL - 1),
-            false => self.changes().filter(|it| *it <= COUNT).map_or(0, |it| COUNTS_ALL | it << COUNT_BITS),
-        };
-        Self { version: first | counts, ..self.clone() }
+        if first >> u32::BITS == self.era() {
+            return Self { version: first | self.version & (2 * COUNTS_ALL - 1), ..self.clone() };
+        }
+        let counts = self.changes().filter(|it| *it <= COUNT).map_or(0, |it| COUNTS_ALL | it << COUNT_BITS);
+        Self { version: first | counts, earlier_starts: self.starts(), ..self.clone() }
+    }
+
+    /// How many changes there had been as each era after the first began, as far as that is known.
+    fn starts(&self) -> Vec<u64> {
+        let latest = self.inherited_changes().filter(|_| self.era() > 0);
+        self.earlier_starts.iter().copied().chain(latest).collect()
+    }
+
+    /// Whether one of its eras that `early` does not know began without a change that `early` has.
+    fn has_gone_back_from(&self, early: &Self) -> bool {
+        let (ours, theirs) = (self.starts(), early.starts());
+        let eras_at = |starts: &[u64], start| starts.iter().filter(|it| **it == start).count();
+        ours.iter().any(|&it| Some(it) < early.changes() && eras_at(&ours, it) > eras_at(&theirs, it))
     }
 
     /// How many changes there had been when its era began, if that is known.
@@ -87,6 +128,7 @@ impl Seating {
         let has_fewer_changes = late.changes().is_some()
             && (late.changes() <= early.changes() || late.inherited_changes() < early.changes());
         let has_forgotten = has_fewer_changes
+            || late.has_gone_back_from(early)
             || !early.leaving.iter().all(|slot| late.leaving.contains(slot))
             || !early.moved.keys().all(|group| late.moved.contains_key(group));
         let would_unseat = !early.moved.is_empty() && early.moved != late.moved;
@@ -355,6 +397,30 @@ mod tests {
                     "{at} {other}"
                 );
             }
+        }
+    }
+
+    #[test]
+    fn a_seating_forks_from_just_those_that_it_did_not_come_from_however_many_eras_follow() {
+        let (layout, zones) = store("------");
+        let change = |it: &Seating, dead| settle_without(&[Slot(dead)], it.clone(), &layout, &zones);
+        let lose = |it: &Seating, era| {
+            let mut sent = crate::codec::encode(&it.announced_at(Seating::first_version_of(era))).into();
+            Seating::get(&mut sent).unwrap()
+        };
+        let mut base = change(&Seating::default(), 1);
+        for era in [10, 20, 30] {
+            let away = change(&base, 2);
+            let overtake = |from: &Seating| {
+                [2, 3, 4, 5, 4].into_iter().fold(lose(from, era), |it, dead| change(&it, dead))
+            };
+            let (mut fork, mut heir) = (overtake(&base), overtake(&away));
+            for later in 1..4 {
+                (fork, heir) = (lose(&fork, era + later), lose(&heir, era + later));
+                assert!(fork.forks_from(&away) && away.forks_from(&fork), "{era} {later}");
+                assert!(!fork.forks_from(&base) && !heir.forks_from(&away), "{era} {later}");
+            }
+            base = lose(&base, era);
         }
     }
 

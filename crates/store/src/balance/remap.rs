@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Instant;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
 use super::sizes::{self, Sizes};
 use super::{Balancer, COUNT_EVERY};
@@ -183,7 +183,25 @@ pub async fn contents(router: &Router, group: GroupId) -> Result<Contents, Refus
     if state.applied.index < index {
         return Err(Refusal::NotLeader(None));
     }
-    let has_room = router.peers.have_room(leader, &router.peers.replicas(group));
+    Ok(count(state, router.peers.have_room(leader, &router.peers.replicas(group))).await)
+}
+
+/// As the furthest of most replicas has them. They may be a moment old, but need no link to the leader.
+pub async fn recent_contents(router: &Router, group: GroupId) -> Result<Contents, Refusal> {
+    let replicas = router.peers.replicas(group);
+    let state = async |slot| match router.ask(slot, group, Ask::Remains).await? {
+        Reply::Remains(state, _) => Some(state),
+        _ => None,
+    };
+    let keepers = replicas.iter().copied().filter(|slot| router.peers.keeps(*slot, group));
+    let states: Vec<_> =
+        join_all(keepers.map(state).collect::<Vec<_>>()).await.into_iter().flatten().collect();
+    let is_most = 2 * states.len() > replicas.len();
+    let latest = states.into_iter().max_by_key(|it| it.applied).filter(|_| is_most);
+    Ok(count(latest.ok_or(Refusal::NoMajority)?, false).await)
+}
+
+async fn count(state: Box<State>, has_room: bool) -> Contents {
     let count = move || Contents {
         sizes: sizes::count(&state),
         went_back_at: state.era_began().map(ChunkId),
@@ -193,7 +211,7 @@ pub async fn contents(router: &Router, group: GroupId) -> Result<Contents, Refus
         is_behind_map: false,
         attested: state.seating.version,
     };
-    Ok(blocking(count).await)
+    blocking(count).await
 }
 
 pub fn slices_where(holds: impl Fn(usize) -> bool) -> u128 {

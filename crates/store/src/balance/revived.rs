@@ -6,12 +6,12 @@
 //! | Who deletes them | When | Clients are kept out by |
 //! |---|---|---|
 //! | The group's leader | Before it first serves after the loss | `group::fence` |
-//! | The root group's leader | Later, if the group with the receipt was away or that leader has restarted | A freeze |
+//! | The root group's leader | Later, if that leader ran 0.8.1 | A freeze |
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 
 use super::Balancer;
-use super::remap::{Groups, contents};
+use super::remap::{Groups, contents, recent_contents};
 use super::transfer::objects;
 use crate::command::{Command, Object, Outcome, Refusal};
 use crate::group::Group;
@@ -51,12 +51,15 @@ async fn revived(
     Ok(objects(router, group, part).await?.into_iter().filter(is_old).map(|it| it.0).collect())
 }
 
-/// For a leader that has served no client yet. It does not wait for groups that are away.
+/// For a leader that has served no client yet. Any group may have a receipt, so this fails while one is away.
 pub async fn drop_own(router: &Router, group: &Group) -> Result<(), Refusal> {
     let (ballot, roster) = (group.leading()?, router.peers.roster());
-    let ask = async |id| Some((id, contents(router, id).await.ok()?));
-    let running = roster.layout.groups().filter(|it| *it != GroupId::ROOT && router.peers.has_majority(*it));
-    let groups: Groups = join_all(running.map(ask).collect::<Vec<_>>()).await.into_iter().flatten().collect();
+    let ask = async |id| match id == group.id {
+        true => Ok((id, contents(router, id).await?)),
+        false => Ok::<_, Refusal>((id, recent_contents(router, id).await?)),
+    };
+    let all = roster.layout.groups().filter(|it| *it != GroupId::ROOT && roster.has_started(*it));
+    let groups: Groups = try_join_all(all.map(ask).collect::<Vec<_>>()).await?.into_iter().collect();
     let ticket = groups.get(&group.id).ok_or(Refusal::NoMajority)?.gate.ticket;
     for suspect in suspects(&groups, group.id) {
         let keys = revived(router, &groups, group.id, &suspect).await?;

@@ -1,7 +1,7 @@
 //! What a replica keeps in its machine's shared memory, which outlives a crash of the process and is in no copy of the disk.
 //! `group::resuming` says what it proves.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -66,16 +66,11 @@ static SALT: OnceLock<u64> = OnceLock::new();
 pub fn keep_apart(dir: &Path, may_be_of_a_copy: bool, address: &str) {
     let sign = dir.join("moved");
     if may_be_of_a_copy {
-        _ = File::create(&sign);
+        _ = fs::write(&sign, "This process names its files in /dev/shm after its address.\n");
     }
     if sign.exists() {
         _ = SALT.set(xxh3_64(address.as_bytes()));
     }
-}
-
-/// Whether a process that still runs has the memo.
-pub fn is_in_use(stamp: Stamp) -> bool {
-    open_file(stamp).is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
 }
 
 fn open_file(stamp: Stamp) -> io::Result<File> {

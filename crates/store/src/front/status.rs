@@ -57,7 +57,11 @@ fn why_not_ready(router: &Router) -> String {
     }
     if router.groups.all().iter().any(|group| group.doubts_map()) {
         return "making the map of directories again, which needs every group in --peers to be running, \
-                room for the keys that are merged, and a root leader of 0.6.0 or later\n"
+                and room for the keys that are merged\n"
+            .into();
+    }
+    if router.groups.all().iter().any(|group| group.must_drop_revived()) {
+        return "looking for deleted keys that the loss has brought back, which needs every group to be running\n"
             .into();
     }
     let absent = |group: Arc<Group>| {

@@ -109,9 +109,8 @@ impl Peers {
     pub fn join(&self, seen: &Roster) {
         let mut next = seen.clone();
         if seen.store.is_some() {
-            // An empty folder does not show that its store is a copy, but the original's memos may.
-            let is_taken = |group| self.stamp(group).is_some_and(memo::is_in_use);
-            if self.began_blank && seen.layout.groups().any(is_taken) {
+            // An empty folder does not show whether its store is a copy.
+            if self.began_blank {
                 let dir = self.own.lock().dir.clone();
                 memo::keep_apart(&dir, true, &seen.members[self.me.index()].address);
             }
