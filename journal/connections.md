@@ -33,7 +33,7 @@ meets the reset. They are spread over the time that the client has waited (under
 That is what a half-closed request now waits. A write is probed before its turn, and with one byte only if it closes at once during that.
 
 A client that has left the network resets nothing, and behind a proxy looks exactly like a late half-close. So the gap still counts where it shows: no change
-begins after a late close. Reads by `GET`, and whatever had begun, go on. Where the gap does not show and no reset comes, the write still goes on.
+begins after a late close. Reads by `GET`, and whatever had begun, go on. Where the gap does not show and no reset comes, the write still goes on. [A later rule](late-closes.md) mends both.
 
 ## An export over HTTP/1.0
 

@@ -39,4 +39,4 @@ a lost order would stay in the parts' bounds and be given out again, so they are
 
 ## What is left
 
-A slot that is lost after a crash within that interval. If a backup has it, the seal in its place proves the loss, and a repair takes its rows.
+A slot that is lost after a crash within that interval, unless it has a [spare](spare-slots.md). If a backup has it, the seal in its place proves the loss, and a repair takes its rows.

@@ -172,7 +172,7 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_WAL_PUTS", value_name = "RATE", value_parser = put_budget)]
     wal_puts: Option<PutBudget>,
 
-    /// Write streams that stay open however light they are [default: the square root of nodes / cores]
+    /// The least number of nodes that write a stream, if there are as many [default: by the load]
     #[arg(long, env = "WINDLASS_STREAMS", value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=256))]
     streams: Option<u32>,
 
@@ -238,9 +238,7 @@ impl Tuning {
         set(&mut config.shards.flush_interval, self.flush_interval);
         set(&mut config.shards.streams.linger, self.wal_linger);
         set(&mut config.shards.streams.budget, self.wal_puts);
-        config.shards.streams.standing = self.streams;
         set(&mut config.cluster.least_streams, self.streams.map(|count| count as usize));
-        config.shards.streams.cores = std::thread::available_parallelism().map_or(1, usize::from);
         set(&mut config.shards.segment_backlog_bytes, self.segment_backlog.map(|size| size.as_u64()));
         set(&mut config.shards.disk_cache_bytes, self.disk_cache.map(|size| size.as_u64()));
         config.cluster.home_bytes =

@@ -130,6 +130,11 @@ impl Catalog {
         read(TOKEN).or_else(|| read(TOKEN_V2))
     }
 
+    /// Whether [`Self::token_as_listed`] would find it.
+    pub fn lists_token(&self, hash: &TokenHash) -> bool {
+        [TOKEN, TOKEN_V2].into_iter().any(|id| self.attachments.get(id, Scope::Cluster, hash).is_some())
+    }
+
     /// The tokens that are not revoked, in no useful order.
     pub fn tokens(&self) -> impl Iterator<Item = Token> {
         let records = self.attachments.of_type(TOKEN).chain(self.attachments.of_type(TOKEN_V2));

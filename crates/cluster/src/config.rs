@@ -103,23 +103,14 @@ impl Timing {
         self.0 * 20
     }
 
-    /// How long a scan's reply may take before its owner is pinged, and how long each of two nodes then waits.
-    pub fn scan_overdue(self) -> Duration {
-        self.0 / 24
-    }
-
-    pub fn stand_in_patience(self) -> Duration {
+    /// How long a member that no write waits for may be silent before it loses its work.
+    pub fn owner_patience(self) -> Duration {
         self.0 / 12
     }
 
     /// How long a judge and its witnesses wait before a member loses its work. Writes wait meanwhile, so it has a bound.
     pub fn sideline_after(self) -> Duration {
-        self.stand_in_patience().min(Duration::from_millis(100))
-    }
-
-    /// How often one node may move the shards of another that is only silent.
-    pub fn between_stand_ins(self) -> Duration {
-        self.0 * 3
+        self.owner_patience().min(Duration::from_millis(100))
     }
 
     /// A backup takes 10 s without one for a cluster that has stopped.

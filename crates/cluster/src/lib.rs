@@ -4,21 +4,17 @@
 //! data safe, so a wrong decision here costs time and nothing else.
 
 mod admission;
-mod blind;
 mod config;
-mod detector;
 mod detour;
 mod heartbeat;
 mod heirs;
 mod homes;
 mod liveness;
 mod loads;
-mod majority;
 mod membership;
 mod migration;
 mod placement;
 mod probe;
-mod stand_in;
 mod steward;
 mod store_level;
 mod survey;

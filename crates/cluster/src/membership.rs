@@ -9,14 +9,12 @@ use windlass_shard::Shards;
 
 use crate::admission::{await_admission, check_not_moved};
 use crate::config::Timing;
-use crate::detector::Detector;
 use crate::heartbeat::Heartbeat;
 use crate::liveness::Liveness;
 use crate::probe::{Prober, Standing};
-use crate::stand_in::StandIn;
 use crate::steward::Steward;
 use crate::undo::finalize_overdue;
-use crate::watched::{Detours, Watched};
+use crate::watched::Watched;
 use crate::{Arrival, ClusterConfig, OLDEST_RELEASE, detour, migration, survey};
 
 /// What a process knows of its peers. It outlives incarnations, since an outsider answers probes too.
@@ -84,19 +82,16 @@ impl Membership {
     pub fn serve(self: &Arc<Self>, env: &Env, log: &Log, me: Incarnation, shards: Shards) {
         env.spawn(finalize_overdue(env.clone(), log.clone(), me, shards.clone()));
         let loads = Arc::default();
-        let stand_in = StandIn::new(env.clone(), self.clone(), log.clone(), Arc::clone(&loads));
         let streams = shards.streams().clone();
-        Liveness::start(env, self.clone(), log.clone(), streams, Arc::clone(&loads), stand_in.clone());
-        let surges = survey::serve(env, &*self.network, shards.clone(), stand_in);
+        Liveness::start(env, self.clone(), log.clone(), streams, Arc::clone(&loads));
+        let surges = survey::serve(env, &*self.network, shards.clone());
         env.spawn(survey::tell_of_surges(self.network.clone(), log.clone(), shards, self.config.split_above));
-        env.spawn(Detector::new(env.clone(), self.clone(), log.clone(), me).run());
         env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), loads).run(surges));
     }
 
     /// Records that the incarnation has ended.
     pub fn depart(&self) {
         self.prober.set_standing(Standing::Outside);
-        self.network.set_detours(Detours::default());
         self.network.set_judged(false);
     }
 

@@ -74,12 +74,6 @@ impl<'a> Planner<'a> {
         self.lodge(|shard| shard.owner.is_some_and(|owner| !catalog.is_sidelined(owner)))
     }
 
-    /// New owners for the shards of a member that is silent.
-    pub fn stand_ins(mut self, silent: Incarnation) -> Vec<Change> {
-        self.members.remove(&silent);
-        self.lodge(|shard| shard.owner == Some(silent))
-    }
-
     /// Gives those `wanted` of the shards without an active owner to their home, an heir, or else the lightest member.
     fn lodge(mut self, wanted: impl Fn(&Shard) -> bool) -> Vec<Change> {
         let mut stranded: Vec<_> =

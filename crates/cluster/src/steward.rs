@@ -15,7 +15,6 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use windlass_base::{Env, HashSet, Incarnation, ShardId};
-use windlass_catalog::records::HOME;
 use windlass_catalog::{Catalog, Change, Member};
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
@@ -24,7 +23,6 @@ use crate::homes::{Demand, Machines};
 use crate::loads::{Load, Loads, Report, SETTLING_ROUNDS};
 use crate::placement::Planner;
 use crate::probe::large_ping;
-use crate::stand_in::Rest;
 use crate::upgrade::raise_after_soak;
 use crate::waves::waves;
 use crate::{Membership, survey};
@@ -138,12 +136,10 @@ impl Steward {
         let (mut members, mut members_since) = (Vec::new(), Instant::now());
         // Between rounds, a look is taken when there is cause.
         let (mut round_due, mut look_due, mut turn) = (Instant::now(), None, 0);
-        let (mut looked_at, mut rest) = (Instant::now(), Rest::default());
+        let mut looked_at = Instant::now();
         loop {
             let catalog = self.log.current();
-            let mut homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
-            // One that was sidelined has had its rest by the time that it is reinstated.
-            let is_resting = !self.node.network.is_judged() && rest.hold_back(&catalog, &mut homecoming);
+            let homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
             self.move_in_waves(&catalog, homecoming, "taking shards home").await;
 
             let present = catalog.members().filter(|it| !catalog.is_set_aside(it));
@@ -168,7 +164,7 @@ impl Steward {
                 if self.split().await {
                     // The pieces may be too hot as well.
                     look_due = Some(Instant::now() + interval / 3);
-                } else if loads_known <= Instant::now() && !is_resting {
+                } else if loads_known <= Instant::now() {
                     self.even_out(absences_are_lasting).await;
                 }
             }
@@ -187,7 +183,7 @@ impl Steward {
     /// Returns whether the plan had to change.
     async fn choose_homes(&self, absences_are_lasting: bool) -> bool {
         let catalog = self.log.current();
-        if catalog.level() < HOME.level() || !self.node.config.chooses_homes {
+        if !self.node.config.chooses_homes {
             return false;
         }
         let machines =
@@ -297,24 +293,11 @@ impl Steward {
         !join_all(answers.collect::<Vec<_>>()).await.contains(&false)
     }
 
-    /// Pings a member by the way that calls to it take. If it is silent, the detector looks for another way.
+    /// Pings a member by the way that calls to it take.
     async fn answers(&self, member: &Arc<Member>) -> bool {
-        let (node, address) = (&self.node, member.peer_address.as_str());
-        if node.network.is_judged() {
-            let to = address.into();
-            let probe = node.network.call(&to, Service::Probe, large_ping());
-            return matches!(timeout(node.timing.second_opinion(), probe).await, Ok(Ok(_)));
-        }
-        if let Some(via) = node.network.detour_to(address) {
-            return node.prober.reaches_through(&via, member).await;
-        }
-        let answers =
-            node.prober.roll_call(std::slice::from_ref(member), &[], node.timing.second_opinion()).await;
-        let is_present = answers.into_iter().all(|answer| answer.into_pong().is_some());
-        if !is_present {
-            node.network.tip(address.into());
-        }
-        is_present
+        let to = member.peer_address.as_str().into();
+        let probe = self.node.network.call(&to, Service::Probe, large_ping());
+        matches!(timeout(self.node.timing.second_opinion(), probe).await, Ok(Ok(_)))
     }
 
     /// Has the shards that `changes` take from their owners flushed. Returns whether every owner answered.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{DecodeError, Env, Incarnation, Reader, ShardId, TableId, Writer};
+use windlass_base::{DecodeError, Env, Reader, ShardId, TableId, Writer};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Member, OrderId, Position};
 use windlass_log::Log;
@@ -15,16 +15,13 @@ use windlass_peer::{Network, Service};
 use windlass_shard::{Samples, ShardLoad, Shards};
 
 use crate::loads::{Load, Report};
-use crate::stand_in::StandIn;
 
-// Request 0 was for loads, in releases before 0.4.0.
+// Request 0 was for loads, in releases before 0.4.0. Request 10 was sent below level 84.
 const FLUSH: u8 = 1;
 /// Later releases may append to these two, to a report, and to
 /// each shard's part of it.
 const REPORT: u8 = 2;
 const SURGE: u8 = 3;
-/// Names a silent owner. It may be appended to.
-const APPEAL: u8 = 10;
 /// Names shards whose heir the receiver is.
 const STAND_BY: u8 = 20;
 
@@ -49,15 +46,14 @@ struct Answerer {
     env: Env,
     shards: Shards,
     surges: Arc<Notify>,
-    stand_in: Arc<StandIn>,
     /// As of the last report that gave the pressure.
     demands: Mutex<Demands>,
 }
 
 /// Returns what is notified when some owner tells of a surge.
-pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards, stand_in: Arc<StandIn>) -> Arc<Notify> {
+pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards) -> Arc<Notify> {
     let (surges, demands) = (Arc::new(Notify::new()), Mutex::new(demands(env)));
-    let answerer = Arc::new(Answerer { env: env.clone(), shards, surges: surges.clone(), stand_in, demands });
+    let answerer = Arc::new(Answerer { env: env.clone(), shards, surges: surges.clone(), demands });
     let handler = move |request: Bytes| {
         let answerer = answerer.clone();
         async move { answerer.answer(&request).await.unwrap_or_default().into() }
@@ -76,7 +72,6 @@ impl Answerer {
                 let (pressure, loop_pressure) = reader.bool()?.then(|| self.pressures()).unzip();
                 return Ok(encode_report(&Report { pressure, shards, loop_pressure }));
             }
-            APPEAL => self.stand_in.hear_appeal(reader.varint()?).await,
             STAND_BY => self.shards.stand_by(&reader.list(Reader::varint)?),
             SURGE => self.surges.notify_one(),
             _ => return Err(DecodeError("unknown placement request")),
@@ -148,13 +143,6 @@ fn naming_of_heir(shards: &[ShardId]) -> Vec<u8> {
     let mut request = vec![STAND_BY];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
     request
-}
-
-/// Asks a member to try an owner that does not answer here.
-pub(crate) async fn appeal(network: &dyn Network, arbiter: &Member, owner: Incarnation) {
-    let mut request = vec![APPEAL];
-    request.put_varint(owner);
-    call(network, arbiter, request, SHORT_PATIENCE).await;
 }
 
 async fn call(network: &dyn Network, member: &Member, request: Vec<u8>, patience: Duration) -> Option<Bytes> {

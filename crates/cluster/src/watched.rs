@@ -1,6 +1,6 @@
 //! The way that every call takes: it is timed for the liveness service, and goes by any detour that has been found.
 //!
-//! A failed call is also a tip for the detector, which otherwise probes only two neighbours.
+//! A failed call is also a tip for its watch, which otherwise probes only two neighbours.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,15 +15,11 @@ use tokio::time::{Instant, timeout};
 use windlass_base::{ClusterId, Env, HashMap, Level};
 use windlass_peer::{Address, CallError, Handler, Network, Service};
 
-use crate::config::Timing;
+use crate::detour;
 use crate::liveness::link::{LEAST_QUIET, Link, MOST_QUIET};
-use crate::{ClusterConfig, detour};
 
 /// A call that is abandoned after waiting this long counts as failed.
 const SLOW_CALL: Duration = Duration::from_millis(250);
-
-/// For each peer whose link is broken, the one through which it is called.
-pub(crate) type Detours = HashMap<Address, Address>;
 
 /// A [`Network`] that remembers the addresses to which calls have failed.
 pub struct Watched {
@@ -31,22 +27,17 @@ pub struct Watched {
     tips: Mutex<BTreeSet<Address>>,
     /// Where calls are overdue.
     overdue: (Mutex<BTreeSet<Address>>, Notify),
-    scan_patience: Duration,
-    /// The detector's. Calls take them only while they are not judged.
-    detours: Mutex<Detours>,
+    /// Only while this node is a member.
     is_judged: AtomicBool,
     links: Mutex<HashMap<Address, Arc<Link>>>,
 }
 
 impl Watched {
-    pub fn new(inner: Arc<dyn Network>, config: &ClusterConfig) -> Self {
-        let scan_patience = Timing(config.failure_timeout).scan_overdue();
+    pub fn new(inner: Arc<dyn Network>) -> Self {
         Self {
             inner,
             tips: Mutex::default(),
             overdue: Default::default(),
-            scan_patience,
-            detours: Mutex::default(),
             is_judged: AtomicBool::new(false),
             links: Mutex::default(),
         }
@@ -97,18 +88,6 @@ impl Watched {
 
     pub(crate) fn tip(&self, address: Address) {
         self.tips.lock().insert(address);
-    }
-
-    pub(crate) fn set_detours(&self, detours: Detours) {
-        let mut known = self.detours.lock();
-        for (to, via) in detours.iter().filter(|(to, _)| !known.contains_key(*to)) {
-            tracing::warn!(%to, %via, "the link to a node is broken; calls to it go through another");
-        }
-        *known = detours;
-    }
-
-    pub(crate) fn detour_to(&self, address: &str) -> Option<Address> {
-        self.detours.lock().get(address).cloned()
     }
 
     pub(crate) fn take_tips(&self) -> BTreeSet<Address> {
@@ -168,10 +147,9 @@ impl Watched {
         is_held: bool,
     ) -> Result<Bytes, CallError> {
         let mut pending = Pending { network: self, to, started: Instant::now(), failed: None };
-        let outcome = match self.is_judged() {
-            true if to == self.address() => self.inner.call(to, service, request).await,
+        let outcome = match self.is_judged() && to != self.address() {
             true => self.send_judged(to, service, request, is_held).await,
-            false => self.send_unjudged(to, service, request).await,
+            false => self.inner.call(to, service, request).await,
         };
         pending.failed = Some(outcome.is_err());
         outcome
@@ -214,23 +192,5 @@ impl Watched {
             Err(_) => self.suspect(to),
         }
         outcome
-    }
-
-    /// Only scans are timed here. The writers' callers and the log look after themselves.
-    async fn send_unjudged(
-        &self,
-        to: &Address,
-        service: Service,
-        request: Bytes,
-    ) -> Result<Bytes, CallError> {
-        let via = self.detour_to(to);
-        let mut call = detour::call_by(&*self.inner, via.as_ref(), to, service, request);
-        if service == Service::Scan {
-            match timeout(self.scan_patience, &mut call).await {
-                Ok(outcome) => return outcome,
-                Err(_) => self.suspect(to),
-            }
-        }
-        call.await
     }
 }

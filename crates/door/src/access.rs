@@ -16,6 +16,7 @@ use http::StatusCode;
 use sha2::{Digest, Sha256};
 use tokio::time::Instant;
 use windlass_catalog::{Catalog, Token, TokenHash};
+use windlass_ingest::{Author, Presence};
 use windlass_node::{SUPERSEDED, Session};
 use windlass_sql::Permit;
 
@@ -207,7 +208,7 @@ impl<'a> WritePermit<'a> {
         Self { confirmed: Some(Instant::now()), ..Self::new(caller) }
     }
 
-    /// For [`windlass_ingest::Permit`].
+    /// For [`windlass_ingest::Grant`].
     pub async fn in_session(&self, session: &Session) -> Result<impl Fn(&Catalog, &str) -> bool + Sync> {
         if let Caller::Scoped(token) = self.caller {
             if self.confirmed.is_none_or(|at| at.elapsed() > CONFIRMED_FOR) {
@@ -222,6 +223,13 @@ impl<'a> WritePermit<'a> {
                 self.caller.confirm(session, catalog).and_then(|rights| rights.check_write(database));
             checked.inspect_err(|_| self.was_refused.store(true, Relaxed)).is_ok()
         })
+    }
+
+    pub fn author(&self, presence: Option<Presence>) -> Author {
+        Author {
+            token: if let Caller::Scoped(token) = self.caller { Some(token.hash) } else { None },
+            presence,
+        }
     }
 
     pub fn was_refused(&self) -> bool {

@@ -20,7 +20,6 @@ use tokio::time::{Instant, timeout};
 use windlass_base::metrics::Counter;
 use windlass_base::{DatabaseId, Env, HashMap};
 use windlass_catalog::Database;
-use windlass_catalog::records::PASSED_BODIES;
 use windlass_catalog::wire::Wire;
 use windlass_peer::{Network, Service};
 use windlass_sql::{Body, Params, Permit, Request, Source};
@@ -36,8 +35,6 @@ const PATIENCE: Duration = Duration::from_millis(300);
 const RESPITE: Duration = Duration::from_secs(5);
 /// A larger result would hold up the batches that share its connection.
 const MAX_ANSWER_BYTES: usize = 128 << 10;
-/// The writer would have to call the owner of each, where every other node has time to spare.
-const MAX_SHARDS: usize = 2;
 /// A writer that has this many referred queries in progress is behind, and sends further ones back.
 const MAX_IN_PROGRESS: usize = 24;
 
@@ -84,17 +81,15 @@ pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> O
     // This node stamps the lines that it is sent, so it is the one which must give `now()`.
     session.shards.clock().check_wall().await;
     let (table, sql) = request.as_one_scan(door.env.present_nanos())?;
-    let has_homes = catalog.level() >= PASSED_BODIES.level();
     let shards = match database.shards() {
         only @ [_] => only,
         _ => {
             let directory = timeout(PATIENCE, session.log.tables(database.id)).await.ok()?.ok()?;
-            Some(database.shards_of_table(directory.get(&table)?))
-                .filter(|it| has_homes || it.len() <= MAX_SHARDS)?
+            database.shards_of_table(directory.get(&table)?)
         }
     };
     // Each of a table's homes has its schema.
-    let shard = shards.get(if has_homes { door.env.random() as usize % shards.len().max(1) } else { 0 })?;
+    let shard = shards.get(door.env.random() as usize % shards.len().max(1))?;
     let writer = session.shards.streams().referee(&catalog, catalog.route(shard)?.stream)?;
     let referral = Referral {
         token: if let Caller::Scoped(token) = caller { Some(token.hash) } else { None },

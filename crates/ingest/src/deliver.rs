@@ -98,7 +98,8 @@ async fn deliver_slice(
         let (catalog, began) = (shared.log.current(), Instant::now());
         let left = round(shared, &catalog, parcel, pending, is_allowed, progress).await;
         stale.extend(left.stale);
-        let has_lost_premise = progress.premise.is_some() && !(left.refused.is_empty() && stale.is_empty());
+        let has_premise = progress.premise.is_some() || progress.author.in_doubt_since().is_some();
+        let has_lost_premise = has_premise && !(left.refused.is_empty() && stale.is_empty());
         if left.in_doubt || has_lost_premise {
             return Delivered::InDoubt;
         }
@@ -208,6 +209,7 @@ pub(crate) async fn send(
         low_water: shared.tickets.low_water(),
         waited: progress.waited(),
         premise: progress.premise.clone(),
+        author: progress.author.clone(),
     };
     progress.note(Obstacle::WriterSilent);
     progress.expose(1);

@@ -23,6 +23,7 @@ mod deliver;
 mod expiry;
 pub mod gzip;
 mod outcome;
+mod permit;
 mod piece;
 mod plan;
 mod progress;
@@ -35,6 +36,8 @@ mod tickets;
 
 pub use expiry::TimeSource;
 pub use outcome::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine, WriteOptions};
-pub use receiver::{ANYWHERE, Neighbours, Permit, Receiver, ReceiverConfig, Target};
+pub use permit::{ANYWHERE, Grant, Permit};
+pub use receiver::{Neighbours, Receiver, ReceiverConfig, Target};
 pub use refer::Sent;
 pub use windlass_line::Precision;
+pub use windlass_stream::{Author, Presence};

@@ -8,7 +8,7 @@ use windlass_base::{Backoff, DatabaseId, Env, Sequence};
 use windlass_batch::{Premise, Row};
 use windlass_catalog::Catalog;
 use windlass_log::{Log, LogError};
-use windlass_stream::stale_rows;
+use windlass_stream::{Author, stale_rows};
 
 use crate::Outcome;
 
@@ -59,6 +59,7 @@ pub(crate) struct Progress {
     began: Instant,
     state: Mutex<State>,
     pub premise: Option<Premise>,
+    pub author: Author,
 }
 
 struct State {
@@ -86,7 +87,7 @@ impl Progress {
         let now = Instant::now();
         let (deadline, began) =
             (now + patience.saturating_sub(waited), now.checked_sub(waited).unwrap_or(now));
-        Self { deadline, began, state: Mutex::new(state), premise: None }
+        Self { deadline, began, state: Mutex::new(state), premise: None, author: Author::default() }
     }
 
     pub fn deadline(&self) -> Instant {
@@ -173,7 +174,12 @@ impl Progress {
 
     /// The only source of 503 and 504.
     pub fn fail(&self, obstacle: Obstacle) -> Outcome {
-        let reason = obstacle.describe();
+        let reason = match self.author.in_doubt_since() {
+            Some(_) => {
+                "the client has closed its side of the connection, and may have sent something newer since"
+            }
+            None => obstacle.describe(),
+        };
         if windlass_base::obeys("After a WAL may have been reached, only 504") && self.is_exposed() {
             Outcome::Unknown(format!("{reason}; some lines may be saved, and sending them again is safe"))
         } else {

@@ -16,8 +16,9 @@ use windlass_stream::Streams;
 use crate::cache::LayoutCache;
 use crate::deliver::{Delivered, deliver};
 use crate::expiry::{ClusterTime, TimeSource};
+use crate::permit::{ANYWHERE, Permit};
 use crate::progress::{Obstacle, Progress};
-use crate::refer::{Credit, Sent, Shares, Suspensions, parser, refer};
+use crate::refer::{Credit, Sent, Suspensions, parser, refer};
 use crate::refusals::Refusals;
 use crate::resolve::resolve;
 use crate::room::Room;
@@ -68,7 +69,6 @@ pub(crate) struct Shared {
     pub room: Room,
     /// The shared part of `room`.
     pub memory: Budget,
-    pub shares: Shares,
     pub credit: Credit,
     pub without_credit: Suspensions,
     pub scattered: Suspensions,
@@ -99,13 +99,6 @@ pub(crate) struct Request<'a> {
     pub first_catalog: &'a Catalog,
     pub permit: Permit<'a>,
 }
-
-/// Whether a write's sender may write to the database that a name means in a catalog. A name can pass to another
-/// tenant during a write, so this is asked in every catalog by which the name is resolved.
-pub type Permit<'a> = &'a (dyn Fn(&Catalog, &str) -> bool + Sync);
-
-/// For a write whose sender may write anywhere.
-pub const ANYWHERE: Permit<'static> = &|_, _| true;
 
 /// Where a write goes.
 #[derive(Clone, Copy)]
@@ -165,7 +158,6 @@ impl Receiver {
             counters,
             memory: room.shared.clone(),
             room,
-            shares: Shares::default(),
             credit: Credit::default(),
             without_credit: Suspensions::default(),
             scattered: Suspensions::default(),
@@ -247,7 +239,7 @@ impl Receiver {
         };
         let extra = Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64);
         let mut progress = Progress::new(shared.patience + extra, waited);
-        progress.premise = premise;
+        (progress.premise, progress.author) = (premise, permit.author.clone());
         let clock = Clock { precision: options.precision, now: shared.env.present_nanos() };
         let (accept_partial, means_default) =
             (options.accept_partial, matches!(target, Target::DefaultOf(_)));
@@ -304,11 +296,13 @@ impl Shared {
             }
             policy_id = policy.as_ref().and_then(id_of);
             let database = catalog.stored_name(policy.as_deref().unwrap_or(request.database));
-            if !(request.permit)(&catalog, database) {
+            if !request.permit.holds(&self.streams, &catalog, database) {
                 return progress.fail(Obstacle::Forbidden);
             }
             let checked_at = catalog.sequence();
-            let is_allowed = |now: &Catalog| now.sequence() == checked_at || (request.permit)(now, database);
+            let is_allowed = |now: &Catalog| {
+                now.sequence() == checked_at || request.permit.holds(&self.streams, now, database)
+            };
             let means_default = is_open && policy.is_none();
             let attempt = Request { database, body, means_default, ..*request };
             let Ok(resolved) = resolve(self, catalog, &attempt, progress).await else {

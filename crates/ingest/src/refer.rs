@@ -9,7 +9,6 @@
 
 mod credit;
 mod glance;
-mod level67;
 mod text;
 
 use std::sync::{Arc, Weak};
@@ -18,7 +17,6 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout, timeout_at};
 use windlass_base::{DatabaseId, Sequence, StreamId, step_aside};
 use windlass_batch::{Cause, Verdict};
-use windlass_catalog::records::PASSED_BODIES;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Database, Shard};
 use windlass_line::{Clock, Precision, influx1};
@@ -26,12 +24,12 @@ use windlass_stream::{Batch, Content, Parsed, Parser};
 
 pub(crate) use self::credit::{Credit, Suspensions};
 use self::glance::shards_of_lines;
-pub(crate) use self::level67::Shares;
 use self::text::Text;
 use crate::deliver::{by_shard, pause, send};
+use crate::permit::{ANYWHERE, Permit};
 use crate::piece::Piece;
 use crate::progress::{Obstacle, Progress};
-use crate::receiver::{ANYWHERE, Permit, Request, Shared, Target};
+use crate::receiver::{Request, Shared, Target};
 use crate::resolve::resolve;
 use crate::{Outcome, WriteOptions, gzip};
 
@@ -73,26 +71,23 @@ pub(crate) async fn refer(
     let suits = options.accept_partial
         && sent.bytes.len() <= MAX_SENT_BYTES
         && text_bytes <= MAX_TEXT_BYTES.min(sent.max_text_bytes);
-    let progress = suits.then(|| Progress::new(shared.patience, waited))?;
+    let mut progress = suits.then(|| Progress::new(shared.patience, waited))?;
+    progress.author = permit.author.clone();
+    let is_permitted = |catalog: &Catalog| permit.holds(&shared.streams, catalog, target.name());
     loop {
         let catalog = shared.log.current();
         let database = catalog.database_named(target.name())?;
-        if !shared.log.refers(&catalog) || target.has_lapsed(&catalog) || !permit(&catalog, target.name()) {
+        if !shared.log.refers(&catalog) || target.has_lapsed(&catalog) || !is_permitted(&catalog) {
             return None;
         }
-        let has_homes = catalog.level() >= PASSED_BODIES.level();
         let only = only_stream(&catalog, database.shards());
-        let may_guess = if has_homes { !shared.scattered.has(database.id) } else { !sent.is_gzipped };
         let stream = match only {
-            None if may_guess => guess_stream(shared, &catalog, database, sent).await,
+            None if !shared.scattered.has(database.id) => {
+                guess_stream(shared, &catalog, database, sent).await
+            }
             stream => stream,
         }?;
         shared.streams.referee(&catalog, stream)?;
-        if !has_homes
-            && !shared.shares.admit(&catalog, shared.streams.cores(), stream, sent.bytes.len(), text_bytes)
-        {
-            return None;
-        }
         let text = Text {
             precision: options.precision.name(),
             now: shared.env.present_nanos(),
@@ -102,7 +97,7 @@ pub(crate) async fn refer(
         };
         let text = text.encode();
         let batch = Batch { database: database.id, content: Content::Text(&text) };
-        let is_allowed = |now: &Catalog| now.sequence() == catalog.sequence() || permit(now, target.name());
+        let is_allowed = |now: &Catalog| now.sequence() == catalog.sequence() || is_permitted(now);
         let sending =
             timeout_at(progress.deadline(), send(shared, &catalog, stream, batch, &is_allowed, &progress));
         let (cause, sequence) = match shared.env.run(sending).await {
@@ -115,11 +110,9 @@ pub(crate) async fn refer(
         progress.withdraw(1);
         let is_early = progress.waited() < OFFER_FOR;
         match cause {
-            Cause::Moved if has_homes && is_early && only.is_some() => {
-                pause(shared, &catalog, sequence, &progress).await
-            }
-            Cause::Overloaded if has_homes && is_early => sleep(shared.env.jitter(OFFER_EVERY)).await,
-            Cause::Overloaded if has_homes => {
+            Cause::Moved if is_early && only.is_some() => pause(shared, &catalog, sequence, &progress).await,
+            Cause::Overloaded if is_early => sleep(shared.env.jitter(OFFER_EVERY)).await,
+            Cause::Overloaded => {
                 shared.without_credit.suspend(database.id, WITHOUT_CREDIT);
                 return Some(progress.fail(Obstacle::OwnerOverloaded));
             }

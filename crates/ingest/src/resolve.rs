@@ -260,7 +260,7 @@ impl<'a> Resolution<'a> {
         };
         if is_void
             || newest.sequence() != self.catalog.sequence()
-                && !(self.request.permit)(&newest, self.request.database)
+                && !self.request.permit.holds(&self.shared.streams, &newest, self.request.database)
         {
             return Err(Dropped);
         }

@@ -65,6 +65,11 @@ impl Bookmark {
         Some(Self { cluster, sequence, hash, restored: restored.map(Vec::from), is_from_elsewhere: false })
     }
 
+    /// Whether `log` is this cluster's, on a bucket that has not been restored since.
+    pub async fn is_continued_by(&self, bucket: &Bucket, log: &Log) -> Result<bool, StoreError> {
+        Ok(log.current().cluster() == self.cluster && last_restore(bucket).await? == self.restored)
+    }
+
     /// Fails if a log that has been read to its end is this cluster's, but lacks the entry or has another in its place.
     pub(crate) async fn check(&self, replica: &Replica) -> Result<(), LogError> {
         let (bucket, catalog) = (&replica.bucket, replica.chain.current());

@@ -50,7 +50,7 @@ impl Lifecycle {
         site: Site,
         state: watch::Sender<State>,
     ) -> Self {
-        let network = Arc::new(Watched::new(network, &config.cluster));
+        let network = Arc::new(Watched::new(network));
         Self { env, bucket, network, config, site, state, membership: None, arrival: Arrival::Start }
     }
 
@@ -92,6 +92,19 @@ impl Lifecycle {
         }
     }
 
+    /// Before the join, which has this node's last streams sealed.
+    async fn put_spares_back(&self, log: &Log) -> Result<(), windlass_blob::StoreError> {
+        let Some(spares) = &self.config.shards.streams.spares else { return Ok(()) };
+        let left = spares.left();
+        if let Some(bookmark) = self.config.log.bookmark.as_ref().filter(|_| !left.is_empty())
+            && bookmark.is_continued_by(&self.bucket, log).await?
+        {
+            windlass_stream::spare::put_back(&self.bucket, &log.current(), left).await?;
+        }
+        spares.discard_left();
+        Ok(())
+    }
+
     async fn be_member(&mut self, scope: &Env) -> Result<std::convert::Infallible, Ended> {
         let network: Arc<dyn Network> = self.network.clone();
         let open = Log::open(scope, self.bucket.clone(), network.clone(), self.config.log.clone());
@@ -107,6 +120,7 @@ impl Lifecycle {
         if !self.site.may_join(&log).await? {
             return Err(Ended::RoleChanged);
         }
+        self.put_spares_back(&log).await?;
         let _ = timeout(WARM_UP, log.preload(std::mem::take(&mut self.config.familiar))).await;
         let NodeConfig { name, url, version, .. } = &self.config;
         let joined = tokio::select! {

@@ -13,11 +13,13 @@ use windlass_catalog::Catalog;
 use windlass_catalog::wire::Wire;
 use windlass_peer::CallError;
 
+use crate::Presence;
 use crate::config::{MAX_QUEUED, QUIET};
-use crate::link::HELPERS;
 use crate::message::{Ask, Reply, Request, bytes_of};
 use crate::streams::Node;
 
+/// Through how many peers a silent receiver is asked.
+const HELPERS: usize = 3;
 /// How long a receiver may take to say. Later slots wait meanwhile. A batch that is sent again gets longer, as its
 /// link may be slow.
 const LEAST_PATIENCE: Duration = Duration::from_millis(250);
@@ -25,24 +27,27 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 /// The IDs of the batches whose clients have had no answer, and have not been seen to go. One that goes to a writer
 /// on this node has its rows here until that takes them, and so need not check them.
 #[derive(Default)]
-pub(crate) struct Awaited(Mutex<HashMap<u64, Vec<Packed>>>);
+pub(crate) struct Awaited(Mutex<HashMap<u64, Entry>>);
+
+type Entry = (Option<Presence>, Vec<Packed>);
 
 /// Keeps an ID awaited until it is dropped.
 pub(crate) struct Wait<'a>(&'a Awaited, u64);
 
 impl Awaited {
-    pub fn enter(&self, id: u64, rows: Vec<Packed>) -> Wait<'_> {
-        self.0.lock().insert(id, rows);
+    pub fn enter(&self, id: u64, presence: Option<Presence>, rows: Vec<Packed>) -> Wait<'_> {
+        self.0.lock().insert(id, (presence, rows));
         Wait(self, id)
     }
 
     pub fn take_rows(&self, id: u64) -> Vec<Packed> {
-        self.0.lock().get_mut(&id).map(std::mem::take).unwrap_or_default()
+        self.0.lock().get_mut(&id).map(|(_, rows)| std::mem::take(rows)).unwrap_or_default()
     }
 
     fn of(&self, mut ids: Vec<u64>) -> Vec<u64> {
         let awaited = self.0.lock();
-        ids.retain(|id| awaited.contains_key(id));
+        let waits = |presence: &Presence| presence.in_doubt_since().is_none();
+        ids.retain(|id| awaited.get(id).is_some_and(|(presence, _)| presence.as_ref().is_none_or(waits)));
         ids
     }
 }

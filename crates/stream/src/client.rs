@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 use windlass_base::{Backoff, DatabaseId, Sequence, ShardId, StreamId};
 use windlass_batch::{BatchId, Cause, Form, Packed, Premise, Rows, Verdict};
-use windlass_catalog::records::{NUMBERED_ROWS, PASSED_BODIES};
+use windlass_catalog::records::{NUMBERED_ROWS, SIGNED_BATCHES};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Member, ShardRange, Stream};
 use windlass_peer::CallError;
@@ -16,7 +16,7 @@ use crate::link::ask;
 use crate::message::{Append, Ask, Reply, Report, Request, bytes_of};
 use crate::succession::ended;
 use crate::window::{Sign, Turn};
-use crate::{Parser, Streams};
+use crate::{Author, Parser, Streams};
 
 /// The pauses between copies of a batch. News of the generation's end cuts one short.
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
@@ -56,14 +56,14 @@ pub struct Sender {
     /// How long the client has already waited.
     pub waited: Duration,
     pub premise: Option<Premise>,
+    pub author: Author,
 }
 
 /// The slot and the catalog that a batch names, which makes it a late one. `None` if the stream's writer may not have seen all
 /// that came since.
-fn known_by(premise: &Premise, catalog: &Catalog, stream: &Stream) -> Option<(u64, Sequence)> {
-    let slot = premise.places.iter().find(|it| it.stream == stream.id)?.slot;
-    (slot >= stream.current().first_slot && premise.sequence >= catalog.topology_sequence())
-        .then_some((slot, premise.sequence))
+fn if_seen((slot, sequence): (u64, Sequence), catalog: &Catalog, stream: &Stream) -> Option<(u64, Sequence)> {
+    (slot >= stream.current().first_slot && sequence >= catalog.topology_sequence())
+        .then_some((slot, sequence))
 }
 
 /// What an owner should do about one stream.
@@ -84,18 +84,10 @@ pub(crate) fn pack<'a>(
 }
 
 impl Streams {
-    /// This node's, which it takes to be every member's.
-    pub fn cores(&self) -> usize {
-        self.0.config.cores
-    }
-
-    /// The member to which this node should refer the requests for a stream's tables, if there is one. A writer that
-    /// was sealed may have had too much to do, so its successor is spared, unless it can limit that by credit.
+    /// The member to which this node should refer the requests for a stream's tables, if there is one.
     pub fn referee<'a>(&self, catalog: &'a Catalog, stream: StreamId) -> Option<&'a Arc<Member>> {
         let (node, writer) = (&self.0, catalog.member(catalog.stream(stream)?.writer())?);
-        let is_fit = catalog.takes_work(writer) && writer.incarnation != node.me;
-        let is_spared = catalog.level() < PASSED_BODIES.level() && node.links.follows_recent_seal(stream);
-        (is_fit && !is_spared).then_some(writer)
+        (catalog.takes_work(writer) && writer.incarnation != node.me).then_some(writer)
     }
 
     /// Says what this node's writers do with a text. Only the first call counts.
@@ -103,10 +95,19 @@ impl Streams {
         let _ = self.0.parser.set(parser);
     }
 
+    /// Whether a database is known to have been there by `moment`, and to have had nothing dropped or erased since.
+    pub fn is_intact_since(&self, catalog: &Catalog, database: &str, moment: Instant) -> bool {
+        let known = catalog.streams().filter_map(|it| Some(self.0.links.known_by(it.id, moment)?.1)).max();
+        known.zip(catalog.database_named(database)).is_some_and(|(sequence, database)| {
+            sequence >= catalog.topology_sequence() && !catalog.invalidated_since(database.id, sequence)
+        })
+    }
+
     /// Waits until a batch of about `bytes` may be sent.
     pub async fn turn(&self, stream: StreamId, database: DatabaseId, bytes: usize) -> Turn {
         self.0.links.window(stream).turn(database, bytes).await
     }
+
     /// Sends a batch to the generation that is open in `catalog`, until it has a verdict. Also returns a catalog
     /// sequence that shows the verdict's cause.
     ///
@@ -119,15 +120,22 @@ impl Streams {
         batch: Batch<'_>,
         sender: Sender,
     ) -> (Verdict, Sequence) {
-        let (node, began) = (&self.0, Instant::now());
+        let node = &self.0;
         let Some(first) = catalog.stream(stream) else {
             return (Verdict::Refused(Cause::Moved), catalog.sequence());
         };
         let settled = node.links.settled(stream).max(first.trimmed_to()).max(first.current().first_slot);
-        let known = sender
-            .premise
-            .as_ref()
-            .map_or(Some((settled, catalog.sequence())), |it| known_by(it, catalog, first));
+        let (in_doubt_since, Author { token, presence }) = (sender.author.in_doubt_since(), sender.author);
+        let known = match (&sender.premise, in_doubt_since) {
+            (Some(Premise { sequence, places }), _) => {
+                let place = places.iter().find(|it| it.stream == stream);
+                place.and_then(|it| if_seen((it.slot, *sequence), catalog, first))
+            }
+            (None, Some(moment)) => node.links.known_by(stream, moment).and_then(|(slot, sequence)| {
+                if_seen((slot, sequence.min(catalog.sequence())), catalog, first)
+            }),
+            (None, None) => Some((settled, catalog.sequence())),
+        };
         let Some((not_before, stamp)) = known else {
             return (Verdict::Refused(Cause::Moved), catalog.sequence());
         };
@@ -136,8 +144,9 @@ impl Streams {
             Content::Text(text) => (Vec::new(), Some(text)),
         };
         let own = parts.iter().filter(|_| first.writer() == node.me).map(|(_, rows)| rows.clone());
-        let _wait = sender.premise.is_none().then(|| node.awaited.enter(sender.id.0, own.collect()));
-        let append = Append {
+        let _wait =
+            sender.premise.is_none().then(|| node.awaited.enter(sender.id.0, presence, own.collect()));
+        let mut append = Append {
             receiver: node.me,
             id: sender.id.0,
             low_water: sender.low_water.0,
@@ -149,37 +158,31 @@ impl Streams {
         };
         let payload = append.parts.iter().map(|(_, rows)| PART_BYTES + rows.len()).sum::<usize>()
             + text.map_or(0, <[u8]>::len);
-        let mut request = Request {
-            stream,
-            generation: first.current().number,
-            sequence: catalog.sequence(),
-            ask: match text {
-                Some(text) => Ask::Text { append, text },
-                None => Ask::Append(append),
-            },
-        };
+        let generation = first.current().number;
         let (mut backoff, mut newer, mut in_doubt) = (Backoff::new(FIRST_PAUSE, MAX_PAUSE), None, false);
         loop {
             let catalog = newer.as_deref().unwrap_or(catalog);
             let Some(now) = catalog.stream(stream) else {
                 return (Verdict::Unknown(Cause::Moved), catalog.sequence());
             };
-            request.sequence = catalog.sequence();
             // A later writer only looks for the ID, and may be of a release that cannot read the rest.
-            if let Ask::Append(append) = &mut request.ask
-                && now.current().number != request.generation
-                && catalog.is_lowered_since(append.stamp)
-            {
+            if now.current().number != generation && catalog.is_lowered_since(append.stamp) {
                 append.parts.clear();
             }
+            let ask =
+                match (token.filter(|_| catalog.level() >= SIGNED_BATCHES.level()), append.clone(), text) {
+                    (Some(token), append, text) => Ask::Signed { token, append, text },
+                    (None, append, Some(text)) => Ask::Text { append, text },
+                    (None, append, None) => Ask::Append(append),
+                };
+            let request = Request { stream, generation, sequence: catalog.sequence(), ask };
             let reply = node.call(catalog, now, bytes_of(&request, payload)).await;
             let mut news = None;
             match reply.as_deref().map(Reply::decode) {
                 Ok(Ok(Reply::Judged { verdict, sequence, settled, congested }))
                     if let Some(verdict) = u8::try_from(verdict).ok().and_then(Verdict::of_code) =>
                 {
-                    let took = (verdict == Verdict::Saved && !in_doubt).then(|| began.elapsed());
-                    node.links.note(stream, settled, took);
+                    node.links.note(stream, settled, sequence);
                     let sign = match verdict {
                         _ if congested => Sign::Congested,
                         Verdict::Refused(Cause::Overloaded | Cause::Damaged) => Sign::HeldBack,

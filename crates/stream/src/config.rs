@@ -1,8 +1,11 @@
 //! What an operator may tune, and the timers of a stream. No promise depends on any of them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use windlass_catalog::Catalog;
+
+use crate::spare::Spares;
 
 /// The settings of the streams that one node writes.
 #[derive(Clone, Debug)]
@@ -19,14 +22,10 @@ pub struct Config {
     pub trim_interval: Duration,
     /// Shards that keep more than this much of a stream from being deleted are told to flush.
     pub kept_bytes: u64,
-    /// A stream that takes more bytes a second is divided.
-    pub divide_above: u64,
-    /// How many streams stay open however light they are. `None` goes by the members and their `cores`.
-    pub standing: Option<u32>,
-    /// Those of this machine, which the others are taken to be like.
-    pub cores: usize,
     /// What pins may keep in the store, of this node's slots and segments together.
     pub pinned: windlass_base::Budget,
+    /// `None` on a node without a folder.
+    pub spares: Option<Arc<dyn Spares>>,
 }
 
 /// A limit on the puts of a log, which are most of the bill on a store that charges by the request.
@@ -48,10 +47,8 @@ impl Config {
             cache_bytes: bytes / 2,
             trim_interval: Duration::from_secs(5),
             kept_bytes: 3 << 29,
-            divide_above: 32 << 20,
-            standing: None,
-            cores: 8,
             pinned: windlass_base::Budget::new(usize::MAX),
+            spares: None,
         }
     }
 }
@@ -64,7 +61,7 @@ impl Default for Config {
 
 /// On a store that charges by the request, a stream puts this many slots a second: $130 a month on S3 Standard.
 pub(crate) const BILLED_PUTS_PER_SECOND: f64 = 10.0;
-/// No more streams than this stand there. If the load opens more they share the puts of this many, down to a least rate.
+/// If the load opens more streams there, they share the puts of this many, down to a least rate.
 pub(crate) const BILLED_STREAMS: u32 = 4;
 pub(crate) const LEAST_BILLED_PUTS_PER_SECOND: f64 = 4.0;
 
@@ -105,18 +102,8 @@ pub(crate) fn due_patience(config: &Config, catalog: &Catalog) -> Duration {
     config.waits(catalog).1.max(DUE_HELD) * 2
 }
 
-/// A call to a writer that has been silent for this long, or for twice as long as a write usually takes, is overdue.
+/// A call that has been unanswered for this long may need another way.
 pub(crate) const QUIET: Duration = Duration::from_millis(50);
-pub(crate) const MAX_QUIET: Duration = Duration::from_millis(400);
-/// How long a node with an overdue call waits for the answer to a ping, and then the peer that it asks for help.
-pub(crate) const PING_PATIENCE: Duration = Duration::from_millis(90);
-/// Each seal after the first within this time doubles that patience, up to a bound, as they may be false alarms.
-pub(crate) const SEALS_REMEMBERED: Duration = Duration::from_secs(20);
-pub(crate) const MAX_DOUBLINGS: usize = 4;
-/// Every member connects to a new writer at once. For this long it gets this much more patience for each of them, or a
-/// seal would only pass the rush on to the next.
-pub(crate) const OPENING: Duration = Duration::from_secs(3);
-pub(crate) const OPENING_PATIENCE: Duration = Duration::from_millis(6);
 /// How long a generation that has ended still answers from its memory, and keeps its stream open if it was sealed.
 pub(crate) const AFTERLIFE: Duration = Duration::from_secs(15);
 

@@ -11,7 +11,7 @@ impl Streams {
     /// Once this returns, a batch of these databases whose client had gone by this node's last read of the catalog's
     /// tail is either in a settled slot or never saved. It waits for as long as a writer is away.
     ///
-    /// The fence is a fetch of nothing with a barrier. A writer before release 0.7.0 only waits for its slots in flight.
+    /// The fence is a fetch of nothing with a barrier.
     pub async fn fence(&self, databases: &[DatabaseId]) {
         let catalog = self.0.log.current();
         let shards = databases.iter().filter_map(|&id| catalog.database(id)).flat_map(|it| it.shards());

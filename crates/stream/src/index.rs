@@ -31,8 +31,6 @@ pub(crate) struct Index {
     databases: HashMap<DatabaseId, Vec<Lane>>,
     /// The bytes of rows in each slot, and its index, encoded for the next writer.
     slots: BTreeMap<u64, (u64, Vec<u8>)>,
-    /// The batches settled since the load was last measured.
-    pub recent_batches: usize,
     /// How long the last slot stayed in memory, if it had to go early to make room.
     pub kept_only: Option<Duration>,
 }
@@ -128,7 +126,6 @@ impl Index {
         now: Instant,
         mut urgent: impl FnMut(&Part),
     ) {
-        self.recent_batches += slot.batches.len();
         self.add(slot, plain_bytes, now, |lane, part, plain_bytes| {
             lane.waiting_bytes += u64::from(plain_bytes);
             lane.recent_bytes += u64::from(part.length);

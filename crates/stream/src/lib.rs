@@ -17,6 +17,7 @@
 //!
 //! This crate knows rows only as bytes with a place in a range. `models/stream.pml` checks its protocol.
 
+mod author;
 mod awaited;
 mod cache;
 mod client;
@@ -35,13 +36,16 @@ mod plan;
 mod push;
 mod read;
 pub mod slot;
+pub mod spare;
 mod streams;
 mod succession;
+mod trial;
 mod watch;
 mod window;
 mod witness;
 mod writer;
 
+pub use author::{Author, Presence};
 pub use client::{Batch, Content, Due, Sender};
 pub use config::{Config, PutBudget};
 pub use ends::{End, Ends};

@@ -1,4 +1,4 @@
-//! What receivers and owners say to a stream's writer, and to each other about one that is silent.
+//! What receivers and owners say to a stream's writer, and what that asks of others.
 //!
 //! # Why batches have IDs
 //!
@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use windlass_base::{DatabaseId, Incarnation, Sequence, ShardId, StreamId, StreamPosition};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{ShardRange, wire_enum, wire_struct};
+use windlass_catalog::{ShardRange, TokenHash, wire_enum, wire_struct};
 use windlass_log::News;
 
 use crate::slot::Part;
@@ -36,30 +36,27 @@ pub enum Ask<'a> {
     Due { owner: Incarnation, report: Report },
     /// Answered with [`Reply::Alive`].
     Ping,
-    /// Asks a peer to try a silent writer, and to take its place if it fails too. The slots before `settled` have.
-    Appeal { settled: u64 },
-    /// Asks a peer to pass a request on to the writer, and its reply back.
-    Forward { request: &'a [u8] },
     /// Asks the writer of a generation that has ended for the indexes of settled slots. Answered with [`Reply::Indexes`].
     Indexes,
     /// Like [`Self::Append`], with a text for the writer's [`crate::Parser`] in place of parts.
     Text { append: Append<'a>, text: &'a [u8] },
-    /// From a writer to a receiver, about batches that may have come too late. Answered with [`Reply::Awaited`], and
-    /// sent to no member of a release before 0.6.0.
+    /// From a writer to a receiver, about batches that may have come too late. Answered with [`Reply::Awaited`].
     Awaited { receiver: Incarnation, ids: Vec<u64> },
-    /// Asks a peer to pass an [`Self::Awaited`] on, and its reply back. It goes to no earlier release either.
+    /// Asks a peer to pass an [`Self::Awaited`] on, and its reply back.
     Relay { to: Incarnation, request: &'a [u8] },
-    /// From a writer that is stuck, to a peer: try the store. Answered with [`Reply::Alive`] if it works there. Releases
-    /// before 0.7.0 give no answer to this or the next.
+    /// From a writer that has shards to give away. Answered with [`Reply::Alive`] if the store works there.
     TryStore,
-    /// From that writer: take my place. The slots before `settled` have.
+    /// From a writer of release 0.8.1 that cannot use the store: take my place. The slots before `settled` have.
     Relieve { settled: u64 },
-    /// Like [`Self::Fetch`], from a follower, so it says nothing of the owner's progress. Sent from the level of `FOLLOWERS` on.
+    /// Like [`Self::Fetch`], from a follower, so it says nothing of the owner's progress.
     Follow { wants: Vec<Want> },
-    /// All of a database's rows from a slot on. Answered with [`Reply::Watched`], and sent from the level of `FEED` on.
+    /// All of a database's rows from a slot on. Answered with [`Reply::Watched`].
     Watch { database: DatabaseId, from: u64, until: Until },
-    /// Where the slots end that are stamped below an entry. Answered with [`Reply::End`], from the level of `CUTS` on.
+    /// Where the slots end that are stamped below an entry. Answered with [`Reply::End`].
     End { below: Sequence },
+    /// An [`Self::Append`] or an [`Self::Text`] that is refused once this token is revoked. Sent from the level of
+    /// `SIGNED_BATCHES` on.
+    Signed { token: TokenHash, append: Append<'a>, text: Option<&'a [u8]> },
 }
 
 /// What the writer waits for before it answers an [`Ask::Watch`].
@@ -133,7 +130,7 @@ pub enum Reply<'a> {
         waiting: Vec<(ShardId, u64)>,
         overdue: Vec<ShardId>,
     },
-    /// With the stream's load. It is divided above 100.
+    /// Nobody reads the load, which is always 0.
     Alive {
         load_percent: u64,
     },
@@ -192,8 +189,7 @@ wire_enum!(Ask<'a> {
     2 => Fetch { wants, barrier },
     3 => Due { owner, report },
     4 => Ping,
-    5 => Appeal { settled },
-    6 => Forward { request },
+    // 5 and 6 were sent below level 84.
     20 => Indexes,
     21 => Text { append, text },
     22 => Awaited { receiver, ids },
@@ -203,6 +199,7 @@ wire_enum!(Ask<'a> {
     71 => Follow { wants },
     91 => Watch { database, from, until },
     90 => End { below },
+    102 => Signed { token, append, text },
 });
 wire_enum!(Reply<'a> {
     1 => Judged { verdict, sequence, settled, congested },

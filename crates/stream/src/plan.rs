@@ -14,19 +14,20 @@ use windlass_peer::Service;
 use crate::streams::Node;
 
 /// In a cluster of up to this many members there is no rush to prepare for.
-pub(crate) const FEW_MEMBERS: usize = 12;
-/// The members connect to a new writer or reserve over this long for each of them.
+const FEW_MEMBERS: usize = 12;
+/// The members connect to a new writer over this long for each of them.
 const CONNECTING: Duration = Duration::from_millis(4);
 /// How often a connection is used, so that it is not closed as idle.
 const KEEP_ALIVE: Duration = Duration::from_secs(70);
 
-/// Keeps this node connected to the writers and the reserves.
+/// Keeps this node connected to the writers.
 pub(crate) async fn stay_connected(node: Arc<Node>) {
     let (mut topology, mut due) = (node.log.subscribe_topology(), HashMap::<Incarnation, Instant>::default());
     loop {
         let (catalog, now) = (node.log.current(), Instant::now());
-        let (members, mut wanted) = (catalog.members().len(), catalog.stream_plan().reserves);
-        wanted.extend(catalog.streams().map(|stream| stream.writer()).filter(|_| members > FEW_MEMBERS));
+        let members = catalog.members().len();
+        let wanted =
+            Vec::from_iter(catalog.streams().map(|stream| stream.writer()).filter(|_| members > FEW_MEMBERS));
         due.retain(|&member, _| wanted.contains(&member) && catalog.member(member).is_some());
         for member in wanted.into_iter().filter(|&it| it != node.me).filter_map(|it| catalog.member(it)) {
             let first =

@@ -128,7 +128,7 @@ impl Streams {
                 return Err(passing("the writer of its stream does not answer"));
             }
         };
-        node.links.note(stream.id, settled, None);
+        node.links.note(stream.id, settled, node.log.current().sequence());
         // Before anything is decoded: the catalog may say that this node is too old to read the slots.
         if obeys("An owner catches up with a slot's stamp") {
             node.log.learn(news).await.map_err(passing)?;

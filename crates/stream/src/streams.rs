@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -9,6 +10,7 @@ use tokio::time::sleep;
 use windlass_base::metrics::{Counter, Gauge, Histogram};
 use windlass_base::{Budget, Env, Incarnation, Sequence, StreamId};
 use windlass_blob::Bucket;
+use windlass_catalog::TokenHash;
 use windlass_catalog::wire::Wire;
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
@@ -20,7 +22,6 @@ use crate::link::Links;
 use crate::message::{Append, Ask, Reply, Request, bytes_of};
 use crate::succession::{succeed_departed, take_over};
 use crate::writer::Writer;
-use crate::writer::level67::standing;
 use crate::{Config, Flushed, Parser, plan};
 
 /// How one incarnation writes to streams and reads from them. Clones share everything.
@@ -50,8 +51,6 @@ pub(crate) struct Node {
     pub cached: Mutex<SlotCache>,
     /// Held while this node seals a generation.
     pub sealing: tokio::sync::Mutex<()>,
-    /// Held while this node says that it is unfit to write.
-    pub standing_back: tokio::sync::Mutex<()>,
     backlogs: Mutex<BTreeMap<StreamId, u64>>,
     writers: OnceLock<Weak<Writers>>,
 }
@@ -109,7 +108,6 @@ impl Streams {
             queued: Budget::new(config.queue_bytes),
             cached: Mutex::new(SlotCache::new(config.cache_bytes)),
             sealing: Default::default(),
-            standing_back: Default::default(),
             backlogs: Mutex::default(),
             writers: OnceLock::new(),
             network: network.clone(),
@@ -131,7 +129,6 @@ impl Streams {
                 writers.reconcile();
             }
         });
-        env.spawn(standing::review(node.clone()));
         env.spawn(plan::stay_connected(node.clone()));
         Self(node)
     }
@@ -139,6 +136,17 @@ impl Streams {
     /// Whether this node can promptly do with the store what a writer must.
     pub async fn store_works(&self) -> bool {
         self.0.store_works(StreamId(0)).await
+    }
+
+    /// For how long the oldest slot that this node is writing has failed to settle.
+    pub fn stuck_for(&self) -> Duration {
+        let Some(writers) = self.0.writers.get().and_then(Weak::upgrade) else { return Duration::ZERO };
+        let open =
+            Vec::from_iter(writers.state.lock().writers.values().filter(|it| !it.has_ended()).cloned());
+        open.iter()
+            .filter_map(|it| it.unsettled_since())
+            .min()
+            .map_or(Duration::ZERO, |since| since.elapsed())
     }
 }
 
@@ -194,13 +202,6 @@ impl Writers {
             } else if departed && seen != Some(&(open.number, true)) {
                 node.env.spawn(succeed_departed(node.clone(), id));
             }
-            if open.follows_seal && seen.is_some_and(|&(number, departed)| number < open.number && !departed)
-            {
-                node.links.note_seal(stream.id);
-            }
-            if seen.is_none_or(|&(number, _)| number < open.number) {
-                node.links.note_opening(stream.id, catalog.members().len());
-            }
             state.seen.insert(stream.id, (open.number, departed));
         }
         node.links.forget_closed(&catalog);
@@ -222,8 +223,13 @@ impl Writers {
         let Request { stream, generation, sequence, ask } = request;
         let (node, id) = (&self.node, (stream, generation));
         let reply = match ask {
-            Ask::Append(append) => self.judge(id, sequence, append, None, message).await?,
-            Ask::Text { append, text } => self.judge(id, sequence, append, Some(text), message).await?,
+            Ask::Append(append) => self.judge(id, sequence, (append, None, None), message).await?,
+            Ask::Text { append, text } => {
+                self.judge(id, sequence, (append, Some(text), None), message).await?
+            }
+            Ask::Signed { token, append, text } => {
+                self.judge(id, sequence, (append, text, Some(token)), message).await?
+            }
             Ask::Fetch { wants, barrier } => {
                 return self.find(id, sequence).await?.fetch(&wants, barrier, sequence).await;
             }
@@ -233,7 +239,7 @@ impl Writers {
             }
             Ask::Due { owner, report } => self.find(id, sequence).await?.due(owner, report).await?,
             Ask::End { below } => Reply::End(self.find(id, sequence).await?.end_below(below).await?),
-            Ask::Ping => Reply::Alive { load_percent: self.find(id, sequence).await?.load_percent() },
+            Ask::Ping => Reply::Alive { load_percent: 0 },
             Ask::Indexes => return self.state.lock().writers.get(&id).map(|writer| writer.indexes()),
             Ask::Awaited { receiver, ids } => node.awaited_of(receiver, ids),
             Ask::Relay { to, request } => {
@@ -246,19 +252,6 @@ impl Writers {
                 take_over(node, id, settled).await;
                 return None;
             }
-            Ask::Appeal { settled } => {
-                node.log.catch_up(sequence).await.ok()?;
-                node.hear_appeal(id, settled).await
-            }
-            Ask::Forward { request } => {
-                let catalog = node.log.catch_up(sequence).await.ok()?;
-                let stream = catalog.stream(stream).filter(|stream| stream.current().number == generation)?;
-                return Some(
-                    node.send_by(&catalog, stream, None, message.slice_ref(request))
-                        .await
-                        .unwrap_or_default(),
-                );
-            }
         };
         Some(bytes_of(&reply, 0))
     }
@@ -267,15 +260,14 @@ impl Writers {
         self: &Arc<Self>,
         id: (StreamId, u64),
         sequence: Sequence,
-        append: Append<'_>,
-        text: Option<&[u8]>,
+        (append, text, token): (Append<'_>, Option<&[u8]>, Option<TokenHash>),
         message: &Bytes,
     ) -> Option<Reply<'static>> {
         let writer = self.find(id, sequence).await?;
         let verdict = match text {
             _ if writer.id() != id => writer.look_for(&append).await?,
-            Some(text) => writer.take_text(append, message.slice_ref(text)).await?,
-            None => writer.take(append, message).await?,
+            Some(text) => writer.take_text(append, token, message.slice_ref(text)).await?,
+            None => writer.take(append, token, message).await?,
         };
         let (sequence, settled) = (self.node.log.current().sequence(), writer.settled());
         Some(Reply::Judged {

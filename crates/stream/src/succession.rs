@@ -1,4 +1,4 @@
-//! Ending the generation of a writer that is gone or silent.
+//! Ending the generation of a writer that is gone or sidelined.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,10 +14,10 @@ use windlass_log::landmark::Landmarks;
 use crate::slot::landmark::Landmark;
 use crate::slot::{self, SEAL_BYTES, SlotId, directory};
 use crate::streams::Node;
-use crate::writer::{MAX_IN_FLIGHT, level67};
+use crate::writer::MAX_IN_FLIGHT;
 
 /// How long each possible successor of a departed writer leaves to those before it.
-const TURN: Duration = Duration::from_millis(400);
+pub(crate) const TURN: Duration = Duration::from_millis(400);
 const MAX_TURNS: usize = 8;
 /// How many of the last slots are asked which had settled, if they are damaged themselves.
 pub(crate) const HEADS_TRIED: usize = 4;
@@ -74,7 +74,7 @@ pub(crate) async fn take_over(node: &Node, id: (StreamId, u64), settled: u64) {
     let generation = id.1;
     let sealed = async {
         let end = seal(node, &catalog, stream, settled).await.map_err(|error| error.to_string())?;
-        let handoffs = level67::relief(node, &catalog, stream, end).await;
+        let handoffs = Vec::new();
         let change = Change::EndGeneration { stream: id.0, generation, end, sealed: true, writer, handoffs };
         node.log.commit(change).await.map_err(|error| error.to_string())
     };

@@ -110,6 +110,23 @@ fn the_question_to_a_receiver_keeps_its_bytes() {
 }
 
 #[test]
+fn a_batch_that_names_its_token_keeps_its_bytes() {
+    let append = Append {
+        receiver: Incarnation(1),
+        id: 2,
+        low_water: 3,
+        not_before: 4,
+        waited: Duration::ZERO,
+        database: PART.database,
+        stamp: Sequence(7),
+        parts: Vec::new(),
+    };
+    let signed = Ask::Signed { token: [0xaa; 32], append, text: Some(b"t") };
+    assert_eq!(hex::encode(signed.encode()), format!("66{}010203040000060700010174", "aa".repeat(32)));
+    assert_eq!(Ask::decode(&signed.encode()), Ok(signed.clone()));
+}
+
+#[test]
 fn messages_keep_their_bytes() {
     let (database, stamp, sequence) = (PART.database, Sequence(20), Sequence(21));
     let append = Append {
@@ -128,8 +145,8 @@ fn messages_keep_their_bytes() {
         Ask::Fetch { wants: vec![Want { database, range: RANGE, from: 1 }], barrier: true },
         Ask::Due { owner: Incarnation(9), report: Report { flushed, halted: vec![ShardId(4)] } },
         Ask::Ping,
-        Ask::Appeal { settled: 1 },
-        Ask::Forward { request: b"inner" },
+        Ask::TryStore,
+        Ask::Relieve { settled: 1 },
     ];
     let requests = asks.map(|ask| Request { stream: ID.stream, generation: ID.generation, sequence, ask });
     let sources = [Source::Stored { generation: 1, offset: 2, part: PART }, Source::Inline(b"rows")];
@@ -149,7 +166,7 @@ fn messages_keep_their_bytes() {
     assert_eq!(
         hex::encode(request_bytes),
         "06020315010102030400c096b102061401000001040504726f7773020315020106000001040501010203150309010102\
-         0301040203150402031505010203150605696e6e6572"
+         030104020315040203151e0203151f01"
     );
     assert_eq!(
         hex::encode(reply_bytes),

@@ -150,7 +150,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
 #[derive(Clone, Copy, Debug)]
 struct Shape {
     new_level: Level,
-    /// Past 8 nodes, requests are referred and the tail is relayed. Past 12 there are reserves.
+    /// Past 8 nodes, requests are referred and the tail is relayed.
     is_crowded: bool,
     /// Whether the log grows fast enough to be packed.
     packs: bool,
@@ -209,8 +209,8 @@ fn choose_settings(sim: &Sim) {
     streams.trim_interval = Duration::from_millis(world.pick(&[100, 1_000, 5_000]));
     streams.cache_bytes = world.pick(&[1, 1 << 20]);
     streams.kept_bytes = world.pick(&[1 << 10, 1 << 30, 1 << 30]);
-    streams.divide_above = world.pick(&[300, 1 << 30, 1 << 30]);
-    streams.standing = world.pick(&[None, None, Some(3)]);
+    // Two draws that once chose settings. Without them every recorded seed would be another run.
+    let _ = [(); 2].map(|()| world.pick(&[0; 3]));
     config.cluster.split_above = world.pick(&[1, 50_000]);
     let mut weather = Weather { lax_swaps: world.chance(0.3), ..Weather::default() };
     weather.store_latency = world.pick(&[0..=2, 1..=10, 5..=40]);

@@ -13,8 +13,8 @@ use windlass_base::{HashSet, Hasher, Incarnation};
 use windlass_catalog::{Ailment, Catalog, Member};
 
 use super::message::{Finding, Request};
+use super::watch::roll::votes;
 use super::{Liveness, Members, panel};
-use crate::majority::votes;
 
 /// A larger cluster is judged by a sample, to which the judges can keep connections.
 const MAX_ROLL: usize = 256;
@@ -183,6 +183,6 @@ impl Liveness {
     fn threshold(&self, catalog: &Catalog, member: &Member) -> Duration {
         let holds_up_writes = catalog.coordinator() == Some(member.incarnation)
             || catalog.streams().any(|it| it.writer() == member.incarnation);
-        if holds_up_writes { self.patience() } else { self.env.stretch(self.node.timing.stand_in_patience()) }
+        if holds_up_writes { self.patience() } else { self.env.stretch(self.node.timing.owner_patience()) }
     }
 }

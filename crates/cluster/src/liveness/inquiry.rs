@@ -101,7 +101,7 @@ impl Liveness {
         });
     }
 
-    fn take_detour(self: &Arc<Self>, member: &Arc<Member>, helper: &Member) {
+    pub(super) fn take_detour(self: &Arc<Self>, member: &Arc<Member>, helper: &Member) {
         let (this, member, link) = (self.clone(), member.clone(), self.link(member));
         let had_one = link.lock().via.is_some();
         link.lock().reroute(Some(address(helper)));

@@ -4,20 +4,23 @@
 //! a call is overdue ─► inquiry ─► a judge reaches the peer ─► calls take a detour through that judge
 //!                         │  └──► it does not ─► hearing ─► one entry sidelines the silent, and moves their shards
 //!                         └─► a late answer ─► examination for lost packets ─► the same
+//! a neighbour is silent ─► roll call ─► a majority evicts it, or a minority gives way
 //! sidelined ─► passes a probation ─► reinstated
 //!          └─► stays silent ─► evicted
 //! ```
 //!
-//! Sidelining is quick, since it can be taken back and the member keeps its requests and caches. Eviction is slow. Where
-//! no judge has a majority, or nobody calls the member, that is left to the [detector](crate::detector).
+//! Sidelining is quick, since it can be taken back and the member keeps its requests and caches. Eviction is slow. The
+//! [watch] finds what no call shows, and settles the partitions in which no judge has a majority.
 
+mod eviction;
 mod hearing;
 mod inquiry;
 pub(crate) mod link;
 mod loss;
 mod message;
-pub(crate) mod sidelined;
+mod sidelined;
 mod store;
+mod watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,7 +30,6 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 use windlass_base::{Env, Incarnation};
-use windlass_catalog::records::LIVENESS;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Ailment, Catalog, Change, Draft, Limits, Member};
 use windlass_log::{CommitError, Log};
@@ -36,9 +38,9 @@ use windlass_stream::Streams;
 
 use self::link::{Echo, Link};
 use self::message::{Finding, Request};
+use self::watch::Watch;
 use crate::loads::Loads;
 use crate::placement::Planner;
-use crate::stand_in::StandIn;
 use crate::{Membership, detour, probe};
 
 /// How many judges a member turns to, and how many witnesses a judge.
@@ -64,15 +66,8 @@ pub(crate) struct Liveness {
 }
 
 impl Liveness {
-    /// Runs while the level allows, and has `stand_in` do what it can otherwise.
-    pub fn start(
-        env: &Env,
-        node: Arc<Membership>,
-        log: Log,
-        streams: Streams,
-        loads: Arc<Mutex<Loads>>,
-        stand_in: Arc<StandIn>,
-    ) {
+    /// Runs until `env` is cancelled.
+    pub fn start(env: &Env, node: Arc<Membership>, log: Log, streams: Streams, loads: Arc<Mutex<Loads>>) {
         let (hearing, examining, trying_store, recusals) = Default::default();
         let (env, me) = (env.clone(), log.incarnation());
         let this =
@@ -87,20 +82,9 @@ impl Liveness {
             }
         };
         this.node.network.serve(&this.env, Service::Liveness, Arc::new(handler));
-        this.env.clone().spawn(async move {
-            let (mut catalogs, allows) =
-                (this.log.subscribe_topology(), |it: &Catalog| it.level() >= LIVENESS.level());
-            loop {
-                let is_on = allows(&catalogs.borrow());
-                this.node.network.set_judged(is_on);
-                tokio::select! {
-                    biased;
-                    true = async { catalogs.wait_for(|it| allows(it) != is_on).await.is_ok() } => {}
-                    () = this.run(), if is_on => return,
-                    _ = async { futures::join!(stand_in.watch(), this.reinstate_all()) }, if !is_on => return,
-                }
-            }
-        });
+        this.node.network.set_judged(true);
+        this.env.spawn(Watch::new(this.clone()).run());
+        this.env.clone().spawn(async move { this.run().await });
     }
 
     async fn run(self: &Arc<Self>) {
@@ -108,6 +92,7 @@ impl Liveness {
             self.inquire_into_overdue(),
             self.patrol(),
             self.heed_verdicts(),
+            self.look_for_store(),
             self.watch_own_store(),
             self.watch_the_blind(),
             self.plead_when_sidelined(),

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use windlass_catalog::{Ailment, Catalog, Change, Member};
 
+use super::eviction::MANY_SILENT;
 use super::loss::Passage;
 use super::message::{Finding, Request};
 use super::{Liveness, Members, panel};
-use crate::detector::MANY_SILENT;
 
 /// A probation is this many probes, of which none may be lost. It is long, or the shards of an overloaded member, which
 /// answers now and then, would go back and forth.
@@ -18,7 +18,7 @@ const BETWEEN_PROBES: Duration = Duration::from_millis(50);
 const BETWEEN_PLEAS: Duration = Duration::from_millis(500);
 
 /// Whether the steward has a witness with which to judge the sidelined. If so, their watchers leave them to it.
-pub(crate) fn are_left_to_steward(catalog: &Catalog) -> bool {
+pub(super) fn are_left_to_steward(catalog: &Catalog) -> bool {
     catalog.members().len() >= catalog.sidelined().count() + 2
         && catalog.steward().is_some_and(|it| !catalog.is_sidelined(it.incarnation))
 }
@@ -75,16 +75,6 @@ impl Liveness {
             }
     }
 
-    /// For when the level is about to fall.
-    pub(super) async fn reinstate_all(&self) {
-        let is_due = |it: &Catalog| it.is_steward(self.me) && it.sidelined().next().is_some();
-        while let Some(catalog) = self.once(is_due).await {
-            let changes: Vec<_> = catalog.sidelined().map(|it| Change::reinstate(it.0)).collect();
-            let _ = self.log.commit(changes).await;
-            sleep(BETWEEN_PLEAS).await;
-        }
-    }
-
     /// The steward alone does this. A zone has many watchers, and each of them would call the roll.
     pub(super) async fn evict_the_silent(&self) {
         let timing = self.node.timing;
@@ -113,15 +103,8 @@ impl Liveness {
                 && let Some(findings) = self.try_with(&witnesses, &silent, timing.second_opinion()).await
             {
                 let dead = silent.iter().zip(findings).filter(|it| it.1 != Finding::Sound);
-                let evict = |(member, _): (&Arc<Member>, _)| {
-                    let reason = "neither we nor witnesses can reach it";
-                    tracing::warn!(node = member.name, incarnation = %member.incarnation, reason, "evicting a node");
-                    Change::Evict { member: member.incarnation }
-                };
-                let evictions: Vec<_> = dead.map(evict).collect();
-                if !evictions.is_empty() {
-                    let _ = timeout(timing.suspect_after(), self.log.commit(evictions)).await;
-                }
+                let dead = Vec::from_iter(dead.map(|it| it.0.clone()));
+                self.evict(&dead, "neither we nor witnesses can reach it").await;
             }
             pause.await;
         }

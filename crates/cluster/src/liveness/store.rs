@@ -1,4 +1,6 @@
 //! A member that the store fails asks to be sidelined, once a judge has shown that the store works for others.
+//!
+//! That is also the remedy for a writer that cannot put: the streams of a sidelined member are sealed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,7 +34,26 @@ impl Liveness {
 
     pub(super) fn misses_store(&self) -> bool {
         let (bucket, timing) = (&self.node.bucket, self.node.timing);
-        bucket.silence() > timing.blind_after() || bucket.silence_of_large_puts() > timing.suspect_after()
+        bucket.silence() > timing.blind_after()
+            || bucket.silence_of_large_puts() > timing.suspect_after()
+            || self.is_stuck()
+    }
+
+    /// Whether one of this node's slots will not land. Its other requests, and so its trials, may still pass.
+    fn is_stuck(&self) -> bool {
+        self.streams.stuck_for() > self.node.timing.longest_allowance()
+    }
+
+    /// Asks the store something whenever it has been silent. Otherwise an idle node would look blind for good
+    /// after an outage, or after its last request was cancelled.
+    pub(super) async fn look_for_store(&self) {
+        loop {
+            self.env.doze(self.node.timing.blind_after()).await;
+            if self.node.bucket.silence() > self.node.timing.probe_interval() {
+                let node = self.node.clone();
+                self.env.spawn(async move { node.heartbeat.store_answers().await });
+            }
+        }
     }
 
     pub(super) async fn watch_own_store(&self) {
@@ -48,7 +69,7 @@ impl Liveness {
             let found = join_all(trials).await.into_iter().position(|works| works);
             match found {
                 None => trials_left = TRIALS_AFTER_OUTAGE,
-                Some(_) if self.streams.store_works().await => trials_left = TRIALS,
+                Some(_) if !self.is_stuck() && self.streams.store_works().await => trials_left = TRIALS,
                 Some(_) if trials_left > 1 => trials_left -= 1,
                 Some(at) if self.misses_store() => {
                     self.says_sound(&judges[at], Request::Recuse(self.me), BETWEEN_TRIALS * 2).await;
@@ -101,14 +122,18 @@ impl Liveness {
 
     pub(super) async fn grant_recusal(&self, member: Arc<Member>) -> bool {
         // Together with all who have just asked, since any of them may be next in line to coordinate.
+        let catalog = self.log.current();
         let members: Members = {
-            let (mut asked, catalog) = (self.recusals.lock(), self.log.current());
+            let mut asked = self.recusals.lock();
             asked.insert(member.incarnation, Instant::now());
             asked.retain(|&it, at| at.elapsed() < BETWEEN_TRIALS * 4 && !catalog.is_sidelined(it));
             asked.keys().filter_map(|&it| catalog.member(it)).cloned().collect()
         };
+        // A writer without the store is of no use, and its stream is stopped for as long as it stays.
+        let can_be_replaced = catalog.carrying_streams().any(|it| it.writer() == member.incarnation)
+            && catalog.workers().any(|it| !catalog.is_sidelined(it.incarnation) && !members.contains(it));
         !members.is_empty()
-            && self.can_do_without(&members)
+            && (can_be_replaced || self.can_do_without(&members))
             && self.sideline(&members, Ailment::Storeless).await
     }
 }

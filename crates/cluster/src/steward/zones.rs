@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
-use windlass_catalog::records::HEIRS;
 use windlass_catalog::{Ailment, Catalog};
 
 use super::Steward;
@@ -17,8 +16,7 @@ const REMIND_STORE_EVERY: Duration = Duration::from_millis(500);
 
 impl Steward {
     pub(super) async fn keep_heirs(&self) {
-        let mut catalogs = self.log.subscribe_topology();
-        while catalogs.wait_for(|it| it.level() >= HEIRS.level()).await.is_ok() {
+        loop {
             let plan = heirs::plan(&self.log.current(), &self.loads.lock(), self.node.config.heir_above);
             join_all(plan.iter().map(|(heir, shards)| survey::stand_by(&*self.node.network, heir, shards)))
                 .await;

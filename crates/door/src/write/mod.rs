@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 use windlass_base::step_aside;
 use windlass_catalog::Catalog;
-use windlass_ingest::{Outcome, Precision, RefusedLine, Target, WriteOptions};
+use windlass_ingest::{Outcome, Permit, Precision, Presence, RefusedLine, Target, WriteOptions};
 use windlass_sql::WriteUsage;
 
 pub use self::target::{Policy, write_target};
@@ -44,6 +44,8 @@ pub trait Sender: Send {
         limits: &Limits,
         share: &Share,
     ) -> impl Future<Output = Result<Received, Unread>> + Send;
+
+    fn presence(&self) -> Presence;
 
     /// Whether nobody waits for the answer.
     fn is_abandoned(&self, has_turn: bool) -> impl Future<Output = bool> + Send;
@@ -132,7 +134,8 @@ impl Door {
         let _aside = if bytes >= LARGE_BYTES || gives_way() { Some(step_aside().await) } else { None };
         let session = self.open_session().await?;
         session.shards.clock().check_wall().await;
-        let permit = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
+        let grant = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
+        let permit = Permit { grant, author: &permit.author(Some(sender.presence())) };
         // Its client may since have written a newer value through another node, which this one would replace.
         if sender.is_abandoned(true).await {
             return Err(abandoned());
@@ -179,7 +182,8 @@ impl Reading {
         let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
         let (session, leave) = (self.door.open_session().await?, WritePermit::new(&self.caller));
         let is_granted = leave.in_session(&session).await?;
-        let permit = &|catalog: &Catalog, database: &str| is_granted(catalog, database) && holds(catalog);
+        let grant = &|catalog: &Catalog, database: &str| is_granted(catalog, database) && holds(catalog);
+        let permit = Permit { grant, author: &leave.author(None) };
         let usage = WriteUsage { bytes: lines.len() as u64, ..WriteUsage::default() };
         let written = session.receiver.write_after(Duration::ZERO, target, permit, lines, options).await;
         if leave.was_refused() {

@@ -188,7 +188,7 @@ async fn refused_rows_are_not_sent_again_once_their_sender_has_lost_its_grant() 
     let write = it.receiver.write_after(
         Duration::ZERO,
         Target::Database("db"),
-        &permit,
+        windlass_ingest::Permit { grant: &permit, ..windlass_ingest::ANYWHERE },
         "m,s=x a=1 1".into(),
         options,
     );

@@ -144,7 +144,6 @@ impl Fixture {
 async fn answer(writer: Arc<Mutex<Writer>>, request: Bytes) -> Bytes {
     let append = match Request::decode(&request).unwrap().ask {
         Ask::Append(append) => append,
-        Ask::Ping => return Reply::Alive { load_percent: 0 }.encode().into(),
         _ => return std::future::pending().await,
     };
     let mut rows = RowsBuilder::default();

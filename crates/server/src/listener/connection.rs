@@ -1,4 +1,9 @@
 //! One client's connection: what it is doing, and whether the client is still there.
+//!
+//! A client that has given up and one that has closed only its sending side, as `nc` does, send the same packet. One
+//! that resets what it is sent next has gone. One that does not may have left the network, behind a proxy that answers for
+//! it. So only a client that closed [at once](AT_ONCE) is known to wait. After any later close, nothing may undo what the
+//! client has done since: a query goes on, a write is saved only where nothing newer is, and any other change is dropped.
 
 use std::future::poll_fn;
 use std::net::SocketAddr;
@@ -7,25 +12,26 @@ use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
 use hyper::body::{Body, Incoming};
-use hyper::{Method, Request, Version};
+use hyper::{Request, Version};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 use windlass_door::slots::{Occupant, Order, Wait};
+use windlass_ingest::Presence;
 
 use super::secure::Session;
-use super::socket::{FIRST_BYTES, Peer, Stream};
+use super::socket::{AT_ONCE, FIRST_BYTES, Peer, Stream};
 
 /// The longest round trip to a client that is allowed for.
 const ROUND_TRIP: Duration = Duration::from_secs(1);
-/// A client that closes its side within this of its request has not waited for the answer.
-const AT_ONCE: Duration = Duration::from_millis(100);
 const PROBE_POLL: Duration = Duration::from_millis(5);
 /// Nothing wakes a reader for a close behind unread bytes, or for a reset after a close.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 pub(crate) struct Connection {
     pub client: SocketAddr,
+    /// In doubt after a late close.
+    pub presence: Presence,
     /// Set after the handshake. Lock it before `stream`.
     pub(super) tls: OnceLock<Weak<Mutex<Session>>>,
     pub(super) stream: Mutex<Stream>,
@@ -42,8 +48,8 @@ struct State {
     arriving: usize,
     is_streaming: bool,
     is_in_doubt: bool,
-    /// Its last request is known to change nothing.
-    only_reads: bool,
+    /// Its last request can undo nothing that its client has sent since.
+    is_harmless: bool,
     /// That is a write, for whose turn others may be waiting.
     has_turn: bool,
     probe: Option<Probe>,
@@ -57,8 +63,6 @@ struct Probe {
     sent: usize,
     pause: Duration,
     next: Instant,
-    /// When it closed, unless it did so at once.
-    late_close: Option<Instant>,
 }
 
 impl Connection {
@@ -70,7 +74,7 @@ impl Connection {
             arriving: 0,
             is_streaming: false,
             is_in_doubt: false,
-            only_reads: false,
+            is_harmless: false,
             has_turn: false,
             probe: None,
             order: None,
@@ -78,18 +82,18 @@ impl Connection {
         };
         Arc::new(Self {
             client,
+            presence: Presence::default(),
             tls: OnceLock::new(),
             stream: Mutex::new(Stream::new(tcp)),
             state: Mutex::new(state),
         })
     }
 
-    pub(super) fn begin(self: &Arc<Self>, request: &Request<Incoming>) -> Exchange {
+    pub(super) fn begin(self: &Arc<Self>, request: &Request<Incoming>, is_harmless: bool) -> Exchange {
         let (arrived, has_body) = (Instant::now(), !request.body().is_end_stream());
         let mut state = self.state.lock();
         (state.since, state.version, state.is_streaming) = (arrived, Some(request.version()), false);
-        state.only_reads = request.method() == Method::GET && request.uri().path() != "/query";
-        state.has_turn = false;
+        (state.is_harmless, state.has_turn) = (is_harmless, false);
         state.order.take_if(|order| *order == Order::Close);
         state.requests += 1;
         state.arriving += usize::from(has_body);
@@ -129,18 +133,18 @@ impl Connection {
             }
             sleep(LOOK_EVERY).await;
         }
-        let (is_streaming, since, only_reads) = {
+        let (is_streaming, since) = {
             let mut state = self.state.lock();
             state.is_in_doubt = true;
-            (state.is_streaming, state.since, state.only_reads)
+            (state.is_streaming, state.since)
         };
         let has_gone = match is_streaming {
             true => since.elapsed() > ROUND_TRIP,
-            false => self.has_gone((!only_reads).then_some(since)).await,
+            false => self.has_gone().await,
         };
         if !has_gone {
             self.state.lock().is_in_doubt = false;
-            while self.peer() != Peer::Gone {
+            while self.peer() != Peer::Gone && !self.must_drop() {
                 sleep(LOOK_EVERY).await;
             }
         }
@@ -175,42 +179,47 @@ impl Connection {
 
     /// Whether a write must be dropped. Ask once its body is there, and again when it has its turn.
     pub async fn is_abandoned(&self, has_turn: bool) -> bool {
-        let has_gone = self.has_closed().await && self.has_gone(Some(Instant::now())).await;
+        let has_gone = self.has_closed().await && self.has_gone().await;
         self.state.lock().has_turn = has_turn;
         has_gone
     }
 
+    /// Whether a request that has turned out to be a change other than a write must be dropped.
+    pub async fn is_abandoned_change(&self) -> bool {
+        self.state.lock().is_harmless = false;
+        self.is_abandoned(false).await
+    }
+
+    fn is_late(&self) -> bool {
+        self.presence.in_doubt_since().is_some()
+    }
+
+    fn must_drop(&self) -> bool {
+        self.is_late() && !self.state.lock().is_harmless
+    }
+
     /// Whether nobody waits for the answer, once the client has closed its side. Ask only before that begins.
     ///
-    /// A client that has gone and one that has closed only its sending side, as `nc` does, send the same packet.
-    /// So the answer's first bytes are sent ahead, which the one resets and the other acknowledges. A proxy acknowledges
-    /// them for both, until its own client's reset has reached it. So they are spread over as long as the client has waited,
+    /// The answer's first bytes are sent ahead, for a client that has gone to reset. A proxy acknowledges them
+    /// until its own client's reset has reached it. So they are spread over as long as the client has waited,
     /// since none gives up in less than a round trip.
-    ///
-    /// A client that has left the network resets nothing. So no change begins after a late close.
-    async fn has_gone(&self, change_began: Option<Instant>) -> bool {
+    async fn has_gone(&self) -> bool {
         let mut deadline = Instant::now() + ROUND_TRIP;
         loop {
             match self.peer() {
                 Peer::Gone => return true,
                 // It has ended TLS. One that still reads closes its side of TCP next.
                 Peer::Open => {}
-                Peer::Finished { has_taken_all, unanswered, lingered, ago } => {
-                    let now = Instant::now();
-                    let waited = if self.tls().is_some() { unanswered } else { lingered };
-                    let pause = waited.clamp(AT_ONCE, ROUND_TRIP) / (FIRST_BYTES.len() as u32 - 1);
-                    // The kernel counts in ticks.
-                    let late_close = now.checked_sub(ago + LOOK_EVERY).filter(|_| lingered > AT_ONCE);
+                Peer::Finished { has_taken_all, unanswered, lingered, closed } => {
                     let (probe, has_turn, can_probe) = {
-                        let mut state = self.state.lock();
-                        let probe =
-                            *state.probe.get_or_insert(Probe { sent: 0, pause, next: now, late_close });
-                        (probe, state.has_turn, state.can_probe())
+                        let state = self.state.lock();
+                        (state.probe, state.has_turn, state.can_probe())
                     };
-                    let wanted = if has_turn && probe.late_close.is_none() { 1 } else { FIRST_BYTES.len() };
-                    if !can_probe
-                        || probe.late_close.zip(change_began).is_some_and(|(close, began)| close <= began)
-                    {
+                    let waited = if self.tls().is_some() { unanswered } else { lingered };
+                    let (probe, now) =
+                        (probe.unwrap_or_else(|| self.begin_probe(closed, waited)), Instant::now());
+                    let wanted = if has_turn && !self.is_late() { 1 } else { FIRST_BYTES.len() };
+                    if !can_probe || self.must_drop() {
                         return true;
                     } else if probe.sent >= wanted && has_taken_all {
                         return false;
@@ -230,6 +239,18 @@ impl Connection {
             }
             sleep(PROBE_POLL).await;
         }
+    }
+
+    /// Judges a close, when it is first seen.
+    fn begin_probe(&self, closed: Instant, waited: Duration) -> Probe {
+        let kept_waiting = self.stream.lock().kept_waiting;
+        let waited = kept_waiting.map_or(waited, |since| waited.max(closed - since));
+        if waited > AT_ONCE {
+            // The other half allows for the kernel, which counts in ticks.
+            self.presence.doubt(closed.checked_sub(waited - AT_ONCE / 2).unwrap_or(closed).into());
+        }
+        let pause = waited.clamp(AT_ONCE, ROUND_TRIP) / (FIRST_BYTES.len() as u32 - 1);
+        *self.state.lock().probe.insert(Probe { sent: 0, pause, next: Instant::now() })
     }
 
     fn peer(&self) -> Peer {
@@ -292,6 +313,7 @@ impl Exchange {
 
 impl Drop for Exchange {
     fn drop(&mut self) {
+        self.connection.stream.lock().kept_waiting = None;
         let mut state = self.connection.state.lock();
         state.requests -= 1;
         state.since = Instant::now();

@@ -157,7 +157,7 @@ impl Port {
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> Result<(), Failure> {
         let service = service_fn(|request| {
-            let exchange = connection.begin(&request);
+            let exchange = connection.begin(&request, Routes::is_harmless(&request));
             self.routes.answer(request, exchange).map(Ok::<_, Infallible>)
         });
         let mut serving = pin!(self.http.serve_connection(TokioIo::new(stream), service));

@@ -4,7 +4,7 @@ use std::io::{self, IoSlice};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::{Duration, Instant};
 
 use nix::libc;
@@ -17,6 +17,10 @@ use super::Connection;
 
 /// Every answer of HTTP/1 begins with this.
 pub(super) const FIRST_BYTES: &[u8] = b"HTTP/1.";
+/// No client gives up this soon after its request.
+pub(super) const AT_ONCE: Duration = Duration::from_millis(100);
+const ESTABLISHED: u8 = 1;
+const CLOSE_WAIT: u8 = 8;
 
 /// The client's end of a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,13 +29,11 @@ pub(super) enum Peer {
     /// It sends no more. Only a byte sent to it can tell whether it still reads.
     Finished {
         has_taken_all: bool,
-        /// At most how long it has waited: from the last byte that it was sent to its last packet, which is its close. Its own
-        /// last byte would not do under TLS, where that is the close itself.
+        /// At most how long it has waited: from the last byte that it was sent to its last packet, which is its close.
         unanswered: Duration,
-        /// At least how long: from its last byte to that packet.
+        /// From its last byte to that packet. That is too short under TLS, where the close is itself a byte.
         lingered: Duration,
-        /// Since that packet.
-        ago: Duration,
+        closed: Instant,
     },
     Gone,
 }
@@ -43,16 +45,18 @@ pub(super) struct Stream {
     /// How many bytes of the next answer have gone out already.
     ahead: usize,
     resets: bool,
+    last_read: Option<Instant>,
+    /// Since when bytes of this request have lain unread for more than a moment. The rest of it may have been waiting
+    /// behind them, so its last byte does not tell when the client sent that.
+    pub kept_waiting: Option<Instant>,
 }
 
 impl Stream {
     pub fn new(tcp: TcpStream) -> Self {
-        Self { tcp, blocked_since: None, ahead: 0, resets: false }
+        Self { tcp, blocked_since: None, ahead: 0, resets: false, last_read: None, kept_waiting: None }
     }
 
-    pub fn peer(&self) -> Peer {
-        const ESTABLISHED: u8 = 1;
-        const CLOSE_WAIT: u8 = 8;
+    fn info(&self) -> Option<libc::tcp_info> {
         let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
         // SAFETY: the struct is all integers, and the kernel writes at most `length` bytes of it.
         let (status, info) = unsafe {
@@ -63,17 +67,35 @@ impl Stream {
                 info,
             )
         };
+        (status == 0).then_some(info)
+    }
+
+    pub fn peer(&self) -> Peer {
+        let Some(info) = self.info() else { return Peer::Open };
         let to_close = |ago: u32| Duration::from_millis(ago.saturating_sub(info.tcpi_last_ack_recv).into());
-        match (status, info.tcpi_state) {
-            (0, CLOSE_WAIT) => Peer::Finished {
+        match info.tcpi_state {
+            CLOSE_WAIT => Peer::Finished {
                 has_taken_all: info.tcpi_unacked == 0,
                 unanswered: to_close(info.tcpi_last_data_sent),
                 lingered: to_close(info.tcpi_last_data_recv),
-                ago: Duration::from_millis(info.tcpi_last_ack_recv.into()),
+                closed: before(Instant::now(), info.tcpi_last_ack_recv),
             },
-            (0, state) if state != ESTABLISHED => Peer::Gone,
-            _ => Peer::Open,
+            ESTABLISHED => Peer::Open,
+            _ => Peer::Gone,
         }
+    }
+
+    /// Only a read after a pause asks the kernel anything.
+    fn poll_read(&mut self, context: &mut Context<'_>, into: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        ready!(self.tcp.poll_read_ready(context))?;
+        let (now, filled) = (Instant::now(), into.filled().len());
+        let has_paused = self.last_read.replace(now).is_none_or(|last| now - last > AT_ONCE);
+        let info = has_paused.then(|| self.info()).flatten().filter(|it| it.tcpi_state == ESTABLISHED);
+        ready!(Pin::new(&mut self.tcp).poll_read(context, into))?;
+        let arrived =
+            info.filter(|_| into.filled().len() > filled).map(|it| before(now, it.tcpi_last_data_recv));
+        self.kept_waiting = self.kept_waiting.or(arrived.filter(|&it| now - it > AT_ONCE));
+        Poll::Ready(Ok(()))
     }
 
     /// Sends the next of [`FIRST_BYTES`]. No earlier answer may still be going out.
@@ -113,6 +135,10 @@ impl Stream {
     }
 }
 
+fn before(now: Instant, millis: u32) -> Instant {
+    now.checked_sub(Duration::from_millis(millis.into())).unwrap_or(now)
+}
+
 /// What HTTP and TLS read and write.
 pub(super) struct Socket(pub Arc<Connection>);
 
@@ -122,7 +148,7 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.stream.lock().tcp).poll_read(context, into)
+        self.0.stream.lock().poll_read(context, into)
     }
 }
 

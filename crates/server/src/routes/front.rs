@@ -26,6 +26,15 @@ impl Routes {
         Self(Arc::new((server.clone(), super::router(server))))
     }
 
+    /// Whether a request can undo nothing that its client has sent since. A write sees to that itself, and SQL says if it
+    /// turns out to be a change.
+    pub fn is_harmless(request: &Request<Incoming>) -> bool {
+        let path = request.uri().path();
+        Api::at(path).is_some()
+            || [query::PATH, query::INFLUXQL_PATH].contains(&path)
+            || request.method() == Method::GET && path != "/query"
+    }
+
     pub fn answer(
         &self,
         request: Request<Incoming>,
@@ -46,7 +55,7 @@ impl Routes {
                     head.uri.path() == query::PATH && matches!(head.method, Method::GET | Method::POST);
                 let request = Request::from_parts(head, Body::new(body));
                 if is_sql {
-                    meter.run(Box::pin(query::sql(server.clone(), request))).await
+                    meter.run(Box::pin(query::sql(server.clone(), request, &exchange.connection))).await
                 } else {
                     let Ok(response) = meter.run(Box::pin(router.clone().oneshot(request))).await;
                     response

@@ -17,8 +17,10 @@ use super::input::{Document, parameters};
 use crate::Server;
 use crate::auth::identify;
 use crate::error::{ApiError, ApiResult};
+use crate::listener::Connection;
 
 pub(super) const PATH: &str = "/api/v3/query_sql";
+pub(super) const INFLUXQL_PATH: &str = "/api/v3/query_influxql";
 
 #[derive(Deserialize)]
 struct Query {
@@ -30,20 +32,24 @@ struct Query {
 }
 
 #[derive(Clone, Copy)]
-enum Language {
-    Sql,
+enum Language<'a> {
+    Sql(&'a Connection),
     InfluxQl,
 }
 
-pub(super) fn sql(server: Arc<Server>, request: Request) -> impl Future<Output = Response> {
-    run(server, request, Language::Sql)
+pub(super) fn sql(
+    server: Arc<Server>,
+    request: Request,
+    connection: &Connection,
+) -> impl Future<Output = Response> {
+    run(server, request, Language::Sql(connection))
 }
 
 pub(super) async fn influxql(State(server): super::Shared, request: Request) -> Response {
     run(server, request, Language::InfluxQl).await
 }
 
-async fn run(server: Arc<Server>, request: Request, language: Language) -> Response {
+async fn run(server: Arc<Server>, request: Request, language: Language<'_>) -> Response {
     let started = Instant::now();
     let answer = identify_and_answer(server.clone(), request, language).await;
     let response =
@@ -52,7 +58,7 @@ async fn run(server: Arc<Server>, request: Request, language: Language) -> Respo
     response
 }
 
-async fn identify_and_answer(server: Arc<Server>, request: Request, language: Language) -> ApiResult {
+async fn identify_and_answer(server: Arc<Server>, request: Request, language: Language<'_>) -> ApiResult {
     let (head, body) = request.into_parts();
     let caller = identify(&server.door, &head, Confirm::WhenReading).await?;
     let reading = Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() };
@@ -63,7 +69,12 @@ async fn identify_and_answer(server: Arc<Server>, request: Request, language: La
     answered
 }
 
-async fn answer(server: &Arc<Server>, reading: &Reading, request: Request, language: Language) -> ApiResult {
+async fn answer(
+    server: &Arc<Server>,
+    reading: &Reading,
+    request: Request,
+    language: Language<'_>,
+) -> ApiResult {
     let accepted = accepted_format(request.headers());
     let is_post = request.method() == Method::POST;
     let query: Query = match is_post {
@@ -73,13 +84,17 @@ async fn answer(server: &Arc<Server>, reading: &Reading, request: Request, langu
     let format_name = query.format.as_deref().unwrap_or(accepted);
     let format: Format = format_name.parse()?;
     let body = match language {
-        Language::Sql => {
+        Language::Sql(connection) => {
             let request = windlass_sql::Request { database: query.db, sql: query.q, params: query.params };
             match is_post && is_change(&request.sql) {
                 true if format == Format::LineProtocol => {
                     return Err(ApiError::invalid(
                         "the format lp cannot hold the count that this statement gives",
                     ));
+                }
+                true if connection.is_abandoned_change().await => {
+                    let why = "the client has closed the connection, so nothing was changed";
+                    return Err(windlass_door::Error::unavailable(why).into());
                 }
                 true => Box::pin(reading.execute(request).await?.into_answer().encode(format)).await?,
                 false => reading.respond(request, format_name).await?,

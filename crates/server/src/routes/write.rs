@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_door::body::{Limits, Received, Share, Unread};
 use windlass_door::{Confirm, Door, Kind, Meter, Policy, Refused, Sender, Write, in_time};
-use windlass_ingest::{Precision, RefusedLine, WriteOptions};
+use windlass_ingest::{Precision, Presence, RefusedLine, WriteOptions};
 
 use super::input::parameters;
 use crate::auth::identify;
@@ -98,6 +98,10 @@ impl Sender for Upload<'_> {
 
     async fn receive(&mut self, limits: &Limits, share: &Share) -> Result<Received, Unread> {
         limits.receive(is_gzipped(&self.head.headers)?, &mut self.body, Some(share)).await
+    }
+
+    fn presence(&self) -> Presence {
+        self.connection.presence.clone()
     }
 
     fn is_abandoned(&self, has_turn: bool) -> impl Future<Output = bool> {

@@ -299,8 +299,14 @@ impl Cluster {
         self.env.spawn(async move {
             let (stream, database) = (catalog.route(&shard).unwrap().stream, shard.database);
             let turn = shards.streams().turn(stream, database, 0).await;
-            let sender =
-                windlass_stream::Sender { turn, id, low_water, waited: Duration::ZERO, premise: None };
+            let sender = windlass_stream::Sender {
+                turn,
+                id,
+                low_water,
+                waited: Duration::ZERO,
+                premise: None,
+                author: Default::default(),
+            };
             let content = windlass_stream::Content::Rows(vec![(shard.range, &rows)]);
             shards
                 .streams()

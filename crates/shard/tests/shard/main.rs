@@ -21,7 +21,6 @@ mod queries;
 mod restores;
 mod rollups;
 mod splits;
-mod standing;
 mod store;
 mod streams;
 mod stuck;

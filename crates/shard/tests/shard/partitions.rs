@@ -31,7 +31,10 @@ impl Cluster {
 
 /// A table with one flush, in two shards by hash.
 async fn scene(config: Config) -> (Cluster, [Node; 2], Table) {
-    let cluster = Cluster::at(PARTITION.level(), config).await;
+    scene_on(Cluster::at(PARTITION.level(), config).await).await
+}
+
+async fn scene_on(cluster: Cluster) -> (Cluster, [Node; 2], Table) {
     let nodes = [cluster.node("a").await, cluster.node("b").await];
     let table = cluster.table("db", &nodes[0]).await;
     cluster.write(table, &fleet(0, 1)).await;
@@ -122,9 +125,12 @@ async fn rows_that_a_parent_had_flushed_are_not_read_from_the_store() {
 
 #[tokio::test(start_paused = true)]
 async fn shards_on_several_streams_change_their_order_with_rows_in_each() {
-    let mut config = Config::default();
-    config.streams.divide_above = 300;
-    let (cluster, [a, b], table) = scene(config).await;
+    let (cluster, [a, b], table) = scene_on(Cluster::new().await).await;
+    cluster
+        .commit(
+            windlass_catalog::HomePlan { names: vec![a.name.clone(), b.name.clone()], loggers: 2 }.change(),
+        )
+        .await;
     let streams = || -> Vec<StreamId> {
         let catalog = cluster.client.log.current();
         cluster.shards(table).iter().map(|it| catalog.route(it).unwrap().stream).collect()
@@ -133,6 +139,7 @@ async fn shards_on_several_streams_change_their_order_with_rows_in_each() {
         cluster.write(table, &fleet(0, 2)).await;
         crate::harness::settle().await;
     }
+    cluster.commit(Change::PlanStreams(Default::default())).await;
     cluster.write(table, &fleet(0, 3)).await;
     let left = streams();
     cluster.repartition(table, true, &[&a, &b]).await;

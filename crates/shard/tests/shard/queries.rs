@@ -185,7 +185,8 @@ async fn a_scan_is_cancelled_by_a_drop_and_fails_if_its_owner_dies() {
 #[tokio::test(start_paused = true)]
 async fn a_slow_scan_is_shared_and_counts_each_row_once() {
     let cluster = Cluster::with_config(Config { shared_scan_points: 1, ..Config::default() }).await;
-    let (a, b, c) = (cluster.node("a").await, cluster.node("b").await, cluster.node("c").await);
+    // The second is the writer, which `a` must reach.
+    let (a, c, b) = (cluster.node("a").await, cluster.node("c").await, cluster.node("b").await);
     let table = cluster.table("db", &b).await;
     for time in 0..5 {
         cluster.write(table, &fleet(time * 1000, 1)).await;

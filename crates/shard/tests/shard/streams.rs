@@ -1,4 +1,4 @@
-//! Writes through streams: failover, trimming, dividing, and lost slots.
+//! Writes through streams: failover, trimming, and lost slots.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,10 +8,12 @@ use windlass_base::{ColumnId, ColumnKind};
 use windlass_batch::{Cause, Verdict};
 use windlass_blob::Backend;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Change, RowFilter};
+use windlass_catalog::{Ailment, Change, RowFilter};
 use windlass_peer::Service;
 use windlass_shard::Config;
 use windlass_stream::message::{Append, Ask, Reply, Request};
+use windlass_stream::slot::SlotId;
+use windlass_stream::spare::put_back;
 
 use crate::harness::{Cluster, Node, Point, Table, pass, settle};
 
@@ -76,6 +78,7 @@ async fn a_silent_writer_is_replaced_and_its_last_batch_is_saved_once() {
             b.link.hold("get wal/");
             b.link.release("put wal/");
         }
+        cluster.commit(Change::sideline(b.id(), Ailment::Silent)).await;
         let verdict = last.await.unwrap();
         assert_eq!(verdict, if has_landed { Verdict::Saved } else { Verdict::Refused(Cause::Moved) });
         assert!(began.elapsed() < Duration::from_secs(1));
@@ -85,17 +88,6 @@ async fn a_silent_writer_is_replaced_and_its_last_batch_is_saved_once() {
         pass(1).await;
         assert_eq!(cluster.read(table).await, rows(0..200 + i64::from(has_landed)));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_receiver_that_alone_cannot_reach_the_writer_goes_through_a_peer() {
-    let (cluster, _nodes, table) = trio(Config::default()).await;
-    cluster.hub.cut("client", "b");
-    while cluster.append(table, &rows(0..1)).await.unwrap() != Verdict::Saved {
-        settle().await;
-    }
-    cluster.write(table, &rows(1..2)).await;
-    assert_eq!((cluster.writers(), cluster.read(table).await), (vec!["b".to_owned()], rows(0..2)));
 }
 
 #[tokio::test(start_paused = true)]
@@ -110,6 +102,19 @@ async fn a_draining_writer_hands_on_without_a_seal_and_a_flushed_stream_is_empty
     pass(120).await;
     assert_eq!(cluster.keys("wal/").await, [""; 0]);
     assert_eq!((cluster.read(table).await, cluster.read(idle).await), (rows(0..20), vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_writer_that_drains_hands_its_indexes_on() {
+    let (cluster, [a, b, c], table) = trio(Config::default()).await;
+    cluster.write_singly(table, &rows(0..200)).await;
+    assert_eq!(cluster.read(table).await, rows(0..200));
+    cluster.commit(Change::Drain { member: b.id() }).await;
+    settle().await;
+    assert_eq!(a.link.count("get wal/") + c.link.count("get wal/"), 0);
+    cluster.kill(&b).await;
+    cluster.hand(table, &c).await;
+    assert_eq!(cluster.read(table).await, rows(0..200));
 }
 
 #[tokio::test(start_paused = true)]
@@ -166,28 +171,6 @@ async fn one_fetch_of_packed_rows_does_not_carry_its_owner_far_past_its_memory()
     pass(1).await;
     let flushes = cluster.segment_keys().await.len();
     assert!(flushes >= 4, "{flushes}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_hot_stream_is_divided_and_folded_again_in_order() {
-    let mut config = Config::default();
-    config.streams.divide_above = 5_000;
-    let (cluster, nodes, table) = trio(config).await;
-    cluster.reshard(table, &[&nodes[0], &nodes[1], &nodes[2]]).await;
-    let all = |reading| (0..300).map(|device| (device, 1, reading)).collect::<Vec<_>>();
-    for reading in 0..40 {
-        cluster.write(table, &all(reading)).await;
-        settle().await;
-    }
-    assert!(cluster.writers().len() > 1);
-    assert_eq!(cluster.read(table).await, all(39));
-    for reading in 40..60 {
-        pass(15).await;
-        cluster.write(table, &all(reading)).await;
-    }
-    pass(200).await;
-    assert_eq!((cluster.writers().len(), cluster.keys("wal/").await.len()), (1, 0));
-    assert_eq!(cluster.read(table).await, all(59));
 }
 
 #[tokio::test(start_paused = true)]
@@ -327,6 +310,28 @@ async fn the_loss_of_any_number_of_a_streams_last_slots_is_noticed_and_can_be_gi
         assert_eq!(cluster.read(table).await, rows(0..10)[..left]);
         cluster.env.cancel();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_spare_is_put_back_only_if_it_is_whole_and_its_generation_needs_it() {
+    let (cluster, nodes, table) = trio(Config::default()).await;
+    cluster.write_singly(table, &rows(0..3)).await;
+    nodes.iter().for_each(|node| node.env.cancel());
+    let (bucket, key) = (cluster.bucket(), cluster.keys("wal/").await.pop().unwrap());
+    let (id, object) = (SlotId::parse(&key).unwrap(), bucket.get(&key).await.unwrap().unwrap().body);
+    let is_back = async |object| {
+        bucket.delete(&key).await.unwrap();
+        put_back(&bucket, &cluster.client.log.current(), vec![(id, object)]).await.unwrap();
+        bucket.get(&key).await.unwrap().is_some()
+    };
+    for at in 0..object.len() {
+        let torn = [&object[..at], &[!object[at]], &object[at + 1..]].concat();
+        assert!(!is_back(torn.into()).await && !is_back(object.slice(..at)).await, "at {at}");
+    }
+    assert!(is_back(object.clone()).await);
+    let _heirs = start_cold(&cluster, &nodes, table).await;
+    assert_eq!(cluster.read(table).await, rows(0..3));
+    assert!(!is_back(object.clone()).await, "its generation has ended");
 }
 
 #[tokio::test(start_paused = true)]

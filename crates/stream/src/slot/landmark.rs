@@ -15,6 +15,7 @@ use windlass_catalog::{Catalog, Stream};
 use windlass_log::landmark::Landmarks;
 use windlass_log::stored::read_entries;
 
+use crate::spare::Held;
 use crate::streams::Node;
 
 /// The least time between two puts of it, and the same on a store that charges by the request.
@@ -88,13 +89,17 @@ pub(crate) async fn newest_stamp(
     Ok(try_join_all(keys.filter(|key| parse(key).is_some()).map(read)).await?.into_iter().flatten().max())
 }
 
-/// Follows a writer. No acknowledgement waits for this.
+/// Follows a writer. No acknowledgement waits for this: the slots have [spares](crate::spare) until they are named.
 pub(crate) async fn keep(node: &Node, id: Id, mut ends: watch::Receiver<End>) {
     let landmarks = Landmarks::new(&node.bucket, node.log.current().cluster());
     let (first, mut named) = (Landmark::new(&node.log.current(), 0), 0);
+    let spares = Held(node.config.spares.as_deref(), id);
     while let Ok(end) = ends.wait_for(|&end| end.0 > named).await.map(|end| *end) {
         match (Landmark { end, ..first }).put(&landmarks, id).await {
-            Ok(()) => named = end.0,
+            Ok(()) => {
+                named = end.0;
+                spares.release(named);
+            }
             Err(error) => tracing::debug!(%error, "cannot put a stream's landmark yet"),
         }
         sleep(if node.bucket.kind().is_billed() { BILLED_PUT_EVERY } else { PUT_EVERY }).await;

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use windlass_base::{Sequence, insist, obeys};
 use windlass_batch::{BatchId, Cause, Packed, Verdict};
 use windlass_blob::Created;
-use windlass_catalog::ShardRange;
+use windlass_catalog::{ShardRange, TokenHash};
 
 use super::cut::{Cutter, Slot};
 use super::late::{Fence, Written, fingerprints};
@@ -32,6 +32,7 @@ use crate::ledger::{Awaited, Ledger, Sighting, VerdictSender};
 use crate::message::Append;
 use crate::pace::{Pace, Pacing};
 use crate::slot::SlotId;
+use crate::spare;
 
 /// A slot takes no more batches once it has this many bytes.
 const MAX_SLOT_BYTES: usize = 4 << 20;
@@ -57,6 +58,7 @@ pub(super) struct Intake {
     pub closed: bool,
     /// As much is in flight as may be.
     is_blocked: bool,
+    pub unsettled_since: Option<Instant>,
     /// When a batch last found no memory.
     overflowed: Option<Instant>,
     retirement: Option<Retirement>,
@@ -79,6 +81,7 @@ impl Intake {
             queue: Queue::default(),
             closed: false,
             is_blocked: false,
+            unsettled_since: None,
             overflowed: None,
             retirement: None,
             next_slot,
@@ -89,7 +92,12 @@ impl Intake {
 
 impl Writer {
     /// Judges a batch of this generation, once. `None` if there will be no verdict from here.
-    pub async fn take(&self, append: Append<'_>, message: &Bytes) -> Option<Verdict> {
+    pub async fn take(
+        &self,
+        append: Append<'_>,
+        token: Option<TokenHash>,
+        message: &Bytes,
+    ) -> Option<Verdict> {
         let is_own = append.receiver == self.node.me;
         let mut own = is_own.then(|| self.node.awaited.take_rows(append.id)).into_iter().flatten();
         let parts = append.parts.iter().map(|&(range, rows)| match own.next() {
@@ -102,7 +110,7 @@ impl Writer {
             .ok()?;
         let (judge, verdict) = self.sight(&append)?;
         if let Some(judge) = judge {
-            self.enqueue(&append, append.stamp, parts, judge);
+            self.enqueue(&append, token, append.stamp, parts, judge);
         }
         verdict.await.ok()
     }
@@ -125,6 +133,7 @@ impl Writer {
     pub(super) fn enqueue(
         &self,
         append: &Append<'_>,
+        token: Option<TokenHash>,
         stamp: Sequence,
         parts: Vec<(ShardRange, Packed)>,
         judge: VerdictSender,
@@ -151,6 +160,7 @@ impl Writer {
                     receiver,
                     id,
                     database,
+                    token,
                     stamp,
                     not_before,
                     awaited_at,
@@ -244,6 +254,7 @@ impl Writer {
             let wake = {
                 let mut intake = self.intake.lock();
                 intake.is_blocked = stalled || full;
+                intake.unsettled_since = in_flight.front().map(|&(began, _)| began);
                 if in_flight.is_empty()
                     && held.is_empty()
                     && let Some(retirement) = intake.retirement.take()
@@ -336,15 +347,19 @@ impl Writer {
     /// Returns whether the key holds these bytes. If it holds others, they are a seal.
     async fn put(&self, hedge: &Mutex<Hedge>, slot: Slot) -> (Slot, bool) {
         let ((stream, generation), node) = (self.id(), &*self.node);
-        let key = SlotId { stream, generation, slot: slot.index.slot }.key();
+        let id = SlotId { stream, generation, slot: slot.index.slot };
+        let (key, spares) = (id.key(), node.config.spares.as_deref().filter(|_| !slot.judges.is_empty()));
         node.metrics.puts.inc();
         node.metrics.put_bytes.inc_by(slot.object.len() as u64);
         let put = || insist(&self.env, "put a slot", || node.bucket.create(&key, slot.object.clone()));
-        let created = tokio::select! {
-            biased;
-            created = Hedge::run(hedge, put) => created,
-            sealed = self.seal_if_full_and_closed(&key, &slot.object) => sealed,
+        let created = async {
+            tokio::select! {
+                biased;
+                created = Hedge::run(hedge, put) => created,
+                sealed = self.seal_if_full_and_closed(&key, &slot.object) => sealed,
+            }
         };
+        let (created, ()) = futures::join!(created, spare::keep(spares, id, &slot.object));
         let won = matches!(created, Created::Won(_)) || !obeys("A seal stops the writer");
         (slot, won)
     }

@@ -9,12 +9,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use windlass_base::{DatabaseId, HashSet, Incarnation, ShardId};
+use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Destination, Handoff, Homes, ShardRange};
 
 use super::{Retirement, Writer};
-use crate::message::Ask;
+use crate::link::ask;
+use crate::message::{Ask, Reply};
+use crate::trial::TRIAL_PATIENCE;
 
 /// Shards move in waves, and each hand-over holds this stream's writes up for a put and a commit. So it waits for more.
 const GATHER_MOVES: Duration = Duration::from_millis(700);
@@ -24,7 +27,6 @@ const MANY_ONE_IN: usize = 3;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A writer that was sealed may still own its shards, and is not offered their writes again for about this long.
 const AFTER_SEAL: Duration = Duration::from_secs(4);
-const ANSWER_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A stream's shards that belong in another, by that one's writer.
 type Strays = BTreeMap<Incarnation, Vec<ShardId>>;
@@ -102,10 +104,15 @@ impl Writer {
 
     /// `None` if writes would only wait there.
     async fn offer_shards(&self, logger: Incarnation, shards: Vec<ShardId>) -> Option<Handoff> {
-        let is_fit = match self.generation.follows_seal && logger != self.node.me {
-            true => self.has_store(logger).await,
-            false => self.request(logger, Ask::Ping, ANSWER_PATIENCE).await.is_some(),
+        let (what, patience) = match self.generation.follows_seal && logger != self.node.me {
+            true => (Ask::TryStore, TRIAL_PATIENCE + LOOK_EVERY),
+            false => (Ask::Ping, TRIAL_PATIENCE),
         };
+        let (catalog, needs_store) = (self.node.log.current(), what == Ask::TryStore);
+        let reply =
+            timeout(patience, self.node.send_to(&catalog, logger, ask(&catalog, &self.stream, what, 0)));
+        let reply = reply.await.ok()?.ok()?;
+        let is_fit = !needs_store || matches!(Reply::decode(&reply), Ok(Reply::Alive { .. }));
         is_fit.then_some(Handoff { shards, to: Destination::New(logger) })
     }
 }
@@ -115,7 +122,14 @@ pub(super) fn heir(catalog: &Catalog, writer: Incarnation) -> Option<Incarnation
     if catalog.member(writer).is_some_and(|it| catalog.takes_work(it)) {
         return None;
     }
-    let Homes { members, loggers, .. } = catalog.homes()?;
+    let Some(Homes { members, loggers, .. }) = catalog.homes() else {
+        // A cluster that has just been founded or migrated has none yet.
+        return catalog
+            .possible_writers()
+            .first()
+            .filter(|it| catalog.takes_work(it))
+            .map(|it| it.incarnation);
+    };
     let writers: Vec<_> = catalog.carrying_streams().map(|it| it.writer()).collect();
     members
         .into_iter()

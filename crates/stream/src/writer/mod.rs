@@ -8,21 +8,19 @@ mod follow;
 mod full;
 mod inherit;
 mod late;
-pub(crate) mod level67;
 mod queue;
 mod receipts;
-mod stuck;
 mod text;
 mod trim;
 mod watched;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::AtomicUsize;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::sleep;
-use windlass_base::{Env, Incarnation, StreamId};
+use tokio::time::{Instant, sleep};
+use windlass_base::{Env, StreamId};
 use windlass_catalog::{Catalog, Change, Generation, Handoff, Stream};
 
 pub(crate) use self::append::MAX_IN_FLIGHT;
@@ -32,11 +30,10 @@ use self::feed::Feed;
 use self::inherit::Latest;
 pub use self::text::{Parsed, Parser};
 pub(crate) use self::watched::WATCH_HELD;
-use crate::config::PING_PATIENCE;
 use crate::history::Holes;
 use crate::slot::landmark;
 use crate::streams::Node;
-use crate::succession;
+use crate::succession::{self, TURN};
 
 pub(crate) struct Writer {
     node: Arc<Node>,
@@ -58,7 +55,6 @@ pub(crate) struct Writer {
     inheritance: watch::Sender<Option<Arc<Holes>>>,
     /// There sooner, for the batches in doubt.
     latest: watch::Sender<Option<Latest>>,
-    load_percent: AtomicU64,
     /// How many streams take writes. Those that were folded stay open until they are flushed.
     carrying_streams: AtomicUsize,
 }
@@ -83,7 +79,6 @@ impl Writer {
             end_of_rows: watch::Sender::default(),
             inheritance: watch::Sender::new(None),
             latest: watch::Sender::new(None),
-            load_percent: AtomicU64::new(0),
             carrying_streams: AtomicUsize::new(1),
             generation,
             stream,
@@ -93,7 +88,7 @@ impl Writer {
         let it = writer.clone();
         writer.env.spawn(async move {
             let marks = landmark::keep(&it.node, it.id(), it.end_of_rows.subscribe());
-            futures::join!(it.inherit(), it.trim(), it.retire_when_due(), it.seek_relief_when_stuck(), marks)
+            futures::join!(it.inherit(), it.trim(), it.retire_when_due(), marks)
         });
         writer
     }
@@ -111,6 +106,11 @@ impl Writer {
         *self.settled.borrow()
     }
 
+    /// When the oldest slot in flight was begun.
+    pub fn unsettled_since(&self) -> Option<Instant> {
+        self.intake.lock().unsettled_since
+    }
+
     pub fn has_ended(&self) -> bool {
         self.env.is_cancelled()
     }
@@ -126,26 +126,19 @@ impl Writer {
             Stop::Retired(retirement) => self.commit_end(retirement).await,
             // Whoever put the seal commits the end, unless it has failed since.
             Stop::Sealed => loop {
-                sleep(self.env.jitter(8 * PING_PATIENCE)).await;
+                sleep(self.env.jitter(2 * TURN)).await;
                 succession::take_over(&self.node, self.id(), self.settled()).await;
             },
         }
     }
 
     async fn retire_when_due(&self) {
-        let [mut topology, mut routes] = [(); 2].map(|()| self.node.log.subscribe_topology());
-        let retirement = loop {
-            let awaited = async { routes.wait_for(|it| self.must_end_in(it)).await.is_ok() };
-            let has_homes = topology.borrow().home_plan().is_some();
-            let policy = async { if has_homes { self.follow_owners().await } else { self.balance().await } };
-            let outdated =
-                async { topology.wait_for(|it| it.home_plan().is_some() != has_homes).await.is_ok() };
-            tokio::select! {
-                biased;
-                true = outdated => {}
-                retirement = policy => break retirement,
-                true = awaited => break Retirement { leaves: false, handoffs: Vec::new() },
-            }
+        let mut routes = self.node.log.subscribe_topology();
+        let awaited = async { routes.wait_for(|it| self.must_end_in(it)).await.is_ok() };
+        let retirement = tokio::select! {
+            biased;
+            retirement = self.follow_owners() => retirement,
+            true = awaited => Retirement { leaves: false, handoffs: Vec::new() },
         };
         self.close_intake(Some(retirement));
     }
@@ -155,26 +148,19 @@ impl Writer {
         catalog.is_end_awaited(stream) || catalog.descent().is_some_and(|it| it.must_end(stream, generation))
     }
 
-    fn heir(&self, catalog: &Catalog) -> Option<Incarnation> {
-        match catalog.home_plan() {
-            Some(_) => follow::heir(catalog, self.node.me),
-            None => level67::heir(catalog, &self.stream),
-        }
-    }
-
     /// Every slot has settled and no more is cut, so this needs no seal. The writer never resumes: an attempt that
     /// seems to have failed may yet be granted.
     async fn commit_end(&self, Retirement { leaves, handoffs }: Retirement) {
         let ((stream, generation), end) = (self.id(), self.settled());
         loop {
-            let heir = leaves.then(|| self.heir(&self.node.log.current())).flatten();
+            let heir = leaves.then(|| follow::heir(&self.node.log.current(), self.node.me)).flatten();
             let (writer, handoffs) = (heir.unwrap_or(self.node.me), handoffs.clone());
             let change = Change::EndGeneration { stream, generation, end, sealed: false, writer, handoffs };
             match self.node.log.commit(change).await {
                 Ok(_) => return tracing::info!(%stream, generation, %writer, "handed a stream on"),
                 Err(error) => tracing::info!(%stream, %error, "cannot hand a stream on yet"),
             }
-            sleep(self.env.jitter(PING_PATIENCE)).await;
+            sleep(self.env.jitter(TURN / 4)).await;
         }
     }
 }

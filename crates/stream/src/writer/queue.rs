@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tokio::time::Instant;
 use windlass_base::{DatabaseId, Incarnation, Reservation, Sequence};
 use windlass_batch::Packed;
-use windlass_catalog::ShardRange;
+use windlass_catalog::{ShardRange, TokenHash};
 
 use crate::ledger::VerdictSender;
 
@@ -18,6 +18,8 @@ pub(super) struct Waiting {
     pub receiver: Incarnation,
     pub id: u64,
     pub database: DatabaseId,
+    /// `None` also if its receiver could not name it yet.
+    pub token: Option<TokenHash>,
     pub stamp: Sequence,
     /// A slot and a catalog that were reached while its client still waited.
     pub not_before: u64,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use windlass_base::{DatabaseId, Sequence};
 use windlass_batch::{Cause, Rows, Verdict};
-use windlass_catalog::ShardRange;
+use windlass_catalog::{ShardRange, TokenHash};
 
 use super::Writer;
 use crate::client::pack;
@@ -27,7 +27,12 @@ pub struct Parsed {
 
 impl Writer {
     /// Like [`Self::take`]. The ID is entered first, so a copy of the batch parses nothing and makes no column.
-    pub async fn take_text(&self, append: Append<'_>, text: Bytes) -> Option<Verdict> {
+    pub async fn take_text(
+        &self,
+        append: Append<'_>,
+        token: Option<TokenHash>,
+        text: Bytes,
+    ) -> Option<Verdict> {
         let (judge, verdict) = self.sight(&append)?;
         let Some(judge) = judge else { return verdict.await.ok() };
         let parse = async {
@@ -45,7 +50,7 @@ impl Writer {
             }
         };
         let parts = pack(&self.node.log.current(), parts.iter().map(|(range, rows)| (*range, rows)));
-        self.enqueue(&append, stamp, parts, judge);
+        self.enqueue(&append, token, stamp, parts, judge);
         let verdict = verdict.await.ok()?;
         if verdict == Verdict::Saved {
             on_saved();

@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::ShardId;
-use windlass_catalog::records::RECEIPTS;
-use windlass_catalog::{Change, Record};
-use windlass_ingest::{Outcome, Precision, WriteOptions};
+use windlass_catalog::records::{CLOSURE, RECEIPTS, SIGNED_BATCHES};
+use windlass_catalog::{Ailment, Catalog, Change, Record, Terms, Token};
+use windlass_ingest::{Author, Outcome, Permit, Precision, Presence, WriteOptions};
 use windlass_peer::Service;
 use windlass_scan::Scan;
 use windlass_sim::history::{Place, Table, Target};
@@ -479,6 +479,123 @@ fn a_batch_that_arrives_after_its_504_undoes_nothing() {
             it.look().await;
         });
     }
+}
+
+impl Stage {
+    /// Writes to a table that the history leaves out.
+    async fn write_as(&self, author: Author, line: &'static str) -> Outcome {
+        let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
+        let sent = self.on(RECEIVER, async move |session| {
+            let grant = |catalog: &Catalog, _: &str| author.token.is_none_or(|it| catalog.lists_token(&it));
+            let (target, permit) = (
+                windlass_ingest::Target::Database(TABLE.database),
+                Permit { grant: &grant, author: &author },
+            );
+            session.receiver.write_after(Duration::ZERO, target, permit, line.into(), options).await
+        });
+        sent.await.unwrap()
+    }
+}
+
+/// Below that level a writer of the older release could not read the batch.
+#[test]
+fn a_batch_that_arrives_after_its_token_was_revoked_is_refused_at_the_level_that_names_it() {
+    for (level, is_named) in [(SIGNED_BATCHES.level(), true), (CLOSURE.level(), false)] {
+        play(async |sim| {
+            let (it, hash) = (Stage::hasty(sim, level).await, [7; 32]);
+            let token = Token {
+                name: "agent".into(),
+                hash,
+                grants: vec![],
+                created_at: 0,
+                terms: Terms { operator: true, ..Terms::default() },
+            };
+            it.commit(RECEIVER, token.creation()).await.unwrap();
+            let author = Author { token: Some(hash), presence: None };
+            assert_eq!(Some(it.write_as(author.clone(), "late kw=1 1").await), SAVED);
+            let held = it.world.trap(RECEIVER, Before, STREAM, "");
+            let revoke = async {
+                held.sprung().await;
+                it.commit(ADMIN, Change::RevokeToken { hash }).await.unwrap();
+                drop(held);
+            };
+            let (outcome, ()) = tokio::join!(it.write_as(author, "late kw=1 2"), revoke);
+            assert_eq!(matches!(outcome, Outcome::Unavailable(_)), is_named, "{outcome:?}");
+            assert_eq!(outcome == Outcome::Saved, !is_named);
+        });
+    }
+}
+
+/// The close is seen before the batch is sent, or while it is held up. Meanwhile a point was written, or the table dropped.
+#[test]
+fn a_write_whose_client_may_have_gone_is_saved_only_where_nothing_newer_is() {
+    for (newer, is_saved) in [(Some("late kw=3 3"), true), (Some("late kw=3 2"), false), (None, false)] {
+        for is_under_way in [false, true] {
+            play(async |sim| {
+                let it = Stage::streaming(sim).await;
+                assert_eq!(Some(it.write_as(Author::default(), "late kw=1 1").await), SAVED);
+                let database = it.catalog().database_named(TABLE.database).unwrap().id;
+                let log = it.instance(ADMIN).node.session().unwrap().log.clone();
+                let (presence, sent_at) = (Presence::default(), Instant::now());
+                let write =
+                    it.write_as(Author { token: None, presence: Some(presence.clone()) }, "late kw=2 2");
+                let meanwhile = async {
+                    settle().await;
+                    if let Some(line) = newer {
+                        let options =
+                            WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
+                        let sent = it.on(B, async move |at| {
+                            at.receiver.write(TABLE.database, line.into(), options).await
+                        });
+                        assert_eq!(sent.await, SAVED);
+                    } else {
+                        let table = log.table(database, "late").await.unwrap().unwrap().id;
+                        it.commit(ADMIN, Change::DropTable { database, table }).await.unwrap();
+                    }
+                    presence.doubt(sent_at);
+                };
+                let outcome = if is_under_way {
+                    let held = it.world.trap(RECEIVER, Before, STREAM, "");
+                    tokio::join!(write, async { (meanwhile.await, drop(held)) }).0
+                } else {
+                    meanwhile.await;
+                    write.await
+                };
+                assert!(
+                    if is_saved {
+                        outcome == Outcome::Saved
+                    } else {
+                        matches!(outcome, Outcome::Unavailable(_))
+                    },
+                    "{outcome:?}"
+                );
+                log.fresh().await.unwrap();
+                assert_eq!(log.table(database, "late").await.unwrap().is_some(), newer.is_some());
+            });
+        }
+    }
+}
+
+/// Its other requests and its trials of the store pass. So do the next writers', until only one is left.
+#[test]
+fn a_writer_whose_slots_alone_do_not_land_is_sidelined() {
+    play(async |sim| {
+        let it = Stage::hasty(sim, windlass_catalog::SUPPORTED_LEVEL).await;
+        let mut traps = Vec::new();
+        for time in 1..=4 {
+            let (writer, node, began) = (it.stream().writer(), it.writers()[0], Instant::now());
+            traps.push(it.world.trap(node, Before, Step::Put, "wal/s"));
+            let write = it.send(node, time);
+            it.until(|| it.stream().writer() != writer).await;
+            assert!(began.elapsed() < Duration::from_secs(7), "{:?}", began.elapsed());
+            assert_eq!(it.catalog().ailment(writer), Some(Ailment::Storeless));
+            write.await.unwrap();
+            // Or it would be reinstated.
+            traps.push(it.world.trap(node, Before, Step::Put, "cluster/trial"));
+        }
+        it.save(RECEIVER, 5).await;
+        it.look().await;
+    });
 }
 
 /// The batch is held up on its way to the writer, or in its put. Its table is one that the history leaves out.

@@ -1,4 +1,4 @@
-//! Timing the members that the store does not answer, although it answers this node.
+//! Evicting the members that the store has long not answered, although it answers this node.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +7,15 @@ use tokio::time::Instant;
 use windlass_base::{HashMap, Incarnation};
 use windlass_catalog::Member;
 
+use super::Watch;
+use crate::liveness::Members;
+use crate::probe::Answer;
+
+/// How many members are asked whether the store is failing them too.
+const BLIND_SAMPLE: usize = 32;
+
 #[derive(Default)]
-pub(crate) struct Blind(HashMap<Incarnation, Spell>);
+pub(super) struct Blind(HashMap<Incarnation, Spell>);
 
 /// One member's time without the store.
 #[derive(Clone)]
@@ -60,5 +67,33 @@ impl Blind {
             since(spell).is_some_and(|it| spell.reported.saturating_duration_since(it) >= limit)
         };
         self.0.values().filter(is_due).map(|spell| spell.member.clone()).collect()
+    }
+}
+
+impl Watch {
+    /// Evicts members that have long been unable to use a store that works for us.
+    pub(super) async fn judge_blind(&mut self, reports: Vec<(Arc<Member>, Instant)>) {
+        let (asked, timing) = (Instant::now(), self.node.timing);
+        if reports.is_empty() || !self.node.heartbeat.store_answers().await {
+            return self.blind = Blind::default();
+        }
+        self.blind.hear(reports, asked, asked.elapsed() <= timing.probe_interval());
+        let mut due = self.blind.for_at_least(timing.shared_blind_limit());
+        if let ([], [only]) = (&due[..], &self.blind.beside_prompt_store_for(timing.blind_limit())[..])
+            && self.is_blind_alone(only).await
+        {
+            due.push(only.clone());
+        }
+        self.evict_past(&due, self.blind.members(), "the store does not answer it").await;
+    }
+
+    /// When several nodes are blind, the store is more likely overloaded than they are cut off, and each
+    /// takeover would add to its load.
+    async fn is_blind_alone(&self, member: &Member) -> bool {
+        let catalog = self.log.current();
+        let others = self.others(&catalog).filter(|other| other.incarnation != member.incarnation);
+        let sample: Members = others.take(BLIND_SAMPLE).cloned().collect();
+        let answers = self.node.prober.roll_call(&sample, &[], self.node.timing.second_opinion()).await;
+        !answers.into_iter().filter_map(Answer::into_pong).any(|pong| pong.blind)
     }
 }

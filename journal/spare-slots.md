@@ -1,0 +1,22 @@
+# Spares of the newest slots
+
+## The problem
+
+A [landmark](landmarks.md) names a stream's last slot every 0.75 s. If the writer crashed before that and the store lost the slot, nothing knew that it had settled.
+The cure may add no sync to the path of a write.
+
+## Options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Put the landmark before the acknowledgement | A second put in the wait of every write |
+| Put a landmark beside each slot | Twice the puts, and it cannot tell a lost slot from one that never landed |
+| Note the slot's number in the node's folder | The cheapest. But the note must follow the put, so a write waits for the disk too. It only turns a silent loss into a loud one, and `verify` cannot see it while the node is down |
+| Keep the slot's bytes in the node's folder | Chosen. The copy runs beside the put, and the rows come back |
+
+A spare may be of a slot that never settled. Putting it is then the writer's own put arriving late, which the protocol allows at any time. So nothing has to follow the put.
+Nine are enough: eight can be in flight, and the last says that all before those had settled.
+
+They are deleted as soon as a landmark names them, so no erased row stays. They are put back only while `last-entry` shows that the bucket has not been restored.

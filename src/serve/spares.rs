@@ -1,0 +1,137 @@
+//! Keeping [spares of the newest slots](windlass_stream::spare) in the node's folder.
+//!
+//! Nothing is synced: the kernel's cache outlasts the process. Each generation has a few files that it overwrites in turn,
+//! so most spares never reach the disk.
+
+use std::collections::HashMap;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender, channel};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use windlass_base::StreamId;
+use windlass_stream::slot::SlotId;
+use windlass_stream::spare::{SPARE_SLOTS, Spares};
+
+/// While this many bytes wait for a slow disk, further slots get no spare.
+const MAX_WAITING_BYTES: usize = 16 << 20;
+
+type Generation = (StreamId, u64);
+
+#[derive(Debug)]
+pub struct SpareFiles {
+    /// What an earlier process left lies in the same folder, under the numbers of generations that this one never writes.
+    left: std::sync::Mutex<Vec<PathBuf>>,
+    jobs: Sender<Job>,
+    room: Arc<Semaphore>,
+}
+
+enum Job {
+    Keep { id: SlotId, object: Bytes, _done: oneshot::Sender<()>, _room: OwnedSemaphorePermit },
+    Release(Generation, u64),
+}
+
+impl SpareFiles {
+    pub fn open(dir: &Path) -> Self {
+        let (folder, (jobs, queue)) = (dir.join("spares"), channel());
+        let left = fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.path()).collect();
+        std::thread::spawn(move || work(&folder, queue));
+        Self { left: std::sync::Mutex::new(left), jobs, room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)) }
+    }
+}
+
+impl Spares for SpareFiles {
+    fn keep(&self, id: SlotId, object: Bytes) -> BoxFuture<'static, ()> {
+        let (_done, done) = oneshot::channel();
+        if let Ok(_room) = self.room.clone().try_acquire_many_owned(object.len() as u32) {
+            let _ = self.jobs.send(Job::Keep { id, object, _done, _room });
+        }
+        done.map(drop).boxed()
+    }
+
+    fn release(&self, generation: Generation, end: u64) {
+        let _ = self.jobs.send(Job::Release(generation, end));
+    }
+
+    fn left(&self) -> Vec<(SlotId, Bytes)> {
+        self.left.lock().expect("no holder panics").iter().filter_map(|file| read(file)).collect()
+    }
+
+    fn discard_left(&self) {
+        self.left.lock().expect("no holder panics").drain(..).for_each(|file| _ = fs::remove_file(file));
+    }
+}
+
+fn file(folder: &Path, (stream, generation): Generation, slot: u64) -> PathBuf {
+    folder.join(format!("s{stream}-{generation}-{}", slot % SPARE_SLOTS))
+}
+
+fn work(folder: &Path, queue: Receiver<Job>) {
+    let (mut newest, mut has_failed) = (HashMap::<Generation, u64>::new(), false);
+    for job in queue {
+        match &job {
+            Job::Keep { id, object, .. } => {
+                let generation = (id.stream, id.generation);
+                let is_first = newest.insert(generation, id.slot).is_none();
+                let kept = if is_first { fs::create_dir_all(folder) } else { Ok(()) }
+                    .and_then(|()| write(&file(folder, generation, id.slot), *id, object));
+                if let Err(error) = kept
+                    && !std::mem::replace(&mut has_failed, true)
+                {
+                    tracing::warn!(%error, dir = %folder.display(), "cannot keep a spare of a slot");
+                }
+            }
+            Job::Release(generation, end) if newest.get(generation).is_some_and(|slot| slot < end) => {
+                newest.remove(generation);
+                (0..SPARE_SLOTS).for_each(|slot| _ = fs::remove_file(file(folder, *generation, slot)));
+            }
+            Job::Release(..) => {}
+        }
+    }
+}
+
+/// The slot's key, a newline, and its bytes. Truncating the file first would have ext4 flush it when it is closed.
+fn write(path: &Path, id: SlotId, object: &[u8]) -> io::Result<()> {
+    let (mut file, key) =
+        (File::options().write(true).create(true).truncate(false).open(path)?, id.key() + "\n");
+    file.write_all(key.as_bytes())?;
+    file.write_all(object)?;
+    file.set_len((key.len() + object.len()) as u64)
+}
+
+fn read(path: &Path) -> Option<(SlotId, Bytes)> {
+    let bytes = Bytes::from(fs::read(path).ok()?);
+    let end = bytes.iter().position(|&byte| byte == b'\n')?;
+    Some((SlotId::parse(str::from_utf8(&bytes[..end]).ok()?)?, bytes.slice(end + 1..)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn the_next_process_finds_the_last_slots_of_each_generation_that_was_not_released() {
+        let dir = tempfile::tempdir().unwrap();
+        let (spares, stream) = (SpareFiles::open(dir.path()), StreamId(1));
+        let spare =
+            |generation, slot| (SlotId { stream, generation, slot }, vec![b'\n'; 99 - slot as usize].into());
+        let keep = async |(id, object)| spares.keep(id, object).await;
+        keep(spare(1, 0)).await;
+        spares.release((stream, 1), 1);
+        for slot in 1..30 {
+            spares.release((stream, 2), slot - 1);
+            keep(spare(2, slot)).await;
+        }
+        let next = SpareFiles::open(dir.path());
+        let mut left = next.left();
+        left.sort_by_key(|(id, _)| id.slot);
+        assert_eq!(left, Vec::from_iter((30 - SPARE_SLOTS..30).map(|slot| spare(2, slot))));
+        next.discard_left();
+        assert_eq!(SpareFiles::open(dir.path()).left(), []);
+    }
+}
