@@ -109,6 +109,15 @@ impl Catalog {
         Ok(mark.into_iter().chain(self.family(name).map(drop)).collect())
     }
 
+    /// The changes that destroy the policies which have been dropped from the database `name`. Those from before the last
+    /// drop of that name were an earlier database's.
+    pub fn purge_dropped_policies(&self, name: &str) -> Vec<Change> {
+        let dropped = || self.dropped_databases().filter(|it| goes_with(&it.1.name, name));
+        let earlier = dropped().filter(|it| *it.1.name == *name).filter_map(|it| self.drop_order(it.0)).max();
+        let own = dropped().filter(|it| self.drop_order(it.0) > earlier);
+        own.map(|(scope, it)| Change::Purge { scope, until: it.until }).collect()
+    }
+
     /// Makes a policy the default of `database` again, if it returns under its own name and no other has become that.
     pub(crate) fn return_default(&self, database: DatabaseId, former: &str, name: &str) -> Option<Change> {
         let (family, policy) = name.split_once('/').filter(|_| name == former)?;

@@ -35,11 +35,13 @@ pub enum Hint {
     Final,
     /// The fields that fit a pattern are dropped for good from the table's dropped namesakes. That follows it in its key.
     Fitting { table: TableId },
+    /// The same for the fields of one name, in which a `*` is only that.
+    Named { table: TableId },
     /// The change reaches no other table: a drop of fields no dropped namesake, and a closing no other table's time.
     OnlyTable { table: TableId },
 }
 
-wire_enum!(Hint { 1 => Empties { table }, 2 => Undoable { until }, 3 => FirstDefault, 4 => ResolvedAt { sequence }, 5 => Final, 6 => Fitting { table }, 7 => OnlyTable { table } });
+wire_enum!(Hint { 1 => Empties { table }, 2 => Undoable { until }, 3 => FirstDefault, 4 => ResolvedAt { sequence }, 5 => Final, 6 => Fitting { table }, 7 => OnlyTable { table }, 110 => Named { table } });
 
 impl Hint {
     pub fn on(self, database: DatabaseId) -> Change {
@@ -129,6 +131,11 @@ impl Change {
     /// See [`Hint::Fitting`].
     pub fn drop_from_namesakes((database, table): (DatabaseId, TableId), pattern: &str) -> Self {
         Hint::Fitting { table }.with_text(database, pattern)
+    }
+
+    /// See [`Hint::Named`].
+    pub fn drop_field_from_namesakes((database, table): (DatabaseId, TableId), name: &str) -> Self {
+        Hint::Named { table }.with_text(database, name)
     }
 
     /// Whether it is one of the two by which [`TableSchema::give_way`] looks for columns.

@@ -28,9 +28,11 @@ impl Draft<'_> {
                 Ok(())
             }
             Hint::FirstDefault if self.database(database)?.default_policy().is_some() => Ok(()),
-            Hint::FirstDefault | Hint::ResolvedAt { .. } | Hint::Final | Hint::Fitting { .. } => {
-                self.change(change)
-            }
+            Hint::FirstDefault
+            | Hint::ResolvedAt { .. }
+            | Hint::Final
+            | Hint::Fitting { .. }
+            | Hint::Named { .. } => self.change(change),
             Hint::OnlyTable { table } => {
                 self.only_table = Some(table);
                 let outcome = self.change(change);

@@ -274,9 +274,14 @@ impl<'a> Draft<'a> {
                 self.check_names(database, sequence, changes)?;
                 continue;
             }
-            if let Some((database, Hint::Fitting { table }, pattern)) = change.hint_with_text() {
+            if let Some((database, kind @ (Hint::Fitting { table } | Hint::Named { table }), text)) =
+                change.hint_with_text()
+            {
                 let schema = self.existing_table(database, table)?;
-                self.drop_from_namesakes(&schema, |name| crate::ColumnSet::matches(pattern, name))?;
+                self.drop_from_namesakes(&schema, |name| match kind {
+                    Hint::Named { .. } => name == text,
+                    _ => crate::ColumnSet::matches(text, name),
+                })?;
                 continue;
             }
             if change.is_for_created() {

@@ -206,8 +206,9 @@ async fn try_to_drop_family(
     let named =
         Vec::from_iter(catalog.family(name).map(|it| it.id).filter(|_| catalog.level() >= DEED.level()));
     let sequence = catalog.sequence();
-    let hinted =
-        named.iter().map(|&id| Hint::ResolvedAt { sequence }.on(id)).chain(changes(&catalog)?).collect();
+    let hints = named.iter().map(|&id| Hint::ResolvedAt { sequence }.on(id));
+    let earlier = if at_once { catalog.purge_dropped_policies(name) } else { Vec::new() };
+    let hinted = hints.chain(changes(&catalog)?).chain(earlier).collect();
     let was_overtaken = || named.iter().any(|&id| session.log.current().invalidated_since(id, sequence));
     match destroy(server, &session, hinted, is_final).await {
         Err(refusal) if refusal.status == StatusCode::NOT_FOUND && was_overtaken() => Ok(None),

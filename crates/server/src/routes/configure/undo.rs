@@ -116,8 +116,10 @@ pub(super) async fn purge(server: &Server, named: Dropped, missing: ApiError) ->
     if changes.is_empty() {
         return Err(missing);
     }
-    let fields = named.r#match.as_ref().or(named.field.as_ref().filter(|name| !name.contains('*')));
-    changes.extend(found[0].1.table().zip(fields).map(|(table, it)| Change::drop_from_namesakes(table, it)));
+    if let Some(table) = found[0].1.table() {
+        changes.extend(named.r#match.iter().map(|pattern| Change::drop_from_namesakes(table, pattern)));
+        changes.extend(named.field.iter().map(|name| Change::drop_field_from_namesakes(table, name)));
+    }
     let catalog = commit(&session, changes).await?;
     let is_gone = |scope: Scope| {
         catalog.is_destroyed(scope)
