@@ -66,7 +66,8 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// Makes a final deletion in a table's namesakes too.
+    /// Makes a final deletion in a table's namesakes too. None of them may refuse it. So where it cuts a bucket whose raw rows
+    /// are gone, the series that it names lose that bucket, whose figures could show what is erased.
     pub(super) fn delete_from_namesakes(
         &mut self,
         database: DatabaseId,
@@ -81,30 +82,24 @@ impl Draft<'_> {
                 (column.kind == ColumnKind::Tag).then(|| (column.id, value.clone()))
             };
             let Some(tags) = rows.tags.iter().map(its_tag).collect() else { continue };
-            let (named, sequence) = (RowFilter { tags, ..*rows }, self.catalog.sequence);
-            let whole = within_whole_buckets(&*self.database(dropped.database)?, dropped.id, named.clone());
-            let mut parts = Vec::from_iter(fringes(named, whole.as_ref()).into_iter().map(|it| (it, true)));
-            if let Some(whole) = whole {
-                let written =
-                    self.write_delete((dropped.database, dropped.id), &whole, nonce, |_, _| Ok(()))?;
-                parts.extend(written.map(|it| (it, false)));
-            }
-            for (rows, is_fringe) in parts {
-                let (kind, delete) = ((dropped.database, is_fringe), RowDelete { sequence, rows, nonce });
-                match echoes.iter_mut().rfind(|(of, it)| *of == kind && it.delete == delete) {
-                    Some((_, echo)) if echo.tables.len() < Echo::MAX_TABLES => echo.tables.push(dropped.id),
-                    _ => echoes.push((kind, Echo { delete, tables: vec![dropped.id] })),
-                }
+            let named = RowFilter { tags, ..*rows };
+            let written =
+                self.write_delete((dropped.database, dropped.id), &named, nonce, |_, _, _| Ok(()))?;
+            let Some(rows) = written else { continue };
+            let delete = RowDelete { sequence: self.catalog.sequence, rows, nonce };
+            match echoes.iter_mut().rfind(|(of, it)| *of == dropped.database && it.delete == delete) {
+                Some((_, echo)) if echo.tables.len() < Echo::MAX_TABLES => echo.tables.push(dropped.id),
+                _ => echoes.push((dropped.database, Echo { delete, tables: vec![dropped.id] })),
             }
         }
         echoes.retain(|_| self.catalog.horizon().is_some());
-        for ((database, is_fringe), mut echo) in echoes {
+        for (database, mut echo) in echoes {
             let bytes = self.database(database)?.echo_records().map(|it| it.key.len() + it.body.len()).sum();
             within(bytes, MAX_ECHO_BYTES, || {
                 "bytes of final deletions from a database's dropped tables within one undo window".into()
             })?;
             echo.tables.sort_unstable();
-            self.put_all(&[if is_fringe { echo.fringe(database) } else { echo.record(database) }])?;
+            self.put_all(&[echo.record(database)])?;
             self.note_erasure(database, &[LAST_ERASURE])?;
         }
         Ok(())
@@ -134,26 +129,4 @@ impl Draft<'_> {
         }
         self.put_all(&records)
     }
-}
-
-/// The rows less the closed buckets that they cut, whose raw rows have expired and whose figures cannot be divided.
-fn within_whole_buckets(database: &Database, table: TableId, mut rows: RowFilter) -> Option<RowFilter> {
-    while let Some((start, width)) =
-        database.rollups_of(table).find_map(|it| Some((it.closed_bucket_cut_by(table, &rows)?, it.width())))
-    {
-        match start < rows.first {
-            true => rows.first = start.checked_add(width)?,
-            false => rows.last = start.checked_sub(1)?,
-        }
-        (rows.first <= rows.last).then_some(())?;
-    }
-    Some(rows)
-}
-
-/// What some rows have on either side of the `whole` buckets among them.
-fn fringes(rows: RowFilter, whole: Option<&RowFilter>) -> Vec<RowFilter> {
-    let Some(whole) = whole else { return Vec::from_iter((rows.first <= rows.last).then_some(rows)) };
-    let before = (rows.first < whole.first).then(|| RowFilter { last: whole.first - 1, ..rows.clone() });
-    let after = (whole.last < rows.last).then(|| RowFilter { first: whole.last + 1, ..rows.clone() });
-    before.into_iter().chain(after).collect()
 }

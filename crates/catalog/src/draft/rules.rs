@@ -129,9 +129,12 @@ impl Draft<'_> {
         rows: &RowFilter,
         nonce: u64,
     ) -> Step {
-        let check = |draft: &Self, found: &Database| match draft.is_final {
-            true => draft.check_room_for_final(found),
-            false => draft.check_no_undelete(database, table),
+        let check = |draft: &Self, found: &Database, rows: &RowFilter| {
+            Self::check_rollups_follow(found, table, rows)?;
+            match draft.is_final {
+                true => draft.check_room_for_final(found),
+                false => draft.check_no_undelete(database, table),
+            }
         };
         match self.write_delete((database, table), rows, nonce, check)? {
             Some(_) => self.note_delete(database, table, self.is_final),
@@ -145,7 +148,7 @@ impl Draft<'_> {
         (database, table): (DatabaseId, TableId),
         rows: &RowFilter,
         nonce: u64,
-        check: impl FnOnce(&Self, &Database) -> Step,
+        check: impl FnOnce(&Self, &Database, &RowFilter) -> Step,
     ) -> Step<Option<RowFilter>> {
         let (schema, found) = (self.existing_table(database, table)?, self.database(database)?);
         let earlier = &found.rules(table).deletes;
@@ -153,8 +156,7 @@ impl Draft<'_> {
         if earlier.iter().any(|delete| delete.nonce == nonce && delete.rows == rows) {
             return Ok(None);
         }
-        Self::check_rollups_follow(&found, table, &rows)?;
-        check(self, &found)?;
+        check(self, &found, &rows)?;
         let covered = earlier.iter().filter(|delete| rows.covers(&delete.rows)).count();
         let what = |place: String| {
             format!(

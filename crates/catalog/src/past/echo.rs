@@ -30,13 +30,9 @@ impl Echo {
         self.under(KEY, database)
     }
 
-    pub(crate) fn fringe(&self, database: DatabaseId) -> Record {
-        self.under(FRINGE_KEY, database)
-    }
-
     /// The change that takes a [fringe](Database::fringes) off the record.
     pub fn forget_fringe(&self, database: DatabaseId) -> Change {
-        Change::Attach(tombstone(&self.fringe(database)))
+        Change::Attach(tombstone(&self.under(FRINGE_KEY, database)))
     }
 
     /// Each table, with the deletion.
@@ -61,8 +57,8 @@ impl Database {
         self.echoes_under(KEY)
     }
 
-    /// What the echoes leave out: the parts of closed buckets, whose figures cannot be divided. The past may still have
-    /// their raw rows, and only those are erased.
+    /// What the echoes that release 0.8.1 has stored leave out: the parts of closed buckets. The past may still have their
+    /// raw rows, and only those are erased.
     pub fn fringes(&self) -> impl Iterator<Item = Echo> {
         self.echoes_under(FRINGE_KEY)
     }
