@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use windlass_base::{DatabaseId, Sequence};
+use windlass_catalog::records::EXACT_MEANS;
 use windlass_catalog::{Catalog, Rollup, RowDelete};
 use windlass_scan::TimeRange;
 use windlass_segment::{Delete, Erase, Erasures, RollupRules};
@@ -18,6 +19,7 @@ pub fn delete(RowDelete { sequence, rows, .. }: &RowDelete) -> Delete {
 
 /// The erasures of one database at the time `now`. The catalog must be at least as new as the data.
 pub fn erasures(catalog: &Catalog, database: DatabaseId, now: i64) -> Erase {
+    let has_remainders = catalog.level() >= EXACT_MEANS.level();
     let (freeing, database) = (catalog.freeing_time(database, now), catalog.database(database).cloned());
     let of_table = move |table| {
         let Some(database) = &database else { return Erasures::default() };
@@ -37,6 +39,7 @@ pub fn erasures(catalog: &Catalog, database: DatabaseId, now: i64) -> Erase {
             counts_from: rollup.counts_from(table),
             follows_from: rollup.follows_from(table),
             kept_from: rollup.kept_from(now),
+            has_remainders,
         };
         Erasures {
             keep_from: database.stored_from(table, freeing),

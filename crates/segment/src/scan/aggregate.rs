@@ -125,6 +125,10 @@ impl<'a> AggregateSink<'a> {
         }
     }
 
+    pub fn groups(&mut self) -> &mut Groups {
+        &mut self.groups
+    }
+
     /// Gives the trail of a time of the current series, of which another scan reads what is within some windows, or
     /// what is between them. See [`Groups::add_stretch`].
     pub fn trails(&self) -> impl Fn(&[TimeRange], i64) -> u64 + use<> {

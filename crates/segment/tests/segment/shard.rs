@@ -50,7 +50,15 @@ pub struct Shard {
 /// A rollup that has every row, and none of them sealed.
 pub fn open_rollup(id: RollupId, width: i64) -> RollupRules {
     let open = i64::MIN;
-    RollupRules { id, since: Sequence(0), width, counts_from: open, follows_from: open, kept_from: open }
+    RollupRules {
+        id,
+        since: Sequence(0),
+        width,
+        counts_from: open,
+        follows_from: open,
+        kept_from: open,
+        has_remainders: true,
+    }
 }
 
 impl Shard {

@@ -51,6 +51,8 @@ pub enum State {
     Resets = 13,
     /// See [`pack_area`].
     Area = 14,
+    /// See [`super::mean::Centred::remainder`]. Most buckets need none.
+    Remainder = 15,
 }
 
 impl State {
@@ -58,7 +60,7 @@ impl State {
     pub fn of(self, field: Column) -> Column {
         let kind = match self {
             Self::Only | Self::First | Self::Last | Self::Min | Self::Max | Self::Sum => field.kind,
-            Self::Resets | Self::Area => ColumnKind::Float,
+            Self::Resets | Self::Area | Self::Remainder => ColumnKind::Float,
             _ => ColumnKind::Integer,
         };
         Column { id: ColumnId(first_column(field.id).saturating_add(self as u32)), kind }

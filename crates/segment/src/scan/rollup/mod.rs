@@ -5,6 +5,7 @@
 //! otherwise the rollup. So the answer is that of the raw rows, however far behind the rollup is.
 
 mod columns;
+mod mean;
 mod read;
 mod roll;
 mod rules;

@@ -7,11 +7,10 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use windlass_base::{ColumnKind, DecodeError};
-use windlass_scan::{
-    Aggregate, Column, Datum, Frame, Function, Moments, Output, Stretch, TimeRange, as_float,
-};
+use windlass_scan::{Aggregate, Column, Datum, Frame, Function, Output, Slot, Stretch, TimeRange, as_float};
 
 use super::columns::{EARLIEST, LATEST, ROWS, SHAPES, State, unpack_area, unpack_spread};
+use super::mean::Centred;
 use super::shapes::{Presence, surviving};
 use super::tally::widen;
 use super::windows::{Windows, reaches};
@@ -65,7 +64,7 @@ fn states(aggregate: Aggregate) -> &'static [State] {
         Aggregate::Of(Function::MaxAt, _) => &[Max, MaxAt, FirstAt],
         Aggregate::Of(Function::First | Function::FirstRow, _) => &[First, FirstAt],
         Aggregate::Of(Function::Last | Function::LastRow, _) => &[Last, LastAt, FirstAt],
-        Aggregate::Moments(..) => &[Count, Sum, Wraps, Spread],
+        Aggregate::Moments(..) => &[Count, Sum, Wraps, Spread, First, Remainder],
         Aggregate::Course { .. } => &[Count, Sum, Wraps, First, FirstAt, Last, LastAt, Resets, Area],
         Aggregate::CountRows | Aggregate::MinTime | Aggregate::MaxTime => &[],
         Aggregate::Key(_) | Aggregate::Distinct(_) | Aggregate::Sketch(_) | Aggregate::Pieces(..) => {
@@ -80,6 +79,8 @@ pub struct FiguresSink<'a> {
     sink: AggregateSink<'a>,
     /// For each bucket in view, its rows that have a field which is not dropped. Empty until it is needed.
     present: Vec<Presence>,
+    /// For each aggregate of moments, the last buckets that are of one group. Their mean is rounded only once.
+    runs: Vec<Option<(Slot, Centred)>>,
 }
 
 /// One field in the buckets in view.
@@ -98,6 +99,7 @@ impl<'a> FiguresSink<'a> {
             aggregates,
             sink: AggregateSink::new(group_by, *bucket, aggregates),
             present: Vec::new(),
+            runs: vec![None; aggregates.len()],
         }
     }
 
@@ -191,12 +193,22 @@ impl<'a> FiguresSink<'a> {
     fn take_moments(&mut self, index: usize, field: &Field<'_, '_>) -> Result<(), DecodeError> {
         let (counts, sums) = (field.filled(State::Count, |_| 1), field.float_sums());
         let spreads = field.filled(State::Spread, |_| 0);
-        check_alike(&counts, [&sums, &spreads])?;
+        let (firsts, remainders) = (field.filled(State::First, |only| only), field.stored(State::Remainder));
+        check_alike(&counts, [&sums, &spreads, &firsts])?;
+        let run = &mut self.runs[index];
         self.sink.for_each_value(&counts.rows, |groups, slot, at| {
             let (count, spread) = (counts.words[at] as f64, unpack_spread(spreads.words[at]));
-            let mean = f64::from_bits(sums.words[at]) / count;
-            let moments = Moments { count, means: [mean; 2], spreads: [spread; 2], joint_spread: spread };
-            groups.merge_moments(slot, index, moments);
+            let remainder =
+                remainders.rows.binary_search(&counts.rows[at]).map_or(0, |at| remainders.words[at]);
+            let (mean, remainder) = match spread {
+                0.0 => (as_float(firsts.kind, firsts.words[at]), 0.0),
+                _ => (f64::from_bits(sums.words[at]) / count, f64::from_bits(remainder)),
+            };
+            let bucket = Centred::stored(mean, remainder, count, spread);
+            if let Some((other, ended)) = run.take_if(|it| it.0 != slot) {
+                groups.merge_moments(other, index, ended.rounded());
+            }
+            *run = Some((slot, run.map_or(bucket, |(_, earlier)| earlier.merge(bucket))));
         });
         Ok(())
     }
@@ -262,7 +274,11 @@ impl Sink for FiguresSink<'_> {
         Ok(())
     }
 
-    fn finish(self) -> Frame {
+    fn finish(mut self) -> Frame {
+        for (index, run) in self.runs.into_iter().enumerate() {
+            run.into_iter()
+                .for_each(|(slot, it)| self.sink.groups().merge_moments(slot, index, it.rounded()));
+        }
         self.sink.finish()
     }
 }

@@ -20,6 +20,8 @@ pub struct RollupRules {
     pub follows_from: i64,
     /// The start of a bucket. Earlier ones have expired.
     pub kept_from: i64,
+    /// Whether the level lets its segments have the remainders of means.
+    pub has_remainders: bool,
 }
 
 /// How far the rows of a raw segment are in its shard's rollups. A new segment has no such mark.

@@ -7,6 +7,7 @@ use windlass_batch::{Fields, Value};
 use windlass_scan::{Column, Datum, Function, Moments, Stretch, TimeRange, as_float};
 
 use super::columns::{State, pack_area, pack_spread};
+use super::mean::Centred;
 use crate::cells::Cells;
 use crate::codec::run;
 use crate::cpu::vectorised;
@@ -37,7 +38,7 @@ struct Numbers {
     /// Of integers.
     whole_sum: i128,
     sum: f64,
-    moments: Moments,
+    moments: Centred,
     course: Stretch,
 }
 
@@ -106,7 +107,7 @@ impl Tally {
     }
 
     /// Sets the columns of `field`, in a bucket whose rows span `rows`.
-    pub fn write(&self, field: Column, rows: TimeRange, out: &mut Fields) {
+    pub fn write(&self, field: Column, rows: TimeRange, has_remainders: bool, out: &mut Fields) {
         let mut set = |state: State, value| _ = out.set(state.of(field).id, value);
         let since_first_row = |point: &Point| Value::Integer(point.time - rows.min);
         set(State::FirstAt, since_first_row(&self.first));
@@ -134,7 +135,10 @@ impl Tally {
             );
             set(State::Wraps, Value::Integer(((whole_sum - widen(field.kind, wrapped)) >> 64) as i64));
         }
-        set(State::Spread, Value::Integer(pack_spread(moments.spreads[0]) as i64));
+        set(State::Spread, Value::Integer(pack_spread(moments.rounded().spreads[0]) as i64));
+        if let Some(remainder) = moments.remainder(sum / self.count as f64).filter(|_| has_remainders) {
+            set(State::Remainder, Value::Float(remainder));
+        }
         set(State::Resets, Value::Float(as_decimal(course.resets, places)));
         // Halves of values, times whole seconds.
         set(
@@ -160,7 +164,12 @@ impl Numbers {
         );
         let course = Stretch::of_points(times.zip(bits.iter().map(|&bits| f64::from_bits(bits))));
         let sum = f64::from_bits(run::sum(ColumnKind::Float, bits));
-        Self { whole_sum, sum, moments, course: course.expect("there is a value") }
+        Self {
+            whole_sum,
+            sum,
+            moments: Centred::of(moments, bits),
+            course: course.expect("there is a value"),
+        }
     }
 }
 

@@ -78,7 +78,7 @@ impl<'a> TallySink<'a> {
                 self.fields.clear();
             }
             let tally = self.tallies[column].take().expect("it is listed because it is there");
-            tally.write(self.query.columns[column], all.time, &mut self.fields);
+            tally.write(self.query.columns[column], all.time, self.rules.has_remainders, &mut self.fields);
         }
         self.rows.push_fields(self.query.table, &self.key, bucket.min, &self.fields);
         if self.rows.byte_len() >= HELD_BYTES {
