@@ -115,6 +115,9 @@ impl Change {
                 Some(VIEW)
             }
             Self::Asset { .. } => Some(ASSET_TABLE),
+            Self::Past(change) if matches!(**change, crate::PastChange::Settle { .. }) => {
+                Some(crate::records::SETTLEMENT)
+            }
             Self::Past(_) => Some(CUTS),
             Self::Split { .. } => Some(SPLIT),
             Self::Site(_) => Some(CLOSURE),

@@ -84,6 +84,7 @@ pub use order::{Group, Order, OrderId};
 pub use part::{Directory, Part, PartState};
 pub use past::{
     Borrower, Cut, DatabaseCopy, Final, FinalExpiry, Graft, GraftKind, LastWrite, Original, PastChange,
+    Settlement, Writes,
 };
 pub use past_deletes::PastDeletes;
 pub use pin::{Pin, PinId, PinKind};

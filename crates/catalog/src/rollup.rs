@@ -9,6 +9,9 @@
 //!
 //! Raw rows are destroyed in two steps. *Closing* a time refuses every change before it that would need them.
 //! Once each shard has rolled up what it accepted until then, the time is *sealed*, and the rows may go.
+//!
+//! A copy may be born sealed beyond what is closed. A final retention has then erased a part of a bucket, which is final,
+//! while the rest of its raw rows can still be read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -148,6 +151,21 @@ impl Horizon {
         self.shared = kept_from(database.retention, now).max(self.shared);
     }
 
+    /// Moves each time up to that of another.
+    pub fn raise_to(&mut self, other: &Self) {
+        let own =
+            self.own.iter().chain(&other.own).map(|&(table, _)| (table, self.of(table).max(other.of(table))));
+        let mut own = Vec::from_iter(own);
+        own.sort_unstable();
+        own.dedup();
+        *self = Self { shared: self.shared.max(other.shared), own };
+    }
+
+    fn passes(&self, other: &Self) -> bool {
+        self.shared > other.shared
+            || self.own.iter().chain(&other.own).any(|own| self.of(own.0) > other.of(own.0))
+    }
+
     pub fn latest(&self) -> i64 {
         self.own.iter().map(|own| own.1).fold(self.shared, Ord::max)
     }
@@ -191,14 +209,25 @@ impl Rollup {
 
     /// Whether some time is closed and not yet sealed.
     pub fn awaits_seal(&self) -> bool {
-        self.sealed != self.closed
+        self.closed.passes(&self.sealed)
+    }
+
+    /// Whether a bucket is final of which raw rows can be read.
+    pub(crate) fn is_sealed_early(&self) -> bool {
+        self.sealed.passes(&self.closed)
+    }
+
+    /// No line and no deletion may change a part of an earlier bucket.
+    #[inline]
+    fn frozen_before(&self, table: TableId) -> i64 {
+        self.closed.of(table).max(self.sealed.of(table))
     }
 
     /// The start of a closed bucket of which `rows` are only a part, if there is one.
     pub(crate) fn closed_bucket_cut_by(&self, table: TableId, rows: &RowFilter) -> Option<i64> {
         let edges = [Some(rows.first).filter(|&first| first > i64::MIN), rows.last.checked_add(1)];
         let cut = edges.into_iter().flatten().filter(|edge| edge % self.width() != 0);
-        let closed = self.bucket_start(self.from.of(table))..self.bucket_start(self.closed.of(table));
+        let closed = self.bucket_start(self.from.of(table))..self.bucket_start(self.frozen_before(table));
         cut.map(|edge| self.bucket_start(edge)).find(|start| closed.contains(start))
     }
 
@@ -239,8 +268,17 @@ impl Database {
         self.rollups.iter().filter(move |rollup| rollup.covers(table))
     }
 
-    /// The earliest time that a table's rollups leave open to lines and to queries of raw rows. For a table that does
-    /// not exist yet, give `None`.
+    /// The earliest time for which a table's rollups let it take lines. For a table that does not exist yet, give `None`.
+    #[inline]
+    pub fn takes_lines_from(&self, table: Option<TableId>) -> i64 {
+        let frozen = |rollup: &Arc<Rollup>| match table {
+            Some(table) => rollup.covers(table).then(|| rollup.frozen_before(table)),
+            None => rollup.terms.tables.is_empty().then(|| rollup.closed.shared.max(rollup.sealed.shared)),
+        };
+        self.rollups.iter().filter_map(frozen).max().unwrap_or(i64::MIN)
+    }
+
+    /// The same for the raw rows that queries get.
     #[inline]
     pub fn open_from(&self, table: Option<TableId>) -> i64 {
         let closed = |rollup: &Arc<Rollup>| match table {
@@ -261,7 +299,10 @@ impl Database {
 
     /// The earliest time whose raw rows must stay in the store at the wall time `now`.
     pub fn stored_from(&self, table: TableId, now: i64) -> i64 {
-        let needed = self.rollups_of(table).map(|it| it.follows_from(table).max(it.counts_from(table))).min();
+        let needed = self
+            .rollups_of(table)
+            .map(|it| it.follows_from(table).min(it.closed.of(table)).max(it.counts_from(table)))
+            .min();
         needed.unwrap_or_else(|| self.kept_from(table, now))
     }
 

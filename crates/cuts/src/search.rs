@@ -171,6 +171,11 @@ impl Past<'_> {
         }
     }
 
+    /// The first cut after an entry, if `catalog` has any.
+    pub async fn cut_after(self, catalog: &Catalog, entry: Sequence) -> Result<Option<Cut>, PastError> {
+        self.first_cut(entry.next(), catalog.sequence().next(), &(i64::MIN..=i64::MAX)).await
+    }
+
     /// An entry that has been committed.
     pub async fn entry(self, sequence: Sequence) -> Result<Entry, PastError> {
         read_one(self.bucket, sequence).await?.ok_or_else(|| PastError::missing(&entry_key(sequence)))

@@ -83,7 +83,7 @@ impl<'a, L> Unexpired<'a, L> {
     /// Whether a rollup has taken over from the raw rows at `time`. That is never waived.
     #[inline]
     pub fn is_closed(&self, table: Option<TableId>, time: i64) -> bool {
-        self.database.is_some_and(|database| time < database.open_from(table))
+        self.database.is_some_and(|database| time < database.takes_lines_from(table))
     }
 }
 

@@ -284,11 +284,20 @@ impl<'a> CutBuckets<'a> {
                 None => all.push(keeper.handle(id, part)),
             }
         }
-        let mut erased = self.database.final_expiries_since(self.table, self.rules.since);
-        if erased.any(|it| it.sequence <= scrubbed && bucket.time.max < it.before) {
+        let erased = || {
+            self.database
+                .final_expiries_since(self.table, self.rules.since)
+                .filter(|it| it.sequence <= scrubbed)
+        };
+        if erased().any(|it| bucket.time.min < it.before) {
             let (then, _) = keeper.past().catalog_at(scrubbed, None).await?;
-            let rollup = then.database(id).and_then(|it| it.rollup(self.rules.id));
-            if rollup.is_none_or(|it| bucket.time.min < it.follows_from(self.table)) {
+            let is_freed = |then: &Arc<Database>| {
+                let is_sealed =
+                    then.rollup(self.rules.id).is_none_or(|it| bucket.time.min < it.follows_from(self.table));
+                bucket.time.min < then.unsettled_from(self.rules.id, self.table)
+                    || is_sealed && erased().any(|it| !then.holds_back(&it) && bucket.time.max < it.before)
+            };
+            if then.database(id).is_none_or(is_freed) {
                 let why = "a delete has cut a rollup's bucket, whose raw rows a final retention has erased";
                 return Err(PastError::Unproved(why).into());
             }

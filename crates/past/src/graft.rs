@@ -1,9 +1,9 @@
 //! What a restore or an undelete lists beneath a shard's own parts.
 
-mod figures;
+pub(crate) mod figures;
 mod finish;
 pub(crate) mod needs;
-mod undelete;
+pub(crate) mod undelete;
 
 use std::sync::Arc;
 

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use windlass_base::metrics::{Counter, Gauge};
 use windlass_base::{DatabaseId, Sequence, StreamId, obeys};
 use windlass_blob::Listed;
-use windlass_catalog::records::CUTS;
+use windlass_catalog::records::{CUTS, SETTLEMENT};
 use windlass_catalog::{Borrower, Catalog, Cut, Intent, PastChange};
 use windlass_cuts::Past;
 use windlass_cuts::keys::{self, Kept};
@@ -25,6 +25,7 @@ use super::lists::StandIns;
 use super::loans;
 use super::restore::sealed;
 use super::scrub::{Scrub, unrecorded};
+use super::settle;
 use crate::Keeper;
 
 /// Reels stay this long whatever the window is, so that a feed's cursor lasts five minutes.
@@ -81,6 +82,7 @@ async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
     let (interval, mut scrubs) =
         (keeper.config.flush_interval, BTreeMap::<DatabaseId, (Scrub, Instant)>::new());
     let (mut last, mut dropped) = (keeper.log.current(), BTreeMap::<DatabaseId, [Instant; 2]>::new());
+    let mut settlements = BTreeMap::new();
     let look_every = (interval / SCRUBS_PER_INTERVAL).min(5 * LOOK_EVERY);
     loop {
         keeper.env.doze(look_every).await;
@@ -102,12 +104,24 @@ async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
         });
         // Reels may be older than the horizon, as after a switch of sites, so no erasure is too old.
         scrubs.retain(|&id, _| catalog.horizon().is_some() && catalog.database(id).is_some());
+        settlements.retain(|id, _| scrubs.contains_key(id));
+        if catalog.is_undoing(SETTLEMENT)
+            && let Err(error) = Box::pin(settle::unsettle(keeper)).await
+        {
+            tracing::warn!(%error, "cannot give up the figures of final retentions yet");
+        }
         let kept = catalog.databases().filter(|_| catalog.horizon().is_some());
         for (database, due) in kept.filter_map(|it| Some((it, Scrub::new(&catalog, it)?))) {
             if scrubs.get(&database.id).is_none_or(|it| !it.0.is_as_good_as(&due)) {
                 scrubs.remove(&database.id);
             }
             let (scrub, again) = scrubs.entry(database.id).or_insert((due, Instant::now()));
+            if let Err(error) =
+                Box::pin(settle::settle(keeper, database.id, settlements.entry(database.id).or_default()))
+                    .await
+            {
+                tracing::warn!(database = %database.id, %error, "cannot keep the figures of erased rows yet");
+            }
             // The next look tries again.
             _ = scrub.look_for_unread(keeper, database.id).await;
             if scrub.busy_at.elapsed() > (interval * SCRUB_INTERVALS).max(REELS_KEPT_FOR)
@@ -446,6 +460,10 @@ impl<'a> Janitor<'a> {
         if !is_pressed && catalog.promotions().any(|it| it.from.is_some() && it.as_of > recent) {
             return Ok(None);
         }
+        // A promoted site keeps the reels that it has copied for an undelete.
+        if !is_pressed && catalog.grafts().any(|it| it.1.below < horizon.sequence) {
+            return Ok(None);
+        }
         if self.at_horizon.as_ref().is_none_or(|it| it.sequence() != horizon.sequence) {
             self.at_horizon = Some(past.catalog_after(self.at_horizon.clone(), horizon.sequence).await?);
         }
@@ -594,7 +612,14 @@ impl Terms {
         let retired = old.filter(|it| is_retired(it.table, it.delete.sequence));
         let echoes = now.echoes().take_while(|it| it.delete.sequence < oldest);
         let echoes = echoes.filter(|it| it.tables.iter().all(|&table| is_retired(table, it.delete.sequence)));
-        let expiries = now.final_expiries().filter(|it| it.sequence < oldest).map(|it| it.forget(id));
+        // A settlement goes by its expiries.
+        let settled = now.settlements().last().map(|it| it.entry).filter(|&it| it >= oldest);
+        let expiries = now
+            .final_expiries()
+            .filter(|it| it.sequence < oldest && settled < Some(it.sequence))
+            .map(|it| it.forget(id));
+        let expiries =
+            expiries.chain(now.settlements().filter(|it| it.entry < oldest).map(|it| it.forget(id)));
         let veils = now.veils().filter(|it| it.sequence < oldest).map(|it| it.lift(id));
         let fringes = now.fringes().filter(|it| it.delete.sequence < oldest).map(|it| it.forget_fringe(id));
         let intents: Vec<Intent> = retired

@@ -8,7 +8,7 @@
 //! | `restore`, `graft` | Those go beneath a copy's parts, or the rows of a deletion beneath their table's |
 //! | `janitor` | The coordinator moves the horizon, and deletes what lies behind it |
 //! | `scrub` | It takes final erasures out of what is kept |
-//! | `buckets` | It first keeps the figures that could not be computed without those rows |
+//! | `buckets`, `settle` | It first keeps the figures that could not be computed without those rows |
 //! | `loans` | It finds out which segments the copies still need |
 
 mod buckets;
@@ -19,6 +19,7 @@ mod loans;
 mod logged;
 mod restore;
 mod scrub;
+mod settle;
 mod state;
 pub mod witness;
 

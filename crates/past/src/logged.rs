@@ -1,16 +1,18 @@
 //! Reading a database's rows as they were logged, and making segments of them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::SemaphorePermit;
 use tokio::time::sleep;
-use windlass_base::{DatabaseId, Epoch, Sequence, StreamId};
-use windlass_batch::Packed;
-use windlass_catalog::{Catalog, ShardRange};
+use windlass_base::{DatabaseId, Epoch, Sequence, StreamId, TableId};
+use windlass_batch::{Packed, Row, RowsBuilder};
+use windlass_catalog::{Catalog, Shard, ShardRange};
 use windlass_cuts::{PastError, Piece, Rows, keys};
+use windlass_files::cache::StoredSegment;
 use windlass_files::{Error, STREAMED};
 use windlass_manifest::{Part, Rank};
-use windlass_segment::{Engine, Keep, Memtable};
+use windlass_segment::{Delete, Engine, Keep, Memtable};
 use windlass_stream::slot::{SlotId, directory};
 use windlass_stream::{Setback, Want, fill_gap};
 
@@ -129,6 +131,71 @@ impl<'a> Logged<'a> {
             }
         }
     }
+}
+
+/// The streams that may have rows of some shards of a database from after the first catalog, each with its first such slot.
+pub(super) fn streams_between(
+    [then, now]: [&Catalog; 2],
+    database: DatabaseId,
+    is_wanted: impl Fn(&Shard) -> bool,
+) -> Vec<(StreamId, u64)> {
+    let [former, present] = [then, now].map(|catalog| {
+        let shards =
+            catalog.database(database).into_iter().flat_map(|it| it.shards()).filter(|it| is_wanted(it));
+        let routes = shards.filter_map(|it| catalog.route(it));
+        Vec::from_iter(routes.flat_map(|it| it.earlier.iter().map(|leg| leg.0.0).chain([it.stream.0])))
+    });
+    // The streams of a range only ever rise.
+    let ids = former.into_iter().min().unwrap_or(0)..=present.into_iter().max().unwrap_or(0);
+    let open = ids.map(StreamId).filter(|&it| !then.has_closed(it));
+    open.map(|stream| (stream, then.stream(stream).map_or(0, |it| it.trimmed_to()))).collect()
+}
+
+/// What a database has logged in some streams since the state that `then` ends with, and `below` an entry.
+pub(super) struct Since<'a> {
+    pub keeper: &'a Keeper,
+    pub then: &'a Catalog,
+    pub below: Sequence,
+    pub database: DatabaseId,
+    pub streams: Vec<(StreamId, u64)>,
+}
+
+impl Since<'_> {
+    /// Segments of a table's rows in the times of `buckets`.
+    pub async fn segments(
+        self,
+        writer: (Engine, Keep),
+        table: TableId,
+        buckets: &[Delete],
+    ) -> Result<Vec<Arc<StoredSegment>>, Error> {
+        let Self { keeper, then, below, database, streams } = self;
+        let is_wanted =
+            |row: Row<'_>| row.table() == table && buckets.iter().any(|it| it.time.contains(row.time()));
+        let mut spool = Spool::after(Vec::new(), keeper, database, writer);
+        for (stream, from) in streams {
+            let mut logged = Logged::open(keeper, then, (database, stream, from), below).await?;
+            while let Some(mut pieces) = logged.next().await? {
+                pieces.retain(|it| it.stamp > then.sequence());
+                for piece in &pieces {
+                    if let Some(rows) = select(logged.rows_of(piece)?, is_wanted) {
+                        spool.add(piece.stamp, &rows).await?;
+                    }
+                    tokio::task::yield_now().await;
+                }
+            }
+        }
+        Ok(spool.finish().await?.into_iter().map(|part| keeper.handle(database, part)).collect())
+    }
+}
+
+fn select(rows: &Packed, is_wanted: impl Fn(Row<'_>) -> bool) -> Option<Packed> {
+    let (mut wanted, mut cursor) = (RowsBuilder::default(), rows.cursor());
+    while let Some((row, _)) = cursor.next_row() {
+        if is_wanted(row) {
+            wanted.push_row(row);
+        }
+    }
+    (!wanted.is_empty()).then(|| Packed::new(&wanted.finish()))
 }
 
 /// Puts rows in segments that belong to no shard. It takes its memory from that of the node's merges.

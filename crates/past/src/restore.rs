@@ -3,6 +3,7 @@
 //! Both list the parts of a past state and commit a graft. From then on the coordinator sees it through, should this node fail.
 
 mod dates;
+mod delays;
 mod figures;
 mod moment;
 pub(super) mod sealed;
@@ -15,8 +16,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 use windlass_base::{DatabaseId, Sequence, TableId};
 use windlass_catalog::records::CUTS;
 use windlass_catalog::{
-    Catalog, Change, Cut, Database, Graft, GraftKind, Intent, Original, PastChange, Refusal, RowDelete,
-    Scope, TableSchema, policy_database,
+    Catalog, Change, Cut, Database, Graft, GraftKind, Intent, Original, PastChange, Refusal, Scope,
+    TableSchema, policy_database,
 };
 use windlass_cuts::PastError;
 use windlass_cuts::keys::Kept;
@@ -24,6 +25,7 @@ use windlass_files::Error;
 use windlass_log::{CommitError, LogError};
 use windlass_scan::TimeRange;
 
+use super::graft::undelete::beside;
 use super::lists::List;
 use super::scrub::{self, unrecorded};
 use super::state::State;
@@ -80,6 +82,21 @@ impl Keeper {
         time: i64,
         name: &str,
     ) -> Result<Prepared, Unrestored> {
+        loop {
+            if let Some(prepared) = Box::pin(self.try_restore(source, table, time, name)).await? {
+                return Ok(prepared);
+            }
+        }
+    }
+
+    /// `None` if a settlement has come meanwhile, and may have freed raw rows that it counted on. No other comes once the copy exists.
+    async fn try_restore(
+        &self,
+        source: &str,
+        table: Option<&str>,
+        time: i64,
+        name: &str,
+    ) -> Result<Option<Prepared>, Unrestored> {
         let keeper = self;
         let (then, cut) = Box::pin(moment::at(keeper, source, time)).await?;
         let missing =
@@ -99,12 +116,19 @@ impl Keeper {
         let state = State { keeper, catalog: &then, database: database.id, table: only, below: cut.sequence };
         let copied = Vec::from_iter(tables.iter().map(|it| it.id));
         let mut parts = scrub::for_a_copy(keeper, &now, database.id, &copied, state.parts().await?).await?;
-        let lacking = Box::pin(figures::add_cut_buckets(&state, &copied, &mut parts)).await?;
+        let mut lacking = Box::pin(figures::add_cut_buckets(&state, &copied, &mut parts)).await?;
+        lacking.extend(Box::pin(figures::add_settled(&state, &now, &copied, &mut parts)).await?);
         let list = List { tables: copied, ..List::of(parts) };
         let graft = seed(&state, list, GraftKind::Restore).await?;
         let original = Original { database, tables, sequence: then.sequence(), as_of: time };
         let database = copy_schema(keeper, &original, &graft, name).await?;
-        Ok(Prepared { database, graft, cut, original, lacking })
+        let settled =
+            |it: &Catalog| it.database(graft.source).and_then(|it| Some(it.settlements().last()?.entry));
+        if settled(&keeper.log.current()) > settled(&now) {
+            keeper.log.commit(Change::DropDatabase { database }).await?;
+            return Ok(None);
+        }
+        Ok(Some(Prepared { database, graft, cut, original, lacking }))
     }
 
     /// The graft that takes a table's last deletion back. It may have been committed already.
@@ -123,10 +147,8 @@ impl Keeper {
         if expired.is_some_and(|cut| cut.sequence > last.sequence) {
             return Err(none());
         }
-        let of_entry = table.undoable_deletes().filter(|it| it.sequence == last.sequence);
-        let (deletes, mut others): (Vec<RowDelete>, Vec<_>) = of_entry.partition(|it| it.nonce == last.nonce);
         let (then, _) = keeper.past().catalog_at(Sequence(last.sequence.0 - 1), None).await?;
-        others.extend(then.database(database).into_iter().flat_map(|it| it.rules(table.id).deletes.clone()));
+        let (deletes, others) = beside(&last, table.undoable_deletes(), &then, (database, table.id));
         let state = State { keeper, catalog: &then, database, table: Some(table.id), below: last.sequence };
         let list = List { deletes: others, ..List::of(state.parts().await?) };
         Ok(seed(&state, list, GraftKind::Undelete { table: table.id, deletes }).await?)

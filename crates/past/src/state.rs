@@ -34,7 +34,20 @@ impl State<'_> {
         self.keeper.while_member(Box::pin(self.gather())).await?
     }
 
+    /// The parts that its manifests list, and for each stream the first slot that may hold other rows.
+    pub async fn listed(&self) -> Result<(Vec<Part>, BTreeMap<StreamId, u64>), Error> {
+        let (parts, places) = self.manifests().await?;
+        Ok((parts, self.first_slots(&places)))
+    }
+
     async fn gather(&self) -> Result<Vec<Part>, Error> {
+        let (listed, places) = self.manifests().await?;
+        let mut parts = self.replay(&places, listed).await?;
+        parts.retain(|part| self.table.is_none_or(|table| part.summary.tables.contains(&table)));
+        Ok(parts)
+    }
+
+    async fn manifests(&self) -> Result<(Vec<Part>, Vec<(&Shard, Places)>), Error> {
         let found = self.catalog.database(self.database).ok_or(PastError::Gone)?;
         let shards = self.table.map_or(found.shards(), |table| found.shards_of_table(table));
         let reads =
@@ -54,9 +67,7 @@ impl State<'_> {
         }
         let mut manifests = manifests.into_iter();
         let whole = manifests.next().and_then(|first| manifests.try_fold(first, Manifest::union));
-        let mut parts = self.replay(&places, whole.expect("the shards of a table adjoin").parts).await?;
-        parts.retain(|part| self.table.is_none_or(|table| part.summary.tables.contains(&table)));
-        Ok(parts)
+        Ok((whole.expect("the shards of a table adjoin").parts, places))
     }
 
     /// Adds segments for the rows from the shards' places on. Each stream is read once for all of them.

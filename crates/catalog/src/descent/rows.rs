@@ -35,6 +35,7 @@ impl Catalog {
     /// A row whose state is no setting of its own gets an arm here.
     fn obstacles_of(&self, &RecordType { id, feature, .. }: &RecordType, undo: Undo) -> Vec<String> {
         match (id, undo) {
+            (records::SETTLEMENT, _) => self.rollups_sealed_early().collect(),
             (_, Undo::Clearing(step)) => self.settings_in_the_way(id, feature, step),
             (_, Undo::Never) => vec![format!("{feature} cannot be undone")],
             (_, Undo::Nothing | Undo::Waiting | Undo::Rewriting) => Vec::new(),
@@ -61,6 +62,19 @@ impl Catalog {
             }
             (_, Undo::Nothing | Undo::Clearing(_) | Undo::Never) => Vec::new(),
         }
+    }
+
+    /// Older releases would destroy the raw rows of their last final bucket.
+    fn rollups_sealed_early(&self) -> impl Iterator<Item = String> {
+        self.databases().flat_map(|database| {
+            database.rollups().iter().filter(|it| it.is_sealed_early()).map(|rollup| {
+                format!(
+                    "the restored database '{}' has a bucket of the rollup '{}' that `retain --now` has erased in part, \
+                     which `windlass rollup drop --now` clears, as does a retention that the whole bucket has passed",
+                    database.name, rollup.terms.name
+                )
+            })
+        })
     }
 
     fn rows_above(&self, to: Level) -> impl Iterator<Item = (&'static RecordType, Undo)> {

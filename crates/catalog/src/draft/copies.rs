@@ -3,7 +3,7 @@
 use windlass_base::{ColumnId, ColumnKind, DatabaseId, TableId};
 
 use super::{Draft, Step, within};
-use crate::records::{CREATE_TABLE, PutRollup, SetRules};
+use crate::records::{CREATE_TABLE, PutRollup, SETTLEMENT, SetRules};
 use crate::schema::MAX_COLUMN_IDS;
 use crate::wire::Wire;
 use crate::{Borrower, DatabaseCopy, PartState, Records, Refusal, Scope, TableRules, TableSchema};
@@ -90,6 +90,11 @@ impl Draft<'_> {
         let (found, scope) = (self.database(database)?, Scope::Database(database));
         if !found.expiries.is_empty() || !found.rollups().is_empty() {
             return Ok(());
+        }
+        if copy.rollups.iter().any(|it| it.is_sealed_early()) {
+            self.catalog
+                .require("a copy of a bucket that is erased in part", SETTLEMENT.level())
+                .map_err(Refusal::Gated)?;
         }
         let own = found.tables_with_rules().filter(|(_, rules)| rules.retention.is_some());
         let own: Vec<_> = own.map(|(table, _)| table).collect();

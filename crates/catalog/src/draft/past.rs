@@ -8,11 +8,11 @@ use crate::past::{
     HORIZON, LAST_CUT, LAST_ERASURE, LAST_GIVEN_UP, LAST_SHORTENING, SETBACKS, setting, tombstone,
     undoable_note,
 };
-use crate::records::{CUTS, SetRules, TOLD_AT_END};
+use crate::records::{CUTS, SETTLEMENT, SetRules, TOLD_AT_END};
 use crate::wire::Wire;
 use crate::{
     Borrower, Change, Cut, Database, Final, FinalExpiry, Graft, GraftKind, PastChange, Record, Refusal,
-    RollupChange, RowDelete, Scope,
+    RollupChange, RowDelete, Scope, Settlement,
 };
 
 /// Each deletion takes away this many notes of those that can no longer be undone.
@@ -56,6 +56,7 @@ impl Draft<'_> {
             PastChange::Graft { database, ref graft } => self.graft(database, graft),
             PastChange::EndGrafts { database, through } => self.end_grafts(database, through),
             PastChange::NoUndoSince { entry } => self.check_no_undo_since(entry),
+            PastChange::Settle { database, ref settlement } => self.settle(database, settlement),
         }
     }
 
@@ -212,6 +213,9 @@ impl Draft<'_> {
                 now,
             );
             self.put_all(&Vec::from_iter(erased.iter().map(|it| it.record(database))))?;
+            let awaits_rollups =
+                !erased.is_empty() && !old.rollups().is_empty() && self.catalog.level() >= SETTLEMENT.level();
+            self.put_all(old.hold(self.catalog.sequence).filter(|_| awaits_rollups).as_slice())?;
             erased.first().map_or(Ok(()), |it| self.veil_namesakes(database, table, it.before))?;
         } else {
             make(self)?;
@@ -254,6 +258,19 @@ impl Draft<'_> {
         let start = self.records.len();
         Graft { since: self.catalog.sequence, ..graft.clone() }.record(database).put(&mut self.records);
         self.apply_from(start);
+        Ok(())
+    }
+
+    fn settle(&mut self, database: DatabaseId, settlement: &Settlement) -> Step {
+        let found = self.database(database)?;
+        if self.catalog.is_past_being_read(database) {
+            return Err(Refusal::Invalid("a restore or an undelete is reading that past".into()).into());
+        } else if found.due_settlement(self.catalog.sequence).is_some() {
+            // It is as large as the rollups, and so may be larger than a value.
+            let start = self.records.len();
+            settlement.record(database).put(&mut self.records);
+            self.apply_from(start);
+        }
         Ok(())
     }
 

@@ -38,6 +38,7 @@ pub(super) fn relies_on_a_flush(change: &Change) -> bool {
             | PastChange::CopyTable { .. }
             | PastChange::CopyDatabase { .. }
             | PastChange::NoUndoSince { .. }
+            | PastChange::Settle { .. }
             | PastChange::Graft { .. } => false,
         },
         EnsureDatabase { .. }

@@ -44,7 +44,8 @@ impl Draft<'_> {
                 let sequence = self.catalog.sequence;
                 self.edit_rollups(&database, |rollup| {
                     if rollup.awaits_seal() && rollup.closed_at <= through && database.is_whole_at(through) {
-                        (rollup.sealed, rollup.sealed_at) = (rollup.closed.clone(), sequence);
+                        rollup.sealed.raise_to(&rollup.closed);
+                        rollup.sealed_at = sequence;
                     }
                 })
             }

@@ -66,6 +66,12 @@ impl Database {
 }
 
 impl Catalog {
+    /// Whether a restore or an undelete has begun to take rows out of a database's past, and has not ended.
+    pub fn is_past_being_read(&self, database: DatabaseId) -> bool {
+        self.grafts().any(|it| it.1.source == database)
+            || self.borrowers_of(database).any(|copy| !copy.is_whole_at(self.sequence))
+    }
+
     /// The databases that may list segments in the folder of `lender`, which may have been dropped.
     pub fn borrowers_of(&self, lender: DatabaseId) -> impl Iterator<Item = &Arc<Database>> {
         self.databases().filter(move |it| it.borrower().is_some_and(|it| it.lenders.contains(&lender)))
@@ -262,7 +268,24 @@ impl Original {
             }
             expiries.push(expiry);
         }
+        rollups.iter_mut().for_each(|rollup| self.seal_settled(source, first, rollup));
         DatabaseCopy { retention: then.shown_retention(), expiries, rollups, as_of: self.as_of }
+    }
+
+    /// Makes the buckets of a copy's rollup final whose raw rows a settlement has freed.
+    fn seal_settled(&self, source: &Database, first: TableId, rollup: &mut Rollup) {
+        let settled = |schema: &TableSchema| source.unsettled_from(rollup.id, schema.id);
+        let inherits = |(schema, table): &(&Arc<TableSchema>, TableId)| {
+            self.database.rules(schema.id).retention.is_none()
+                && rollup.covers(*table)
+                && rollup.closed.own.binary_search_by_key(table, |own| own.0).is_err()
+        };
+        let shared =
+            self.renumbered(first).filter(inherits).map(|it| settled(it.0)).min().unwrap_or(i64::MIN);
+        let each = self.renumbered(first).map(|(schema, table)| (table, settled(schema)));
+        let is_known = |table| rollup.closed.of(table) != rollup.closed.shared || rollup.covers(table);
+        let own = Vec::from_iter(each.filter(|&(table, time)| time != shared && is_known(table)));
+        rollup.sealed.raise_to(&Horizon { shared, own });
     }
 }
 

@@ -114,7 +114,10 @@ impl FinalExpiry {
     /// over from them. Until then they are merged into later objects, where no other row is as old.
     pub fn frees_before(&self, database: &Database, table: TableId, stamp: Sequence) -> Option<i64> {
         let older = database.rollups_of(table).filter(|it| it.since <= self.sequence);
-        let taken_over = older.map(|it| self.taken_over_by(it, table).min(self.before)).min();
+        let taken_over = match database.holds_back(self) {
+            true => database.settled_before(self, table),
+            false => older.map(|it| self.taken_over_by(it, table).min(self.before)).min(),
+        };
         taken_over.or((stamp < self.sequence).then_some(self.before)).filter(|_| self.covers(table))
     }
 
@@ -136,11 +139,13 @@ impl FinalExpiry {
     /// It changes whenever [`Self::frees_before`] has moved on.
     pub fn progress<'a>(&'a self, database: &'a Database) -> impl Iterator<Item = i64> {
         let table = if self.is_of_one() { self.tables[0] } else { TableId(u32::MAX) };
-        database.rollups().iter().flat_map(move |rollup| {
+        let settled = database.settlements().last().map(|it| it.entry.0 as i64);
+        let sealed = database.rollups().iter().flat_map(move |rollup| {
             let own =
                 rollup.sealed.own.iter().map(|own| own.0).filter(move |&it| it != table && self.covers(it));
             own.chain([table]).map(move |it| self.taken_over_by(rollup, it))
-        })
+        });
+        sealed.chain(settled)
     }
 
     pub(super) fn is_of_one(&self) -> bool {
@@ -215,6 +220,7 @@ impl Database {
     /// No object that is stamped this or later holds anything that was destroyed at once.
     pub fn erased_below(&self) -> Option<Sequence> {
         let (last, sealed) = (self.last_erasure()?, self.rollups().iter().map(|it| it.sealed_at).max());
+        let sealed = sealed.max(self.settlements().last().map(|it| it.entry));
         sealed.filter(|_| self.final_expiries().next().is_some()).max(Some(last))
     }
 

@@ -7,6 +7,8 @@ mod failed;
 mod last_write;
 mod late_cut;
 mod offers;
+mod settlement;
+mod writes;
 
 use bytes::Bytes;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId, Sequence, TableId};
@@ -17,6 +19,8 @@ pub(crate) use self::echo::Echo;
 pub use self::expiry::FinalExpiry;
 pub(crate) use self::failed::fallen_short;
 pub use self::last_write::LastWrite;
+pub use self::settlement::Settlement;
+pub use self::writes::Writes;
 use crate::records::{CUTS, GRAFT, UNDOABLE_DELETE};
 use crate::wire::Wire;
 use crate::{
@@ -130,6 +134,11 @@ pub enum PastChange {
     NoUndoSince {
         entry: Sequence,
     },
+    /// Refused while a restore or an undelete is reading the database's past, since that counts on the raw rows.
+    Settle {
+        database: DatabaseId,
+        settlement: Settlement,
+    },
 }
 
 wire_struct!(Cut { sequence, time });
@@ -147,6 +156,7 @@ wire_enum!(PastChange {
     8 => Graft { database, graft },
     9 => EndGrafts { database, through },
     10 => NoUndoSince { entry },
+    11 => Settle { database, settlement },
 });
 
 impl From<PastChange> for Change {
@@ -176,7 +186,11 @@ impl PastChange {
     pub(crate) fn undoes(&self) -> bool {
         !matches!(
             self,
-            Self::BeginCopy { .. } | Self::CopyTable { .. } | Self::CopyDatabase { .. } | Self::Graft { .. }
+            Self::BeginCopy { .. }
+                | Self::CopyTable { .. }
+                | Self::CopyDatabase { .. }
+                | Self::Graft { .. }
+                | Self::Settle { .. }
         )
     }
 }

@@ -188,9 +188,9 @@ registry! {
     95 NO_OWNER_WALS   Format                  "shards that list no WAL of an owner" => Undo::Waiting;
     96 SIGNED_BATCHES  Format                  "batches that name their token" => Undo::Waiting;
     97 SHARED_TYPES    Format                  "sharing a statement's description" => Undo::Waiting;
-    98 FINAL_BUCKET    Format                  "a final bucket with raw rows" => Undo::Waiting;
+    98 SETTLEMENT      Setting                 "figures that are kept for a final retention" => Undo::Waiting;
     99 LITERAL_DROP    Format                  "a final drop by a field's literal name" => Undo::Waiting;
-    100 EXACT_MEANS    Format                  "rollups that keep a mean's remainder" => Undo::Waiting;
+    100 EXACT_MEANS    Format                  "rollups that keep a mean's remainder" => Undo::Nothing;
     101 LASTING_MARKER Format                  "markers that outlast the undo window" => Undo::Waiting;
     102 WHOLE_UNDELETE Format                  "an undelete that shows in one entry" => Undo::Waiting;
     103 LINEAGES       Format                  "stranded rows that trace their fields" => Undo::Waiting;
@@ -245,6 +245,8 @@ pub const TOLD_AT_END: RecordId = RecordId(32_802);
 pub const LATE_CUT: RecordId = RecordId(32_803);
 /// The ID of what a statement was to erase, at a promoted site.
 pub const SOUGHT: RecordId = RecordId(32_820);
+/// A cut that was stored long after its date, or a stretch of entries in which any cut may have been late.
+pub const HELD_UP_CUT: RecordId = RecordId(32_845);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -335,6 +337,12 @@ pub const NOTES: &[RecordType] = &[
     },
     RecordType { id: LATE_CUT, name: "LATE_CUT", class: Class::Note, feature: "a cut that came late" },
     RecordType { id: SOUGHT, name: "SOUGHT", class: Class::Note, feature: "what a statement was to erase" },
+    RecordType {
+        id: HELD_UP_CUT,
+        name: "HELD_UP_CUT",
+        class: Class::Note,
+        feature: "a cut that was held up",
+    },
 ];
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.

@@ -396,6 +396,24 @@ fn release_0_9_0() -> History {
     };
     commit(&mut model, ensure("wind", "turbine", &[("site", ColumnKind::Tag), ("kw", ColumnKind::Float)]));
     commit(&mut model, Change::Raise { level, despite_hold: true });
+    let (database, every, now) = (DatabaseId(1), Duration::from_secs(60), 7_230_000_000_000);
+    let terms =
+        windlass_catalog::RollupTerms { name: "r".into(), every, tables: Vec::new(), retention: None };
+    let of_rollups = |change| Change::Rollup { database, change };
+    for change in [
+        PastChange::Cut { time: 5, after: Sequence(0) }.into(),
+        of_rollups(windlass_catalog::RollupChange::Create { terms, now }),
+        Change::SetRetention { database, table: None, retention: Some(60 * every), now },
+        of_rollups(windlass_catalog::RollupChange::Close { now }),
+        of_rollups(windlass_catalog::RollupChange::Seal { through: Sequence(u64::MAX) }),
+    ] {
+        commit(&mut model, change);
+    }
+    let settlement =
+        model.catalog.database(database).unwrap().due_settlement(model.catalog.sequence()).unwrap();
+    commit(&mut model, PastChange::Settle { database, settlement }.into());
+    let landing = model.catalog.note_landing(model.catalog.horizon().unwrap().sequence, 9).unwrap();
+    commit(&mut model, landing);
     History { release: "0.9.0", level, model, changes, refusals: Vec::new() }
 }
 

@@ -3,13 +3,12 @@
 //! Earlier buckets were final by then, and come back as the past has them. Later ones follow the raw rows that come back.
 //! For those in between, neither the past's figures nor the present's need be whole, and the raw rows may be destroyed. So
 //! they are computed from the past's raw rows, and from all that has been logged since. Where a final retention has erased
-//! all that, the past's figures come back too.
+//! all that, a [settlement](crate::settle) has done so ahead, and the past's figures come back too.
 
 use std::sync::Arc;
 
-use windlass_base::{Sequence, StreamId};
-use windlass_batch::{Packed, Row, RowsBuilder};
-use windlass_catalog::Catalog;
+use windlass_base::Sequence;
+use windlass_catalog::{Catalog, Graft, GraftKind, Shard};
 use windlass_cuts::PastError;
 use windlass_files::Error;
 use windlass_files::cache::StoredSegment;
@@ -20,17 +19,20 @@ use windlass_segment::{Delete, Engine, Erasures, RollupRules};
 
 use super::undelete::Undelete;
 use crate::buckets::{CutBuckets, Extracts};
-use crate::logged::{Logged, Spool};
+use crate::lists::StandIns;
+use crate::logged::{Since, streams_between};
+use crate::settle;
+use crate::state::State;
 
 impl Undelete<'_> {
     /// The segments go `beneath` the shard's own, and `above` them.
     pub(super) async fn write_figures(
         &self,
         mut past: Vec<Part>,
-        below: Sequence,
+        graft: &Graft,
         [beneath, above]: [&mut Vec<Part>; 2],
     ) -> Result<(), Error> {
-        let Self { keeper, stock, database, table, .. } = *self;
+        let (&Self { keeper, stock, database, table, .. }, below) = (self, graft.below);
         if database.sealed_at(table) < below && !database.rollups_of(table).any(|it| it.awaits_seal()) {
             return Ok(());
         }
@@ -41,6 +43,10 @@ impl Undelete<'_> {
         let rollups = Vec::from_iter(self.erased.rollups.iter().map(|&it| self.as_of(&then, it)));
         // If some of those are lacking, the others are computed all the same.
         let cut = Box::pin(self.write_cut_buckets(&then, &rollups, beneath)).await;
+        let cut = match (Box::pin(self.write_settled(&then, graft, above)).await, cut) {
+            (Err(passing), _) | (_, Err(passing)) if !passing.is_lasting() => return Err(passing),
+            (settled, cut) => settled.and(cut),
+        };
         let buckets = Vec::from_iter(rollups.iter().map(|&it| self.closed_buckets(it)));
         past.retain(|part| part.summary.rollup.is_none());
         let mut raw = self.holding(past, &buckets.concat()).await?;
@@ -65,6 +71,28 @@ impl Undelete<'_> {
             }
         }
         cut
+    }
+
+    /// The figures that settlements have kept for it.
+    async fn write_settled(
+        &self,
+        then: &Catalog,
+        graft: &Graft,
+        outputs: &mut Vec<Part>,
+    ) -> Result<(), Error> {
+        let Self { keeper, stock, database, table, .. } = *self;
+        let GraftKind::Undelete { deletes, .. } = &graft.kind else { return Ok(()) };
+        let state =
+            State { keeper, catalog: then, database: database.id, table: Some(table), below: graft.below };
+        let (kept, lack) = settle::undeletes::figures(&state, database, (table, deletes)).await?;
+        if !kept.is_empty() {
+            let (engine, rank) = (self.engine(self.erased.clone()), stock.next_rank());
+            for part in StandIns::of(keeper, database.id).await?.apply(keeper, database.id, kept).await? {
+                let (_turn, inputs) = (keeper.turns.wait().await, [keeper.handle(database.id, part)]);
+                outputs.extend(stock.merge((&engine, self.keep.clone()), &inputs, rank).await?);
+            }
+        }
+        lack.map_or(Ok(()), Err)
     }
 
     /// The past's figures of the buckets that other deletions have cut, and that `rollups` do not compute anew.
@@ -100,25 +128,24 @@ impl Undelete<'_> {
     /// A rollup that follows the raw rows from where the past has them all.
     fn as_of(&self, then: &Catalog, rules: RollupRules) -> RollupRules {
         let rollup = then.database(self.database.id).and_then(|it| it.rollup(rules.id));
-        let erased = self.database.final_expiries_since(self.table, rules.since);
+        let erased = self
+            .database
+            .final_expiries_since(self.table, rules.since)
+            .filter(|it| !self.database.holds_back(it));
         let last_erased = erased.map(|it| rules.bucket_of(it.before.saturating_sub(1)).max);
         let firsts = last_erased
             .map(|last| last.saturating_add(1))
+            .chain([self.database.unsettled_from(rules.id, self.table)])
             .chain(rollup.map(|it| it.follows_from(self.table)));
         RollupRules { follows_from: firsts.max().unwrap_or(i64::MIN), ..rules }
     }
 
     /// Names all rows of the buckets that a rollup follows, that the deletions reach into and that no line can enter any more.
     fn closed_buckets(&self, rules: RollupRules) -> Vec<Delete> {
-        let open = rules.bucket_of(self.database.open_from(Some(self.table))).min;
+        let open = rules.bucket_of(self.database.takes_lines_from(Some(self.table))).min;
         let closed =
             open.checked_sub(1).map_or(TimeRange::EMPTY, |max| TimeRange { min: rules.follows_from, max });
-        let widened = |it: &Delete| Delete {
-            sequence: Sequence(u64::MAX),
-            time: rules.outward(it.time).intersect(closed),
-            tags: it.tags.clone(),
-        };
-        self.taken.iter().map(widened).filter(|it| !it.time.is_empty()).collect()
+        whole_buckets(rules, &self.taken, closed)
     }
 
     /// If the shard has nothing in these buckets, no row has been written there since, which spares reading all that was.
@@ -136,40 +163,21 @@ impl Undelete<'_> {
         engine: &Engine,
         buckets: &[Delete],
     ) -> Result<Vec<Arc<StoredSegment>>, Error> {
-        let (keeper, id, shard) = (self.keeper, self.database.id, self.stock.shard());
-        let is_wanted =
-            |row: Row<'_>| row.table() == self.table && buckets.iter().any(|it| it.time.contains(row.time()));
-        // The streams of a range only ever rise.
-        let former = then.database(id).into_iter().flat_map(|it| it.shards_of_table(self.table));
-        let first = former
-            .filter(|it| it.range.overlaps(&shard.range))
-            .filter_map(|it| Some(then.route(it)?.stream))
-            .min();
-        let (first, last) = first.zip(self.catalog.route(shard)).ok_or(PastError::Gone)?;
-        let mut spool = Spool::after(Vec::new(), keeper, id, (engine.clone(), self.keep.clone()));
-        for stream in (first.0..=last.stream.0).map(StreamId).filter(|&it| !then.has_closed(it)) {
-            let from = then.stream(stream).map_or(0, |it| it.trimmed_to());
-            let mut logged = Logged::open(keeper, then, (id, stream, from), self.catalog.sequence()).await?;
-            while let Some(mut pieces) = logged.next().await? {
-                pieces.retain(|it| it.stamp > then.sequence() && it.range.overlaps(&shard.range));
-                for piece in &pieces {
-                    if let Some(rows) = select(logged.rows_of(piece)?, is_wanted) {
-                        spool.add(piece.stamp, &rows).await?;
-                    }
-                    tokio::task::yield_now().await;
-                }
-            }
-        }
-        Ok(spool.finish().await?.into_iter().map(|part| keeper.handle(id, part)).collect())
+        let (keeper, database, shard) = (self.keeper, self.database.id, self.stock.shard());
+        // Positions of different orders cannot be compared.
+        let is_near = |it: &Shard| it.order.id() != shard.order.id() || it.range.overlaps(&shard.range);
+        let streams = streams_between([then, self.catalog], database, is_near);
+        let since = Since { keeper, then, below: self.catalog.sequence(), database, streams };
+        since.segments((engine.clone(), self.keep.clone()), self.table, buckets).await
     }
 }
 
-fn select(rows: &Packed, is_wanted: impl Fn(Row<'_>) -> bool) -> Option<Packed> {
-    let (mut wanted, mut cursor) = (RowsBuilder::default(), rows.cursor());
-    while let Some((row, _)) = cursor.next_row() {
-        if is_wanted(row) {
-            wanted.push_row(row);
-        }
-    }
-    (!wanted.is_empty()).then(|| Packed::new(&wanted.finish()))
+/// Names all rows of the buckets `within` some times that some deletions reach into.
+pub(crate) fn whole_buckets(rules: RollupRules, deletes: &[Delete], within: TimeRange) -> Vec<Delete> {
+    let widened = |it: &Delete| Delete {
+        sequence: Sequence(u64::MAX),
+        time: rules.outward(it.time).intersect(within),
+        tags: it.tags.clone(),
+    };
+    deletes.iter().map(widened).filter(|it| !it.time.is_empty()).collect()
 }

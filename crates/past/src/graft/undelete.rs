@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use windlass_base::TableId;
+use windlass_base::{DatabaseId, TableId};
 use windlass_catalog::{Catalog, Database, Graft, RowDelete};
 use windlass_cuts::PastError;
 use windlass_files::cache::StoredSegment;
@@ -44,12 +44,7 @@ impl<'a> Undelete<'a> {
         taken: &[RowDelete],
         others: &'a [RowDelete],
     ) -> Self {
-        let mut erased = (erasures(catalog, database.id, keeper.clock.for_destroying()).of_table)(table);
-        // While the graft is pending, each of these is among `others`, is final or has been taken back.
-        let in_force = Vec::from_iter(database.rules(table).deletes.iter().map(delete));
-        erased.deletes.retain(|it| !in_force.contains(it));
-        erased.deletes.extend(database.finals_of(table).iter().map(delete));
-        erased.deletes.extend(others.iter().map(delete));
+        let erased = erased_but_for(catalog, database, table, others, keeper.clock.for_destroying());
         let shard = stock.shard().clone();
         let keep: Keep = Arc::new(move |other| shard.places(other).filter(|_| other == table));
         Self {
@@ -70,7 +65,7 @@ impl<'a> Undelete<'a> {
         let (mut rows, mut figures) = (Vec::new(), Vec::new());
         let write = async {
             self.write_rows(past.clone(), &mut rows).await?;
-            match Box::pin(self.write_figures(past, graft.below, [&mut rows, &mut figures])).await {
+            match Box::pin(self.write_figures(past, graft, [&mut rows, &mut figures])).await {
                 // No backup has a reel, so the rows must not wait for one.
                 Err(error) if error.is_lasting() => self.fall_short(graft, error).await,
                 written => written,
@@ -155,6 +150,36 @@ impl<'a> Undelete<'a> {
             Arc::new(move |other| if other == table { erasures.clone() } else { Erasures::default() });
         self.keeper.engine.erasing(Erase { sequence, of_table }).writing(segment_format(self.catalog))
     }
+}
+
+/// Of a table's deletions that can be taken back, those of the `last` one's statement, and the others that the rows from
+/// before it are subject to. `then` is the catalog before it.
+pub(crate) fn beside(
+    last: &RowDelete,
+    undoable: impl Iterator<Item = RowDelete>,
+    then: &Catalog,
+    (database, table): (DatabaseId, TableId),
+) -> (Vec<RowDelete>, Vec<RowDelete>) {
+    let of_entry = undoable.filter(|it| it.sequence == last.sequence);
+    let (deletes, mut others): (Vec<_>, Vec<_>) = of_entry.partition(|it| it.nonce == last.nonce);
+    others.extend(then.database(database).into_iter().flat_map(|it| it.rules(table).deletes.clone()));
+    (deletes, others)
+}
+
+/// What stays erased at the time `now` if a deletion is taken back, and all later ones that are not final.
+pub(crate) fn erased_but_for(
+    catalog: &Catalog,
+    database: &Database,
+    table: TableId,
+    others: &[RowDelete],
+    now: i64,
+) -> Erasures {
+    let mut erased = (erasures(catalog, database.id, now).of_table)(table);
+    // Each of these is among `others`, is final or is taken back.
+    let in_force = Vec::from_iter(database.rules(table).deletes.iter().map(delete));
+    erased.deletes.retain(|it| !in_force.contains(it));
+    erased.deletes.extend(database.finals_of(table).iter().chain(others).map(delete));
+    erased
 }
 
 /// Divides one layer's segments into runs, each of which one merge takes.

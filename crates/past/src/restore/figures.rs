@@ -1,18 +1,21 @@
-//! The figures that a copy could not compute by itself: those of [cut buckets](crate::buckets).
+//! The figures that a copy could not compute by itself: those that are [settled](crate::settle), and of [cut buckets](crate::buckets).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use windlass_base::{Epoch, TableId};
+use windlass_catalog::Catalog;
+use windlass_cuts::PastError;
 use windlass_files::Error;
 use windlass_files::erase::erasures;
 use windlass_files::merging::explain;
 use windlass_manifest::{Part, Rank};
-use windlass_segment::Keep;
+use windlass_segment::{Built, Keep};
 
 use crate::buckets::{CutBuckets, Extracts};
-use crate::lists;
+use crate::lists::{self, StandIns};
 use crate::state::State;
+use crate::{scrub, settle};
 
 /// Adds segments with them to the `parts` that some `tables` have in a state. It does so while their raw rows are still
 /// there too, since the scrub may come before the graft. Returns the names of the rollups that may lack some for good.
@@ -57,6 +60,30 @@ pub(super) async fn add_cut_buckets(
                     }
                 }
             }
+        }
+    }
+    Ok(lacking)
+}
+
+/// The same for the figures that the settlements of the catalog `now` have kept. They go above all others.
+pub(super) async fn add_settled(
+    state: &State<'_>,
+    now: &Arc<Catalog>,
+    tables: &[TableId],
+    parts: &mut Vec<Part>,
+) -> Result<BTreeSet<Arc<str>>, Error> {
+    let Some(database) = now.database(state.database) else { return Ok(BTreeSet::new()) };
+    let (kept, lacking) = settle::states::figures(state, tables, database).await?;
+    if !kept.is_empty() {
+        let rank = parts.iter().map(|it| it.rank).fold(Rank::NONE, Rank::max).next(Epoch(0));
+        let (keeper, id) = (state.keeper, database.id);
+        let clean = scrub::for_a_copy(keeper, now, id, tables, kept).await?;
+        // A segment's rank is in its key, so each is stored once more.
+        for part in StandIns::of(keeper, id).await?.apply(keeper, id, clean).await? {
+            let key = part.file().key(id);
+            let bytes =
+                keeper.bucket.segments().get(&key).await?.ok_or_else(|| PastError::missing(&key))?.body;
+            parts.push(lists::store(keeper, id, Built { bytes, summary: part.summary }, rank).await?);
         }
     }
     Ok(lacking)

@@ -11,18 +11,17 @@ use windlass_cuts::{CUT_EVERY, Lull, PastError};
 use windlass_files::Error;
 use windlass_log::LogError;
 
-use super::{Unrestored, dates, earliest, keeping, sealed};
+use super::{Unrestored, dates, delays, earliest, keeping, sealed};
 use crate::Keeper;
-use crate::logged::Logged;
 
 /// How long a restore waits for a cut after its time. The coordinator's clock may be some seconds behind.
 const MOST_AHEAD: Duration = Duration::from_secs(8);
 /// A cut may follow the one before it by this much, and a state may hold what was sent this much after its time.
-const MARGIN: i64 = 1_000_000_000;
+pub(super) const MARGIN: i64 = 1_000_000_000;
 /// A writer has noted that a cut was late within this of that cut.
-const NOTED_WITHIN: i64 = 2 * MARGIN;
+pub(super) const NOTED_WITHIN: i64 = 2 * MARGIN;
 /// A cluster that makes cuts seals a dead writer out well within this.
-const SEALED_WITHIN: i64 = 300 * MARGIN;
+pub(super) const SEALED_WITHIN: i64 = 300 * MARGIN;
 
 /// The catalog at the wall time `time`, and the entry below which the slots of the database `name` were stamped by then.
 /// That is the catalog's last entry, or the next.
@@ -39,6 +38,7 @@ pub(super) async fn at(keeper: &Keeper, name: &str, time: i64) -> Result<(Arc<Ca
     let lull = past.lull_after(&catalog, cut, time).await?;
     let last = lull.as_ref().map_or(cut, |it| it.last);
     let (then, _) = past.catalog_at(last.sequence, None).await?;
+    Box::pin(delays::check_landing(keeper, &then, name, cut, time)).await?;
     let Some(lull) = lull else { return Ok((then, last)) };
     let Some(database) = then.database_meant(name).map(|it| it.id) else {
         let is_new =
@@ -51,6 +51,7 @@ pub(super) async fn at(keeper: &Keeper, name: &str, time: i64) -> Result<(Arc<Ca
         with_uncut_writes(keeper, then.clone(), database, (cut, &lull), time).await?;
     Box::pin(check_for_late_orders(keeper, &state, name, (cut, &lull))).await?;
     if !is_whole {
+        Box::pin(delays::check_slots(keeper, &then, database, (below.sequence, &lull), time)).await?;
         let lacks_rows = has_rows(keeper, &then, database, below.sequence..lull.next.sequence);
         Box::pin(check_for_late_cut(keeper, (cut, &lull), time, lacks_rows)).await?;
     }
@@ -95,7 +96,8 @@ async fn check_for_late_orders(
     let [had, has] = [state, &later].map(|catalog| {
         catalog.database_meant(name).map(|it| (it.id, it.invalidated, Vec::from_iter(it.grafts())))
     });
-    let since = keeper.log.current().cut_owed_since(cut.sequence).map_or(since, |rows| rows.min(since));
+    let since =
+        keeper.log.current().cut_owed_since(cut.sequence).map_or(since, |rows| rows.max(cut.time).min(since));
     if had == has { Ok(()) } else { Err(Unrestored::Uncut([since.saturating_add(MARGIN), lull.end])) }
 }
 
@@ -107,7 +109,9 @@ async fn check_for_late_cut(
     lacks_writes: impl Future<Output = Result<bool, Error>>,
 ) -> Result<(), Unrestored> {
     let last_whole = |now: Arc<Catalog>| {
-        now.cut_owed_since(cut.sequence).map(|since| since.saturating_add(MARGIN)).filter(|&it| it < time)
+        now.cut_owed_since(cut.sequence)
+            .map(|since| if since == i64::MIN { cut.time } else { since }.saturating_add(MARGIN))
+            .filter(|&it| it < time)
     };
     let age = keeper.clock.for_cuts().saturating_sub(lull.end).clamp(0, NOTED_WITHIN);
     let noted_by = Instant::now() + Duration::from_nanos((NOTED_WITHIN - age).unsigned_abs());
@@ -190,13 +194,5 @@ async fn has_rows(
     database: DatabaseId,
     stamps: Range<Sequence>,
 ) -> Result<bool, Error> {
-    for (stream, from) in Vec::from_iter(cut.streams_of(database).map(|it| (it.id, it.trimmed_to()))) {
-        let mut logged = Logged::open(keeper, cut, (database, stream, from), stamps.end).await?;
-        while let Some(pieces) = logged.next().await? {
-            if pieces.iter().any(|it| it.stamp >= stamps.start) {
-                return Ok(true);
-            }
-        }
-    }
-    Ok(false)
+    Ok(!delays::first_slots(keeper, cut, database, stamps).await?.is_empty())
 }

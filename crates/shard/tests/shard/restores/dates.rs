@@ -92,3 +92,39 @@ async fn cuts_by_clocks_that_were_behind_end_no_window_and_pass_for_no_earlier_t
         cluster.env.cancel();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_cut_that_was_held_up_passes_for_no_time_before_the_rows_that_it_took_along() {
+    for has_room_for_notes in [true, false] {
+        let (cluster, [a, _b], table) = scene(config()).await;
+        let quiet = cluster.table("quiet", &a).await;
+        cluster.write(quiet, &[(1, 1, 1)]).await;
+        let (before, catalog) = (cluster.moment().await, cluster.client.log.current());
+        let first = catalog.horizon().unwrap().sequence;
+        let others =
+            (0..4096).flat_map(|it| [catalog.note_landing(first, it), catalog.note_late_cut(first, it)]);
+        if !has_room_for_notes {
+            cluster.commit_all(others.flatten().collect()).await;
+        }
+        pass(5).await;
+        cluster.client.link.hold("put catalog/");
+        cluster.write(table, &[(1, 1, 1)]).await;
+        let between = cluster.moment().await;
+        pass(2).await;
+        cluster.write(table, &[(1, 2, 2)]).await;
+        cluster.client.link.release("put catalog/");
+        let after = cluster.moment().await;
+        for seconds in [0, 600] {
+            pass(seconds).await;
+            let refusal = cluster.begin_restore("db", None, between, "between").await.err();
+            assert!(matches!(refusal, Some(Unrestored::Uncut(_))), "{refusal:?}");
+            let copy = cluster.restore("quiet", None, between, &format!("quiet{seconds}")).await;
+            assert_eq!(cluster.read(copy).await, [(1, 1, 1)]);
+            for (at, count) in [(before, 0), (after, 2)].into_iter().filter(|_| has_room_for_notes) {
+                let copy = cluster.restore("db", None, at, &format!("c{seconds}_{count}")).await;
+                assert_eq!(cluster.read(copy).await.len(), count);
+            }
+        }
+        cluster.env.cancel();
+    }
+}

@@ -1,5 +1,7 @@
 //! What is gone for good from the past, and what is not.
 
+mod figures;
+
 use windlass_catalog::{RollupChange, RollupTerms, Scope};
 
 use super::*;
