@@ -7,6 +7,7 @@
 //! ```
 
 use windlass_base::{DatabaseId, Incarnation, ShardId};
+use windlass_cuts::keys::Kept;
 pub use windlass_manifest::{FileId, Slot};
 
 pub const WAL_ROOT: &str = "wal/";
@@ -58,6 +59,20 @@ pub fn manifest_key(database: DatabaseId, shard: ShardId) -> String {
 /// The name of the list that stands in for a database's own segment once that is scrubbed.
 pub fn stand_in_name(key: &str) -> u128 {
     xxhash_rust::xxh3::xxh3_128(key.as_bytes())
+}
+
+/// The bits of a witness's ID that are its version's counter. The others are a hash of the shard.
+pub const WITNESS_COUNTER: u64 = u32::MAX as u64;
+
+pub fn witness_id(shard: ShardId, counter: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(shard.to_string().as_bytes()) & !WITNESS_COUNTER | counter.min(WITNESS_COUNTER)
+}
+
+/// The version that an object of the past vouches for, if it is one of this shard's witnesses.
+pub fn witnessed_version(shard: ShardId, kept: &Kept) -> Option<Kept> {
+    let &Kept::Parts { until, id } = kept else { return None };
+    let counter = id & WITNESS_COUNTER;
+    (id == witness_id(shard, counter)).then_some(Kept::Version { shard, until, counter })
 }
 
 #[cfg(test)]

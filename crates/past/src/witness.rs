@@ -12,23 +12,17 @@ use windlass_base::{DatabaseId, Sequence, ShardId};
 use windlass_blob::StoreError;
 use windlass_cuts::PastError;
 use windlass_cuts::keys::{self, Kept};
+use windlass_files::layout::{WITNESS_COUNTER, witness_id};
 
 use super::lists::List;
 use crate::Keeper;
-
-/// The bits of an ID that are the counter's.
-const COUNTER: u64 = u32::MAX as u64;
-
-fn hash(shard: ShardId) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(shard.to_string().as_bytes()) & !COUNTER
-}
 
 /// Call this once the version is stored.
 pub async fn put(keeper: &Keeper, database: DatabaseId, version: &Kept) -> Result<(), StoreError> {
     let Kept::Version { shard, until, counter } = *version else {
         unreachable!("only a version has a witness")
     };
-    let key = Kept::Parts { until, id: hash(shard) | counter.min(COUNTER) }.key(database);
+    let key = Kept::Parts { until, id: witness_id(shard, counter) }.key(database);
     keeper.bucket.put(&key, List::default().encode(keeper.cluster)).await
 }
 
@@ -39,13 +33,13 @@ pub(super) async fn check(
     shards: Vec<ShardId>,
     below: Sequence,
 ) -> Result<(), PastError> {
-    let shards = BTreeMap::from_iter(shards.into_iter().map(|it| (hash(it), it)));
+    let shards = BTreeMap::from_iter(shards.into_iter().map(|it| (witness_id(it, 0), it)));
     let mut firsts = BTreeMap::new();
     for listed in keeper.bucket.list(&keys::lists(database), None).await? {
         if let Some((_, Kept::Parts { until, id })) = Kept::parse(&listed.key)
-            && let Some(&shard) = shards.get(&(id & !COUNTER)).filter(|_| until >= below)
+            && let Some(&shard) = shards.get(&(id & !WITNESS_COUNTER)).filter(|_| until >= below)
         {
-            let version = (until, id & COUNTER);
+            let version = (until, id & WITNESS_COUNTER);
             firsts.entry(shard).and_modify(|first| *first = version.min(*first)).or_insert(version);
         }
     }

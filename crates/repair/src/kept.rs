@@ -34,12 +34,12 @@ pub(super) async fn check(
         let folder = database_directory(database);
         let is_asked = only.is_none_or(|it| it.iter().any(|key| key.starts_with(&folder)));
         // What a damaged manifest lists is not among the needed.
-        let missing = match is_asked && depth == Depth::Contents && census.lost_manifests().is_empty() {
-            true => missing_from_versions(census, database).await?,
+        let listed = match is_asked && census.lost_manifests().is_empty() {
+            true => listed_by_versions(census, database).await?,
             false => BTreeSet::new(),
         };
-        let mut segments = marked(census, database, missing).await?;
-        segments.retain(|key, _| {
+        let mut segments = lasting(census, database, listed).await?;
+        segments.retain(|key| {
             !report.needed.contains(key)
                 && only.is_none_or(|it| it.contains(key))
                 && !census.intact.lock().contains(key)
@@ -48,7 +48,7 @@ pub(super) async fn check(
             let listed = census.bucket.segments().list(&folder).await?;
             listed.iter().filter(|it| it.size > 0).for_each(|it| _ = segments.remove(&it.key));
         }
-        let checks = Vec::from_iter(segments.into_iter().map(|(key, bytes)| damage_of(census, key, bytes)));
+        let checks = Vec::from_iter(segments.into_iter().map(|key| damage_of(census, key)));
         let found: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
         let holds = Vec::from_iter(census.rows(database, |_| true, None));
         let finding = |damage| Finding { damage, holds: holds.clone(), object: Object::Kept(database) };
@@ -57,17 +57,16 @@ pub(super) async fn check(
     Ok(())
 }
 
-/// Those that have neither expired nor been scrubbed, with the sizes that their markers give. Any others that are among
-/// `missing` get no size.
-async fn marked(
+/// The segments that are marked or among `listed`, and have neither expired nor been scrubbed.
+async fn lasting(
     census: &Census,
     database: DatabaseId,
-    missing: BTreeSet<String>,
-) -> Result<BTreeMap<String, u64>, Error> {
+    listed: BTreeSet<String>,
+) -> Result<BTreeSet<String>, Error> {
     let mut kept = BTreeMap::new();
     for folder in [keys::markers(database), keys::stand_ins(database)] {
-        let listed = census.bucket.list(&folder, None).await?;
-        kept.extend(listed.into_iter().filter_map(|it| Kept::parse(&it.key).map(|(_, kept)| (it.key, kept))));
+        let found = census.bucket.list(&folder, None).await?;
+        kept.extend(found.into_iter().filter_map(|it| Kept::parse(&it.key).map(|(_, kept)| (it.key, kept))));
     }
     let stand_ins: BTreeSet<_> = kept
         .values()
@@ -75,18 +74,16 @@ async fn marked(
         .collect();
     let lasting = kept.into_iter().filter_map(|(key, kept)| match kept {
         // A sweep gives no size, and may mark what another heir of a split has deleted before the past began.
-        Kept::Marker { until, bytes: bytes @ 1.., .. } if census.catalog.keeps(until) => {
-            Some((keys::marked_segment(&key)?, bytes))
-        }
+        Kept::Marker { until, bytes: 1.., .. } if census.catalog.keeps(until) => keys::marked_segment(&key),
         _ => None,
     });
-    let all = missing.into_iter().map(|key| (key, 0)).chain(lasting);
-    Ok(all.filter(|(key, _)| !stand_ins.contains(&stand_in_name(key))).collect())
+    let all = listed.into_iter().chain(lasting);
+    Ok(all.filter(|key| !stand_ins.contains(&stand_in_name(key))).collect())
 }
 
-/// The database's own segments that a kept manifest lists, and that are neither stored nor given up. One that is lost between
-/// its replacement and its marking, which a crash draws out, gets no marker.
-async fn missing_from_versions(census: &Census, database: DatabaseId) -> Result<BTreeSet<String>, Error> {
+/// The database's own segments that a kept manifest lists, and that are not given up. One has no marker between its
+/// replacement and its marking, which a crash or a split draws out.
+async fn listed_by_versions(census: &Census, database: DatabaseId) -> Result<BTreeSet<String>, Error> {
     let read = async |(key, shard): (String, ShardId)| {
         let Read::Found(body) = census.read_object(&key).await? else { return Ok(Vec::new()) };
         // A damaged one is a finding of its own.
@@ -99,20 +96,16 @@ async fn missing_from_versions(census: &Census, database: DatabaseId) -> Result<
         Kept::Version { shard, until, .. } if census.catalog.keeps(until) => Some((it.key, shard)),
         _ => None,
     });
-    let (mut reads, mut missing) =
+    let (mut reads, mut segments) =
         (stream::iter(Vec::from_iter(versions.map(read))).buffered(READS_AT_ONCE), BTreeSet::new());
     while let Some(parts) = reads.try_next().await? {
-        missing
+        segments
             .extend(parts.iter().map(Part::file).filter(|it| it.lender.is_none()).map(|it| it.key(database)));
     }
-    if !missing.is_empty() {
-        let stored = census.bucket.segments().list(&database_directory(database)).await?;
-        stored.iter().for_each(|it| _ = missing.remove(&it.key));
+    if !segments.is_empty() {
+        given_up(census).await?.iter().for_each(|key| _ = segments.remove(key));
     }
-    if !missing.is_empty() {
-        given_up(census).await?.iter().for_each(|key| _ = missing.remove(key));
-    }
-    Ok(missing)
+    Ok(segments)
 }
 
 async fn given_up(census: &Census) -> Result<Vec<String>, Error> {
@@ -128,14 +121,12 @@ pub(super) async fn give_up(census: &Census, mut keys: Vec<String>) -> Result<()
     Ok(())
 }
 
-async fn damage_of(census: &Census, key: String, marked_bytes: u64) -> Result<Option<Damage>, Error> {
+async fn damage_of(census: &Census, key: String) -> Result<Option<Damage>, Error> {
     let (cluster, name) = (census.catalog.cluster(), key.clone());
     let fault = match census.read_object(&key).await? {
         // A restore marks its segments before it puts them, and may have failed in between.
         Read::Gone if FileId::parse(&key).is_none_or(|it| it.shard == NO_SHARD) => return Ok(None),
         Read::Gone => return Ok(Some(Damage::missing(key))),
-        // It has come back since the listing.
-        _ if marked_bytes == 0 => return Ok(None),
         Read::Withheld(why) => Some(why.to_string()),
         Read::Found(body) => census.env.compute(move || fault_in(cluster, &name, &body)).await,
     };

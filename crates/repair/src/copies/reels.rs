@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use windlass_cuts::keys::{self, Kept};
 use windlass_cuts::{PastError, Reel, ReelId};
 use windlass_files::{Damage, Error};
-use windlass_manifest::Manifest;
 
+use super::holes;
 use crate::census::{Census, READS_AT_ONCE};
 use crate::reading::Read;
 use crate::{Finding, Object, Outcome, Repair, Unfinished, kept};
@@ -50,9 +50,9 @@ impl Repair<'_> {
 async fn find(census: &Census, only: Option<BTreeSet<String>>) -> Result<Vec<Finding>, Error> {
     let (catalog, mut findings) = (&census.catalog, Vec::new());
     let Some(horizon) = catalog.horizon().filter(|_| !census.is_behind) else { return Ok(findings) };
-    let listed = census.bucket.list(keys::ROOT, None).await?.into_iter().map(|it| it.key);
-    let is_version = |key: &String| matches!(Kept::parse(key), Some((_, Kept::Version { until, .. })) if catalog.keeps(until));
-    let mut needed = BTreeSet::from_iter(listed.filter(is_version));
+    let present = holes::present(census).await?;
+    let listed = Vec::from_iter(census.bucket.list(keys::ROOT, None).await?.into_iter().map(|it| it.key));
+    let mut needed = BTreeSet::new();
     match census.files().past().runs_since(catalog, horizon.sequence).await {
         Ok(runs) => needed.extend(runs.into_iter().flatten().flat_map(|(_, reels)| reels)),
         Err(PastError::Lost { key, why }) => {
@@ -65,20 +65,22 @@ async fn find(census: &Census, only: Option<BTreeSet<String>>) -> Result<Vec<Fin
     let checks = Vec::from_iter(needed.into_iter().map(|key| check(census, key)));
     let found: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
     findings.extend(found.into_iter().flatten());
-    if findings.is_empty() {
-        return Ok(findings);
-    }
-    // The oldest table of contents outlasts those of its reels that end before the horizon.
     let then = match census.files().past().catalog_after(None, horizon.sequence).await {
-        Err(PastError::Lost { .. } | PastError::Gone) => return Ok(findings),
-        then => then?,
+        Err(PastError::Lost { .. } | PastError::Gone) => None,
+        then => Some(then?),
     };
-    findings.retain(|it| match Kept::parse(&it.damage.key) {
-        Some((_, Kept::Reel(ReelId { stream, end, .. }))) => {
-            then.stream(stream).map_or(!then.has_closed(stream), |open| end > open.trimmed_to())
-        }
-        _ => true,
-    });
+    if let Some(then) = &then {
+        // The oldest table of contents outlasts those of its reels that end before the horizon.
+        findings.retain(|it| match Kept::parse(&it.damage.key) {
+            Some((_, Kept::Reel(ReelId { stream, end, .. }))) => {
+                then.stream(stream).map_or(!then.has_closed(stream), |open| end > open.trimmed_to())
+            }
+            _ => true,
+        });
+        findings.extend(holes::in_contents(catalog, then, &listed));
+    }
+    findings.extend(holes::in_versions(census, then.as_deref(), present, &listed).await?);
+    findings.retain(|it| only.as_ref().is_none_or(|only| only.contains(&it.damage.key)));
     Ok(findings)
 }
 
@@ -91,9 +93,6 @@ async fn check(census: &Census, key: String) -> Result<Option<Finding>, Error> {
         (Read::Withheld(why), _) => Some(Damage::unreadable(key, why)),
         (Read::Found(body), Kept::Reel(id)) => {
             Reel::decode(cluster, database, id, &body).err().map(|why| Damage::unreadable(key, why))
-        }
-        (Read::Found(body), Kept::Version { shard, .. }) => {
-            Manifest::decode(cluster, shard, &body).err().map(|why| Damage::unreadable(key, why))
         }
         _ => None,
     };
