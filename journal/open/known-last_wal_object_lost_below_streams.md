@@ -28,3 +28,13 @@ A backup is the one other witness. `repair --backup` [now takes such objects fro
 
 While this release still wrote such WALs, a blank object after 5 s without a write was weighed, as on a stream. It would only have narrowed the hole, and
 no released writer puts one.
+
+## A refusal was designed, and not built
+
+A migration could refuse such a bucket until the operator has a backup or consents. That tells no loss from none, but nobody would lose a row unasked. The design, by reading:
+
+- It is due if a manifest lists an owner's WAL, and either that has unflushed rows or a member has not left. Rows alone are not enough, since the lost object may have been the only one.
+- `repair --backup` vouches for the WALs in a landmark, with a hash of their keys, if the backup has all of them and no node ran during it. So does a restore.
+- Otherwise `serve --migrate` needs `--accept-loss`. `restore --db` passes it, and so must the tests that open a killed cluster of `tests/stored`.
+
+The time ran out before it was written. The node only warns.

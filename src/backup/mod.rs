@@ -35,11 +35,10 @@ const CONTENTS: Contents = Contents {
     pin: |bucket| Box::pin(pin::take(bucket)),
     close_if_still: |bucket, cluster| Box::pin(moving::close_if_still(bucket, cluster)),
     is_segment: audit::is_segment,
+    dropped_folders: |bucket| Box::pin(async move { Ok(audit::dropped_folders(&bucket).await?) }),
     marked_segment: audit::marked_segment,
     fault_in: audit::fault_in,
-    fault_of_manifest: |bucket, cluster, key| {
-        Box::pin(async move { Ok(audit::fault_of_manifest(&bucket, cluster, &key).await?) })
-    },
+    old_manifests: |bucket, keys| Box::pin(async move { Ok(audit::old_manifests(&bucket, keys).await?) }),
     needs: |backup, landmarks| Box::pin(needs(backup, landmarks)),
     pairing_of: |backup| Box::pin(pairing_of(backup)),
     last_run: |backup| Box::pin(last_run(backup)),
@@ -55,7 +54,7 @@ pub struct Args {
     /// without them, at --store with its keys
     #[arg(required = true)]
     place: Option<PathBuf>,
-    /// Finish even if some objects cannot be copied. The exit status is still not 0
+    /// Finish even if some objects cannot be copied, for which the exit status is still not 0, or end a move without its last backup
     #[arg(long)]
     accept_loss: bool,
     #[command(flatten)]
@@ -291,6 +290,9 @@ fn report(Copied { objects, bytes, unchanged, rescued, old_bucket }: Copied) {
         OldBucket::Closed => {
             println!("this is the last backup of a move, so the old bucket is closed to nodes")
         }
+        OldBucket::GivenUp => eprintln!(
+            "warning: whatever the old cluster acknowledged after this backup is given up; start the nodes on empty folders"
+        ),
         OldBucket::StaysOpen => eprintln!(
             "warning: this move does not close the old bucket, which takes a sound catalog, this release for all steps, and \
              room and the right to write to it and to the backup's place; see to it that no node runs on it after the last backup"

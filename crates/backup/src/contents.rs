@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ClusterId, Incarnation, Level};
 use windlass_blob::s3::CATALOG;
 use windlass_blob::{Bucket, OUTDATED};
@@ -16,9 +15,10 @@ use crate::look::{ASSETS, WAL};
 use crate::place::Files;
 use crate::source::{Listing, Source};
 use crate::take::{CATALOG_LOG, Run};
-use crate::{Backup, CONCURRENT_COPIES, OBJECTS, read_copy};
+use crate::{Backup, OBJECTS, read_copy};
 
 type Later<T> = LocalBoxFuture<'static, Result<T>>;
+type Faults = BTreeMap<String, String>;
 type Pinned = Option<Box<dyn crate::Pin>>;
 /// A cluster, and the latest run of any node that it expects back. `None` if there is none, or nothing tells.
 type LastRun = Option<(ClusterId, Incarnation)>;
@@ -41,12 +41,14 @@ pub struct Contents {
     /// Closes a bucket to nodes unless one runs on it.
     pub close_if_still: fn(Bucket, ClusterId) -> Later<crate::OldBucket>,
     pub is_segment: fn(&str) -> bool,
+    /// The folders of the databases that a bucket's catalog has dropped for good.
+    pub dropped_folders: fn(Bucket) -> Later<BTreeSet<String>>,
     /// For the key of a marker, that of the segment which its database has replaced.
     pub marked_segment: fn(&str) -> Option<String>,
     /// What an object's own checksums say against it.
     pub fault_in: fn(ClusterId, &str, &Bytes) -> Option<String>,
-    /// What a bucket's past says against the manifest that it has under a key.
-    pub fault_of_manifest: fn(Bucket, ClusterId, String) -> Later<Option<String>>,
+    /// Those of a bucket's manifests that are old copies, each with what shows it.
+    pub old_manifests: fn(Bucket, Vec<String>) -> Later<Faults>,
     /// It also goes by the given objects of the bucket, which say how far that had come before the copy.
     pub needs: fn(Backup, BTreeMap<String, Bytes>) -> Later<Needs>,
     /// The cluster, and the level of its pairing. It fails if that cluster can have no segment store.
@@ -129,7 +131,7 @@ impl Run {
             }
             needs = self.needs(&index).await?;
         }
-        // A restored database lists segments that their own has replaced. A volume among those may list more.
+        // A restored database lists segments that their own has replaced, or has been dropped with. A volume among those may list more.
         let mut aside = source.set_aside();
         loop {
             let may_be_lent =
@@ -177,22 +179,11 @@ impl Run {
         Ok(Candidate { gaps: gaps.collect(), index, has_members })
     }
 
-    /// Makes a gap of each changed manifest that is an old copy.
+    /// Makes a gap of each manifest that is an old copy, which may well be the one that the last backup has.
     async fn refuse_old_manifests(&mut self, source: &Source, index: &mut Index) -> Result<()> {
-        let sum_in = |index: &Index, key: &str| index.get(key).map(|it| it.sum);
-        let changed = index.0.keys().filter(|key| {
-            is_manifest(key)
-                && !self.failures.contains_key(*key)
-                && sum_in(index, key) != sum_in(&self.last, key)
-        });
-        let judge = async |key: &String| {
-            let fault =
-                (self.contents.fault_of_manifest)(source.main_bucket().clone(), self.cluster, key.clone());
-            anyhow::Ok(fault.await?.map(|why| (key.clone(), why)))
-        };
-        let faults: Vec<_> =
-            stream::iter(changed).map(judge).buffer_unordered(CONCURRENT_COPIES).try_collect().await?;
-        for (key, why) in faults.into_iter().flatten() {
+        let keys = index.0.keys().filter(|key| is_manifest(key) && !self.failures.contains_key(*key));
+        let keys = keys.cloned().collect();
+        for (key, why) in (self.contents.old_manifests)(source.main_bucket().clone(), keys).await? {
             index.0.insert(key.clone(), None);
             self.failures.insert(key, why);
         }

@@ -35,7 +35,8 @@ use bytes::Bytes;
 use windlass_base::Env;
 use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
 use windlass_blob::{
-    Bucket, INHERITED_KEY, LANDMARKS, OUTDATED, RESTORE_MARKER, RESTORED_KEY, StoreError, pairing,
+    Bucket, INHERITED_KEY, LANDMARKS, OUTDATED, RESTORE_MARKER, RESTORED_KEY, SHARD_LANDMARKS, StoreError,
+    pairing,
 };
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -72,7 +73,7 @@ pub struct BackupArgs {
     pub store: S3Args,
     pub segment_store: SegmentStoreArgs,
     pub contents: Contents,
-    /// Finish even though some objects cannot be copied. It is still an error.
+    /// Finish even though some objects cannot be copied. It is still an error. A restore also ends a move without its last backup.
     pub accept_loss: bool,
     /// For a backup: how long earlier ones are kept from now on.
     pub keep: Option<Duration>,
@@ -199,7 +200,7 @@ fn is_left_out(key: &str) -> bool {
 /// Keys that are about a bucket or a backup, and that no cluster would take for its own. A starting node leaves trials even in
 /// an emptied bucket that it then refuses, which must still count as empty. Consoles make keys for folders.
 fn counts_for_nothing(key: &str) -> bool {
-    ["cluster/trial-", LANDMARKS, OUTDATED].iter().any(|start| key.starts_with(start))
+    ["cluster/trial-", LANDMARKS, SHARD_LANDMARKS, OUTDATED].iter().any(|start| key.starts_with(start))
         || key.ends_with('/')
         || pairing::is_own(key)
         || [pairing::MARK, RESTORE_MARKER, RESTORED_KEY, INHERITED_KEY, rest::STILL_RUNNING].contains(&key)

@@ -3,7 +3,7 @@
 //! `restore --prepare` leaves its name in the backup's place, and the restore that finishes that bucket takes it away. In
 //! between, a backup of the same bucket that finds the cluster stopped is the move's last.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use bytes::Bytes;
 use windlass_blob::{RESTORED_KEY, StoreError};
 
@@ -19,9 +19,10 @@ const PREPARED: &str = "move/prepared/";
 const CURRENT: &str = "move/current/";
 /// The mark of the last restore into the bucket that was last backed up, if any, which tells that from its copies.
 const SOURCE: &str = "move/source";
-/// What has become of that bucket, if the last backup closed it.
+/// What has become of that bucket, if the last backup was to close it.
 const STATE: &str = "move/state";
 const CLOSED: &str = "closed";
+const UNCLOSABLE: &str = "unclosable";
 const REOPENED: &str = "reopened";
 
 /// How it stands with the bucket that a move leaves.
@@ -34,6 +35,8 @@ pub enum OldBucket {
     Closed,
     /// It should have been closed, and could not be.
     StaysOpen,
+    /// The move has ended without a last backup, as the operator has accepted.
+    GivenUp,
 }
 
 pub(crate) async fn begin(files: &Files, restore: &str) -> OldBucket {
@@ -60,22 +63,37 @@ pub async fn note_attempt(place: &Place) {
     }
 }
 
-/// Whether a backup has been tried since the last `--prepare` of a restore, and has not finished.
-pub(crate) async fn has_failed_since(files: &Files, restore: &str) -> Result<bool> {
-    let has = async |folder| anyhow::Ok(files.read(&format!("{folder}{restore}")).await?.is_some());
-    Ok(has(PREPARED).await? && !has(CURRENT).await?)
-}
-
 pub(crate) async fn state(files: &Files) -> Result<Option<Bytes>> {
     files.read(STATE).await
 }
 
-/// For a restore that finishes a move.
-pub(crate) fn old_bucket(state: Option<Bytes>) -> OldBucket {
-    match state {
-        Some(state) if state == CLOSED => OldBucket::Closed,
-        Some(_) => OldBucket::InUse,
-        None => OldBucket::StaysOpen,
+/// What a restore that ends a move knows of its backup.
+pub(crate) struct Ending {
+    pub state: Option<Bytes>,
+    pub is_dated: bool,
+    pub was_running: bool,
+    /// Whether a backup has left anything in the place since the last `--prepare`.
+    pub is_changed: bool,
+    pub has_unfinished_run: bool,
+}
+
+impl Ending {
+    /// How it stands with the old bucket if this is the move's last backup, or else why it may not be.
+    pub(crate) async fn judge(self, files: &Files, restore: &str) -> Result<Result<OldBucket, &'static str>> {
+        let has = async |folder| anyhow::Ok(files.read(&format!("{folder}{restore}")).await?.is_some());
+        let has_failed =
+            self.is_changed && self.has_unfinished_run || has(PREPARED).await? && !has(CURRENT).await?;
+        Ok(match self.state {
+            _ if has_failed => Err("a later backup has begun and not finished"),
+            _ if self.is_dated => Err("--at may name an earlier backup than the last"),
+            _ if self.was_running => Err("a node was still running when this backup was taken"),
+            Some(state) if state == CLOSED => Ok(OldBucket::Closed),
+            Some(state) if state == UNCLOSABLE => Ok(OldBucket::StaysOpen),
+            Some(_) => Err("the old bucket has been reopened"),
+            // The backup has not heard of the move, as where restores read a copy of its place.
+            None if self.is_changed => Ok(OldBucket::StaysOpen),
+            None => Err("no backup into this place has closed the old bucket"),
+        })
     }
 }
 
@@ -91,6 +109,13 @@ pub async fn note_reopening(place: &Place, is_given_up: bool) -> Result<()> {
     let files = Files::new(place)?;
     if files.read(STATE).await?.is_some() {
         files.commit(STATE, REOPENED.into()).await?;
+    } else {
+        // The true place would go on saying that the bucket is closed.
+        ensure!(
+            is_given_up || !files.list(PREPARED).await?.is_empty(),
+            "no move goes through {place}; name the place of the backup that closed the bucket, or if that is lost \
+             add --give-up-move"
+        );
     }
     if is_given_up { remove_of_prepared(&files, &[PREPARED, CURRENT]).await } else { Ok(()) }
 }
@@ -124,6 +149,7 @@ impl Run {
         }
         match outcome {
             OldBucket::Closed => self.files.commit(STATE, CLOSED.into()).await,
+            OldBucket::StaysOpen => self.files.commit(STATE, UNCLOSABLE.into()).await,
             _ => self.files.remove([STATE.into()]).await,
         }
     }

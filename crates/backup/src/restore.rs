@@ -18,7 +18,7 @@ use windlass_blob::{
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::index::{Entry, Index, stamp};
-use crate::moving::OldBucket;
+use crate::moving::{Ending, OldBucket};
 use crate::rest::STILL_RUNNING;
 use crate::source::is_hint;
 use crate::uplink::Uplink;
@@ -63,27 +63,26 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
     let (unfinished, state) = (backup.files.read(PARTIAL_INDEX).await?, moving::state(&backup.files).await?);
     let marks = [unfinished.as_deref(), state.as_deref()].into_iter().flatten();
     let place = Entry { sum: marks.fold(own.sum, |sum, mark| sum.wrapping_add(xxh3_128(mark))), ..own };
-    let (ends_move, is_changed) = (!prepare && prepared_from.is_some(), prepared_from != Some(place));
-    let is_closed = moving::old_bucket(state.clone()) == OldBucket::Closed;
-    let has_failed =
-        is_changed && unfinished.is_some() || moving::has_failed_since(&backup.files, &name).await?;
-    ensure!(
-        !(ends_move && has_failed),
-        "a later backup has begun and not finished, so the new store would lack what that was to bring; back up \
-         again, and then run this. If the old cluster is lost, restore this backup with --prepare first"
-    );
-    let old_bucket = match ends_move && is_changed {
-        true if was_running => OldBucket::InUse,
-        true => moving::old_bucket(state),
-        false => OldBucket::Untouched,
-    };
-    ensure!(
-        old_bucket != OldBucket::InUse,
-        "a node was still running when this backup was taken, or the bucket has been reopened, so the new store would \
-         lack what has been acknowledged since; \
-         stop every node, back up again, and then run this. If the old cluster is lost, and this backup is all \
-         that is left, restore it with --prepare first"
-    );
+    let mut old_bucket = OldBucket::Untouched;
+    if !prepare && prepared_from.is_some() {
+        let ending = Ending {
+            state,
+            is_dated: args.at.is_some(),
+            was_running,
+            is_changed: prepared_from != Some(place),
+            has_unfinished_run: unfinished.is_some(),
+        };
+        old_bucket = match ending.judge(&backup.files, &name).await? {
+            Ok(old_bucket) => old_bucket,
+            Err(_) if args.accept_loss => OldBucket::GivenUp,
+            Err(why) => bail!(
+                "{why}, so the new store may lack what has been acknowledged since; stop every node, back up to {} \
+                 again, and then run this. If the old cluster is lost, and this backup is all that is left, give \
+                 --accept-loss",
+                args.place
+            ),
+        };
+    }
     let pairer = pairer_for(args, &backup, &bucket).await?;
     let mut present = contents(&bucket).await?;
     let note = |done: &Index| {
@@ -182,7 +181,7 @@ pub async fn restore(args: &BackupArgs, prepare: bool) -> Result<Copied> {
             note_inherited(&bucket, cluster, last).await?;
         }
         (args.contents.mark_ends)(backup.clone(), bucket.clone(), name.clone()).await?;
-        if ends_move && (is_changed || is_closed) {
+        if matches!(old_bucket, OldBucket::Closed | OldBucket::StaysOpen) {
             bucket.put(MOVED_IN_KEY, name.clone().into()).await?;
         }
         bucket.put(RESTORED_KEY, name.clone().into()).await?;

@@ -1,7 +1,7 @@
 //! The bucket that is backed up: a snapshot of it if it is a `windlass store`, and otherwise itself.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use futures::future::OptionFuture;
 use windlass_base::Env;
 use windlass_blob::pairing::{self, SEGMENTS};
-use windlass_blob::s3::{NEW_SNAPSHOT, S3, S3Args, SNAPSHOTS, StoreName, Unreadable};
+use windlass_blob::s3::{NEW_SNAPSHOT, S3, S3Args, SNAPSHOTS, StoreName, Unreadable, directory};
 use windlass_blob::{Bucket, Listed, Object, StoreError};
 
 use crate::{BackupArgs, is_left_out};
@@ -39,7 +39,9 @@ pub struct Source {
     /// The folder of a snapshot, or nothing.
     root: String,
     marked_segment: fn(&str) -> Option<String>,
-    /// The segments that their own databases have replaced, each as it was last listed.
+    /// The folders of dropped databases, which the cluster takes a while to empty.
+    dropped: Rc<BTreeSet<String>>,
+    /// What lies in those, and the segments that their own databases have replaced, each as it was last listed.
     replaced: Rc<RefCell<BTreeMap<String, Option<Listed>>>>,
 }
 
@@ -54,7 +56,10 @@ impl Source {
         let whole =
             args.segment_store.add_to(Bucket::new(&Env::system(), client.clone()), Unreadable::Error)?;
         pairing::attach(&whole).await?;
+        // The backup names what is wrong with the catalog, and copies all while that cannot tell.
+        let dropped = (args.contents.dropped_folders)(whole.clone()).await.unwrap_or_default();
         Ok(Self {
+            dropped: dropped.into(),
             bucket: whole.clone(),
             whole,
             store: client.store_name(),
@@ -139,8 +144,9 @@ impl Source {
 
     fn sift(&self, mut listing: Listing) -> Listing {
         let mut replaced = self.replaced.borrow_mut();
-        for segment in listing.keys().filter_map(|key| (self.marked_segment)(key)) {
-            replaced.entry(segment).or_default();
+        let dropped = listing.keys().filter(|key| self.dropped.contains(directory(key))).cloned();
+        for key in listing.keys().filter_map(|key| (self.marked_segment)(key)).chain(dropped) {
+            replaced.entry(key).or_default();
         }
         listing.retain(|key, listed| match replaced.get_mut(key) {
             Some(aside) => {
@@ -152,7 +158,7 @@ impl Source {
         listing
     }
 
-    /// The replaced segments that the listings have left out. A restored database may need some.
+    /// The replaced and dropped objects that the listings have left out. A restored database may need some.
     pub fn set_aside(&self) -> Listing {
         self.replaced
             .borrow()

@@ -46,9 +46,10 @@ impl<'a> Files<'a> {
         }
     }
 
-    /// The keys of all a database's manifests and segments.
+    /// The keys of all a database's manifests, their landmarks, and its segments.
     pub async fn of_database(self, database: DatabaseId) -> Result<Vec<String>, StoreError> {
-        let listed = self.bucket.segments().list(&database_directory(database)).await?;
+        let mut listed = self.bucket.segments().list(&database_directory(database)).await?;
+        listed.extend(self.bucket.list(&crate::landmark::folder(database), None).await?);
         Ok(listed.into_iter().map(|listed| listed.key).collect())
     }
 

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `layout` | The keys of objects |
 //! | `manifests` | Reading, claiming and replacing a manifest |
+//! | `landmark` | Knowing an old copy of a manifest |
 //! | `former` | A manifest as it was at a cut |
 //! | `cache` | Reading segments |
 //! | `merging` | A node's budget for merges |
@@ -19,6 +20,7 @@ mod error;
 mod files;
 mod format;
 mod former;
+pub mod landmark;
 pub mod layout;
 pub mod manifests;
 pub mod merging;

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use futures::future::try_join_all;
 use windlass_base::{ClusterId, DatabaseId, ShardId, obeys};
 use windlass_blob::{Bucket, Created, StoreError, Swapped, Version};
-use windlass_catalog::records::CUTS;
+use windlass_catalog::records::{CUTS, LASTING_MARKER};
 use windlass_catalog::{Catalog, Shard};
 use windlass_cuts::Past;
 use windlass_manifest::{Edit, FileId, Inheritance, Manifest, Part};
@@ -58,20 +58,48 @@ impl Manifests<'_> {
     }
 
     /// As [`Self::read_newest`], and a copy from before a merge or a purge is damage too. Those change no place in a stream.
-    /// Without the past such a copy shows by the segments that it lacks, but the past keeps them, each with a marker.
-    ///
-    /// This lists a day's markers, so it is for those who begin to rely on a manifest.
     pub async fn read_trusted(self, shard: ShardId, catalog: &Catalog) -> Result<Option<Stored>, Error> {
         if catalog.committed_level() < CUTS.level()
             || !obeys("A manifest that lists a replaced segment is an old copy")
         {
             return self.read_newest(shard, catalog).await;
         }
-        self.unless_replaced(shard, || self.read_newest(shard, catalog)).await
+        self.unless_replaced(shard, catalog, || self.read_newest(shard, catalog)).await
     }
 
-    /// What `read` gives of a shard's manifest, unless the past shows that to have been replaced.
+    /// What `read` gives of a shard's manifest, unless its landmark shows that to have been replaced.
     pub async fn unless_replaced<F: Future<Output = Result<Option<Stored>, Error>>>(
+        self,
+        shard: ShardId,
+        catalog: &Catalog,
+        read: impl Fn() -> F,
+    ) -> Result<Option<Stored>, Error> {
+        if catalog.committed_level() >= LASTING_MARKER.level() {
+            let (stored, landmark) = futures::join!(read(), self.landmark(shard, catalog));
+            let Some(stored) = stored? else { return Ok(None) };
+            match landmark? {
+                // Its owner may have changed it between the two reads.
+                Some(landmark) if landmark.outdates(&stored.manifest) => {
+                    return match read().await? {
+                        Some(again) if landmark.outdates(&again.manifest) => Err(self.rewritten(shard)),
+                        again => Ok(again),
+                    };
+                }
+                Some(_) => return Ok(Some(stored)),
+                None => {}
+            }
+        }
+        self.unless_in_the_past(shard, read).await
+    }
+
+    fn rewritten(self, shard: ShardId) -> Error {
+        let why = "it is an old copy, and its shard has rewritten segments since";
+        Damage::unreadable(manifest_key(self.database, shard), why).into()
+    }
+
+    /// The same for a shard that has no landmark yet. It goes by the markers of replaced segments and the kept versions,
+    /// which take listings, and last only for the undo window.
+    async fn unless_in_the_past<F: Future<Output = Result<Option<Stored>, Error>>>(
         self,
         shard: ShardId,
         read: impl Fn() -> F,
@@ -99,8 +127,7 @@ impl Manifests<'_> {
             }
             // Its owner may have changed it between the read and the listing.
             if suspect.replace(stored.version.clone()) == Some(stored.version) {
-                let why = "it is an old copy, and its shard has rewritten segments since";
-                return Err(Damage::unreadable(manifest_key(self.database, shard), why).into());
+                return Err(self.rewritten(shard));
             }
         }
     }

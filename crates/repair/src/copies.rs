@@ -1,6 +1,7 @@
 //! What a repair may take from a backup.
 
 mod cut_off;
+mod holes;
 mod reels;
 
 use std::collections::BTreeSet;
@@ -228,6 +229,8 @@ impl<'a> Copies<'a> {
         let mut copy = self.manifest(census, &manifest_key(shard.database, shard.id), shard.id).await?;
         copy.iter_mut().for_each(|copy| copy.pass_empty_flushes(&census.catalog, shard.database));
         let copy = copy.filter(|copy| !copy.is_outdated(&census.catalog, shard.database));
+        let landmark = census.manifests(shard.database).landmark(shard.id, &census.catalog).await?;
+        let copy = copy.filter(|copy| !landmark.is_some_and(|it| it.outdates(copy)));
         // Put back, a first one would be the very copy that its later versions show to be old.
         if copy.as_ref().is_some_and(|it| it.counter == 1)
             && census.files().past().versions(shard.database, shard.id).await?.iter().any(|it| it.0 > 1)

@@ -47,6 +47,11 @@ pub(super) async fn give_up(
     }
     let outcome = outcome_of(accept_loss);
     let remains = Remains::find(census).await?;
+    if accept_loss {
+        // Epochs and the IDs of shards are given out again. The next owners put them anew.
+        let landmarks = census.bucket.list(windlass_blob::SHARD_LANDMARKS, None).await?;
+        census.bucket.delete_all(&Vec::from_iter(landmarks.into_iter().map(|it| it.key))).await?;
+    }
     give_up_batches(census, end, accept_loss, tell).await?;
     for shard in remains.parents(census) {
         check_end(census, end).await?;

@@ -3,22 +3,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use windlass_base::{ClusterId, Env, Seal};
+use futures::{StreamExt, TryStreamExt, stream};
+use windlass_base::{ClusterId, DatabaseId, Env, Seal};
 use windlass_blob::Bucket;
 use windlass_catalog::Catalog;
-use windlass_files::Error;
 use windlass_files::layout::{
     WAL_ROOT, database_directory, database_of, manifest_key, parse_wal_key, shard_of_manifest,
 };
 use windlass_files::manifests::Manifests;
 use windlass_files::wal::format::Identity;
+use windlass_files::{Error, is_unborn};
 use windlass_log::stored::is_sealed;
 use windlass_log::{Halt, LogError};
 use windlass_manifest::{FileId, Manifest};
 use windlass_stream::slot::{self, SlotId};
 
-use super::census::Census;
-use super::{Depth, Object, Unfinished, check, is_segment, logs, slots};
+use super::census::{Census, READS_AT_ONCE};
+use super::{Depth, Object, Unfinished, check, history, is_segment, logs, slots};
 
 #[derive(Debug, Default)]
 pub struct Needs {
@@ -74,18 +75,30 @@ pub async fn needs(env: &Env, bucket: &Bucket) -> Result<Needs, Unfinished> {
     Ok(needs)
 }
 
-/// Why a manifest in the cluster's own bucket is an old copy. A backup has no past by which to tell.
-pub async fn fault_of_manifest(
+/// Those manifests in the cluster's own bucket that are old copies, each with why. A backup has nothing by which to tell.
+pub async fn old_manifests(
     bucket: &Bucket,
-    cluster: ClusterId,
-    key: &str,
-) -> Result<Option<String>, Unfinished> {
-    let Some((database, shard)) = database_of(key).zip(shard_of_manifest(key)) else { return Ok(None) };
-    let manifests = Manifests { bucket, cluster, database };
-    match manifests.unless_replaced(shard, || manifests.read(shard)).await {
-        Err(Error::Damage(damage)) => Ok(Some(format!("{key} {}", damage.fault))),
-        read => Ok(read.map(|_| None)?),
-    }
+    keys: Vec<String>,
+) -> Result<BTreeMap<String, String>, Unfinished> {
+    let Some(catalog) = &history::replayed(bucket).await? else { return Ok(BTreeMap::new()) };
+    let judge = async |key: String| {
+        let Some((database, shard)) = database_of(&key).zip(shard_of_manifest(&key)) else { return Ok(None) };
+        let manifests = Manifests { bucket, cluster: catalog.cluster(), database };
+        match manifests.unless_replaced(shard, catalog, || manifests.read(shard)).await {
+            Err(Error::Damage(damage)) => Ok(Some((key.clone(), format!("{key} {}", damage.fault)))),
+            read => read.map(|_| None),
+        }
+    };
+    let faults: Vec<_> = stream::iter(keys).map(judge).buffer_unordered(READS_AT_ONCE).try_collect().await?;
+    Ok(faults.into_iter().flatten().collect())
+}
+
+/// The folders of the databases that are dropped for good, as far as the log can be read.
+pub async fn dropped_folders(bucket: &Bucket) -> Result<BTreeSet<String>, Unfinished> {
+    let Some(catalog) = history::replayed(bucket).await? else { return Ok(BTreeSet::new()) };
+    let known = (1..).map(DatabaseId).take_while(|&id| !is_unborn(&catalog, id));
+    let folders = |id| [database_directory(id), format!("{}{id}/", windlass_assets::ROOT)];
+    Ok(known.filter(|&id| catalog.is_database_dropped(id)).flat_map(folders).collect())
 }
 
 /// Whether an object is a slot that is not stamped below the last entry of `catalog`, or a seal that this does not know of.

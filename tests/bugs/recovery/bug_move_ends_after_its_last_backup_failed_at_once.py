@@ -21,7 +21,7 @@ with minio() as gateway, small("--grace", "0s") as cluster, folder() as place:
     put_rows(cluster, "plant", 10, 10)
     stop(cluster)
     need(bool(tool("backup", place, *old.flags()[:-1], old.secret_key if CONTROL else "a-wrong-key").returncode) != CONTROL, "the last backup's end")
-    need(not any(tool("restore", place, *words, *other.flags()).returncode for words in (["--prepare"], [])), "the way out for a lost cluster")
+    need(not tool("restore", place, "--accept-loss", *other.flags()).returncode, "the way out for a lost cluster")
     if (restored := tool("restore", place, *new.flags())).returncode:
         need(not CONTROL and "a later backup" in said(restored), "a refusal with its reason")
         need(not tool("backup", place, *old.flags()).returncode and not tool("restore", place, *new.flags()).returncode, "step 3 again")
