@@ -46,11 +46,13 @@ with tempfile.TemporaryDirectory() as disk, site(*FLAGS, nodes=1) as east:
             while isinstance(west.sql("bulk", "SELECT count(*) FROM t"), list) and time.monotonic() < deadline:
                 time.sleep(1)
             east.save("plant", "t v=2i 2")
-            time.sleep(4)
+            # The database is hidden before its room is free, so only a later row shows that the standby follows again.
+            while column(west, "plant", "t") != [1, 2] and time.monotonic() < deadline + 4:
+                time.sleep(1)
             found, dropped, standing = column(west, "plant", "t"), west.sql("bulk", "SELECT count(*) AS n FROM t"), west.standing()
     finally:
         subprocess.run(["umount", "--lazy", disk], check=True)
 conclude(
-    isinstance(dropped, list),
+    isinstance(dropped, list) or found != [1, 2],
     f"the dropped database gives {dropped} and the other {found}. The lag is {standing['lag_seconds']} s, and the problem: {standing['problem']}",
 )
