@@ -13,7 +13,7 @@ Their authors and testers named these. Many are from reading. Each needs a scrip
 | Undeletes | Beside 0.8.0, one that is retried makes two events in the feed. After the repair of a lost split, one fails until the next trim. One of part of a bucket whose raw rows a final retention erased keeps the remainder's figures. On a full store, one of a rollup's figures waits for room under the lock that freeing a dropped table needs |
 | The feed | After a roll back, the event `undelete` is lost if another event came during it. A consumer that alternates with nodes of 0.8.0 starts a large slot again each time, if an erasure followed it. A cursor at the very edge of the past may get 500 for 410. A condition of 300 to 1,500 names is 3 to 15 times slower since its memory is counted |
 | Stored objects | A move's restore passes if its last backup was never run, went to another place, or may not delete there. A node's puts to a segment store behind a slow uplink may be given up as stalled. `verify` passes a lost segment that a split or a crash left behind inside a volume, and with `--quick` any such. A backup still copies a finally dropped database's segments for over a minute |
-| Sites | Beside nodes of 0.8.0, some one-way cuts between workers and query nodes leave no node that both writes and answers. A full standby frees nothing for a dropped table or deleted rows, nor while the primary has a database that it lacks, and may show no `problem`. Copies for an undelete are abandoned on a slow link. With 0.8.0 at either site, `rejoin` applies a repeated rename twice |
+| Sites | Beside nodes of 0.8.0, some one-way cuts between workers and query nodes leave no node that both writes and answers. A full standby frees nothing for a dropped table or deleted rows. With 0.8.0 at either site, `rejoin` applies a repeated rename twice |
 | The store | A crash just after a parting word was claimed needs both peers. A memo of 0.8.0 is believed, though it may be that of an old disk. A fork that has overtaken the other side's changes of seats, and then begins a further era, goes unseen. In one or two zones, a dead process is not replaced if the root's leader has never heard it under 0.8.1. Receipts of directories that have gone are never pruned. A store that was founded by mistake, and restarted, serves beside the older one. A disk from before a loss that 0.8.0 accepted over damaged records can keep puts that the others lack. Deleted keys of a directory that came back can be read for some seconds after a loss, if the group with the receipt is away, or its leader runs 0.8.0 or has restarted without the flag. A replacement in a copy shares its original's memos if that is down as it joins |
 | Memory | Small records that must not be refused still add to a full tail of the log. A flush can break off, with 503, a query whose latest rows go on in files |
 
