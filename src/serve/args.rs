@@ -51,7 +51,7 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_GRACE", default_value = "3s", value_parser = parse_duration)]
     pub grace: Duration,
 
-    /// Raise a stopped cluster that is below level 67. Releases before 0.5.0 cannot open it afterwards
+    /// Raise a stopped cluster that is below level 94 or store level 3. Releases before 0.8.0 cannot open it afterwards
     #[arg(long, env = "WINDLASS_MIGRATE")]
     pub migrate: bool,
 

@@ -45,7 +45,13 @@ pub(super) async fn run(client: Client, to: &str) -> Result<ClusterView> {
             break;
         }
         match order(&watch.client, "lower", &[("to", to), ("begin", "false")]).await {
-            Ok(view) if view.committed_level <= level => return Ok(view),
+            Ok(view) if view.committed_level <= level => {
+                println!(
+                    "The earlier release cannot restore or undelete to a time at which the level was higher. Do that before \
+                     you roll back."
+                );
+                return Ok(view);
+            }
             Err(error) if attempt % 16 == 0 => println!("{error:#}"),
             _ => {}
         }

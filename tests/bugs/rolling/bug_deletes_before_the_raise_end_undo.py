@@ -23,6 +23,7 @@ from rig import NEW, OLD, START, need, site, within
 for _ in range(60):
     with site("--flush-interval", "2s", binary=OLD) as plant:
         lower_to_67(plant.cluster.folder)
+        horizons = plant.log().count('CUTS "h"')
         plant.save("plant", f"turbine,id=a kw=1 {START}\nturbine,id=b kw=1 {START}")
         for table in range(19 if CONTROL else 21):
             plant.save("crm", "\n".join(f"visit{table},customer={name} pages=1i {START}" for name in ["kept", *(f"c{n}" for n in range(990))]))
@@ -31,7 +32,7 @@ for _ in range(60):
         plant.cluster.restart(plant.node, NEW)
         need(within(20, lambda: plant.call("POST", "/api/upgrade/finalize")[0] == 200 and plant.cluster.level() >= 90), "the level did not rise")
         need(within(20, lambda: plant.metric("past_seconds") > 3), "no past is kept")
-        if plant.log().count('CUTS "h"') > 1:
+        if plant.log().count('CUTS "h"') > horizons + 1:
             continue
         need(plant.must("POST", "/api/v3/delete", {"db": "plant", "table": "turbine", "tags": {"id": "a"}})["undo_until"], "no undo was offered")
         plant.must("POST", "/api/v3/delete", {"db": "crm", "table": "visit0", "tags": {"customer": "kept"}, "now": True})

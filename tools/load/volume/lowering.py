@@ -2,6 +2,7 @@
 """Measures what a lowering's rewrite costs, and checks the answers: `lowering.py BINARY [METERS] [TURBINE_STEPS]`.
 
 Each case loads a new cluster at the binary's own level, starts it again with cold caches, and lowers it to 0.7.0 with no other load.
+That takes the binary of 0.8.1.
 Needs rustc. CHECK_PORT is the first of 1,000 ports.
 """
 

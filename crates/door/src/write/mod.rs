@@ -145,7 +145,7 @@ impl Door {
         let outcome = match receiver.refer(waited + read.elapsed(), target, permit, sent, options).await {
             Some(outcome) => outcome,
             None => {
-                let text = match has_influx1_escapes && all_read_influx1(&session.log.current()) {
+                let text = match has_influx1_escapes {
                     true => self.bodies.open_respelt(received)?,
                     false => self.bodies.open(received)?,
                 };
@@ -210,11 +210,4 @@ pub async fn in_time<T>(waited: Duration, step: impl Future<Output = Result<T>>)
     let late =
         |_| Error::unavailable("the catalog could not be read in time; nothing was saved, so send it again");
     timeout(CATALOG_PATIENCE.saturating_sub(waited), step).await.map_err(late)?
-}
-
-/// A line must mean the same at every node, also at one that is restarting, or a resend would make a second point.
-fn all_read_influx1(catalog: &Catalog) -> bool {
-    let is_earlier =
-        |version: &str| ["0.3.", "0.4.", "0.5.", "0.6."].iter().any(|it| version.starts_with(it));
-    !catalog.roster().any(|node| is_earlier(&node.version))
 }

@@ -31,6 +31,8 @@ const STORED: [(&str, &[u8; 4], u16, &str); 4] = [
     ("a segment in the order of places", b"WLSG", 78, "shard/"),
     ("a manifest of a partition", b"WLMA", 80, "shard/"),
 ];
+/// That of a restored copy's manifest, which proves no partition.
+const LOANS_LEVEL: u16 = 90;
 /// What `windlass catalog log` prints for each record.
 const LOGGED: [&str; 5] = [": PIN ", ": QUERY_ROLE ", ": ASSET_TABLE ", ": VIEW ", ": Repartition "];
 /// And for a plan of streams whose one extra is the choice of homes.
@@ -136,8 +138,8 @@ async fn ask(driver: &Driver, request: RequestBuilder, status: u16) -> Result<By
 async fn expect_stored(driver: &Driver, formats: &[(&str, &[u8; 4], u16, &str)]) -> Result<()> {
     let (store, deadline) = (driver.bucket()?, Instant::now() + PATIENCE);
     for &(what, magic, level, folder) in formats {
-        let is_header =
-            |at: &[u8]| at[..4] == *magic && (level..1000).contains(&u16::from_le_bytes([at[4], at[5]]));
+        let is_proof = |found| (level..1000).contains(&found) && found != LOANS_LEVEL;
+        let is_header = |at: &[u8]| at[..4] == *magic && is_proof(u16::from_le_bytes([at[4], at[5]]));
         let mut seen = BTreeSet::new();
         'search: loop {
             write_meters(driver, 0).await?;

@@ -57,3 +57,5 @@ Asking fresh questions does not help either: the wrong owner's values would beco
 ## Third attempt: ask the audit trail
 
 It has every delete, at every level, so [those are fixed](../bugs/upgrade-delete_below_the_feed_turns_sound_release_back.md). It has no writes.
+
+**Ended.** 0.9.0 rolls only from 0.8.1. The script now starts from that release, and holds.

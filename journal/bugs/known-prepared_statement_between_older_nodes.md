@@ -30,3 +30,5 @@ It takes `flightsql-dbapi`, one statement that is run twice, and a balancer that
    another restarts, as in every roll.
 
 It runs them, which keeps the documented use working. Both cases end with the last node of 0.6.0.
+
+**Ended.** No node of 0.6.0 is ever a member beside 0.9.0, and [the script is gone](../scripts-with-old-binaries.md).
