@@ -23,7 +23,7 @@ its demand that the store's level waits for the database's, the simulated race o
 
 | Scripts | Change |
 |---|---|
-| backup/no_way_back_after_raise | Goes back to 0.8.1, and demands that the view is kept. The step in which 0.6.0 stays out is gone |
+| backup/no_way_back_after_raise | Goes back to 0.8.1, and demands that the view is kept. The step in which 0.6.0 stays out is gone. This build takes a backup after the lowering, as the manual says: without that, 0.8.1 refused to add to the backup from the higher level, which 0.7.0 had done |
 | backup/no_way_back_from_partitions | Demands that the partitions are kept, where it waited for their undoing. "Newer" is above the previous release's level |
 | backup/repair_replaces_sound_base_with_stale_one | The previous release repairs and starts, since only that needs the base |
 | backup/postponed_move_ends_after_a_failed_backup | 0.8.0 joined a closed bucket. The script now deletes the mark, as if the backup could not put it, which its docstring named as the sibling |

@@ -21,7 +21,7 @@ answer costs 2 s, once a minute, and is passed over.
 | Handles that older nodes cannot read | The same for ADBC, whose handles must work on any node |
 | Ask only at a run | An older node would go on running its own earlier values. And a client that has moved over from one would be refused |
 
-**What is left.** [Calls that no new node can learn of](../open/known-prepared_statement_between_older_nodes.md).
+**What is left.** [Calls that no new node can learn of](known-prepared_statement_between_older_nodes.md).
 
 **Tests.** The script, which now also binds on the new node after a run on the old one, and moves a client between them. It was also tried once
 beside 0.4.0, over TLS, and with ADBC beside a paused node.

@@ -14,7 +14,7 @@ Owners are now followed for each shard. As a set of nodes, a wrong owner that ga
 
 **Cost.** An owner that makes all nodes give wrong values is not seen in rows that are being overwritten, nor if its wrong values change again within three windows.
 
-**What remains.** [Rare overwrites](../open/upgrade-one_correction_turns_sound_release_back.md).
+**What remains.** [Rare overwrites](upgrade-one_correction_turns_sound_release_back.md).
 
 **Tests.** The scripts, of which the second first has a wrong release turned back under the same overwrites, and the tests in `overwrites.rs`.
 

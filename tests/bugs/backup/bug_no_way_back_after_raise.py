@@ -98,6 +98,8 @@ def raise_and_lower(cluster: Cluster, place: Path) -> None:
     doomed.start(NEW)
     wait_for("the killed node", doomed.ready)
     works(cluster, "upgrade", "lower", "--to", previous_version(), binary=NEW)
+    # The previous release adds to no backup that ends above its level.
+    works(cluster, "backup", place, binary=NEW)
     expect("base        of entry" in works(cluster, "catalog", "verify", binary=NEW), "this build finds the base equal to the whole log")
     sleeper.send(signal.SIGCONT)
     wait_for("the sleeper's return", lambda: len(cluster.status()["nodes"]) == 4 or not sleeper.alive())

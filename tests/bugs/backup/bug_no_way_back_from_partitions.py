@@ -80,9 +80,9 @@ class Client:
     def shards(self) -> int:
         return len(read(self.cluster, self.cluster.nodes[0], self.db, "SELECT shard FROM system.shards") or [])
 
-    def is_cut_by(self, tags: list[str] | None) -> bool:
+    def has_tags(self, tags: list[str]) -> bool:
         listed = json.loads(call(self.cluster, self.cluster.nodes[0], "GET", "/api/v3/configure/database")[1])
-        return any(self.db in it.values() and it.get("partition_tags") == tags for it in listed) and self.shards() > 1
+        return any(self.db in it.values() and it.get("partition_tags") == tags for it in listed)
 
     @contextlib.contextmanager
     def busy(self, may_fail: bool = False) -> Iterator[None]:
@@ -103,7 +103,7 @@ class Client:
 
     def live_by_site(self) -> None:
         works(self.cluster, NEW, "database", "partition", self.db, "--by", "site")
-        wait_for(f"{self.db} to be cut by site", lambda: self.is_cut_by(["site"]))
+        wait_for(f"{self.db} to be cut by site", lambda: self.has_tags(["site"]) and self.shards() > 1)
         enough = self.requests + 200
         wait_for("writes under that order", lambda: self.requests >= enough)
 
@@ -184,7 +184,7 @@ with folder() as place, up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS, b
     with plant.busy(may_fail=True):
         for node in cluster.nodes:
             node.restart(OLD)
-    expect(CONTROL or "site" in works(cluster, OLD, "database", "list"), "the database is still cut by site")
+    expect(CONTROL or plant.has_tags(["site"]), "the database is still cut by site")
     wait_for("the previous release to merge the shards", lambda: plant.shards() == 1, 100)
     start_on_empty_folders(cluster)
     for client in clients:
