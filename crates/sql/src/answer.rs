@@ -7,11 +7,12 @@ use arrow::datatypes::{Field, SchemaRef};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_base::{ColumnKind, Env};
+use windlass_base::ColumnKind;
 use windlass_catalog::TableSchema;
 use windlass_quota::Quota;
 
 use crate::encode::{INLINE_VALUES, parquet_of};
+use crate::engine::Shared;
 use crate::guard::bytes;
 use crate::table::data_type;
 use crate::{Encoder, Format, Result};
@@ -30,7 +31,7 @@ pub struct Answer {
     /// What encoding the rows is charged to, so that a result that nobody reads is counted too.
     pub memory: Quota,
     pub(crate) tables: Vec<Arc<TableSchema>>,
-    pub(crate) env: Env,
+    pub(crate) engine: Arc<Shared>,
 }
 
 /// A query that has all that it needs from the cluster's catalog.
@@ -93,11 +94,15 @@ impl Answer {
     }
 
     fn text(self, format: Format) -> Result<BoxStream<'static, Result<Bytes>>> {
-        let start = (Some(Encoder::new(format, &self)?), self.batches, self.env, self.memory);
-        Ok(stream::try_unfold(start, async |(encoder, mut batches, env, memory)| {
+        let start = (Some(Encoder::new(format, &self)?), self.batches, self.engine.env.clone(), self.memory);
+        Ok(stream::try_unfold(start, move |(encoder, mut batches, env, memory)| async move {
             let Some(mut encoder) = encoder else { return Ok(None) };
             let Some(batch) = batches.try_next().await? else {
-                return Ok(Some((memory.run(|| encoder.finish())??, (None, batches, env, memory))));
+                let quota = memory.clone();
+                let finish = move || quota.run(|| encoder.finish());
+                // Lines may have files to merge.
+                let rest = if format == Format::LineProtocol { env.compute(finish).await } else { finish() };
+                return Ok(Some((rest??, (None, batches, env, memory))));
             };
             let (is_small, quota) = (batch.num_rows() * batch.num_columns() <= INLINE_VALUES, memory.clone());
             let encode = move || (quota.run(|| encoder.push(&batch)), encoder);

@@ -51,8 +51,8 @@ impl Job {
 
     /// `tables` are those that it reads.
     pub fn answer(self, schema: SchemaRef, batches: Batches, tables: Vec<Arc<TableSchema>>) -> Answer {
-        let (memory, env) = (self.admitted.memory.clone(), self.engine.env.clone());
-        Answer { schema, batches: self.stream(batches), tables, memory, env }
+        let (memory, engine) = (self.admitted.memory.clone(), self.engine.clone());
+        Answer { schema, batches: self.stream(batches), tables, memory, engine }
     }
 }
 

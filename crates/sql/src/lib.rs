@@ -53,7 +53,7 @@ mod tenants;
 
 pub use answer::{Answer, Begun, Body, in_pieces};
 pub use condition::{Condition, Conditions};
-pub use encode::{Encoder, Format, Lines};
+pub use encode::{Collisions, Encoder, Format, Lines};
 pub use engine::{Description, Engine, Request};
 pub use error::{Error, Result};
 pub use guard::check_match;

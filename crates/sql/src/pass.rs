@@ -34,7 +34,7 @@ impl Job {
     /// An answer that no limit can take back, since its statement has taken effect.
     pub fn settled(self, schema: SchemaRef, batches: Batches) -> Answer {
         let memory = Pool::new(SETTLED_BYTES).quota(SETTLED_BYTES);
-        Answer { schema, batches, memory, tables: Vec::new(), env: self.engine.env.clone() }
+        Answer { schema, batches, memory, tables: Vec::new(), engine: self.engine.clone() }
     }
 
     /// The sender need not have a grant to read the view's database, unless the statement does read it.

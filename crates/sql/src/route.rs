@@ -230,6 +230,6 @@ impl Session {
         tables: Vec<Arc<TableSchema>>,
     ) -> Answer {
         let Session { engine, admitted, .. } = &**self;
-        Answer { schema, batches, tables, memory: admitted.memory.clone(), env: engine.env.clone() }
+        Answer { schema, batches, tables, memory: admitted.memory.clone(), engine: engine.clone() }
     }
 }

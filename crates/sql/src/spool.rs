@@ -33,8 +33,7 @@ impl Job {
 
 impl Spool {
     pub(crate) fn new(engine: &Shared) -> Self {
-        let disk = engine.spills.lock().runtime(engine.limits.query_memory_bytes).disk_manager.clone();
-        Self { disk, file: None, pieces: VecDeque::new() }
+        Self { disk: engine.spills.lock().disk(), file: None, pieces: VecDeque::new() }
     }
 
     pub fn push(&mut self, piece: Vec<u8>) -> Result<()> {

@@ -15,12 +15,12 @@ use windlass_assets::to_type;
 use windlass_base::{ColumnKind, Env, HashSet, TableId};
 use windlass_catalog::{AssetType, Change, Database, Hint, TableSchema};
 use windlass_line::{Clock, Line, Precision, next_line};
-use windlass_sql::{Answer, Error, Lines, Result, Spool, data_type, fold_case, in_pieces};
+use windlass_sql::{Answer, Collisions, Error, Lines, Result, Spool, data_type, fold_case, in_pieces};
 
 use crate::edit::check_width;
 use crate::insert::COMMAND;
 use crate::target::{Holder, Target};
-use crate::values::{cells, is_quoted, quote_numbers, read_apart};
+use crate::values::{cells, is_quoted, quote_numbers, read_apart, rows};
 use crate::{Context, Effect, Host, Step, invalid};
 
 const TIME: &str = "time";
@@ -164,19 +164,24 @@ impl Context {
             let name = names.get(at).cloned().or_else(|| alias.map(fold_case));
             name.and_then(|name| table?.column(name)).is_some_and(|it| data_type(it.kind) == DataType::Utf8)
         });
+        // Rows that are spelled out have an order, so the later one wins, as in a write.
+        let is_computed = rows(&mut query).next().is_none();
         let held = self.pass.field_kinds(&query).await?;
         let mut answer = self.pass.query(query).await?;
         let layout = Layout::new(&answer, names, table, &held)?;
         let (lines, mut text) = (layout.lines(&target.name)?, Vec::new());
+        let advice = "select every tag that tells the rows apart, or group them by the tags and the time";
+        let mut collisions = is_computed.then(|| Collisions::new(&answer, advice.into()));
         while let Some(rows) = answer.batches.try_next().await? {
             for rows in in_pieces(layout.fit(&rows)?, VALUE_BYTES_AT_ONCE) {
-                lines.rows(&rows, &mut text)?;
+                lines.each_row(&rows, &mut text, |line| collisions.as_mut().map_or(Ok(()), |it| it.add(&line)))?;
                 if text.len() >= WRITE_BYTES {
                     points.add(std::mem::take(&mut text), kept_from)?;
                 }
             }
             tokio::task::yield_now().await;
         }
+        collisions.map_or(Ok(()), Collisions::finish)?;
         points.add(text, kept_from)?;
 
         let (rows, columns, mut changes) = (points.counts.iter().sum(), layout.missing_in(table), Vec::new());

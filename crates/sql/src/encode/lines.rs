@@ -24,11 +24,11 @@ pub struct Lines {
 }
 
 /// The parts of one line.
-pub(super) struct Written<'a> {
+pub struct Written<'a> {
     pub series: &'a [u8],
     pub values: &'a [u8],
-    /// A bit for each field that it has. Columns that are 64 apart share one.
-    pub fields: u64,
+    /// A bit for each column, which is set for the fields that it has.
+    pub fields: &'a [u64],
     pub time: i64,
 }
 
@@ -106,7 +106,7 @@ impl Lines {
     }
 
     /// The same, and `visit` is shown each line.
-    pub(super) fn each_row(
+    pub fn each_row(
         &self,
         batch: &RecordBatch,
         out: &mut Vec<u8>,
@@ -118,6 +118,7 @@ impl Lines {
         let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
         let nulls: Vec<_> = batch.columns().iter().map(|column| column.logical_nulls()).collect();
         let times = batch.column(self.time).as_primitive::<TimestampNanosecondType>();
+        let mut fields = vec![0; batch.num_columns().div_ceil(64)];
         for row in 0..batch.num_rows() {
             let has = |index: usize| nulls[index].as_ref().is_none_or(|nulls| nulls.is_valid(row));
             let text = |index: usize| {
@@ -133,19 +134,20 @@ impl Lines {
             for &tag in self.tags.iter().filter(|&&tag| !text(tag).is_empty()) {
                 spell::tag(batch.schema_ref().field(tag).name(), text(tag), out)?;
             }
-            let (series_end, mut separator, mut fields) = (out.len(), b' ', 0);
+            let (series_end, mut separator) = (out.len(), b' ');
+            fields.fill(0);
             for ((index, name), formatter) in
                 self.fields.iter().zip(&formatters).filter(|((index, _), _)| has(*index))
             {
                 out.push(std::mem::replace(&mut separator, b','));
                 out.extend_from_slice(name);
-                fields |= 1 << (index % 64);
+                fields[index / 64] |= 1 << (index % 64);
                 cell.clear();
                 formatter.value(row).write(&mut cell)?;
                 append(batch.column(*index).data_type(), &cell, out)?;
             }
             let time = times.value(row);
-            visit(Written { series: &out[start..series_end], values: &out[series_end..], fields, time })?;
+            visit(Written { series: &out[start..series_end], values: &out[series_end..], fields: &fields, time })?;
             _ = writeln!(out, " {time}");
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! Result formats. Each turns Arrow batches into bytes as they arrive, so memory does not follow the size
 //! of the result.
 
+mod collisions;
 mod csv;
 mod export;
 mod lines;
@@ -19,6 +20,7 @@ use arrow::json::writer::{JsonArray, LineDelimited};
 use bytes::Bytes;
 use windlass_base::{HashMap, HashSet};
 
+pub use self::collisions::Collisions;
 use self::csv::Csv;
 use self::export::Export;
 pub use self::lines::Lines;
@@ -164,7 +166,8 @@ impl Encoder {
             }
             State::Csv(_, header) => header,
             State::Pretty { waiting, started } if !started || waiting.rows() > 0 => waiting.print(),
-            State::JsonLines(_) | State::Lines(_) | State::Pretty { .. } => Vec::new(),
+            State::Lines(export) => export.finish().map(|()| Vec::new())?,
+            State::JsonLines(_) | State::Pretty { .. } => Vec::new(),
         };
         Ok(rest.into())
     }

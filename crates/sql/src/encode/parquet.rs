@@ -51,8 +51,8 @@ struct Column {
 }
 
 pub(crate) fn parquet_of(answer: Answer) -> Result<BoxStream<'static, Result<Bytes>>> {
-    let Answer { schema, batches, env, memory, .. } = answer;
-    let schema = with_distinct_names(&schema);
+    let Answer { schema, batches, engine, memory, .. } = answer;
+    let (schema, env) = (with_distinct_names(&schema), engine.env.clone());
     let (out, factory) =
         ArrowWriter::try_new(Vec::new(), schema.clone(), Some(options(&schema)))?.into_serialized_writer()?;
     let file = Box::new(File { schema, out, factory, columns: Vec::new(), rows: 0, env, memory });

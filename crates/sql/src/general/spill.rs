@@ -57,6 +57,10 @@ impl Spills {
         RuntimeEnvBuilder::new().with_disk_manager_builder(files).build_arc().map(Self)
     }
 
+    pub fn disk(&self) -> Arc<DiskManager> {
+        self.0.disk_manager.clone()
+    }
+
     /// For the operators of one query.
     pub fn runtime(&self, memory_bytes: usize) -> Arc<RuntimeEnv> {
         if !self.0.disk_manager.tmp_files_enabled() {
