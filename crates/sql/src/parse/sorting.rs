@@ -158,6 +158,7 @@ fn tables_of_key(from: &TableWithJoins, key: &str) -> (bool, Vec<String>) {
 /// The planner takes the number in `DISTINCT ON (1)` for a constant, and keeps one row of all.
 pub(super) fn distinct_on_places(select: &mut Select, copies: &mut Copies) -> Result<()> {
     let Some(Distinct::On(keys)) = &mut select.distinct else { return Ok(()) };
+    let names = aliases(&select.projection);
     for key in keys {
         let Expr::Value(value) = key else { continue };
         let Value::Number(place, _) = &value.value else { continue };
@@ -167,7 +168,13 @@ pub(super) fn distinct_on_places(select: &mut Select, copies: &mut Copies) -> Re
                 "DISTINCT ON ({place}) needs that many columns before any *: name the column"
             ))
         };
-        *key = copies.of(shown.ok_or_else(unknown)?.0)?;
+        *key = match shown.ok_or_else(unknown)? {
+            // A bare name there is first looked for among the aliases, so the item's own may mean another item.
+            (_, Some(alias)) if names.iter().filter(|it| **it == fold_case(alias)).count() == 1 => {
+                Expr::Identifier(alias.clone())
+            }
+            (value, _) => copies.of(value)?,
+        };
     }
     Ok(())
 }
