@@ -10,6 +10,7 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use futures::StreamExt;
 use tonic::metadata::MetadataMap;
 use windlass_sql::Answer;
+use windlass_sql::numeric::shown;
 
 /// Grafana is the one client in use that adds no name of its own before that of Go's gRPC library.
 pub(crate) fn is_asking(headers: &MetadataMap) -> bool {
@@ -47,7 +48,11 @@ pub(crate) fn simplify(answer: &mut Answer) {
 fn convert(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let kind = readable(column.data_type());
     if kind != DataType::Utf8 || kind == *column.data_type() {
-        return cast_with_options(column, &kind, &CastOptions { safe: false, ..CastOptions::default() });
+        return cast_with_options(
+            &shown(column),
+            &kind,
+            &CastOptions { safe: false, ..CastOptions::default() },
+        );
     }
     let (values, nulls) = (ArrayFormatter::try_new(column, &FormatOptions::new())?, column.logical_nulls());
     let text =

@@ -7,6 +7,7 @@ use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{Command, CommandGetSqlInfo, CommandGetTables, SqlInfo, SqlSupportedTransaction};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
+use windlass_sql::numeric::sent_schema;
 use windlass_sql::{CATALOG, Error, Param, Params, Request, SCHEMA, View};
 
 use crate::service::Flight;
@@ -49,7 +50,7 @@ impl Flight {
         let request = Request { database: database.into(), sql, params: Params::default() };
         match self.engine.describe(&*self.source, request).await.and_then(|it| it.schema) {
             Err(Error::Invalid(_) | Error::Denied(_)) => Ok(Schema::empty().into()),
-            schema => schema,
+            schema => Ok(sent_schema(&schema?)),
         }
     }
 

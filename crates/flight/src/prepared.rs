@@ -13,6 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tonic::metadata::MetadataMap;
 use tonic::{Status, Streaming};
+use windlass_sql::numeric::sent_schema;
 use windlass_sql::{Error, Params, is_change};
 
 use crate::parameters::params;
@@ -43,7 +44,9 @@ impl Flight {
         Ok(ActionCreatePreparedStatementResult {
             prepared_statement_handle: handle.encode().into(),
             // The protocol asks for a best guess, and allows none.
-            dataset_schema: description.schema.map_or(Ok(Bytes::new()), |schema| schema_bytes(&schema))?,
+            dataset_schema: description
+                .schema
+                .map_or(Ok(Bytes::new()), |schema| schema_bytes(&sent_schema(&schema)))?,
             parameter_schema: schema_bytes(&Schema::new(parameters.collect::<Vec<_>>()))?,
         })
     }

@@ -20,6 +20,7 @@ use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
+use windlass_sql::numeric::sent_schema;
 use windlass_sql::{Engine, Source, in_pieces};
 
 use crate::labels::labelled;
@@ -105,6 +106,7 @@ impl FlightService for Flight {
         if grafana::is_asking(&headers) {
             grafana::simplify(&mut answer);
         }
+        answer.narrow_numerics();
         // Grafana shows an error that comes before the schema, and takes a later one for the end of the rows.
         answer.hold_back().await.map_err(status)?;
         let messages = answer.memory.clone().stream(rows(labelled(&answer), answer.batches.map_err(status)));
@@ -137,7 +139,7 @@ impl FlightService for Flight {
                 self.engine.describe(&*self.source, request).await.and_then(|it| it.schema).map_err(status)?
             }
         };
-        Ok(Response::new(SchemaResult { schema: schema_bytes(&schema)? }))
+        Ok(Response::new(SchemaResult { schema: schema_bytes(&sent_schema(&schema))? }))
     }
 
     async fn do_put(&self, request: Request<Streaming<FlightData>>) -> Reply<Self::DoPutStream> {

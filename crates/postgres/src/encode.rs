@@ -10,6 +10,7 @@ use arrow::datatypes::*;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use bytes::BufMut;
 use chrono::{DateTime, NaiveDate, Offset, TimeZone};
+use windlass_sql::numeric::{NUMERIC, shown};
 
 use crate::error::{Error, Result};
 use crate::types::{DAY_MICROS, EPOCH_DAYS, EPOCH_MICROS, Formats, Scalar, Type};
@@ -65,10 +66,9 @@ fn cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
 /// Whether floats would give these numbers back.
 fn fits_a_float(values: &ArrayRef) -> Result<bool> {
     let kind = values.data_type();
-    // A quotient or mean of a choice with a short bound decimal has 19 places, and 4 more for each further division. It
-    // is cut already, and with a long one it would have been a float.
-    let is_cut = matches!(kind, arrow::datatypes::DataType::Decimal128(_, 19..));
-    Ok(is_cut
+    // A quotient or mean of a choice with a short bound decimal is rounded already, and with a long one it would have been a
+    // float.
+    Ok(*kind == NUMERIC
         || kind.is_floating()
         || kind.is_null()
         || cast(&cast(values, &DataType::Float64)?, kind).is_ok_and(|it| *it == **values))
@@ -97,6 +97,9 @@ fn writer(values: &ArrayRef, scalar: Scalar, is_binary: bool) -> Result<Writer> 
         Scalar::Int8 => number!(Int64Type, put_integer),
         Scalar::Float4 => number!(Float32Type, put_float),
         Scalar::Float8 if !fits_a_float(values)? => Err(Error::changed_result()),
+        Scalar::Float8 if *values.data_type() == NUMERIC => {
+            writer(&cast(&shown(values), &DataType::Float64)?, scalar, is_binary)
+        }
         Scalar::Float8 => number!(Float64Type, put_float),
         Scalar::Numeric if values.data_type().is_floating() => {
             each::<Float64Type>(values, move |value, out| match (is_binary, value.is_finite()) {
@@ -150,7 +153,7 @@ fn writer(values: &ArrayRef, scalar: Scalar, is_binary: bool) -> Result<Writer> 
 
 fn as_text(values: &ArrayRef) -> Result<ArrayRef> {
     if !values.data_type().is_nested() {
-        return cast(values, &DataType::Utf8);
+        return cast(&shown(values), &DataType::Utf8);
     }
     let shown = ArrayFormatter::try_new(values, &FormatOptions::new().with_null("NULL"))?;
     let texts =

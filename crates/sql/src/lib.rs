@@ -31,6 +31,7 @@ mod home;
 mod job;
 mod limits;
 mod mend;
+pub mod numeric;
 mod operator;
 mod oversight;
 mod overtaken;

@@ -15,6 +15,7 @@ use windlass_assets::to_type;
 use windlass_base::{ColumnKind, Env, HashSet, TableId};
 use windlass_catalog::{AssetType, Change, Database, Hint, TableSchema};
 use windlass_line::{Clock, Line, Precision, next_line};
+use windlass_sql::numeric::shown;
 use windlass_sql::{Answer, Collisions, Error, Lines, Result, Spool, data_type, fold_case, in_pieces};
 
 use crate::edit::check_width;
@@ -98,8 +99,8 @@ impl Layout {
 
     fn fit(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let columns = self.columns.iter().zip(self.schema.fields());
-        let columns =
-            columns.map(|(&(at, _), field)| to_type(rows.column(at), field.data_type(), field.name()));
+        let columns = columns
+            .map(|(&(at, _), field)| to_type(&shown(rows.column(at)), field.data_type(), field.name()));
         Ok(RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_, _>>()?)?)
     }
 
@@ -174,7 +175,9 @@ impl Context {
         let mut collisions = is_computed.then(|| Collisions::new(&answer, advice.into()));
         while let Some(rows) = answer.batches.try_next().await? {
             for rows in in_pieces(layout.fit(&rows)?, VALUE_BYTES_AT_ONCE) {
-                lines.each_row(&rows, &mut text, |line| collisions.as_mut().map_or(Ok(()), |it| it.add(&line)))?;
+                lines.each_row(&rows, &mut text, |line| {
+                    collisions.as_mut().map_or(Ok(()), |it| it.add(&line))
+                })?;
                 if text.len() >= WRITE_BYTES {
                     points.add(std::mem::take(&mut text), kept_from)?;
                 }

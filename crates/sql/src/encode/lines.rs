@@ -4,10 +4,10 @@ use std::io::Write;
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Fields, TimestampNanosecondType};
-use arrow::util::display::{ArrayFormatter, FormatOptions};
 use windlass_base::{ColumnKind, HashSet};
 use windlass_line::spell::{self, Unspellable};
 
+use super::text::Cells;
 use crate::table::TIME;
 use crate::{Answer, Error, Result};
 
@@ -112,10 +112,9 @@ impl Lines {
         out: &mut Vec<u8>,
         mut visit: impl FnMut(Written) -> Result<()>,
     ) -> Result<()> {
-        let (options, mut cell) = (FormatOptions::new(), String::new());
-        let formatters =
-            self.fields.iter().map(|(index, _)| ArrayFormatter::try_new(batch.column(*index), &options));
-        let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
+        let mut cell = String::new();
+        let formatters = self.fields.iter().map(|(index, _)| Cells::of(batch.column(*index)));
+        let mut formatters = formatters.collect::<Result<Vec<_>>>()?;
         let nulls: Vec<_> = batch.columns().iter().map(|column| column.logical_nulls()).collect();
         let times = batch.column(self.time).as_primitive::<TimestampNanosecondType>();
         let mut fields = vec![0; batch.num_columns().div_ceil(64)];
@@ -137,17 +136,22 @@ impl Lines {
             let (series_end, mut separator) = (out.len(), b' ');
             fields.fill(0);
             for ((index, name), formatter) in
-                self.fields.iter().zip(&formatters).filter(|((index, _), _)| has(*index))
+                self.fields.iter().zip(&mut formatters).filter(|((index, _), _)| has(*index))
             {
                 out.push(std::mem::replace(&mut separator, b','));
                 out.extend_from_slice(name);
                 fields[index / 64] |= 1 << (index % 64);
                 cell.clear();
-                formatter.value(row).write(&mut cell)?;
+                formatter.write(row, &mut cell)?;
                 append(batch.column(*index).data_type(), &cell, out)?;
             }
             let time = times.value(row);
-            visit(Written { series: &out[start..series_end], values: &out[series_end..], fields: &fields, time })?;
+            visit(Written {
+                series: &out[start..series_end],
+                values: &out[series_end..],
+                fields: &fields,
+                time,
+            })?;
             _ = writeln!(out, " {time}");
         }
         Ok(())

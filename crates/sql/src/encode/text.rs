@@ -1,15 +1,18 @@
 //! Aligned tables. Arrow's printer builds a string for every value; this appends to one buffer.
 
-use arrow::array::{Array, ArrayRef, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal256Array, RecordBatch};
 use arrow::datatypes::Schema;
+use arrow::json::writer::Encoder;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 
 use super::time::Times;
 use crate::Result;
+use crate::numeric::{NUMERIC, text};
 
 /// The values of one column as text. NULL is empty.
 pub(super) enum Cells<'a> {
     Times(&'a ArrayRef, Times<'a>),
+    Numerics(&'a Decimal256Array),
     Other(ArrayFormatter<'a>),
 }
 
@@ -17,6 +20,7 @@ impl<'a> Cells<'a> {
     pub fn of(column: &'a ArrayRef) -> Result<Self> {
         Ok(match Times::of(column) {
             Some(times) => Self::Times(column, times),
+            None if *column.data_type() == NUMERIC => Self::Numerics(column.as_primitive()),
             None => Self::Other(ArrayFormatter::try_new(column, &FormatOptions::new())?),
         })
     }
@@ -25,9 +29,19 @@ impl<'a> Cells<'a> {
         match self {
             Self::Times(column, _) if column.is_null(row) => {}
             Self::Times(_, times) => times.write(row, |part| out.push_str(part)),
+            Self::Numerics(column) => out.extend(column.is_valid(row).then(|| text(column.value(row)))),
             Self::Other(values) => values.value(row).write(out)?,
         }
         Ok(())
+    }
+}
+
+/// For JSON.
+pub(super) struct Numerics<'a>(pub &'a Decimal256Array);
+
+impl Encoder for Numerics<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        out.extend_from_slice(text(self.0.value(row)).as_bytes());
     }
 }
 

@@ -8,6 +8,8 @@ use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncod
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use chrono::{DateTime, Datelike};
 
+use super::text::Numerics;
+use crate::numeric::NUMERIC;
 use crate::table::TIME_TYPE;
 
 const SECOND: i64 = 1_000_000_000;
@@ -79,7 +81,7 @@ fn digits(out: &mut [u8], mut value: i64) {
     }
 }
 
-/// Has Arrow's JSON writer use [`Times`].
+/// Has Arrow's JSON writer use [`Times`] and [`Numerics`].
 #[derive(Debug)]
 pub(super) struct JsonTimes;
 
@@ -90,6 +92,12 @@ impl EncoderFactory for JsonTimes {
         array: &'a dyn Array,
         _options: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        if *array.data_type() == NUMERIC {
+            return Ok(Some(NullableEncoder::new(
+                Box::new(Numerics(array.as_primitive())),
+                array.nulls().cloned(),
+            )));
+        }
         // Arrow's writer gives the text of an error in place of a value that the calendar does not reach.
         if array.data_type().is_temporal()
             && !matches!(array.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _))

@@ -52,7 +52,7 @@ impl ScalarUDFImpl for SavedAs {
         let [value, _, ColumnarValue::Scalar(column)] = &call.args[..] else {
             return plan_err!("{} takes the name of a column", self.name());
         };
-        let mut given = value.to_array(1)?;
+        let mut given = crate::numeric::shown(&value.to_array(1)?);
         // A client that sends 1.1 in 32 bits means those digits.
         if *given.data_type() == DataType::Float32 || given.data_type().is_nested() {
             given = arrow::compute::cast(&given, &DataType::Utf8)?;

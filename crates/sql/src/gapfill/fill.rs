@@ -11,7 +11,8 @@ use arrow::array::{
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{SortColumn, cast, concat_batches, lexsort_to_indices, partition, take_record_batch};
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, Decimal128Type, Float64Type, Int64Type, SchemaRef, TimestampNanosecondType,
+    ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, SchemaRef,
+    TimestampNanosecondType,
 };
 use datafusion::common::{Result, exec_err};
 use datafusion::execution::SendableRecordBatchStream;
@@ -20,6 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::node::{Role, Spec};
 use crate::functions::{Buckets, between};
 use crate::guard;
+use crate::numeric::{self, NUMERIC};
 use crate::operator::Batches;
 
 /// Most buckets in one series. Grafana reads no more rows than this in all.
@@ -167,6 +169,8 @@ fn interpolate(values: &ArrayRef, starts: &[i64], limit: u64) -> Result<ArrayRef
                 Some(weighted / i128::from(whole))
             },
         )
+    } else if *values.data_type() == NUMERIC {
+        on_line::<Decimal256Type>(values, &NUMERIC, starts, limit, numeric::between)
     } else {
         on_line::<Float64Type>(values, &DataType::Float64, starts, limit, |low, high, part, whole| {
             let rise = (high - low) * part as f64 / whole as f64;

@@ -4,8 +4,7 @@
 
 use arrow::compute::kernels::cast_utils::parse_decimal;
 use arrow::datatypes::{
-    DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DECIMAL256_MAX_PRECISION, DataType, Decimal128Type,
-    TimeUnit,
+    DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Decimal128Type, TimeUnit,
 };
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -14,9 +13,9 @@ use datafusion::logical_expr::{Cast, Expr, LogicalPlan, Operator, TryCast, binar
 use super::bound::marked;
 use super::lineage::{Lineage, Origin};
 use super::meetings::{self, Operand, Purpose};
-use super::places::LENGTHENED;
 use super::unsigned::ASKED;
 use super::{aggregate_call, kernel, type_of, with_arguments};
+use crate::numeric::NUMERIC;
 
 /// With more places than this, not every integer fits the 38 digits that DataFusion would give it.
 const PLACES_BESIDE_INTEGERS: i8 = 18;
@@ -34,7 +33,7 @@ pub(super) const WRITTEN: Origin =
     Origin { makes: |expr, schema| (ASKED.makes)(expr, schema).map(|_| marked(expr).is_none()), ..BOUND };
 
 /// What is a decimal only since a client has bound one stays exact up to where a decimal acts unlike other numbers.
-/// Its quotients and means would be cut four places after its own, and as a time it would count nanoseconds.
+/// Its quotients and means are floats, as those of a short fraction are, and as a time it would count nanoseconds.
 /// A long fraction would leave a sum or a product too few digits.
 pub(super) fn of_bound(
     expr: &Expr,
@@ -108,12 +107,14 @@ pub(super) fn meet(purpose: Purpose, mut operands: Vec<Operand>) -> bool {
     if !operands.iter().any(is_float) {
         let has_changed = operands.iter_mut().fold(false, |so_far, it| so_far | as_written(it))
             | (purpose == Purpose::Chosen && unquote_fractions(&mut operands));
+        if operands.iter().any(|it| it.kind == NUMERIC) {
+            let others = operands.iter_mut().filter(|it| it.kind.is_numeric() && it.kind != NUMERIC);
+            return others.map(|it| it.wrap(|narrow| cast(narrow, NUMERIC))).count() > 0 || has_changed;
+        }
         let has_long_source = |it: &Operand| {
             let (inputs, nothing) = (Vec::from_iter(it.side), DFSchema::empty());
             let schema = it.side.map_or(&nothing, |side| side.schema());
-            [LENGTHENED, BOUND]
-                .into_iter()
-                .any(|origin| Lineage::new(origin, &inputs).gives(it.value, schema))
+            Lineage::new(BOUND, &inputs).gives(it.value, schema)
         };
         return has_changed
             | (purpose == Purpose::Compared && beside_text(&mut operands)
@@ -143,8 +144,7 @@ fn beside_text(operands: &mut [Operand]) -> bool {
         it.kind.is_string() && !it.constant().is_some_and(|text| text.try_as_str().flatten().is_none_or(fits))
     };
     let applies = operands.iter().any(may_be_rounded);
-    let wide = DataType::Decimal256(DECIMAL256_MAX_PRECISION, DECIMAL128_MAX_SCALE);
-    operands.iter_mut().filter(|_| applies).for_each(|it| it.wrap(|narrow| cast(narrow, wide.clone())));
+    operands.iter_mut().filter(|_| applies).for_each(|it| it.wrap(|narrow| cast(narrow, NUMERIC)));
     applies
 }
 
@@ -209,13 +209,8 @@ fn as_float(value: Expr, kind: &DataType) -> Expr {
 }
 
 /// Gives `operands` twice as many digits, if a number that may not fit meets a long fraction such as a third.
-/// Not every client reads those, so a choice among decimals gets them only for a fraction that `has_long_source`: it is bound or
-/// lengthened.
-pub(super) fn widen(
-    purpose: Purpose,
-    operands: Vec<Operand>,
-    has_long_source: &dyn Fn(&Operand) -> bool,
-) -> bool {
+/// Not every client reads those, so a choice among decimals gets them only for a fraction that `has_long_source`: it is bound.
+fn widen(purpose: Purpose, operands: Vec<Operand>, has_long_source: &dyn Fn(&Operand) -> bool) -> bool {
     let mut places = 0;
     for kind in operands.iter().map(|it| &it.kind).filter(|kind| !kind.is_integer() && !kind.is_null()) {
         let DataType::Decimal128(_, own) = kind else { return false };

@@ -12,8 +12,11 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, exec_datafusion_err};
 use datafusion::logical_expr::{self as logical, BinaryExpr, Expr, LogicalPlan, Operator};
 
-use super::{aggregate_call, kernel, replace_calls, type_of, with_arguments};
+use super::mean::{self, MEAN};
+use super::numbers::COMPUTED;
+use super::{Calls, aggregate_call, kernel, replace_calls, type_of, with_arguments};
 use crate::error::OVERFLOW_ADVICE;
+use crate::numeric::{NUMERIC, checked_totals};
 
 /// Holds the sum of any number of 64-bit integers that a query could read.
 pub(super) const WIDE: DataType = DataType::Decimal128(38, 0);
@@ -66,7 +69,9 @@ pub(crate) fn divisions(expr: &Expr) -> Vec<(&[Expr], &Expr)> {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide | Operator::Modulo, right }) => {
             vec![(std::slice::from_ref(&**left), &**right)]
         }
-        Expr::ScalarFunction(call) if let Some(signs) = call.name().strip_prefix(CHECKED) => {
+        Expr::ScalarFunction(call)
+            if let Some(signs) = [CHECKED, COMPUTED].iter().find_map(|it| call.name().strip_prefix(it)) =>
+        {
             signs.match_indices(['/', '%']).map(|(at, _)| (&call.args[..=at], &call.args[at + 1])).collect()
         }
         _ => Vec::new(),
@@ -115,11 +120,13 @@ fn shift(values: &ArrayRef, distances: &ArrayRef, apply: fn(i128, u32) -> Option
 /// error.
 pub(super) fn exact_sums(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     replace_calls(node, |call, schema, calls| {
-        let (name @ ("sum" | "avg"), [value]) = aggregate_call(call)? else { return None };
+        let (name @ ("sum" | "avg" | MEAN), [value]) = aggregate_call(call)? else { return None };
         let kind = type_of(value, schema);
-        if let DataType::Decimal128(digits @ 21.., places) = kind {
-            let wide = logical::cast(value.clone(), DataType::Decimal256(digits, places));
-            let total = calls.add(with_arguments(call, vec![wide]));
+        if name == MEAN {
+            return Some(mean::divided(call, calls, |sum, calls| {
+                long_total(sum, value, &kind, calls).unwrap_or_else(|| calls.add(sum.clone()))
+            }));
+        } else if let Some(total) = long_total(call, value, &kind, calls) {
             let fit =
                 |totals: &[ArrayRef], kind: &DataType| advised(cast_with_options(&totals[0], kind, &STRICT));
             return Some(kernel("narrow_decimal", type_of(call, schema), fit, vec![total]));
@@ -128,6 +135,19 @@ pub(super) fn exact_sums(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> 
         let wide = wraps.then(|| kernel("widen", DataType::Decimal128(20, 0), widen, vec![value.clone()]))?;
         Some(kernel("narrow", kind, narrow, vec![calls.add(with_arguments(call, vec![wide]))]))
     })
+}
+
+/// What stands for the `sum` of a `value` of that `kind`, if it is a decimal whose total could wrap.
+fn long_total(sum: &Expr, value: &Expr, kind: &DataType, calls: &mut Calls) -> Option<Expr> {
+    let mut total = |kind| calls.add(with_arguments(sum, vec![logical::cast(value.clone(), kind)]));
+    match *kind {
+        DataType::Decimal128(digits @ 21.., places) => Some(total(DataType::Decimal256(digits, places))),
+        NUMERIC => {
+            let totals = vec![total(NUMERIC), total(DataType::Float64)];
+            Some(kernel("whole_total", NUMERIC, |of, _| checked_totals(&of[0], &of[1]), totals))
+        }
+        _ => None,
+    }
 }
 
 fn widen(values: &[ArrayRef], kind: &DataType) -> Result<ArrayRef> {

@@ -21,15 +21,16 @@ mod kernel;
 mod lineage;
 mod local_days;
 mod long_numbers;
+mod mean;
 mod meetings;
 mod moving;
 mod namesakes;
 mod nulls;
+mod numbers;
 mod one_row;
 mod operators;
 mod patterns;
 mod percentile;
-mod places;
 mod retype;
 mod rounding;
 mod sets;
@@ -62,10 +63,10 @@ pub(crate) use intervals::parse as parse_interval;
 pub(crate) use kernel::kernel;
 pub(crate) use long_numbers::spell as spell_long_number;
 pub(crate) use namesakes::tell_apart as tell_namesakes_apart;
+pub(crate) use numbers::BareNumeric;
 pub(crate) use one_row::subquery_of;
 pub(crate) use operators::Operators;
 pub(crate) use percentile::{Overflow, estimate, estimated};
-pub(crate) use places::BARE_NUMERIC;
 pub(crate) use sets::is_set_operation;
 pub(crate) use sliding::Wrapped;
 pub(crate) use times::is_epoch;
@@ -85,11 +86,10 @@ type AnyRule<'a> = dyn Fn(&Expr, &DFSchema) -> Result<Option<Expr>> + 'a;
 /// For types as they were written. These may change an expression's type.
 const BEFORE_COERCION: &[Rule] = &[
     nulls::folded,
+    nulls::of_rows,
     operators::quoted_booleans,
     long_numbers::exact,
-    places::of_bare_numeric,
     defaults::exact_ifnull,
-    decimals::beside_floats,
     unsigned::difference,
     intervals::quoted_width,
     times::negative_interval,
@@ -109,6 +109,7 @@ const AFTER_COERCION: &[Rule] = &[
     integers::checked,
     arrays::from_text,
     decimals::from_float,
+    numbers::by_its_text,
     patterns::with_every_field,
     intervals::from_text,
     intervals::picked,
@@ -164,23 +165,18 @@ fn coerce(
     let rules: Vec<&AnyRule> =
         [&unquote as &AnyRule].into_iter().chain(BEFORE_COERCION.iter().map(|rule| rule as _)).collect();
     let bound = Bound::in_plan(&plan)?;
-    let as_written = |node| {
-        let rounded = places::of_results(&node);
-        let rules = [&rules[..], &[&rounded]].concat();
-        match &bound {
-            Some(bound) => bound.in_node(node, |node, own| apply(node, &[&[own], &rules[..]].concat())),
-            None => apply(node, &rules),
-        }
+    let as_written = |node| match &bound {
+        Some(bound) => bound.in_node(node, |node, own| apply(node, &[&[own], &rules[..]].concat())),
+        None => apply(node, &rules),
     };
     let plan = each_node(plan, &|node| {
         using::unmark(node)?
-            .transform_data(retype::outer_references)?
+            .transform_data(|node| retype::outer_references(node, &[]))?
             .transform_data(|node| quotes.in_union(node))?
             .transform_data(|node| match &bound {
                 Some(bound) => bound.between_inputs(node),
                 None => Ok(Transformed::no(node)),
             })?
-            .transform_data(decimals::between_inputs)?
             .transform_data(namesakes::in_union)?
             .transform_data(retype::union)?
             .transform_data(one_row::in_join)?
@@ -194,20 +190,11 @@ fn coerce(
             .transform_data(units::count_own_unit)?
             .transform_data(unsigned::as_integers)?
             .transform_data(unsigned::in_subqueries)?
-            .transform_data(|node| {
-                if !places::has_decimals(&node) {
-                    return Ok(Transformed::no(node));
-                }
-                let (divided, rounded) = (places::of_quotients(&node), places::of_results(&node));
-                apply(node, &[&divided as &AnyRule, &rounded])
-            })?
-            .transform_data(fractions::in_node)?
-            .transform_data(|node| percentile::of_decimals(node, constants))?
             .transform_data(sets::count_copies)?
             .transform_data(subqueries::first_row_as_join)?
             .transform_data(windows::computed_default)
     })?;
-    crate::general::deep::analyse(plan.data, state)
+    crate::general::deep::analyse(numbers::settle(plan.data, constants)?, state)
 }
 
 /// Comes after gap filling, which looks for groups and aggregates as they were written.
@@ -248,13 +235,8 @@ pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Res
     let mend = |expr, rules: &[Rule]| in_expr(expr, &DFSchema::empty(), rules).map(|mended| mended.data);
     let asked = lineage::Lineage::new(unsigned::ASKED, &[]);
     let whole = |expr: &Expr, schema: &DFSchema| unsigned::in_expr(expr, schema, &asked);
-    let rounded: Rule =
-        |expr, schema| places::of_result(expr, schema, &lineage::Lineage::new(places::LENGTHENED, &[]));
     let written = in_expr(
-        mend(
-            expr,
-            &[&[bound::in_constant as Rule, defaults::quoted_numbers], BEFORE_COERCION, &[rounded]].concat(),
-        )?,
+        mend(expr, &[&[bound::in_constant as Rule, defaults::quoted_numbers], BEFORE_COERCION].concat())?,
         &DFSchema::empty(),
         &[whole],
     )?
@@ -262,9 +244,7 @@ pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Res
     let in_days: Rule = |expr, schema| {
         times::parts_of_duration(expr, schema, &lineage::Lineage::new(times::OF_DURATION, &[]))
     };
-    let divided: Rule =
-        |expr, schema| Ok(places::of_quotient(expr, schema, &lineage::Lineage::new(decimals::WRITTEN, &[])));
-    let coerced = mend(coerce(mend(written, &[divided, rounded, fractions::exactly])?)?, &[in_days])?;
+    let coerced = mend(coerce(mend(written, numbers::RULES)?)?, &[in_days])?;
     mend(mend(coerced, AFTER_COERCION)?, &[comparisons::of_constant_floats, guard_match])
 }
 

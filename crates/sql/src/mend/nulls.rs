@@ -1,7 +1,13 @@
-//! A NULL without a type, such as a column that a table of the feed lacks.
+//! A NULL without a type, such as a column that a table of the feed lacks, and rows that are NULL.
 
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+
+use super::{kernel, type_of};
 
 fn is_null(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|kind| kind.is_null())
@@ -17,6 +23,27 @@ pub(super) fn folded(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
         _ => return Ok(None),
     };
     Ok(is_null(value, schema).then(|| lit(result)))
+}
+
+/// A row such as `(a, b)` is NULL if all of its values are, and is not if none is. `parse` respells one that is tested where
+/// it is written. Elsewhere it is a struct, whose parts are named by their places.
+pub(super) fn of_rows(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
+    let (Expr::IsNull(row) | Expr::IsNotNull(row)) = expr else { return Ok(None) };
+    let DataType::Struct(parts) = type_of(row, schema) else { return Ok(None) };
+    let wants_null = matches!(expr, Expr::IsNull(_));
+    let run = move |of: &[ArrayRef], _: &DataType| {
+        let rows = of[0].as_struct();
+        let nulls = Vec::from_iter(rows.columns().iter().map(|it| it.logical_nulls()));
+        let passes = |at| {
+            nulls
+                .iter()
+                .all(|it| (rows.is_null(at) || it.as_ref().is_some_and(|it| it.is_null(at))) == wants_null)
+        };
+        Ok(Arc::new(BooleanArray::from_iter((0..rows.len()).map(passes))) as _)
+    };
+    let is_row = parts.iter().enumerate().all(|(at, part)| *part.name() == format!("c{at}"));
+    let name = if wants_null { "all_are_null" } else { "none_is_null" };
+    Ok(is_row.then(|| kernel(name, DataType::Boolean, run, vec![(**row).clone()])))
 }
 
 /// `left || right`, if both are such a NULL, for which the planner finds no type.

@@ -9,12 +9,14 @@ use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::{provider_as_source, source_as_provider};
 use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
 use datafusion::logical_expr::{
-    EmptyRelation, Expr, Join, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableScan, Union,
+    EmptyRelation, Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection, RecursiveQuery, TableScan, Union,
+    cast,
 };
 use datafusion::optimizer::analyzer::type_coercion::coerce_union_schema;
 
 use super::unsigned::{as_integers, is_marked, marked_fields};
-use super::{apply, decimals, each_node, input_schema, meetings, type_of};
+use super::{AnyRule, Rule, apply, decimals, each_node, input_schema, meetings, type_of, unaliased};
+use crate::numeric::NUMERIC;
 
 /// Until coercion, a union claims the types of its first branch.
 pub(super) fn union(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
@@ -68,21 +70,22 @@ pub(super) fn values(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     LogicalPlanBuilder::values(rows)?.build().map(Transformed::yes)
 }
 
-/// A subquery holds the types of the outer columns that it uses, and a recursive one those of its own first rows.
-pub(super) fn outer_references(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+/// A subquery holds the types of the outer columns that it uses, and a recursive one those of its own first rows. What is
+/// told of new ones has `rules` applied again.
+pub(super) fn outer_references(node: LogicalPlan, rules: &[Rule]) -> Result<Transformed<LogicalPlan>> {
     let outer = input_schema(&node);
-    node.map_subqueries(|subquery| tell(subquery, &outer))?.transform_data(|node| match node {
+    node.map_subqueries(|subquery| tell(subquery, &outer, rules))?.transform_data(|node| match node {
         LogicalPlan::Join(mut join) => {
-            let right = tell_laterals(Arc::unwrap_or_clone(join.right), join.left.schema())?;
+            let right = tell_laterals(Arc::unwrap_or_clone(join.right), join.left.schema(), rules)?;
             join.right = Arc::new(right.data);
             Ok(Transformed::new_transformed(LogicalPlan::Join(join), right.transformed))
         }
-        LogicalPlan::RecursiveQuery(query) => recursive(query),
+        LogicalPlan::RecursiveQuery(query) => recursive(query, rules),
         _ => Ok(Transformed::no(node)),
     })
 }
 
-fn tell(subquery: LogicalPlan, outer: &DFSchema) -> Result<Transformed<LogicalPlan>> {
+fn tell(subquery: LogicalPlan, outer: &DFSchema, rules: &[Rule]) -> Result<Transformed<LogicalPlan>> {
     let current = |expr: &Expr, _: &DFSchema| {
         let Expr::OuterReferenceColumn(noted, column) = expr else { return Ok(None) };
         let field = outer
@@ -91,31 +94,32 @@ fn tell(subquery: LogicalPlan, outer: &DFSchema) -> Result<Transformed<LogicalPl
             .filter(|it| it.data_type() != noted.data_type());
         Ok(field.map(|field| Expr::OuterReferenceColumn(field.clone(), column.clone())))
     };
-    pass_on(each_node(subquery, &|node| apply(node, &[current]))?)
+    let all = Vec::from_iter([&current as &AnyRule].into_iter().chain(rules.iter().map(|rule| rule as _)));
+    pass_on(each_node(subquery, &|node| apply(node, &all))?, rules)
 }
 
 /// `side` is the right of a join, and `outer` the columns to its left.
-fn tell_laterals(side: LogicalPlan, outer: &DFSchema) -> Result<Transformed<LogicalPlan>> {
+fn tell_laterals(side: LogicalPlan, outer: &DFSchema, rules: &[Rule]) -> Result<Transformed<LogicalPlan>> {
     match side {
-        LogicalPlan::Subquery(_) => tell(side, outer),
+        LogicalPlan::Subquery(_) => tell(side, outer, rules),
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Join(_) => {
-            pass_on(side.map_children(|below| tell_laterals(below, outer))?)
+            pass_on(side.map_children(|below| tell_laterals(below, outer, rules))?, rules)
         }
         _ => Ok(Transformed::no(side)),
     }
 }
 
 /// What has changed within a plan may outdate its own unions and subqueries, whose nearest outer column counts.
-fn pass_on(plan: Transformed<LogicalPlan>) -> Result<Transformed<LogicalPlan>> {
+fn pass_on(plan: Transformed<LogicalPlan>, rules: &[Rule]) -> Result<Transformed<LogicalPlan>> {
     if !plan.transformed {
         return Ok(plan);
     }
-    let renew = |node| Ok(Transformed::yes(outer_references(node)?.transform_data(union)?.data));
+    let renew = |node| Ok(Transformed::yes(outer_references(node, rules)?.transform_data(union)?.data));
     each_node(plan.data, &renew)
 }
 
 /// The rows that a recursive query reads back, and those that it adds, have the types of its first rows.
-fn recursive(query: RecursiveQuery) -> Result<Transformed<LogicalPlan>> {
+fn recursive(query: RecursiveQuery, rules: &[Rule]) -> Result<Transformed<LogicalPlan>> {
     let first = query.static_term.schema();
     let is_outdated = |schema: &DFSchema| {
         schema.fields().iter().zip(first.fields()).any(|(noted, now)| noted.data_type() != now.data_type())
@@ -138,7 +142,8 @@ fn recursive(query: RecursiveQuery) -> Result<Transformed<LogicalPlan>> {
                     LogicalPlanBuilder::scan(scan.table_name, provider_as_source(Arc::new(table)), None)?;
                 scan.build().map(Transformed::yes)
             }
-            _ => Ok(Transformed::no(node)),
+            _ if rules.is_empty() => Ok(Transformed::no(node)),
+            _ => apply(node, rules),
         })
     };
     let marked = marked_fields(&query.static_term);
@@ -146,11 +151,11 @@ fn recursive(query: RecursiveQuery) -> Result<Transformed<LogicalPlan>> {
     if !step.transformed && !is_outdated(step.data.schema()) {
         return Ok(Transformed::no(LogicalPlan::RecursiveQuery(query)));
     }
-    let mut step = pass_on(step)?.data;
+    let mut step = pass_on(step, rules)?.data;
     if marked.iter().any(is_marked) {
         // The marks must not reach the rows that the step gives.
         let plain: Vec<_> = first.fields().iter().map(|field| Field::clone(field)).collect();
-        step = pass_on(reading(each_node(step, &as_integers)?.data, &plain)?)?.data;
+        step = pass_on(reading(each_node(step, &as_integers)?.data, &plain)?, rules)?.data;
     }
     // The planner let the step give fractions while it took the first rows for floats.
     let wide = first.iter().zip(step.schema().fields()).map(|((table, field), added)| {
@@ -161,13 +166,27 @@ fn recursive(query: RecursiveQuery) -> Result<Transformed<LogicalPlan>> {
     let wide = DFSchema::new_with_metadata(wide.collect(), first.metadata().clone())?;
     if is_outdated(&wide) {
         let static_term = Arc::new(coerce_plan_expr_for_schema((*query.static_term).clone(), &wide)?);
-        return recursive(RecursiveQuery { static_term, ..query });
+        return recursive(RecursiveQuery { static_term, ..query }, rules);
     }
-    let step = Arc::new(coerce_plan_expr_for_schema(step, first)?);
+    let step = Arc::new(coerce_plan_expr_for_schema(without_noted_casts(step, first)?, first)?);
     let query = RecursiveQuery::try_new(query.name, query.static_term, step, query.is_distinct)?;
     Ok(Transformed::yes(LogicalPlan::RecursiveQuery(query)))
 }
 
+/// The planner has cast what `step` gives to the places that it took a quotient among the `first` rows to have.
+fn without_noted_casts(step: LogicalPlan, first: &DFSchema) -> Result<LogicalPlan> {
+    let LogicalPlan::Projection(select) = &step else { return Ok(step) };
+    let each = |(index, value): (usize, &Expr)| match unaliased(value) {
+        Expr::Cast(it) if *first.field(index).data_type() == NUMERIC && it.field.data_type().is_decimal() => {
+            let (table, field) = select.schema.qualified_field(index);
+            cast((*it.expr).clone(), NUMERIC).alias_qualified(table.cloned(), field.name())
+        }
+        _ => value.clone(),
+    };
+    let values = select.expr.iter().enumerate().map(each).collect();
+    Projection::try_new(values, select.input.clone()).map(LogicalPlan::Projection)
+}
+
 fn has_fractions(kind: &DataType) -> bool {
-    kind.is_floating() || matches!(kind, DataType::Decimal128(_, 1..))
+    kind.is_floating() || matches!(kind, DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..))
 }

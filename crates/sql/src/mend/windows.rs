@@ -10,7 +10,7 @@ use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::{Expr, LogicalPlan, WindowFrameUnits, cast, lit, when};
 
 use super::integers::WIDE;
-use super::{Rule, apply, decimals, replace_calls, type_of, with_arguments};
+use super::{replace_calls, type_of, with_arguments};
 use crate::push::DAY;
 
 fn key_type(call: &WindowFunction, schema: &DFSchema) -> DataType {
@@ -93,7 +93,7 @@ fn offset(bound: &WindowFrameBound) -> Result<Option<IntervalMonthDayNano>> {
 
 /// `lag(value, 1, default)` with a default that is not a constant, or that a cast to the value's type would change.
 pub(super) fn computed_default(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let chosen = replace_calls(node, |expr, schema, calls| {
+    replace_calls(node, |expr, schema, calls| {
         let Expr::WindowFunction(call) = expr else { return None };
         let ("lag" | "lead", [value, distance, default]) = (call.fun.name(), &call.params.args[..]) else {
             return None;
@@ -121,9 +121,5 @@ pub(super) fn computed_default(node: LogicalPlan) -> Result<Transformed<LogicalP
             return Some(coalesce(vec![found, default.clone()]));
         }
         when(shifted(lit(true)).is_null(), default.clone()).otherwise(found).ok()
-    })?;
-    match chosen.transformed {
-        true => chosen.transform_data(|node| apply(node, &[decimals::beside_floats as Rule])),
-        false => Ok(chosen),
-    }
+    })
 }

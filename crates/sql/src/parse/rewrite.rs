@@ -147,7 +147,6 @@ impl VisitorMut for Rewriter<'_> {
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         self.outer_rows -= 1;
         self.aliases -= usize::from(self.alias_in(expr).is_some());
-        spellings::round_named_numeric(expr);
         flow(options::put_in_place(expr))?;
         flow(self.compare_rows(expr).and_then(|()| self.find_row(expr)))
     }

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::last_part;
 use super::parameters::{cast, quoted};
 use super::rewrite::{call, number};
-use crate::mend::{BARE_NUMERIC, spell_long_number};
+use crate::mend::spell_long_number;
 use crate::{Error, Result};
 
 /// The planner copies the operands of `ANY` and `ALL` of an array about five times, and so again at each level.
@@ -114,24 +114,6 @@ fn values_of_row(row: &Expr) -> Option<Vec<Expr>> {
             list.args.iter().map(value).collect()
         }
         _ => None,
-    }
-}
-
-/// To the planner, a cast that names the digits of a bare `NUMERIC` is one. Unlike that it rounds, so a wider one does first.
-pub(super) fn round_named_numeric(expr: &mut Expr) {
-    let size =
-        |more: u8| ExactNumberInfo::PrecisionAndScale((BARE_NUMERIC.0 + more).into(), BARE_NUMERIC.1.into());
-    // Text by way of a cast is a bound decimal.
-    if let Expr::Cast {
-        kind: CastKind::Cast | CastKind::DoubleColon,
-        expr: value,
-        data_type: DataType::Decimal(named) | DataType::Numeric(named),
-        ..
-    } = expr
-        && *named == size(0)
-        && !matches!(**value, Expr::Cast { data_type: DataType::Text, .. })
-    {
-        **value = cast(std::mem::replace(value, number(0)), DataType::Decimal(size(1)));
     }
 }
 

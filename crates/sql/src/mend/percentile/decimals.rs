@@ -14,6 +14,7 @@ use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::logical_expr::{self as logical, Expr, LogicalPlan};
 
 use crate::mend::{aggregate_call, kernel, replace_calls, type_of, with_arguments};
+use crate::numeric::NUMERIC;
 use crate::push::Constants;
 
 /// A share is rounded to this many places.
@@ -41,7 +42,9 @@ pub(in crate::mend) fn of_decimals(
         let mut part = parse_decimal::<Decimal128Type>(&share, more + 1, more as i8).ok()?;
         let (digits, places) = (DECIMAL256_MAX_PRECISION.min(digits + more), places + more as i8);
         let wide = DataType::Decimal256(digits, places);
-        let kind = if digits > DECIMAL128_MAX_PRECISION {
+        let kind = if type_of(value, schema) == NUMERIC {
+            NUMERIC
+        } else if digits > DECIMAL128_MAX_PRECISION {
             wide.clone()
         } else {
             DataType::Decimal128(digits, places)
