@@ -83,7 +83,6 @@ pub(super) fn exact(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     let kinds: Vec<_> = others.iter().map(|other| type_of(other, schema)).collect();
     let fits = |kind: &DataType| match kind {
         DataType::Decimal128(_, places) => longest.saturating_add_signed(*places) <= MAX_DIGITS,
-        DataType::Decimal256(..) => true,
         _ => kind.is_integer(),
     };
     if !(kinds.iter().all(fits) && (takes_integers || kinds.iter().any(DataType::is_decimal))) {

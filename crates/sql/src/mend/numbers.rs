@@ -6,7 +6,7 @@
 use std::cell::Cell;
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DECIMAL128_MAX_SCALE, DataType, Field, FieldRef};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef};
 use bigdecimal::RoundingMode;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -24,8 +24,9 @@ use super::{
 use crate::numeric::{self, NUMERIC, SENT_PLACES};
 use crate::push::Constants;
 
-/// Stands for a bare `NUMERIC` until this pass. No SQL names it, and it leaves the planner room to type products.
-const BARE: DataType = DataType::Decimal256(38, 10);
+/// Until this pass, a bare `NUMERIC` is this decimal, which leaves the planner room to type products. A cast to it has this name.
+const PLANNED: DataType = DataType::Decimal128(38, 10);
+const BARE: &str = "bare";
 /// Is followed in a function's name by one sign for each of its operators.
 pub(super) const COMPUTED: &str = "numeric_";
 const CONVERTED: &str = "to_numeric";
@@ -38,9 +39,20 @@ pub(crate) struct BareNumeric;
 
 impl TypePlanner for BareNumeric {
     fn plan_type_field(&self, kind: &ast::DataType) -> Result<Option<FieldRef>> {
-        use ast::DataType::{Decimal, Numeric};
-        let is_bare = matches!(kind, Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None));
-        Ok(is_bare.then(|| Field::new("", BARE, true).into()))
+        Ok(planned(kind).map(|it| Field::new(BARE, it, true).into()))
+    }
+}
+
+/// If `kind` is a bare `NUMERIC`, or an array of those.
+fn planned(kind: &ast::DataType) -> Option<DataType> {
+    use ast::ArrayElemTypeDef::{AngleBracket, SquareBracket};
+    use ast::DataType::{Array, Decimal, Numeric};
+    match kind {
+        Numeric(ExactNumberInfo::None) | Decimal(ExactNumberInfo::None) => Some(PLANNED),
+        Array(AngleBracket(item) | SquareBracket(item, None)) => {
+            Some(DataType::new_list(planned(item)?, true))
+        }
+        _ => None,
     }
 }
 
@@ -99,19 +111,19 @@ fn casts(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
     else {
         return Ok(None);
     };
-    let kind = numeric::retyped(field, &BARE, &NUMERIC).data_type().clone();
-    let again = |value| {
-        if let Expr::Cast(_) = expr { cast(value, kind.clone()) } else { try_cast(value, kind.clone()) }
-    };
-    Ok(match (expr, field.data_type()) {
-        (Expr::Cast(_), &BARE) => Some(match marked(value).and_then(|it| spelled_float(it.0)) {
+    let again =
+        |value, kind| if let Expr::Cast(_) = expr { cast(value, kind) } else { try_cast(value, kind) };
+    Ok(match (field.name() == BARE, expr, field.data_type()) {
+        (true, Expr::Cast(_), &PLANNED) => Some(match marked(value).and_then(|it| spelled_float(it.0)) {
             Some(float) if matches!(type_of(value, schema), DataType::Decimal256(..)) => {
                 converted(lit(float))
             }
             _ => converted((**value).clone()),
         }),
-        (_, named) if *named != kind => Some(again((**value).clone())),
-        (_, DataType::Decimal128(..)) => to_be_rounded(value).map(again),
+        (true, ..) => {
+            Some(again((**value).clone(), numeric::retyped(field, &PLANNED, &NUMERIC).data_type().clone()))
+        }
+        (false, _, kind @ DataType::Decimal128(..)) => to_be_rounded(value).map(|it| again(it, kind.clone())),
         _ => None,
     })
 }
@@ -140,14 +152,9 @@ fn arithmetic(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr>> {
         return Ok(None);
     }
     let kinds = [left, right].map(|side| type_of(side, schema));
-    let places = |kind: &DataType| match kind {
-        DataType::Decimal128(_, places) | DataType::Decimal256(_, places) => i16::from(*places),
-        _ => 0,
-    };
     let is_exact = |kind: &DataType| kind.is_decimal() || kind.is_integer() || kind.is_null();
-    let is_numeric = kinds.contains(&NUMERIC)
-        || *op == Operator::Divide && kinds.iter().any(DataType::is_decimal)
-        || *op == Operator::Multiply && kinds.iter().map(places).sum::<i16>() > DECIMAL128_MAX_SCALE.into();
+    let is_numeric =
+        kinds.contains(&NUMERIC) || *op == Operator::Divide && kinds.iter().any(DataType::is_decimal);
     if kinds.iter().any(DataType::is_floating) {
         let float = |side: &Expr| cast(side.clone(), DataType::Float64);
         let in_floats = || kinds.contains(&NUMERIC).then(|| binary_expr(float(left), *op, float(right)));

@@ -13,7 +13,7 @@ async fn unsigned_and_signed_integers_together_are_integers() {
         ("SELECT column1 / 2 FROM (VALUES (7::bigint unsigned + 0), (-3))", "3 -1"),
         ("SELECT unnest([u, n]) / 4 FROM t WHERE id = 'a'", "2 0"),
         ("SELECT x / 4 FROM (SELECT sum(u + 1) AS x FROM t WHERE id = 'a') q", "2"),
-        ("SELECT x / 4 FROM (SELECT sum(CAST(u AS DECIMAL(20)) + 1) AS x FROM t WHERE id = 'a') q", "2.7500"),
+        ("SELECT x / 4 FROM (SELECT sum(CAST(u AS DECIMAL(20)) + 1) AS x FROM t WHERE id = 'a') q", "2.75"),
         ("SELECT x / 4 FROM (SELECT u AS x FROM t WHERE id = 'a' UNION ALL SELECT 7) ORDER BY 1", "1 2"),
         ("SELECT x - y FROM (SELECT u AS x, u AS y FROM t WHERE id = 'a' UNION ALL SELECT 0.5, 1) ORDER BY 1", "-0.5 0.0"),
         ("SELECT (SELECT max(id) FROM t WHERE n = q.k) FROM (SELECT u / 3 AS k FROM t WHERE id = 'a') q", "a"),
@@ -55,7 +55,7 @@ async fn long_numbers_keep_their_digits() {
         ("SELECT CAST(1234567890123456.789 AS DECIMAL(38, 3)), -9223372036854775809 + 1::decimal(1)", "1234567890123456.789,-9223372036854775808"),
         ("SELECT max(v * 100000000000000000000) > 2e20, max(v / 100000000000000000000) > 0 FROM t WHERE v < 100000000000000000000", "true,true"),
         ("SELECT sum(n * CAST('9e37' AS double)::decimal(38)) FROM t", "!"),
-        ("SELECT sum(n::decimal(38, 1)), avg(n::decimal(38)), sum(DISTINCT n::decimal(38)) FROM t", "3.0,1.5000,3"),
+        ("SELECT sum(n::decimal(38, 1)), avg(n::decimal(38)), sum(DISTINCT n::decimal(38)) FROM t", "3.0,1.5,3"),
         ("SELECT sum(n::decimal(38)) OVER (ORDER BY time ROWS 1 PRECEDING) FROM t", "1 3"),
         ("SELECT a / b > 1 FROM (SELECT 0.0 AS a, 0.0 AS b)", "true"),
     ]).await;
