@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::timeout;
 use windlass_base::{DatabaseId, HashMap, TableId};
 use windlass_catalog::{Catalog, Member, Shard};
-use windlass_peer::{Address, Service};
+use windlass_peer::Service;
 use windlass_scan::{Scan, TimeRange};
 
 use crate::cursor::REPLY_PATIENCE;
 use crate::failover::{Failover, reassigned};
-use crate::message::{HEARTBEAT, Release, Reply, Request, SegmentInfo};
+use crate::message::{Release, Reply, Request, SegmentInfo};
 use crate::{Error, Query, Reader};
 
 impl Reader {
@@ -30,22 +30,6 @@ impl Reader {
         let (address, request) = (member.peer_address.as_str().into(), Request::Release(release).encode());
         let reply = timeout(REPLY_PATIENCE, self.network.call(&address, Service::Scan, request)).await;
         Reply::decode(&reply.ok()?.ok()?).ok()
-    }
-
-    /// Returns once no member says that it has a scan of the database which it opened before `moment`.
-    pub async fn outlast_scans(&self, database: DatabaseId, moment: Instant) {
-        let outlast = async |address: Address| loop {
-            let request = Request::Reading { database, millis: moment.elapsed().as_millis() as u64 };
-            match timeout(REPLY_PATIENCE, self.call_past_verdict(&address, Service::Scan, request.encode()))
-                .await
-            {
-                Ok(Ok(reply)) if Reply::decode(&reply) == Ok(Reply::Busy) => sleep(HEARTBEAT).await,
-                _ => return,
-            }
-        };
-        let addresses: Vec<_> =
-            self.log.current().members().map(|it| it.peer_address.as_str().into()).collect();
-        futures::future::join_all(addresses.into_iter().map(outlast)).await;
     }
 }
 

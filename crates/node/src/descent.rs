@@ -62,8 +62,9 @@ async fn take_part(session: &Session) {
         while let catalog = log.current()
             && catalog.descent().is_some_and(|it| it.since == since)
         {
-            let report =
-                DescentReport { as_of: catalog.sequence(), left: left_here(session, &catalog).await };
+            // What has once come to nothing must stay so.
+            let left = Left::total([Left::counted("requests that began earlier", log.earlier_work())]);
+            let report = DescentReport { as_of: catalog.sequence(), left };
             let is_time = reported.elapsed() >= PROGRESS_EVERY * catalog.members().len() as u32;
             if is_news(session, &catalog, &report, is_time) {
                 let _ = log.commit(DescentStep::Report { since, member: session.incarnation, report }).await;
@@ -78,13 +79,6 @@ async fn take_part(session: &Session) {
             sleep(LOOK_EVERY).await;
         }
     }
-}
-
-/// What this member has to finish, for all that it holds in `catalog`. What has once come to nothing must stay so.
-async fn left_here(session: &Session, catalog: &Catalog) -> Vec<Left> {
-    let mut left = vec![Left::counted("requests that began earlier", session.log.earlier_work())];
-    left.extend(session.shards.left_to_undo(catalog));
-    Left::total(left)
 }
 
 fn is_news(session: &Session, catalog: &Catalog, report: &DescentReport, is_time: bool) -> bool {

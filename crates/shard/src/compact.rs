@@ -1,103 +1,29 @@
-//! Running compactions. Which segments to merge is [`plan_compaction`]'s choice.
-
-pub(crate) mod revert;
-pub(crate) mod spare;
+//! The steps of compactions. Which segments to merge is [`plan_compaction`]'s choice.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
-
-use tokio::time::{Instant, sleep, timeout};
-use windlass_base::Level;
 use windlass_files::Error;
 use windlass_segment::{
     Effort, Engine, Keep, Plan, RangeReader, SegmentError, SegmentFormat, Summary, plan_compaction,
     plan_compaction_within,
 };
 
-use self::spare::Spared;
 pub(crate) use windlass_files::merging::{explain, layers};
 pub(crate) use windlass_files::segment_format as format;
 
 use crate::cache::{StoredSegment, warm};
 use crate::owner::Owner;
+use crate::sweep;
 use crate::tenure::Tenure;
-use crate::view::Phase;
-use crate::{sweep, volume};
 use windlass_manifest::{Edit, Part, Rank};
-
-/// A shard that has not flushed for this many flush intervals is idle.
-const IDLE_INTERVALS: u32 = 10;
-/// An idle shard is compacted in full only as far as that rewrites this many bytes for each one flushed.
-/// Otherwise a line an hour would have it rewrite its history every hour.
-const IDLE_AMPLIFICATION: u64 = 8;
-/// What an idle shard may rewrite in any case.
-const IDLE_MIN_BYTES: u64 = 4 << 20;
-/// About how long a shard that has come home leaves its node to the rest of the takeover.
-const AFTER_TAKEOVER: Duration = Duration::from_secs(2);
-/// A shard that was flushed for a move has left by then, and the move would have cut its merge short.
-const MOVE_TIME: Duration = Duration::from_secs(5);
-/// Rewriting segments of an old format rests so many times as long as it works.
-const RENEWAL_REST: u32 = 4;
-/// How long a failed compaction rests.
-pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(10);
-
-/// Compacts a serving tenure after each flush, and harder when flushes stop.
-pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
-    let compact = async |effort, allowance| loop {
-        match Box::pin(compact(&owner, &tenure, effort, allowance)).await {
-            Ok(rewritten) => return rewritten,
-            Err(error) => {
-                tracing::warn!(shard = %tenure.shard.id, %error, "a compaction will be tried again")
-            }
-        }
-        sleep(owner.env.jitter(RETRY_AFTER)).await;
-    };
-    let mut flushes = tenure.flushed.subscribe();
-    // A shard that has only been lent, while its own node restarts, is gone again within the interval.
-    let (catalog, interval) = (owner.log.current(), owner.config.flush_interval);
-    let is_home = catalog.member(owner.me).is_some_and(|me| me.name == tenure.shard.home);
-    drop(catalog);
-    let wait = if is_home { owner.env.jitter(AFTER_TAKEOVER).min(interval) } else { interval };
-    let _ = timeout(wait, flushes.changed()).await;
-    let mut spent = 0;
-    loop {
-        if tenure.leaving.swap(false, Relaxed) {
-            sleep(MOVE_TIME).await;
-        }
-        compact(Effort::Routine, u64::MAX).await;
-        if timeout(owner.config.flush_interval * IDLE_INTERVALS, flushes.changed()).await.is_err() {
-            let earned = *tenure.flushed.borrow() * IDLE_AMPLIFICATION;
-            spent = earned.min(spent + compact(Effort::Full, IDLE_MIN_BYTES + earned - spent).await);
-            let _ = flushes.changed().await;
-        }
-    }
-}
 
 /// The second format is never rewritten for its age alone.
 pub(crate) fn is_outdated(segment: &StoredSegment) -> bool {
     segment.part.summary.format == SegmentFormat::FIRST
 }
 
-/// Rewrites the segments of an old format that no merge takes, a set at a time and the newest first.
-pub(crate) async fn renew(owner: Arc<Owner>, tenure: Arc<Tenure>) {
-    // By then routine merges have taken the small ones.
-    sleep(owner.env.jitter(owner.config.flush_interval * IDLE_INTERVALS)).await;
-    let has_work = || tenure.segments().iter().any(|segment| is_outdated(segment));
-    if !has_work() {
-        return;
-    }
-    while has_work() {
-        let (alone, began) = (tenure.compacting.lock().await, Instant::now());
-        let rest = match Box::pin(merge_next(&owner, &tenure, plan_renewal, u64::MAX)).await {
-            Ok(Some(_)) => began.elapsed() * RENEWAL_REST,
-            Ok(None) | Err(_) => owner.env.jitter(RETRY_AFTER),
-        };
-        drop(alone);
-        sleep(rest).await;
-    }
-    // An idle shard has no other reason to put them in volumes.
-    tenure.flushed.send_modify(|_| {});
+/// Rewrites the newest set of an old format, if there is one, and returns how many bytes it read.
+pub(crate) async fn renew_next(owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<Option<u64>, Error> {
+    run(owner, tenure, plan_renewal, u64::MAX).await
 }
 
 fn plan_renewal(segments: &[Arc<StoredSegment>]) -> Option<Plan> {
@@ -134,43 +60,15 @@ pub(crate) fn runs(
     })
 }
 
-/// What a shard's merges and volumes leave out, beside what its segments themselves say.
-#[derive(Clone, Copy)]
-pub(crate) struct Bounds {
-    spared: Spared,
-    ceiling: Level,
+/// The runs of a layer within which segments may be merged, each with the position of its first. No merge takes a segment
+/// that is missing or damaged, or moves another past it.
+fn mergeable(layer: &[Arc<StoredSegment>]) -> impl Iterator<Item = (usize, &[Arc<StoredSegment>])> {
+    runs(layer, |it| it.part.volume.is_some() || it.damage().is_some())
 }
 
-impl Bounds {
-    pub fn of(owner: &Owner, tenure: &Tenure) -> Self {
-        Self { spared: Spared::of(owner, tenure), ceiling: revert::ceiling(&owner.log.current()) }
-    }
-
-    /// No merge or volume takes a segment that is missing or damaged, is left to [`revert`] or is left alone. None moves
-    /// another past it either.
-    pub fn is_barrier(self, segment: &StoredSegment) -> bool {
-        segment.damage().is_some()
-            || segment.part.level() > self.ceiling
-            || self.spared.leaves_alone(&segment.part)
-    }
-
-    /// The runs of a layer within which segments may be merged, each with the position of its first.
-    fn runs(self, layer: &[Arc<StoredSegment>]) -> impl Iterator<Item = (usize, &[Arc<StoredSegment>])> {
-        let is_old = move |segment: &StoredSegment| self.spared.keeps_format(&segment.part);
-        runs(layer, move |it| it.part.volume.is_some() || self.is_barrier(it)).flat_map(
-            move |(mut next, run)| {
-                run.chunk_by(move |a, b| is_old(a) == is_old(b)).map(move |alike| {
-                    next += alike.len();
-                    (next - alike.len(), alike)
-                })
-            },
-        )
-    }
-}
-
-fn plan(segments: &[Arc<StoredSegment>], bounds: Bounds, effort: Effort, held_bytes: u64) -> Option<Plan> {
+fn plan(segments: &[Arc<StoredSegment>], effort: Effort, held_bytes: u64) -> Option<Plan> {
     layers(segments).find_map(|(positions, layer)| {
-        bounds.runs(&layer).find_map(|(offset, run)| {
+        mergeable(&layer).find_map(|(offset, run)| {
             let Plan { inputs, anchor } = plan_compaction_within(&summaries(run), effort, held_bytes)?;
             Some(Plan {
                 inputs: inputs.into_iter().map(|index| positions[offset + index]).collect(),
@@ -186,10 +84,10 @@ fn summaries(segments: &[Arc<StoredSegment>]) -> Vec<&Summary> {
 
 /// The bytes of all the routine merges that are due. The next one alone is bounded, so it would stop growing
 /// however far compaction fell behind.
-pub(crate) fn backlog(segments: &[Arc<StoredSegment>], bounds: Bounds) -> u64 {
+pub(crate) fn backlog(segments: &[Arc<StoredSegment>]) -> u64 {
     let mut bytes = 0;
     let layers: Vec<_> = layers(segments).map(|(_, layer)| layer).collect();
-    for mut left in layers.iter().flat_map(|layer| bounds.runs(layer)).map(|(_, run)| summaries(run)) {
+    for mut left in layers.iter().flat_map(|layer| mergeable(layer)).map(|(_, run)| summaries(run)) {
         while let Some(due) = plan_compaction(&left, Effort::Routine) {
             bytes += due.inputs.iter().rev().map(|&index| left.remove(index).bytes).sum::<u64>();
         }
@@ -197,57 +95,31 @@ pub(crate) fn backlog(segments: &[Arc<StoredSegment>], bounds: Bounds) -> u64 {
     bytes
 }
 
-/// Merges until there is no more to do within `allowance` bytes, and returns how many it read. Only the
-/// tenure's end may cut this short.
-pub(crate) async fn compact(
-    owner: &Arc<Owner>,
-    tenure: &Arc<Tenure>,
-    effort: Effort,
-    allowance: u64,
-) -> Result<u64, Error> {
-    let _alone = tenure.compacting.lock().await;
-    let rewritten = merge_all_due(owner, tenure, effort, allowance).await?;
-    loop {
-        match volume::bind(owner, tenure, usize::MAX).await {
-            Ok(Some(_)) | Err(Error::Damage(_)) => {}
-            done => return done.map(|_| rewritten),
-        }
-    }
-}
-
-/// The merges of [`compact`], for a caller that holds [`Tenure::compacting`].
-pub(crate) async fn merge_all_due(
-    owner: &Arc<Owner>,
-    tenure: &Arc<Tenure>,
-    effort: Effort,
-    allowance: u64,
-) -> Result<u64, Error> {
-    // A large merge runs alone, and may borrow the share of the scans, which are seldom all in use.
-    let held_bytes = 2 * owner.config.working_bytes as u64;
-    let plan = |segments: &[_]| plan(segments, Bounds::of(owner, tenure), effort, held_bytes);
-    if plan(&tenure.segments()).is_some() {
-        crate::rollup::before_merging(owner, tenure).await;
-    }
-    let renews = effort == Effort::Full;
-    let plan = |segments: &[_]| plan(segments).or_else(|| plan_renewal(segments).filter(|_| renews));
-    let mut rewritten = 0;
-    while let Some(read) = merge_next(owner, tenure, plan, allowance - rewritten).await? {
-        rewritten += read;
-    }
-    Ok(rewritten)
-}
-
 /// Runs the next merge, if there is one within `allowance` bytes, and returns how many it read.
-async fn merge_next(
+pub(crate) async fn merge_next(
+    owner: &Arc<Owner>,
+    tenure: &Arc<Tenure>,
+    effort: Effort,
+    allowance: u64,
+) -> Result<Option<u64>, Error> {
+    // A large merge runs alone, and may borrow the share of the scans, which are seldom all in use.
+    let (held_bytes, renews) = (2 * owner.config.working_bytes as u64, effort == Effort::Full);
+    let plan = |segments: &[_]| {
+        plan(segments, effort, held_bytes).or_else(|| plan_renewal(segments).filter(|_| renews))
+    };
+    run(owner, tenure, plan, allowance).await
+}
+
+async fn run(
     owner: &Arc<Owner>,
     tenure: &Arc<Tenure>,
     plan: impl Fn(&[Arc<StoredSegment>]) -> Option<Plan>,
     allowance: u64,
 ) -> Result<Option<u64>, Error> {
-    if tenure.reached(Phase::Serving).await.is_err() || plan(&tenure.segments()).is_none() {
+    if tenure.has_ended() || plan(&tenure.segments()).is_none() {
         return Ok(None);
     }
-    let _turn = owner.turns.compactions.wait().await;
+    let turn = owner.upkeep.budget.turns.wait().await;
     // More may have been flushed during the wait, and one larger merge is cheaper than two.
     let segments = tenure.segments();
     let Some(plan) = plan(&segments).filter(|plan| cost(&segments, plan) <= allowance) else {
@@ -256,7 +128,9 @@ async fn merge_next(
     let (read, inputs, rank) =
         (cost(&segments, &plan), inputs(&segments, &plan), rank_at(&segments, plan.anchor));
     drop(segments);
-    match merge(owner, tenure, &inputs, rank).await {
+    let merged = merge(owner, tenure, &inputs, rank).await;
+    drop(turn);
+    match merged {
         Ok(outputs) => replace(owner, tenure, &plan, inputs, outputs).await,
         Err(Error::Damage(_)) => {}
         Err(error) => return Err(error),
@@ -270,14 +144,9 @@ pub(crate) async fn merge(
     inputs: &[Arc<StoredSegment>],
     rank: Rank,
 ) -> Result<Vec<Part>, Error> {
-    let spared = Spared::of(owner, tenure);
-    let format = match inputs.iter().all(|input| spared.keeps_format(&input.part)) {
-        true => SegmentFormat::SECOND,
-        false => format(&owner.log.current()),
-    };
-    let _memory = owner.turns.compactions.reserve(inputs, format).await;
+    let _memory = owner.upkeep.budget.turns.reserve(inputs, format(&owner.log.current())).await;
     let (engine, keep) = tenure.rewriter(owner);
-    merge_by(owner, tenure, (&engine.writing(format), keep), inputs, rank).await
+    merge_by(owner, tenure, (&engine, keep), inputs, rank).await
 }
 
 /// The caller has reserved the memory.
@@ -312,8 +181,7 @@ pub(crate) async fn merge_by(
             }
         }
     };
-    // No manifest was ever asked to list these.
-    sweep::delete_segments(owner, tenure.shard.database, outputs.iter().map(Part::file)).await;
+    sweep::discard(owner, tenure.shard.database, &outputs);
     Err(error)
 }
 

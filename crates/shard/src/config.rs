@@ -38,7 +38,7 @@ pub struct Config {
     /// How far back the past reaches, and the most bytes that it may take in the store.
     pub undo_window: Duration,
     pub past_bytes: u64,
-    /// Below the level of pins, how long a replaced segment stays in the store for scans that run on a former owner.
+    /// How long after a takeover the earlier owners are left to their own deletions.
     pub deletion_delay: Duration,
     /// A slow scan is shared with other nodes if the segments that it may read hold this many points.
     pub shared_scan_points: u64,

@@ -83,6 +83,6 @@ async fn look_again(owner: Arc<Owner>, tenure: Arc<Tenure>, is_loud: bool) {
     }
     if mended {
         // Compaction and reclaiming have passed it by.
-        tenure.flushed.send_modify(|_| {});
+        owner.upkeep.changed(&tenure);
     }
 }

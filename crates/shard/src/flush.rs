@@ -1,6 +1,7 @@
 //! Turning a memtable into segments, so that its memory and its slots can go.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{Instant, timeout};
@@ -91,7 +92,8 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
         .commit(owner, edit, |contents| flushed = [contents.replayed.take(), contents.frozen.take()])
         .await?;
     tenure.contents.lock().places.note_flushed(&places);
-    tenure.flushed.send_modify(|total| *total += bytes);
+    tenure.flushed_bytes.fetch_add(bytes, Relaxed);
+    owner.upkeep.changed(tenure);
     for buffer in flushed.into_iter().flatten() {
         crate::scan::release(owner, tenure.shard.id, buffer).await;
     }

@@ -20,9 +20,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
 use windlass_base::{DatabaseId, ShardId};
-use windlass_catalog::{Catalog, Position, Shard};
+use windlass_catalog::{Catalog, Shard};
 use windlass_files::Error;
 use windlass_files::layout::{FileId, database_directory, shard_directory};
 
@@ -32,24 +31,20 @@ use crate::sweep;
 
 const LOOK_EVERY: Duration = Duration::from_secs(3600);
 
-/// The owner of a database's first shard looks after the whole database. If that was never split, one look is enough.
-pub(crate) async fn run(owner: Arc<Owner>, shard: Arc<Shard>) {
-    if shard.range.start != Position::first(shard.order.id()) {
-        return;
-    }
-    loop {
-        sleep(owner.config.flush_interval).await;
-        match find(&owner, shard.database).await {
-            Ok(Some(garbage)) if garbage.is_empty() && shard.ancestors.is_empty() => return,
-            Ok(Some(garbage)) if garbage.is_empty() => sleep(LOOK_EVERY).await,
-            Ok(Some(garbage)) => {
-                sweep::outlast_unknown_scans(&owner, shard.database).await;
-                sweep::delete_unlisted(&owner, &shard, garbage, 0).await;
-            }
-            // Damage is its own shard's to report.
-            Ok(None) | Err(Error::Damage(_)) => {}
-            Err(error) => tracing::warn!(%error, "cannot look for the segments of former shards yet"),
+/// Looks after the whole of a shard's database, and returns when to look again. If that was never split, one look is enough.
+pub(crate) async fn look(owner: &Owner, shard: &Shard) -> Result<Option<Duration>, Error> {
+    let soon = owner.config.flush_interval;
+    match find(owner, shard.database).await {
+        Ok(Some(garbage)) if garbage.is_empty() => {
+            Ok((!shard.ancestors.is_empty()).then_some(LOOK_EVERY + soon))
         }
+        Ok(Some(garbage)) => {
+            sweep::delete_unlisted(owner, shard, garbage, 0).await;
+            Ok(Some(soon))
+        }
+        // Damage is its own shard's to report.
+        Ok(None) | Err(Error::Damage(_)) => Ok(Some(soon)),
+        Err(error) => Err(error),
     }
 }
 

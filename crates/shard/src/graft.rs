@@ -1,13 +1,13 @@
 //! An owner's part in a restore or an undelete: listing parts out of the past beneath its own.
 //!
 //! A graft runs like a merge, under one catalog, in which it is pending. Its segments have that catalog's stamp, so every
-//! later deletion applies to them, and none is retired before they are listed, since a purge waits for the same lock.
+//! later deletion applies to them, and none is retired before they are listed, since a purge waits for its step.
 //! Carrying it out twice, as after a move, therefore only costs space.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use windlass_catalog::Shard;
+use windlass_catalog::{Catalog, Graft, Shard};
 use windlass_files::Error;
 use windlass_manifest::{Part, Rank};
 use windlass_past::graft::{Stock, edits, is_pending};
@@ -18,42 +18,39 @@ use crate::owner::Owner;
 use crate::tenure::Tenure;
 use crate::{compact, sweep};
 
-/// Carries out the grafts in this node's catalog, and gives up those that need a lost object. Only the tenure's end may cut
-/// this short.
-pub(crate) async fn carry_out(owner: &Owner, tenure: &Tenure) -> Result<(), Error> {
-    let (database, id) = (tenure.shard.database, tenure.shard.id);
-    let pending = || {
-        let (catalog, done) = (owner.log.current(), tenure.grafted.lock());
-        let graft = catalog.database(database)?.grafts().find(|it| !done.contains(&it.id))?;
-        Some((catalog, graft))
+/// The first graft in `catalog` that the tenure has yet to carry out.
+pub(crate) fn next(catalog: &Catalog, tenure: &Tenure) -> Option<Graft> {
+    let done = tenure.grafted.lock();
+    catalog.database(tenure.shard.database)?.grafts().find(|it| !done.contains(&it.id))
+}
+
+/// Carries that out, or gives it up if it needs a lost object. Returns whether there may be more.
+pub(crate) async fn carry_out_next(owner: &Owner, tenure: &Tenure) -> Result<bool, Error> {
+    let (catalog, database) = (owner.log.current(), tenure.shard.database);
+    let Some(graft) = next(&catalog, tenure) else { return Ok(false) };
+    let edits = match edits(&owner.keeper, &Owned { owner, tenure }, &catalog, &graft).await {
+        // Every purge begins here, so to go on trying would keep all of the database's erased rows in the bucket.
+        Err(error) if error.is_lasting() => {
+            if is_pending(&*owner.log.fresh().await?, database, &graft) {
+                tracing::error!(shard = %tenure.shard.id, %error, "a restore or an undelete is given up");
+                owner.log.commit(graft.fail(database, error.to_string())).await?;
+            }
+            return Ok(true);
+        }
+        edits => edits?,
     };
-    while pending().is_some() && !tenure.has_ended() {
-        let _alone = tenure.compacting.lock().await;
-        let Some((catalog, graft)) = pending() else { break };
-        let edits = match edits(&owner.keeper, &Owned { owner, tenure }, &catalog, &graft).await {
-            // Every purge begins here, so to go on trying would keep all of the database's erased rows in the bucket.
-            Err(error) if error.is_lasting() => {
-                if is_pending(&*owner.log.fresh().await?, database, &graft) {
-                    tracing::error!(shard = %id, %error, "a restore or an undelete is given up");
-                    owner.log.commit(graft.fail(database, error.to_string())).await?;
-                }
-                continue;
-            }
-            edits => edits?,
-        };
-        for edit in edits {
-            if tenure.commit(owner, edit, |_| {}).await.is_err() {
-                return Ok(());
-            }
+    for edit in edits {
+        if tenure.commit(owner, edit, |_| {}).await.is_err() {
+            return Ok(false);
         }
-        if tenure.keep_version(owner).await.is_err() {
-            return Ok(());
-        }
-        tenure.grafted.lock().push(graft.id);
-        owner.backlog.look_again(tenure);
-        tenure.flushed.send_modify(|_| {});
     }
-    Ok(())
+    if tenure.keep_version(owner).await.is_err() {
+        return Ok(false);
+    }
+    tenure.grafted.lock().push(graft.id);
+    owner.backlog.look_again(tenure);
+    owner.upkeep.changed(tenure);
+    Ok(true)
 }
 
 struct Owned<'a> {
@@ -89,6 +86,6 @@ impl Stock for Owned<'_> {
     }
 
     async fn discard(&self, parts: Vec<Part>) {
-        sweep::delete_segments(self.owner, self.tenure.shard.database, parts.iter().map(Part::file)).await
+        sweep::discard(self.owner, self.tenure.shard.database, &parts)
     }
 }

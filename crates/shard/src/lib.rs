@@ -48,6 +48,7 @@ mod tenure;
 mod tenures;
 mod tiers;
 mod traffic;
+mod upkeep;
 mod view;
 mod volume;
 

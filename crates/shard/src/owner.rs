@@ -25,6 +25,7 @@ use crate::pins::Tickets;
 use crate::replay::Fetches;
 use crate::scan::Scans;
 use crate::tenures::Tenures;
+use crate::upkeep::Upkeep;
 use crate::{Config, compact};
 
 const CLAIMS_AT_ONCE: usize = 128;
@@ -65,16 +66,14 @@ pub(crate) struct Owner {
     /// Sent when a shard is found damaged.
     pub set_aside: watch::Sender<()>,
     pub turns: Turns,
-    pub reverts: compact::revert::Reverts,
+    pub upkeep: Upkeep,
     pub tenures: RwLock<Tenures>,
 }
 
-/// Bounds on the background work that runs at once.
+/// Bounds on the claims and flushes that run at once.
 pub(crate) struct Turns {
     pub claims: Semaphore,
     pub flushes: Semaphore,
-    pub compactions: Arc<merging::Turns>,
-    pub rolling: crate::rollup::Rest,
 }
 
 impl Owner {
@@ -134,13 +133,8 @@ impl Owner {
             pinned,
             surged: Notify::new(),
             set_aside: watch::Sender::new(()),
-            turns: Turns {
-                claims: Semaphore::new(CLAIMS_AT_ONCE),
-                flushes: Semaphore::new(FLUSHES_AT_ONCE),
-                rolling: Default::default(),
-                compactions: keeper.turns.clone(),
-            },
-            reverts: Default::default(),
+            turns: Turns { claims: Semaphore::new(CLAIMS_AT_ONCE), flushes: Semaphore::new(FLUSHES_AT_ONCE) },
+            upkeep: Upkeep::new(keeper.turns.clone()),
             tenures: RwLock::default(),
             keeper,
             bucket,
@@ -193,7 +187,7 @@ impl Owner {
             old += segments.iter().filter(|segment| compact::is_outdated(segment)).count();
             bytes +=
                 segments.iter().map(|segment| segment.part.bytes_in(&tenure.shard.region())).sum::<u64>();
-            backlog += compact::backlog(&segments, compact::Bounds::of(self, tenure));
+            backlog += compact::backlog(&segments);
             damaged.extend(
                 segments
                     .iter()

@@ -6,24 +6,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{HashMap, HashSet, Sequence, TableId};
-use windlass_catalog::{Catalog, Places, Region, expiry_step};
+use windlass_blob::StoreError;
+use windlass_catalog::{Places, Region};
 use windlass_files::Error;
 use windlass_files::erase::erasures;
 use windlass_files::layout::FileId;
-use windlass_segment::{Effort, Engine, Erase, Erasures, Keep, Plan, SegmentError, Summary};
+use windlass_segment::{Engine, Erase, Erasures, Keep, Plan, SegmentError, Summary};
 
 use crate::cache::StoredSegment;
 use crate::owner::Owner;
 use crate::tenure::Tenure;
+use crate::upkeep::terms;
 use crate::{compact, volume};
 use windlass_manifest::Part;
 
 /// A segment is rewritten once one part in this many is waste, so freeing a byte costs at most three.
 const WASTE_SHARE: u64 = 4;
-/// The newest rows that a final shortening erases may go a minute later, so the next look comes this soon.
-const AFTER_A_SHORTENING: Duration = Duration::from_secs(120);
 
 /// Tells a shard's parts apart.
 type Name = (FileId, Region);
@@ -31,16 +30,7 @@ type Name = (FileId, Region);
 /// The erasures under which each of a shard's volumes was last found to need nothing. Only a later one makes its
 /// segments worth reading again.
 #[derive(Default)]
-pub(crate) struct Cleared(HashMap<Name, (Engine, Keep)>);
-
-/// What decides which of a database's rows are erased, apart from the time.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-struct Terms {
-    invalidated: Sequence,
-    shortest_retention: Option<Duration>,
-    /// The databases whose segments it lists may have erased rows that are stamped below this.
-    erased_by_lenders: Sequence,
-}
+struct Cleared(HashMap<Name, (Engine, Keep)>);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Fate {
@@ -53,130 +43,71 @@ enum Fate {
     Unknown,
 }
 
-impl Terms {
-    fn of(catalog: &Catalog, tenure: &Tenure) -> Self {
-        let erased_by = |lender| {
-            let lasting = catalog.database(lender).filter(|it| it.shortest_retention().is_none());
-            lasting.map_or(Sequence(u64::MAX), |it| it.invalidated)
-        };
-        catalog.database(tenure.shard.database).map_or_else(Self::default, |database| Self {
-            invalidated: database.invalidated,
-            shortest_retention: (database.rollups().iter().filter_map(|it| it.terms.retention))
-                .chain(database.shortest_retention())
-                .min(),
-            erased_by_lenders: database
-                .borrower()
-                .into_iter()
-                .flat_map(|it| it.lenders)
-                .map(erased_by)
-                .max()
-                .unwrap_or_default(),
-        })
-    }
+/// How far a tenure has come with its segments.
+#[derive(Default)]
+pub(crate) struct Progress {
+    cleared: Cleared,
+    /// Those that need nothing.
+    seen: HashSet<Name>,
+    /// This run has opened a volume.
+    has_opened: bool,
+    /// Once the store has had no room for a rewrite, the run does only what needs none. That may make the room.
+    refusal: Option<StoreError>,
 }
 
-/// Looks at all segments after each erasure in the database, and as time passes if anything can expire.
-/// In between it looks at new ones, whose flush may have begun before an erasure.
-pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
-    let (mut topology, mut flushes) = (owner.log.subscribe_topology(), tenure.flushed.subscribe());
-    let (mut shortened, mut all_may_go_at) = (None, Instant::now());
-    loop {
-        // Deletes come in runs, and a shard that was only lent is gone again soon.
-        sleep(owner.env.jitter(owner.config.flush_interval / 4)).await;
-        let terms = Terms::of(&owner.log.current(), &tenure);
-        let latest = owner
-            .log
-            .current()
-            .database(tenure.shard.database)
-            .and_then(|it| it.final_expiries().map(|it| it.sequence).max());
-        if latest > std::mem::replace(&mut shortened, latest) {
-            all_may_go_at = Instant::now() + AFTER_A_SHORTENING;
+impl Progress {
+    /// Begins a run over all segments, or over those that no earlier run has dealt with.
+    pub async fn begin(&mut self, owner: &Owner, tenure: &Tenure, over_all: bool) -> Result<(), Error> {
+        let listed: HashSet<_> = tenure.segments().iter().map(|it| it.part.name()).collect();
+        self.cleared.0.retain(|name, _| listed.contains(name));
+        self.seen.retain(|name| !over_all && listed.contains(name));
+        (self.has_opened, self.refusal) = (false, None);
+        if terms(&owner.log.current(), tenure).shortest_retention.is_some() {
+            owner.clock.catch_up().await?;
         }
-        let longest = if Instant::now() < all_may_go_at { AFTER_A_SHORTENING } else { Duration::MAX };
-        let rest = terms.shortest_retention.map(|period| expiry_step(period).min(longest));
-        let again_at = Instant::now() + rest.unwrap_or_default();
-        let mut seen = HashSet::default();
-        loop {
-            flushes.mark_unchanged();
-            while let Err(error) = Box::pin(reclaim(&owner, &tenure, &mut seen)).await
-                && !matches!(error, Error::Damage(_))
-                && Terms::of(&owner.log.current(), &tenure) == terms
-            {
-                tracing::warn!(shard = %tenure.shard.id, %error, "cannot free erased rows yet");
-                sleep(owner.env.jitter(compact::RETRY_AFTER)).await;
-            }
-            let amended = async { topology.wait_for(|now| Terms::of(now, &tenure) != terms).await.is_ok() };
-            tokio::select! {
-                biased;
-                true = amended => break,
-                () = sleep_until(again_at), if rest.is_some() => break,
-                _ = flushes.changed() => {}
-            }
-        }
+        Ok(())
     }
-}
 
-/// Deals with every segment that is not in `seen`. Only the tenure's end may cut this short. One that is
-/// missing or damaged is left for the next call, and is the error once the others are done.
-pub(crate) async fn reclaim(
-    owner: &Arc<Owner>,
-    tenure: &Arc<Tenure>,
-    seen: &mut HashSet<Name>,
-) -> Result<(), Error> {
-    if Terms::of(&owner.log.current(), tenure).shortest_retention.is_some() {
-        owner.clock.catch_up().await?;
-    }
-    let mut cleared = tenure.compacting.lock().await;
-    let listed: HashSet<_> = tenure.segments().iter().map(|it| it.part.name()).collect();
-    cleared.0.retain(|name, _| listed.contains(name));
-    seen.retain(|name| listed.contains(name));
-    let (mut has_opened, mut flushes) = (false, tenure.flushed.subscribe());
-    // Once the store has had no room for a rewrite, only what needs none is done. That may make the room.
-    let mut refusal = None;
-    while !tenure.has_ended() {
-        let segments = tenure.segments();
-        let run = first_wasteful_run(owner, tenure, &segments, seen, &mut cleared, refusal.is_none()).await?;
+    /// Changes the manifest once at most, and returns whether the run goes on. A segment that is missing or damaged is left
+    /// for the next run, and is the error once the others are done.
+    pub async fn step(&mut self, owner: &Arc<Owner>, tenure: &Arc<Tenure>) -> Result<bool, Error> {
+        let (Self { cleared, seen, has_opened, refusal }, segments) = (self, tenure.segments());
+        let run = first_wasteful_run(owner, tenure, &segments, seen, cleared, refusal.is_none()).await?;
         // Otherwise a delete of one device would have the manifest list all of the history.
         let done = segments.iter().take_while(|segment| seen.contains(&segment.part.name())).count();
-        if has_opened && let Some(bound) = volume::bind(owner, tenure, done).await? {
+        if *has_opened && let Some(bound) = volume::bind(owner, tenure, done).await? {
             seen.insert(bound.name());
-            continue;
+            return Ok(true);
         }
-        let Some((fate, plan)) = run else { break };
+        let Some((fate, plan)) = run else {
+            let passed_over = segments.iter().filter(|segment| !seen.contains(&segment.part.name()));
+            let damage = passed_over.filter_map(|segment| segment.damage()).next();
+            return refusal.take().map(Error::from).or(damage.map(Error::from)).map_or(Ok(false), Err);
+        };
         let mut inputs = compact::inputs(&segments, &plan);
         let rank = compact::rank_at(&segments, plan.anchor);
         drop(segments);
         if fate == Fate::Open {
             volume::open(owner, tenure, inputs.remove(0)).await?;
-            has_opened = true;
-            continue;
+            *has_opened = true;
+            return Ok(true);
         }
         let mut outputs = Vec::new();
         if fate == Fate::Rewrite {
-            let _turn = owner.turns.compactions.wait().await;
+            let _turn = owner.upkeep.budget.turns.wait().await;
             outputs = match compact::merge(owner, tenure, &inputs, rank).await {
-                Err(Error::Damage(_)) => continue,
+                Err(Error::Damage(_)) => return Ok(true),
                 Err(Error::Store(error)) if error.is_full() => {
-                    refusal = Some(error);
-                    continue;
+                    *refusal = Some(error);
+                    return Ok(true);
                 }
                 merged => merged?,
             };
         }
         seen.extend(outputs.iter().map(Part::name));
         compact::replace(owner, tenure, &plan, inputs, outputs).await;
-        // Rewriting a history can take hours. To let go of the lock instead would have the opened volume bound each time.
-        if flushes.has_changed().unwrap_or(false) {
-            flushes.mark_unchanged();
-            Box::pin(compact::merge_all_due(owner, tenure, Effort::Routine, u64::MAX)).await?;
-        }
+        Ok(true)
     }
-    if let Some(refusal) = refusal {
-        return Err(refusal.into());
-    }
-    let segments = tenure.segments();
-    let passed_over = segments.iter().filter(|segment| !seen.contains(&segment.part.name()));
-    passed_over.filter_map(|segment| segment.damage()).next().map_or(Ok(()), |damage| Err(damage.into()))
 }
 
 /// Adjacent segments with one fate. Those to rewrite are of one set, which bounds their size.
@@ -225,7 +156,7 @@ async fn judge(
     segment: &Arc<StoredSegment>,
     known: Option<&(Engine, Keep)>,
 ) -> Result<Fate, Error> {
-    let (terms, summary) = (Terms::of(&owner.log.current(), tenure), &segment.part.summary);
+    let (terms, summary) = (terms(&owner.log.current(), tenure), &segment.part.summary);
     let age =
         Duration::from_nanos(owner.clock.for_destroying().saturating_sub(summary.time.min).max(0) as u64);
     if segment.part.has_loans() && terms.erased_by_lenders > Sequence(0) && segment.damage().is_none() {

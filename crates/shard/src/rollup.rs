@@ -1,13 +1,12 @@
 //! Keeping a shard's rollups close behind its raw segments.
 //!
 //! No answer depends on how far behind they are, since a scan reads raw rows where the marks in the manifest say so.
-//! Only sealing does, and a purge has every shard [`finish`] first.
+//! Only sealing does, and a purge has every shard roll up its [`closed_times`] first.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use windlass_base::Sequence;
 use windlass_catalog::{Catalog, Database, Rollup};
 use windlass_files::{Error, Fenced};
@@ -22,85 +21,12 @@ use crate::{compact, sweep};
 
 /// One step reads about this much, and then lets merges have their turn.
 const STEP_BYTES: u64 = 256 << 20;
-/// A node rests so many times as long as it has rolled up. That bounds what scattered late rows can cost it, each of
-/// which has its whole bucket computed again.
-const REST: u32 = 8;
-/// It may work for this long without resting.
-const BURST: Duration = Duration::from_secs(10);
 /// A bucket is left open for this long after its end, or for its width, for the agents that send in batches.
 const GRACE: Duration = Duration::from_secs(60);
-/// A shard that has not flushed for this many flush intervals rolls up its open buckets too.
-const IDLE_INTERVALS: u32 = 2;
 
-/// The time at which a node will have rested for all that it has rolled up.
-#[derive(Default)]
-pub(crate) struct Rest(Mutex<Option<Instant>>);
-
-impl Rest {
-    fn owed(&self) -> Duration {
-        self.0.lock().map_or(Duration::ZERO, |until| (until - Instant::now()).saturating_sub(BURST * REST))
-    }
-
-    fn charge(&self, work: Duration) {
-        let (mut until, now) = (self.0.lock(), Instant::now());
-        *until = Some(until.map_or(now, |until| until.max(now)) + work * REST);
-    }
-}
-
-/// Rolls up after each flush, delete and new rollup.
-pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) {
-    let (mut catalogs, mut flushes) = (owner.log.subscribe_topology(), tenure.flushed.subscribe());
-    let changed_at = |catalog: &Catalog| {
-        catalog.database(tenure.shard.database).filter(|it| !it.rollups().is_empty()).map(|it| it.invalidated)
-    };
-    let mut is_idle = false;
-    while catalogs.wait_for(|catalog| changed_at(catalog).is_some()).await.is_ok() {
-        flushes.mark_unchanged();
-        let seen = changed_at(&owner.log.current());
-        let before = if is_idle { i64::MAX } else { closed_buckets(&owner, &tenure) };
-        loop {
-            sleep(owner.turns.rolling.owed()).await;
-            let alone = tenure.compacting.lock().await;
-            match Box::pin(step(&owner, &tenure, before)).await {
-                Ok(true) | Err(Error::Damage(_)) => break,
-                Ok(false) => {}
-                Err(error) => {
-                    drop(alone);
-                    tracing::warn!(shard = %tenure.shard.id, %error, "cannot roll up yet");
-                    sleep(owner.env.jitter(compact::RETRY_AFTER)).await;
-                }
-            }
-        }
-        let amended = async { catalogs.wait_for(|catalog| changed_at(catalog) != seen).await.is_ok() };
-        tokio::select! {
-            biased;
-            _ = flushes.changed() => is_idle = false,
-            true = amended => {}
-            () = sleep(owner.config.flush_interval * IDLE_INTERVALS), if !is_idle => is_idle = true,
-        }
-    }
-}
-
-/// Rolls up what is due, unless the node must rest. A merge would give what is pending of one input to all of its
-/// output, which would then be rolled up again. The caller holds [`Tenure::compacting`].
-pub(crate) async fn before_merging(owner: &Owner, tenure: &Tenure) {
-    if owner.turns.rolling.owed().is_zero() {
-        // The shard's own loop meets the error too, and reports it.
-        let _ = step(owner, tenure, closed_buckets(owner, tenure)).await;
-    }
-}
-
-/// Rolls up every stored row whose time this node's catalog has closed, and every bucket that its deletes cut.
-pub(crate) async fn finish(owner: &Owner, tenure: &Tenure) -> Result<(), Error> {
-    let catalog = owner.log.current();
-    let closed = rollups(&catalog, tenure).iter().map(|rollup| rollup.latest_closed()).max();
-    while let Some(before) = closed {
-        let _alone = tenure.compacting.lock().await;
-        if step(owner, tenure, before).await? {
-            break;
-        }
-    }
-    Ok(())
+/// The time before which this node's catalog has closed any rollup's buckets.
+pub(crate) fn closed_times(owner: &Owner, tenure: &Tenure) -> Option<i64> {
+    rollups(&owner.log.current(), tenure).iter().map(|rollup| rollup.latest_closed()).max()
 }
 
 fn rollups<'a>(catalog: &'a Catalog, tenure: &Tenure) -> &'a [Arc<Rollup>] {
@@ -108,7 +34,7 @@ fn rollups<'a>(catalog: &'a Catalog, tenure: &Tenure) -> &'a [Arc<Rollup>] {
 }
 
 /// The end of the last bucket that no timely row will come for.
-fn closed_buckets(owner: &Owner, tenure: &Tenure) -> i64 {
+pub(crate) fn closed_buckets(owner: &Owner, tenure: &Tenure) -> i64 {
     let (catalog, now) = (owner.log.current(), owner.env.wall_nanos());
     let end =
         |rollup: &Arc<Rollup>| rollup.bucket_start(now - GRACE.min(rollup.terms.every).as_nanos() as i64);
@@ -116,8 +42,8 @@ fn closed_buckets(owner: &Owner, tenure: &Tenure) -> i64 {
 }
 
 /// Rolls up the earliest of the pending rows before `wanted`, and returns whether that was all of them. Only the
-/// tenure's end may cut this short. The caller holds [`Tenure::compacting`].
-async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error> {
+/// tenure's end may cut this short.
+pub(crate) async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error> {
     let (segments, catalog) = (tenure.segments(), owner.log.current());
     let database = catalog.database(tenure.shard.database);
     let Some((database, newest)) = database.and_then(|it| Some((it, it.rollups().last()?))) else {
@@ -142,7 +68,7 @@ async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error
         return Ok(true);
     }
 
-    let _turn = owner.turns.compactions.wait().await;
+    let turn = owner.upkeep.budget.turns.wait().await;
     let (began, rank, (engine, keep)) = (Instant::now(), tenure.next_rank(), tenure.rewriter(owner));
     let mut parts = Vec::new();
     let roll = async {
@@ -157,10 +83,10 @@ async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error
         Ok(())
     };
     let outcome = roll.await;
-    owner.turns.rolling.charge(began.elapsed());
+    owner.upkeep.budget.charge(began.elapsed());
+    drop(turn);
     if let Err(error) = outcome {
-        // No manifest was ever asked to list these.
-        sweep::delete_segments(owner, tenure.shard.database, parts.iter().map(Part::file)).await;
+        sweep::discard(owner, tenure.shard.database, &parts);
         return Err(match error {
             Error::Segment(error) => compact::explain(&raw, error).await,
             error => error,

@@ -11,21 +11,20 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, sleep_until};
-use windlass_base::{Env, HashSet, ShardId};
+use windlass_base::{Env, ShardId};
 use windlass_blob::Bucket;
-use windlass_catalog::records::PIN;
-use windlass_catalog::{Catalog, Left};
+use windlass_files::Error;
 use windlass_gather::SegmentInfo;
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
-use windlass_segment::Effort;
 
 pub use self::load::ShardLoad;
 use crate::owner::Owner;
 use crate::stream::{self, Goal};
 use crate::tenure::Tenure;
+use crate::upkeep::Job;
 use crate::view::Phase;
-use crate::{Config, compact, damage, flush, reclaim, scan};
+use crate::{Config, damage, flush, scan, upkeep};
 use windlass_stream::Streams;
 
 /// Flushing this many bytes of rows a second takes about a third of a core.
@@ -63,7 +62,7 @@ impl Shards {
         } else {
             env.spawn(owner.clone().follow_log());
             env.spawn(stream::attend_streams(owner.clone()));
-            env.spawn(compact::spare::note_rise(owner.clone()));
+            env.spawn(upkeep::run(owner.clone()));
             env.spawn(damage::watch(owner.clone()));
             env.spawn(crate::tiers::run(owner.clone()));
             let for_past = owner.clone();
@@ -72,9 +71,8 @@ impl Shards {
                 async move { crate::pins::outlast_database(&owner, copy).await }.boxed()
             };
             windlass_past::start(&owner.keeper, Box::new(outlast));
-            if owner.log.supported_level() >= PIN.level() {
-                env.spawn(crate::pins::end_spent(owner.clone()));
-            }
+
+            env.spawn(crate::pins::end_spent(owner.clone()));
         }
         // The network outlives an incarnation, and must not keep its memtables alive.
         let for_scans = Arc::downgrade(&owner);
@@ -170,19 +168,16 @@ impl Shards {
             let (owner, shard) = (self.0.clone(), tenure.shard.id);
             tenure.env.clone().spawn(async move {
                 let done = async {
-                    tenure.settled().await?;
-                    compact::compact(&owner, &tenure, Effort::Full, u64::MAX).await?;
-                    reclaim::reclaim(&owner, &tenure, &mut HashSet::default()).await
+                    tenure.settled().await.map_err(|damage| Arc::new(damage.into()))?;
+                    for job in [Job::Compact, Job::Bind, Job::Erase] {
+                        owner.upkeep.order(&tenure, job).await?;
+                    }
+                    Ok::<_, Arc<Error>>(())
                 };
                 done.await.map_err(|error| CompactionFailed { shard, reason: error.to_string() })
             })
         });
         join_all(compactions).await.into_iter().flatten().collect()
-    }
-
-    /// What the shards that this node has in `catalog` have yet to do for its lowering.
-    pub fn left_to_undo(&self, catalog: &Catalog) -> Vec<Left> {
-        compact::revert::left(&self.0, catalog)
     }
 
     /// How many scans have a cursor here.

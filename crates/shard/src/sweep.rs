@@ -8,9 +8,9 @@
 //! - Its shard was split or merged, and every shard that descends from it has a manifest without it.
 //!
 //! A manifest lists all that its volumes do. An unlisted segment still waits for this node's scans, and for the other
-//! readers that [`crate::pins`] name. Below the level of pins it waits a fixed time for those instead.
+//! readers that [`crate::pins`] name.
 //!
-//! While [the past](crate::past) is kept, a segment is only marked here, and its janitor deletes it.
+//! While [the past](windlass_past) is kept, a segment is only marked here, and its janitor deletes it.
 //!
 //! A deletion that is missed costs only space, and the next takeover's sweep makes up for it. That looks only in the
 //! folders of the shard and its ancestors, so none is forgotten while it is [`Unswept`]. [`crate::forgotten`] has the other folders.
@@ -20,15 +20,14 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use windlass_base::{DatabaseId, HashSet, ShardId};
 use windlass_blob::StoreError;
 use windlass_catalog::Shard;
-use windlass_catalog::records::PIN;
-use windlass_files::Error;
 use windlass_files::layout::{FileId, shard_directory};
 use windlass_files::manifests::Stored;
 use windlass_files::volume::{Met, Volumes};
+use windlass_files::{Error, Files};
 
 use crate::cache::StoredSegment;
 use crate::keep;
@@ -79,10 +78,6 @@ pub(crate) async fn after_compaction(
     unswept: Unswept,
     inputs: Vec<Arc<StoredSegment>>,
 ) {
-    // A former owner's scans may be reading what an earlier tenure wrote, and they are not known here.
-    if inputs.iter().any(|input| input.part.epoch < shard.epoch) {
-        outlast_unknown_scans(&owner, shard.database).await;
-    }
     while inputs.iter().any(|input| Arc::strong_count(input) > 1) {
         sleep(SCAN_POLL).await;
     }
@@ -101,28 +96,6 @@ pub(crate) async fn after_compaction(
         }
     }
     sweep_ancestors(&owner, &shard, &unswept, finds).await;
-}
-
-/// Below the level of pins, waits for the scans that other tenures have under way, or are about to begin on their snapshots.
-pub(crate) async fn outlast_unknown_scans(owner: &Owner, database: DatabaseId) {
-    if let Some(begun_by) = wait_for_snapshots(owner, Duration::ZERO).await {
-        owner.reader.outlast_scans(database, begun_by).await;
-    }
-}
-
-/// Waits out `extra` and, below the level of pins, the deletion delay. It then returns the moment by which a scan of a
-/// present snapshot has begun.
-async fn wait_for_snapshots(owner: &Owner, mut extra: Duration) -> Option<Instant> {
-    if owner.log.current().level() >= PIN.level() {
-        sleep(std::mem::take(&mut extra)).await;
-        // A lowering may have begun meanwhile.
-        if owner.log.current().level() >= PIN.level() {
-            return None;
-        }
-    }
-    let begun_by = Instant::now() + owner.config.deletion_delay / 2;
-    sleep(owner.config.deletion_delay + extra).await;
-    Some(begun_by)
 }
 
 /// A scan that holds a volume reads its parts without their handles, and one that holds those does not hold the volume.
@@ -144,48 +117,62 @@ pub(crate) fn hand_over_scans(
     });
 }
 
+/// What a tenure began with. What it unlists later is left to [`after_compaction`], which waits for its scans.
+pub(crate) struct Inherited {
+    listed: HashSet<FileId>,
+    /// The shard has stayed long enough by then to be worth a sweep.
+    settled_at: Instant,
+}
+
+impl Inherited {
+    pub fn of(owner: &Owner, tenure: &Tenure) -> Self {
+        let segments = tenure.segments();
+        let is_long = segments.iter().any(|segment| segment.part.volume.is_some());
+        let intervals = if is_long { LONG_HISTORY_INTERVALS } else { 1 };
+        Self {
+            listed: segments.iter().map(|segment| segment.part.file()).collect(),
+            settled_at: Instant::now() + owner.env.jitter(owner.config.flush_interval * intervals),
+        }
+    }
+}
+
 /// Deletes what earlier owners left unlisted.
-pub(crate) async fn after_takeover(owner: Arc<Owner>, tenure: Arc<Tenure>) {
-    let shard = &tenure.shard;
-    // What this tenure removes later is left to `after_compaction`, which waits for its scans.
-    let listed: HashSet<_> = tenure.segments().iter().map(|segment| segment.part.file()).collect();
-    let is_long = tenure.segments().iter().any(|segment| segment.part.volume.is_some());
-    let intervals = if is_long { LONG_HISTORY_INTERVALS } else { 1 };
-    let wait = wait_for_snapshots(&owner, owner.env.jitter(owner.config.flush_interval * intervals));
-    let (begun_by, ancestors) = futures::join!(wait, ancestors_with_segments(&owner, &tenure));
+pub(crate) async fn after_takeover(
+    owner: &Owner,
+    tenure: &Tenure,
+    Inherited { listed, settled_at }: &Inherited,
+) {
+    let (shard, ancestors) = (&tenure.shard, ancestors_with_segments(owner, tenure).await);
+    sleep_until(*settled_at).await;
     let before = tenure.segments();
-    let stored = insist(&owner.env, "list segments", || list(&owner, shard.database, shard.id)).await;
+    let stored = insist(&owner.env, "list segments", || list(owner, shard.database, shard.id)).await;
     // The manifest may then be an old copy, and what it does not list may be all that is left of those rows.
     if damage::lacks_any(&before, shard.id, &stored).await {
         return;
     }
     let earlier: Vec<_> =
         stored.into_iter().filter(|it| it.epoch < shard.epoch && !listed.contains(it)).collect();
-    let earlier = unmarked(&owner, shard.database, shard.id, earlier).await;
+    let earlier = unmarked(owner, shard.database, shard.id, earlier).await;
     let (volumes, parts) =
         (owner.volumes(shard.database), || before.iter().map(|it| it.part.clone()).collect());
     let garbage = insist(&owner.env, "read volumes", || unlisted(volumes, earlier.clone(), parts())).await;
     drop(before);
-    let garbage = left_over(&owner, shard.database, shard.id, garbage).await;
-    if let Some(begun_by) = begun_by.filter(|_| !garbage.is_empty()) {
-        owner.reader.outlast_scans(shard.database, begun_by).await;
-    }
-    delete_unlisted(&owner, shard, garbage, 0).await;
+    let garbage = left_over(owner, shard.database, shard.id, garbage).await;
+    delete_unlisted(owner, shard, garbage, 0).await;
     let mut finds = Vec::new();
     for ancestor in ancestors {
-        let files = insist(&owner.env, "list segments", || list(&owner, shard.database, ancestor)).await;
-        let files = unmarked(&owner, shard.database, ancestor, files).await;
-        if let Some((_, garbage)) = garbage_of(&owner, volumes, ancestor, files).await {
-            finds.push((ancestor, left_over(&owner, shard.database, ancestor, garbage).await));
+        let files = insist(&owner.env, "list segments", || list(owner, shard.database, ancestor)).await;
+        let files = unmarked(owner, shard.database, ancestor, files).await;
+        if let Some((_, garbage)) = garbage_of(owner, volumes, ancestor, files).await {
+            finds.push((ancestor, left_over(owner, shard.database, ancestor, garbage).await));
         }
     }
-    sweep_ancestors(&owner, shard, &tenure.unswept, finds).await;
+    sweep_ancestors(owner, shard, &tenure.unswept, finds).await;
 }
 
-/// Looks once the earlier owners have had time for their own deletions. An ancestor without segments counts as swept from
-/// then on, so that a shard which is soon split or merged again does not pass it on.
+/// An ancestor without segments counts as swept from now on, so that a shard which is soon split or merged again does not
+/// pass it on.
 async fn ancestors_with_segments(owner: &Owner, tenure: &Tenure) -> Vec<ShardId> {
-    sleep(owner.config.deletion_delay).await;
     let (shard, mut found) = (&tenure.shard, Vec::new());
     for &ancestor in &shard.ancestors {
         let files = insist(&owner.env, "list segments", || list(owner, shard.database, ancestor)).await;
@@ -210,12 +197,7 @@ async fn garbage_of(
     Some((ancestor, insist(&owner.env, "sweep a split shard", find).await?))
 }
 
-/// Deletes them all after one wait, however many ancestors there are.
 async fn sweep_ancestors(owner: &Owner, shard: &Shard, unswept: &Unswept, finds: Vec<Find>) {
-    if finds.iter().any(|(_, garbage)| !garbage.is_empty()) {
-        // Another heir may have let go of these only now, and its scans are not known here.
-        outlast_unknown_scans(owner, shard.database).await;
-    }
     for (ancestor, garbage) in finds {
         delete_unlisted(owner, shard, garbage, 0).await;
         unswept.note_sweep(ancestor);
@@ -303,19 +285,23 @@ async fn left_over(owner: &Owner, database: DatabaseId, writer: ShardId, files: 
 pub(crate) async fn delete_unlisted(owner: &Owner, shard: &Shard, files: Vec<FileId>, bytes: u64) {
     Box::pin(pins::outlast(owner, shard.id, &files, bytes)).await;
     if !Box::pin(keep::segments(owner, shard.database, &files, bytes)).await {
-        delete_segments(owner, shard.database, files.into_iter()).await;
+        delete(owner, shard.database, files).await;
     }
 }
 
-/// Deletes segments at once.
-pub(crate) async fn delete_segments(
-    owner: &Owner,
-    database: DatabaseId,
-    files: impl Iterator<Item = FileId>,
-) {
-    let keys: Vec<_> = files.map(|file| file.key(database)).collect();
-    for key in &keys {
-        owner.cache.remove(key).await;
+/// Deletes segments that no manifest was ever asked to list. It does not wait, since its caller holds a part of the budget.
+pub(crate) fn discard(owner: &Owner, database: DatabaseId, parts: &[Part]) {
+    owner.env.spawn(delete(owner, database, parts.iter().map(Part::file).collect()));
+}
+
+fn delete(owner: &Owner, database: DatabaseId, files: Vec<FileId>) -> impl Future<Output = ()> + use<> {
+    let (env, bucket, cache, cluster) =
+        (owner.env.clone(), owner.bucket.clone(), owner.cache.clone(), owner.cluster);
+    async move {
+        let keys: Vec<_> = files.iter().map(|file| file.key(database)).collect();
+        for key in &keys {
+            cache.remove(key).await;
+        }
+        Files { env: &env, bucket: &bucket, cluster }.delete_from_both_tiers(keys).await;
     }
-    owner.files().delete_from_both_tiers(keys).await;
 }

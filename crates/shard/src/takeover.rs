@@ -17,13 +17,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::cache::warm;
 use crate::damage::LOOK_AGAIN;
+use crate::flush;
 use crate::owner::Owner;
 use crate::replay::{self, Heir};
+use crate::sweep::Inherited;
 use crate::tenure::Tenure;
 use crate::view::Phase;
-use crate::{compact, flush, reclaim, sweep};
 use windlass_base::{StreamPosition, insist};
 use windlass_files::wal::Survey;
 use windlass_files::{Error, Fenced};
@@ -162,18 +162,10 @@ fn serve(owner: &Arc<Owner>, Recovered { tenure, replay_size }: Recovered) {
     // A manifest that has never flushed may be an old copy, and lists nothing by which a sweep could tell.
     let has_flushed = tenure.contents.lock().places.flushed() > StreamPosition::default();
     tenure.mended();
+    let has_history = has_flushed || replay_size != ReplaySize::Nothing || !tenure.segments().is_empty();
+    owner.upkeep.enrol(tenure.clone(), has_history.then(|| Inherited::of(owner, &tenure)));
     tenure.advance(Phase::Serving);
     owner.metrics.takeover_seconds.observe(tenure.began.elapsed().as_secs_f64());
     tenure.env.spawn(flush::run(owner.clone(), tenure.clone(), replay_size));
     tenure.env.spawn(crate::stream::run(owner.clone(), tenure.clone()));
-    tenure.env.spawn(compact::run(owner.clone(), tenure.clone()));
-    tenure.env.spawn(compact::renew(owner.clone(), tenure.clone()));
-    tenure.env.spawn(compact::revert::run(owner.clone(), tenure.clone()));
-    tenure.env.spawn(reclaim::run(owner.clone(), tenure.clone()));
-    tenure.env.spawn(crate::rollup::run(owner.clone(), tenure.clone()));
-    tenure.env.spawn(crate::forgotten::run(owner.clone(), tenure.shard.clone()));
-    if has_flushed || replay_size != ReplaySize::Nothing || !tenure.segments().is_empty() {
-        tenure.env.spawn(sweep::after_takeover(owner.clone(), tenure.clone()));
-        tenure.env.spawn(warm::inherited(owner.clone(), tenure.clone()));
-    }
 }

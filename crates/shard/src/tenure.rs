@@ -2,10 +2,9 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use tokio::sync::watch;
 use tokio::time::Instant;
 use windlass_base::{Epoch, ShardId, insist};
 use windlass_blob::{Bucket, StoreError};
@@ -23,22 +22,23 @@ use crate::view::{Contents, Phase, View};
 
 /// A bucket repeats a put that a full store refuses for as long as any other.
 const WAIT_FOR_ROOM: Duration = Duration::from_secs(2);
+/// How long a step of upkeep tries to store one segment.
+const STEP_PATIENCE: Duration = Duration::from_secs(60);
 
 pub(crate) struct Tenure {
     pub view: Arc<View>,
     pub began: Instant,
     /// The manifest as last written. Held across each change, so that only a rival can make one fail.
     manifest: tokio::sync::Mutex<Option<Stored>>,
-    /// Held for the whole of a flush, and of a compaction.
+    /// Held for the whole of a flush.
     pub flushing: tokio::sync::Mutex<()>,
-    pub compacting: tokio::sync::Mutex<crate::reclaim::Cleared>,
     pub unswept: Unswept,
     /// The grafts that it has carried out.
     pub grafted: parking_lot::Mutex<Vec<u64>>,
     /// Its latest flush is for a planned move.
     pub leaving: AtomicBool,
-    /// The bytes of segments that flushes have written. Each flush sends it.
-    pub flushed: watch::Sender<u64>,
+    /// The bytes of segments that flushes have written.
+    pub flushed_bytes: AtomicU64,
 }
 
 impl Deref for Tenure {
@@ -58,9 +58,8 @@ impl Tenure {
             manifest: Default::default(),
             flushing: Default::default(),
             grafted: Default::default(),
-            compacting: Default::default(),
             leaving: AtomicBool::new(false),
-            flushed: watch::Sender::new(0),
+            flushed_bytes: AtomicU64::new(0),
         }
     }
 
@@ -125,12 +124,15 @@ impl Tenure {
         self.store_until(owner, &owner.bucket, built, rank, |_| false).await.0
     }
 
-    /// The same for a caller that holds [`Self::compacting`]. It must not wait for room, since making room needs that lock.
+    /// The same for a step of [`crate::upkeep`]. It does not wait for room, which takes another step to make, and gives up on
+    /// any other fault in time, since it holds a part of its node's budget.
     pub async fn store_if_room(&self, owner: &Owner, built: Built, rank: Rank) -> Result<Part, Error> {
         let hasty = owner.bucket.with_patience(WAIT_FOR_ROOM);
-        let (part, refusal) = self.store_until(owner, &hasty, built, rank, StoreError::is_full).await;
+        let deadline = Instant::now() + STEP_PATIENCE;
+        let ends = |error: &StoreError| error.is_full() || Instant::now() >= deadline;
+        let (part, refusal) = self.store_until(owner, &hasty, built, rank, ends).await;
         let Some(refusal) = refusal else { return Ok(part) };
-        sweep::delete_segments(owner, self.shard.database, [part.file()].into_iter()).await;
+        sweep::discard(owner, self.shard.database, &[part]);
         Err(refusal.into())
     }
 
@@ -141,7 +143,7 @@ impl Tenure {
         bucket: &Bucket,
         built: Built,
         rank: Rank,
-        ends: fn(&StoreError) -> bool,
+        ends: impl Fn(&StoreError) -> bool,
     ) -> (Part, Option<StoreError>) {
         let Built { bytes, summary } = built.clone();
         let part = Part::new(self.shard.id, self.shard.epoch, rank, summary);

@@ -21,12 +21,11 @@ use crate::{compact, sweep};
 
 const _: () = assert!(SegmentFormat::SECOND.level().0 == SEGMENT_V2.level().0);
 
-/// Makes the next volume, if one is due among the first `count` of the shard's parts. The caller holds
-/// [`Tenure::compacting`].
+/// Makes the next volume, if one is due among the first `count` of the shard's parts.
 pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result<Option<Part>, Error> {
-    let (segments, bounds) = (tenure.segments(), compact::Bounds::of(owner, tenure));
+    let segments = tenure.segments();
     // A segment of an old format is still to be rewritten.
-    let stays_out = |it: &StoredSegment| bounds.is_barrier(it) || compact::is_outdated(it);
+    let stays_out = |it: &StoredSegment| it.damage().is_some() || compact::is_outdated(it);
     let due = compact::layers(&segments[..count.min(segments.len())]).find_map(|(_, layer)| {
         let due = compact::runs(&layer, stays_out).find_map(|(start, run)| {
             let listed: Vec<_> = run.iter().map(|it| (&it.part.summary, it.part.depth())).collect();
@@ -39,12 +38,13 @@ pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result
     let bound: Vec<_> = inputs.iter().map(|&position| segments[start + position].clone()).collect();
     let parts = || bound.iter().map(|segment| &segment.part);
     let for_engine: Vec<_> = bound.iter().map(StoredSegment::for_engine).collect();
-    let _turn = owner.turns.compactions.wait().await;
+    let turn = owner.upkeep.budget.turns.wait().await;
     let built = match owner.engine.bind(&for_engine, Part::encode_all(parts()).into()).await {
         Ok(built) => built,
         Err(error) => return Err(compact::explain(&bound, error).await),
     };
     let stored = tenure.store_if_room(owner, built, compact::rank_at(&segments, last)).await?;
+    drop(turn);
     let volume = Part { volume: Some(Volume::of(parts()).into()), ..stored };
 
     let passed = (start + place..last).filter(|position| inputs.binary_search(&(position - start)).is_err());
@@ -60,7 +60,7 @@ pub(crate) async fn bind(owner: &Owner, tenure: &Tenure, count: usize) -> Result
     Ok((is_listed == Ok(true)).then_some(volume))
 }
 
-/// Has the manifest list a volume's parts in its place. The caller holds [`Tenure::compacting`].
+/// Has the manifest list a volume's parts in its place.
 pub(crate) async fn open(
     owner: &Arc<Owner>,
     tenure: &Arc<Tenure>,

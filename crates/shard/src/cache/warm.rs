@@ -43,15 +43,15 @@ pub(crate) fn replaced(owner: &Owner, tenure: &Tenure, segments: &[Arc<StoredSeg
 }
 
 /// For the segments that came with a shard, newest first. A failure leaves the rest to the queries.
-pub(crate) async fn inherited(owner: Arc<Owner>, tenure: Arc<Tenure>) {
+pub(crate) async fn inherited(owner: &Owner, tenure: &Tenure) {
     let Some(disk) = &owner.cache.disk else { return };
     let most = MAX_BYTES.min(disk.limit() / SHARE_OF_CACHE);
     let just_split = tenure.segments().last().is_some_and(|newest| newest.part.shard != tenure.shard.id);
     if !just_split {
-        fetch_newest(&owner, &tenure, disk, most.min(LENT_BYTES)).await;
+        fetch_newest(owner, tenure, disk, most.min(LENT_BYTES)).await;
         sleep(SETTLED_AFTER).await;
     }
-    fetch_newest(&owner, &tenure, disk, most).await;
+    fetch_newest(owner, tenure, disk, most).await;
 }
 
 async fn fetch_newest(owner: &Owner, tenure: &Tenure, disk: &Disk, mut room: u64) {

@@ -326,3 +326,34 @@ async fn what_is_flushed_during_an_erasure_is_merged_between_its_rewrites() {
     assert_eq!(b.link.count(&format!("put {folder}{}-", cluster.shard(table).epoch)), 9);
     assert_eq!(stored_points(&b), 12 * 100 - 5);
 }
+
+#[tokio::test(start_paused = true)]
+async fn shards_whose_rewrites_are_stuck_hold_up_no_flush_and_no_other_shards_erasure() {
+    let cluster = Cluster::new().await;
+    let (a, mut tables) = (cluster.node("a").await, Vec::new());
+    for name in ["first", "second", "third", "sound"] {
+        tables.push(cluster.table(name, &a).await);
+        cluster.write(tables[tables.len() - 1], &fleet(0, 1)).await;
+    }
+    a.shards.flush_all().await;
+    let sound = tables.pop().unwrap();
+    let puts = |table: Table| {
+        let shard = cluster.shard(table);
+        format!("put shard/{}/{}/{}-", table.database, shard.id, shard.epoch)
+    };
+    for &table in &tables {
+        a.link.hold(&puts(table));
+        cluster.commit(delete_device(table, 1)).await;
+    }
+    pass(30).await;
+    cluster.write(sound, &fleet(1, 1)).await;
+    let own = [cluster.shard(sound).id];
+    let flush = a.shards.flush(&own, Duration::ZERO);
+    tokio::time::timeout(Duration::from_secs(1), flush).await.expect("a flush waits for no turn");
+    cluster.commit(delete_device(sound, 1)).await;
+    pass(400).await;
+    assert_eq!(stored_points(&a), 3 * 100 + 2 * 99);
+    tables.iter().for_each(|&table| a.link.release(&puts(table)));
+    pass(400).await;
+    assert_eq!(stored_points(&a), 5 * 99);
+}

@@ -288,7 +288,7 @@ async fn an_idle_shards_manifest_and_segments_take_the_new_forms() {
     let formats = || a.shards.segment_infos().iter().map(|it| it.format).collect::<Vec<_>>();
     assert_eq!((level().await, formats()), (MANIFEST_V2.level(), vec![1]));
     pass(3600).await;
-    assert_eq!((formats(), cluster.present_segment_keys().await.len()), (vec![2], 1));
+    assert_eq!((formats(), cluster.present_segment_keys().await.len()), (vec![3], 1));
     assert_eq!(cluster.read(table).await, fleet(0, 1));
 }
 

@@ -464,27 +464,6 @@ async fn a_past_that_takes_too_much_is_shortened_from_its_old_end() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_lowering_copies_shared_segments_out_and_clears_the_past() {
-    let (cluster, [a, b], table) = scene(config()).await;
-    cluster.write(table, &fleet(0, 1)).await;
-    pass(100).await;
-    let copy = cluster.restore("db", None, cluster.moment().await, "copy").await;
-    cluster.erase_device(table, 7).await;
-    cluster.commit(Change::DropDatabase { database: table.database }).await;
-    cluster.client.log.commit(DescentStep::Begin { to: LOWEST_LEVEL }).await.unwrap();
-    pass(300).await;
-    let catalog = cluster.client.log.current();
-    let left = Vec::from_iter(catalog.left_to_undo().into_iter().map(|it| it.what));
-    assert!(left.iter().all(|what| what.contains("reported")), "{left:?}");
-    assert_eq!(cluster.keys("past/").await, [""; 0]);
-    assert!(
-        cluster.segment_keys().await.iter().all(|key| key.starts_with(&format!("shard/{}/", copy.database)))
-    );
-    cluster.hand(copy, if cluster.shard(copy).owner == Some(a.id()) { &b } else { &a }).await;
-    assert_eq!(cluster.read(copy).await, fleet(0, 1));
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_manifest_from_before_a_purge_is_damage_though_the_past_keeps_its_segments() {
     let (cluster, [a, b], table) = scene(config()).await;
     cluster.write(table, &fleet(0, 1)).await;
@@ -549,20 +528,6 @@ async fn expired_slots_are_passed_only_by_a_database_that_had_no_rows_in_them() 
         let rows = past.rows(table.database, stream.id, from).await;
         assert_eq!(rows.map(|it| it.through), through.ok_or(PastError::Gone));
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_lowering_that_begins_before_a_restore_is_carried_out_ends_all_the_same() {
-    let (cluster, [a, _b], table) = scene(config()).await;
-    cluster.write(table, &fleet(0, 1)).await;
-    pass(100).await;
-    let copy = cluster.begin_restore("db", None, cluster.moment().await, "copy").await.unwrap();
-    cluster.hand(copy, &a).await;
-    cluster.client.log.commit(DescentStep::Begin { to: LOWEST_LEVEL }).await.unwrap();
-    pass(600).await;
-    let left = Vec::from_iter(cluster.client.log.current().left_to_undo().into_iter().map(|it| it.what));
-    assert!(left.iter().all(|what| what.contains("reported")), "{left:?}");
-    assert_eq!(cluster.read(copy).await, fleet(0, 1));
 }
 
 #[tokio::test(start_paused = true)]
