@@ -2,42 +2,22 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use windlass_base::Task;
 use windlass_files::Fenced;
 
 use crate::owner::Owner;
 use crate::stream::poison;
-use crate::takeover::ReplaySize;
 use crate::tenure::Tenure;
 use crate::view::Phase;
-use windlass_base::insist;
-use windlass_manifest::{Edit, Part, Unflushed};
+use windlass_manifest::{Edit, Part};
 use windlass_segment::Snapshot;
 
-/// About how soon after a takeover the earlier tenures are flushed, which frees their WALs.
-const AFTER_TAKEOVER: Duration = Duration::from_secs(10);
-
 /// Flushes a serving tenure whenever it has had writes for long enough. An idle one sleeps here.
-pub(crate) async fn run(
-    owner: Arc<Owner>,
-    tenure: Arc<Tenure>,
-    replay_size: ReplaySize,
-) -> Result<(), Fenced> {
+pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) -> Result<(), Fenced> {
     // Boxed, as all the work of a shard's tasks is: a task is as large as its largest state, even while it sleeps.
     let (flush, interval) = (|| Box::pin(flush(&owner, &tenure)), owner.config.flush_interval);
-    if replay_size != ReplaySize::Nothing {
-        let delay = owner.env.jitter(AFTER_TAKEOVER.min(interval));
-        let flush_wanted = timeout(delay, tenure.flush_wanted.notified()).await.is_ok();
-        // A shard that takes writes flushes in its own time. Doing so now as well would cost it a thin
-        // segment at every planned move, for its queries to open and its compactions to merge.
-        let is_written = tenure.contents.lock().meter.points_per_second(Instant::now()) > 0.0;
-        if flush_wanted || replay_size == ReplaySize::Large || !is_written || tenure.live_bytes() == 0 {
-            flush().await?;
-        }
-    }
     loop {
         tenure.written.notified().await;
         // The jitter spreads out shards that began together.
@@ -67,7 +47,7 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
         .reached(if windlass_base::obeys("Flush nothing until replay is done") {
             Phase::Serving
         } else {
-            Phase::Replaying
+            Phase::Claimed
         })
         .await?;
     let _alone = tenure.flushing.lock().await;
@@ -87,31 +67,19 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
     let parts = poison::guard_flush(owner, tenure, write(owner, tenure, memtables)).await?;
     let bytes: u64 = parts.iter().map(|part| part.summary.bytes).sum();
     let edit = Edit::Flush { parts, streamed: places.to_store() };
-    let mut flushed = [None, None];
-    tenure
-        .commit(owner, edit, |contents| flushed = [contents.replayed.take(), contents.frozen.take()])
-        .await?;
+    let mut flushed = None;
+    tenure.commit(owner, edit, |contents| flushed = contents.frozen.take()).await?;
     tenure.contents.lock().places.note_flushed(&places);
     tenure.flushed_bytes.fetch_add(bytes, Relaxed);
     owner.upkeep.changed(tenure);
-    for buffer in flushed.into_iter().flatten() {
+    if let Some(buffer) = flushed {
         crate::scan::release(owner, tenure.shard.id, buffer).await;
     }
     Ok(())
 }
 
-/// Flushes what a tenure that is not serving yet has replayed. `rest` is what it has not.
-pub(crate) async fn replayed(owner: &Owner, tenure: &Tenure, rest: Vec<Unflushed>) -> Result<(), Fenced> {
-    let Some(memtable) = tenure.contents.lock().replayed.as_ref().map(|it| it.memtable.snapshot()) else {
-        return Ok(());
-    };
-    insist(&owner.env, "catch up with the catalog", || owner.log.catch_up(memtable.stamp())).await;
-    let edit = Edit::Replayed { parts: write(owner, tenure, vec![memtable]).await, rest };
-    tenure.commit(owner, edit, |contents| contents.replayed = None).await.map(drop)
-}
-
 /// Stores memtables, which are oldest first, as segments that no manifest lists yet.
-async fn write(owner: &Owner, tenure: &Tenure, memtables: Vec<Snapshot>) -> Vec<Part> {
+pub(crate) async fn write(owner: &Owner, tenure: &Tenure, memtables: Vec<Snapshot>) -> Vec<Part> {
     let mut parts = Vec::new();
     if memtables.is_empty() {
         return parts;

@@ -1,10 +1,10 @@
 //! The owner of shards: where rows become segments, and where scans are answered.
 //!
 //! ```text
-//!  writer ─► stream::follow ─► tenure ─► flush ─► compact ─► sweep
-//!                              memtable  segment  segments   deletes
-//!                                ▲  │
-//!  takeover ─► wal::replay ──────┘  └─► scan ─► pages
+//!  takeover ─► stream::follow ─► tenure ─► flush ─► upkeep ─► sweep
+//!                                memtable  segment  segments  deletes
+//!                                     │
+//!                                     └─► scan ─► pages
 //! ```
 //!
 //! A *tenure* is one shard under one epoch. The catalog log says which tenures a node has, and two
@@ -32,12 +32,12 @@ mod graft;
 mod keep;
 mod meter;
 mod metrics;
+mod migrate;
 mod mirror;
 mod owner;
 mod pins;
 mod purge;
 mod reclaim;
-mod replay;
 mod rollup;
 mod scan;
 mod shards;

@@ -21,8 +21,8 @@ use windlass_stream::Streams;
 
 use crate::follower::Followers;
 use crate::metrics::ShardMetrics;
+use crate::migrate::Fetches;
 use crate::pins::Tickets;
-use crate::replay::Fetches;
 use crate::scan::Scans;
 use crate::tenures::Tenures;
 use crate::upkeep::Upkeep;

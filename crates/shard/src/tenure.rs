@@ -70,7 +70,7 @@ impl Tenure {
     pub async fn claimed(&self, owner: &Owner, stored: Stored) {
         self.start_from(owner, &stored.manifest);
         *self.manifest.lock().await = Some(stored);
-        self.advance(Phase::Replaying);
+        self.advance(Phase::Claimed);
     }
 
     /// Whether a flood has just begun, and nothing older is unflushed. A flush would then hardly keep up with it, so a
@@ -79,22 +79,17 @@ impl Tenure {
         const JUST: Duration = Duration::from_secs(2);
         let contents = self.contents.lock();
         contents.meter.flooded.is_some_and(|since| since.elapsed() < JUST)
-            && contents.replayed.is_none()
             && contents.buffers().all(|buffer| buffer.began.elapsed() < JUST)
     }
 
     /// The memory that the next flush would free.
     pub fn live_bytes(&self) -> usize {
-        self.contents.lock().unfrozen().map(|buffer| buffer.memory.bytes()).sum()
+        self.contents.lock().unfrozen().map_or(0, |buffer| buffer.memory.bytes())
     }
 
     /// What a successor would have to replay of that.
     pub fn live_row_bytes(&self) -> usize {
-        self.contents.lock().unfrozen().map(|buffer| buffer.memtable.row_bytes()).sum()
-    }
-
-    pub fn replayed_bytes(&self) -> usize {
-        self.contents.lock().replayed.as_ref().map_or(0, |replayed| replayed.memory.bytes())
+        self.contents.lock().unfrozen().map_or(0, |buffer| buffer.memtable.row_bytes())
     }
 
     /// The engine for a flush or a compaction, and what it keeps: this shard's range, less the tables that
@@ -248,11 +243,7 @@ impl Tenure {
                 }
             }
             // It is lost, damaged or an old copy. Nobody else has changed it if the tenure still lasts.
-            let catalog = insist(&self.env, "read the catalog tail", || owner.log.fresh()).await;
-            if !owner.holds_in(&catalog, self.id()) {
-                self.end();
-                return Err(Fenced);
-            }
+            owner.confirm(self).await?;
             tracing::error!(key, "a manifest was lost or damaged, and is written again from memory");
             let base = object.map(|object| object.version);
             let write = || owner.manifests(self.shard.database).write(base.as_ref(), stored.manifest.clone());

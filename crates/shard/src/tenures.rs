@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use windlass_base::{Epoch, Sequence, ShardId};
+use windlass_base::{Epoch, Sequence, ShardId, insist};
 use windlass_catalog::Catalog;
+use windlass_files::Fenced;
 use windlass_log::LogError;
 
 use crate::owner::Owner;
@@ -46,13 +47,23 @@ impl Owner {
         let new: Vec<_> = assigned.map(|shard| Arc::new(Tenure::new(self, shard.clone()))).collect();
         tenures.by_shard.extend(new.iter().map(|tenure| (tenure.shard.id, tenure.clone())));
         if !new.is_empty() {
-            self.env.spawn(takeover::run(self.clone(), new));
+            takeover::start(self, new);
         }
     }
 
     /// Whether `catalog` gives this node that shard at exactly that epoch.
     pub fn holds_in(&self, catalog: &Catalog, (shard, epoch): (ShardId, Epoch)) -> bool {
         catalog.shard(shard).is_some_and(|shard| shard.is_held_by(self.me, epoch))
+    }
+
+    /// Reads the catalog's tail, and ends a tenure that does not last there.
+    pub async fn confirm(&self, tenure: &Tenure) -> Result<(), Fenced> {
+        let catalog = insist(&self.env, "read the catalog tail", || self.log.fresh()).await;
+        if !self.holds_in(&catalog, tenure.id()) {
+            tenure.end();
+            return Err(Fenced);
+        }
+        Ok(())
     }
 
     /// The tenure that a peer names, or `None` if it is over or was never this node's. A peer may have

@@ -144,7 +144,7 @@ async fn pass(owner: &Owner) -> Result<(), Error> {
         let mut looks = backlog.looks.lock();
         let all: HashSet<_> = tenures.iter().map(|tenure| tenure.id()).collect();
         looks.retain(|id, look| all.contains(id) && *look == Look::FoundNothing);
-        tenures.retain(|tenure| tenure.phase() >= Phase::Replaying && !looks.contains_key(&tenure.id()));
+        tenures.retain(|tenure| tenure.phase() >= Phase::Claimed && !looks.contains_key(&tenure.id()));
         looks.extend(tenures.iter().map(|tenure| (tenure.id(), Look::UnderWay)));
     }
     let (counted, mut found) = (backlog.bytes.get(), Vec::new());

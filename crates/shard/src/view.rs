@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
-use windlass_base::{Budget, Env, Epoch, Reservation, Sequence};
+use windlass_base::{Budget, Env, Reservation, Sequence};
 use windlass_batch::{Packed, Row};
 use windlass_catalog::{Catalog, Progress, Shard};
 use windlass_files::{Damage, Fenced, Places};
@@ -26,8 +26,8 @@ use crate::stream::{Fetching, poison};
 pub(crate) enum Phase {
     /// Queries wait. A tenure that lacks its manifest or a WAL object stays here, or comes back.
     Claiming,
-    /// It is reading earlier owners' WALs, if there are any. Queries wait.
-    Replaying,
+    /// Queries wait for a read of the catalog's tail, and for a migration if one is due.
+    Claimed,
     Serving,
     /// The shard has moved on.
     Ended,
@@ -57,8 +57,6 @@ pub(crate) struct View {
 pub(crate) struct Contents {
     /// Oldest first, as in the manifest.
     pub segments: Arc<[Arc<StoredSegment>]>,
-    /// The earlier tenures' rows. They are apart so that a long replay can flush them beside newer writes.
-    pub replayed: Option<Buffer>,
     /// What the running flush is writing.
     pub frozen: Option<Buffer>,
     pub live: Option<Buffer>,
@@ -103,7 +101,6 @@ impl View {
             damage: watch::Sender::new(None),
             contents: Mutex::new(Contents {
                 segments: Arc::new([]),
-                replayed: None,
                 frozen: None,
                 live: None,
                 stamp: Sequence(0),
@@ -167,7 +164,7 @@ impl View {
     /// Sets the shard aside, until [`Self::mended`].
     pub fn damaged(&self, owner: &Owner, damage: Damage) {
         self.phase.send_if_modified(|phase| {
-            *phase == Phase::Replaying && {
+            *phase == Phase::Claimed && {
                 *phase = Phase::Claiming;
                 true
             }
@@ -190,20 +187,6 @@ impl View {
             _ = self.reached(Phase::Serving) => Ok(()),
             Ok(damage) = damage.wait_for(Option::is_some) => damage.clone().map_or(Ok(()), Err),
         }
-    }
-
-    /// Adds a batch of an earlier tenure. They come in write order.
-    pub fn replay(&self, stamp: Sequence, rows: &Packed) {
-        let mut contents = self.contents.lock();
-        contents.stamp = contents.stamp.max(stamp);
-        let order = WriteOrder { epoch: Epoch(0), slot: 0, position: 0 };
-        contents.replayed.get_or_insert_with(|| self.new_buffer()).append(
-            &self.memory,
-            order,
-            stamp,
-            rows,
-            |_| {},
-        );
     }
 
     /// Adds rows to the live memtable. Those that are `new`, and not applied again after a takeover, count as load.
@@ -237,7 +220,7 @@ impl View {
 
     fn new_buffer(&self) -> Buffer {
         self.written.notify_one();
-        Buffer { memtable: Memtable::default(), memory: self.memory.reserve_anyway(0), began: Instant::now() }
+        Buffer::new(&self.memory)
     }
 
     pub fn segments(&self) -> Arc<[Arc<StoredSegment>]> {
@@ -269,7 +252,11 @@ impl View {
 }
 
 impl Buffer {
-    fn append(
+    pub fn new(budget: &Budget) -> Self {
+        Self { memtable: Memtable::default(), memory: budget.reserve_anyway(0), began: Instant::now() }
+    }
+
+    pub fn append(
         &mut self,
         budget: &Budget,
         order: WriteOrder,
@@ -287,11 +274,11 @@ impl Buffer {
 impl Contents {
     /// Oldest first.
     pub fn buffers(&self) -> impl Iterator<Item = &Buffer> {
-        self.replayed.iter().chain(&self.frozen).chain(&self.live)
+        self.frozen.iter().chain(&self.live)
     }
 
-    pub fn unfrozen(&self) -> impl Iterator<Item = &Buffer> {
-        self.replayed.iter().chain(&self.live).filter(|_| self.poison.is_none())
+    pub fn unfrozen(&self) -> Option<&Buffer> {
+        self.live.as_ref().filter(|_| self.poison.is_none())
     }
 
     /// Takes the manifest's list of parts. Those that stay keep their handles, whose counts tell

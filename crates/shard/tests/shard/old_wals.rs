@@ -7,13 +7,21 @@ use windlass_catalog::{Change, Position};
 use windlass_gather::Error;
 use windlass_stream::slot::SlotId;
 
-use crate::harness::{Cluster, Table, fleet, pass, points, scan, settle};
+use crate::harness::{Cluster, Node, Table, fleet, pass, points, scan, settle};
 use crate::past::Past;
 use crate::streams::rows;
 
 impl Cluster {
     async fn old_wal_keys(&self) -> Vec<String> {
         self.keys("wal/").await.into_iter().filter(|key| SlotId::parse(key).is_none()).collect()
+    }
+
+    /// Leaves a shard as a node of 0.8.1 does that has not flushed since its takeover: on a stream, and with its WALs listed.
+    async fn switch_unflushed(&self, table: Table, node: &Node) {
+        node.link.hold("get wal/1/");
+        self.hand(table, node).await;
+        let shard = self.shard(table);
+        self.commit(Change::SwitchToStream { shard: shard.id, expected: shard.epoch }).await;
     }
 
     fn takes_writes(&self, table: Table) -> bool {
@@ -73,7 +81,7 @@ async fn a_late_replay_ranks_below_new_writes_and_queries_wait_for_it() {
     past.write(table, &[(1, 1, 1), (2, 1, 1)]).await;
     let cluster = past.migrate().await;
     let (a, b) = (cluster.node("a").await, cluster.node("b").await);
-    cluster.hand(table, &a).await;
+    cluster.switch_unflushed(table, &a).await;
     b.link.hold("get wal/1/");
     cluster.hand(table, &b).await;
     cluster.write(table, &[(2, 1, 2)]).await;
@@ -253,7 +261,7 @@ async fn a_replay_that_outgrows_its_memory_flushes_as_it_goes_and_newer_writes_s
     let a = cluster.node("a").await;
     cluster.config.unflushed_bytes = 2 << 20;
     let b = cluster.node("b").await;
-    cluster.hand(table, &a).await;
+    cluster.switch_unflushed(table, &a).await;
     b.link.hold("get wal/1/");
     cluster.hand(table, &b).await;
     cluster.write(table, &[(49_999, 1, 2)]).await;

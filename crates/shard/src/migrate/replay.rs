@@ -10,17 +10,19 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, future, stream};
 use tokio::sync::Semaphore;
-use windlass_base::{Incarnation, obeys};
-use windlass_files::Damage;
+use windlass_base::{Epoch, Incarnation, Sequence, insist, obeys};
 use windlass_files::layout::wal_key;
 use windlass_files::wal::format::{self, Entry, Identity};
 use windlass_files::wal::{Survey, has_landed};
-use windlass_manifest::{Slot, Unflushed};
+use windlass_files::{Damage, Fenced};
+use windlass_manifest::{Edit, Slot, Unflushed};
+use windlass_segment::WriteOrder;
 
 use crate::flush;
 use crate::owner::Owner;
+use crate::stream::poison;
 use crate::tenure::Tenure;
-use windlass_base::insist;
+use crate::view::Buffer;
 
 /// How many objects of one WAL are fetched at once.
 const GETS_AT_ONCE: usize = 32;
@@ -28,6 +30,8 @@ const GETS_AT_ONCE: usize = 32;
 const SHARE_FOR_FETCHES: usize = 8;
 /// Less than this is not worth a segment, however short memory is.
 const MIN_SPILL_BYTES: usize = 1 << 20;
+/// Batches come in write order, so they need no other.
+const REPLAYED: WriteOrder = WriteOrder { epoch: Epoch(0), slot: 0, position: 0 };
 
 /// A tenure, and what it has yet to replay.
 pub(crate) struct Heir {
@@ -36,6 +40,10 @@ pub(crate) struct Heir {
     left: VecDeque<Unflushed>,
     /// Whether the first log's WAL is known to be kept from there on.
     is_kept: bool,
+    /// What it has replayed and not flushed.
+    rows: Option<Buffer>,
+    /// A flush has failed, and its rows are gone from memory. The tenure was fenced, or they are poison.
+    is_spoiled: bool,
     /// What stopped it.
     pub damage: Option<Damage>,
 }
@@ -58,13 +66,40 @@ impl Fetches {
 }
 
 impl Heir {
-    pub fn new(tenure: Arc<Tenure>, earlier: &[Unflushed]) -> Self {
-        Self { tenure, left: earlier.iter().cloned().collect(), is_kept: false, damage: None }
+    pub fn new(tenure: Arc<Tenure>, logs: Vec<Unflushed>) -> Self {
+        Self { tenure, left: logs.into(), is_kept: false, rows: None, is_spoiled: false, damage: None }
+    }
+
+    /// Lists the rows that it has replayed in place of the part of its logs that they came from.
+    pub async fn flush(&mut self, owner: &Owner) -> Result<(), Fenced> {
+        if self.has_stopped() {
+            return Err(Fenced);
+        }
+        let (tenure, rows) = (&self.tenure, self.rows.take());
+        let memtables = Vec::from_iter(rows.iter().map(|it| it.memtable.snapshot()));
+        let stamp = memtables.first().map_or(Sequence(0), |it| it.stamp());
+        insist(&owner.env, "catch up with the catalog", || owner.log.catch_up(stamp)).await;
+        let _turn = owner.turns.flushes.acquire().await;
+        let parts = poison::guard_flush(owner, tenure, flush::write(owner, tenure, memtables)).await?;
+        let edit = Edit::Replayed { parts, rest: self.left.iter().cloned().collect() };
+        tenure.commit(owner, edit, |_| {}).await.map(drop)
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.is_spoiled || self.tenure.has_ended()
+    }
+
+    pub fn slots_left(&self) -> u64 {
+        self.left.iter().map(|it| it.until.map_or(0, |until| until.0.saturating_sub(it.from.0))).sum()
+    }
+
+    fn bytes(&self) -> usize {
+        self.rows.as_ref().map_or(0, |it| it.memory.bytes())
     }
 
     /// The log to read next.
     fn log(&self) -> Option<&Unflushed> {
-        self.left.front().filter(|_| self.damage.is_none() && !self.tenure.has_ended())
+        self.left.front().filter(|_| self.damage.is_none() && !self.has_stopped())
     }
 
     fn wants(&self, slot: Slot) -> bool {
@@ -88,7 +123,15 @@ impl Heir {
         };
         for (stamp, rows) in batches {
             owner.metrics.replayed_bytes.inc_by(rows.as_bytes().len() as u64);
-            self.tenure.replay(stamp, &windlass_stream::within(&(&rows).into(), &log.visible));
+            let (rows, memory) =
+                (windlass_stream::within(&(&rows).into(), &log.visible), &self.tenure.memory);
+            self.rows.get_or_insert_with(|| Buffer::new(memory)).append(
+                memory,
+                REPLAYED,
+                stamp,
+                &rows,
+                |_| {},
+            );
             self.is_kept = true;
         }
         self.left[0].from = slot.next();
@@ -100,7 +143,7 @@ fn end(log: &Unflushed) -> Slot {
     if obeys("A claim marks where earlier WALs end") { until } else { Slot(u64::MAX) }
 }
 
-/// Adds to each tenure what its predecessors left unflushed, or as much as comes before an object that is missing or
+/// Adds to each heir what its predecessors left unflushed, or as much as comes before an object that is missing or
 /// damaged. However many shards a dead node had, each of its objects is read once.
 pub(crate) async fn run(owner: &Owner, wals: &Survey, heirs: &mut [Heir]) {
     loop {
@@ -206,11 +249,9 @@ impl Replay<'_> {
         if memory.used() < memory.limit() / 4 * 3 {
             return;
         }
-        let going = self.heirs.iter().filter(|heir| !heir.tenure.has_ended());
-        let largest = going.map(|heir| (heir.tenure.replayed_bytes(), heir)).max_by_key(|&(bytes, _)| bytes);
-        if let Some((_, heir)) = largest.filter(|&(bytes, _)| bytes >= MIN_SPILL_BYTES) {
-            // If it is fenced, its tenure has ended and it wants no more.
-            let _ = flush::replayed(self.owner, &heir.tenure, heir.left.iter().cloned().collect()).await;
+        let going = self.heirs.iter_mut().filter(|heir| !heir.has_stopped());
+        if let Some(heir) = going.max_by_key(|heir| heir.bytes()).filter(|it| it.bytes() >= MIN_SPILL_BYTES) {
+            heir.is_spoiled |= heir.flush(self.owner).await.is_err();
         }
         self.owner.relieve_memory();
     }
