@@ -7,14 +7,10 @@
 //! An owner with no page ready after [`HEARTBEAT`] replies [`Reply::Working`], which uses up a page number.
 //! That is how an asker tells a long scan from a dead owner.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use windlass_base::{
-    DatabaseId, DecodeError, Epoch, Incarnation, Reader, RollupId, Sequence, ShardId, Writer,
-};
-use windlass_batch::PlaceBy;
+use windlass_base::{DecodeError, Epoch, Incarnation, Reader, RollupId, Sequence, ShardId, Writer};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{wire_enum, wire_struct};
 use windlass_scan::{Frame, Scan, TimeRange};
@@ -43,8 +39,6 @@ pub enum Request {
     Close {
         cursor: CursorId,
     },
-    /// Like [`Request::Open`], from an owner that shares a long scan.
-    Help(Help),
     /// Asks for [`Reply::Segments`].
     Segments {
         shard: ShardId,
@@ -56,12 +50,6 @@ pub enum Request {
         shard: ShardId,
         epoch: Epoch,
         sequence: Sequence,
-    },
-    /// Asks for [`Reply::Busy`] if a scan of the database has been open for this long. A release before 0.7.0 cannot read
-    /// it, and replies [`Reply::Failed`].
-    Reading {
-        database: DatabaseId,
-        millis: u64,
     },
     /// Takes the place of [`Request::Open`] from the level of `FOLLOWERS` on.
     Offer(Open, Terms),
@@ -125,22 +113,6 @@ pub struct Open {
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub struct Help {
-    pub cursor: CursorId,
-    pub asker: Incarnation,
-    /// The catalog under which the owner reads.
-    pub sequence: Sequence,
-    pub database: DatabaseId,
-    /// The series of the table that belong to the shard.
-    /// The places of the shard's series.
-    pub by: PlaceBy,
-    pub run: RangeInclusive<u64>,
-    /// The segments to read, listed as in a manifest.
-    pub segments: Vec<u8>,
-    pub scan: Scan,
-}
-
-#[derive(Clone, Debug, PartialEq)]
 pub enum Reply {
     Page(Page),
     /// Ask for the next page.
@@ -200,12 +172,11 @@ pub struct Page {
     pub is_burdened: bool,
 }
 
+// Requests 5, 8 and 80 were sent below the level of followers. Their senders take a failure for a refusal.
 const BURDENED_PAGE: u8 = 71;
 const OPEN_WITH_ROWS: u8 = 7;
 /// The terms, and then a whole [`Request::Open`].
 const OFFER: u8 = 9;
-/// A [`Help`] with a shard that is cut by a tag.
-const HELP_BY_TAG: u8 = 80;
 
 impl Request {
     pub fn encode(&self) -> Bytes {
@@ -243,28 +214,11 @@ impl Request {
                 out.put_u8(3);
                 out.put_u64(cursor.0);
             }
-            Self::Help(help) => {
-                out.put_u8(if help.by == PlaceBy::HASH { 5 } else { HELP_BY_TAG });
-                out.put_u64(help.cursor.0);
-                out.put_varint(help.asker);
-                out.put_varint(help.sequence);
-                out.put_varint(help.database);
-                help.by.0.into_iter().for_each(|tag| out.put_varint(tag));
-                out.put_u64(*help.run.start());
-                out.put_u64(*help.run.end());
-                out.put_bytes(&help.segments);
-                help.scan.encode(&mut out);
-            }
             Self::Purge { shard, epoch, sequence } => {
                 out.put_u8(6);
                 out.put_varint(*shard);
                 out.put_varint(*epoch);
                 out.put_varint(*sequence);
-            }
-            Self::Reading { database, millis } => {
-                out.put_u8(8);
-                out.put_varint(*database);
-                out.put_varint(*millis);
             }
             Self::Segments { shard, epoch } => {
                 out.put_u8(4);
@@ -285,18 +239,7 @@ impl Request {
             10 => Self::Release(Release::take(input)?),
             2 => Self::Next { cursor: CursorId(input.u64()?), page: input.varint()? },
             3 => Self::Close { cursor: CursorId(input.u64()?) },
-            8 => Self::Reading { database: input.varint()?, millis: input.varint()? },
             4 => Self::Segments { shard: input.varint()?, epoch: input.varint()? },
-            kind @ (5 | HELP_BY_TAG) => Self::Help(Help {
-                cursor: CursorId(input.u64()?),
-                asker: input.varint()?,
-                sequence: input.varint()?,
-                database: input.varint()?,
-                by: PlaceBy((kind == HELP_BY_TAG).then(|| input.varint()).transpose()?),
-                run: input.u64()?..=input.u64()?,
-                segments: input.bytes()?.to_vec(),
-                scan: Scan::decode(input)?,
-            }),
             6 => Self::Purge { shard: input.varint()?, epoch: input.varint()?, sequence: input.varint()? },
             kind => Self::Open(Open::decode(kind, input)?),
         };

@@ -11,15 +11,15 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use windlass_base::{DatabaseId, Env, HashMap, Sequence, TableId};
 use windlass_catalog::records::FOLLOWERS;
-use windlass_catalog::{Catalog, Directory, Member, Shard, TableSchema};
+use windlass_catalog::{Catalog, Directory, Shard, TableSchema};
 use windlass_log::{Log, Underway};
 use windlass_peer::Network;
 use windlass_scan::{Frame, Scan};
 
 use crate::choice::Chooser;
-use crate::cursor::{Cursor, Setback, wrong_reply};
+use crate::cursor::{Setback, wrong_reply};
 use crate::failover::Failover;
-use crate::message::{Answerer, Help, QueryId, Request};
+use crate::message::{Answerer, QueryId};
 use crate::offer::{Offer, Opened, for_good};
 use crate::{Error, Handover};
 
@@ -86,12 +86,6 @@ impl Reader {
 
     pub fn log(&self) -> &Log {
         &self.log
-    }
-
-    /// Has another node run part of a scan. `None` if it could not start, so that the caller still can.
-    pub async fn delegate(&self, to: &Member, help: Help) -> Option<Frames> {
-        let (cursor, first) = Cursor::open(self, to, help.cursor, Request::Help(help)).await.ok()?;
-        Some(cursor.frames(first).boxed())
     }
 
     /// Begins a query that sees every write acknowledged before this call.

@@ -1,14 +1,14 @@
 //! The stored and wire formats: their bytes are pinned, and their decoders survive any damage.
 
 use windlass_base::{
-    ClusterId, ColumnId, DatabaseId, Env, Epoch, Incarnation, SEAL_HEADER_BYTES, Seal, Sequence, ShardId,
-    StreamId, TableId,
+    ClusterId, ColumnId, Env, Epoch, Incarnation, SEAL_HEADER_BYTES, Seal, Sequence, ShardId, StreamId,
+    TableId,
 };
 use windlass_batch::{RowsBuilder, SeriesKey, Value};
 use windlass_files::layout::Slot;
 use windlass_files::wal::format::{self, Identity, Logged};
 use windlass_gather::SegmentInfo;
-use windlass_gather::message::{CursorId, Help, Open, Page, QueryId, Reply, Request};
+use windlass_gather::message::{CursorId, Open, Page, QueryId, Reply, Request};
 use windlass_scan::{Column, Frame, Scan, TimeRange};
 use windlass_segment::{SegmentId, Summary};
 use windlass_stream::Push;
@@ -30,9 +30,7 @@ const MANIFEST: &str = "\
     00000003840741";
 const REQUESTS: &str = "\
     0111000000000000002200000000000000030546c701c801010000000000000080ffffffffffffff7f0000010000 0211000\
-    0000000000002 031100000000000000 040546 05110000000000000003c701020000000000000000090000000000000045\
-    01043ccdab00000000000001a01f6401090500000000000000fffffffffffffffffbffffffffffffffd007000000000000e8\
-    03000000000000d00700000000000003840741010000000000000080ffffffffffffff7f0000010000";
+    0000000000002 031100000000000000 040546";
 const REPLIES: &str = "\
     013300000000000000c801010101070000000000000000 02 03c801 04 05 06 070172 080166 090105016b010203fbff\
     ffffffffffffd007000000000000";
@@ -81,10 +79,9 @@ fn manifest() -> Manifest {
     }
 }
 
-fn requests() -> [Request; 5] {
+fn requests() -> [Request; 4] {
     let (cursor, shard, epoch) = (CursorId(0x11), ShardId(5), Epoch(70));
     let scan = Scan::rows(TableId(1), vec![Column::tag(ColumnId(0))]);
-    let segments = Part::encode_all(manifest().parts.iter());
     let sequence = Sequence(199);
     let (query, asker, keep_above) = (QueryId(0x22), Incarnation(3), Sequence(200));
     [
@@ -96,22 +93,12 @@ fn requests() -> [Request; 5] {
             epoch,
             sequence,
             keep_above,
-            scan: scan.clone(),
+            scan,
             pushed: Default::default(),
         }),
         Request::Next { cursor, page: 2 },
         Request::Close { cursor },
         Request::Segments { shard, epoch },
-        Request::Help(Help {
-            cursor,
-            asker,
-            sequence,
-            database: DatabaseId(2),
-            by: Default::default(),
-            run: 0..=9,
-            segments,
-            scan,
-        }),
     ]
 }
 

@@ -10,7 +10,6 @@ pub(crate) struct ShardMetrics {
     pub compacted_bytes: Counter,
     pub rolled_up_bytes: Counter,
     pub scans: Counter,
-    pub shared_scans: Counter,
     pub follower_scans: Counter,
     pub follower_renewals: Counter,
     pub inherited_bytes: Counter,
@@ -39,7 +38,6 @@ impl ShardMetrics {
             compacted_bytes: metrics.counter("compacted_bytes", "Bytes of segments written by compactions"),
             rolled_up_bytes: metrics.counter("rolled_up_bytes", "Bytes of segments written for rollups"),
             scans: metrics.counter("shard_scans", "Scans of one shard that this node began"),
-            shared_scans: metrics.counter("shared_scans", "Long scans that this node shared with others"),
             follower_scans: metrics.counter("follower_scans", "Scans that this node began as a follower"),
             follower_renewals: metrics.counter("follower_renewals", "Manifests that its followers read"),
             inherited_bytes: metrics

@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use windlass_base::{DatabaseId, Incarnation, ShardId, insist, obeys};
-use windlass_catalog::records::PIN;
 use windlass_catalog::{Catalog, PinId};
 use windlass_gather::message::{HEARTBEAT, Release, Reply};
 use windlass_manifest::FileId;
@@ -19,7 +18,7 @@ const SILENCE: Duration = Duration::from_secs(60);
 
 /// Call this after `files`, of about that many `bytes`, were unlisted. The caller answers for its own scans of what `own` wrote.
 pub(crate) async fn outlast(owner: &Owner, own: ShardId, files: &[FileId], bytes: u64) {
-    if files.is_empty() || owner.log.supported_level() < PIN.level() {
+    if files.is_empty() {
         return;
     }
     let tail = match obeys("A deleter reads the tail for pins") {
@@ -45,9 +44,6 @@ async fn outlast_readers(
     own: Option<ShardId>,
     bytes: u64,
 ) {
-    if tail.committed_level() < PIN.level() {
-        return;
-    }
     let writers = Vec::from_iter(writers);
     let owners =
         owners_of_heirs(&tail, &writers, own).filter(|_| obeys("A deleter asks the other heirs' owners"));

@@ -119,10 +119,10 @@ impl Scans {
         let cursors = self.cursors.lock();
         let mut holders: HashMap<_, Instant> = HashMap::default();
         for cursor in cursors.values() {
-            if let Some(query) = cursor.query.filter(|query| seated.contains(query)) {
+            if seated.contains(&cursor.query) {
                 let asked_at = *cursor.asked_at.lock();
                 holders
-                    .entry((cursor.database, query))
+                    .entry((cursor.database, cursor.query))
                     .and_modify(|last| *last = asked_at.max(*last))
                     .or_insert(asked_at);
             }
@@ -137,8 +137,7 @@ impl Scans {
         else {
             return;
         };
-        let ended: Vec<_> =
-            cursors.iter().filter(|(_, it)| it.query == Some(query)).map(|(id, _)| *id).collect();
+        let ended: Vec<_> = cursors.iter().filter(|(_, it)| it.query == query).map(|(id, _)| *id).collect();
         drop(cursors);
         tracing::warn!("breaking off a stalled scan, because another database needs its place");
         ended.into_iter().for_each(|id| self.close(id));

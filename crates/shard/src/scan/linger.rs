@@ -45,8 +45,7 @@ impl Scans {
     fn break_off(&self, count: usize, shard: ShardId, left: Instant) {
         self.pins.lock().retain(|key, (_, since)| key.1 != shard || *since > left);
         let cursors = self.cursors.lock();
-        let holders =
-            cursors.iter().filter(|(_, cursor)| cursor.shard == Some(shard) && cursor.opened <= left);
+        let holders = cursors.iter().filter(|(_, cursor)| cursor.shard == shard && cursor.opened <= left);
         let mut idlest: Vec<_> = holders.map(|(id, cursor)| (*cursor.asked_at.lock(), *id)).collect();
         drop(cursors);
         idlest.sort_unstable_by_key(|&(asked_at, id)| (asked_at, id.0));

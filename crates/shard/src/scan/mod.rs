@@ -52,9 +52,6 @@ pub(crate) struct Scans {
     computing: OnceLock<Turns>,
     /// The bytes of flushed memtables that scans keep alive.
     lingering: Budget,
-    /// Held while this node shares a scan, and while it helps with another's.
-    sharing: tokio::sync::Mutex<()>,
-    helping: tokio::sync::Mutex<()>,
     pub handover: windlass_gather::Handover,
 }
 
@@ -68,8 +65,8 @@ fn pin_key(open: &Open) -> PinKey {
 struct Cursor {
     asker: Incarnation,
     /// Whose memtables it may read.
-    shard: Option<ShardId>,
-    query: Option<QueryId>,
+    shard: ShardId,
+    query: QueryId,
     /// Unless this node has yet to hear of the shard.
     database: Option<DatabaseId>,
     opened: Instant,
@@ -127,8 +124,6 @@ impl Scans {
             paging: ScanPermits::with_spares(config.working_bytes / 2),
             merging: ScanPermits::new(config.working_bytes / 2),
             lingering: Budget::new(config.unflushed_bytes / linger::SHARE_OF_UNFLUSHED),
-            sharing: Default::default(),
-            helping: Default::default(),
             handover: Default::default(),
         }
     }
@@ -185,11 +180,6 @@ pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
         Ok(Request::Open(open)) => return open_scan(owner, open, None).await,
         Ok(Request::Offer(open, terms)) => return open_scan(owner, open, Some(terms)).await,
         Ok(Request::Release(release)) => Box::pin(crate::pins::release(owner, release)).await,
-        Ok(Request::Help(help)) => {
-            let (id, asker) = (help.cursor, help.asker);
-            let produce = |owner: Arc<Owner>, outlet| async move { run::help(&owner, help, &outlet).await };
-            return first_reply(owner, id, start(owner, id, asker, None, produce)).await;
-        }
         Ok(Request::Next { cursor, page }) => return turn_to(owner, cursor, page).await,
         Ok(Request::Close { cursor }) => {
             owner.scans.close_for_asker(cursor);
@@ -202,12 +192,6 @@ pub(crate) async fn handle(owner: &Arc<Owner>, message: Bytes) -> Bytes {
         Ok(Request::Purge { shard, epoch, sequence }) => {
             Box::pin(run::purge(owner, (shard, epoch), sequence)).await.err().unwrap_or(Reply::Purged)
         }
-        Ok(Request::Reading { database, millis }) => {
-            let is_meant = |cursor: &Arc<Cursor>| {
-                cursor.database == Some(database) && cursor.opened.elapsed() >= Duration::from_millis(millis)
-            };
-            if owner.scans.cursors.lock().values().any(is_meant) { Reply::Busy } else { Reply::Gone }
-        }
         Err(error) => Reply::Failed(error.to_string()),
     };
     reply.encode()
@@ -219,13 +203,9 @@ async fn open_scan(owner: &Arc<Owner>, open: Open, terms: Option<Terms>) -> Byte
         Ok(pinned) => pinned,
         Err(reply) => return reply.encode(),
     };
-    let (id, asker, of) = (open.cursor, open.asker, Some((open.shard, open.query)));
+    let (id, asker, of) = (open.cursor, open.asker, (open.shard, open.query));
     let produce = |owner, outlet| async move { run::open(&owner, open, terms, pinned, &outlet).await };
-    first_reply(owner, id, start(owner, id, asker, of, produce)).await
-}
-
-async fn first_reply(owner: &Owner, id: CursorId, only: Option<Encoded>) -> Bytes {
-    match only {
+    match start(owner, id, asker, of, produce) {
         Some(reply) => reply.bytes,
         None => turn_to(owner, id, 0).await,
     }
@@ -266,7 +246,7 @@ fn start<F>(
     owner: &Arc<Owner>,
     id: CursorId,
     asker: Incarnation,
-    of: Option<(ShardId, QueryId)>,
+    (shard, query): (ShardId, QueryId),
     produce: impl FnOnce(Arc<Owner>, Outlet) -> F,
 ) -> Option<Encoded>
 where
@@ -275,8 +255,7 @@ where
     if owner.scans.cursors.lock().contains_key(&id) {
         return None;
     }
-    let (shard, query) = of.unzip();
-    let database = || shard.and_then(|shard| Some(owner.log.current().shard(shard)?.database));
+    let database = || Some(owner.log.current().shard(shard)?.database);
     let count_own = |cursors: &HashMap<_, Arc<Cursor>>| {
         let database = database();
         cursors.values().filter(|cursor| cursor.database == database).count()
@@ -314,17 +293,16 @@ where
         }
     });
     let pages = tokio::sync::Mutex::new(Pages { replies, last: None, given: false });
-    let (opened, database) = (Instant::now(), database());
     cursors.insert(
         id,
         Arc::new(Cursor {
             asker,
             shard,
             query,
-            database,
-            opened,
+            database: database(),
+            opened: Instant::now(),
             env,
-            asked_at: Mutex::new(opened),
+            asked_at: Mutex::new(Instant::now()),
             pulled,
             pages,
         }),

@@ -4,16 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, TableId};
 use windlass_batch::Places;
-use windlass_catalog::records::PIN;
 use windlass_catalog::{Catalog, PinId};
 use windlass_files::Fault;
 use windlass_files::erase::erasures_for_queries;
-use windlass_gather::message::{Answerer, CursorId, Help, Open, Page, QueryId, Reply, Terms};
-use windlass_scan::{Frame, Scan, TimeRange};
+use windlass_gather::message::{Answerer, CursorId, Open, Page, QueryId, Reply, Terms};
+use windlass_scan::{Frame, Scan};
 use windlass_segment::{Execution, SegmentError, Size, Snapshot};
 
 use super::admission::Seat;
@@ -22,13 +20,12 @@ use super::{Outlet, share};
 use crate::cache::StoredSegment;
 use crate::owner::Owner;
 use crate::pins::Ticket;
+use crate::purge;
 use crate::stream::{self, Goal, Stuck};
 use crate::tenure::Tenure;
 use crate::view::ShardSnapshot;
-use crate::{flush, purge};
-use windlass_manifest::Part;
 
-/// How long a scan waits for a takeover or for a flush.
+/// How long a scan waits for a takeover or for its stream.
 const PATIENCE: Duration = Duration::from_secs(4);
 /// A scan that is not small, and has no page after this long, counts as heavy.
 const HEAVY_AFTER: Duration = Duration::from_millis(100);
@@ -178,7 +175,7 @@ pub(super) async fn open(
     let is_burdened = terms.is_some() && burden.is_worth_sharing();
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
     run.learn_time(owner).await?;
-    let mut pager = Pager { owner, cursor: open.cursor, outlet, run: owner.env.random(), stamp, is_burdened };
+    let pager = Pager { owner, cursor: open.cursor, outlet, run: owner.env.random(), stamp, is_burdened };
     let mut running = run.clone().start(owner);
     let cuts = || share::cuts(owner, &run, terms.map_or(1, |terms| terms.parts.into()));
     let begin = async {
@@ -196,15 +193,9 @@ pub(super) async fn open(
         sleep(share::ALONE_FOR).await;
         Some(cuts()).filter(|cuts| !cuts.is_empty())
     };
-    let turn_to_share = async {
-        sleep(share::ALONE_FOR).await;
-        let helpers = Some(share::helpers(owner, &run)).filter(|helpers| !helpers.is_empty())?;
-        // One at a time, so that a node that is merely overloaded does not spread that to the rest.
-        Some((helpers, owner.scans.sharing.lock().await))
-    };
-    let (helpers, _turn) = tokio::select! {
+    tokio::select! {
         biased;
-        start = begin => return match start? {
+        start = begin => match start? {
             Start::Going(first) => pager.finish(first, running).await,
             Start::InLine => pager.in_line(owner, open.query, running).await,
             Start::Again => {
@@ -212,54 +203,8 @@ pub(super) async fn open(
                 pager.in_line(owner, open.query, run.start(owner)).await
             }
         },
-        Some(cuts) = hand_back => return Err(Reply::Heavy { cuts }),
-        Some(turn) = turn_to_share, if terms.is_none() => turn,
-    };
-    drop(running);
-    if !run.memtables.is_empty() {
-        let pin = keep(owner, &open, flushed(owner, &open).await?);
-        (run, pager.stamp) = Run::of(owner, &open.scan, pin)?;
-        run.learn_time(owner).await?;
+        Some(cuts) = hand_back => Err(Reply::Heavy { cuts }),
     }
-    let mut frames = share::frames(owner, &run, helpers);
-    while let Some(frame) = frames.try_next().await? {
-        pager.page(Some(frame), false).await;
-    }
-    pager.page(None, true).await;
-    Ok(())
-}
-
-/// Scans segments for their shard's owner, which keeps them from being deleted meanwhile.
-pub(super) async fn help(owner: &Owner, help: Help, outlet: &Outlet) -> Result<(), Reply> {
-    let _turn = owner.scans.helping.try_lock().map_err(|_| Reply::Busy)?;
-    let catalog = catch_up(owner, help.sequence).await?;
-    if windlass_base::obeys("A snapshot is not scanned past a retirement")
-        && purged_for(&catalog, help.database, help.scan.table) > help.sequence
-    {
-        // The segments may need a deletion that this catalog has retired.
-        return Err(Reply::Busy);
-    }
-    let Help { cursor, database, by, run: within, scan, .. } = help;
-    scan.validate().map_err(|error| Reply::Failed(error.to_string()))?;
-    let parts = Part::decode_all(&help.segments).map_err(|error| Reply::Failed(error.to_string()))?;
-    let stored = |part| Arc::new(StoredSegment::new(owner.cache.clone(), database, part));
-    let mut run = Run {
-        scan,
-        catalog,
-        database,
-        places: Places::new(by, within),
-        segments: parts.into_iter().map(stored).collect(),
-        memtables: vec![],
-        now: i64::MIN,
-        hold: None,
-    };
-    // The owner may have destroyed rows by a later time than this node knows.
-    owner.clock.outdate();
-    run.learn_time(owner).await?;
-    let mut running = run.start(owner);
-    Pager { owner, cursor, outlet, run: owner.env.random(), stamp: Sequence(0), is_burdened: false }
-        .finish(running.next().await?, running)
-        .await
 }
 
 pub(super) async fn purge(owner: &Arc<Owner>, id: (ShardId, Epoch), sequence: Sequence) -> Result<(), Reply> {
@@ -323,20 +268,6 @@ async fn up_to_date(owner: &Owner, tenure: &Tenure, pushed: &Bytes) -> Result<()
     }
 }
 
-/// A snapshot of segments only. What reaches a memtable after this flush began is newer than the query.
-async fn flushed(owner: &Arc<Owner>, open: &Open) -> Result<Pinned, Reply> {
-    let hold = Hold::of_owner(owner, open);
-    let tenure = serving(owner, (open.shard, open.epoch)).await?;
-    match timeout(PATIENCE, flush::spawn(owner, &tenure)).await {
-        Ok(Ok(Ok(()))) => {
-            let mut pinned = Pinned::of(owner, open, &tenure, hold);
-            pinned.pin.memtables.clear();
-            Ok(pinned)
-        }
-        _ => Err(Reply::Retry("it could not be flushed for a shared scan".into())),
-    }
-}
-
 /// Keeps a snapshot for the query's next scan, if it may have to plan again.
 fn keep(owner: &Owner, open: &Open, pin: Pinned) -> Pinned {
     if pin.pin.stamp > open.keep_above {
@@ -359,7 +290,7 @@ impl Hold {
         let is_owner = shard
             .and_then(|it| catalog.shard(it))
             .is_some_and(|it| (it.owner, it.epoch.0) == (holder, number));
-        catalog.committed_level() >= PIN.level() && !is_owner && !catalog.has_pin(self.pin)
+        !is_owner && !catalog.has_pin(self.pin)
     }
 }
 
@@ -441,12 +372,6 @@ impl Run {
         Ok(())
     }
 
-    pub fn within(mut self, time: TimeRange) -> Self {
-        self.scan.time = time;
-        self.segments.retain(|segment| segment.part.summary.time.overlaps(time));
-        self
-    }
-
     pub fn start(self, owner: &Owner) -> Running {
         let Self { scan, catalog, database, places, segments, memtables, now, hold } = self;
         let engine = owner
@@ -503,7 +428,6 @@ impl Running {
             Err(error) => error,
         };
         if let Some(hold) = self.hold.as_ref().filter(|_| matches!(error, SegmentError::Gone))
-            && self.log.supported_level() >= PIN.level()
             && self.log.fresh().await.is_ok_and(|catalog| hold.has_ended(&catalog))
         {
             return Err(Reply::Retry(format!(
