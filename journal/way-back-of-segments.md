@@ -55,7 +55,7 @@ Release 0.7.0 was cut with these formats' readers in it, so its `verify` would p
 
 ## Cost
 
-[The figures](../docs/partitions.md#the-way-back) are single runs. Long series are copied run by run, at about 80 MB for a second of CPU. Meters took 2 to 5 µs a point, where their merges under load take 0.35.
+The figures, which the manual of 0.8.1 has, are single runs. Long series are copied run by run, at about 80 MB for a second of CPU. Meters took 2 to 5 µs a point, where their merges under load take 0.35.
 The guess was that a step of 128 MiB needs about one pass. But a pass holds some 300 bytes for a series that is stored in 25, so a set of 2 million needs five or more. That cause is computed, and no
 profile was taken. Steps of one segment would need two passes, and routine merges would then write everything once more. That has not been tried.
 
