@@ -39,7 +39,7 @@ pub struct Config {
     pub undo_window: Duration,
     pub past_bytes: u64,
     /// How long after a takeover the earlier owners are left to their own deletions.
-    pub deletion_delay: Duration,
+    pub sweep_delay: Duration,
     /// A slow scan is shared with other nodes if the segments that it may read hold this many points.
     pub shared_scan_points: u64,
     pub binding: windlass_segment::Binding,
@@ -68,7 +68,7 @@ impl Config {
             pinned_bytes: 16 << 30,
             undo_window: Duration::from_secs(24 * 3600),
             past_bytes: u64::MAX,
-            deletion_delay: Duration::from_secs(30),
+            sweep_delay: Duration::from_secs(30),
             shared_scan_points: 1 << 30,
             binding: Default::default(),
             sandbox: None,

@@ -64,5 +64,4 @@ pub use windlass_files::wal::format::{Identity as WalIdentity, Logged, encode as
 pub use windlass_files::wal::trim::delete_departed_wals;
 pub use windlass_files::{Error, Files};
 pub use windlass_past::{Prepared, Unrestored, objects_of_graft};
-pub use windlass_repair as audit;
 pub use windlass_stream::PutBudget;

@@ -200,7 +200,7 @@ fn choose_settings(sim: &Sim) {
         let binding = &mut config.shards.binding;
         (binding.settled_bytes, binding.segments, binding.volumes) = (0, 2, 2);
     }
-    config.shards.deletion_delay = Duration::from_millis(world.pick(&[0, 1_000, 30_000]));
+    config.shards.sweep_delay = Duration::from_millis(world.pick(&[0, 1_000, 30_000]));
     config.shards.index_cache_bytes = world.pick(&[1, 1 << 20]);
     config.shards.memory_cache_bytes = world.pick(&[1, 1 << 20]);
     config.shards.shared_scan_points = world.pick(&[1, 1 << 30]);

@@ -70,7 +70,7 @@ pub(super) fn agenda(owner: &Owner, tenure: &Tenure, has_inherited: bool) -> Age
     let mut agenda = Agenda::new(now, waits, terms(&catalog, tenure));
     if has_inherited {
         agenda.want(Job::Warm, now);
-        agenda.want(Job::Sweep, now + owner.config.deletion_delay);
+        agenda.want(Job::Sweep, now + owner.config.sweep_delay);
     }
     // The owner of a database's first shard looks after the whole database.
     if shard.range.start == Position::first(shard.order.id()) {

@@ -235,7 +235,7 @@ async fn a_catalog_entry_comes_back_from_a_backup() {
 async fn a_busy_cluster_is_never_taken_for_a_damaged_one() {
     let flush_interval = std::time::Duration::from_millis(30);
     let cluster =
-        Cluster::with_config(Config { flush_interval, deletion_delay: flush_interval, ..Config::default() })
+        Cluster::with_config(Config { flush_interval, sweep_delay: flush_interval, ..Config::default() })
             .await;
     let nodes = [cluster.node("a").await, cluster.node("b").await];
     let table = cluster.table("db", &nodes[0]).await;

@@ -1,15 +1,13 @@
 //! A database is cut in another order.
 
-mod reverting;
-
 use windlass_base::{ColumnId, StreamId};
 use windlass_batch::{Cause, Verdict};
 use windlass_catalog::records::PARTITION;
 use windlass_catalog::{Change, Group, Position, RowFilter};
 use windlass_gather::shards_for;
+use windlass_repair::{Depth, Repair, verify};
 use windlass_scan::{Column, Comparison, Literal, Predicate, Scan, Test};
 use windlass_shard::Config;
-use windlass_shard::audit::{Depth, Repair, verify};
 
 use crate::harness::{Cluster, Node, Point, Table, fleet, pass, points, scan};
 
@@ -183,8 +181,7 @@ async fn deleted_rows_stay_deleted_there_and_back_and_a_repair_finds_rows_of_the
     for key in std::collections::BTreeSet::from_iter(lost.into_iter().map(|it| it.key).chain([manifest])) {
         cluster.lose(&key).await;
     }
-    let (backup, set_aside) =
-        (Some(&backup), &|_: windlass_shard::audit::Rivals| panic!("no value has a rival"));
+    let (backup, set_aside) = (Some(&backup), &|_: windlass_repair::Rivals| panic!("no value has a rival"));
     let repair = Repair { env, bucket, backup, depth: Depth::Contents, accept_loss: true, set_aside };
     assert!(repair.run(|_, _, _| {}).await.unwrap().is_sound());
     cluster.assign_all(&cluster.node("c").await).await;

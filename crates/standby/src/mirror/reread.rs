@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
+use windlass_repair::fault_in;
 use windlass_shard::ManifestCopy;
-use windlass_shard::audit::fault_in;
 
 use super::copy::{Wanted, is_segment};
 use super::follow::{PACE, Progress};

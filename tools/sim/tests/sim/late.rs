@@ -26,7 +26,7 @@ fn a_slot_that_lands_after_its_idle_stream_was_listed_is_deleted() {
 #[test]
 fn a_deaf_owner_does_not_take_the_manifest_of_a_dropped_database_for_lost() {
     play(async |sim| {
-        sim.config.lock().shards.deletion_delay = Duration::ZERO;
+        sim.config.lock().shards.sweep_delay = Duration::ZERO;
         let it = Stage::manual(sim).await;
         it.flush(A).await;
         let shard = it.catalog().shards().next().unwrap().id;

@@ -131,8 +131,8 @@ fn a_write_to_an_owner_whose_tenure_has_ended_keeps_its_place_in_the_order() {
 }
 
 /// Has A flush three segments, each with rows on both sides of the cut that [`split`] makes.
-async fn flush_thrice(sim: Sim, deletion_delay: Duration) -> Stage {
-    sim.config.lock().shards.deletion_delay = deletion_delay;
+async fn flush_thrice(sim: Sim, sweep_delay: Duration) -> Stage {
+    sim.config.lock().shards.sweep_delay = sweep_delay;
     let it = Stage::streaming(sim).await;
     for time in 1..4 {
         let lines = (0..16).map(|series| it.line(TABLE, Place { series, time }, &["kw"])).collect();
