@@ -104,7 +104,13 @@ async fn an_answer_is_right_or_names_the_object_and_is_right_once_that_is_back()
         }
         cluster.put(key, intact).await;
         pass(20).await;
-        // One that failed for want of a manifest has been finished by the coordinator.
+        // One that failed for want of a manifest is finished by the coordinator. The owner looks for that every 4.5 s at
+        // most, and the coordinator for grafts every 22.5 s.
+        let is_pending = || cluster.client.log.current().grafts().next().is_some();
+        if is_pending() {
+            pass(7).await;
+            assert!(!is_pending(), "with {key} back, a graft is not finished");
+        }
         let schema =
             cluster.client.log.table_by_id(scene.table.database, scene.table.id).await.unwrap().unwrap();
         for answer in scene.answers(&mut (schema.undoable_deletes().count() as u32)).await {
