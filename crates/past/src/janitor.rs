@@ -17,8 +17,8 @@ use windlass_catalog::records::{CUTS, SETTLEMENT};
 use windlass_catalog::{Borrower, Catalog, Cut, Intent, PastChange};
 use windlass_cuts::Past;
 use windlass_cuts::keys::{self, Kept};
-use windlass_files::Error;
 use windlass_files::layout::database_directory;
+use windlass_files::{Error, is_unborn};
 
 pub(super) use self::begin::begin;
 use super::lists::StandIns;
@@ -87,12 +87,13 @@ async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
     loop {
         keeper.env.doze(look_every).await;
         let (catalog, now) = (keeper.log.current(), Instant::now());
-        for gone in std::mem::replace(&mut last, catalog.clone())
-            .databases()
-            .filter(|it| catalog.database(it.id).is_none())
-        {
-            let lenders = gone.borrower().into_iter().flat_map(|it| it.lenders);
-            dropped.extend(lenders.chain([gone.id]).map(|id| (id, [now; 2])));
+        let before = std::mem::replace(&mut last, catalog.clone());
+        // A database may have come and gone since the last look.
+        let known = (1..).map(DatabaseId).take_while(|&id| !is_unborn(&catalog, id));
+        for gone in known.filter(|&id| catalog.is_database_dropped(id) && !before.is_database_dropped(id)) {
+            let lenders =
+                before.database(gone).and_then(|it| it.borrower()).into_iter().flat_map(|it| it.lenders);
+            dropped.extend(lenders.chain([gone]).map(|id| (id, [now; 2])));
         }
         // A dropped database's folder is cleaned at doubling intervals, since its last reels are yet to come.
         dropped.retain(|&id, [since, due]| {
