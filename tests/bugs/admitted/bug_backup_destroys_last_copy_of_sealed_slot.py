@@ -13,7 +13,7 @@ Siblings: repair_calls_bucket_sound_without_sealed_slot
 
 from finding import CONTROL, conclude
 from network import save
-from rig import ask, command, count, flush, folder, kill, let_the_wal_go, main_bucket, must, need, small, starts, until
+from rig import ask, command, count, flush, folder, kill, let_the_wal_go, lose_spares, main_bucket, must, need, small, starts, until
 
 RIGHT = {1: 2, 2: 2, 3: 2, 4: 3}
 
@@ -29,6 +29,7 @@ for runs_on in (True, False):
         kill(cluster)
         must(cluster, "backup", place)
         bucket.delete(bucket.slots()[-1], *bucket.keys("cluster/landmarks/"))
+        lose_spares(cluster)
         node.wipe()
         if CONTROL:
             must(cluster, *repair)

@@ -13,7 +13,7 @@ Siblings: none known.
 """
 
 from finding import CONTROL, conclude
-from rig import command, count, flush, folder, kill, main_bucket, must, need, put_rows, small, starts, until
+from rig import command, count, flush, folder, kill, lose_spares, main_bucket, must, need, put_rows, small, starts, until
 
 with small("--grace", "0s") as cluster, folder() as place:
     bucket = main_bucket(cluster)
@@ -25,6 +25,7 @@ with small("--grace", "0s") as cluster, folder() as place:
     kill(cluster)
     must(cluster, "backup", place)
     bucket.delete(bucket.slots()[-1], *bucket.keys("cluster/landmarks/s"))
+    lose_spares(cluster)
     need(starts(cluster) and count(cluster, "plant") == 100, "a seal in the slot's place")
     statuses = []
     for _ in range(3):

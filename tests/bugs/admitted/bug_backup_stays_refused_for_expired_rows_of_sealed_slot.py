@@ -12,7 +12,7 @@ Siblings: backup_stays_refused_after_repair_of_sealed_slot.
 """
 
 from finding import CONTROL, conclude
-from rig import command, compact, count, flush, folder, kill, listed, main_bucket, must, need, put_rows, small, starts, until
+from rig import command, compact, count, flush, folder, kill, listed, lose_spares, main_bucket, must, need, put_rows, small, starts, until
 
 with small("--grace", "0s") as cluster, folder() as place:
     bucket = main_bucket(cluster)
@@ -22,6 +22,7 @@ with small("--grace", "0s") as cluster, folder() as place:
     kill(cluster)
     must(cluster, "backup", place)
     bucket.delete(bucket.slots()[-1], *bucket.keys("cluster/landmarks/s"))
+    lose_spares(cluster)
     need(starts(cluster) and count(cluster, "plant") == 100, "a seal in the slot's place")
     if not CONTROL:
         must(cluster, "database", "retain", "plant", "1d", "--now")

@@ -13,7 +13,7 @@ Siblings: By reading, the sealing of a rollup rests on the same purge, and would
 """
 
 from finding import CONTROL, conclude
-from rig import await_retirement, count, flush, folder, kill, let_the_wal_go, main_bucket, must, need, put_rows, small, starts, until
+from rig import await_retirement, count, flush, folder, kill, let_the_wal_go, lose_spares, main_bucket, must, need, put_rows, small, starts, until
 
 with small("--grace", "0s") as cluster, folder() as place:
     bucket, argv = main_bucket(cluster), cluster.nodes[0].entry["argv"]
@@ -23,6 +23,7 @@ with small("--grace", "0s") as cluster, folder() as place:
     kill(cluster)
     must(cluster, "backup", place)
     bucket.delete(bucket.slots()[-1], *bucket.keys("cluster/landmarks/s"))
+    lose_spares(cluster)
     argv[argv.index("--flush-interval") + 1] = "2s"
     need(starts(cluster) and count(cluster, "plant") == 100, "a seal in the slot's place")
     flush(cluster)

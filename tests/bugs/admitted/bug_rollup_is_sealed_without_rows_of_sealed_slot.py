@@ -11,7 +11,7 @@ Siblings: backup_destroys_last_copy_of_sealed_slot, backup_stays_refused_for_exp
 """
 
 from finding import CONTROL, conclude
-from rig import command, count, flush, folder, kill, listed, main_bucket, must, need, put_rows, small, starts, until
+from rig import command, count, flush, folder, kill, listed, lose_spares, main_bucket, must, need, put_rows, small, starts, until
 
 with small("--grace", "0s", "--undo-window", "1s") as cluster, folder() as place:
     bucket, argv = main_bucket(cluster), cluster.nodes[0].entry["argv"]
@@ -22,6 +22,7 @@ with small("--grace", "0s", "--undo-window", "1s") as cluster, folder() as place
     kill(cluster)
     must(cluster, "backup", place)
     bucket.delete(bucket.slots()[-1], *bucket.keys("cluster/landmarks/s"))
+    lose_spares(cluster)
     argv[argv.index("--flush-interval") + 1] = "2s"
     need(starts(cluster) and count(cluster, "plant") == 100, "a seal in the slot's place")
     if not CONTROL:

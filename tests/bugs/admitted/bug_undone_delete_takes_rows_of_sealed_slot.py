@@ -14,7 +14,7 @@ Siblings: recovery/repair_takes_undone_delete_for_done, where the delete had bee
 """
 
 from finding import CONTROL, conclude
-from rig import command, count, flush, folder, kill, main_bucket, must, need, put_rows, small, starts, until
+from rig import command, count, flush, folder, kill, lose_spares, main_bucket, must, need, put_rows, small, starts, until
 
 wrong = []
 for is_undone_first in (True, False):
@@ -26,6 +26,7 @@ for is_undone_first in (True, False):
         kill(cluster)
         must(cluster, "backup", place)
         bucket.delete(bucket.slots()[-1], *bucket.keys("cluster/landmarks/s"))
+        lose_spares(cluster)
         need(starts(cluster) and count(cluster, "plant") == 100, "a seal in the slot's place")
         if not CONTROL:
             must(cluster, "delete", "--db", "plant", "t", "--start", "2024-01-01T00:01:00Z", "--stop", "2024-01-01T00:02:30Z")
