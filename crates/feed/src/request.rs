@@ -191,7 +191,7 @@ impl<C: Consumer> Walk<'_, C> {
                 }
             }
             moved_at = has_moved.then_some(now).or(moved_at);
-            gathered = gathered.or((!self.page.is_empty()).then_some(now + GATHERING));
+            gathered = gathered.or((!self.page.is_empty()).then(|| now + self.gathering()));
             let is_due = gathered.is_some() || now >= deadline;
             if is_due && self.cursor.sequence >= first.sequence() && self.legs.iter().all(Leg::has_caught_up)
             {
@@ -210,6 +210,15 @@ impl<C: Consumer> Walk<'_, C> {
             let unmarked = self.legs.iter().filter(|leg| is_due && !leg.has_mark());
             unmarked.flat_map(|leg| &leg.tap).for_each(|tap| tap.urge(Until::Now));
             self.wait(review.min(if is_due { gathered.unwrap_or(limit) } else { deadline })).await;
+        }
+    }
+
+    /// A request that reads a backlog starts cold, and drops the read that its end cuts short. On a slow store that would be
+    /// most of its time, so it goes on for twice as long as its start took.
+    fn gathering(&self) -> Duration {
+        match self.legs.iter().any(|leg| leg.tap.is_none()) {
+            true => (self.asked.elapsed() * 2).clamp(GATHERING, PATIENCE / 4),
+            false => GATHERING,
         }
     }
 
