@@ -20,3 +20,20 @@ A spare may be of a slot that never settled. Putting it is then the writer's own
 Nine are enough: eight can be in flight, and the last says that all before those had settled.
 
 They are deleted as soon as a landmark names them, so no erased row stays. They are put back only while `last-entry` shows that the bucket has not been restored.
+
+## Cost
+
+A thread of its own makes the copy, and a slot waits for it for 20 ms at most from the start of its put. The same five system calls, timed from Python on ext4 on a busy machine, in three runs of 300:
+
+| Slot | Median, µs | 99th percentile, µs |
+|---|---|---|
+| 4 KiB | 13 | 34 to 79 |
+| 64 KiB | 20 to 22 | 65 to 93 |
+| 512 KiB | 130 to 143 | 301 to 391 |
+| 4 MiB | 1,096 to 1,264 | 2,305 to 2,821 |
+
+That is about 0.3 ms of one core for each MiB of slots, or 3% of a core for 100 MiB a second. It was not measured on a whole cluster under load.
+
+## What is left
+
+A peer may seal the stream over the lost slot before its writer is back. A spare may not outlast a reboot, and a node without a folder keeps none.

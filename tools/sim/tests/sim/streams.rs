@@ -3,16 +3,19 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::ShardId;
 use windlass_catalog::records::{CLOSURE, RECEIPTS, SIGNED_BATCHES};
+use windlass_catalog::wire::Wire;
 use windlass_catalog::{Ailment, Catalog, Change, Record, Terms, Token};
 use windlass_ingest::{Author, Outcome, Permit, Precision, Presence, WriteOptions};
 use windlass_peer::Service;
 use windlass_scan::Scan;
 use windlass_sim::history::{Place, Table, Target};
 use windlass_sim::world::Moment::{After, Before};
-use windlass_sim::world::{Outage, Step, Tier};
+use windlass_sim::world::{NodeId, Outage, Step, Tier, World};
+use windlass_stream::message::{Ask, Request};
 
 use crate::{A, ADMIN, B, RECEIVER, SAVED, STREAM, Stage, TABLE, WRITER, play, settle};
 
@@ -104,24 +107,20 @@ fn slots_are_deleted_only_below_the_committed_floor() {
 }
 
 /// A sealer stalls before its listing. The writer lives on and trims, and the hole that the sealer finds is no end.
+/// It was asked to seal as a stuck writer of 0.8.1 asks, since a writer that is sidelined would end its own generation.
 #[test]
 fn no_generation_ends_below_the_floor() {
     play(async |sim| {
         let it = Stage::streaming(sim).await;
-        let mut listings =
-            Vec::from([A, B, RECEIVER, ADMIN].map(|node| it.world.trap(node, Before, Step::List, "wal/s")));
-        it.world.wires.cut(it.links(WRITER));
-        it.ask(ADMIN);
-        let first = futures::future::select_all(listings.iter().map(|trap| Box::pin(trap.sprung()))).await.1;
-        it.world.wires.mend(it.links(WRITER));
+        let (listing, stream) = (it.world.trap(B, Before, Step::List, "wal/s"), it.stream());
+        let sealing = it.ask_to_relieve(B);
+        listing.sprung().await;
         it.save(WRITER, 1).await;
         it.save(WRITER, 2).await;
         it.trim(A).await;
-        // A later sealer may know of the later slots, and find the true end.
-        drop(listings.remove(first));
-        settle().await;
-        drop(listings);
-        settle().await;
+        drop(listing);
+        sealing.await.unwrap();
+        assert_eq!(it.stream().current(), stream.current());
         it.save(RECEIVER, 3).await;
         it.look().await;
     });
@@ -481,7 +480,27 @@ fn a_batch_that_arrives_after_its_504_undoes_nothing() {
     }
 }
 
+#[test]
+fn a_stuck_writer_of_the_older_release_is_relieved() {
+    play(async |sim| {
+        let it = Stage::streaming(sim).await;
+        it.ask_to_relieve(B).await.unwrap();
+        it.save(RECEIVER, 1).await;
+        assert_eq!((it.writers(), it.ask(ADMIN).await.unwrap()), (vec![B], Some(2)));
+    });
+}
+
 impl Stage {
+    /// From an address that is no member's.
+    fn ask_to_relieve(&self, sealer: NodeId) -> JoinHandle<()> {
+        let (network, stream, sequence) = (self.world.network(99), self.stream(), self.catalog().sequence());
+        let (generation, ask) = (stream.current().number, Ask::Relieve { settled: 0 });
+        let request = Request { stream: stream.id, generation, sequence, ask }.encode().into();
+        tokio::spawn(async move {
+            network.call(&World::address(sealer).into(), Service::Stream, request).await.unwrap();
+        })
+    }
+
     /// Writes to a table that the history leaves out.
     async fn write_as(&self, author: Author, line: &'static str) -> Outcome {
         let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
