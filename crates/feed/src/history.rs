@@ -150,9 +150,9 @@ impl History {
         let held: Vec<_> = wanted.clone().rev().map_while(|it| self.log.held_entry(Sequence(it))).collect();
         let stored = wanted.count() - held.len();
         if stored > 0 {
-            let window = GETS_AT_ONCE.min(stored);
+            // No fewer at once for a few entries: they come only once the rest of their stretch has been read.
             let mut entries =
-                read_entries(self.log.bucket(), Sequence(read.first), window).take(stored).boxed();
+                read_entries(self.log.bucket(), Sequence(read.first), GETS_AT_ONCE).take(stored).boxed();
             while let Some(entry) = entries.try_next().await? {
                 read.push(&entry)?;
             }
