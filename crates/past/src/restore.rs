@@ -201,28 +201,6 @@ impl Keeper {
         Ok(false)
     }
 
-    /// The names of up to `most` tables that have a deletion which can still be taken back, each with its database's.
-    pub async fn tables_with_undoable_deletes(&self, most: usize) -> Result<Vec<String>, Error> {
-        let (keeper, mut names) = (self, Vec::new());
-        let catalog = keeper.log.fresh().await?;
-        let expired = keeper.lapsed_cut(&catalog).await?;
-        let is_kept = |entry| catalog.keeps(entry) && expired.is_none_or(|cut| cut.sequence <= entry);
-        let mut erased = Vec::new();
-        for database in catalog.databases() {
-            let tables = database.tables_with_rules().filter(|(_, rules)| is_kept(rules.invalidated));
-            erased.extend(tables.map(|(table, _)| (database, table)));
-        }
-        for (database, table) in erased {
-            if names.len() < most
-                && let Some(table) = keeper.log.table_by_id(database.id, table).await?
-                && table.undoable_deletes().any(|it| is_kept(it.sequence))
-            {
-                names.push(format!("{}.{}", database.name, table.name));
-            }
-        }
-        Ok(names)
-    }
-
     /// [`Self::see_through`] for all of a database's grafts.
     pub async fn finish_grafts(&self, database: DatabaseId) -> Result<Arc<Catalog>, String> {
         let mut catalog = self.log.current();

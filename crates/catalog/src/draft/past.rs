@@ -246,12 +246,10 @@ impl Draft<'_> {
             GraftKind::Restore => self.check_unfinished(database)?,
             GraftKind::Undelete { table, deletes } => {
                 self.take_notes(database, *table, deletes)?;
-                if self.catalog.roster().all(|it| it.version != "0.8.0") {
-                    self.put_all(&[Record {
-                        skip_safe: true,
-                        ..setting(TOLD_AT_END, Scope::Database(database), &[], None)
-                    }])?;
-                }
+                self.put_all(&[Record {
+                    skip_safe: true,
+                    ..setting(TOLD_AT_END, Scope::Database(database), &[], None)
+                }])?;
             }
         }
         // It may be larger than a value: the limits on deletions bound it.

@@ -163,18 +163,7 @@ async fn with_uncut_writes(
     let uncut =
         ended.iter().filter_map(|it| it.slot).filter(|it| (last.sequence..next.sequence).contains(&it.0));
     let Some((stamp, [_, late])) = uncut.max() else { return Ok((then, last, false)) };
-    let (at_cut, then) = (then.clone(), keeper.past().catalog_after(Some(then), stamp).await?);
-    // That release restores to the last cut, and two restores to one time must agree.
-    if keeper.log.current().roster().any(|it| it.version == "0.8.0") {
-        if then.invalidated_since(database, last.sequence)
-            || has_rows(keeper, &at_cut, database, last.sequence..stamp.next()).await?
-        {
-            let why = "a writer had just died, and a node of release 0.8.0 would restore that time without its last \
-                       writes; restore once no node runs that, or to after the failover";
-            return Err(PastError::Unproved(why).into());
-        }
-        return Ok((at_cut, last, false));
-    }
+    let then = keeper.past().catalog_after(Some(then), stamp).await?;
     // Until the next entry, a writer that lived gave its slots the same stamp.
     let are_silent = then
         .streams_of(database)
