@@ -79,9 +79,10 @@ impl Views {
         evidence
     }
 
-    /// The views that are known, and on which the releases have not been seen to agree.
+    /// The views on which the releases have not been seen to agree.
     pub fn not_compared(&self) -> Vec<String> {
-        self.given_up.iter().cloned().chain(self.due.iter().map(View::full_name)).collect()
+        let unlisted = self.unlisted.iter().flatten().map(|database| format!("{database}.*"));
+        self.given_up.iter().cloned().chain(self.due.iter().map(View::full_name)).chain(unlisted).collect()
     }
 
     async fn list(&mut self, client: &Client, deadline: Instant) {
@@ -93,16 +94,15 @@ impl Views {
         while Instant::now() < deadline
             && let Some(database) = unlisted.pop()
         {
-            let sql =
-                "SELECT table_name, definition FROM information_schema.views WHERE table_schema = 'iox'";
+            let sql = "SELECT table_name, view_definition FROM information_schema.views";
             let reply = ask(client, &database, sql).await;
-            if reply.rows.is_none() && !reply.is_refusal() {
+            if reply.rows.is_none() && reply.status != Some(404) {
                 return unlisted.insert(0, database);
             }
             for row in rows_of(&reply).unwrap_or_default() {
                 let text = |name| row.get(name).and_then(Value::as_str).unwrap_or_default();
                 let view = View { database: database.clone(), name: text("table_name").into(), tries: 0 };
-                match may_differ_by_node(text("definition")) {
+                match may_differ_by_node(text("view_definition")) {
                     true => self.given_up.push(view.full_name()),
                     false => self.due.push_back(view),
                 }
