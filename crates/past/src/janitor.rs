@@ -225,7 +225,6 @@ impl<'a> Janitor<'a> {
                 && counted.1[0] < catalog.sequence();
             let is_whole = due <= began || may_outgrow || self.may_lack_room(room);
             let outcome = match is_whole {
-                _ if self.must_clear(&catalog) => self.clear().await,
                 true => self.whole_pass(garbage, room).await,
                 false if garbage.is_empty() => Ok(()),
                 false => self.pass(garbage, false, false).await.map(drop),
@@ -344,42 +343,6 @@ impl<'a> Janitor<'a> {
         let Some(cut) = keeper.lapsed_cut(&catalog).await? else { return Ok(()) };
         if catalog.horizon() != Some(cut) {
             keeper.log.commit(PastChange::Horizon { cut, now: Some(keeper.clock.for_undoing()) }).await?;
-        }
-        Ok(())
-    }
-
-    /// A lowering gives the past up last, so that one which is abandoned loses none of it. An overdue graft ends only with it.
-    /// But release 0.8.0 keeps no past during a lowering, and yet offers to undo deletes while there is a horizon.
-    fn must_clear(&self, catalog: &Catalog) -> bool {
-        let is_overdue = |until| until <= self.keeper.clock.for_undoing();
-        let is_next = || match catalog.grafts().map(|it| it.1.until).max() {
-            Some(until) => is_overdue(until),
-            None => {
-                catalog.roster().any(|it| it.version == "0.8.0") || !catalog.has_more_to_undo_than_the_past()
-            }
-        };
-        catalog.is_undoing(CUTS) && (catalog.horizon().is_none() || is_next())
-    }
-
-    /// For a lowering. It then waits for the last cut's record, which goes when all else has.
-    async fn clear(&mut self) -> Result<(), Error> {
-        let log = &self.keeper.log;
-        if log.current().horizon().is_some() {
-            // Owners hear of this before the next look.
-            return Ok(log.commit(PastChange::Forget { is_cleared: false }).await.map(drop)?);
-        }
-        let had_copies = log.current().databases().any(|it| it.borrower().is_some());
-        self.pass(BTreeMap::new(), true, true).await?;
-        // A pass does without a segment store that is away.
-        let far =
-            self.keeper.bucket.segments().store().filter(|_| self.keeper.bucket.segments().are_tiered());
-        if let Some(far) = far
-            && far.has_any(keys::ROOT).await?
-        {
-            return Ok(());
-        }
-        if !had_copies && log.current().last_cut().is_some() {
-            log.commit(PastChange::Forget { is_cleared: true }).await?;
         }
         Ok(())
     }

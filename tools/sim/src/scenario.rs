@@ -101,7 +101,6 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || has_theme && seed % 8 == 7;
     let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && !has_theme;
     let shape = Shape {
-        new_level: NEW_LEVEL,
         is_crowded: world.chance(if is_dense || is_homed { 0.5 } else { 0.12 }),
         packs: world.chance(if is_dense { 0.6 } else { 0.15 }),
         tiering: match world.chance(if is_dense { 0.7 } else { 0.4 }) {
@@ -149,7 +148,6 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
 /// What may go with any scenario.
 #[derive(Clone, Copy, Debug)]
 struct Shape {
-    new_level: Level,
     /// Past 8 nodes, requests are referred and the tail is relayed.
     is_crowded: bool,
     /// Whether the log grows fast enough to be packed.

@@ -20,18 +20,6 @@ impl Catalog {
         Left::total(self.left_by_reports().into_iter().chain([self.left_of_streams(&descent)]).chain(of_rows))
     }
 
-    /// Whether the lowering is known to wait for anything that does not go with the past. That is given up last.
-    pub fn has_more_to_undo_than_the_past(&self) -> bool {
-        let Some(descent) = self.descent() else { return false };
-        let others =
-            self.rows_above(descent.to).filter(|it| ![records::CUTS, records::BORROWER].contains(&it.0.id));
-        let of_rows = others.flat_map(|(row, undo)| self.left_of(row.id, undo));
-        // A member reports as soon as it hears, and the streams are flushed only after that.
-        let has_reports = self.attachments.of_type(records::DESCENT_REPORT).next().is_some();
-        let reported = self.left_by_reports().into_iter().filter(|_| has_reports);
-        of_rows.chain(reported).chain([self.left_of_streams(&descent)]).any(|it| it.count > 0)
-    }
-
     /// A row whose state is no setting of its own gets an arm here.
     fn obstacles_of(&self, &RecordType { id, feature, .. }: &RecordType, undo: Undo) -> Vec<String> {
         match (id, undo) {

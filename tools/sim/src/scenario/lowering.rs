@@ -8,7 +8,7 @@ use windlass_catalog::DescentStep;
 
 use super::{Shape, reshape, roll, storm, strict_clients};
 use crate::faults::Fault;
-use crate::{OLD_LEVEL, Sim};
+use crate::{NEW_LEVEL, OLD_LEVEL, Sim};
 
 /// How long a healed cluster may take to lower the level.
 const LOWERS_WITHIN: Duration = Duration::from_secs(240);
@@ -20,7 +20,7 @@ pub(super) async fn there_and_back(sim: &Sim, shape: Shape) {
     let (done, clients) = strict_clients(sim);
     for _ in 0..world.range(1..=2) {
         reshape(sim, Fault::Split).await;
-        roll(sim, shape.new_level, 1.0).await;
+        roll(sim, NEW_LEVEL, 1.0).await;
         Fault::Raise.decide(sim, 0).await;
         reshape(sim, Fault::Repartition).await;
         if world.chance(0.3) {
