@@ -26,11 +26,13 @@ pub(super) async fn check_landing(
     time: i64,
 ) -> Result<(), Unrestored> {
     let Some(database) = then.database_meant(name) else { return Ok(()) };
-    // If it has only just come, its note may be on its way.
-    if let Some(stored) =
-        date_of(keeper, &entry_key(cut.sequence)).await?.map(|it| keeper.clock.of_the_store(it))
-        && stored.saturating_sub(time) > MARGIN / 2
-    {
+    if let Some(stored) = date_of(keeper, &entry_key(cut.sequence)).await? {
+        // Whoever noted it may only have heard of it late.
+        let stored = at_latest(keeper, stored);
+        if stored <= time.saturating_add(MARGIN) {
+            return Ok(());
+        }
+        // If it has only just come, its note may be on its way.
         let age = keeper.clock.for_cuts().saturating_sub(stored).clamp(0, NOTED_WITHIN);
         sleep(Duration::from_nanos((NOTED_WITHIN - age).unsigned_abs())).await;
     }
@@ -73,14 +75,20 @@ pub(super) async fn check_slots(
             continue;
         };
         let Some(stored) = date_of(keeper, &key).await? else { continue };
-        // Only the store's own dates are compared, and it may give them in whole seconds.
-        let waited = ended.saturating_sub(stored) - if stored % MARGIN == 0 { MARGIN } else { 0 };
-        let whole_until = lull.end.saturating_sub(waited).saturating_add(MARGIN);
+        // The store's clock may be behind, and the cut may have been stored after its date. Neither passes for a wait.
+        let waited = ended.saturating_sub(stored);
+        let whole_until =
+            lull.end.saturating_sub(waited).max(at_latest(keeper, stored)).saturating_add(MARGIN);
         if waited > NOTED_WITHIN && whole_until < time {
             return Err(Unrestored::Uncut([whole_until, lull.end]));
         }
     }
     Ok(())
+}
+
+/// A date of the store's, which may give them in whole seconds, by this node's clock.
+fn at_latest(keeper: &Keeper, date: i64) -> i64 {
+    keeper.clock.of_the_store(date).saturating_add(if date % MARGIN == 0 { MARGIN } else { 0 })
 }
 
 async fn date_of(keeper: &Keeper, key: &str) -> Result<Option<i64>, Error> {
