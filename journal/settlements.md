@@ -32,6 +32,19 @@ The rows stay until a *settlement* is on record. Before that, nothing is special
 
 The figures of cut buckets stay as they were, since the past that 0.8.1 has scrubbed has only those. They can go when a roll no longer starts there.
 
+## The model
+
+`crates/shard/tests/shard/restores/erased/figures.rs` has two rollups whose widths do not nest, splits, volumes, restores that are then written to, undeletes, and final deletes, periods and drops of a field. It ends with a
+namesake's final delete, and reads every segment and reel for erased values. A seed takes about two seconds.
+
+| Run | Outcome |
+|---|---|
+| At level 94, where a final retention keeps what 0.8.1 did | 8 of 8 seeds fail: 7 at a copy and 1 at an undelete |
+| The first 16 seeds with settlements | One failed. A settlement that freed nothing new stored no extracts for undeletes, and their reader took that for a lack |
+| The first 100 seeds | One failed, and [that is open](open/past-copy_lacks_a_segment_after_splits_and_erasures.md) |
+
+A wrong guess on the way: a copy was to list an extract's segments as they are, under a higher rank. But the rank is in a segment's key, so they are stored once more.
+
 ## Going back
 
 0.8.1 would take a settled last bucket for whole. A lowering therefore gives up the past from before the last settlement, and first waits for any delete there that can still be taken back. To refuse the lowering for an

@@ -59,7 +59,10 @@ impl World {
         let binding = [Binding::default(), Binding { settled_bytes: 1, segments: 2, volumes: 2 }];
         let undo_window = Duration::from_secs(24 * WINDOW);
         let config = Config { binding: binding[seed as usize % 2], undo_window, ..config() };
-        let (cluster, nodes, table) = scene_in(Cluster::at(SUPPORTED_LEVEL, config).await).await;
+        // At level 94 a final retention keeps what release 0.8.1 did, and the story fails.
+        let level =
+            std::env::var("WINDLASS_TEST_LEVEL").map_or(SUPPORTED_LEVEL, |it| Level(it.parse().unwrap()));
+        let (cluster, nodes, table) = scene_in(Cluster::at(level, config).await).await;
         let columns = vec![("secret".into(), ColumnKind::Integer)];
         cluster.commit(Change::EnsureTable { database: "db".into(), table: "t".into(), columns }).await;
         let first = (cluster.env.wall_nanos() / STEP - 20_000) * STEP;
@@ -464,7 +467,7 @@ async fn story(seed: u64) {
 async fn every_figure_outlasts_the_final_erasures_that_do_not_name_it_and_no_erased_value_does() {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
     let first = number("WINDLASS_TEST_FIRST_SEED", 0);
-    for seed in first..first + number("WINDLASS_TEST_SEEDS", 8) {
+    for seed in first..first + number("WINDLASS_TEST_SEEDS", 15) {
         Box::pin(story(seed)).await;
     }
 }
