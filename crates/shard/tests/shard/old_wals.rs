@@ -119,17 +119,24 @@ async fn an_owner_whose_replay_was_overtaken_does_not_answer() {
 
 #[tokio::test(start_paused = true)]
 async fn what_an_old_owner_puts_after_the_claim_is_never_replayed() {
-    let mut past = Past::new().await;
-    let table = past.table("db").await;
-    past.write(table, &[(1, 1, 1)]).await;
-    let cluster = past.migrate().await;
-    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
-    cluster.hand(table, &a).await;
-    assert_eq!(cluster.read(table).await, [(1, 1, 1)]);
-    past.write(table, &[(1, 1, 2), (2, 1, 2)]).await;
-    cluster.kill(&a).await;
-    cluster.hand(table, &b).await;
-    assert_eq!(cluster.read(table).await, [(1, 1, 1)]);
+    // Once the claimant has replayed, the manifest lists no WAL. Until then only the claim's mark ends it.
+    for has_replayed in [true, false] {
+        let mut past = Past::new().await;
+        let table = past.table("db").await;
+        past.write(table, &[(1, 1, 1)]).await;
+        let cluster = past.migrate().await;
+        let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+        if has_replayed {
+            cluster.hand(table, &a).await;
+            assert_eq!(cluster.read(table).await, [(1, 1, 1)]);
+        } else {
+            cluster.switch_unflushed(table, &a).await;
+        }
+        past.write(table, &[(1, 1, 2), (2, 1, 2)]).await;
+        cluster.kill(&a).await;
+        cluster.hand(table, &b).await;
+        assert_eq!(cluster.read(table).await, [(1, 1, 1)]);
+    }
 }
 
 #[tokio::test(start_paused = true)]

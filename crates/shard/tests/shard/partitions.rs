@@ -140,6 +140,7 @@ async fn shards_on_several_streams_change_their_order_with_rows_in_each() {
     cluster.commit(Change::PlanStreams(Default::default())).await;
     cluster.write(table, &fleet(0, 3)).await;
     let left = streams();
+    assert_ne!(left[0], left[1]);
     cluster.repartition(table, true, &[&a, &b]).await;
     assert!(streams().iter().min() > left.iter().max());
     cluster.write(table, &fleet(0, 4)[..50]).await;

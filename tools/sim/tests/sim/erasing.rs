@@ -62,9 +62,14 @@ fn deafen_to_a_longer_retention(level: windlass_base::Level) {
         it.save(RECEIVER, START_NANOS).await;
         retain(&it, ADMIN, Some(it.world.elapsed() + Duration::from_secs(5))).await;
         it.flush(A).await;
-        let deaf = it.deafen(A);
+        // The owner commits after a flush, and the reply to any commit brings the entries that it lacks.
+        sleep(Duration::from_secs(2)).await;
+        let deaf = (it.deafen(A), it.world.trap(A, Moment::Before, Step::Call(Service::Log), ""));
+        let known = || it.instance(A).node.session().unwrap().log.current().sequence();
+        let before = known();
         retain(&it, ADMIN, None).await;
         sleep(Duration::from_secs(200)).await;
+        assert_eq!(known(), before, "the owner has heard of the longer retention");
         drop(deaf);
         it.look().await;
     });
