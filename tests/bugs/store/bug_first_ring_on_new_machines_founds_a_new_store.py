@@ -18,6 +18,7 @@ with store("---") as processes:
     start_all(processes.add("---"))
     for process in processes.all:
         process.stop()
+    processes.forget_growth()
     for process in processes.rings[0]:
         process.dir = process.dir.with_suffix(".new")
         process.peers = processes.peers() if CONTROL else process.peers

@@ -16,16 +16,18 @@ import signal
 import time
 
 from finding import CONTROL, conclude
-from rig import soon, start_all, store
+from rig import soon, start_all, store, until_ready
 
 with store("---") as processes:
     first, replaced = processes.rings[0], processes[2]
     start_all(added := processes.add("---"))
     for process in processes.all:
         process.stop()
+    processes.forget_growth()
     for process in first:
         process.wipe()
-    start_all(first, "--found")
+        process.start(found=True)
+    until_ready(first)
     first[0].save("catalog/key", b"restored")
     for process in first:
         process.stop(signal.SIGTERM)

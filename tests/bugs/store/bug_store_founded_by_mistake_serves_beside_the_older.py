@@ -20,10 +20,11 @@ with store("---") as processes:
     start_all(added := processes.add("---"))
     for process in processes.all:
         process.stop()
+    processes.forget_growth()
     for process in (first := processes.rings[0]):
         process.dir = process.dir.with_suffix(".new")
         process.peers = processes.peers() if CONTROL else process.peers
-        process.start("--found")
+        process.start(found=True)
     until_ready([] if CONTROL else first)
     for process in added:
         process.start()
