@@ -1,4 +1,4 @@
-//! Putting back the catalog's entries that the standby's store has lost.
+//! Putting back the catalog's entries that the standby's store has lost or damaged.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -62,6 +62,28 @@ impl Mirror {
                 .await?;
         }
         outcome
+    }
+
+    /// Replaces an entry of the shown cut if it has rotted. One that is missing is left to [`Self::restock_entries`].
+    pub(super) async fn reread_entry(&self, sequence: Sequence) -> Result<()> {
+        let (bucket, key) = (&self.site.bucket, entry_key(sequence));
+        if bucket.get(&key).await?.is_none_or(|it| Entry::decode(it.body).is_ok()) {
+            return Ok(());
+        }
+        tracing::error!(key, "an entry has rotted in the standby's store");
+        let hash = match self.shown().filter(|it| it.catalog.sequence() == sequence) {
+            Some(shown) => shown.catalog.hash(),
+            None => {
+                self.stored_entry(sequence.next())
+                    .await?
+                    .ok_or_else(|| lost(&entry_key(sequence.next())))?
+                    .previous
+            }
+        };
+        let entry = self.entry_again(sequence, Some(hash)).await?;
+        self.update(|it| it.shown.as_ref().map(drop).ok_or_else(|| unavailable("it is copying anew")))
+            .await?;
+        Ok(bucket.put(&key, entry.object).await?)
     }
 
     async fn stored_entry(&self, sequence: Sequence) -> Result<Option<Entry>> {

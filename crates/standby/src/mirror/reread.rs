@@ -7,10 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
+use windlass_base::Sequence;
 use windlass_repair::fault_in;
 use windlass_shard::ManifestCopy;
 
-use super::copy::{Wanted, is_segment};
+use super::copy::is_segment;
 use super::follow::{PACE, Progress};
 use super::{Mirror, Shown};
 use crate::message::{Request, contents};
@@ -24,13 +25,18 @@ const OBJECTS_PER_STEP: u64 = 64;
 const SWITCH_PATIENCE: Duration = Duration::from_secs(20);
 const AT_ONCE: usize = 4;
 
+enum Item {
+    Entry(Sequence),
+    Object(String),
+}
+
 impl Mirror {
     pub(super) async fn keep_rereading(self: &Arc<Self>) -> Infallible {
         loop {
             sleep(self.env.jitter(REST)).await;
             let mut spent = 0;
-            for (key, size) in self.to_reread().await.unwrap_or_default() {
-                if let Err(error) = self.reread(key).await {
+            for (item, size) in self.to_reread().await.unwrap_or_default() {
+                if let Err(error) = self.reread(item).await {
                     tracing::warn!(%error, "cannot check or mend an object of the standby");
                 }
                 spent += size.max(BYTES_PER_STEP / OBJECTS_PER_STEP);
@@ -44,8 +50,10 @@ impl Mirror {
     pub(super) async fn reread_for_switch(self: &Arc<Self>, progress: &mut Progress) -> Result<()> {
         let read = async {
             // The check of the bucket that follows tells of whatever keeps them from being listed.
-            let keys = self.to_reread().await.unwrap_or_default();
-            stream::iter(keys).map(|it| self.reread(it.0)).buffer_unordered(AT_ONCE).try_collect().await
+            let mut items = self.to_reread().await.unwrap_or_default();
+            // No node can start on a rotten entry, so those come first.
+            items.sort_by_key(|it| matches!(it.0, Item::Object(_)));
+            stream::iter(items).map(|it| self.reread(it.0)).buffer_unordered(AT_ONCE).try_collect().await
         };
         let follow = async {
             loop {
@@ -60,17 +68,27 @@ impl Mirror {
         }
     }
 
-    /// All that the shown cut names, from a random place on, since no leader may last for a whole pass.
-    async fn to_reread(self: &Arc<Self>) -> Result<Vec<Wanted>> {
+    /// All that the shown cut names and the entries that a start reads, with their sizes. They begin at a random place, since
+    /// no leader may last for a whole pass.
+    async fn to_reread(self: &Arc<Self>) -> Result<Vec<(Item, u64)>> {
         let shown = self.newest().await?;
-        let mut objects = self.needs(&shown.catalog, &shown.held.cut.rows, None).await?.objects;
-        let first = self.env.random() as usize % objects.len().max(1);
-        objects.rotate_left(first);
-        Ok(objects)
+        // A manifest that cannot be read is fetched again by the check of the bucket, and must not hide the entries.
+        let objects = self.needs(&shown.catalog, &shown.held.cut.rows, None).await.map(|it| it.objects);
+        let objects = objects.into_iter().flatten().map(|(key, size)| (Item::Object(key), size));
+        // Backwards, since each entry has the hash of the one before.
+        let entries = (self.first_after_checkpoint().await?.0..=shown.catalog.sequence().0).rev();
+        let mut items = Vec::from_iter(entries.map(|it| (Item::Entry(Sequence(it)), 0)).chain(objects));
+        let first = self.env.random() as usize % items.len().max(1);
+        items.rotate_left(first);
+        Ok(items)
     }
 
     /// One that is missing is left to the sweep.
-    async fn reread(&self, key: String) -> Result<()> {
+    async fn reread(&self, item: Item) -> Result<()> {
+        let key = match item {
+            Item::Entry(sequence) => return self.reread_entry(sequence).await,
+            Item::Object(key) => key,
+        };
         let (bucket, _turn) = (&self.site.bucket, self.site.transfers.acquire().await);
         let stored =
             if is_segment(&key) { bucket.segments().get(&key).await } else { bucket.get(&key).await };
