@@ -25,7 +25,7 @@ pub(super) struct Course {
     pub deeds: Vec<Deed>,
     pub steps: Vec<Step>,
     pub withdrawals: Withdrawals,
-    /// The entries that repeat the other site's erasures. Its stranded rows came after those, or are not handed over.
+    /// The entries that repeat the other site's erasures, as the promotion's may. Its stranded rows came after those, or are not handed over.
     pub repeats: BTreeSet<Sequence>,
     /// The last name of each database that an entry has named.
     names: BTreeMap<DatabaseId, Arc<str>>,
@@ -36,6 +36,7 @@ pub(super) struct Course {
 impl Course {
     pub async fn read(log: &Log, fork: &Promotion, catalog: &Catalog) -> Result<Self> {
         let (mut course, mut next) = (Self::default(), fork.after.next());
+        course.repeats.insert(next);
         while next <= catalog.sequence() {
             let entries = log.entries(next..=catalog.sequence(), ENTRY_BYTES_AT_ONCE).await?;
             next = Sequence(next.0 + entries.len() as u64);
