@@ -28,7 +28,7 @@ A *withdrawal* is read from an entry's records, by IDs, which the two sites shar
 
 ## What is not carried out
 
-A restore or an `INSERT … SELECT`, and then a drop, is a move. A promotion that made only the drop would lose old rows, as [an earlier fix did](bugs/standby-full_standby_deletes_segments_of_new_copy.md).
+A restore, an `INSERT … SELECT` or an `INTO`, and then a drop or a shorter period, is a move. So is a new rollup and then a shorter period. A promotion that made only the drop would lose old rows, as [an earlier fix did](bugs/standby-full_standby_deletes_segments_of_new_copy.md).
 So such a drop is hidden, and not carried out. That used to hold for any drop while the primary had a new database. Deletes are always carried out, or a periodic `INSERT` would keep erased rows alive.
 
 `rejoin` does not repeat erasures unasked. A delete cannot be placed beneath the primary's later writes, since compaction has given those and the older rows one stamp.

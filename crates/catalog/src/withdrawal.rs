@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use windlass_base::{ColumnId, DatabaseId, DecodeError, RollupId, Sequence, TableId};
 
 use crate::records::{
@@ -13,8 +14,8 @@ use crate::records::{
 };
 use crate::wire::Wire;
 use crate::{
-    Catalog, Change, ColumnSet, Deed, Entry, Graft, GraftKind, RawRecord, RollupChange, RowDelete, RowFilter,
-    Scope, TokenHash, wire_enum, wire_struct,
+    Catalog, Change, ColumnSet, Deed, Entry, Graft, GraftKind, RawRecord, Record, RollupChange, RowDelete,
+    RowFilter, Scope, TokenHash, wire_enum, wire_struct,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -23,7 +24,7 @@ pub struct Withdrawal {
     pub sequence: Sequence,
     pub scope: Scope,
     pub what: Withdrawn,
-    /// It is a drop that followed a restore or an `INSERT` in its database, so it may have been the end of a move.
+    /// It is a drop or a period that followed a copy of its database's rows, or a new rollup of them, so it may have been the end of a move.
     pub may_have_moved: bool,
 }
 
@@ -56,8 +57,10 @@ wire_enum!(Withdrawn {
 #[derive(Debug, Default)]
 pub struct Withdrawals {
     pub all: Vec<Withdrawal>,
-    /// The databases that restores have read, and the names of those that have had an `INSERT`.
+    /// The databases that restores and statements have read, and the names of those that have had an `INSERT`.
     copied: (BTreeSet<DatabaseId>, BTreeSet<String>),
+    /// Those that have got a rollup.
+    rolled_up: BTreeSet<DatabaseId>,
     /// What those entries have created, and the first column that they have added to each table.
     born: BTreeSet<Scope>,
     born_rollups: BTreeSet<RollupId>,
@@ -65,6 +68,12 @@ pub struct Withdrawals {
 }
 
 impl Withdrawals {
+    /// For the entries after `catalog`. A site that takes over from there calls off the restores that are under way.
+    pub fn after(catalog: &Catalog) -> Self {
+        let restores = catalog.grafts().map(|it| it.1).filter(|it| it.kind == GraftKind::Restore);
+        Self { copied: (restores.map(|it| it.source).collect(), BTreeSet::new()), ..Self::default() }
+    }
+
     /// `names` is any catalog of about that time.
     pub fn take(&mut self, entry: &Entry, names: &Catalog) -> Result<(), DecodeError> {
         entry.for_each_record(|record, _| {
@@ -74,8 +83,21 @@ impl Withdrawals {
                 self.copied.0.contains(&id)
                     || names.database(id).is_some_and(|it| self.copied.1.contains(&*it.name))
             };
-            let may_have_moved = matches!(what, Withdrawn::All | Withdrawn::Fields(_))
-                && scope.database().is_some_and(is_copied);
+            let may_have_moved = scope.database().is_some_and(|id| match what {
+                Withdrawn::Token(_) | Withdrawn::Rows(_) => false,
+                // These take the figures of every rollup too.
+                Withdrawn::All | Withdrawn::Fields(_) => is_copied(id),
+                Withdrawn::Rollup(_) | Withdrawn::Period { .. } => {
+                    is_copied(id) || self.rolled_up.contains(&id)
+                }
+            });
+            // A period that was carried out without a later one could go on taking rows that the other site keeps.
+            if may_have_moved && matches!(what, Withdrawn::Period { .. }) {
+                let periods = self.all.iter_mut().filter(|it| matches!(it.what, Withdrawn::Period { .. }));
+                periods
+                    .filter(|it| it.scope.database() == scope.database())
+                    .for_each(|it| it.may_have_moved = true);
+            }
             self.all.push(Withdrawal { sequence: entry.sequence, scope, what, may_have_moved });
             Ok(())
         })
@@ -83,6 +105,7 @@ impl Withdrawals {
 
     fn note(&mut self, sequence: Sequence, record: &RawRecord<'_>) -> Result<(), DecodeError> {
         match record.id {
+            records::COPIED => _ = self.copied.0.insert(Wire::decode(record.key)?),
             _ if record.tombstone => {}
             records::CREATE_DATABASE | records::CREATE_TABLE => _ = self.born.insert(record.scope),
             records::ADD_COLUMNS if let Some((_, table)) = record.scope.table() => {
@@ -90,7 +113,10 @@ impl Withdrawals {
             }
             records::PUT_ROLLUP => {
                 let PutRollup { rollup } = PutRollup::decode(record.body)?;
-                self.born_rollups.extend((rollup.since == sequence).then_some(rollup.id));
+                if rollup.since == sequence {
+                    self.born_rollups.insert(rollup.id);
+                    self.rolled_up.extend(record.scope.database());
+                }
             }
             records::GRAFT
                 if let Graft { source, kind: GraftKind::Restore, .. } = Graft::decode(record.body)? =>
@@ -249,6 +275,16 @@ impl Withdrawal {
 }
 
 impl Catalog {
+    /// What a statement commits once it has saved rows that it read from `sources`, so that a standby which lacks any of
+    /// those rows also lacks this. Each deletes a note that was never set.
+    pub fn notes_of_copy(&self, sources: &[DatabaseId]) -> Vec<Change> {
+        let note = |id: &DatabaseId| {
+            let (scope, key, body) = (Scope::Cluster, id.encode().into(), Bytes::new());
+            Change::Attach(Record { id: records::COPIED, skip_safe: true, tombstone: true, scope, key, body })
+        };
+        self.standbys().next().map_or_else(Vec::new, |_| sources.iter().map(note).collect())
+    }
+
     /// Those of `withdrawals` that may take something from it. Periods count only in a database where one of them is shorter.
     pub fn outstanding<'a>(&self, withdrawals: impl Iterator<Item = &'a Withdrawal>) -> Vec<&'a Withdrawal> {
         let mut all = Vec::from_iter(withdrawals.filter(|it| it.concerns(self)));

@@ -5,13 +5,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::time::timeout;
+use windlass_base::DatabaseId;
 use windlass_catalog::{Catalog, Change, Database};
 use windlass_ingest::Target;
 use windlass_sql::{Permit, Request, Result, Source, View};
 use windlass_statements::{Done, Host, ObjectName, SchemaRef};
 
 use crate::order::give;
-use crate::{Caller, Error, Reading, StatusCode, in_time, on_behalf_of};
+use crate::{CATALOG_PATIENCE, Caller, Error, Reading, StatusCode, in_time, on_behalf_of};
 
 impl Reading {
     /// Runs a statement for which [`windlass_sql::is_change`] holds.
@@ -47,6 +49,17 @@ impl Host for Reading {
             Err(Error { status: StatusCode::CONFLICT | StatusCode::NOT_FOUND, .. }) => Ok(false),
             Err(error) => Err(error.into()),
         }
+    }
+
+    async fn note_copy(&self, sources: &[DatabaseId]) -> Result<()> {
+        let commit = async {
+            let log = &self.door.session().await.ok()?.log;
+            let notes = log.current().notes_of_copy(sources);
+            (notes.is_empty() || log.commit(notes).await.is_ok()).then_some(())
+        };
+        let unnoted =
+            || Error::unknown_outcome("the rows are saved, but the catalog is not answering").into();
+        timeout(CATALOG_PATIENCE, commit).await.ok().flatten().ok_or_else(unnoted)
     }
 
     async fn present_time(&self) -> Result<i64> {

@@ -94,6 +94,9 @@ pub trait Host: Send + Sync {
     /// Notes what the last statement was to erase.
     async fn note_sought(&self, rows: Vec<SoughtRows>) -> Outcome<()>;
 
+    /// Commits [`Catalog::notes_of_copy`].
+    async fn note_copy(&self, sources: &[DatabaseId]) -> Outcome<()>;
+
     /// The present, in nanoseconds since 1970, whatever this node's own clock says.
     async fn present_time(&self) -> Outcome<i64>;
 

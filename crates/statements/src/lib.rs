@@ -25,11 +25,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 pub use cast::to_column;
 pub use datafusion::sql::sqlparser::ast::ObjectName;
-use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
 use futures::{FutureExt, StreamExt, stream};
 pub use spell::{create_table, create_view, quoted, type_name, type_named};
 use tokio::time::{Instant, timeout};
-use windlass_base::Env;
+use windlass_base::{DatabaseId, Env};
 use windlass_catalog::{Change, Database, Deed};
 use windlass_sql::{Answer, Engine, Error, Job, Pass, Permit, Request, Result, Source, View, count_schema};
 
@@ -48,6 +48,9 @@ pub trait Host: Source {
 
     /// Fails unless the statement's permit holds. Gives false if the changes were refused because something that they name has changed or gone.
     async fn commit(&self, changes: Vec<Change>, permit: Option<&Permit>) -> Result<bool>;
+
+    /// Commits [`windlass_catalog::Catalog::notes_of_copy`].
+    async fn note_copy(&self, sources: &[DatabaseId]) -> Result<()>;
 
     /// The present, unless the clocks are in doubt.
     async fn present_time(&self) -> Result<i64>;
@@ -108,7 +111,7 @@ impl<E: Into<Error>> From<E> for Stop {
 
 impl Stop {
     /// The engine must see a failure, in order to tell if a limit caused it.
-    fn failure_first(step: Step) -> Result<Step> {
+    fn failure_first<T>(step: Step<T>) -> Result<Step<T>> {
         if let Err(Self::Failed(error)) = step { Err(error) } else { Ok(step) }
     }
 }
@@ -174,18 +177,19 @@ impl Statements {
             let reads_clock = pass.reads_clock();
             let context =
                 Context { env: env.clone(), host: host.clone(), pass, contender: contender.clone() };
-            let effect = match job.run(context.prepare(load.clone()).map(Stop::failure_first)).await? {
-                Ok(effect) => effect,
-                Err(Stop::Asks(turn)) => {
-                    // Whatever becomes of the turn, the statement has not taken effect.
-                    host.commit(vec![*turn], job.permit()).await.map_err(|error| match error {
-                        Error::Unknown(_) => Error::Unavailable("the catalog is not answering".into()),
-                        other => other,
-                    })?;
-                    continue;
-                }
-                Err(_) => continue,
-            };
+            let (effect, has_query) =
+                match job.run(context.prepare(load.clone()).map(Stop::failure_first)).await? {
+                    Ok(prepared) => prepared,
+                    Err(Stop::Asks(turn)) => {
+                        // Whatever becomes of the turn, the statement has not taken effect.
+                        host.commit(vec![*turn], job.permit()).await.map_err(|error| match error {
+                            Error::Unknown(_) => Error::Unavailable("the catalog is not answering".into()),
+                            other => other,
+                        })?;
+                        continue;
+                    }
+                    Err(_) => continue,
+                };
             // What these replace is gone for good, so they do not go by clocks that are in doubt.
             if matches!(effect.command, "DELETE" | "UPDATE") && reads_clock.load(Relaxed) {
                 host.present_time().await?;
@@ -199,6 +203,7 @@ impl Statements {
                     continue;
                 }
             }
+            let is_copy = has_query && points.is_some();
             if let Some(points) = points
                 && let Err(error) = points.write(env, &*host, &target.database).await
             {
@@ -209,26 +214,36 @@ impl Statements {
                 _ = timeout(SEQUEL_PATIENCE, host.commit(vec![sequel], None)).await;
                 return Err(error);
             }
+            if is_copy {
+                host.note_copy(&[target.database.id]).await?;
+            }
             return Ok(Done { command, rows, job });
         }
     }
 }
 
 impl Context {
-    async fn prepare(self, load: Option<(String, Bytes)>) -> Step {
-        match load {
+    /// Also says whether it is an `INSERT` of a query's rows.
+    async fn prepare(self, load: Option<(String, Bytes)>) -> Step<(Effect, bool)> {
+        let mut has_query = false;
+        let effect = match load {
             Some((table, rows)) => self.load(table, &rows).await,
             None => match self.pass.statement()? {
                 Statement::CreateView(view) => self.create_view(view).await,
                 Statement::CreateTable(table) => self.create_table(table).await,
                 drop @ Statement::Drop { .. } => self.drop(drop).await,
-                Statement::Insert(insert) => self.insert(insert).await,
+                Statement::Insert(insert) => {
+                    has_query =
+                        insert.source.as_ref().is_some_and(|it| !matches!(*it.body, SetExpr::Values(_)));
+                    self.insert(insert).await
+                }
                 Statement::Update(update) => self.update(update).await,
                 Statement::Delete(delete) => self.delete(delete).await,
                 Statement::Truncate(truncate) => self.truncate(truncate).await,
                 _ => invalid(define::ONLY_TABLES_AND_VIEWS),
             },
-        }
+        }?;
+        Ok((effect, has_query))
     }
 }
 

@@ -247,6 +247,8 @@ pub const LATE_CUT: RecordId = RecordId(32_803);
 pub const SOUGHT: RecordId = RecordId(32_820);
 /// A cut that was stored long after its date, or a stretch of entries in which any cut may have been late.
 pub const HELD_UP_CUT: RecordId = RecordId(32_845);
+/// The ID of the word that a statement has written rows which it read from a database.
+pub const COPIED: RecordId = RecordId(32_860);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -342,6 +344,12 @@ pub const NOTES: &[RecordType] = &[
         name: "HELD_UP_CUT",
         class: Class::Note,
         feature: "a cut that was held up",
+    },
+    RecordType {
+        id: COPIED,
+        name: "COPIED",
+        class: Class::Note,
+        feature: "rows that a statement has copied",
     },
 ];
 

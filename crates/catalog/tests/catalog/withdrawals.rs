@@ -9,7 +9,7 @@ use windlass_catalog::{
     SiteId, Terms, Token, Withdrawal, Withdrawals, Withdrawn,
 };
 
-use crate::model::{Model, ensure};
+use crate::model::{Model, create_rollup, ensure};
 
 /// Most are refused, or find nothing to do. A final deletion has the time `step`, and any other that less a thousand.
 fn random_intent(catalog: &Catalog, dice: &Env, step: i64) -> Vec<Change> {
@@ -133,4 +133,25 @@ fn its_bytes_are_pinned_and_no_damage_makes_it_panic() {
             damaged.iter().for_each(|it| _ = it.changes(&model.catalog, |_| true, 1));
         }
     }
+}
+
+#[test]
+fn no_period_of_a_database_is_carried_out_once_one_has_followed_a_new_rollup() {
+    let mut model = Model::new(SUPPORTED_LEVEL, &[("a", SUPPORTED_LEVEL)]);
+    for database in ["d", "e"] {
+        model.commit(ensure(database, "t", &[("a", ColumnKind::Float)])).unwrap();
+    }
+    let (cut, mut found) = (model.entries.len(), Withdrawals::after(&model.catalog));
+    let keep = |id, days: u64| Change::SetRetention {
+        database: DatabaseId(id),
+        table: None,
+        retention: Some(Duration::from_secs(days * 86_400)),
+        now: 0,
+    };
+    for change in [keep(1, 1), keep(2, 1), create_rollup("ten", 600, &[], 0), keep(1, 365), keep(2, 365)] {
+        model.commit(change).unwrap();
+    }
+    model.entries[cut..].iter().for_each(|it| found.take(it, &model.catalog).unwrap());
+    let of = |id| found.all.iter().filter(move |it| it.scope == Scope::Database(DatabaseId(id)));
+    assert_eq!([1, 2].map(|id| Vec::from_iter(of(id).map(|it| it.may_have_moved))), [[true; 2], [false; 2]]);
 }

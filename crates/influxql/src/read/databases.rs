@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tokio::sync::Mutex;
+use windlass_base::DatabaseId;
 use windlass_catalog::{AUTOGEN, Catalog, Rollup, family_of, policy_database};
 use windlass_quota::outside;
 use windlass_sql::{Error, Job, Result, Source, View};
@@ -32,6 +33,8 @@ pub(crate) struct Databases {
     database: String,
     policy: Option<String>,
     views: Mutex<BTreeMap<String, Arc<dyn View>>>,
+    /// Those of `views`, for whoever outlasts the reading.
+    pub opened: Arc<Mutex<Vec<DatabaseId>>>,
     pub replans: Replans,
 }
 
@@ -74,6 +77,7 @@ impl Databases {
             database: database.into(),
             policy,
             views: Mutex::default(),
+            opened: Arc::default(),
             replans: Replans::default(),
         }
     }
@@ -196,6 +200,7 @@ impl Databases {
                 }
                 None => allowed,
             };
+            self.opened.lock().await.extend(id_in(&*view));
             views.insert(database.into(), view.into());
         }
         Ok(views[database].clone())

@@ -145,6 +145,10 @@ impl Host for Managing {
         self.note(rows.into_iter().map(|rows| Sought::Rows(SoughtRows { nonce, ..rows })).collect()).await
     }
 
+    async fn note_copy(&self, sources: &[DatabaseId]) -> Outcome<()> {
+        Ok(windlass_statements::Host::note_copy(&self.reading, sources).await?)
+    }
+
     async fn present_time(&self) -> Outcome<i64> {
         let session = self.server.door.session().await.map_err(failure)?;
         retention::confirmed(session.shards.present_time()).await.map_err(failure)

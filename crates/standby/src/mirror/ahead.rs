@@ -65,7 +65,7 @@ impl Mirror {
         lookout.take_if(|it| it.catalog.sequence() <= shown.catalog.sequence());
         let Lookout { catalog, found } = lookout.get_or_insert_with(|| Lookout {
             catalog: Catalog::clone(&shown.catalog),
-            found: Withdrawals::default(),
+            found: Withdrawals::after(&shown.catalog),
         });
         found.all.retain(|it| it.sequence > shown.catalog.sequence());
         loop {
@@ -84,6 +84,11 @@ impl Mirror {
                 self.publish(&shown.catalog, &shown.catalog, &[], false).await?;
             }
             if is_end {
+                // Below that level the primary may be of a release that does not note its copies, and any new database may be one.
+                let is_new = |id| shown.catalog.database(id).is_none();
+                if catalog.level() < WITHDRAWALS.level() && catalog.databases().any(|it| is_new(it.id)) {
+                    return Ok(());
+                }
                 return self.make_room(&shown, &found.all).await;
             }
         }

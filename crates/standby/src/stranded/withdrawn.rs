@@ -12,6 +12,8 @@ use crate::Result;
 /// The actions of the deeds by which the primary follows.
 pub const REPEAT_ERASURE: &str = "repeat stranded erasure";
 pub const REPEAT_REVOCATION: &str = "repeat stranded revocation";
+const AFTER_A_COPY: &str =
+    " (after a copy or a new rollup at the old site: restored rows and rollups are not handed over)";
 
 pub struct Due {
     pub is_revocation: bool,
@@ -50,7 +52,8 @@ pub async fn due(log: &Log, term: u32, withdrawals: &[Withdrawal], nonce: u64) -
             changes,
             database: database.unwrap_or_default(),
             table: schema.as_ref().map(|it| it.name.to_string()).unwrap_or_default(),
-            detail: describe(it, &catalog, schema.as_deref()),
+            detail: describe(it, &catalog, schema.as_deref())
+                + if it.may_have_moved { AFTER_A_COPY } else { "" },
         });
     }
     Ok(all)
