@@ -283,10 +283,6 @@ fn any_cut_of_a_repeated_hour_is_saved_at_its_instants_or_refused() {
     };
     for (from, to) in (0..16).flat_map(|from| (from..16).map(move |to| (from, to))) {
         let mut rows: Vec<_> = (from..=to).flat_map(rows_of).collect();
-        // These have a single step, which is as likely to be their order as the clocks' change.
-        if (from, to) == (7, 8) {
-            continue;
-        }
         for _ in 0..2 {
             match is_right(&rows, &[]) {
                 Ok(is_right) => assert!(is_right, "{rows:?}"),

@@ -113,7 +113,8 @@ pub struct Zone {
     zone: Tz,
     tags: Vec<usize>,
     fields: Vec<usize>,
-    /// The last time surveyed, and how often times have risen less how often they have fallen.
+    /// The last time surveyed, and how often times have risen less how often they have fallen. A step within a repeated
+    /// hour counts half, since it may be the clocks'.
     trend: (Option<Written>, i64),
     hours: HashMap<(Vec<String>, NaiveDate), Hour>,
     hours_of_file: HashMap<NaiveDate, HourOfFile>,
@@ -133,12 +134,16 @@ impl Zone {
 
     pub fn survey(&mut self, time: Written, row: &Row) {
         let before = self.trend.0.replace(time);
-        self.trend.1 += before.map_or(0, |last| time.cmp(&last) as i64);
+        let step = before.map_or(0, |last| time.cmp(&last) as i64);
+        self.trend.1 += 2 * step;
         let Written::Local(local) = time else { return };
         let is_near_change = self.is_near_change(local.date());
         if is_near_change && let MappedLocalTime::Ambiguous(..) = self.look_up(local) {
             let of_file = self.hours_of_file.entry(local.date()).or_default();
-            of_file.runs += u64::from(of_file.runs == 0 || of_file.steps.last.map(Written::Local) != before);
+            match of_file.runs > 0 && of_file.steps.last.map(Written::Local) == before {
+                true => self.trend.1 -= step,
+                false => of_file.runs += 1,
+            }
             of_file.steps.add(local);
             let (fields, hour) = (self.fields_of(row), self.hour(local, row));
             hour.begins_without_value |= hour.rows == 0 && fields.is_empty();
@@ -179,7 +184,10 @@ impl Zone {
                 Some((false, true)) if !of_file.has_both => Some(Division::As(Pass::Second)),
                 Some(_) => Some(Division::AtStep),
             };
-            let division = hour.own_division(is_descending).or(given.map(Division::As));
+            // So few rows do not even show which way the file runs.
+            let is_aimless = self.trend.1 == 0 && self.ends.is_none() && hour.steps.counts != [0, 0];
+            let division =
+                hour.own_division(is_descending).filter(|_| !is_aimless).or(given.map(Division::As));
             match division.or(by_the_rest.filter(|_| is_one_pass)) {
                 Some(division) => *hour = Hour { division, ..Hour::default() },
                 None => doubts.push((line, local)),
