@@ -21,13 +21,13 @@ pub(crate) use floats::between;
 pub(crate) use named_cast::NAMED_CAST;
 pub(crate) use selector::Selector;
 pub(crate) use statistics::{Finish, finisher, merging_moments, statistic_named};
-pub(crate) use time::{bin_argument_types, date_bin_wallclock};
+pub(crate) use time::{bin_argument_types, converted, date_bin_wallclock, is_converted, tz};
 pub(crate) use to_char::to_char_functions;
 
 use crate::courses::Course;
 
 pub(crate) fn scalar() -> Vec<Arc<ScalarUDF>> {
-    [time::tz(), date_bin_wallclock(), named_cast::function(), oid::function(), saved_as::function()]
+    [tz(), date_bin_wallclock(), named_cast::function(), oid::function(), saved_as::function()]
         .into_iter()
         .chain(crate::gapfill::markers())
         .chain(crate::guard::guarded_functions())

@@ -6,14 +6,24 @@ use arrow::array::AsArray;
 use arrow::array::timezone::Tz;
 use arrow::datatypes::{DataType, Field, FieldRef, IntervalUnit, TimeUnit, TimestampNanosecondType};
 use datafusion::common::{Result, ScalarValue, internal_err, plan_err};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
 use super::Buckets;
 
-pub(super) fn tz() -> Arc<ScalarUDF> {
-    Arc::new(InZone(Signature::user_defined(Volatility::Immutable)).into())
+pub(crate) fn tz() -> Arc<ScalarUDF> {
+    Arc::new(InZone::new(false).into())
+}
+
+/// `instant AT TIME ZONE zone`. It is a call of `tz` to all but [`is_converted`].
+pub(crate) fn converted(instant: Expr, zone: Expr) -> Expr {
+    ScalarUDF::from(InZone::new(true)).call(vec![instant, zone])
+}
+
+pub(crate) fn is_converted(call: &ScalarFunction) -> bool {
+    call.func.inner().downcast_ref::<InZone>().is_some_and(|it| it.is_converted)
 }
 
 pub(crate) fn date_bin_wallclock() -> Arc<ScalarUDF> {
@@ -44,7 +54,16 @@ pub(crate) fn bin_argument_types(name: &str, given: &[DataType]) -> Result<Vec<D
 
 /// `tz(time[, zone])`: the same instant, shown in another zone.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct InZone(Signature);
+struct InZone {
+    signature: Signature,
+    is_converted: bool,
+}
+
+impl InZone {
+    fn new(is_converted: bool) -> Self {
+        Self { signature: Signature::user_defined(Volatility::Immutable), is_converted }
+    }
+}
 
 impl ScalarUDFImpl for InZone {
     fn name(&self) -> &str {
@@ -52,7 +71,7 @@ impl ScalarUDFImpl for InZone {
     }
 
     fn signature(&self) -> &Signature {
-        &self.0
+        &self.signature
     }
 
     fn coerce_types(&self, given: &[DataType]) -> Result<Vec<DataType>> {

@@ -1,7 +1,7 @@
 //! The range of time that a query asks about, which its gaps are filled across.
 
 use arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::{
     Between, BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, cast, lit,
@@ -10,14 +10,12 @@ use windlass_scan::TimeRange;
 
 use super::ends::Ends;
 use super::implied::spelled_out;
+use super::rising::Rising;
 use super::twins::twins;
 use crate::courses::needs_match;
 use crate::mend::{is_by_the_clock, keeps_order};
-use crate::push::{Constants, DAY, HOUR, MINUTE, times_that_pass};
+use crate::push::{Constants, DAY, HOUR, times_that_pass};
 use crate::table::TIME_TYPE;
-
-/// Clocks change, and days begin, only at multiples of this.
-const QUARTER_HOUR: i64 = 15 * MINUTE;
 
 /// The first and the last time that the conditions in `plan` allow `time` to be, where they say.
 pub(super) fn bounds(time: &Expr, plan: &LogicalPlan, constants: Constants) -> Ends {
@@ -66,32 +64,8 @@ impl Search {
         if range.known.is_empty() {
             return Some(range.known.into());
         }
-        let at = |nanos: Expr| {
-            let end =
-                cast(cast(nanos, DataType::Timestamp(TimeUnit::Nanosecond, zone.clone())), kind.clone());
-            let put = |part: Expr| {
-                Ok(if part == *inner { Transformed::yes(end.clone()) } else { Transformed::no(part) })
-            };
-            Some(time.clone().map_children(put).ok()?.data)
-        };
-        let constant =
-            |end| self.constants.time(&at(lit(ScalarValue::TimestampNanosecond(Some(end), zone.clone())))?);
-        // Where it steps back near an end, it is least just after that step, and greatest just before.
-        let steps = |end: i64, inwards: i64| {
-            let near = (0..self.reach_of_steps(time) / QUARTER_HOUR).filter_map(move |count| {
-                (end.div_euclid(QUARTER_HOUR) + count * inwards)
-                    .checked_mul(QUARTER_HOUR)?
-                    .checked_add(inwards.min(0))
-            });
-            near.filter(|&it| range.known.contains(it)).filter_map(constant)
-        };
-        let [from, to] = range.constants();
-        let from = from.and_then(|end| Some(steps(end, 1).fold(constant(end)?, i64::min)));
-        let to = to.and_then(|end| Some(steps(end, -1).fold(constant(end)?, i64::max)));
-        Some(Ends {
-            known: TimeRange { min: from.unwrap_or(i64::MIN), max: to.unwrap_or(i64::MAX) },
-            computed: range.computed.map(|end| end.and_then(at).filter(is_computed).map(in_nanos)),
-        })
+        let (reach, constants) = (self.reach_of_steps(time), self.constants);
+        Some(Rising { time: time.clone(), inner: inner.clone(), kind, zone, reach, constants }.of(range))
     }
 
     /// How far apart two times may be whose order `sum` reverses. A month after 28 to 31 January is the same day.
@@ -200,7 +174,7 @@ impl Search {
 }
 
 /// Whether `bound` is the same for every row, and has a subquery.
-fn is_computed(bound: &Expr) -> bool {
+pub(super) fn is_computed(bound: &Expr) -> bool {
     let has_subquery = |is_correlated: bool| {
         let is_such = |part: &Expr| {
             Ok(matches!(part, Expr::ScalarSubquery(it) if it.outer_ref_columns.is_empty() != is_correlated))
@@ -210,7 +184,7 @@ fn is_computed(bound: &Expr) -> bool {
     has_subquery(false) && !(has_subquery(true) || bound.any_column_refs() || bound.contains_outer())
 }
 
-fn in_nanos(time: Expr) -> Expr {
+pub(super) fn in_nanos(time: Expr) -> Expr {
     cast(cast(time, TIME_TYPE), DataType::Int64)
 }
 

@@ -19,6 +19,7 @@ mod gather;
 mod implied;
 mod node;
 mod rewrite;
+mod rising;
 mod twins;
 
 use std::sync::Arc;

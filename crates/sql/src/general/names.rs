@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, SchemaRef};
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::common::{Result, TableReference, plan_datafusion_err, plan_err};
 use datafusion::config::ConfigOptions;
@@ -15,8 +15,10 @@ use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPl
 use datafusion::logical_expr::{
     AggregateUDF, Expr, HigherOrderUDF, LogicalPlanBuilder, ScalarUDF, TableSource, WindowUDF, expr_vec_fmt,
 };
+use datafusion::sql::sqlparser::ast;
 
 use super::current::Query;
+use crate::mend::{BareNumeric, instant_field};
 use crate::parse::LATEST;
 use crate::push::Constants;
 use crate::session::Session;
@@ -44,6 +46,16 @@ impl<'a> Names<'a> {
 
     pub fn catalog(&self) -> Arc<windlass_catalog::Catalog> {
         self.session.view.catalog()
+    }
+}
+
+/// The types whose casts `mend` must tell from others to the same Arrow type.
+#[derive(Debug)]
+struct MarkedTypes;
+
+impl TypePlanner for MarkedTypes {
+    fn plan_type_field(&self, written: &ast::DataType) -> Result<Option<FieldRef>> {
+        Ok(BareNumeric.plan_type_field(written)?.or_else(|| instant_field(written)))
     }
 }
 
@@ -95,7 +107,7 @@ impl ContextProvider for Names<'_> {
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
-        Some(Arc::new(crate::mend::BareNumeric))
+        Some(Arc::new(MarkedTypes))
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

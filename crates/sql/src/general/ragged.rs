@@ -12,7 +12,7 @@ use super::scans::{Source, lower};
 use crate::chartable;
 use crate::courses::with_range;
 use crate::functions::Buckets;
-use crate::mend::{buckets_of_unit, unaliased};
+use crate::mend::{buckets_of_unit, is_epoch, unaliased};
 use crate::push::Constants;
 
 /// Changes only the aggregates whose rows are those of the result. Anything computed from several, or chosen among them,
@@ -51,6 +51,14 @@ fn ranks_by_figures(plan: &LogicalPlan, key: Option<Expr>) -> bool {
     }
 }
 
+/// Grafana's buckets are seconds since 1970.
+fn as_time(key: &Expr) -> &Expr {
+    match unaliased(key) {
+        Expr::ScalarFunction(call) if call.name() == "date_part" && is_epoch(&call.args[0]) => &call.args[1],
+        other => other,
+    }
+}
+
 fn fitted(by: &Aggregate, rollups: &Rollups, constants: Constants) -> Option<LogicalPlan> {
     let mut rows = &*by.input;
     while let LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) = rows {
@@ -61,7 +69,7 @@ fn fitted(by: &Aggregate, rollups: &Rollups, constants: Constants) -> Option<Log
     let source: &Source = source.downcast_ref()?;
     let rollup = rollups.get(&(source.table.database, source.rollup?))?;
     let key = |function: &str| {
-        by.group_expr.iter().find_map(|key| match unaliased(key) {
+        by.group_expr.iter().find_map(|key| match as_time(key) {
             Expr::ScalarFunction(call) if call.name().starts_with(function) => Some(call),
             _ => None,
         })

@@ -1,13 +1,12 @@
 //! How a [bound](super::bound) date or time is read among the values that it is compared with, or chosen from.
 //!
-//! As a literal, it would have all text read as dates, which fails at the first tag value that is none, and it would miss
-//! the local day.
+//! As a literal, it would have all text read as dates, which fails at the first tag value that is none.
 
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use arrow::compute::kernels::{cmp, zip::zip};
 use arrow::compute::{is_not_null, is_null, nullif, or_kleene};
-use arrow::datatypes::{DataType, TimeUnit, TimestampNanosecondType};
+use arrow::datatypes::{DataType, TimestampNanosecondType};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, cast, lit};
@@ -101,16 +100,6 @@ fn meet(operands: &mut Vec<Operand>) -> Reading {
     }
     let is_time = |it: &&Operand| matches!(it.kind, DataType::Timestamp(..));
     let time = operands.iter().find(is_time).map(|it| it.kind.clone());
-    // Beside a time in a zone, a date is that zone's midnight.
-    if let Some(DataType::Timestamp(_, zone @ Some(_))) = &time
-        && operands.iter().any(Operand::is_date)
-    {
-        for date in operands.iter_mut().filter(|it| it.is_date()) {
-            date.make_text();
-            date.wrap(|text| cast(text, DataType::Timestamp(TimeUnit::Nanosecond, zone.clone())));
-        }
-        return Reading::Alike;
-    }
     let has_text = operands.iter().any(|it| it.kind.is_string());
     if !has_text || !operands.iter().all(|it| it.is_bound || it.kind.is_string()) {
         return Reading::Unchanged;

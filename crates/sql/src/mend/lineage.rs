@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
+use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Operator};
 use windlass_base::HashSet;
 
 use super::bound::marked;
@@ -31,6 +31,16 @@ impl Origin<'_> {
         _ = expr.apply(|part| {
             let verdict = match part {
                 Expr::Alias(_) => None,
+                // The difference of two times is no time, whatever they are made of.
+                Expr::BinaryExpr(it)
+                    if it.op == Operator::Minus
+                        && matches!(
+                            type_of(&it.right, schema),
+                            DataType::Date32 | DataType::Timestamp(..)
+                        ) =>
+                {
+                    Some(false)
+                }
                 // A long chain is slow to type.
                 Expr::BinaryExpr(it) => (!it.op.is_numerical_operators()).then_some(false),
                 _ if !(self.holds)(&type_of(part, schema)) => Some(false),

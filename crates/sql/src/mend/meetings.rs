@@ -1,4 +1,4 @@
-//! The places where values meet and must get one type. [`super::dates`], [`super::local_days`] and [`super::decimals`] each
+//! The places where values meet and must get one type. [`super::dates`], [`super::local`] and [`super::decimals`] each
 //! have a rule for that.
 
 use std::sync::Arc;

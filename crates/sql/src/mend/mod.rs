@@ -14,12 +14,13 @@ mod defaults;
 mod distant;
 mod elsewhere;
 mod ends;
+mod epochs;
 mod fractions;
 mod integers;
 mod intervals;
 mod kernel;
 mod lineage;
-mod local_days;
+mod local;
 mod long_numbers;
 mod mean;
 mod meetings;
@@ -61,6 +62,7 @@ pub(crate) use elsewhere::{Elsewhere, of_picked as elsewhere};
 pub(crate) use integers::{CHECKED_PRODUCT, divisions};
 pub(crate) use intervals::parse as parse_interval;
 pub(crate) use kernel::kernel;
+pub(crate) use local::instant_field;
 pub(crate) use long_numbers::spell as spell_long_number;
 pub(crate) use namesakes::tell_apart as tell_namesakes_apart;
 pub(crate) use numbers::BareNumeric;
@@ -75,7 +77,6 @@ pub(crate) use zones::{buckets_of_unit, is_by_the_clock, keeps_order};
 
 use self::bound::Bound;
 use self::defaults::Quotes;
-use self::local_days::Clocks;
 use crate::guard::{guard_constant_match, guard_match};
 use crate::push::Constants;
 
@@ -99,6 +100,7 @@ const BEFORE_COERCION: &[Rule] = &[
     times::text_in_utc,
     times::written_zone_cast,
     zones::local_origin,
+    epochs::as_buckets,
     percentile::of_short_floats,
     windows::frame_units,
     windows::frame_bounds,
@@ -137,9 +139,7 @@ const AFTER_PUSH_DOWN: &[Rule] = &[
 
 /// Takes a plan from the SQL planner to one whose types all fit.
 pub(crate) fn analyse(plan: LogicalPlan, state: &SessionState, constants: Constants) -> Result<LogicalPlan> {
-    let plan = defaults::with_most_unquoted(|quotes| {
-        local_days::on_one_clock(|clocks| coerce(plan.clone(), state, constants, quotes, clocks))
-    })?;
+    let plan = defaults::with_most_unquoted(|quotes| coerce(plan.clone(), state, constants, quotes))?;
     let mend = |node| {
         times::parts_of_durations(node)?
             .transform_data(|node| apply(node, AFTER_COERCION))?
@@ -156,7 +156,6 @@ fn coerce(
     state: &SessionState,
     constants: Constants,
     quotes: &Quotes,
-    clocks: &Clocks,
 ) -> Result<LogicalPlan> {
     let plan = upwards(plan, &mut defaults::keep_labels)?.data;
     let plan =
@@ -164,7 +163,7 @@ fn coerce(
     let unquote = |expr: &Expr, schema: &DFSchema| quotes.in_expr(expr, schema);
     let rules: Vec<&AnyRule> =
         [&unquote as &AnyRule].into_iter().chain(BEFORE_COERCION.iter().map(|rule| rule as _)).collect();
-    let bound = Bound::in_plan(&plan)?;
+    let (bound, outer) = (Bound::in_plan(&plan)?, local::Outer::of(&plan)?);
     let as_written = |node| match &bound {
         Some(bound) => bound.in_node(node, |node, own| apply(node, &[&[own], &rules[..]].concat())),
         None => apply(node, &rules),
@@ -181,12 +180,12 @@ fn coerce(
             .transform_data(retype::union)?
             .transform_data(one_row::in_join)?
             .transform_data(as_written)?
-            .transform_data(|node| clocks.in_node(node))?
             .transform_data(retype::values)?
             .transform_data(one_row::in_node)?
             .transform_data(|node| {
                 apply(node, &[|expr: &Expr, schema: &DFSchema| distant::bound(expr, schema, constants)])
             })?
+            .transform_data(|node| local::in_node(node, &outer))?
             .transform_data(units::count_own_unit)?
             .transform_data(unsigned::as_integers)?
             .transform_data(unsigned::in_subqueries)?
@@ -236,7 +235,15 @@ pub(crate) fn constant(expr: Expr, coerce: impl Fn(Expr) -> Result<Expr>) -> Res
     let asked = lineage::Lineage::new(unsigned::ASKED, &[]);
     let whole = |expr: &Expr, schema: &DFSchema| unsigned::in_expr(expr, schema, &asked);
     let written = in_expr(
-        mend(expr, &[&[bound::in_constant as Rule, defaults::quoted_numbers], BEFORE_COERCION].concat())?,
+        mend(
+            expr,
+            &[
+                &[bound::in_constant as Rule, defaults::quoted_numbers],
+                BEFORE_COERCION,
+                &[local::in_constant],
+            ]
+            .concat(),
+        )?,
         &DFSchema::empty(),
         &[whole],
     )?

@@ -207,8 +207,12 @@ pub(super) fn local_origin(expr: &Expr, schema: &DFSchema) -> Result<Option<Expr
 
 /// Not UTC's, which by habit ends origins that are meant as written.
 fn names_offset(text: &str) -> bool {
+    let is_utc = ["Z", "z", "+00", "+0000", "+00:00", "UTC"].iter().any(|end| text.trim_end().ends_with(end));
+    !is_utc && has_offset(text)
+}
+
+pub(super) fn has_offset(text: &str) -> bool {
     let elsewhere = FixedOffset::east_opt(3600).expect("an hour is an offset");
     let read = string_to_datetime(&Utc, text).ok().zip(string_to_datetime(&elsewhere, text).ok());
-    let is_utc = ["Z", "z", "+00", "+0000", "+00:00", "UTC"].iter().any(|end| text.trim_end().ends_with(end));
-    !is_utc && read.is_some_and(|(one, other)| one == other)
+    read.is_some_and(|(one, other)| one == other)
 }

@@ -5,8 +5,7 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg,
-    FunctionArgExpr, FunctionArguments, SetExpr, TimezoneInfo, TypedString, UnaryOperator, Value, Visit,
-    Visitor,
+    FunctionArgExpr, FunctionArguments, SetExpr, TypedString, UnaryOperator, Value, Visit, Visitor,
 };
 
 use super::last_part;
@@ -64,9 +63,15 @@ pub(super) fn respell(expr: &mut Expr) -> Result<()> {
             });
             *expr = Expr::Nested(all.expect("the row is not empty").into());
         }
-        // To the planner these have no zone, so it would take them for local times.
-        Expr::AtTimeZone { timestamp, time_zone } if is_instant(timestamp) => {
-            *expr = call("tz", [take(timestamp), take(time_zone)]);
+        // PostgreSQL's `date_trunc` takes a zone.
+        Expr::Function(function) if last_part(&function.name).is_some_and(|it| it == "date_trunc") => {
+            use {FunctionArg::Unnamed, FunctionArgExpr::Expr as Given};
+            if let FunctionArguments::List(list) = &mut function.args
+                && let [_, Unnamed(Given(time)), Unnamed(Given(zone))] = &mut list.args[..]
+            {
+                *time = call("tz", [take(time), take(zone)]);
+                list.args.pop();
+            }
         }
         // The planner's `ANY` is false where it should be NULL, and its `IN` and `ALL` are right.
         Expr::AnyOp { left, compare_op, right, .. } => match (&mut **right, opposite(compare_op)) {
@@ -202,28 +207,4 @@ fn opposite(op: &BinaryOperator) -> Option<BinaryOperator> {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
     let pairs = [(Eq, NotEq), (NotEq, Eq), (Lt, GtEq), (GtEq, Lt), (Gt, LtEq), (LtEq, Gt)];
     pairs.into_iter().find(|(one, _)| one == op).map(|(_, other)| other)
-}
-
-/// Whether `time` is `now()` or a `timestamptz`, or is computed from one.
-fn is_instant(time: &Expr) -> bool {
-    match time {
-        Expr::Nested(inner) => is_instant(inner),
-        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
-            matches!(data_type, DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone))
-        }
-        Expr::BinaryOp { left, op: BinaryOperator::Plus, right } => is_instant(right) || is_instant(left),
-        Expr::BinaryOp { left, op: BinaryOperator::Minus, .. } => is_instant(left),
-        Expr::Function(call) => match (&*last_part(&call.name).unwrap_or_default(), &call.args) {
-            ("now" | "current_timestamp", _) => true,
-            (
-                "date_trunc" | "date_bin" | "coalesce" | "greatest" | "least" | "min" | "max",
-                FunctionArguments::List(list),
-            ) => list
-                .args
-                .iter()
-                .any(|it| matches!(it, FunctionArg::Unnamed(FunctionArgExpr::Expr(it)) if is_instant(it))),
-            _ => false,
-        },
-        _ => false,
-    }
 }
