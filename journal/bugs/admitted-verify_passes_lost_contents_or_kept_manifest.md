@@ -9,3 +9,6 @@
 - **Limits:** the loss of a version goes unreported if the next one has the same rows, as after a merge. No restore needs it then.
 - **Cost:** each manifest is read once more, and the catalog at the horizon is always put together. Not with `--quick`.
 - **Tests:** the script, and `the_holes_are_those_that_a_walk_over_every_slot_finds`.
+
+**A regression, before any release.** The look for holes called every freshly restored bucket damaged: a backup has no past, but its catalog names one. The cluster test
+`restores_among_backups_and_repairs_lose_no_row_and_no_report_is_false` found it. Holes now count only in a bucket that has the marks of a past that has begun, as for the janitor.

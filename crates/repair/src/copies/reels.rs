@@ -77,9 +77,12 @@ async fn find(census: &Census, only: Option<BTreeSet<String>>) -> Result<Vec<Fin
             }
             _ => true,
         });
-        findings.extend(holes::in_contents(catalog, then, &listed));
     }
-    findings.extend(holes::in_versions(census, then.as_deref(), present, &listed).await?);
+    // A restored backup's catalog names a past that its bucket never held. The first node to run there begins one.
+    if keys::BEGUN.iter().any(|mark| listed.iter().any(|key| key == mark)) {
+        findings.extend(then.iter().flat_map(|then| holes::in_contents(catalog, then, &listed)));
+        findings.extend(holes::in_versions(census, then.as_deref(), present, &listed).await?);
+    }
     findings.retain(|it| only.as_ref().is_none_or(|only| only.contains(&it.damage.key)));
     Ok(findings)
 }
