@@ -26,6 +26,8 @@ value would vanish or overflow. That is a cost: 0.8.1 sent quotients of up to 28
 The comparison with PostgreSQL then showed "Cannot coerce" for forms such as `price::numeric * wide - fine`: the planner widens both
 sides to one type of 256 bits, which doubles the places of a product. It now sees 0.8.1's type, and the cast is known by its field's name.
 
+The comparison also found that a quotient in `VALUES` kept the planner's cast to four places. A rewritten cell gets an alias, under which the cast was not looked for.
+
 **What remains.** The planner types an expression by Arrow's rule before this pass, so it still refuses a product of over 38 places in all. Two trials remain, which
 choose between text and a number and never a decimal's places: `mend/defaults.rs` for numbers in quotes, and `parse/readings.rs` for bound values. Taking them out
 would refuse queries that are right today, unless each place that wants text or an integer were listed.

@@ -59,7 +59,8 @@ pub(super) fn values(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if table.values.iter().all(|row| row.iter().zip(fields).all(is_settled)) {
         return Ok(Transformed::no(node));
     }
-    let as_written = |cell: &Expr| match cell {
+    // A rule that has changed a cell has put its former name around it.
+    let as_written = |cell: &Expr| match unaliased(cell) {
         Expr::Cast(it) if it.field.data_type().is_decimal() && type_of(&it.expr, &nothing).is_numeric() => {
             (*it.expr).clone()
         }

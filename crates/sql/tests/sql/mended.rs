@@ -14,6 +14,8 @@ async fn unsigned_and_signed_integers_together_are_integers() {
         ("SELECT unnest([u, n]) / 4 FROM t WHERE id = 'a'", "2 0"),
         ("SELECT x / 4 FROM (SELECT sum(u + 1) AS x FROM t WHERE id = 'a') q", "2"),
         ("SELECT x / 4 FROM (SELECT sum(CAST(u AS DECIMAL(20)) + 1) AS x FROM t WHERE id = 'a') q", "2.75"),
+        ("SELECT min(x) FROM (VALUES (2::numeric(3, 0) / 3), (5)) v (x)", "0.66666666666666666667"),
+        ("SELECT min(x) FROM (VALUES (2e-20::numeric), (0.5)) v (x)", "0.00000000000000000002"),
         ("SELECT x / 4 FROM (SELECT u AS x FROM t WHERE id = 'a' UNION ALL SELECT 7) ORDER BY 1", "1 2"),
         ("SELECT x - y FROM (SELECT u AS x, u AS y FROM t WHERE id = 'a' UNION ALL SELECT 0.5, 1) ORDER BY 1", "-0.5 0.0"),
         ("SELECT (SELECT max(id) FROM t WHERE n = q.k) FROM (SELECT u / 3 AS k FROM t WHERE id = 'a') q", "a"),
