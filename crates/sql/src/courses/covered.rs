@@ -148,7 +148,7 @@ fn all_true(name: &str, operand: Vec<Expr>, refuse: fn() -> Result<ArrayRef>) ->
 }
 
 /// `join` with only keys, if its condition does nothing but equate values of its two sides.
-fn by_keys(join: &Join) -> Option<Join> {
+pub(super) fn by_keys(join: &Join) -> Option<Join> {
     let key = |term: &Expr| {
         let Expr::BinaryExpr(equal) = term else { return None };
         let mut orders = [(&equal.left, &equal.right), (&equal.right, &equal.left)].into_iter();

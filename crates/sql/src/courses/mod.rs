@@ -29,6 +29,7 @@ mod piece;
 mod pieces;
 mod range;
 mod rewrite;
+mod states;
 mod timetable;
 mod trace;
 

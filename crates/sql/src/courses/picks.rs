@@ -184,7 +184,7 @@ fn always_holds(condition: &Expr, constants: Constants) -> bool {
 }
 
 /// Whether it has a value once its columns have.
-fn is_closed(expr: &Expr) -> bool {
+pub(super) fn is_closed(expr: &Expr) -> bool {
     !expr.contains_outer() && matches!(expr.exists(|part| Ok(subquery_of(part).is_some())), Ok(false))
 }
 
@@ -216,7 +216,7 @@ fn fixes(condition: &Expr, subject: &Expr, is_steady: &dyn Fn(&Expr) -> bool) ->
     })
 }
 
-fn bare(expr: &Expr) -> &Expr {
+pub(super) fn bare(expr: &Expr) -> &Expr {
     match unaliased(expr) {
         Expr::Cast(cast) => bare(&cast.expr),
         other => other,

@@ -21,6 +21,7 @@ use super::grid::{TimeKey, clock, finer, instant, replaced};
 use super::node::{Bridge, Role, Spec};
 use super::picks::{is_blanked_by_time, keeps_one_state, own_conditions};
 use super::range::{Bound, Opener, Range, filtered, names};
+use super::states::with_every_state;
 use super::timetable::Timetable;
 use super::trace::{Key, Rows, classify};
 use super::{Course, Rule, Want};
@@ -37,6 +38,8 @@ const NARROWEST: i64 = 1000;
 pub(crate) fn rewrite(plan: LogicalPlan, constants: Constants, reads_rollup: bool) -> Result<LogicalPlan> {
     let replace = &mut |node| match node {
         LogicalPlan::Aggregate(by) if by.aggr_expr.iter().any(|call| course_of(call).is_some()) => {
+            let time = Rewriter::new(&by, constants, reads_rollup)?.time;
+            let by = with_every_state(&by, &time, constants)?.unwrap_or(by);
             Rewriter::new(&by, constants, reads_rollup)?.plan(&by).map(Transformed::yes)
         }
         other => Ok(Transformed::no(other)),

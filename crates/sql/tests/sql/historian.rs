@@ -439,6 +439,31 @@ async fn a_state_may_be_filtered_only_if_another_passes_too() {
 }
 
 #[tokio::test]
+async fn a_point_that_a_condition_leaves_out_ends_a_state() {
+    let database = Database::new(PLANT);
+    for (calls, source, expected) in [
+        ("duration_in(state, 'run')", "m WHERE state <> 'stop' AND", "90.0"),
+        ("duration_in(state, 'run'), count(*)", "m WHERE state IN ('run', 'fault') AND", "90.0,1"),
+        ("duration_in(s, 'run')", "(SELECT id, time, state AS s FROM m WHERE state <> 'stop') WHERE", "90.0"),
+        (
+            "duration_in(m.state, 'run'), count(*)",
+            "m JOIN (VALUES ('run'), ('x')) r (s) ON state = s WHERE",
+            "90.0,1",
+        ),
+        (
+            "duration_in(n, 1)",
+            "m JOIN (VALUES ('run', 1), ('x', 2)) r (state, n) USING (state) WHERE",
+            "90.0",
+        ),
+        ("duration_in(kwh < 200, true)", "m WHERE kwh <> 100 AND", "40.0"),
+        ("duration_in(nullif(state, 'stop'), 'run')", "m WHERE", "240.0"),
+    ] {
+        let sql = format!("SELECT {calls} FROM {source} {RANGE} AND id = 'a'");
+        assert_eq!(rows(&database, &sql).await, [expected], "{sql}");
+    }
+}
+
+#[tokio::test]
 async fn a_condition_that_leaves_out_no_stretch_is_answered() {
     let database = two_days();
     for test in [
