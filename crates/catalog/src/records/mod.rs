@@ -185,20 +185,12 @@ registry! {
     93 SKIP_IDS        Event(SkipIds)          "promoting a standby" => Undo::Nothing;
     94 CLOSURE         Setting                 "a site that has given way" => Undo::Clearing("`windlass standby rejoin`");
     // Releases 0.8.0 and 0.8.1 end here.
-    95 NO_OWNER_WALS   Format                  "shards that list no WAL of an owner" => Undo::Waiting;
-    96 SIGNED_BATCHES  Format                  "batches that name their token" => Undo::Waiting;
-    97 SHARED_TYPES    Format                  "sharing a statement's description" => Undo::Waiting;
-    98 SETTLEMENT      Setting                 "figures that are kept for a final retention" => Undo::Waiting;
-    99 LITERAL_DROP    Format                  "a final drop by a field's literal name" => Undo::Waiting;
-    100 EXACT_MEANS    Format                  "rollups that keep a mean's remainder" => Undo::Nothing;
-    101 LASTING_MARKER Format                  "markers that outlast the undo window" => Undo::Waiting;
-    102 WHOLE_UNDELETE Format                  "an undelete that shows in one entry" => Undo::Waiting;
-    103 LINEAGES       Format                  "stranded rows that trace their fields" => Undo::Waiting;
-    104 RESERVED_104   Format                  "reserved" => Undo::Waiting;
-    105 WITHDRAWALS    Format                  "erasures that go ahead to a standby" => Undo::Waiting;
-    106 RESERVED_106   Format                  "reserved" => Undo::Waiting;
-    107 RESERVED_107   Format                  "reserved" => Undo::Waiting;
-    108 RESERVED_108   Format                  "reserved" => Undo::Waiting;
+    95 SIGNED_BATCHES  Format                  "batches that name their token" => Undo::Waiting;
+    96 SETTLEMENT      Setting                 "figures that are kept for a final retention" => Undo::Waiting;
+    97 EXACT_MEANS     Format                  "rollups that keep a mean's remainder" => Undo::Nothing;
+    98 LASTING_MARKER  Format                  "markers that outlast the undo window" => Undo::Waiting;
+    99 LINEAGES        Format                  "stranded rows that trace their fields" => Undo::Waiting;
+    100 WITHDRAWALS    Format                  "erasures that go ahead to a standby" => Undo::Waiting;
 }
 
 /// The ID of a named hold on the level.
@@ -357,7 +349,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = RESERVED_108.level();
+const FINISHED_LEVEL: Level = WITHDRAWALS.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {
