@@ -35,7 +35,7 @@ Each ran this release as the writer of an owner's WAL, or tested code for a live
 | `known/slow_reads_stop_writes_below_streams` | Open | `shard/src/write.rs` | Nothing |
 | `known/planned_move_from_unreachable_old_node_gives_504` | Open | `src/upgrade/last_verdicts.rs` | `known/planned_move_from_old_node_gives_504` |
 
-**What remains true of old buckets.** If the nodes of an earlier release crash below streams, and the store then loses one of the last eight objects of a WAL, [nothing can tell](open/known-last_wal_object_lost_below_streams.md): an ordinary
+**What remains true of old buckets.** If the nodes of an earlier release crash below streams, and the store then loses one of the last eight objects of a WAL, [nothing can tell](bugs/known-last_wal_object_lost_below_streams.md): an ordinary
 crash leaves the same bucket. Nor does such a bucket record how far a manifest had come, so an old copy or a lost folder is noticed only after the migration. Nodes that are stopped in good order leave no WAL to lose.
 
 ## Ports that changed more than a binary

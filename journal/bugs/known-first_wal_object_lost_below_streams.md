@@ -1,6 +1,6 @@
 # The loss of a WAL's first object passed for trimming
 
-Found by a second look at [an open bug](../open/known-last_wal_object_lost_below_streams.md). `tests/bugs/known/bug_first_wal_object_lost_below_streams.py` shows it.
+Found by a second look at [an open bug](known-last_wal_object_lost_below_streams.md). `tests/bugs/known/bug_first_wal_object_lost_below_streams.py` shows it.
 
 **How it showed.** After a migration, four of five rows showed, with 200.
 

@@ -102,7 +102,8 @@ async fn open(env: &Env, backup: Backup) -> Result<Arc<Session>> {
     let mut config =
         NodeConfig::new("restore".into(), String::new(), env!("CARGO_PKG_VERSION").into(), NODE_MEMORY);
     config.log.create = false;
-    config.cluster.migrate = true;
+    // The WALs are the backup's own.
+    (config.cluster.migrate, config.cluster.accept_loss) = (true, true);
     let node = Node::start(env, bucket, MemoryHub::default().network("restore"), config);
     let session = tokio::time::timeout(SHARDS_PATIENCE, node.joined()).await;
     Ok(session.context("cannot read the backup's catalog; windlass verify says what is damaged")??.clone())

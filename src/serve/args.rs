@@ -55,6 +55,10 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_MIGRATE")]
     pub migrate: bool,
 
+    /// Let --migrate replay the WALs of crashed nodes, though no backup has shown that the store still has their last rows
+    #[arg(long, env = "WINDLASS_MIGRATE_ACCEPT_LOSS")]
+    pub accept_loss: bool,
+
     /// Make an empty bucket a standby site of the cluster at these URLs. It needs that cluster's peer secret
     #[arg(long, env = "WINDLASS_STANDBY_OF", hide_env_values = true, value_name = "URLS", value_delimiter = ',', value_parser = crate::standby::discover::url)]
     pub standby_of: Vec<String>,

@@ -17,6 +17,8 @@ ARCHIVES = Path(__file__).resolve().parents[1] / "stored"
 backup = rig_of("backup")
 # So that an archive's past has not expired, however old the archive is.
 KEEP_THE_PAST = ("--undo-window", "100years")
+# Most archives are of a killed cluster, whose WALs are migrated only with this or a backup.
+ACCEPT_LOSS = "WINDLASS_MIGRATE_ACCEPT_LOSS"
 
 
 def unpack(name: str, folder: Path) -> dict[str, Any]:
@@ -37,6 +39,7 @@ def stored(name: str, gateway: Gateway | None = None, flush_interval: str = "1h"
         backup.kill(cluster)
         node.wipe()
         node.entry["env"].pop("WINDLASS_CLUSTER_ID", None)
+        node.entry["env"][ACCEPT_LOSS] = "true"
         bucket.delete(*bucket.keys())
         notes, objects = unpack(name, cluster.folder), cluster.folder / "objects"
         for path in filter(Path.is_file, objects.rglob("*")):

@@ -19,6 +19,7 @@ use crate::support::{BINARY, Fixture, minio, send};
 
 const ROOT: &str = env!("CARGO_MANIFEST_DIR");
 const ANSWERS: &str = "answers.json";
+const ACCEPT_LOSS: &str = "WINDLASS_MIGRATE_ACCEPT_LOSS";
 const START: i64 = 1_740_787_200;
 
 #[derive(Serialize, Deserialize)]
@@ -79,7 +80,7 @@ async fn without_a_bucket() -> Fixture {
     cluster
 }
 
-/// Its node is down, and its bucket is that of an archive.
+/// Its node is down, and its bucket is that of an archive, whose WALs it takes as they are.
 async fn with_bucket(name: &str) -> (Fixture, Notes) {
     let ((dir, notes), cluster) = (unpack(name), without_a_bucket().await);
     let (objects, bucket) = (dir.path().join("objects"), bucket_of(&cluster));
@@ -87,6 +88,7 @@ async fn with_bucket(name: &str) -> (Fixture, Notes) {
         let key = file.strip_prefix(&objects).unwrap().to_str().unwrap();
         bucket.put(key, std::fs::read(&file).unwrap().into()).await.unwrap();
     }
+    cluster.edit("node1", |node| _ = node.env.insert(ACCEPT_LOSS.into(), "true".into())).unwrap();
     (cluster, notes)
 }
 

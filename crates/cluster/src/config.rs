@@ -12,6 +12,8 @@ pub struct ClusterConfig {
     pub soak: Duration,
     /// Whether it may raise a stopped cluster to the oldest level at which it runs, which ends the way back to older releases.
     pub migrate: bool,
+    /// Whether a migration may replay old WALs that no backup has shown to be whole.
+    pub accept_loss: bool,
     /// How long a drop or a shortened retention that this node is asked for can be undone.
     pub undo_window: Duration,
     /// A shard that takes fewer points a second than this is never split.
@@ -34,6 +36,7 @@ impl Default for ClusterConfig {
             failure_timeout: Duration::from_millis(1200),
             soak: Duration::from_secs(3600),
             migrate: false,
+            accept_loss: false,
             undo_window: Duration::from_secs(24 * 3600),
             split_above: 250_000,
             heir_above: 20_000,

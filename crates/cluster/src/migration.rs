@@ -73,6 +73,11 @@ impl Membership {
 
 const MIGRATE: &str = "stop every node and start this release with --migrate";
 
+const UNVOUCHED: &str = "the old nodes may have left rows in their WALs alone, and if the store has lost a WAL's last objects, \
+    only a backup can tell. Run `windlass repair --backup` with the first backup since the nodes stopped, and start again. \
+    Or add --accept-loss (WINDLASS_MIGRATE_ACCEPT_LOSS=true) to replay the WALs as they are, and compare the last rows \
+    with their source";
+
 /// What keeps this release out of a cluster that is not migrated, and the step that ends it while the cluster runs.
 fn obstacle(catalog: &Catalog, low_store: Option<u16>) -> Option<(String, String)> {
     let (release, oldest) = OLDEST_RELEASE;
@@ -124,6 +129,13 @@ pub(crate) async fn check(env: &Env, node: &Membership, log: &Log) -> Result<boo
             Sign::Stopped => {
                 let surveyed = std::mem::replace(&mut catalog, log.fresh().await?);
                 if catalog.members().all(|member| surveyed.member(member.incarnation).is_some()) {
+                    let files = Files { env, bucket: &node.bucket, cluster: catalog.cluster() };
+                    if catalog.committed_level() < OLDEST_RELEASE.1
+                        && !node.config.accept_loss
+                        && unless_damaged(Box::pin(windlass_repair::has_unvouched_wals(files)).await)?
+                    {
+                        return refuse(UNVOUCHED.into());
+                    }
                     if low_store.is_some()
                         && let Err(objection) =
                             store_level::raise(&node.bucket).await.map_err(LogError::from)?
@@ -131,7 +143,7 @@ pub(crate) async fn check(env: &Env, node: &Membership, log: &Log) -> Result<boo
                         return refuse(format!("{why}, and cannot raise it: {objection}"));
                     }
                     if catalog.committed_level() < SEGMENT_STORE.level() {
-                        mark_losses(Files { env, bucket: &node.bucket, cluster: catalog.cluster() }).await?;
+                        unless_damaged(Box::pin(windlass_repair::mark_lost_wal_objects(files)).await)?;
                     }
                     break true;
                 }
@@ -161,19 +173,17 @@ pub(crate) async fn check_again(log: &Log) -> Result<(), CommitError> {
     }
 }
 
-async fn mark_losses(files: Files<'_>) -> Result<(), LogError> {
-    match Box::pin(windlass_repair::mark_lost_wal_objects(files)).await {
-        Ok(false) => {}
-        Ok(true) => tracing::warn!(
-            "the old nodes left rows in their WALs, which are replayed; if the store has lost one of a WAL's last eight \
-             objects, nothing can tell, so compare the last rows with their source"
-        ),
-        Err(Error::Log(error @ LogError::Unavailable(_))) => return Err(error),
+/// Damage that keeps the WALs from being checked shows again where they are replayed, and must not hold up the other shards.
+fn unless_damaged<T: Default>(checked: Result<T, Error>) -> Result<T, LogError> {
+    match checked {
+        Ok(found) => Ok(found),
+        Err(Error::Log(error @ LogError::Unavailable(_))) => Err(error),
+        Err(Error::Store(error)) => Err(error.into()),
         Err(error) => {
-            tracing::warn!(%error, "cannot check that the old nodes' WALs have their first objects")
+            tracing::warn!(%error, "cannot check that the old nodes' WALs are whole");
+            Ok(T::default())
         }
     }
-    Ok(())
 }
 
 /// What goes into the entry of a join, after the join itself.

@@ -1,5 +1,6 @@
 //! Checking the WALs that owners wrote before there were streams, by the rule of the replay.
 
+pub(crate) mod ends;
 pub(crate) mod front;
 
 use std::collections::BTreeMap;

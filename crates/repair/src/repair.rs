@@ -112,6 +112,9 @@ impl Repair<'_> {
                 unknown
                     .iter()
                     .for_each(|(finding, outcome)| tell(&finding.damage.key, Some(finding), outcome));
+                if let Some(copies) = copies.as_ref().filter(|it| it.is_of_same_history()) {
+                    logs::ends::vouch_by(&census, copies.bucket()).await?;
+                }
                 return Ok(report);
             }
             census.refresh().await?;

@@ -9,7 +9,7 @@ use windlass_stream::slot::landmark::Landmark;
 use super::census::Census;
 use super::slots::known_end;
 
-/// Names in `bucket` the last entry and the last slots of `backup`. Call this before the restore `name` opens it to nodes.
+/// Names in `bucket` the last entry, the last slots and the WALs of `backup`. Call this before the restore `name` opens it to nodes.
 pub async fn mark_ends(env: &Env, backup: &Bucket, bucket: &Bucket, name: &str) -> Result<(), Error> {
     let census = Census::take(env, backup).await?;
     if census.is_behind {
@@ -21,5 +21,6 @@ pub async fn mark_ends(env: &Env, backup: &Bucket, bucket: &Bucket, name: &str) 
         let landmark = Landmark::new(catalog, known_end(&census, stream).await?);
         landmark.put(&landmarks, (stream.id, stream.current().number)).await?;
     }
+    super::logs::ends::vouch(&census, &landmarks).await?;
     Ok(landmarks.put(LAST_ORDER, &catalog.sequence()).await?)
 }

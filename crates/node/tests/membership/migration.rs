@@ -20,7 +20,7 @@ use crate::fleet::{Fleet, seconds};
 const OLD_LEVEL: Level = Level(32);
 
 fn migrating(config: &mut NodeConfig) {
-    config.cluster.migrate = true;
+    (config.cluster.migrate, config.cluster.accept_loss) = (true, true);
 }
 
 /// A member of an old release, as far as others can tell: it has a log, answers probes and writes the heartbeat.

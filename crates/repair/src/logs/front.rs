@@ -42,9 +42,9 @@ pub(super) async fn kept_from(
 }
 
 /// Puts an empty object in the place of each such loss, at which a replay stops. Call this before a migration, whose
-/// flushes destroy the proof. Returns whether any WAL has unflushed rows.
-pub async fn mark_lost_wal_objects(files: Files<'_>) -> Result<bool, Error> {
-    let (census, mut has_rows) = (Census::take_for_start(files.env, files.bucket).await?, false);
+/// flushes destroy the proof.
+pub async fn mark_lost_wal_objects(files: Files<'_>) -> Result<(), Error> {
+    let census = Census::take_for_start(files.env, files.bucket).await?;
     for (incarnation, logs) in super::by_wal(&census) {
         let from = logs.iter().map(|(_, log)| log.from).min().unwrap_or(Slot::FIRST);
         let listed = Survey::new(files.bucket.clone()).slots(incarnation, from).await?;
@@ -52,7 +52,6 @@ pub async fn mark_lost_wal_objects(files: Files<'_>) -> Result<bool, Error> {
         for slot in kept_from(&census, (incarnation, &logs), first).await?.0..first.0 {
             files.bucket.create(&wal_key(incarnation, Slot(slot)), Bytes::new()).await?;
         }
-        has_rows = true;
     }
-    Ok(has_rows)
+    Ok(())
 }
