@@ -30,6 +30,7 @@ mod forgotten;
 mod format_tests;
 mod graft;
 mod keep;
+mod landmark;
 mod meter;
 mod metrics;
 mod migrate;

@@ -45,6 +45,7 @@ async fn take_over(owner: Arc<Owner>, tenure: Arc<Tenure>, migration: Arc<Migrat
     tenure.advance(Phase::Serving);
     owner.metrics.takeover_seconds.observe(tenure.began.elapsed().as_secs_f64());
     tenure.env.spawn(flush::run(owner.clone(), tenure.clone()));
+    tenure.env.spawn(crate::landmark::run(owner.clone(), tenure.clone()));
     tenure.env.spawn(crate::stream::run(owner.clone(), tenure.clone()));
     Ok(())
 }

@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use windlass_base::{Epoch, ShardId, insist};
 use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::Shard;
+use windlass_catalog::records::LASTING_MARKER;
 use windlass_files::erase::erasures;
 use windlass_files::layout::manifest_key;
 use windlass_files::manifests::Stored;
@@ -165,8 +166,9 @@ impl Tenure {
         edit: Edit,
         also: impl FnOnce(&mut Contents),
     ) -> Result<bool, Fenced> {
-        let mut stored = self.manifest.lock().await;
-        let stored = stored.as_mut().expect("only a claimed manifest is changed");
+        let mut held = self.manifest.lock().await;
+        let stored = held.as_mut().expect("only a claimed manifest is changed");
+        let before = stored.manifest.contents();
         loop {
             let mut next = stored.manifest.clone();
             // A repair may have put back a manifest of the first form.
@@ -186,14 +188,30 @@ impl Tenure {
                 None => self.read_again(owner, stored).await?,
             }
         }
-        let mut contents = self.contents.lock();
-        contents.show(owner, &self.shard, &stored.manifest);
-        also(&mut contents);
+        {
+            let mut contents = self.contents.lock();
+            contents.show(owner, &self.shard, &stored.manifest);
+            also(&mut contents);
+        }
+        // The catalog notes the flushes.
+        let is_flush = matches!(edit, Edit::Flush { .. } | Edit::Replayed { .. });
+        if !is_flush && stored.manifest.contents() != before {
+            let manifest = stored.manifest.clone();
+            drop(held);
+            Box::pin(crate::landmark::put(owner, self, &manifest)).await;
+        }
         Ok(true)
     }
 
-    /// Keeps the manifest as a version, by which an old copy from before it is known.
+    pub async fn manifest(&self) -> Manifest {
+        self.manifest.lock().await.as_ref().expect("only a claimed manifest is read").manifest.clone()
+    }
+
+    /// Below the level of landmarks, keeps the manifest as a version, by which an old copy from before it is known.
     pub async fn keep_version(&self, owner: &Owner) -> Result<(), Fenced> {
+        if owner.log.current().level() >= LASTING_MARKER.level() {
+            return Ok(());
+        }
         let stored = self.manifest.lock().await;
         let stored = stored.as_ref().expect("only a claimed manifest is kept");
         Box::pin(crate::keep::version(owner, self, &stored.manifest, &Edit::Touch)).await
@@ -213,6 +231,7 @@ impl Tenure {
         let Some(stored) = stored.as_mut().filter(is_other) else { return Ok(()) };
         self.read_again(owner, stored).await?;
         self.contents.lock().show(owner, &self.shard, &stored.manifest);
+        Box::pin(crate::landmark::put(owner, self, &stored.manifest)).await;
         Ok(())
     }
 
