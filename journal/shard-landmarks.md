@@ -22,7 +22,7 @@ The landmark has the manifest's claim, its counter and the hash of its parts. A 
 
 - **The claim comes first,** since a repair starts the counter anew. The next claim has a later epoch, so an owner's put is never held back by a higher counter.
 - **The parts count,** since every takeover raises the claim. Without them, no backup from before a restart could mend a lost manifest.
-- **A repair that rebuilds a manifest deletes the landmark afterwards.** If it dies in between, the manifest still counts as damaged, and the next run mends it. One that gives up
+- **A repair that puts a manifest deletes the landmark afterwards.** At first it kept it for a backup's copy, but that gets a new counter too, and two tests of the repair found it condemned. If it dies in between, the manifest still counts as damaged, and the next run mends it. One that gives up
   the log's end deletes them all, since epochs and IDs are then given out again.
 - **It counts only within an era:** the last lowering and the site's term. So a lowering has nothing to undo, and whatever 0.8.1's repair does meanwhile is not condemned after the next raise.
 - **It is put after each claim and each raise too.** That closes the moment between a manifest and its landmark, and notes the manifests of earlier releases.

@@ -11,7 +11,7 @@ Nothing here was timed. The options were weighed by reading, and by the tests.
 |---|---|
 | Keep the loops, and put a queue with priorities behind the lock | It orders the waiters, but leaves the tasks and their timers, and nothing can be tested without I/O |
 | One loop for each shard | Simple, but an idle shard keeps a task, and the node's pace has no home |
-| **A pure agenda for each shard, and one executor for the node** | Built. A shard has two lasting tasks, for its stream and its flushes |
+| **A pure agenda for each shard, and one executor for the node** | Built. A shard has two lasting tasks, for its stream and its flushes. A third only waits to put [its landmark](shard-landmarks.md) after a raise |
 | The executor also hands out the turns, by priority over all shards | Not built. An erasure cannot tell that it needs a turn until it has read, and the work on the past takes the same turns. Shards so get them in the order in which they ask |
 
 A job is cut into steps that change the manifest once. The lock is gone: the agenda names one such step at a time, and a purge or

@@ -306,9 +306,8 @@ impl Repair<'_> {
         };
         // If a rival comes first, it is an owner that has the manifest in memory.
         give_up::put_manifest(census, shard.database, found.map(|it| it.version), manifest).await?;
-        if !matches!(outcome, Outcome::FromBackup) {
-            census.manifests(shard.database).forget_landmark(id).await?;
-        }
+        // Its counter starts anew, so it would pass for an old copy.
+        census.manifests(shard.database).forget_landmark(id).await?;
         Ok(outcome)
     }
 }

@@ -4,8 +4,8 @@ Kind: loss
 Promise: O32, "An old copy of a manifest counts as damage"; P7, for the way there and back
 Takes: a store that puts back a copy of one object, for a shard that has not changed since the roll
 Shows: always
-Trigger: The previous release deletes rows and brings them back, and its kept manifests expire. The cluster is rolled and raised, lowered and rolled back,
-    where it rewrites the shard, and is rolled and raised again. The manifest is then replaced by its copy from before the undelete. In the control it stays.
+Trigger: A cluster is rolled and raised, lowered and rolled back. The previous release deletes rows, brings them back and verifies the bucket.
+    It is rolled and raised again, and its kept manifests go. The manifest is then replaced by its copy from before the undelete. In the control it stays.
 Cause: Only the kept manifests gave such a copy away.
 Siblings: bug_old_manifest_from_before_an_undelete_outlasts_undo_window.py
 """
@@ -16,7 +16,7 @@ from pathlib import Path
 
 from cluster import product, up
 from finding import CONTROL, conclude
-from rig import await_retirement, command, count, flush, listed, main_bucket, must, need, put_rows, start_on_empty_folders, starts, stop, until
+from rig import await_retirement, command, count, flush, listed, main_bucket, must, need, put_rows, start_on_empty_folders, starts, stop
 
 OLD = os.environ["WINDLASS_PREVIOUS_BINARY"]
 FLAGS = ("--nodes", "1", "--store-nodes", "1", "--", "--memory", "2GiB", "--grace", "0s", "--flush-interval", "1s", "--undo-window", "20s")
@@ -27,6 +27,7 @@ with up(*FLAGS, binary=Path(OLD)) as cluster:
     def run(binary: str | Path) -> None:
         stop(cluster)
         node.entry["argv"][0] = str(binary)
+        cluster.binary = Path(binary)
         need(starts(cluster), f"a start of {binary}")
 
     def roll_and_raise() -> None:
@@ -46,14 +47,15 @@ with up(*FLAGS, binary=Path(OLD)) as cluster:
     old = bucket.copies(bucket.manifests())
     must(cluster, "undelete", "--db", "plant", "t")
     time.sleep(2)
-    put_rows(cluster, "other", 0, 1)
-    need(until(lambda: not bucket.keys("past/1/version/"), 120), "the end of the undo window")
+    must(cluster, "verify")
     roll_and_raise()
     need(count(cluster, "plant") == 100, "all rows")
     stop(cluster)
     if not CONTROL:
         bucket.put_back(old)
     verified = command(cluster, "verify").returncode
+    # As at the end of the undo window.
+    bucket.delete(*bucket.keys("past/1/version/"))
     start_on_empty_folders(cluster)
     rows = count(cluster, "plant", seconds=5)
     need(not CONTROL or rows == 100 and not verified, "the control's rows")
