@@ -232,7 +232,9 @@ async fn the_store_of_every_release_opens_whole() {
         let recorded = std::fs::read(dir.path().join(ANSWERS)).unwrap();
         let recorded: Vec<Recorded> = serde_json::from_slice(&recorded).unwrap();
 
-        let options = Options { dir: Some(dir.path().into()), ..one_node() };
+        // Its node was killed with rows in its WAL.
+        let mut options = Options { dir: Some(dir.path().into()), ..one_node() };
+        options.serve_flags.push("--accept-loss".into());
         assert_whole(&Fixture::with(options).await, &recorded, &version).await;
     }
 }
