@@ -167,6 +167,8 @@ impl Lifecycle {
     /// Answers queries as a standby's node in `scope`, and returns why that ended.
     async fn stand_by(&mut self, scope: &Env, mirror: Arc<Mirror>) -> Ended {
         self.config.log.cluster = Some(mirror.cluster());
+        // They are of a history that has ended, and no erasure would reach them.
+        self.config.shards.streams.spares.iter().for_each(|spares| spares.discard_left());
         let serve = async {
             let log = loop {
                 match mirror.log().await.map_err(Ended::from) {
