@@ -79,6 +79,9 @@ pub trait Host: Send + Sync {
 
     fn check_operator(&self) -> Outcome<()>;
 
+    /// Called before the first statement of a request that does more than read. Fails if its client may have given up.
+    async fn check_awaited(&self) -> Outcome<()>;
+
     /// As of now.
     async fn catalog(&self) -> Outcome<Arc<Catalog>>;
 

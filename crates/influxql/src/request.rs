@@ -58,6 +58,9 @@ impl InfluxQl {
             is_post.then_some(()).ok_or_else(|| invalid("a statement that can erase data needs POST"))?;
             host.check_operator()?;
         }
+        if !statements.iter().all(only_reads) {
+            host.check_awaited().await?;
+        }
         let named = named_by(&statements, given.db.as_deref().unwrap_or(""), given.rp.as_deref());
         let (epoch, statements) =
             (given.epoch.as_deref().unwrap_or("").parse()?, statements.into_iter().enumerate());
@@ -78,6 +81,14 @@ impl InfluxQl {
             Ok(Some((Bytes::from(std::mem::take(&mut answer.text)), (!is_done).then_some(answer))))
         });
         Ok(Body::Stream(stream::iter([Ok(head)]).chain(rest).boxed()))
+    }
+}
+
+fn only_reads(statement: &Statement) -> bool {
+    match statement {
+        Statement::Read(Read::Select(select)) => select.into.is_none(),
+        Statement::Read(_) => true,
+        Statement::Erase(_) | Statement::Manage(_) => false,
     }
 }
 

@@ -13,7 +13,7 @@ use tower::ServiceExt;
 use windlass_door::Meter;
 
 use super::write::Api;
-use super::{query, write};
+use super::{legacy, query, write};
 use crate::Server;
 use crate::body::Sent;
 use crate::listener::Exchange;
@@ -26,13 +26,13 @@ impl Routes {
         Self(Arc::new((server.clone(), super::router(server))))
     }
 
-    /// Whether a request can undo nothing that its client has sent since. A write sees to that itself, and SQL says if it
-    /// turns out to be a change.
+    /// Whether a request can undo nothing that its client has sent since. A write sees to that itself, and a statement says if
+    /// it turns out to be a change.
     pub fn is_harmless(request: &Request<Incoming>) -> bool {
         let path = request.uri().path();
         Api::at(path).is_some()
-            || [query::PATH, query::INFLUXQL_PATH].contains(&path)
-            || request.method() == Method::GET && path != "/query"
+            || [query::PATH, query::INFLUXQL_PATH, legacy::PATH].contains(&path)
+            || request.method() == Method::GET
     }
 
     pub fn answer(
@@ -53,6 +53,9 @@ impl Routes {
                 head.extensions.insert(exchange.connection.client);
                 let is_sql =
                     head.uri.path() == query::PATH && matches!(head.method, Method::GET | Method::POST);
+                if head.uri.path() == legacy::PATH {
+                    head.extensions.insert(exchange.connection.clone());
+                }
                 let request = Request::from_parts(head, Body::new(body));
                 if is_sql {
                     meter.run(Box::pin(query::sql(server.clone(), request, &exchange.connection))).await

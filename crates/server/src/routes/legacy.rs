@@ -27,6 +27,9 @@ use super::configure::{create, retention};
 use super::input::{form, parameters, small_body};
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
+use crate::listener::Connection;
+
+pub(super) const PATH: &str = "/query";
 
 /// Long enough for a writer to fail over.
 const FENCE_PATIENCE: Duration = Duration::from_secs(10);
@@ -34,17 +37,24 @@ const FENCE_PATIENCE: Duration = Duration::from_secs(10);
 pub(super) async fn query(
     State(server): Shared,
     Extension(caller): Extension<Caller>,
+    Extension(connection): Extension<Arc<Connection>>,
     request: Request,
 ) -> Response {
     let (started, address) = (Instant::now(), request.extensions().get().copied());
-    let response = answer(&server, Reading { door: server.door.clone(), caller, address }, request)
-        .await
-        .into_response();
+    let response =
+        answer(&server, Reading { door: server.door.clone(), caller, address }, connection, request)
+            .await
+            .into_response();
     server.door.traffic.answered(Kind::Query, response.status(), started.elapsed());
     response
 }
 
-async fn answer(server: &Arc<Server>, reading: Reading, request: Request) -> ApiResult {
+async fn answer(
+    server: &Arc<Server>,
+    reading: Reading,
+    connection: Arc<Connection>,
+    request: Request,
+) -> ApiResult {
     let (mut given, is_post) = (parameters::<Parameters>(request.uri())?, request.method() == Method::POST);
     let content_type = request.headers().get(header::CONTENT_TYPE);
     if content_type.is_some_and(|kind| kind.as_bytes().starts_with(b"application/x-www-form-urlencoded")) {
@@ -54,6 +64,7 @@ async fn answer(server: &Arc<Server>, reading: Reading, request: Request) -> Api
     let host = Arc::new(Managing {
         server: server.clone(),
         reading: reading.for_statement(),
+        connection,
         nonce: Mutex::default(),
     });
     let body = influxql.json(host, given, is_post).await.map_err(|Failure { status, message }| {
@@ -83,6 +94,7 @@ async fn offer_of_undo(session: &Session, changes: &[Change]) -> ApiResult<Optio
 struct Managing {
     server: Arc<Server>,
     reading: Reading,
+    connection: Arc<Connection>,
     /// That of the last deletes, until their statement has been noted.
     nonce: Mutex<Option<u64>>,
 }
@@ -106,6 +118,10 @@ impl Host for Managing {
 
     fn check_operator(&self) -> Outcome<()> {
         self.reading.caller.check_operator().map_err(failure)
+    }
+
+    async fn check_awaited(&self) -> Outcome<()> {
+        super::query::check_awaited(&self.connection).await.map_err(failure)
     }
 
     async fn catalog(&self) -> Outcome<Arc<Catalog>> {

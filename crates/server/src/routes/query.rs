@@ -92,11 +92,10 @@ async fn answer(
                         "the format lp cannot hold the count that this statement gives",
                     ));
                 }
-                true if connection.is_abandoned_change().await => {
-                    let why = "the client has closed the connection, so nothing was changed";
-                    return Err(windlass_door::Error::unavailable(why).into());
+                true => {
+                    check_awaited(connection).await?;
+                    Box::pin(reading.execute(request).await?.into_answer().encode(format)).await?
                 }
-                true => Box::pin(reading.execute(request).await?.into_answer().encode(format)).await?,
                 false => reading.respond(request, format_name).await?,
             }
         }
@@ -107,6 +106,15 @@ async fn answer(
         }
     };
     Ok(respond(format.content_type(), body))
+}
+
+/// Call this once a request has turned out to be a change.
+pub(super) async fn check_awaited(connection: &Connection) -> ApiResult<()> {
+    if connection.is_abandoned_change().await {
+        let why = "the client has closed the connection, so nothing was changed";
+        return Err(windlass_door::Error::unavailable(why).into());
+    }
+    Ok(())
 }
 
 pub(super) fn respond(content_type: &'static str, body: windlass_sql::Body) -> Response {
