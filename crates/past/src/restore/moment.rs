@@ -51,9 +51,10 @@ pub(super) async fn at(keeper: &Keeper, name: &str, time: i64) -> Result<(Arc<Ca
         with_uncut_writes(keeper, then.clone(), database, (cut, &lull), time).await?;
     Box::pin(check_for_late_orders(keeper, &state, name, (cut, &lull))).await?;
     if !is_whole {
-        Box::pin(delays::check_slots(keeper, &then, database, (below.sequence, &lull), time)).await?;
         let lacks_rows = has_rows(keeper, &then, database, below.sequence..lull.next.sequence);
         Box::pin(check_for_late_cut(keeper, (cut, &lull), time, lacks_rows)).await?;
+        // In this order, since a note may be of another database's rows, and so offer an earlier time.
+        Box::pin(delays::check_slots(keeper, &then, database, (below.sequence, &lull), time)).await?;
     }
     Ok((state, below))
 }
