@@ -37,3 +37,11 @@ That is about 0.3 ms of one core for each MiB of slots, or 3% of a core for 100 
 ## What is left
 
 A peer may seal the stream over the lost slot before its writer is back. A spare may not outlast a reboot, and a node without a folder keeps none.
+
+## A spare has a false date
+
+`past/restore_lacks_slot_that_was_put_back` failed once spares were in. A dead writer's last slot is dated by the store, and a spare gets the time of the restart. A restore to a time in the outage then took the
+dead writer for living, and gave 1 of 3 rows. It needs no lost slot: a put that was in flight at the crash is put back too.
+
+A landmark now names the first spare of each stream that was put back, and such a slot counts as undated, so that restore gets 409. It is put before the slot. A note in the catalog would have come only
+after the node had joined, by when a peer may have sealed the stream and dated the slot. The cost is one get at each seal, beside no request. The spare's own date would spare the refusal, but it is by one node's clock.

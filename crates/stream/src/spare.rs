@@ -13,8 +13,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::timeout;
 use windlass_base::StreamId;
-use windlass_blob::{Bucket, Created, StoreError};
+use windlass_blob::{Bucket, Created, LANDMARKS, StoreError};
 use windlass_catalog::Catalog;
+use windlass_log::landmark::Landmarks;
 
 use crate::slot::{Head, SlotId};
 use crate::succession::is_open;
@@ -68,6 +69,7 @@ pub async fn put_back(
     mut spares: Vec<(SlotId, Bytes)>,
 ) -> Result<(), StoreError> {
     spares.sort_by_key(|(id, _)| id.slot);
+    let landmarks = Landmarks::new(bucket, catalog.cluster());
     for (id, object) in spares {
         let is_needed = is_open(catalog, (id.stream, id.generation))
             && catalog.closure().is_none()
@@ -80,7 +82,13 @@ pub async fn put_back(
                 .is_ok_and(|head| head.own.places().all(|(part, place)| part.rows_in(&object, place).is_ok()))
         };
         if is_needed && is_whole() && id.is_denied(bucket).await? {
-            match bucket.create(&id.key(), object).await {
+            let put = async {
+                // First, since any node may date the slot as soon as it is there.
+                let is_marked = |(generation, _): (u64, u64)| generation == id.generation;
+                landmarks.raise(&undated_key(id.stream), &(id.generation, id.slot), is_marked).await?;
+                bucket.create(&id.key(), object).await
+            };
+            match put.await {
                 Ok(Created::Won(_)) => {
                     tracing::warn!(key = id.key(), "put a slot that the store lacked from its spare")
                 }
@@ -92,4 +100,15 @@ pub async fn put_back(
         }
     }
     Ok(())
+}
+
+/// Whether the slot may be a spare that was put back, so that the store's date of it is not when it was written.
+pub async fn is_undated(landmarks: &Landmarks, id: SlotId) -> Result<bool, StoreError> {
+    let first: Option<(u64, u64)> = landmarks.get(&undated_key(id.stream)).await?;
+    Ok(first.is_some_and(|(generation, slot)| generation == id.generation && slot <= id.slot))
+}
+
+/// Names the generation and the first slot of a stream's last spares that were put back.
+fn undated_key(stream: StreamId) -> String {
+    format!("{LANDMARKS}undated-{stream}")
 }

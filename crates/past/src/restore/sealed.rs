@@ -7,7 +7,9 @@ use std::sync::Arc;
 use windlass_base::insist;
 use windlass_catalog::{Catalog, LastWrite, Stream};
 use windlass_files::Error;
+use windlass_log::landmark::Landmarks;
 use windlass_stream::slot::{Head, SlotId};
+use windlass_stream::spare::is_undated;
 
 use crate::Keeper;
 
@@ -58,6 +60,7 @@ pub(super) async fn unnoted(
             && let id = (SlotId { stream: stream.id, generation, slot })
             && let Some(object) = keeper.bucket.get(&id.key()).await?
             && let Ok(head) = Head::decode(keeper.cluster, id, &object.body)
+            && !is_undated(&Landmarks::new(&keeper.bucket, keeper.cluster), id).await?
         {
             let (time, vague) = (keeper.clock.of_the_store(object.modified), object.modified % SECOND == 0);
             last.slot = Some((head.own.stamp, [time, time.saturating_add(if vague { SECOND } else { 0 })]));
