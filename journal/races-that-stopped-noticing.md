@@ -1,6 +1,6 @@
-# Two races that stopped noticing their rules
+# Three races that stopped noticing their rules
 
-`remove_rules.py` found both. Neither rule had become redundant: each race had ceased to reach it.
+`remove_rules.py` found all three. No rule had become redundant: each race had ceased to reach it.
 
 ## The tail is read before rows are destroyed
 
@@ -17,3 +17,9 @@ The race now lets that call pass first, holds later ones, and asserts that the o
 
 The race let the first claimant finish its replay. A takeover now ends with those rows in segments and no WAL listed, so the second claimant had nothing to replay.
 The race now also kills the first claimant between its claim and its replay.
+
+## An inherited segment stays until every heir lets go
+
+With the default undo window, a segment that is given up too soon is only marked, and stays for a day. The race noticed by a side effect: a takeover found markers
+for segments that the slow heir still listed, and refused its manifest as an old copy. Since owners put landmarks, a shard that has one is judged by it alone, and
+markers are not consulted. The race now has no undo window, so without the rule the segment is really deleted, and a query misses it in 5 of 5 schedules.

@@ -187,6 +187,8 @@ fn a_split_seals_the_parent() {
 fn an_inherited_segment_stays_until_every_heir_lets_go() {
     for (quick, slow) in [(A, B), (B, A)] {
         play(async |sim| {
+            // The past would keep a segment for a day after it was given up too soon.
+            sim.config.lock().cluster.undo_window = Duration::ZERO;
             let it = flush_thrice(sim, Duration::ZERO).await;
             let compactions = it.world.trap(slow, Before, Step::Put, "-0");
             split(&it, [A, B]).await;
