@@ -1,6 +1,6 @@
-# Three races that stopped noticing their rules
+# Four races that stopped noticing their rules
 
-`remove_rules.py` found all three. No rule had become redundant: each race had ceased to reach it.
+`remove_rules.py` found all four. No rule had become redundant: each race had ceased to reach it.
 
 ## The tail is read before rows are destroyed
 
@@ -23,3 +23,5 @@ The race now also kills the first claimant between its claim and its replay.
 With the default undo window, a segment that is given up too soon is only marked, and stays for a day. The race noticed by a side effect: a takeover found markers
 for segments that the slow heir still listed, and refused its manifest as an old copy. Since owners put landmarks, a shard that has one is judged by it alone, and
 markers are not consulted. The race now has no undo window, so without the rule the segment is really deleted, and a query misses it in 5 of 5 schedules.
+
+"A split seals the parent" had noticed by the same side effect, and has no undo window now either.

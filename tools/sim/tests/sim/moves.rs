@@ -159,6 +159,8 @@ async fn compact(it: &Stage, node: NodeId) {
 #[test]
 fn a_split_seals_the_parent() {
     play(async |sim| {
+        // The past would keep a segment for a day after it was given up too soon.
+        sim.config.lock().cluster.undo_window = Duration::ZERO;
         let it = flush_thrice(sim, Duration::ZERO).await;
         let swap = it.world.trap(A, Before, Step::Put, "manifest");
         let compactions =
