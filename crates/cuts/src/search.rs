@@ -9,8 +9,9 @@ use std::pin::pin;
 
 use futures::TryStreamExt;
 use windlass_base::Sequence;
-use windlass_catalog::records::DESCENT;
-use windlass_catalog::{Catalog, Cut, Entry, Records};
+use windlass_catalog::records::{CUTS, DESCENT};
+use windlass_catalog::wire::Wire;
+use windlass_catalog::{Catalog, Cut, Descent, Entry, Records};
 use windlass_log::stored::{entry_key, read_entries, read_one};
 
 use crate::{Past, PastError};
@@ -133,9 +134,7 @@ impl Past<'_> {
             if is_dated && made.saturating_add(PROMPT) < time {
                 overdue = Some((overdue.map_or(made, |(since, _)| since), sequence));
             }
-            if made.saturating_add(PROMPT) < time
-                && Records::new(&entry.records).flatten().any(|it| it.id == DESCENT)
-            {
+            if made.saturating_add(PROMPT) < time && stops_cuts(&entry) {
                 return Err(PastError::Unproved("the level was being lowered, and no cut was made"));
             }
         };
@@ -197,4 +196,10 @@ impl Past<'_> {
         }
         Ok(None)
     }
+}
+
+/// Whether it orders a lowering to a level without cuts, as 0.8.1 can. They go on through any other.
+fn stops_cuts(entry: &Entry) -> bool {
+    let mut orders = Records::new(&entry.records).flatten().filter(|it| it.id == DESCENT);
+    orders.any(|it| Descent::decode(it.body).is_ok_and(|order| order.to < CUTS.level()))
 }
