@@ -44,7 +44,7 @@ def listed(file: str) -> set[str]:
 
 def check_lists(scripts: list[Path]) -> None:
     """The known issues link to the script of each open bug, and to no other. The README has the worst kinds."""
-    if unknown := (listed("open.txt") | listed("heavy.txt")) - set(map(name_of, scripts)):
+    if unknown := (listed("open.txt") | listed("heavy.txt") | listed("slow.txt")) - set(map(name_of, scripts)):
         sys.exit(f"there is no script for {sorted(unknown)}")
     if odd := [name_of(it) for it in scripts if kind_of(it) not in KINDS]:
         sys.exit(f"these are of no known kind: {odd}")
@@ -120,6 +120,7 @@ def main() -> None:
     scripts = [it for it in scripts if not args.words or any(word in name_of(it) for word in args.words)]
     scripts = [it for it in scripts if not args.kind or kind_of(it) in args.kind.split(",")]
     scripts = [it for it in scripts if not args.fixed or name_of(it) not in listed("open.txt")]
+    scripts.sort(key=lambda it: name_of(it) not in listed("slow.txt"))
     with ThreadPoolExecutor(args.jobs) as pool:
         outcomes = list(pool.map(lambda script: outcome(script, args), scripts))
     counts = Counter(outcomes)
