@@ -6,6 +6,7 @@
 | admitted/old_manifest_outlasts_a_roll | [Landmarks](shard-landmarks.md) through a raise, a lowering and a second raise |
 | upgrade/lowering_under_a_final_retention_changes_figures | The undoing of [settlements](settlements.md) |
 | rolling/way_back_gives_up_the_past_and_the_standby | [The way back](rolling-from-one-release.md) |
+| backup/previous_release_changes_bucket_above_its_level | That 0.8.1 keeps out of a bucket and a backup at this level |
 | upgrade/roll_loses_rows_of_an_old_wal | [A takeover without a replay](takeover-without-replay.md) |
 
 ## The 33 scripts that were lost

@@ -30,7 +30,7 @@ its demand that the store's level waits for the database's, the simulated race o
 | rolling/restores_to_one_time_differ_by_release, restore_after_abandoned_lowering_lacks_rows, upgrade/lowering_makes_deletes_final_unsaid | A refusal no longer passes. The second holds its lowering up with an export, since none waits for an undelete now |
 | past/feed_owes_rows_across_pages_and_releases | It demanded that 0.8.0 hands a mark on. It now demands that 0.8.1 delivers the same rows |
 | upgrade/roll_passes_release_that_changes_stored_views | [Rewritten](bugs/upgrade-roll_passes_release_that_changes_stored_views.md) |
-| upgrade/one_older_node_turns_judge_off | The older binary is a copy of 0.8.1 with its version rewritten |
+| upgrade/one_older_node_turns_judge_off | The older binary is 0.8.1, and the nodes begin on a copy of it whose version is rewritten to 0.8.9. The roll must name the cause |
 | upgrade/old_node_sleeps_across_migration | The sleeper is 0.8.1 at level 67, where it was 0.6.0 at level 32. A sleeper's WAL is left to the tests of `old_wals` |
 | The three `past/feed_…` above and about a rollback, five of `standby/`, rolling/restores_to_one_time… | They first lower the level, so that the previous release can join |
 | strain/…of_an_earlier_format… (two), rolling/deletes_before_the_raise_end_undo, rows_erased_before_the_raise_stay_in_the_past, verify_calls_bucket_damaged_after_a_raise, admitted/repair_takes_slots_of_history_that_restore_left | 0.8.1 lowers a cluster to 67 and writes the old data, and this build migrates it. Four million series are too many for an archive. The others need one once 0.8.1 is no longer the previous release |

@@ -17,7 +17,7 @@ ARCHIVES = Path(__file__).resolve().parents[1] / "stored"
 backup = rig_of("backup")
 # So that an archive's past has not expired, however old the archive is.
 KEEP_THE_PAST = ("--undo-window", "100years")
-# Most archives are of a killed cluster, whose WALs are migrated only with this or a backup.
+# The owners' WALs of a killed cluster are migrated only with this or a backup.
 ACCEPT_LOSS = "WINDLASS_MIGRATE_ACCEPT_LOSS"
 
 
@@ -39,9 +39,10 @@ def stored(name: str, gateway: Gateway | None = None, flush_interval: str = "1h"
         backup.kill(cluster)
         node.wipe()
         node.entry["env"].pop("WINDLASS_CLUSTER_ID", None)
-        node.entry["env"][ACCEPT_LOSS] = "true"
         bucket.delete(*bucket.keys())
         notes, objects = unpack(name, cluster.folder), cluster.folder / "objects"
+        if name.startswith("32-") or "0.3.0" in name or any(objects.glob("wal/[0-9]*")):
+            node.entry["env"][ACCEPT_LOSS] = "true"
         for path in filter(Path.is_file, objects.rglob("*")):
             bucket.put(str(path.relative_to(objects)), path.read_bytes())
         yield cluster, notes

@@ -88,7 +88,10 @@ async fn with_bucket(name: &str) -> (Fixture, Notes) {
         let key = file.strip_prefix(&objects).unwrap().to_str().unwrap();
         bucket.put(key, std::fs::read(&file).unwrap().into()).await.unwrap();
     }
-    cluster.edit("node1", |node| _ = node.env.insert(ACCEPT_LOSS.into(), "true".into())).unwrap();
+    let is_of_an_owner = |key: &str| key["wal/".len()..].starts_with(|it: char| it.is_ascii_digit());
+    if bucket.list("wal/", None).await.unwrap().iter().any(|it| is_of_an_owner(&it.key)) {
+        cluster.edit("node1", |node| _ = node.env.insert(ACCEPT_LOSS.into(), "true".into())).unwrap();
+    }
     (cluster, notes)
 }
 
@@ -232,9 +235,10 @@ async fn the_store_of_every_release_opens_whole() {
         let recorded = std::fs::read(dir.path().join(ANSWERS)).unwrap();
         let recorded: Vec<Recorded> = serde_json::from_slice(&recorded).unwrap();
 
-        // Its node was killed with rows in its WAL.
+        // Its node was killed with unflushed rows, which before 0.4.0 were in a WAL of its own.
         let mut options = Options { dir: Some(dir.path().into()), ..one_node() };
-        options.serve_flags.push("--accept-loss".into());
+        let has_own_wal = windlass_roll::numbers(&version) < windlass_roll::numbers("0.4.0");
+        options.serve_flags.extend(has_own_wal.then(|| "--accept-loss".into()));
         assert_whole(&Fixture::with(options).await, &recorded, &version).await;
     }
 }

@@ -143,6 +143,7 @@ def raise_and_lower(cluster: Cluster, plant: Client, others: list[Client]) -> in
     with plant.busy():
         works(cluster, NEW, "upgrade", "finalize")
         plant.live_by_site()
+        wait_for("a form of this release to be in use", lambda: main_bucket(cluster).keys("cluster/shards/"))
         begin_lowering(cluster)
         works(cluster, NEW, "upgrade", "lower", "--abandon")
         plant.live_by_site()

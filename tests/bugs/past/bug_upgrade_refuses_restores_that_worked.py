@@ -24,5 +24,5 @@ with stored(f"{'0.8.1' if CONTROL else '0.8.0'}-scrubbed-bucket", flush_interval
         return read(cluster, node, "copy", f"SELECT count(*) AS n FROM {table} WHERE {where}")[0]["n"]
 
     status, text = call(cluster, node, "POST", "/api/v3/restore", {"db": "plant", "at": notes["moment"], "as": "copy"}, 70)
-    is_whole = status == 200 and count("meter", "true") == 1 and (count("hourly.meter", "time < '2100-01-01'") == 4 or "hourly" in text)
+    is_whole = status == 200 and count("meter", "true") == 1 and (count("hourly.meter", "true") == 5 or "hourly" in text)
     conclude(not is_whole, f"the restore got {status} {text}")

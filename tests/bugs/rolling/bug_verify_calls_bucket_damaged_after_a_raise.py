@@ -59,6 +59,8 @@ with site("--flush-interval", "10m", "--split-above", "2000", "--balance-interva
         cluster.restart(node, NEW)
     time.sleep(APART + 2)
     need(plant.rows("plant", "SELECT count(*) AS n FROM meter") == [{"n": 1000}], "rows are missing")
+    # The new owners sweep within a minute.
+    within(70, lambda: cluster.run("verify").returncode != 0 or time.sleep(2))
     done = cluster.run("verify")
 
 conclude(done.returncode != 0, f"verify exited with {done.returncode}: {' '.join((done.stdout + done.stderr).split())}")
