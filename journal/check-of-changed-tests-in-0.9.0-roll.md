@@ -16,3 +16,6 @@ A reader who had written none of them compared the tests of 911dee82 with those 
 Nobody has checked these mends. About 15 scripts about an older release's shortcomings keep their demands, but may have lost their triggers.
 
 Found as strict: the replaced known/last_wal_object_lost_below_streams, the longer wait in `lost_past`, the retired rule of a claim, the four restaged races, the checker's judges, and the simulation's move to level 94.
+
+standby/restored_site_cannot_rejoin failed once in four runs, on a starved machine. It backs up a running primary, so a cut can follow the backup, and a node whose folder has noted that now refuses the restored bucket.
+It takes the manual's step and deletes `last-entry`. Its demands are unchanged.

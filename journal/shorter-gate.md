@@ -16,9 +16,9 @@ One run, with the dependencies and the previous release already built, and other
 | Change | Gain |
 |---|---|
 | One earlier release is built, where there were three | Each took 4.5 minutes or more on eight crowded cores |
-| 24 scripts at once, where there were 16 | 6 minutes for 9, computed. With 26 at once beside a build, none failed for want of time |
+| 24 scripts at once, where there were 16 | **Taken back.** Two runs took under 6 minutes. In a third the host took over half of the cores, and the latency judge of a roll failed `upgrade/delete_below_the_feed_turns_sound_release_back` |
 | The slow scripts start first | Up to the length of the longest, which is two minutes. Not measured by itself |
-| Four cluster tests at once on a large machine | Not measured by itself |
+| Four cluster tests at once on a large machine | **Taken back** with it. It passed twice, but `clients` is the longer lane, so it gained little for the same risk |
 
 Not done: case files for the scripts that only ask queries. They take about a second each, so all 153 are under 2% of the scripts' time. Dividing `sql`, so that an edit to `catalog` does not rebuild it, is the larger gain that is left.
 Building without the compiler's local LTO was not tried: the previous release would no longer share the dependencies.

@@ -14,6 +14,7 @@ Siblings: A primary that is moved to another store while it is cut off never hea
 """
 
 import time
+from pathlib import Path
 
 from cluster import wait_for
 from finding import CONTROL, conclude
@@ -38,6 +39,8 @@ with minio() as gateway, pair() as (east, west), buckets.folder() as place:
         need(buckets.tool("restore", place, *new.flags()).returncode == 0, "a restore")
         argv[argv.index("--store") + 1], argv[argv.index("--store-bucket") + 1] = new.url, new.name
         node.entry["env"] |= {"WINDLASS_STORE_ACCESS_KEY": new.access_key, "WINDLASS_STORE_SECRET_KEY": new.secret_key}
+        # A cut may have followed the backup. The manual's step lets the node do without it.
+        Path(node.entry["dir"], "last-entry").unlink(missing_ok=True)
     east.revive()
     wait_for("the old site", lambda: bool(east.standing()))
     said = attempt(east, 30, "standby", "rejoin", "--of", west.url)
