@@ -124,6 +124,7 @@ impl Change {
             Self::SetRetention { .. } => Some(SET_RETENTION),
             Self::DropField { .. } => Some(DROP_FIELD),
             Self::RenameField { .. } => Some(RENAME_FIELD),
+            Self::DeleteRows { rows, .. } if rows.takes_any_value() => Some(crate::records::ANY_VALUE),
             Self::DeleteRows { .. } => Some(DELETE_ROWS),
             Self::CreateToken(_) | Self::RevokeToken { .. } => Some(TOKEN),
             Self::RetireDeletes { .. } => Some(RETIRE_DELETES),

@@ -11,6 +11,7 @@
 //! This crate does no I/O and has no clock or randomness. `windlass-log` stores and moves its bytes.
 
 mod announcement;
+mod any_value;
 mod asset;
 mod attachments;
 mod audit;
@@ -29,6 +30,7 @@ mod hint;
 mod hold;
 mod intent;
 mod intent_wire;
+mod limit;
 mod lowering;
 mod member;
 mod names;
@@ -61,6 +63,7 @@ mod withdrawal;
 mod zone;
 
 pub use announcement::{Announcement, AnnouncementId, Threat};
+pub use any_value::AnyValueMark;
 pub use asset::{
     AssetChange, AssetColumn, AssetFile, AssetRows, AssetSchema, AssetTable, AssetType, StoredView, Turn,
 };
@@ -76,6 +79,7 @@ pub use happening::{Happened, Happening};
 pub use hint::Hint;
 pub use hold::{Hold, MAX_HOLDS};
 pub use intent::{Blocker, Change, Gate, Intent, Refusal};
+pub use limit::{TokenLimit, WriteLimit};
 pub use lowering::{LOWEST_LEVEL, Lowering};
 pub use member::{Departure, Member, MemberState, NodeInfo, RosterEntry, is_outdated_release};
 pub use names::{MAX_NAME_BYTES, check_database_name};

@@ -61,7 +61,7 @@ pub struct RowFilter {
     /// The first and last time, both included, in nanoseconds.
     pub first: i64,
     pub last: i64,
-    /// A row must have every one of these tag values. In the catalog they are in column order.
+    /// A row must have every one of these tag values, or [any](Self::ANY_VALUE). In the catalog they are in column order.
     pub tags: Vec<(ColumnId, String)>,
 }
 
@@ -94,10 +94,20 @@ impl TableRules {
 }
 
 impl RowFilter {
+    /// Stands for every value of a tag, since none has a line break. It needs [`crate::records::ANY_VALUE`].
+    pub const ANY_VALUE: &str = "\nany value";
+
+    pub fn takes_any_value(&self) -> bool {
+        self.tags.iter().any(|it| it.1 == Self::ANY_VALUE)
+    }
+
     /// Whether it matches the row at `time` whose tags have the values that `tag` gives.
     pub fn matches<'a>(&self, time: i64, tag: impl Fn(ColumnId) -> Option<&'a str>) -> bool {
         (self.first..=self.last).contains(&time)
-            && self.tags.iter().all(|(id, value)| tag(*id) == Some(value))
+            && self
+                .tags
+                .iter()
+                .all(|(id, value)| tag(*id).is_some_and(|its| its == value || value == Self::ANY_VALUE))
     }
 
     /// Whether it matches every row that `other` does.

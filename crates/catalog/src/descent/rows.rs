@@ -5,7 +5,7 @@ use windlass_base::{HashMap, Level};
 use super::{Descent, Left};
 use crate::asset::name_defined_by;
 use crate::records::{self, RecordType, TYPES, UNDOING, Undo};
-use crate::{Attachments, Catalog, PinKind, RecordId};
+use crate::{Attachments, Catalog, PinKind, RecordId, Token};
 
 impl Catalog {
     /// What an operator must clear before the level can fall to `to`, each with the step that does so.
@@ -24,6 +24,11 @@ impl Catalog {
     fn obstacles_of(&self, &RecordType { id, feature, .. }: &RecordType, undo: Undo) -> Vec<String> {
         match (id, undo) {
             (records::SETTLEMENT, _) => self.rollups_sealed_early().collect(),
+            (records::TOKEN_LIMIT, Undo::Clearing(step)) => {
+                let obstacle =
+                    |it: Token| format!("the token '{}' has a limit, which {step} clears", it.name);
+                self.limited_tokens().map(obstacle).collect()
+            }
             (_, Undo::Clearing(step)) => self.settings_in_the_way(id, feature, step),
             (_, Undo::Never) => vec![format!("{feature} cannot be undone")],
             (_, Undo::Nothing | Undo::Waiting | Undo::Rewriting) => Vec::new(),

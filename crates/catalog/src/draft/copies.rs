@@ -71,6 +71,7 @@ impl Draft<'_> {
             }
         }
         skip_to(&mut schema, next_column);
+        rules.deletes.iter().try_for_each(|it| self.mark_any_value(&it.rows))?;
         let mut records = Vec::new();
         PartState::Table(Some(schema.into())).write_records(database, self.catalog.level, &mut records);
         for record in Records::new(&records).flatten().filter(|it| it.id != CREATE_TABLE) {

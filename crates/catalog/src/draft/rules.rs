@@ -7,10 +7,12 @@ use windlass_base::{ColumnId, ColumnKind, DatabaseId, HashSet, Sequence, TableId
 
 use super::{Draft, Step, within};
 use crate::names::{check_column_name, check_length};
-use crate::records::{DeleteRows, DropField, DropFields, RenameField, RetireDeletes, SetRetention};
+use crate::records::{
+    ANY_VALUE, DeleteRows, DropField, DropFields, RenameField, RetireDeletes, SetRetention,
+};
 use crate::{
-    Column, ColumnSet, Database, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE,
-    MAX_TOKENS, Refusal, RowFilter, Scope, TableSchema, Token, TokenHash,
+    AnyValueMark, Column, ColumnSet, Database, MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE,
+    MAX_DELETES_PER_TABLE, MAX_TOKENS, Refusal, RowFilter, Scope, TableSchema, Token, TokenHash, TokenLimit,
 };
 
 /// How every release ends its refusal of a deletion for which there is no room yet.
@@ -185,8 +187,20 @@ impl Draft<'_> {
         }
         // While these are held, each record would copy the schema and all earlier deletions.
         drop((schema, found));
+        self.mark_any_value(&rows)?;
         self.write(Scope::Table(database, table), &DeleteRows { rows: rows.clone(), nonce });
         Ok(Some(rows))
+    }
+
+    /// For a deletion that is about to be in force.
+    pub(super) fn mark_any_value(&mut self, rows: &RowFilter) -> Step {
+        if !rows.takes_any_value() {
+            return Ok(());
+        }
+        self.catalog.require("a delete by any value of a tag", ANY_VALUE.level()).map_err(Refusal::Gated)?;
+        let mark = AnyValueMark { entry: self.catalog.sequence, retired_by: None };
+        let earlier = self.catalog.any_value_marks().map(|it| it.record(false));
+        self.put_all(&Vec::from_iter(earlier.chain([mark.record(true)])))
     }
 
     pub(super) fn retire_deletes(&mut self, database: DatabaseId, through: Sequence) -> Step {
@@ -217,7 +231,9 @@ impl Draft<'_> {
     }
 
     pub(super) fn revoke_token(&mut self, hash: &TokenHash) -> Step {
-        self.catalog.token_as_listed(hash).map_or(Ok(()), |token| self.attach(&token.revocation().as_raw()))
+        let limits = TokenLimit::ALL.into_iter().filter(|&it| self.catalog.token_limit(hash, it).is_some());
+        let token = self.catalog.token_as_listed(hash).map(|token| token.revocation());
+        self.put_all(&Vec::from_iter(limits.map(|it| it.record(hash, None)).chain(token)))
     }
 
     pub(super) fn database(&self, id: DatabaseId) -> Step<Arc<Database>> {

@@ -6,11 +6,11 @@ use super::{Draft, Limits, Step, within};
 use crate::names::{check_column_name, check_writable};
 use crate::records::{
     ANNOUNCEMENT, AddColumns, CORDON, Child, Class, CreateDatabase, CreateTable, DESCRIPTION, DropTable,
-    UNIT, record_type,
+    TOKEN_LIMIT, UNIT, record_type,
 };
 use crate::schema::MAX_COLUMN_IDS;
 use crate::wire::Wire;
-use crate::{Part, Quota, RawRecord, Refusal, Scope, TableSchema};
+use crate::{Part, Quota, RawRecord, Refusal, Scope, TableSchema, TokenLimit};
 
 impl Refusal {
     /// The writes of every release ask again after this kind.
@@ -179,6 +179,10 @@ impl Draft<'_> {
         }
         if record.id == CORDON && !record.tombstone {
             self.catalog.check_cordon(&String::from_utf8_lossy(record.key))?;
+        }
+        let limited = TokenLimit::token_of(record.key).filter(|_| record.id == TOKEN_LIMIT);
+        if limited.is_some_and(|token| !self.catalog.lists_token(token)) {
+            return Err(Refusal::NotFound("the token".into()).into());
         }
         let ends_announcement = record.id == ANNOUNCEMENT && record.tombstone;
         if ends_announcement && self.catalog.attachments.get(record.id, record.scope, record.key).is_none() {

@@ -191,6 +191,9 @@ registry! {
     98 LASTING_MARKER  Format                  "markers that outlast the undo window" => Undo::Waiting;
     99 LINEAGES        Format                  "stranded rows that trace their fields" => Undo::Waiting;
     100 WITHDRAWALS    Format                  "erasures that go ahead to a standby" => Undo::Waiting;
+    101 ANY_VALUE      Setting                 "a delete by any value of a tag" => Undo::Waiting;
+    102 TOKEN_LIMIT    Setting                 "a limit on a token" => Undo::Clearing("`windlass token limit`");
+    103 WRITE_LIMIT    Setting                 "a limit on series or future times" => Undo::Clearing("`windlass database limit`");
 }
 
 /// The ID of a named hold on the level.
@@ -349,7 +352,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = WITHDRAWALS.level();
+const FINISHED_LEVEL: Level = WRITE_LIMIT.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {

@@ -414,7 +414,25 @@ fn release_0_9_0() -> History {
     commit(&mut model, PastChange::Settle { database, settlement }.into());
     let landing = model.catalog.note_landing(model.catalog.horizon().unwrap().sequence, 9).unwrap();
     commit(&mut model, landing);
+    stop_a_sender(&mut model, &mut commit);
     History { release: "0.9.0", level, model, changes, refusals: Vec::new() }
+}
+
+fn stop_a_sender(model: &mut Model, commit: &mut impl FnMut(&mut Model, Change)) {
+    use windlass_catalog::{TokenLimit, WriteLimit};
+
+    let (database, hash) = (model.catalog.database(DatabaseId(1)).unwrap().clone(), [7; 32]);
+    let grants = vec![Grant { database: None, read: false, write: true }];
+    commit(
+        model,
+        Token { name: "t".into(), hash, grants, created_at: 1, terms: Terms::default() }.creation(),
+    );
+    TokenLimit::ALL.into_iter().for_each(|it| commit(model, it.set(&hash, Some(5))));
+    WriteLimit::ALL.into_iter().for_each(|it| commit(model, it.set(&database, Some(6))));
+    let tags = vec![(ColumnId(0), RowFilter::ANY_VALUE.into())];
+    let rows = RowFilter { first: i64::MIN, last: i64::MAX, tags };
+    commit(model, Change::DeleteRows { database: database.id, table: TableId(1), rows, nonce: 4 });
+    commit(model, Change::RevokeToken { hash });
 }
 
 /// Zones, the past and a second site.

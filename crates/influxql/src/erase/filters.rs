@@ -119,7 +119,8 @@ fn spelt_out(table: &Table, expr: &Expr) -> Result<Vec<Combination>> {
     };
     let column = table.column(tag).filter(|_| !values.contains(&String::new()));
     let column = column.ok_or_else(|| without(table, &tag.name))?;
-    Ok(values.into_iter().map(|value| [(column.id, value)].into()).collect())
+    let values = values.into_iter().filter(|value| value != RowFilter::ANY_VALUE);
+    Ok(values.map(|value| [(column.id, value)].into()).collect())
 }
 
 /// `None` if they give one tag two values.

@@ -64,6 +64,9 @@ pub(super) async fn remove(
         .map_or(Some(i64::MAX), |stop| stop.checked_sub(1));
     let last =
         last.filter(|last| first <= *last).ok_or_else(|| ApiError::invalid("start must come before stop"))?;
+    if let Some((name, _)) = order.tags.iter().find(|it| it.1 == RowFilter::ANY_VALUE) {
+        return Err(ApiError::invalid(format!("'{name}' is compared with a line break, which no tag has")));
+    }
     let (session, table) = find_table(&server, &order.db, &order.table).await?;
     let tags = order.tags.into_iter().map(|(name, value)| Ok((column_named(&table, &name)?.id, value)));
     let rows = RowFilter { first, last, tags: tags.collect::<ApiResult<_>>()? };
