@@ -2,6 +2,7 @@
 //!
 //! Timers come from `tokio::time`, which a simulation pauses.
 
+use std::any::type_name_of_val;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
@@ -39,6 +40,10 @@ pub trait Host: Send + Sync + 'static {
     }
     fn random(&self) -> u64;
     fn spawn(&self, task: BoxFuture<'static, ()>);
+    /// The same, with what to call the task if it holds up others.
+    fn spawn_named(&self, _name: &'static str, task: BoxFuture<'static, ()>) {
+        self.spawn(task);
+    }
     /// Runs CPU-heavy work where it cannot delay acknowledgements.
     fn compute(&self, job: Job);
     /// The same, on threads that give way to all others.
@@ -66,6 +71,14 @@ pub trait Host: Send + Sync + 'static {
     fn loop_demand(&self) -> Duration {
         Duration::ZERO
     }
+    /// The part of that which the thread has spent on a core.
+    fn loop_time(&self) -> Duration {
+        Duration::ZERO
+    }
+    /// The CPU time so far of the tasks on the event loop and the workers, for each core that they can use.
+    fn task_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// A [`Host`] and a scope for tasks. Cancelling the scope drops its tasks and those of its children.
@@ -86,10 +99,14 @@ pub type Task<T> = oneshot::Receiver<T>;
 
 impl Env {
     pub fn new(host: Arc<dyn Host>) -> Self {
+        Self::with_metrics(host, Metrics::default())
+    }
+
+    fn with_metrics(host: Arc<dyn Host>, metrics: Metrics) -> Self {
         Self(Arc::new(Shared {
             host,
             scope: CancellationToken::new(),
-            metrics: Arc::default(),
+            metrics: Arc::new(metrics),
             first_beat: Instant::now(),
             clock_error: Arc::default(),
         }))
@@ -102,7 +119,8 @@ impl Env {
 
     /// [`Self::system`], whose tasks spread over this many threads when the runtime's own cannot keep up.
     pub fn with_threads(threads: usize) -> Self {
-        Self::new(Arc::new(SystemHost::new(threads)))
+        let metrics = Metrics::default();
+        Self::with_metrics(Arc::new(SystemHost::new(threads, &metrics)), metrics)
     }
 
     /// A repeatable environment for tests.
@@ -147,18 +165,19 @@ impl Env {
     /// Runs `work` in the background until it ends or the scope is cancelled. A panic in it stops the node.
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let (sender, task) = oneshot::channel();
-        let env = self.clone();
-        self.0.host.spawn(Box::pin(async move {
+        let (env, name) = (self.clone(), type_name_of_val(&work));
+        let work = async move {
             if let Some(result) = env.run(work).await {
                 let _ = sender.send(result);
             }
-        }));
+        };
+        self.0.host.spawn_named(name, Box::pin(work));
         task
     }
 
     /// Runs `work` in the background to its end, whatever becomes of the scope.
     pub fn detach(&self, work: impl Future<Output = ()> + Send + 'static) {
-        self.0.host.spawn(Box::pin(work));
+        self.0.host.spawn_named(type_name_of_val(&work), Box::pin(work));
     }
 
     /// Runs `work` in the background while the result is held, polled or not. A panic goes on in the holder's task.
@@ -234,6 +253,16 @@ impl Env {
     /// See [`Host::loop_demand`].
     pub fn loop_demand(&self) -> Duration {
         self.0.host.loop_demand()
+    }
+
+    /// See [`Host::loop_time`].
+    pub fn loop_time(&self) -> Duration {
+        self.0.host.loop_time()
+    }
+
+    /// See [`Host::task_time`].
+    pub fn task_time(&self) -> Duration {
+        self.0.host.task_time()
     }
 
     /// Nanoseconds since 1970. May jump either way; no promise may rest on it.

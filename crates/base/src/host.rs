@@ -21,6 +21,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::time::Instant;
 
 use self::idle::{Idle, become_idle};
+use crate::metrics::Metrics;
 use crate::threads::{LOW_PRIORITY, Threads, lower_priority_by};
 
 use crate::{Host, Job, cgroup};
@@ -38,12 +39,14 @@ pub struct SystemHost {
     idle: Arc<Idle>,
     parallelism: usize,
     demand: Mutex<demand::Demand>,
+    /// The tasks' CPU time when it was last read, and [`Host::task_time`] then.
+    task_time: Mutex<(Duration, Duration)>,
     /// With when they were counted.
     cores: Mutex<Option<(Instant, f64)>>,
 }
 
 impl SystemHost {
-    pub(crate) fn new(threads: usize) -> Self {
+    pub(crate) fn new(threads: usize, metrics: &Metrics) -> Self {
         // Two at least, so that one long compaction on a one-core machine does not hold up every scan.
         let parallelism = std::thread::available_parallelism().map_or(1, usize::from).max(2);
         let pool = |(name, on_start): (&str, fn())| {
@@ -60,11 +63,12 @@ impl SystemHost {
             pool(("behind-idle", become_idle)),
         ];
         Self {
-            tasks: Threads::new(threads),
+            tasks: Threads::new(threads, metrics),
             pools,
             idle: Arc::new(Idle::new()),
             parallelism,
             demand: Mutex::default(),
+            task_time: Mutex::default(),
             cores: Mutex::default(),
         }
     }
@@ -97,7 +101,11 @@ impl Host for SystemHost {
     }
 
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.tasks.spawn(task);
+        self.spawn_named("unnamed", task);
+    }
+
+    fn spawn_named(&self, name: &'static str, task: BoxFuture<'static, ()>) {
+        self.tasks.spawn(name, task);
     }
 
     fn compute(&self, job: Job) {
@@ -140,6 +148,17 @@ impl Host for SystemHost {
 
     fn loop_demand(&self) -> Duration {
         demand::of_loop()
+    }
+
+    fn loop_time(&self) -> Duration {
+        demand::time_of_loop()
+    }
+
+    fn task_time(&self) -> Duration {
+        let (last, total) = &mut *self.task_time.lock();
+        let (used, threads) = self.tasks.time_and_count();
+        *total += (used - std::mem::replace(last, used)).div_f64(self.cores().min(threads as f64));
+        *total
     }
 }
 
@@ -201,5 +220,9 @@ impl Host for SeededHost {
 
     fn loop_demand(&self) -> Duration {
         *self.loop_demand.lock()
+    }
+
+    fn loop_time(&self) -> Duration {
+        self.loop_demand()
     }
 }

@@ -13,11 +13,13 @@
 #![expect(clippy::disallowed_methods, reason = "only the real machine has threads")]
 
 mod load;
+mod watchdog;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::pin::Pin;
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
@@ -25,7 +27,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 use self::load::Load;
 pub(crate) use self::load::thread_cpu_time;
+use self::watchdog::Watchdog;
 use crate::host::halting_on_panic;
+use crate::metrics::Metrics;
 
 /// How much less the kernel favours long work than the threads that acknowledge writes.
 pub(crate) const LOW_PRIORITY: i32 = 5;
@@ -33,6 +37,18 @@ pub(crate) const LOW_PRIORITY: i32 = 5;
 thread_local! {
     /// Set while a task is polled. It is alive while that task holds an [`Aside`].
     static ASIDE: Cell<Option<Weak<()>>> = const { Cell::new(None) };
+    /// Set while a task is polled that is not aside: what it has given to [`drop_aside`].
+    static LITTER: RefCell<Option<Vec<Box<dyn Send>>>> = const { RefCell::new(None) };
+}
+
+/// Drops what takes a millisecond or more to free. On the event loop or a worker, that is left to another thread.
+pub fn drop_aside(value: impl Send + 'static) {
+    let mut value = Some(value);
+    let _ = LITTER.try_with(|litter| {
+        if let Some(litter) = litter.borrow_mut().as_mut() {
+            litter.push(Box::new(value.take()));
+        }
+    });
 }
 
 /// Keeps the task that took it off the event loop. It does nothing in a simulation.
@@ -92,21 +108,23 @@ pub(crate) struct Threads {
     workers: Vec<OnceLock<Runtime>>,
     aside: OnceLock<Runtime>,
     load: Load,
+    watchdog: Watchdog,
 }
 
 impl Threads {
     /// The runtime that this is called in becomes the event loop.
-    pub fn new(count: usize) -> Arc<Self> {
+    pub fn new(count: usize, metrics: &Metrics) -> Arc<Self> {
         let last_step = count.next_power_of_two().ilog2();
         let (workers, aside) = ((0..last_step).map(|_| OnceLock::new()).collect(), OnceLock::new());
-        Arc::new(Self { event_loop: Handle::current(), count, workers, aside, load: Load::new(last_step) })
+        let (load, watchdog) = (Load::new(last_step), Watchdog::new(metrics));
+        Arc::new(Self { event_loop: Handle::current(), count, workers, aside, load, watchdog })
     }
 
-    pub fn spawn(self: &Arc<Self>, work: BoxFuture<'static, ()>) {
-        self.start(work, Weak::new());
+    pub fn spawn(self: &Arc<Self>, name: &'static str, work: BoxFuture<'static, ()>) {
+        self.start(name, work, Weak::new());
     }
 
-    fn start(self: &Arc<Self>, work: BoxFuture<'static, ()>, aside: Weak<()>) {
+    fn start(self: &Arc<Self>, name: &'static str, work: BoxFuture<'static, ()>, aside: Weak<()>) {
         let place = self.place(&aside);
         let runtime = match place {
             Place::Loop => &self.event_loop,
@@ -118,13 +136,33 @@ impl Threads {
                     return drop(self.event_loop.spawn(async move {
                         let size = threads.count.min(1 << step);
                         threads.workers[step as usize - 1].get_or_init(|| pool("worker", size, || ()));
-                        threads.start(work, aside);
+                        threads.start(name, work, aside);
                     }));
                 }
             },
-            Place::Aside => self.aside.get_or_init(|| pool("aside", self.count, lower_priority)).handle(),
+            Place::Aside => self.aside(),
         };
-        runtime.spawn(Task { threads: self.clone(), place, aside, work: Some(work) });
+        runtime.spawn(Task { threads: self.clone(), name, place, aside, work: Some(work) });
+    }
+
+    /// The CPU time so far of the tasks that are not aside, and the most threads that they can have.
+    pub fn time_and_count(&self) -> (Duration, usize) {
+        (self.load.total(), self.count)
+    }
+
+    fn aside(&self) -> &Handle {
+        self.aside.get_or_init(|| pool("aside", self.count, lower_priority)).handle()
+    }
+
+    /// Runs one poll on the event loop or a worker.
+    fn watch<T>(&self, name: &'static str, poll: impl FnOnce() -> T) -> T {
+        LITTER.set(Some(Vec::new()));
+        let (began, polled, ended) = (Instant::now(), poll(), Instant::now());
+        self.watchdog.observe(name, began, ended, self.load.report(ended));
+        if let Some(litter) = LITTER.take().filter(|litter| !litter.is_empty()) {
+            self.aside().spawn(async move { drop(litter) });
+        }
+        polled
     }
 
     fn place(&self, aside: &Weak<()>) -> Place {
@@ -156,6 +194,7 @@ impl Drop for Threads {
 /// One stay of a task in one place.
 struct Task {
     threads: Arc<Threads>,
+    name: &'static str,
     place: Place,
     aside: Weak<()>,
     work: Option<BoxFuture<'static, ()>>,
@@ -165,30 +204,26 @@ impl Future for Task {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        let Self { threads, place, aside, work } = self.get_mut();
+        let Self { threads, name, place, aside, work } = self.get_mut();
         if threads.place(aside) == *place {
             let _on_the_loop = (*place != Place::Loop).then(|| threads.event_loop.enter());
             ASIDE.set(Some(std::mem::take(aside)));
             let task = work.as_mut().expect("a task is not polled after its end");
-            let polled = halting_on_panic(|| task.as_mut().poll(context));
-            if *place != Place::Aside {
-                threads.load.report();
-            }
+            let mut poll = || halting_on_panic(|| task.as_mut().poll(context));
+            let polled = if *place == Place::Aside { poll() } else { threads.watch(name, poll) };
             *aside = ASIDE.take().unwrap_or_default();
             if polled.is_ready() || threads.place(aside) == *place {
                 return polled;
             }
         }
         let work = work.take().expect("a task moves once");
-        threads.start(work, std::mem::take(aside));
+        threads.start(name, work, std::mem::take(aside));
         Poll::Ready(())
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use tokio::sync::{mpsc, oneshot};
 
     use super::*;
@@ -200,28 +235,65 @@ mod tests {
     #[tokio::test]
     async fn a_task_is_aside_for_as_long_as_it_holds_the_guard() {
         let (done, names) = oneshot::channel();
-        Threads::new(1).spawn(Box::pin(async move {
-            let (before, aside) = (thread_name(), step_aside().await);
-            drop(step_aside().await);
-            // The pool has no timers of its own.
-            tokio::time::sleep(Duration::from_millis(1)).await;
-            let during = thread_name();
-            drop(aside);
-            tokio::task::yield_now().await;
-            done.send([before, during, thread_name()]).unwrap();
-        }));
+        Threads::new(1, &Metrics::default()).spawn(
+            "test",
+            Box::pin(async move {
+                let (before, aside) = (thread_name(), step_aside().await);
+                drop(step_aside().await);
+                // The pool has no timers of its own.
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                let during = thread_name();
+                drop(aside);
+                tokio::task::yield_now().await;
+                done.send([before, during, thread_name()]).unwrap();
+            }),
+        );
         assert_eq!(names.await.unwrap(), [thread_name(), "aside".into(), thread_name()]);
     }
 
     #[tokio::test]
-    async fn a_waiting_task_follows_the_load_to_the_workers_and_back() {
-        let threads = Threads::new(3);
-        let (ask, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<String>>();
-        threads.spawn(Box::pin(async move {
-            while let Some(answer) = asked.recv().await {
-                answer.send(thread_name()).unwrap();
+    async fn what_a_task_drops_aside_is_freed_on_another_thread() {
+        struct Tells(mpsc::UnboundedSender<String>);
+        impl Drop for Tells {
+            fn drop(&mut self) {
+                self.0.send(thread_name()).unwrap();
             }
-        }));
+        }
+        let (threads, (tell, mut told)) = (Threads::new(1, &Metrics::default()), mpsc::unbounded_channel());
+        drop_aside(Tells(tell.clone()));
+        assert_eq!(told.try_recv(), Ok(thread_name()));
+        threads.spawn("test", Box::pin(async move { drop_aside(Tells(tell)) }));
+        assert_eq!(told.recv().await.unwrap(), "aside");
+    }
+
+    #[tokio::test]
+    async fn a_long_poll_counts_as_a_stall_unless_it_is_aside() {
+        let (metrics, (done, ended)) = (Metrics::default(), oneshot::channel());
+        let (threads, block) = (Threads::new(1, &metrics), || std::thread::sleep(Duration::from_millis(20)));
+        let work = async move {
+            block();
+            let _aside = step_aside().await;
+            block();
+            tokio::task::yield_now().await;
+            done.send(()).unwrap();
+        };
+        threads.spawn("test", Box::pin(work));
+        ended.await.unwrap();
+        assert!(metrics.render().contains("windlass_stall_seconds_count 1\n"));
+    }
+
+    #[tokio::test]
+    async fn a_waiting_task_follows_the_load_to_the_workers_and_back() {
+        let threads = Threads::new(3, &Metrics::default());
+        let (ask, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<String>>();
+        threads.spawn(
+            "test",
+            Box::pin(async move {
+                while let Some(answer) = asked.recv().await {
+                    answer.send(thread_name()).unwrap();
+                }
+            }),
+        );
         for (step, expected) in
             [(0, thread_name()), (1, "worker".into()), (2, "worker".into()), (0, thread_name())]
         {

@@ -33,6 +33,8 @@ pub struct Config {
     pub flush_interval: Duration,
     /// A shard with this many bytes of unflushed rows flushes early, which bounds its replay after a crash.
     pub flush_bytes: usize,
+    /// So does one with this many series among them. A series' first row takes several times as long as another.
+    pub flush_series: usize,
     /// Bytes of this node's replaced segments that pins may keep in the store. Beyond them, it ends the pins in its way.
     pub pinned_bytes: usize,
     /// How far back the past reaches, and the most bytes that it may take in the store.
@@ -65,6 +67,7 @@ impl Config {
             streams: windlass_stream::Config::with_memory(bytes / 8),
             flush_interval: Duration::from_secs(60),
             flush_bytes: 512 << 20,
+            flush_series: 4 << 20,
             pinned_bytes: 16 << 30,
             undo_window: Duration::from_secs(24 * 3600),
             past_bytes: u64::MAX,

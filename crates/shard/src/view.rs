@@ -213,7 +213,9 @@ impl View {
                 owner.surged.notify_one();
             }
         }
-        if live.memtable.row_bytes() >= owner.config.flush_bytes {
+        if live.memtable.row_bytes() >= owner.config.flush_bytes
+            || live.memtable.series_count() >= owner.config.flush_series
+        {
             self.flush_wanted.notify_one();
         }
     }

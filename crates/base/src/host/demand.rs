@@ -5,6 +5,10 @@ use std::time::Duration;
 
 use crate::HashMap;
 
+/// How many of the first fields of a thread's `schedstat` make up such a time.
+const RUNNING: usize = 1;
+const RUNNING_OR_READY: usize = 2;
+
 /// Adds up the time that threads have spent on a core or in the queue for one. Linux counts both for each thread.
 #[derive(Default)]
 pub(super) struct Demand {
@@ -17,7 +21,7 @@ impl Demand {
     pub fn per_core(&mut self) -> Duration {
         let read = |thread: fs::DirEntry| {
             let thread = thread.file_name().to_str()?.parse().ok()?;
-            Some((thread, nanos_of(thread)?))
+            Some((thread, nanos_of(thread, RUNNING_OR_READY)?))
         };
         let now = fs::read_dir("/proc/self/task").into_iter().flatten().flatten().filter_map(read).collect();
         let before = std::mem::replace(&mut self.nanos_by_thread, now);
@@ -31,10 +35,15 @@ impl Demand {
 
 /// That of the first thread, which runs the event loop.
 pub(super) fn of_loop() -> Duration {
-    Duration::from_nanos(nanos_of(std::process::id()).unwrap_or(0))
+    Duration::from_nanos(nanos_of(std::process::id(), RUNNING_OR_READY).unwrap_or(0))
 }
 
-fn nanos_of(thread: u32) -> Option<u64> {
+/// The part of that which it has spent on a core.
+pub(super) fn time_of_loop() -> Duration {
+    Duration::from_nanos(nanos_of(std::process::id(), RUNNING).unwrap_or(0))
+}
+
+fn nanos_of(thread: u32, fields: usize) -> Option<u64> {
     let counts = fs::read_to_string(format!("/proc/self/task/{thread}/schedstat")).ok()?;
-    counts.split_whitespace().take(2).map(|count| count.parse::<u64>().ok()).sum()
+    counts.split_whitespace().take(fields).map(|count| count.parse::<u64>().ok()).sum()
 }

@@ -26,6 +26,8 @@ pub(super) struct Load {
     /// When the present period began, and the CPU time reported since. Both are in nanoseconds.
     period: AtomicU64,
     busy: AtomicU64,
+    /// All the CPU time that has been reported, in nanoseconds.
+    total: AtomicU64,
     /// The tasks need two to the power of this many threads.
     step: AtomicU32,
     last_step: u32,
@@ -33,24 +35,33 @@ pub(super) struct Load {
 
 impl Load {
     pub fn new(last_step: u32) -> Self {
-        Self { origin: Instant::now(), period: 0.into(), busy: 0.into(), step: 0.into(), last_step }
+        let (period, busy, total) = Default::default();
+        Self { origin: Instant::now(), period, busy, total, step: 0.into(), last_step }
+    }
+
+    pub fn total(&self) -> Duration {
+        Duration::from_nanos(self.total.load(Relaxed))
     }
 
     pub fn step(&self) -> u32 {
         self.step.load(Relaxed)
     }
 
-    /// Call this after each poll.
-    pub fn report(&self) {
-        let (now, last) = (Instant::now(), REPORTED.get());
-        if last.is_none_or(|(at, _)| now - at >= REPORT_INTERVAL) {
-            let used = thread_cpu_time();
-            REPORTED.set(Some((now, used)));
-            self.add(last.map_or(Duration::ZERO, |(_, before)| used - before), now);
+    /// Call this after each poll. If it reads the thread's CPU time, it returns what has been used since the last reading.
+    pub fn report(&self, now: Instant) -> Duration {
+        let last = REPORTED.get();
+        if last.is_some_and(|(at, _)| now - at < REPORT_INTERVAL) {
+            return Duration::ZERO;
         }
+        let total = thread_cpu_time();
+        REPORTED.set(Some((now, total)));
+        let used = last.map_or(Duration::ZERO, |(_, before)| total - before);
+        self.add(used, now);
+        used
     }
 
     fn add(&self, used: Duration, now: Instant) {
+        self.total.fetch_add(used.as_nanos() as u64, Relaxed);
         let busy = self.busy.fetch_add(used.as_nanos() as u64, Relaxed) + used.as_nanos() as u64;
         let (period, now) = (self.period.load(Relaxed), (now - self.origin).as_nanos() as u64);
         let (elapsed, step) = (now.saturating_sub(period), self.step());

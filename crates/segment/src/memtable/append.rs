@@ -12,6 +12,7 @@ use windlass_batch::{Mark, Marks, Packed, Row, RowsBuilder};
 
 use super::Series;
 use super::blocks::Blocks;
+use super::list::List;
 use super::page::{PAGE_SERIES, Page, Writing};
 use super::table::Table;
 use crate::cpu::{prefetch_item, prefetch_value, vectorised};
@@ -29,7 +30,7 @@ const MAX_WAITING_ROW_BYTES: usize = 1024;
 #[derive(Default)]
 pub(super) struct Numbered {
     pages: Vec<Arc<Page>>,
-    blocks: Vec<Option<Arc<Blocks>>>,
+    blocks: List<Option<Arc<Blocks>>>,
     by_mark: Marks,
     pub tables: HashMap<TableId, Table>,
     /// Those with series that have yet to be indexed. Empty between batches.
@@ -87,7 +88,7 @@ impl Numbered {
                 {
                     page.push(index, row, &mut self.blocks[guess], to);
                     if is_first {
-                        prefetch_next(pages, index, &self.blocks[guess..], to.block);
+                        prefetch_next(pages, index, self.blocks.run_from(guess), to.block);
                     }
                     last = guess;
                     continue;
@@ -122,7 +123,7 @@ impl Numbered {
         let likely: SmallVec<[usize; WAITING_ROWS]> = likely.map(|&number| number as usize).collect();
         for &number in &likely {
             self.pages[place(number).0].prefetch_head(place(number).1);
-            prefetch_item(&self.blocks, number);
+            prefetch_item(self.blocks.run_from(number), 0);
         }
         for &number in &likely {
             self.pages[place(number).0].prefetch_ends(place(number).1);
@@ -177,6 +178,10 @@ impl Numbered {
         });
         self.unindexed.extend(table.add(number as u32, to.bytes).then_some(id));
         number
+    }
+
+    pub fn count(&self) -> usize {
+        self.blocks.len()
     }
 
     /// The memory that is not counted as rows are added.

@@ -5,13 +5,14 @@
 //! long stretches of every series, which is what makes flushes, segments and scans cheap, and the
 //! buffer that a batch came in is free for the next while it is still in the processor's cache.
 //!
-//! The lock is held only to append a batch or to pick series. A reader leaves with shared handles
+//! The lock is held only to append a batch or to pick some hundreds of series. A reader leaves with shared handles
 //! on the series and works on those; if one grows meanwhile, the writer copies it. So a slow scan on a
 //! low-priority thread cannot hold up an acknowledgement.
 
 mod append;
 mod block;
 mod blocks;
+mod list;
 mod page;
 mod plain;
 mod series;
@@ -21,8 +22,8 @@ mod view;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
-use windlass_base::{Epoch, Sequence, TableId};
+use parking_lot::{RwLock, RwLockReadGuard};
+use windlass_base::{Epoch, Sequence, TableId, drop_aside};
 use windlass_batch::{Packed, Row, Rows};
 
 use self::append::Numbered;
@@ -33,6 +34,11 @@ pub(crate) use self::view::BlockView;
 use crate::cpu::vectorised;
 use crate::order::Order;
 use crate::tags::Probes;
+
+/// A reader lets the writer in after picking so many series, which takes some tens of microseconds.
+const PICKED_AT_ONCE: usize = 512;
+/// Freeing a larger memtable takes about a millisecond or more.
+const FREED_INLINE_BYTES: usize = 1 << 20;
 
 /// A batch's place in its shard's order of writes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,6 +119,10 @@ impl Memtable {
         self.0.read().row_bytes
     }
 
+    pub fn series_count(&self) -> usize {
+        self.0.read().series.count()
+    }
+
     /// Whether any snapshot or clone of it exists.
     pub fn is_read(&self) -> bool {
         Arc::strong_count(&self.0) > 1
@@ -132,6 +142,15 @@ impl Memtable {
 impl State {
     fn bytes(&self) -> usize {
         self.bytes + self.series.bytes()
+    }
+}
+
+/// The last to let go may be a shard that has moved, or a scan, and either does so on the event loop.
+impl Drop for State {
+    fn drop(&mut self) {
+        if self.bytes() > FREED_INLINE_BYTES {
+            drop_aside(std::mem::take(&mut self.series));
+        }
     }
 }
 
@@ -160,9 +179,9 @@ impl Snapshot {
         self.state.read().series.tables.keys().copied().collect()
     }
 
-    /// The number of series in a table, or more.
-    pub(crate) fn series_count(&self, table: TableId) -> usize {
-        self.state.read().series.tables.get(&table).map_or(0, |table| table.series.len())
+    /// How many series [`Self::series`] would look at.
+    pub(crate) fn series_count(&self, table: TableId, probes: &Probes) -> usize {
+        self.state.read().series.tables.get(&table).map_or(0, |table| table.candidates(probes).len())
     }
 
     /// In `order`, the series of `table` that `probes` leave possible and that are `wanted`. Some may have no rows here.
@@ -173,19 +192,29 @@ impl Snapshot {
         order: Order,
         wanted: impl Fn(&Series) -> bool,
     ) -> Vec<Series> {
-        let state = self.state.read();
-        let Some(table) = state.series.tables.get(&table) else { return Vec::new() };
-        let found = table.candidates(probes);
-        let numbers = found.as_ref().unwrap_or(&table.series);
-        let mut series: Vec<_> = numbers.iter().map(|&number| state.series.series(number)).collect();
-        let sorted =
-            (found.is_none() && series.len() > 1).then(|| (table.sorted.clone(), table.sorted.known(order)));
+        let mut state = self.state.read();
+        let Some(found) = state.series.tables.get(&table) else { return Vec::new() };
+        let candidates = found.candidates(probes);
+        let sorted = (candidates.are_all() && candidates.len() > 1)
+            .then(|| (found.sorted.clone(), found.sorted.known(order)));
+        let mut series = Vec::with_capacity(candidates.len());
+        for (group, count) in &candidates.0 {
+            let mut picked = 0;
+            while picked < *count {
+                let run = state.series.tables[&table].run_from(group, picked);
+                let run = &run[..run.len().min(count - picked).min(PICKED_AT_ONCE)];
+                series.extend(run.iter().map(|&number| state.series.series(number)));
+                picked += run.len();
+                RwLockReadGuard::bump(&mut state);
+            }
+        }
         drop(state);
         if let Some((sorted, known)) = sorted {
             return sorted.sort(order, known, series, wanted);
         }
         series.retain(wanted);
         sort(&mut series, order);
+        series.dedup_by(|a, b| a.hash() == b.hash() && a.key() == b.key());
         series
     }
 

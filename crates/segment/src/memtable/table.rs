@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use smallvec::{SmallVec, smallvec};
 use windlass_batch::{Mark, Marks};
 
 use super::Series;
+use super::list::List;
 use crate::order::Order;
 use crate::tags::{Probes, pair_hashes};
 
@@ -16,16 +18,16 @@ const LIST: u32 = 1 << 31;
 const PREFETCH_PAIRS: usize = 24;
 /// Of a series' number in a vector that has doubled some time ago.
 const NUMBER_BYTES: usize = 6;
-const LIST_BYTES: usize = 2 * size_of::<Vec<u32>>();
+const LIST_BYTES: usize = 2 * size_of::<List<u32>>();
 
 #[derive(Default)]
 pub(super) struct Table {
     /// Rising.
-    pub series: Vec<u32>,
+    series: List<u32>,
     /// So many of them are in the index.
     indexed: usize,
     by_tag: Marks,
-    lists: Vec<Vec<u32>>,
+    lists: List<List<u32>>,
     pub sorted: Arc<Sorted>,
 }
 
@@ -41,7 +43,8 @@ impl Table {
     /// Indexes the series that have been added, all together so that their cache misses overlap.
     pub fn index<'a>(&mut self, key: impl Fn(u32) -> &'a [u8], bytes: &mut usize) {
         let mut pairs = Vec::new();
-        for &series in &self.series[std::mem::replace(&mut self.indexed, self.series.len())..] {
+        for position in std::mem::replace(&mut self.indexed, self.series.len())..self.series.len() {
+            let series = self.series[position];
             pairs.extend(pair_hashes(key(series)).map(|pair| (Mark::new(pair), series)));
         }
         *bytes -= self.by_tag.bytes();
@@ -50,7 +53,7 @@ impl Table {
             let Some(held) = self.by_tag.find_or_add(pair, |_| true, series) else { continue };
             if *held & LIST == 0 {
                 let first = std::mem::replace(held, LIST | self.lists.len() as u32);
-                self.lists.push(vec![first, series]);
+                self.lists.push(vec![first, series].into());
                 *bytes += LIST_BYTES;
             } else {
                 self.lists[(*held & !LIST) as usize].push(series);
@@ -60,14 +63,43 @@ impl Table {
         *bytes += self.by_tag.bytes();
     }
 
-    /// The series that `probes` leave possible, unless that is all.
-    pub fn candidates(&self, probes: &Probes) -> Option<Vec<u32>> {
-        let postings = |pair| match self.by_tag.find(Mark::new(pair), |_| true) {
-            Some(held) if held & LIST == 0 => std::slice::from_ref(held),
-            Some(held) => &self.lists[(held & !LIST) as usize],
-            None => &[],
+    /// The rising numbers of a group from the one at `index`, or as many of them as lie together.
+    pub fn run_from<'a>(&'a self, group: &'a Group, index: usize) -> &'a [u32] {
+        match group {
+            Group::All => self.series.run_from(index),
+            Group::One(series) => std::slice::from_ref(series),
+            Group::List(list) => self.lists[*list].run_from(index),
+        }
+    }
+
+    /// The series that `probes` leave possible, as groups and their present sizes. A series may be in several.
+    pub fn candidates(&self, probes: &Probes) -> Candidates {
+        let group = |&pair| match *self.by_tag.find(Mark::new(pair), |_| true)? {
+            held if held & LIST == 0 => Some((Group::One(held), 1)),
+            held => Some((held & !LIST) as usize).map(|list| (Group::List(list), self.lists[list].len())),
         };
-        (self.indexed > 0).then(|| probes.candidates(postings)).flatten()
+        let lists = probes.lists().filter(|_| self.indexed > 0);
+        let least = lists.map(|pairs| Candidates(pairs.iter().filter_map(group).collect()));
+        least.min_by_key(Candidates::len).unwrap_or(Candidates(smallvec![(Group::All, self.series.len())]))
+    }
+}
+
+/// Series of one table. A group only grows, and at its end.
+pub(super) enum Group {
+    All,
+    One(u32),
+    List(usize),
+}
+
+pub(super) struct Candidates(pub SmallVec<[(Group, usize); 2]>);
+
+impl Candidates {
+    pub fn len(&self) -> usize {
+        self.0.iter().map(|group| group.1).sum()
+    }
+
+    pub fn are_all(&self) -> bool {
+        matches!(self.0[..], [(Group::All, _)])
     }
 }
 

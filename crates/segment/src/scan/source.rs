@@ -14,6 +14,8 @@ use crate::{Segment, Snapshot};
 
 /// Picking a series of a memtable is a cache miss, and takes as long as picking this many of an index.
 const MEMORY_SERIES_COST: usize = 8;
+/// Letting go of one is a cache miss too, so this many take about a millisecond.
+const FREED_INLINE_SERIES: usize = 32 << 10;
 
 /// Where a table's rows may be.
 #[derive(Clone)]
@@ -32,15 +34,24 @@ pub enum Source {
     Memory { snapshot: Snapshot, series: Vec<Series> },
 }
 
+impl Drop for Source {
+    fn drop(&mut self) {
+        if let Self::Memory { series, .. } = self
+            && series.len() > FREED_INLINE_SERIES
+        {
+            windlass_base::drop_aside(std::mem::take(series));
+        }
+    }
+}
+
 impl Origin {
     /// About how many series [`Self::select`] will look at.
     pub fn selection_cost(&self, query: &Query) -> usize {
         match self {
             Self::Stored(_, index) => index.lookup_cost(&query.tags.probes),
-            Self::Memory(snapshot, _) if query.tags.probes.is_empty() => {
-                snapshot.series_count(query.table) * MEMORY_SERIES_COST
+            Self::Memory(snapshot, _) => {
+                snapshot.series_count(query.table, &query.tags.probes) * MEMORY_SERIES_COST
             }
-            Self::Memory(..) => 1,
             Self::Selected(source, _) => source.len(),
         }
     }

@@ -35,8 +35,11 @@ pub(crate) fn bequeath(owner: &Owner, tenure: &Tenure, places: &[(ShardRange, St
     let Some(view) = follower.view().filter(|_| owner.log.current().level() >= HEIRS.level()) else { return };
     let (mut held, mut contents) = (view.contents.lock(), tenure.contents.lock());
     let began_there = held.progress.as_ref().is_some_and(|it| it.places == places);
-    // Rows that may have felled earlier owners are screened as they are fetched.
-    if !began_there || view.has_ended() || held.poison.is_some() || contents.is_on_probation {
+    // These rows have been applied here with no harm, so only their flush is untried. That runs off the event loop, and can
+    // end a process but not silence it. If it may have, the rows are screened as they are fetched again.
+    let has_owner_gone = follower.shard.owner.is_none_or(|former| owner.log.current().has_departed(former));
+    let is_suspect = contents.is_on_probation && has_owner_gone;
+    if !began_there || view.has_ended() || held.poison.is_some() || is_suspect {
         return;
     }
     // A scan that finds the memtable gone must find the view ended.

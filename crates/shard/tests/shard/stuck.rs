@@ -163,6 +163,28 @@ async fn after_two_owners_have_died_the_rows_are_tried_in_a_sandbox() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_heir_keeps_its_rows_on_probation_unless_the_owner_has_died() {
+    for dies in [false, true] {
+        let sandbox = Some(Arc::new(DiesOfLargeInput) as _);
+        let (cluster, [a, _b, c], table) = trio(Config { sandbox, ..Config::default() }).await;
+        a.shards.flush_all().await;
+        cluster.write(table, &large()).await;
+        let d = cluster.replace(&[&a], "d", &[table]).await;
+        assert_eq!(cluster.read(table).await.len(), 2000);
+        c.shards.stand_by(&[cluster.shard(table).id]);
+        pass(2).await;
+        if dies {
+            cluster.kill(&d).await;
+        }
+        cluster.hand(table, &c).await;
+        match dies {
+            true => assert!(cluster.failure_of(table).await.contains("holds rows")),
+            false => assert_eq!(cluster.read(table).await.len(), 2000),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_shard_that_loses_all_its_objects_before_the_catalog_knows_of_them_loses_no_row() {
     let mut config = Config::default();
     config.streams.trim_interval = std::time::Duration::from_millis(50);

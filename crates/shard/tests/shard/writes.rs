@@ -147,3 +147,17 @@ async fn many_shards_share_puts_and_cost_nothing_when_idle() {
     pass(1000).await;
     assert!(requests() - before <= 5, "only the writer's look for late puts, every four minutes");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_count_of_series_starts_a_flush() {
+    let cluster = Cluster::with_config(Config { flush_series: 101, ..Config::default() }).await;
+    let table = cluster.table("db", &cluster.node("a").await).await;
+    for time in 0..5 {
+        cluster.write(table, &fleet(time, 1)).await;
+    }
+    pass(5).await;
+    assert_eq!(cluster.segment_keys().await.len(), 0);
+    cluster.write(table, &[(100, 0, 1)]).await;
+    pass(5).await;
+    assert_eq!(cluster.segment_keys().await.len(), 1);
+}
