@@ -41,7 +41,7 @@ namesake's final delete, and reads every segment and reel for erased values. A s
 |---|---|
 | At level 94, where a final retention keeps what 0.8.1 did | 8 of 8 seeds fail: 7 at a copy and 1 at an undelete |
 | The first 16 seeds with settlements | One failed. A settlement that freed nothing new stored no extracts for undeletes, and their reader took that for a lack |
-| The first 100 seeds | One failed, and [that is open](open/past-copy_lacks_a_segment_after_splits_and_erasures.md) |
+| The first 100 seeds | One failed, [probably for this cause](bugs/past-copy_lacks_a_segment_after_splits_and_erasures.md) |
 
 A wrong guess on the way: a copy was to list an extract's segments as they are, under a higher rank. But the rank is in a segment's key, so they are stored once more.
 

@@ -28,10 +28,11 @@ impl Part {
         Some(self)
     }
 
-    /// One of this volume's parts, lent as the volume was.
+    /// One of this volume's parts, lent as the volume was. `None` if it did not count for a lender, who so may have deleted it.
     pub fn lend_along(&self, listed: Self) -> Option<Self> {
         self.loans.iter().zip(self.summary.renumbered.iter()).try_fold(listed, |part, (loan, tables)| {
-            Self { visible: part.visible.intersect(&loan.visible)?, ..part }.lent(loan.lender, tables)
+            let part = Self { visible: part.visible.intersect(&loan.visible)?, ..part };
+            if part.may_reach(&Region::ALL) { part.lent(loan.lender, tables) } else { None }
         })
     }
 

@@ -232,3 +232,37 @@ async fn what_is_final_reaches_a_restore_of_a_namesake_and_a_period_spares_its_u
         cluster.env.cancel();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_needs_no_segment_of_a_volume_that_only_another_heir_of_a_split_had_rows_in() {
+    let binding = Binding { settled_bytes: 0, segments: 2, volumes: 2 };
+    let (cluster, [a, b], table) = scene(Config { binding, ..config() }).await;
+    let mut points = Vec::from_iter((0..12).map(|device| (device, i64::from(device) * SECOND, 1)));
+    for &point in &points {
+        cluster.write(table, &[point]).await;
+        a.shards.flush_all().await;
+        pass(10).await;
+    }
+    let slow = cluster.node("slow").await;
+    cluster.reshard(table, &[&slow, &b]).await;
+    pass(1).await;
+    // One heir takes its segments out of the volumes, while the other still lists those volumes.
+    slow.link.hold("put shard/");
+    let upper = cluster.shards(table).pop().unwrap();
+    for point in points.extract_if(.., |it| !cluster.batch(table, &upper, &[*it]).rows.is_empty()) {
+        cluster.erase_device(table, point.0).await;
+    }
+    pass(100).await;
+    // Only a write makes a cut that has those manifests.
+    let later = Vec::from_iter((12..40).map(|device| (device, 12 * SECOND, 1)));
+    cluster.write(table, &later).await;
+    points.extend(later);
+    let at = cluster.moment().await;
+    slow.link.release("put shard/");
+    pass(100).await;
+    for node in [&a, &b] {
+        cluster.assign_all(node).await;
+        pass(1200).await;
+    }
+    assert_eq!(cluster.read(cluster.restore("db", None, at, "copy").await).await, points);
+}
