@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use tokio::runtime::Builder;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::{Instant, sleep_until};
 use windlass_harness::{Cluster, Role, Usage};
 
@@ -55,7 +57,19 @@ pub(super) struct Second {
     pub gauges: BTreeMap<&'static str, f64>,
 }
 
-pub(super) async fn watch(
+/// On a thread of its own, since among the senders of an overloaded tool it would take every reading after the run.
+pub(super) fn start(
+    run: Arc<Run>,
+    cluster: Option<Arc<Cluster>>,
+    start: Instant,
+    end: Instant,
+) -> JoinHandle<Result<Vec<Second>>> {
+    spawn_blocking(move || {
+        Builder::new_current_thread().enable_all().build()?.block_on(watch(run, cluster, start, end))
+    })
+}
+
+async fn watch(
     run: Arc<Run>,
     cluster: Option<Arc<Cluster>>,
     start: Instant,
@@ -64,6 +78,7 @@ pub(super) async fn watch(
     let create = |path| File::create(path).with_context(|| format!("cannot create {path:?}"));
     let mut file = run.args.seconds.as_ref().map(create).transpose()?;
     let (mut counters, mut seconds) = (Counters::default(), Vec::new());
+    let nodes = run.nodes.another_client();
     for second in 0..=(end - start).as_secs() {
         sleep_until(start + Duration::from_secs(second)).await;
         if run.stopped.is_cancelled() {
@@ -86,7 +101,7 @@ pub(super) async fn watch(
             gauges,
         };
         line.read_usage(cluster.as_deref(), &mut counters);
-        line.read_metrics(&run.nodes, &mut counters).await;
+        line.read_metrics(&nodes, &mut counters).await;
         // The first reading only sets the counters' starting points.
         if second > 0 {
             if let Some(file) = &mut file {
