@@ -38,7 +38,8 @@ enum Job {
 
 impl SpareFiles {
     pub fn open(dir: &Path) -> Self {
-        let (folder, (jobs, queue)) = (dir.join("spares"), channel());
+        // 0.8.1 knows no spares, but empties `spill` when it starts. So none outlasts a roll back, and with that an erasure.
+        let (folder, (jobs, queue)) = (dir.join("spill/spares"), channel());
         let left = fs::read_dir(&folder).into_iter().flatten().flatten().map(|it| it.path()).collect();
         std::thread::spawn(move || work(&folder, queue));
         Self { left: std::sync::Mutex::new(left), jobs, room: Arc::new(Semaphore::new(MAX_WAITING_BYTES)) }

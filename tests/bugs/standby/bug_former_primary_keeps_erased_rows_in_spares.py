@@ -1,4 +1,4 @@
-"""A node that crashed at a primary, and comes back at a standby, keeps its last rows in `spares/` for good, also after their final drop.
+"""A node that crashed at a primary, and comes back at a standby, keeps its last rows among its spares for good, also after their final drop.
 
 Kind: leak
 Promise: `--now` erases for good; a node's folder keeps erased rows for 30 minutes at most (docs/followers.md)
@@ -35,7 +35,7 @@ def left_out(site: Site, node: Process) -> Iterator[None]:
 with pair(nodes=2) as (east, west):
 
     def holders(*nodes: Process) -> list[str]:
-        files = (file for node in nodes for file in Path(node.entry["dir"]).glob("spares/*"))
+        files = (file for node in nodes for file in Path(node.entry["dir"]).glob("spill/spares/*"))
         return [it.name for it in files if TEXT.encode() in it.read_bytes()]
 
     east.save("plant", "t v=1i 1")

@@ -39,14 +39,15 @@ impl Default for Spills {
 }
 
 impl Spills {
-    /// Empties `folder` of what an earlier process left.
+    /// Deletes what the queries of an earlier process left in `folder`.
     pub fn in_folder(folder: &Path) -> Result<Self> {
-        if folder.exists() {
-            std::fs::remove_dir_all(folder)?;
+        std::fs::create_dir_all(folder)?;
+        std::fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
+        for left in std::fs::read_dir(folder)?.flatten() {
+            if left.file_name().to_string_lossy().starts_with("datafusion-") {
+                std::fs::remove_dir_all(left.path())?;
+            }
         }
-        std::os::unix::fs::DirBuilderExt::mode(&mut std::fs::DirBuilder::new(), 0o700)
-            .recursive(true)
-            .create(folder)?;
         let disk = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
         let files = DiskManagerBuilder::default()
             .with_mode(DiskManagerMode::Directories(vec![folder.into()]))
