@@ -19,8 +19,9 @@ and arithmetic of sized decimals stay Arrow's. Quotients have 20 digits, about a
 It is a pass of its own after the other rules for written types. By then `unsigned` has taken out the quotients of decimals that stand for integers,
 also in subqueries, so every quotient that is left is one of decimals. A subquery has the rules applied again when it is told its outer row's types.
 
-Text has no fixed places, so it drops trailing zeros. Flight and Parquet need a type before the first row. They get `DECIMAL(38, 18)`, and a refusal where a
-value would vanish or overflow. That is a cost: 0.8.1 sent quotients of up to 28 whole digits there.
+Text has no fixed places, so it drops trailing zeros. Flight and Parquet need a type before the first row. They first got `DECIMAL(38, 18)`, and a refusal where a
+value would vanish or overflow, though 0.8.1 sent quotients of up to 28 whole digits there. Both already compute 256 KiB of rows before they answer, so those
+rows now choose among 18 places, 10 places and 256 bits. Only a value that first appears later is still refused. Always sending 256 bits would lose polars.
 
 **Wrong guess.** The planner was first given `Decimal256(38, 10)` for a bare `NUMERIC`, as a type that no SQL names. All 78 scripts on numbers passed.
 The comparison with PostgreSQL then showed "Cannot coerce" for forms such as `price::numeric * wide - fine`: the planner widens both

@@ -6,6 +6,7 @@ Their authors and testers named these. Many are from reading. Each needs a scrip
 |---|---|
 | SQL, right in 0.8.0 and now refused | A view with `SELECT * … ORDER BY ALL` after the drop of a field. A mean of quotients of about 24 whole digits beside another decimal. `SELECT * … UNION ALL …` beside a new field in rows that fail its condition. `INSERT … SELECT` of unsigned times integer above 2^53 into a new field |
 | SQL, refused in every release | `SELECT t.* FROM public.t`. `SELECT DISTINCT … ORDER BY 2` of an unnamed figure over aggregates. Four bare numerics in one product. `NULL * interval`. `> ALL(subquery)` in a left join's `ON` |
+| Poolers | A connection keeps the types that it last described a statement with. If a pooler lets two clients of one token share that statement, and their values gave them different types, one misreads binary rows. [Why](../bugs/postgres-pooled_statement_at_other_node_gets_other_types.md) |
 | Loading | A file of line protocol whose last line has neither a time nor a line end is refused, if all its other lines have times. It is byte for byte a cut export |
 | Restores | One into a writer's pause can be short if that writer runs 0.8.0, or its note takes over 2 s. In a roll, a node of 0.8.0 can give a shorter copy than a later restore to that time. One after 950 final deletes that cut buckets, and `retain --now`, takes over 20 s. One hung for over 40 s on a full store |
 | Undeletes | Beside 0.8.0, one that is retried makes two events in the feed. After the repair of a lost split, one fails until the next trim. On a full store, one of a rollup's figures waits for room under the lock that freeing a dropped table needs |

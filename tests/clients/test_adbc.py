@@ -2,11 +2,13 @@
 
 from collections.abc import Iterator
 from datetime import datetime
+from decimal import Decimal
 from typing import Any
 from urllib.parse import urlsplit
 
 import flightsql
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from adbc_driver_flightsql import DatabaseOptions, dbapi
 from local_cluster import Cluster
@@ -33,6 +35,29 @@ def test_query(connection: Any) -> None:
         assert cursor.fetch_arrow_table().shape == (8, 6)
         with pytest.raises(dbapi.ProgrammingError, match="table 'absent' not found"):
             cursor.execute("SELECT * FROM absent")
+
+
+@pytest.mark.parametrize(
+    ("number", "kind"),
+    [
+        ("1e19", pa.decimal128(38, 18)),
+        ("1e20", pa.decimal128(38, 10)),
+        ("-9e27", pa.decimal128(38, 10)),
+        ("1e28", pa.decimal256(76, 38)),
+        ("1e-20", pa.decimal256(76, 38)),
+    ],
+)
+def test_a_numeric_is_sent_in_a_type_that_holds_it(
+    cluster: Cluster, farm: str, connection: Any, number: str, kind: Any
+) -> None:
+    sql = f"SELECT x::numeric AS x FROM (VALUES ('{number}'), ('0.5')) v (x)"
+    with connection.cursor() as cursor:
+        cursor.execute(sql)
+        sent = cursor.fetch_arrow_table()
+    saved = pq.read_table(pa.BufferReader(cluster.sql(farm, sql, "parquet").body))
+    for column in (sent["x"], saved["x"]):
+        assert column.type == kind
+        assert column.to_pylist() == [Decimal(number), Decimal("0.5")]
 
 
 @pytest.mark.parametrize("marks", [("$1", "$2", "$3"), ("?", "?", "?")])

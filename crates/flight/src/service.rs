@@ -106,7 +106,7 @@ impl FlightService for Flight {
         if grafana::is_asking(&headers) {
             grafana::simplify(&mut answer);
         }
-        answer.narrow_numerics();
+        answer.narrow_numerics().await.map_err(status)?;
         // Grafana shows an error that comes before the schema, and takes a later one for the end of the rows.
         answer.hold_back().await.map_err(status)?;
         let messages = answer.memory.clone().stream(rows(labelled(&answer), answer.batches.map_err(status)));

@@ -6,7 +6,6 @@
 
 mod catalog;
 mod command;
-mod described;
 mod encode;
 mod error;
 #[cfg(test)]
@@ -32,7 +31,6 @@ use tokio_rustls::TlsAcceptor;
 use windlass_door::Door;
 use windlass_door::slots::Occupant;
 
-use crate::described::Described;
 use crate::presence::{Presence, Register};
 use crate::room::Rooms;
 
@@ -45,7 +43,6 @@ pub struct Postgres {
     tls: Option<TlsAcceptor>,
     register: Register,
     rooms: Rooms,
-    described: Described,
 }
 
 impl Postgres {
@@ -57,13 +54,7 @@ impl Postgres {
         });
         catalog::load();
         let rooms = Rooms::new(door.bodies.budget.limit() / MEMORY_SHARE);
-        let service = Arc::new(Self {
-            door,
-            tls,
-            register: Register::default(),
-            rooms,
-            described: Described::default(),
-        });
+        let service = Arc::new(Self { door, tls, register: Register::default(), rooms });
         let watched = service.clone();
         service.door.env.detach(async move { watched.register.end_revoked(&watched.door).await });
         service

@@ -41,6 +41,17 @@ impl Columns {
         Ok(Arc::new(Self { names, types }))
     }
 
+    pub fn oids(&self) -> Vec<u32> {
+        self.types.iter().map(|it| it.oid()).collect()
+    }
+
+    /// These, which are those of `schema`, with other types, if they can be sent as those.
+    pub fn retyped(&self, schema: &Schema, oids: &[u32]) -> Option<Self> {
+        let types = oids.iter().map(|&oid| Type::with_oid(oid)).collect::<Option<Vec<_>>>()?;
+        let all_fit = schema.fields().iter().zip(&types).all(|(field, &kind)| fits(field.data_type(), kind));
+        (all_fit && types.len() == self.types.len()).then(|| Self { names: self.names.clone(), types })
+    }
+
     pub fn bytes(&self) -> usize {
         self.names.iter().map(|name| name.len() + 32).sum()
     }

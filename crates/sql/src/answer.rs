@@ -76,7 +76,7 @@ impl Answer {
     /// Encodes the rows. An error that comes early, as nearly all do, is returned here.
     pub async fn encode(self, format: Format) -> Result<Body> {
         let memory = self.memory.clone();
-        let mut chunks = if format == Format::Parquet { parquet_of(self)? } else { self.text(format)? };
+        let mut chunks = if format == Format::Parquet { parquet_of(self).await? } else { self.text(format)? };
         let mut head = Vec::new();
         while let Some(chunk) = chunks.try_next().await? {
             if head.len() + chunk.len() > WHOLE_BYTES {
@@ -118,8 +118,15 @@ impl Answer {
 
     /// Computes the first rows, about as many as [`Self::encode`] would, so that an early error is returned here.
     pub async fn hold_back(&mut self) -> Result<()> {
-        self.batches = held_back(std::mem::replace(&mut self.batches, stream::empty().boxed())).await?;
-        Ok(())
+        self.first_rows().await.map(drop)
+    }
+
+    /// The rows that [`Self::hold_back`] computes. They stay in `batches`.
+    pub(crate) async fn first_rows(&mut self) -> Result<Vec<RecordBatch>> {
+        let head;
+        (head, self.batches) =
+            held_back(std::mem::replace(&mut self.batches, stream::empty().boxed())).await?;
+        Ok(head)
     }
 
     /// The kind of the stored column that has this result column's name and type, if the query read one.
@@ -136,22 +143,22 @@ impl Answer {
 }
 
 /// It keeps `batches` even once they have ended. Dropping them abandons the memory on which the rows are yet to be encoded.
-async fn held_back(batches: Batches) -> Result<Batches> {
+async fn held_back(batches: Batches) -> Result<(Vec<RecordBatch>, Batches)> {
     let (mut rest, mut head, mut held) = (batches.fuse(), Vec::new(), 0);
     while held <= WHOLE_BYTES
         && let Some(batch) = rest.try_next().await?
     {
         held += batch.num_rows() + batch.columns().iter().map(|column| bytes(column)).sum::<usize>();
-        head.push(Ok(batch));
+        head.push(batch);
     }
-    Ok(stream::iter(head).chain(rest).boxed())
+    Ok((head.clone(), stream::iter(head).map(Ok).chain(rest).boxed()))
 }
 
 #[tokio::test]
 async fn a_query_is_wanted_until_its_held_rows_are_dropped() {
     let (wanted, row) = (Arc::new(()), RecordBatch::new_empty(crate::count_schema()));
     let watched = Arc::downgrade(&wanted);
-    let mut rows =
+    let (_, mut rows) =
         held_back(stream::iter([Ok(row)]).inspect(move |_| drop(wanted.clone())).boxed()).await.unwrap();
     assert_eq!(rows.by_ref().count().await, 1);
     assert_eq!(watched.strong_count(), 1);

@@ -17,6 +17,7 @@ use windlass_catalog::Database;
 use windlass_quota::Quota;
 
 use crate::bindings::Bindings;
+use crate::described::Described;
 use crate::direct::Quick;
 use crate::general::Spills;
 use crate::parse::{Parsed, Tokens};
@@ -87,6 +88,7 @@ pub(crate) struct Shared {
     pub tenants: Tenants,
     pub bindings: Bindings,
     pub spent: Spent,
+    pub described: Described,
     pub asset_pages: windlass_assets::Cache,
 }
 
@@ -107,6 +109,7 @@ impl Engine {
             tenants: Tenants::new(limits.memory_bytes),
             bindings: Bindings::default(),
             spent: Spent::default(),
+            described: Described::default(),
             asset_pages: windlass_assets::Cache::new(limits.memory_bytes / ASSET_CACHE_SHARE)
                 .within(limits.process_bytes),
         };

@@ -17,6 +17,7 @@ mod bindings;
 mod cluster;
 mod condition;
 mod courses;
+mod described;
 mod direct;
 mod encode;
 mod engine;
@@ -52,6 +53,7 @@ mod system;
 mod table;
 mod tenants;
 
+pub use crate::described::Descriptions;
 pub use answer::{Answer, Begun, Body, in_pieces};
 pub use condition::{Condition, Conditions};
 pub use encode::{Collisions, Encoder, Format, Lines};

@@ -27,6 +27,9 @@ const QUOTIENT_PLACES: i64 = 10;
 const LEAST_DIGITS: i64 = 10;
 /// Of the decimal that stands for it in Arrow and Parquet, since few programs read one of 256 bits.
 pub(crate) const SENT_PLACES: i8 = 18;
+/// What a column is sent as: the first of these that holds its first rows.
+const SENT_TYPES: [DataType; 3] =
+    [DataType::Decimal128(38, SENT_PLACES), DataType::Decimal128(38, QUOTIENT_PLACES as i8), NUMERIC];
 /// Reading text takes time by its length and its exponent. No float needs more of either.
 const MAX_TEXT: usize = 1_100;
 
@@ -192,49 +195,61 @@ pub(crate) fn retyped(field: &FieldRef, from: &DataType, to: &DataType) -> Field
     Arc::new((**field).clone().with_data_type(kind))
 }
 
-/// The columns of a result as Arrow and Parquet have them.
+/// The columns of a result as Arrow and Parquet have them, unless [`Answer::narrow_numerics`] finds values that need more.
 pub fn sent_schema(schema: &SchemaRef) -> SchemaRef {
-    let sent = DataType::Decimal128(38, SENT_PLACES);
-    let fields = Vec::from_iter(schema.fields().iter().map(|it| retyped(it, &NUMERIC, &sent)));
+    let fields = Vec::from_iter(schema.fields().iter().map(|it| retyped(it, &NUMERIC, &SENT_TYPES[0])));
     Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()))
 }
 
-fn check_sendable(values: &ArrayRef, column: &str) -> crate::Result<()> {
+/// A value that would overflow `sent`, or become 0.
+fn lost_in(sent: &DataType, values: &ArrayRef) -> Option<i256> {
+    let &DataType::Decimal128(digits, places) = sent else { return None };
     if *values.data_type() != NUMERIC {
-        let parts = values.to_data();
-        return parts.child_data().iter().try_for_each(|it| check_sendable(&make_array(it.clone()), column));
+        return values.to_data().child_data().iter().find_map(|it| lost_in(sent, &make_array(it.clone())));
     }
-    let unit = i256::from_i128(10).wrapping_pow((PLACES - i64::from(SENT_PLACES)) as u32);
-    let (least, limit) = (unit / i256::from_i128(2), unit * i256::from_i128(10).wrapping_pow(38));
+    let unit = i256::from_i128(10).wrapping_pow((PLACES - i64::from(places)) as u32);
+    let (least, limit) = (unit / i256::from_i128(2), unit * i256::from_i128(10).wrapping_pow(digits.into()));
     let is_lost = |it: &i256| *it != i256::ZERO && !(least..limit - least).contains(&it.wrapping_abs());
-    match values.as_primitive::<Decimal256Type>().iter().flatten().find(is_lost) {
-        Some(lost) => Err(crate::Error::Invalid(format!(
-            "in Arrow and Parquet a NUMERIC is a DECIMAL(38, {SENT_PLACES}), which cannot hold {}: cast the column {column:.200} \
-             to DOUBLE, or to a DECIMAL with other places",
-            text(lost)
-        ))),
-        None => Ok(()),
-    }
+    values.as_primitive::<Decimal256Type>().iter().flatten().find(is_lost)
 }
 
 impl Answer {
-    /// Gives it its [`sent_schema`].
-    pub fn narrow_numerics(&mut self) {
-        let schema = sent_schema(&self.schema);
-        if schema == self.schema {
-            return;
+    /// Gives each `NUMERIC` the type that it has in Arrow and Parquet.
+    pub async fn narrow_numerics(&mut self) -> crate::Result<()> {
+        if sent_schema(&self.schema) == self.schema {
+            return Ok(());
         }
+        let head = self.first_rows().await?;
+        let holds = |at, sent: &DataType| head.iter().all(|rows| lost_in(sent, rows.column(at)).is_none());
+        let choose = |at| SENT_TYPES.into_iter().find(|sent| holds(at, sent)).unwrap_or(NUMERIC);
+        let sent = Vec::from_iter((0..self.schema.fields().len()).map(choose));
+        let fields = self.schema.fields().iter().zip(&sent).map(|(it, sent)| retyped(it, &NUMERIC, sent));
+        let schema =
+            Arc::new(Schema::new_with_metadata(Vec::from_iter(fields), self.schema.metadata().clone()));
         self.schema = schema.clone();
         let narrow = move |rows: crate::Result<RecordBatch>| {
-            let each = |(values, field): (&ArrayRef, &FieldRef)| {
-                check_sendable(values, field.name())?;
-                Ok(strictly(values, field.data_type())?)
+            let each = |((values, field), sent): ((&ArrayRef, &FieldRef), &DataType)| match lost_in(
+                sent, values,
+            ) {
+                None => Ok(strictly(values, field.data_type())?),
+                Some(lost) => Err(crate::Error::Invalid(format!(
+                    "by its first rows, the column {:.200} is sent as {sent}, which cannot hold {}: cast it to DOUBLE, or to a \
+                     DECIMAL with other places",
+                    field.name(),
+                    text(lost)
+                ))),
             };
-            let columns =
-                rows?.columns().iter().zip(schema.fields()).map(each).collect::<crate::Result<_>>()?;
+            let columns = rows?
+                .columns()
+                .iter()
+                .zip(schema.fields())
+                .zip(&sent)
+                .map(each)
+                .collect::<crate::Result<_>>()?;
             Ok(RecordBatch::try_new(schema.clone(), columns)?)
         };
         self.batches =
             std::mem::replace(&mut self.batches, futures::stream::empty().boxed()).map(narrow).boxed();
+        Ok(())
     }
 }

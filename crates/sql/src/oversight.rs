@@ -13,7 +13,7 @@ use windlass_catalog::{Catalog, Database, Token};
 use windlass_gather::NodeReply;
 
 use crate::bindings::Departures;
-use crate::{Engine, Error, Permit, Usage};
+use crate::{Descriptions, Engine, Error, Permit, Usage};
 
 /// What one node asks of all.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -46,6 +46,10 @@ pub enum Ask {
     KeepRuns {
         bindings: Vec<u64>,
     },
+    /// How a prepared statement's result has been described. Nodes before release 0.9.0 do not answer.
+    Descriptions {
+        statement: u64,
+    },
 }
 
 /// One node's answer, or all of them together.
@@ -76,6 +80,8 @@ pub struct Report {
     /// Whether any node had the run that was asked for.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) had_run: bool,
+    #[serde(skip_serializing_if = "Descriptions::is_empty")]
+    pub(crate) descriptions: Descriptions,
     /// Why each of these nodes is left out.
     pub silent_nodes: BTreeMap<String, String>,
 }
@@ -118,8 +124,10 @@ impl Report {
                     bound_ago,
                     forgotten_ago,
                     had_run,
+                    descriptions,
                     ..
                 }) => {
+                    all.descriptions.extend(descriptions);
                     all.had_run |= had_run;
                     all.bound_ago = all.bound_ago.max(bound_ago);
                     all.forgotten_ago = all.forgotten_ago.into_iter().chain(forgotten_ago).min();
@@ -185,6 +193,10 @@ impl Engine {
             Ask::KeepRuns { bindings } => {
                 entries.clear();
                 bindings.into_iter().for_each(|it| self.shared.spent.allow(it));
+            }
+            Ask::Descriptions { statement } => {
+                entries.clear();
+                report.descriptions = self.shared.described.of(statement);
             }
             Ask::Unbind { run } => {
                 entries.clear();

@@ -10,11 +10,11 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_STATEMENT,
 };
 use windlass_base::{Reservation, Sequence};
-use windlass_sql::Source;
+use windlass_door::StatusCode;
 
 use super::Session;
+use super::pooled::Expected;
 use crate::command::Command;
-use crate::described::Note;
 use crate::error::{Error, Result};
 use crate::params::{Bound, Inferred, declared, infer, needs_types};
 use crate::room::Taken;
@@ -117,14 +117,34 @@ impl<'a> Session<'a> {
         (!is_free).then(|| self.keep(name.len() + bytes + OVERHEAD_BYTES)).transpose()
     }
 
-    /// `None` unless its client has named it and its types, and has had no columns of it on this connection.
-    fn note_of(&self, statement: &Prepared) -> Option<Note<'a>> {
-        let is_named_query = statement.has_name && statement.has_listed_types && statement.command.is_none();
-        (is_named_query && statement.told.lock().is_none()).then(|| {
-            let types = Vec::from_iter(statement.named.iter().map(|it| it.map(Type::oid)));
-            let token = self.reading.origin().token.map(|token| token.hash);
-            self.described.of((token, &self.settings.database, &statement.sql, types))
-        })
+    /// What all nodes know it by. `None` unless it is a query that has a name, and whose client has named its types.
+    fn shared_name(&self, statement: &Prepared) -> Option<u64> {
+        (statement.has_name && statement.has_listed_types && statement.command.is_none())
+            .then(|| self.hash_of(&statement.sql, &statement.named))
+    }
+
+    fn note_description(&self, statement: &Prepared, columns: &Columns) {
+        if let Some(name) = self.shared_name(statement) {
+            self.reading.door.engine.note_description(name, columns.oids());
+        }
+    }
+
+    /// For a run on a connection that has given no description.
+    async fn expected_of(&mut self, statement: &Prepared) -> Result<Option<Expected>> {
+        let Some(name) = self.shared_name(statement) else { return Ok(None) };
+        let known =
+            self.reading.door.engine.descriptions(&self.reading, &self.settings.database, name).await?;
+        if !known.is_empty() {
+            return Ok(Some(Expected::OneOf(known)));
+        }
+        let declared = statement.types.lock().clone();
+        let types = self.types_to_tell(statement, &declared).await?;
+        match self.plan(&statement.sql, &types).await {
+            Ok(columns) => Ok(Some(Expected::OwnOr(columns.oids()))),
+            // Then nobody has had the statement described.
+            Err(error) if error.status == StatusCode::BAD_REQUEST => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     fn statement(&self, name: Option<String>) -> Result<Arc<Prepared>> {
@@ -228,8 +248,7 @@ impl<'a> Session<'a> {
             Bound::new(&statement.sql, (&statement.named, &declared, &inferred), &sent_as, &bind.parameters)?;
         let formats = Formats(bind.result_column_format_codes);
         let _kept = self.keep_for(&name, bound.bytes() + size_of_val(&formats.0[..]))?;
-        let knows_description = !statement.has_listed_types && !declared.is_empty() && sent_as.0.contains(&1)
-            || self.note_of(&statement).is_some_and(|it| it.was_by_statement());
+        let knows_description = !statement.has_listed_types && !declared.is_empty() && sent_as.0.contains(&1);
         let state = State::Bound(bound);
         self.add_portal(
             name,
@@ -243,8 +262,8 @@ impl<'a> Session<'a> {
             (self.describe_statement(&*self.statement(name)?).await?, Formats::default())
         } else {
             let (name, mut portal) = self.take_portal(&name.unwrap_or_default())?;
-            self.note_of(&portal.statement).inspect(Note::by_portal);
             let described = (self.start(&mut portal, true).await?, portal.formats.clone());
+            described.0.iter().for_each(|columns| self.note_description(&portal.statement, columns));
             self.portals.insert(name, portal);
             described
         };
@@ -267,12 +286,11 @@ impl<'a> Session<'a> {
                 kind.scalar = Scalar::Timestamptz;
             }
         }
-        let note = self.note_of(statement);
         let columns = match &statement.command {
             Some(command) => self.columns_of(command)?,
             None => Some(self.settle_columns(statement, &types).await?),
         };
-        note.inspect(Note::by_statement);
+        columns.iter().for_each(|columns| self.note_description(statement, columns));
         self.outbox.put(ParameterDescription::new(types.iter().map(|it| it.oid()).collect()))?;
         *statement.types.lock() = types.into_iter().map(Some).collect();
         statement.awaits_values.store(true, Relaxed);
@@ -345,15 +363,19 @@ impl<'a> Session<'a> {
             }
             let bound = std::mem::replace(bound, Bound::plain(""));
             // A pooler may have had it described on another connection, and values can give other types than samples.
-            if portal.knows_description && !is_described && portal.statement.told.lock().is_none() {
+            let (is_untold, mut expected) = (!is_described && portal.statement.told.lock().is_none(), None);
+            if is_untold && portal.knows_description {
                 let declared = portal.statement.types.lock().clone();
                 let types = self.types_to_tell(&portal.statement, &declared).await?;
                 self.settle_columns(&portal.statement, &types).await?;
+            } else if is_untold {
+                expected = Box::pin(self.expected_of(&portal.statement)).await?;
             }
             // Nobody will run a statement again that nothing else holds.
             let told =
                 (Arc::strong_count(&portal.statement) > 1 || !is_described).then_some(&portal.statement.told);
-            portal.state = State::Running(self.query(bound, told, is_described, &portal.formats).await?);
+            portal.state =
+                State::Running(self.query(bound, told, expected, is_described, &portal.formats).await?);
         }
         Ok(match &portal.state {
             State::Running(rows) => Some(rows.columns.clone()),

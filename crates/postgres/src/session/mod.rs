@@ -2,6 +2,7 @@
 
 mod commands;
 mod extended;
+mod pooled;
 mod queries;
 
 use std::future::poll_fn;
@@ -20,7 +21,6 @@ use windlass_door::{Kind, Meter, Reading};
 
 use self::commands::Transaction;
 use self::extended::{Portal, Prepared};
-use crate::described::Described;
 use crate::error::{Error, Result};
 use crate::lexer::statements;
 use crate::presence::Presence;
@@ -44,7 +44,6 @@ pub(crate) struct Session<'a> {
     room: &'a Room,
     /// What this connection has of that.
     kept: Budget,
-    described: &'a Described,
     statements: HashMap<String, std::sync::Arc<Prepared>>,
     portals: HashMap<String, Portal>,
     /// Outside a block, the statements up to the next `ReadyForQuery` are one.
@@ -60,7 +59,6 @@ impl<'a> Session<'a> {
         presence: &'a Presence,
         outbox: &'a mut Outbox,
         room: &'a Room,
-        described: &'a Described,
     ) -> Self {
         let (statements, portals) = Default::default();
         Self {
@@ -71,7 +69,6 @@ impl<'a> Session<'a> {
             outbox,
             room,
             kept: Budget::new(MAX_KEPT_BYTES),
-            described,
             statements,
             portals,
             transaction: None,

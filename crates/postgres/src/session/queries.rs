@@ -10,6 +10,7 @@ use windlass_sql::Param;
 
 use super::Session;
 use super::extended::Told;
+use super::pooled::Expected;
 use crate::catalog::ask;
 use crate::error::{Error, Result};
 use crate::params::{Bound, with_some_text};
@@ -71,6 +72,7 @@ impl Session<'_> {
         &mut self,
         bound: Bound,
         told: Option<&Mutex<Option<Told>>>,
+        expected: Option<Expected>,
         is_described: bool,
         formats: &Formats,
     ) -> Result<Rows> {
@@ -81,6 +83,9 @@ impl Session<'_> {
             ask(reading, &self.settings, bound, |request| engine.query(reading, request)).await?;
         answer.hold_back().await?;
         let (mut columns, mut places) = (Columns::of(&answer.schema)?, None);
+        if let Some(expected) = expected {
+            columns = expected.settle(columns, &answer.schema, formats)?;
+        }
         if let Some(mut told) = told.map(Mutex::lock) {
             let was_fresh = told.as_mut().is_some_and(|it| std::mem::take(&mut it.is_fresh));
             match told.as_ref().map(|it| it.columns.clone()) {

@@ -50,8 +50,8 @@ struct Column {
     leaves: Vec<ArrowColumnWriter>,
 }
 
-pub(crate) fn parquet_of(mut answer: Answer) -> Result<BoxStream<'static, Result<Bytes>>> {
-    answer.narrow_numerics();
+pub(crate) async fn parquet_of(mut answer: Answer) -> Result<BoxStream<'static, Result<Bytes>>> {
+    answer.narrow_numerics().await?;
     let Answer { schema, batches, engine, memory, .. } = answer;
     let (schema, env) = (with_distinct_names(&schema), engine.env.clone());
     let (out, factory) =
