@@ -194,6 +194,7 @@ registry! {
     101 ANY_VALUE      Setting                 "a delete by any value of a tag" => Undo::Waiting;
     102 TOKEN_LIMIT    Setting                 "a limit on a token" => Undo::Clearing("`windlass token limit`");
     103 WRITE_LIMIT    Setting                 "a limit on series or future times" => Undo::Clearing("`windlass database limit`");
+    104 HOME_REMARKS   Format                  "a home's remark on a write that it does not save" => Undo::Waiting;
 }
 
 /// The ID of a named hold on the level.
@@ -352,7 +353,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = WRITE_LIMIT.level();
+const FINISHED_LEVEL: Level = HOME_REMARKS.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {
