@@ -26,7 +26,10 @@ pub async fn undelete(
             .into_iter()
             .filter_map(|key| Some(format!(" --{key} {}", delete[key].as_str()?)));
         let tags = delete["tags"].as_object().into_iter().flatten();
-        let tags = tags.map(|(name, value)| format!(" --tag {name}={}", value.as_str().unwrap_or_default()));
+        let tags = tags.map(|(name, value)| match value.as_str() {
+            Some(value) => format!(" --tag {name}={value}"),
+            None => format!(" --has-tag {name}"),
+        });
         println!("took back: delete {table}{}", String::from_iter(times.chain(tags)));
     }
     if let Some(lack) = answer["incomplete"].as_str() {

@@ -25,6 +25,10 @@ pub struct Args {
     #[arg(long = "tag", value_name = "NAME=VALUE", value_parser = tag)]
     tags: Vec<(String, String)>,
 
+    /// Delete only the series that have this tag, whatever its value
+    #[arg(long = "has-tag", value_name = "NAME")]
+    present: Vec<String>,
+
     #[command(flatten)]
     when: When,
 
@@ -37,11 +41,12 @@ fn tag(text: &str) -> Result<(String, String), &'static str> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { target: InTable { db, table }, start, stop, tags: given, when, connection } = args;
+    let Args { target: InTable { db, table }, start, stop, tags: given, present, when, connection } = args;
     let mut tags = Map::new();
-    for (name, value) in given {
+    let valued = given.into_iter().map(|(name, value)| (name, json!(value)));
+    for (name, value) in valued.chain(present.into_iter().map(|name| (name, json!(true)))) {
         ensure!(
-            tags.insert(name.clone(), value.into()).is_none(),
+            tags.insert(name.clone(), value).is_none(),
             "the tag {name} is given twice: delete one value at a time"
         );
     }

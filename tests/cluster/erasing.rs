@@ -66,3 +66,42 @@ async fn a_key_that_would_go_unread_is_refused() {
     send(drop.body(r#"{"table": "t"}"#)).await.expect(400);
     assert_eq!(counts(&cluster).await, [3, 1]);
 }
+
+#[tokio::test]
+async fn the_series_that_have_a_tag_are_deleted_and_a_star_is_no_wildcard() {
+    let cluster = Fixture::start(2, &[]).await;
+    let junk =
+        |from: u32| String::from_iter((from..from + 1500).map(|it| format!("t,id=a,msg=m{it} v=1 1\n")));
+    cluster.write(0, "db", junk(0) + "t,id=a v=2 1\nt,id=b v=3 1\nt,id=* v=4 1").await.expect(204);
+    cluster.typed("rollup create --db db hour --every 1h").await.ok();
+    for node in 0..2 {
+        cluster.post(node, "/api/node/flush", "").await;
+    }
+    cluster.write(1, "db", junk(1500) + "t,id=b,msg=x v=1 1").await.expect(204);
+    let counts = async || [cluster.count(0, "db", "t").await, cluster.count(1, "db", "hour.t").await];
+    let cursor = cluster.get(0, "/api/feed?db=db").await.expect(200).json()["cursor"].clone();
+
+    for pattern in ["*", "m1*"] {
+        let refusal = cluster.typed(&format!("delete --db db t --tag msg={pattern}")).await.failed();
+        assert!(refusal.contains("nothing was deleted") && refusal.contains("--has-tag msg"), "{refusal}");
+    }
+    cluster.typed("delete --db db t --has-tag v").await.failed();
+    cluster.typed("delete --db db t --tag id=*").await.ok();
+    assert_eq!(counts().await, [3003; 2]);
+    cluster.typed("delete --db db t --has-tag msg --tag id=a").await.ok();
+    assert_eq!(counts().await, [3; 2]);
+    assert!(cluster.typed("undelete --db db t").await.ok().contains("--has-tag msg"));
+    assert_eq!(counts().await, [3003; 2]);
+
+    let before = chrono::Utc::now();
+    tokio::time::sleep(std::time::Duration::from_millis(1100)).await;
+    cluster.typed("delete --db db t --has-tag msg --now").await.ok();
+    cluster.write(0, "db", "t,id=a,msg=later v=1 1").await.expect(204);
+    assert_eq!(counts().await, [3; 2]);
+    let at = (before + std::time::Duration::from_secs(1)).to_rfc3339();
+    cluster.typed(&format!("restore --db db --at {at} --as copy")).await.ok();
+    assert_eq!(cluster.count(0, "copy", "t").await, 2);
+    let feed =
+        cluster.get(0, &format!("/api/feed?db=db&cursor={}", cursor.as_str().unwrap())).await.expect(200);
+    assert!(feed.text.contains(r#""tags":{"msg":true}"#), "{}", feed.text);
+}

@@ -22,6 +22,9 @@ pub fn series_hash(key: &[u8]) -> u64 {
 pub enum SeriesKey {}
 
 impl SeriesKey {
+    /// In a deletion, it stands for every value of its tag. No tag's value has a line break.
+    pub const ANY_VALUE: &str = "\nany value";
+
     /// The key for `tags`, which may come in any order but must not repeat a column.
     pub fn encode<'a>(tags: impl IntoIterator<Item = (ColumnId, &'a str)>) -> Vec<u8> {
         let mut tags: Vec<_> = tags.into_iter().collect();

@@ -83,7 +83,9 @@ impl Change {
         match self {
             Self::Descend(_) => true,
             Self::Past(change) => change.undoes(),
-            Self::Attach(record) => record.tombstone || crate::pin::is_renewal(record),
+            Self::Attach(record) => {
+                record.tombstone || crate::pin::is_renewal(record) || record.id == crate::records::ANY_VALUE
+            }
             Self::Repartition { groups, .. } => groups.is_empty(),
             _ => false,
         }

@@ -94,8 +94,8 @@ impl TableRules {
 }
 
 impl RowFilter {
-    /// Stands for every value of a tag, since none has a line break. It needs [`crate::records::ANY_VALUE`].
-    pub const ANY_VALUE: &str = "\nany value";
+    /// Stands for every value of a tag. It needs [`crate::records::ANY_VALUE`].
+    pub const ANY_VALUE: &str = windlass_batch::SeriesKey::ANY_VALUE;
 
     pub fn takes_any_value(&self) -> bool {
         self.tags.iter().any(|it| it.1 == Self::ANY_VALUE)

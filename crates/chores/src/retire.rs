@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use windlass_base::DatabaseId;
+use windlass_catalog::records::ANY_VALUE;
 use windlass_catalog::{Change, Database, MAX_DELETES_PER_TABLE, PastChange, RollupChange};
 
 use crate::close::Closer;
@@ -37,7 +38,8 @@ pub(crate) async fn run(chores: Arc<Chores>) {
             tracing::warn!(%error, "expired rows cannot be handed over to their rollups yet");
         }
         let catalog = chores.log.current();
-        let enough = if look == LOOKS_PER_ROUND { 1 } else { URGENT_DELETES };
+        let holds_up_a_lowering = catalog.is_undoing(ANY_VALUE) && catalog.any_value_marks().next().is_some();
+        let enough = if look == LOOKS_PER_ROUND || holds_up_a_lowering { 1 } else { URGENT_DELETES };
         let is_due = |database: &&Arc<Database>| {
             database.delete_count() >= enough || awaits_seal(database) || database.grafts().next().is_some()
         };

@@ -7,7 +7,8 @@ use tokio::time::timeout;
 use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL, UNDO_OFFER};
 use windlass_catalog::{
-    Catalog, Change, Deed, DescentStep, GraftKind, Intent, PastChange, Quota, RollupChange, Scope, Token,
+    Catalog, Change, Deed, DescentStep, GraftKind, Intent, PastChange, Quota, RollupChange, RowFilter, Scope,
+    Token,
 };
 use windlass_log::Log;
 
@@ -169,7 +170,10 @@ fn describe(change: &Change, catalog: &Catalog) -> Described {
         Change::DeleteRows { database, table, ref rows, .. } => {
             let from = (rows.first > i64::MIN).then(|| format!("from {}", timestamp(rows.first)));
             let to = (rows.last < i64::MAX).then(|| format!("to {}", timestamp(rows.last)));
-            let tags = rows.tags.iter().map(|(_, value)| format!("tagged {value}"));
+            let tags = rows.tags.iter().map(|(_, value)| match value.as_str() {
+                RowFilter::ANY_VALUE => "with any value of a tag".into(),
+                _ => format!("tagged {value}"),
+            });
             let words: Vec<_> = from.into_iter().chain(to).chain(tags).collect();
             ("delete rows", Scope::Table(database, table), words.join(" "))
         }

@@ -70,7 +70,9 @@ pub(crate) fn drop_of_database(is_final: bool) -> Value {
 }
 
 fn of_rows(event: &str, RowFilter { first, last, tags }: &RowFilter, table: &TableSchema) -> Value {
-    let tag = |(id, value): &(ColumnId, String)| Some((table.column_by_id(*id)?.name.into(), json!(value)));
+    // A consumer that knows only values finds none that equals `true`, and so deletes too little rather than too much.
+    let spelt = |value: &str| if value == RowFilter::ANY_VALUE { json!(true) } else { json!(value) };
+    let tag = |(id, value): &(ColumnId, String)| Some((table.column_by_id(*id)?.name.into(), spelt(value)));
     let [first, last] = [(*first, i64::MIN), (*last, i64::MAX)]
         .map(|(at, open)| (at != open).then(|| time_text(at).to_string()));
     let tags: Map<_, _> = tags.iter().filter_map(tag).collect();

@@ -28,8 +28,8 @@ pub trait Stock: Sync {
     fn parts(&self) -> Vec<Part>;
     /// The rank that its next flush would have.
     fn next_rank(&self) -> Rank;
-    /// Stores a segment of the shard's, which is garbage until its manifest lists it.
-    async fn store(&self, built: Built, rank: Rank) -> Part;
+    /// Stores a segment of the shard's, which is garbage until its manifest lists it. It does not wait for room.
+    async fn store(&self, built: Built, rank: Rank) -> Result<Part, Error>;
     /// Merges `inputs` into such segments. The caller has reserved the memory.
     async fn merge(
         &self,
@@ -57,6 +57,9 @@ pub async fn edits(
     let mut list = List::read(keeper, source, &Kept::Parts { until: below, id }).await?;
     list.parts = StandIns::of(keeper, source).await?.apply(keeper, source, list.parts).await?;
     match (&graft.kind, database.borrower()) {
+        (GraftKind::Undelete { table, .. }, _) if catalog.is_table_dropped(database.id, *table) => {
+            Ok(Vec::new())
+        }
         (GraftKind::Undelete { table, deletes }, _) => {
             let undelete =
                 Undelete::new((keeper, stock), (catalog, database), *table, deletes, &list.deletes);

@@ -14,13 +14,15 @@ use windlass_base::metrics::{Counter, Gauge};
 use windlass_base::{DatabaseId, Sequence, StreamId, obeys};
 use windlass_blob::Listed;
 use windlass_catalog::records::{CUTS, SETTLEMENT};
-use windlass_catalog::{Borrower, Catalog, Cut, Intent, PastChange};
+use windlass_catalog::{Borrower, Catalog, Cut, Graft, Intent, PastChange};
 use windlass_cuts::Past;
 use windlass_cuts::keys::{self, Kept};
 use windlass_files::layout::database_directory;
 use windlass_files::{Error, is_unborn};
 
 pub(super) use self::begin::begin;
+use super::any_value;
+use super::graft::needs::objects_of_graft;
 use super::lists::StandIns;
 use super::loans;
 use super::restore::sealed;
@@ -30,7 +32,7 @@ use crate::Keeper;
 
 /// Reels stay this long whatever the window is, so that a feed's cursor lasts five minutes.
 const REELS_KEPT_FOR: Duration = Duration::from_secs(360);
-/// With less room than this in the store, not even a restore or an undelete keeps the past from being shortened.
+/// With less room than this in the store, not even a graft keeps the past from being shortened. An undelete keeps its rows.
 const LAST_ROOM: u64 = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The store is asked for its room at each look while the catalog grows, and otherwise this often.
@@ -110,6 +112,9 @@ async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
             && let Err(error) = Box::pin(settle::unsettle(keeper)).await
         {
             tracing::warn!(%error, "cannot give up the figures of final retentions yet");
+        }
+        if let Err(error) = Box::pin(any_value::tend_marks(keeper)).await {
+            tracing::warn!(%error, "cannot note yet that the deletes by any value of a tag have passed");
         }
         let kept = catalog.databases().filter(|_| catalog.horizon().is_some());
         for (database, due) in kept.filter_map(|it| Some((it, Scrub::new(&catalog, it)?))) {
@@ -311,7 +316,8 @@ impl<'a> Janitor<'a> {
     /// The oldest entry that a restore or an undelete needs, unless the store is about to be full.
     fn needed_by_grafts(&self, room: Option<u64>) -> Option<Sequence> {
         let (catalog, now) = (self.keeper.log.current(), self.keeper.clock.for_undoing());
-        let oldest = catalog.grafts().filter(|it| now < it.1.until).map(|it| it.1.below).min();
+        let oldest =
+            catalog.grafts().filter(|it| catalog.holds_past_for(&it.1, now)).map(|it| it.1.below).min();
         oldest.filter(|_| room.is_none_or(|room| room > LAST_ROOM))
     }
 
@@ -425,7 +431,8 @@ impl<'a> Janitor<'a> {
             return Ok(None);
         }
         // A promoted site keeps the reels that it has copied for an undelete.
-        if !is_pressed && catalog.grafts().any(|it| it.1.below < horizon.sequence) {
+        let has_copied = |it: &Graft| it.below < horizon.sequence && !catalog.has_outlasted_its_past(it);
+        if !is_pressed && catalog.grafts().any(|it| has_copied(&it.1)) {
             return Ok(None);
         }
         if self.at_horizon.as_ref().is_none_or(|it| it.sequence() != horizon.sequence) {
@@ -482,6 +489,23 @@ impl Terms {
         Ok(grafts.any(|(_, graft)| graft.source == source) || copies(later) != copies(&self.catalog))
     }
 
+    /// The keys that hold the rows of undeletes which have outlasted their past. They are the table's, and no longer the past's.
+    async fn read_by_late_undeletes(
+        &self,
+        keeper: &Keeper,
+        id: DatabaseId,
+    ) -> Result<BTreeSet<String>, Error> {
+        let (grafts, mut read) =
+            (self.catalog.database(id).into_iter().flat_map(|it| it.grafts()), BTreeSet::new());
+        for graft in Vec::from_iter(grafts.filter(|it| self.catalog.has_outlasted_its_past(it))) {
+            let stand_ins = keeper.bucket.list(&keys::stand_ins(id), None).await?;
+            let stand_ins = Vec::from_iter(stand_ins.into_iter().map(|it| it.key));
+            let objects = objects_of_graft(&keeper.bucket, keeper.cluster, &graft, &stand_ins).await?;
+            read.extend(objects.into_iter().map(|it| it.0));
+        }
+        Ok(read)
+    }
+
     /// Only a whole pass has deleted the tables of contents. A reel that went before its own would be taken for lost.
     async fn clean(
         &self,
@@ -515,14 +539,17 @@ impl Terms {
         // A backup may have read a copy's manifest before that let go.
         let is_unsure = self.unsure.contains(&id)
             || catalog.is_being_copied() && catalog.borrowers_of(id).next().is_some();
-        let is_lent = |key: &String| is_unsure || self.lent.contains(key);
+        let returning = self.read_by_late_undeletes(keeper, id).await?;
+        let is_lent = |key: &String| is_unsure || self.lent.contains(key) || returning.contains(key);
         let (mut segments, mut spent, mut oldest_reel) = (Vec::new(), Vec::new(), Sequence(u64::MAX));
         // An undelete that a promotion has brought along is older than the horizon.
         let grafts = catalog.database(id).into_iter().flat_map(|it| it.grafts());
+        let grafts = grafts.filter(|it| !catalog.has_outlasted_its_past(it));
         let first = catalog.horizon().map(|it| grafts.map(|graft| graft.below).fold(it.sequence, Ord::min));
         for (kept, Listed { key, size, .. }) in listed {
             let has_expired = is_over || kept.until().zip(first).is_some_and(|(until, first)| until < first);
             match (&kept, keys::marked_segment(&key)) {
+                _ if returning.contains(&key) => {}
                 (_, Some(segment)) if is_lent(&segment) => {}
                 (_, Some(segment)) if has_expired || is_scrubbed(&segment) => {
                     segments.push(segment);
@@ -566,7 +593,9 @@ impl Terms {
     ) -> Result<(), Error> {
         let Some((now, floors)) = self.catalog.database(id).zip(self.floors.as_ref()) else { return Ok(()) };
         let Some(then) = floors.database(id) else { return Ok(()) };
-        if now.late_erasure() >= Some(floors.sequence()) {
+        // An undelete that is older than the horizon would bring their rows back.
+        let is_undeleting = now.grafts().any(|it| !self.catalog.keeps(it.below));
+        if now.late_erasure() >= Some(floors.sequence()) || is_undeleting {
             return Ok(());
         }
         let oldest = floors.sequence().min(oldest_reel);

@@ -9,9 +9,12 @@
 //! | `janitor` | The coordinator moves the horizon, and deletes what lies behind it |
 //! | `scrub` | It takes final erasures out of what is kept |
 //! | `buckets`, `settle` | It first keeps the figures that could not be computed without those rows |
+//! | `any_value`, `give_up` | For a lowering, it gives up what an older release would misread |
 //! | `loans` | It finds out which segments the copies still need |
 
+mod any_value;
 mod buckets;
+mod give_up;
 pub mod graft;
 mod janitor;
 mod lists;

@@ -190,6 +190,9 @@ impl Keeper {
         let Some(schema) = keeper.log.table_by_id(database, table).await? else { return Ok(false) };
         let deletes = schema.undoable_deletes().filter(|it| it.rows.first <= time.max).map(|it| it.sequence);
         let pending = catalog.database(database).and_then(|it| it.undeleting(table)).map(|it| it.below);
+        if pending.is_some_and(|it| !catalog.keeps(it)) {
+            return Ok(true);
+        }
         let mut known = None;
         for below in BTreeSet::from_iter(deletes.chain(pending).filter(|&it| catalog.keeps(it))) {
             let then = keeper.past().catalog_after(known.take(), Sequence(below.0 - 1)).await?;

@@ -14,7 +14,7 @@ pub(crate) mod undeletes;
 use std::ops::Range;
 use std::sync::Arc;
 
-use windlass_base::{DatabaseId, HashMap, RollupId, Sequence, TableId};
+use windlass_base::{DatabaseId, HashMap, RollupId, TableId};
 use windlass_batch::Row;
 use windlass_catalog::records::SETTLEMENT;
 use windlass_catalog::{Catalog, Cut, Database, PastChange, Settlement, Writes};
@@ -26,9 +26,9 @@ use windlass_files::merging::explain;
 use windlass_manifest::{Part, Rank};
 use windlass_segment::RollUp;
 
-use crate::Keeper;
 use crate::lists::{self, List, StandIns};
 use crate::logged::{Logged, streams_between};
+use crate::{Keeper, give_up};
 
 /// A settlement in the making.
 struct Settling<'a> {
@@ -78,7 +78,7 @@ pub(crate) async fn settle(
 }
 
 /// For a lowering. An older release would take the buckets that a settlement has made final for whole, so the past from
-/// before that is given up. It waits for the deletions there that can still be taken back.
+/// before that is given up.
 pub(crate) async fn unsettle(keeper: &Keeper) -> Result<(), Error> {
     let catalog = keeper.log.fresh().await?;
     let last = catalog.databases().filter_map(|it| Some(it.settlements().last()?.entry)).max();
@@ -86,29 +86,7 @@ pub(crate) async fn unsettle(keeper: &Keeper) -> Result<(), Error> {
         let changes = Vec::from_iter(catalog.databases().flat_map(|it| it.unsettle()));
         return if changes.is_empty() { Ok(()) } else { Ok(keeper.log.commit(changes).await.map(drop)?) };
     };
-    let lapsed = keeper.lapsed_cut(&catalog).await?.map_or(Sequence(0), |it| it.sequence);
-    let Some(cut) = keeper.past().cut_after(&catalog, last).await? else { return Ok(()) };
-    let is_offered = |entry| catalog.keeps(entry) && lapsed <= entry;
-    for database in catalog.databases() {
-        for table in Vec::from_iter(
-            database.tables_with_rules().filter(|it| is_offered(it.1.invalidated)).map(|it| it.0),
-        ) {
-            let schema = keeper.log.table_by_id(database.id, table).await?;
-            if schema.is_some_and(|it| {
-                it.undoable_deletes().any(|it| is_offered(it.sequence) && it.sequence < cut.sequence)
-            }) {
-                return Ok(());
-            }
-        }
-    }
-    tracing::warn!(
-        "for the lowering, the past from before the last final retention under a rollup is given up"
-    );
-    Ok(keeper
-        .log
-        .commit(PastChange::Horizon { cut, now: Some(keeper.clock.for_undoing()) })
-        .await
-        .map(drop)?)
+    give_up::through(keeper, &catalog, last, "the last final retention under a rollup").await
 }
 
 /// An erasure does not wait for what is lost. Whoever needs the extract is told.

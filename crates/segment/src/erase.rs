@@ -100,7 +100,9 @@ impl Erasures {
     #[inline]
     pub(crate) fn holes(&self, key: &[u8]) -> Holes {
         let names = |delete: &&Delete| {
-            delete.tags.iter().all(|(tag, value)| SeriesKey::tag(key, *tag) == Some(value))
+            delete.tags.iter().all(|(tag, value)| {
+                SeriesKey::tag(key, *tag).is_some_and(|its| its == value || value == SeriesKey::ANY_VALUE)
+            })
         };
         let mut holes = Holes(self.deletes.iter().filter(names).map(|it| (it.sequence, it.time)).collect());
         if let Some(only) = &self.only {

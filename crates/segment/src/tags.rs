@@ -34,7 +34,8 @@ pub struct Probes(SmallVec<[SmallVec<[u32; 2]>; 2]>);
 impl Probes {
     /// For the series that have all of `tags`.
     pub fn all_of(tags: &[(ColumnId, String)]) -> Self {
-        Self(tags.iter().map(|(column, value)| [pair_hash(*column, value)].into_iter().collect()).collect())
+        let named = tags.iter().filter(|it| it.1 != SeriesKey::ANY_VALUE);
+        Self(named.map(|(column, value)| [pair_hash(*column, value)].into_iter().collect()).collect())
     }
 
     /// The rising positions of the series under the most selective list, or `None` if there is no list.

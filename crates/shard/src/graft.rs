@@ -72,8 +72,8 @@ impl Stock for Owned<'_> {
         self.tenure.next_rank()
     }
 
-    async fn store(&self, built: Built, rank: Rank) -> Part {
-        self.tenure.store(self.owner, built, rank).await
+    async fn store(&self, built: Built, rank: Rank) -> Result<Part, Error> {
+        self.tenure.store_if_room(self.owner, built, rank).await
     }
 
     async fn merge(

@@ -39,7 +39,9 @@ impl Draft<'_> {
             }
             PastChange::Restart { time } => self.cut(time, true),
             PastChange::Horizon { cut, now } => {
-                let holds = |it: Graft| it.below < cut.sequence && now.is_some_and(|now| now < it.until);
+                let holds = |it: Graft| {
+                    it.below < cut.sequence && now.is_some_and(|now| self.catalog.holds_past_for(&it, now))
+                };
                 let moves = self.catalog.horizon().is_some_and(|it| it.sequence < cut.sequence)
                     && !self.catalog.grafts().any(|(_, graft)| holds(graft));
                 if moves { self.set_horizon(Some(cut)) } else { Ok(()) }
@@ -104,14 +106,12 @@ impl Draft<'_> {
     /// Begins the past anew at a site that takes over. That has copied what the undeletes need, so they go on.
     pub(super) fn restart_past_elsewhere(&mut self, time: i64) -> Step {
         self.cut(time, false)?;
-        self.set_horizon_sparing(self.catalog.last_cut(), |graft| graft.kind != GraftKind::Restore)
+        self.set_horizon(self.catalog.last_cut())
     }
 
+    /// A restore that loses its past is called off, and leaves nothing. An undelete would be left half done, so it goes on.
     fn set_horizon(&mut self, horizon: Option<Cut>) -> Step {
-        self.set_horizon_sparing(horizon, |_| false)
-    }
-
-    fn set_horizon_sparing(&mut self, horizon: Option<Cut>, is_spared: impl Fn(&Graft) -> bool) -> Step {
+        let is_spared = |graft: &Graft| horizon.is_some() && graft.kind != GraftKind::Restore;
         self.put_all(&[setting(CUTS, Scope::Cluster, HORIZON, horizon.as_ref().map(Wire::encode))])?;
         let mut records =
             Vec::from_iter(self.catalog.spent_last_writes().chain(self.catalog.spent_late_cuts()));

@@ -31,10 +31,10 @@ pub(crate) fn fallen_short(record: &RawRecord<'_>) -> Option<(TableId, Sequence)
 }
 
 impl Graft {
-    /// The changes that record a [`Shortfall`]. The graft goes on.
-    pub fn fall_short(&self, database: &Database, why: String) -> Vec<Change> {
+    /// The changes that record a [`Shortfall`]. The graft goes on. Without its past, no second try could do better.
+    pub fn fall_short(&self, database: &Database, has_past: bool, why: String) -> Vec<Change> {
         let last = database.last_shortfall(self).filter(|it| it.below == self.below);
-        let is_on_offer = last.is_none_or(|it| it.graft == self.id && it.is_on_offer);
+        let is_on_offer = has_past && last.is_none_or(|it| it.graft == self.id && it.is_on_offer);
         let body = Shortfall { graft: self.id, below: self.below, is_on_offer, why }.encode();
         let note = setting(CUTS, Scope::Database(database.id), &self.shortfall_key(), Some(body));
         [note]

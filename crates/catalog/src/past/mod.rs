@@ -87,7 +87,7 @@ pub enum PastChange {
         time: i64,
         after: Sequence,
     },
-    /// Gives up the past before a cut, with the grafts that need it. With `now`, one that is not overdue prevents that.
+    /// Gives up the past before a cut, with the restores that need it. With `now`, a graft that is not overdue prevents that.
     Horizon {
         cut: Cut,
         now: Option<i64>,
@@ -282,6 +282,18 @@ impl Catalog {
     /// Whether the state below this entry is kept.
     pub fn keeps(&self, below: Sequence) -> bool {
         self.horizon().is_some_and(|horizon| horizon.sequence <= below)
+    }
+
+    /// Whether the past has been given up since a graft began, so that only the parts in its list are kept. A promoted
+    /// site has copied the rest too, which lasts until its horizon first moves.
+    pub fn has_outlasted_its_past(&self, graft: &Graft) -> bool {
+        let is_of_promotion = |horizon: Cut| self.promotions().any(|it| it.as_of == horizon.time);
+        !self.keeps(graft.below) && !self.horizon().is_some_and(is_of_promotion)
+    }
+
+    /// Whether a graft keeps the horizon from moving at the wall time `now`.
+    pub fn holds_past_for(&self, graft: &Graft, now: i64) -> bool {
+        now < graft.until && !self.has_outlasted_its_past(graft)
     }
 
     /// The change that has a database's past scrubbed of all that is erased by now.

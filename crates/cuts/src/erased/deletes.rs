@@ -12,6 +12,7 @@ pub(super) struct Deletes {
     all: Vec<RowDelete>,
     /// The place of each, under the one of its tags that had the fewest until then.
     by_tag: BTreeMap<ColumnId, HashMap<String, Vec<usize>>>,
+    /// Those that name no value.
     untagged: Vec<usize>,
 }
 
@@ -22,7 +23,7 @@ impl Deletes {
         let Self { mut by_tag, mut untagged, .. } = Self::default();
         for (at, delete) in all.iter().enumerate() {
             let count = |(tag, value): &&(ColumnId, String)| Some(by_tag.get(tag)?.get(value)?.len());
-            match delete.rows.tags.iter().min_by_key(count) {
+            match delete.rows.tags.iter().filter(|it| it.1 != SeriesKey::ANY_VALUE).min_by_key(count) {
                 Some((tag, value)) => {
                     by_tag.entry(*tag).or_default().entry(value.clone()).or_default().push(at)
                 }

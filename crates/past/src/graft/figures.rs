@@ -28,14 +28,33 @@ impl Undelete<'_> {
     /// The segments go `beneath` the shard's own, and `above` them.
     pub(super) async fn write_figures(
         &self,
+        past: Vec<Part>,
+        graft: &Graft,
+        [beneath, above]: [&mut Vec<Part>; 2],
+    ) -> Result<(), Error> {
+        let Self { keeper, stock, catalog, database, table, .. } = *self;
+        if database.sealed_at(table) < graft.below && !database.rollups_of(table).any(|it| it.awaits_seal()) {
+            return Ok(());
+        } else if catalog.has_outlasted_its_past(graft) {
+            return Err(PastError::Gone.into());
+        }
+        let rows = beneath.len();
+        let computed = Box::pin(self.compute_figures(past, graft, [beneath, above])).await;
+        // What is left of a past that has gone meanwhile gives wrong figures.
+        if keeper.log.fresh().await?.has_outlasted_its_past(graft) {
+            stock.discard([beneath.split_off(rows), std::mem::take(above)].concat()).await;
+            return Err(PastError::Gone.into());
+        }
+        computed
+    }
+
+    async fn compute_figures(
+        &self,
         mut past: Vec<Part>,
         graft: &Graft,
         [beneath, above]: [&mut Vec<Part>; 2],
     ) -> Result<(), Error> {
-        let (&Self { keeper, stock, database, table, .. }, below) = (self, graft.below);
-        if database.sealed_at(table) < below && !database.rollups_of(table).any(|it| it.awaits_seal()) {
-            return Ok(());
-        }
+        let (&Self { keeper, stock, table, .. }, below) = (self, graft.below);
         let then = {
             let _turn = keeper.turns.wait().await;
             keeper.past().catalog_at(Sequence(below.0 - 1), None).await?.0
@@ -64,7 +83,7 @@ impl Undelete<'_> {
             let mut roll = engine.roll_up_anew(rules.id, inputs, self.keep.clone(), (table, buckets));
             loop {
                 match roll.next().await {
-                    Ok(Some(built)) => above.push(stock.store(built, rank).await),
+                    Ok(Some(built)) => above.push(stock.store(built, rank).await?),
                     Ok(None) => break,
                     Err(error) => return Err(explain(&raw, error).await),
                 }

@@ -1,4 +1,4 @@
-//! What a second site must have to finish an undelete.
+//! What must be kept, or a second site must have, to finish an undelete.
 
 use windlass_base::ClusterId;
 use windlass_blob::Bucket;

@@ -87,7 +87,8 @@ impl<'a> Undelete<'a> {
         let catalog = log.fresh().await?;
         if let Some(database) = catalog.database(id).filter(|_| super::is_pending(&catalog, id, graft)) {
             tracing::error!(shard = %self.stock.shard().id, %error, "an undelete cannot compute a rollup's closed buckets");
-            log.commit(graft.fall_short(database, error.to_string())).await?;
+            log.commit(graft.fall_short(database, !catalog.has_outlasted_its_past(graft), error.to_string()))
+                .await?;
         }
         Ok(())
     }

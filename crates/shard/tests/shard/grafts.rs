@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use windlass_catalog::{Change, DescentStep, Graft, LOWEST_LEVEL, PastChange, Pin};
+use windlass_catalog::{Change, DescentStep, Graft, Hint, LOWEST_LEVEL, PastChange, Pin, RowFilter};
 use windlass_shard::Prepared;
 
 use crate::erasing::{SECOND, delete_device, retain};
-use crate::harness::{Cluster, Node, Table, fleet, pass, settle};
+use crate::harness::{Cluster, Node, Point, Table, fleet, pass, settle};
 use crate::rollups::Plant;
 
 impl Cluster {
@@ -181,4 +181,67 @@ async fn a_rollup_is_as_if_the_deletes_that_were_taken_back_had_never_been() {
         }
         plant.cluster.env.cancel();
     }
+}
+
+/// One shard has its rows back when the store fills up. To free room, another database is then emptied.
+#[tokio::test(start_paused = true)]
+async fn an_undelete_outlasts_a_full_store_that_ends_the_past() {
+    let (cluster, [a, b], table) = scene().await;
+    let other = cluster.table("other", &b).await;
+    let empty = |Table { database, id: table }, nonce| {
+        let rows = RowFilter { first: i64::MIN, last: i64::MAX, tags: Vec::new() };
+        Change::DeleteRows { database, table, rows, nonce }
+    };
+    cluster.write(other, &fleet(1, 1)).await;
+    cluster.reshard(table, &[&a, &b]).await;
+    pass(600).await;
+    cluster.commit(empty(table, 1)).await;
+    pass(600).await;
+    let Change::DeleteRows { database, table: id, rows, nonce } = delete_device(table, 3) else {
+        unreachable!()
+    };
+    let now = Hint::Final.on(database);
+    cluster.commit_all(vec![now, Change::DeleteRows { database, table: id, rows, nonce }]).await;
+    pass(600).await;
+
+    let version = format!("put past/{}/version/", other.database);
+    let segments =
+        Vec::from_iter(cluster.shards(table).iter().map(|it| format!("put shard/{database}/{}/", it.id)));
+    b.link.fill(&[&version, &segments[1]]);
+    let graft = cluster.begin_undelete(table).await.unwrap();
+    assert!(cluster.end_graft(table, &graft).await.is_err());
+    assert!((1..fleet(1, 1).len() - 1).contains(&cluster.read(table).await.len()));
+    cluster.commit(empty(other, 2)).await;
+    pass(3 * 3600).await;
+    assert!(!cluster.client.log.current().keeps(graft.below));
+    assert_eq!(cluster.keys(&format!("past/{database}/version/")).await, [""; 0]);
+
+    b.link.fill(&[]);
+    pass(600).await;
+    assert_eq!(cluster.client.log.current().grafts().count(), 0);
+    assert_eq!(cluster.read(table).await, Vec::from_iter(fleet(1, 1).into_iter().filter(|it| it.0 != 3)));
+}
+
+/// The closed buckets would be computed from what is left of the past, and be wrong.
+#[tokio::test(start_paused = true)]
+async fn an_undelete_that_has_outlasted_the_past_says_that_closed_buckets_may_lack_its_rows() {
+    let (mut plant, [a, _b]) = Plant::on(Cluster::new().await, None).await;
+    let table = plant.table;
+    plant.cluster.commit(retain(table, Some(1000), plant.now())).await;
+    plant.write_some(900).await;
+    pass(100).await;
+    let before = plant.cluster.read(table).await;
+    assert!(plant.delete(3, i64::MIN, i64::MAX).await);
+    pass(400).await;
+    a.link.hold("get past/1/parts/");
+    let graft = plant.cluster.begin_undelete(table).await.unwrap();
+    plant.cluster.commit(PastChange::Restart { time: plant.cluster.env.wall_nanos() }.into()).await;
+    a.link.release("get past/1/parts/");
+    plant.cluster.end_graft(table, &graft).await.unwrap();
+
+    let shortfall = plant.cluster.client.log.current().database(table.database).unwrap().shortfall_of(&graft);
+    assert!(shortfall.is_some_and(|it| !it.is_on_offer));
+    let young = |it: &&Point| it.0 == 3 && it.1 > plant.now() - 900 * SECOND;
+    let after = plant.cluster.read(table).await;
+    assert!(before.iter().any(|it| young(&it)) && before.iter().filter(young).eq(after.iter().filter(young)));
 }

@@ -20,6 +20,8 @@ pub struct Link {
     /// Requests that take effect and then report failure, once for each entry.
     replies_to_lose: Mutex<Vec<String>>,
     seen: Mutex<Vec<String>>,
+    /// Requests for which the store has no room.
+    too_large: Mutex<Vec<String>>,
 }
 
 impl Link {
@@ -29,6 +31,7 @@ impl Link {
             held: watch::Sender::default(),
             replies_to_lose: Mutex::default(),
             seen: Mutex::default(),
+            too_large: Mutex::default(),
         }
     }
 
@@ -45,6 +48,11 @@ impl Link {
         self.replies_to_lose.lock().push(prefix.into());
     }
 
+    /// From now on these requests, and no others, find the store full.
+    pub fn fill(&self, prefixes: &[&str]) {
+        *self.too_large.lock() = prefixes.iter().map(|&it| it.into()).collect();
+    }
+
     pub fn count(&self, prefix: &str) -> usize {
         self.seen.lock().iter().filter(|request| request.starts_with(prefix)).count()
     }
@@ -59,6 +67,9 @@ impl Link {
         tokio::time::sleep(latency).await;
         let is_free = |held: &Vec<String>| !held.iter().any(|prefix| request.starts_with(prefix));
         self.held.subscribe().wait_for(is_free).await.map(drop).unwrap();
+        if self.too_large.lock().iter().any(|prefix| request.starts_with(prefix)) {
+            return Err(BackendError::Unavailable(format!("{request}: 507 Insufficient Storage")));
+        }
         let result = work.await;
         match self.replies_to_lose.lock().extract_if(.., |prefix| request.starts_with(&*prefix)).next() {
             Some(_) => Err(BackendError::Unavailable("the reply was lost".into())),

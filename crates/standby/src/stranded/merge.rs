@@ -10,7 +10,7 @@ use std::time::Duration;
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 use windlass_base::{DatabaseId, Sequence};
-use windlass_catalog::{Catalog, Change, Scope};
+use windlass_catalog::{Catalog, Change, RowFilter, Scope};
 use windlass_feed::{Cursor, Everything, Feeds, Line, Request};
 use windlass_ingest::{Outcome, Receiver};
 use windlass_log::Log;
@@ -199,7 +199,7 @@ fn overtake(
     let rows = || {
         let time = |key, open| text(key).map_or(Ok(open), nanoseconds);
         let tags = event["tags"].as_object().into_iter().flatten();
-        let tags = tags.map(|(name, value)| (name.as_str(), value.as_str().unwrap_or_default()));
+        let tags = tags.map(|(name, value)| (name.as_str(), value.as_str().unwrap_or(RowFilter::ANY_VALUE)));
         Result::<_>::Ok(Erasure::of_rows(time("first", i64::MIN)?..=time("last", i64::MAX)?, tags))
     };
     match text("event").unwrap_or_default() {

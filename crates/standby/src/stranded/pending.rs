@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use windlass_base::{ColumnKind, TableId};
-use windlass_catalog::Scope;
+use windlass_catalog::{RowFilter, Scope};
 use windlass_line::{Clock, Line, Precision, first_line, next_line, spell};
 
 use super::renames::noted_in;
@@ -42,6 +42,8 @@ pub(super) struct Erasure {
     times: RangeInclusive<i64>,
     /// Each is spelt as in [`Row::tags`], or must be absent.
     tags: Vec<(String, Option<Vec<u8>>)>,
+    /// These must be there, with any value.
+    present: Vec<String>,
 }
 
 impl Erasure {
@@ -51,7 +53,9 @@ impl Erasure {
             let mut tag = Vec::new();
             (name.to_owned(), spell::tag(name, value, &mut tag).ok().map(|()| tag))
         };
-        Self { times, tags: tags.map(wanted).collect() }
+        let (present, tags): (Vec<_>, Vec<_>) = tags.partition(|it| it.1 == RowFilter::ANY_VALUE);
+        let present = present.into_iter().map(|it| it.0.into()).collect();
+        Self { times, tags: tags.into_iter().map(wanted).collect(), present }
     }
 }
 
@@ -177,7 +181,10 @@ impl Pending {
 
     fn each_covered(&mut self, subject: Subject<'_>, erasure: &Erasure, change: impl FnMut(&mut Point)) {
         let in_time = self.table(subject).into_iter().flatten().filter(|it| erasure.times.contains(it.0));
-        let has_tags = |row: &&mut Row| erasure.tags.iter().all(|it| row.tags.get(&it.0) == it.1.as_ref());
+        let has_tags = |row: &&mut Row| {
+            erasure.tags.iter().all(|it| row.tags.get(&it.0) == it.1.as_ref())
+                && erasure.present.iter().all(|it| row.tags.contains_key(it))
+        };
         let rows = in_time.flat_map(|it| it.1.values_mut()).filter(has_tags);
         rows.flat_map(|row| row.points.iter_mut().chain(&mut row.displaced)).for_each(change);
     }

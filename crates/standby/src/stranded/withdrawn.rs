@@ -76,7 +76,10 @@ fn describe(withdrawal: &Withdrawal, catalog: &Catalog, schema: Option<&TableSch
             let time = |nanos| chrono::DateTime::from_timestamp_nanos(nanos).naive_utc();
             let from = (*first > i64::MIN).then(|| format!(" from {}", time(*first)));
             let to = (*last < i64::MAX).then(|| format!(" to {}", time(*last)));
-            let tags = tags.iter().map(|(id, value)| format!(" {}={value}", name(*id)));
+            let tags = tags.iter().map(|(id, value)| match value.as_str() {
+                RowFilter::ANY_VALUE => format!(" with any {}", name(*id)),
+                _ => format!(" {}={value}", name(*id)),
+            });
             ["delete rows".into()].into_iter().chain(from).chain(to).chain(tags).collect()
         }
         &Withdrawn::Rollup(id) => {

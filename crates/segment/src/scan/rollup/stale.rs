@@ -146,7 +146,11 @@ impl Search {
     /// Among the series that a delete names.
     fn of_series(delete: &Delete, time: TimeRange, segments: Vec<Segment>) -> Self {
         let equals = |(tag, value): &(_, String)| {
-            Predicate::Test(Column::tag(*tag), Test::Compare(Comparison::Equal, Literal::Text(value.clone())))
+            let test = match value.as_str() {
+                windlass_batch::SeriesKey::ANY_VALUE => Test::IsNotNull,
+                _ => Test::Compare(Comparison::Equal, Literal::Text(value.clone())),
+            };
+            Predicate::Test(Column::tag(*tag), test)
         };
         Self { segments, memtables: Vec::new(), time, filters: delete.tags.iter().map(equals).collect() }
     }

@@ -8,7 +8,9 @@ use chrono::{DateTime, SecondsFormat};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_base::DatabaseId;
-use windlass_catalog::{Catalog, Change, Graft, GraftKind, Hint, PastChange, RowDelete, Scope, TableSchema};
+use windlass_catalog::{
+    Catalog, Change, Graft, GraftKind, Hint, PastChange, RowDelete, RowFilter, Scope, TableSchema,
+};
 use windlass_door::{commit, timestamp};
 use windlass_node::Session;
 use windlass_shard::{Error, Prepared, Unrestored};
@@ -116,6 +118,7 @@ pub(super) async fn undelete(
             "only some of the rows may be back, and the deletion can be taken back again once this is mended: {why}"
         )));
     } else if catalog.database(database).is_some_and(|it| it.has_given_up(&graft)) {
+        // Only a coordinator of release 0.8.1 does that.
         return Err(ApiError::conflict(
             "the past was given up meanwhile, so only some of the rows may be back",
         ));
@@ -150,7 +153,8 @@ async fn finish(session: &Session, database: DatabaseId, graft: &Graft) -> ApiRe
 
 /// In the words of a request to delete.
 fn describe(table: &TableSchema, RowDelete { rows, .. }: &RowDelete) -> Value {
-    let named = |(id, value): &(_, String)| Some((table.column_by_id(*id)?.name.to_owned(), json!(value)));
+    let spelt = |value: &str| if value == RowFilter::ANY_VALUE { json!(true) } else { json!(value) };
+    let named = |(id, value): &(_, String)| Some((table.column_by_id(*id)?.name.to_owned(), spelt(value)));
     let exactly = |time| DateTime::from_timestamp_nanos(time).to_rfc3339_opts(SecondsFormat::AutoSi, true);
     json!({
         "start": (rows.first > i64::MIN).then(|| exactly(rows.first)),

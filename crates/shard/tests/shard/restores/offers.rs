@@ -75,3 +75,34 @@ async fn a_segment_that_is_marked_twice_goes_with_its_last_marker() {
         assert_eq!(bucket.get(&segment[0]).await.unwrap().is_some(), is_marked);
     }
 }
+
+/// Release 0.8.1 would take it for a deletion of nothing.
+#[tokio::test(start_paused = true)]
+async fn the_level_falls_only_once_no_state_has_a_delete_by_any_value() {
+    for is_final in [false, true] {
+        let cluster = Cluster::with_config(config()).await;
+        let table = cluster.table("db", &cluster.node("a").await).await;
+        pass(2).await;
+        let (log, database) = (&cluster.client.log, table.database);
+        cluster.write(table, &fleet(0, 1)).await;
+        let at = cluster.moment().await;
+        let tags = vec![(windlass_base::ColumnId(0), RowFilter::ANY_VALUE.into())];
+        let rows = RowFilter { first: i64::MIN, last: i64::MAX, tags };
+        let delete = Change::DeleteRows { database, table: table.id, rows, nonce: 1 };
+        let terms = is_final.then(|| Hint::Final.on(database));
+        cluster.commit_all(terms.into_iter().chain([delete.clone()]).collect()).await;
+        cluster.write(table, &[(1, 5, 1)]).await;
+
+        log.commit(DescentStep::Begin { to: LOWEST_LEVEL }).await.unwrap();
+        assert!(log.commit(delete).await.is_err());
+        let is_left = || log.current().left_to_undo().iter().any(|it| it.what.contains("any value"));
+        assert!(is_left());
+        pass(WINDOW * 3 / 4).await;
+        assert_eq!(is_left(), !is_final, "only an offer to undo it is waited for");
+        pass(WINDOW).await;
+        assert!(!is_left() && log.current().database(database).unwrap().delete_count() == 0);
+        assert!(cluster.try_restore("db", at, "copy").await.is_err());
+        assert_eq!(cluster.read(table).await, [(1, 5, 1)]);
+        cluster.env.cancel();
+    }
+}
