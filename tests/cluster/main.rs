@@ -2,6 +2,7 @@
 //!
 //! With `WINDLASS_MINIO` set to a MinIO binary, the clusters keep their data there.
 
+mod access;
 mod across;
 mod assets;
 mod backups;
