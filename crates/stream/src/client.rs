@@ -108,6 +108,11 @@ impl Streams {
         self.0.links.window(stream).turn(database, bytes).await
     }
 
+    /// Whether a home has since reported a queue to one of a database's batches, or has held that database back.
+    pub fn have_held_up(&self, database: DatabaseId, since: Instant) -> bool {
+        self.0.links.have_held_up(database, since)
+    }
+
     /// Sends a batch to the generation that is open in `catalog`, until it has a verdict. Also returns a catalog
     /// sequence that shows the verdict's cause.
     ///

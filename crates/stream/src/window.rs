@@ -2,7 +2,7 @@
 //!
 //! Receiving a batch costs a writer nearly as much as saving it. If every receiver sent all it has, a writer that fell
 //! behind would spend itself on batches that it then refuses. So writes wait at their receivers, where they can still
-//! fail cleanly. The window halves when the writer says that batches are queueing, and otherwise grows by each one saved.
+//! fail cleanly. Each verdict says whether batches are queueing, and the window follows that (`credit`).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,12 +13,16 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 use windlass_base::{DatabaseId, HashMap};
 
+use crate::credit::Way;
+
 const FIRST_BYTES: usize = 1 << 20;
 const MAX_BYTES: usize = 32 << 20;
 /// A batch lets smaller ones pass for a second for each this many of its bytes, so a backfill delays no small write.
 const YIELDS_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
 /// While a database's batches are refused for its own backlog, each receiver tries one this often.
 const TRIAL_EVERY: Duration = Duration::from_millis(20);
+/// No write takes longer, so none asks about an earlier sign.
+const SIGNS_KEPT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct Window(Arc<Mutex<State>>);
@@ -31,6 +35,8 @@ struct State {
     arrivals: u64,
     /// When each database that is held back may try again.
     held_back: HashMap<DatabaseId, Instant>,
+    /// When a batch of each last found the way not clear.
+    held_up: HashMap<DatabaseId, Instant>,
 }
 
 /// The right to send one batch.
@@ -38,6 +44,8 @@ pub struct Turn {
     /// `None` once it has been given back.
     window: Option<Window>,
     bytes: usize,
+    /// What was on its way when this went, with it.
+    beside: usize,
 }
 
 /// What a verdict says of the way to the writer.
@@ -50,8 +58,9 @@ pub(crate) enum Sign {
 
 impl Default for Window {
     fn default() -> Self {
-        let (waiting, held_back) = Default::default();
-        Self(Arc::new(Mutex::new(State { limit: FIRST_BYTES, sent: 0, waiting, arrivals: 0, held_back })))
+        let (waiting, held_back, held_up) = Default::default();
+        let state = State { limit: FIRST_BYTES, sent: 0, waiting, arrivals: 0, held_back, held_up };
+        Self(Arc::new(Mutex::new(state)))
     }
 }
 
@@ -64,7 +73,7 @@ impl Window {
             let mut state = self.0.lock();
             if state.waiting.is_empty() && state.sent < state.limit {
                 state.sent += bytes;
-                return Turn { window: Some(self.clone()), bytes };
+                return Turn { window: Some(self.clone()), bytes, beside: state.sent };
             }
             let (grant, granted) = oneshot::channel();
             state.arrivals += 1;
@@ -74,6 +83,10 @@ impl Window {
             granted
         };
         granted.await.expect("a window outlives those who wait at it")
+    }
+
+    pub fn has_held_up(&self, database: DatabaseId, since: Instant) -> bool {
+        self.0.lock().held_up.get(&database).is_some_and(|&at| at >= since)
     }
 
     /// `None` if the database may send now. If it is held back, this is then its one trial.
@@ -91,18 +104,25 @@ impl Window {
 impl Turn {
     pub(crate) fn end(self, database: DatabaseId, sign: Sign) {
         let mut state = self.window.as_ref().expect("it is held until it is dropped").0.lock();
-        match sign {
-            // A window that is not used would let a burst through that no writer has agreed to.
-            Sign::Clear => {
-                let justified = MAX_BYTES.min(FIRST_BYTES.max(2 * state.sent));
-                state.limit = state.limit.max(justified.min(state.limit + self.bytes));
+        if !matches!(sign, Sign::Clear) {
+            if state.held_up.len() == state.held_up.capacity() {
+                state.held_up.retain(|_, at| at.elapsed() < SIGNS_KEPT);
             }
-            Sign::Congested => state.limit = (state.limit.min(state.sent) / 2).max(1),
+            state.held_up.insert(database, Instant::now());
+        }
+        let way = match sign {
+            Sign::Clear => Way::Clear,
+            Sign::Congested => Way::Congested,
             Sign::HeldBack => {
                 state.held_back.insert(database, Instant::now() + TRIAL_EVERY);
                 return;
             }
-        }
+        };
+        let used = match way {
+            Way::Clear => self.beside.max(state.sent).max(FIRST_BYTES / 2),
+            Way::Congested => self.beside.max(state.sent),
+        };
+        state.limit = way.adjust(state.limit, self.bytes, used).min(MAX_BYTES);
         state.held_back.remove(&database);
     }
 }
@@ -115,7 +135,7 @@ impl Drop for Turn {
         while state.sent < state.limit
             && let Some((_, (bytes, grant))) = state.waiting.pop_first()
         {
-            match grant.send(Self { window: Some(window.clone()), bytes }) {
+            match grant.send(Self { window: Some(window.clone()), bytes, beside: state.sent + bytes }) {
                 Ok(()) => state.sent += bytes,
                 Err(mut unwanted) => unwanted.window = None,
             }
@@ -153,6 +173,7 @@ mod tests {
         let (window, began) = (Window::default(), Instant::now());
         window.turn(ONE, 1).await.end(ONE, Sign::HeldBack);
         window.turn(DatabaseId(2), 1).now_or_never().unwrap().end(DatabaseId(2), Sign::Clear);
+        assert!(window.has_held_up(ONE, began) && !window.has_held_up(DatabaseId(2), began));
         let (_first, second) = (window.turn(ONE, 1).await, window.turn(ONE, 1).await);
         assert_eq!(began.elapsed(), 2 * TRIAL_EVERY);
         second.end(ONE, Sign::Clear);

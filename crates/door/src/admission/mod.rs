@@ -4,10 +4,12 @@
 //! in the `lobby` until its turn is near, and its body is then read, as it was sent. Then it waits (`queue`) for room
 //! in the `window`, and only then is it inflated and parsed. So a write that is refused has cost one copy, and one
 //! that is let in is saved long before its client gives up.
-//! Old rows first wait for as long as live ones are slow (`backlog`).
+//! The window is as wide as the credit that this node's cores (`lag`) and the homes give it. Old rows (`age`) get what
+//! live ones leave of it.
 //! `journal/admission.md` has the measurements.
 
-mod backlog;
+mod age;
+mod lag;
 mod lobby;
 mod queue;
 mod room;
@@ -25,12 +27,13 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 use windlass_base::metrics::{Counter, Histogram, Metrics};
 use windlass_base::{Budget, Env};
+use windlass_stream::Way;
 
-use self::backlog::{Backlog, Pass};
-use self::queue::{Entry, Key, Queue, Waiter};
+use self::lag::Lag;
+use self::queue::{Entry, Key, LaneKey, Queue, Waiter};
 use self::room::Room;
 use self::window::Window;
-use crate::body::Share;
+use crate::body::{LARGE_BYTES, Share};
 use crate::error::{Error, Result};
 
 /// It outlasts a failover, and leaves a second of the four that a write may take.
@@ -39,12 +42,14 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const PROMPT_READ: Duration = Duration::from_millis(10);
 /// A request costs about as much CPU as this much text.
 const REQUEST_COST_BYTES: usize = 4 << 10;
+/// Cores are short if tasks wake later than this. A write waits for a core some twenty times, here and in other processes.
+const MOST_LAG: Duration = Duration::from_millis(4);
 
 pub(crate) struct Admission {
     env: Env,
     keys: RandomState,
     queue: Mutex<Queue>,
-    backlog: Backlog,
+    lag: Lag,
     room: Mutex<Room>,
     /// For bodies as they were sent. The rest of the memory for requests is kept for inflating those that run.
     sent_bodies: Budget,
@@ -63,7 +68,7 @@ impl Admission {
                 2 * request_memory_bytes,
                 now,
             )),
-            backlog: Backlog::new(request_memory_bytes / 4),
+            lag: Lag::default(),
             room: Mutex::new(Room::new(env)),
             sent_bodies: Budget::new(request_memory_bytes / 8 * 5),
             shed: metrics.counter("writes_shed", "Writes refused because the cluster could not keep up"),
@@ -82,9 +87,10 @@ impl Admission {
             if queue.window.is_shared(now) && queue.is_backed_up() && self.env.parallelism() > 2 {
                 self.env.give_way();
             }
+            let is_widening = queue.window.is_widening(now);
             let tenant = queue.arrive(key, now);
             tenant.requests += 1;
-            let (is_overloaded, own) = (tenant.is_overloaded(now), tenant.memory.clone());
+            let (is_overloaded, own) = (!is_widening && tenant.is_overloaded(now), tenant.memory.clone());
             match bytes {
                 _ if is_overloaded => (own, (0, Entry::Refuse)),
                 Some(bytes) => (own, queue.enter_lobby(key, bytes, now)),
@@ -93,8 +99,7 @@ impl Admission {
         };
         let share = Share { all: self.sent_bodies.clone(), own };
         let in_lobby = bytes.filter(|_| !matches!(entry, Entry::Refuse)).map(|bytes| (number, bytes));
-        let mut ticket =
-            Ticket { admission: self, key, share, in_lobby, waited: Duration::ZERO, turn: None, pass: None };
+        let mut ticket = Ticket { admission: self, key, share, in_lobby, waited: Duration::ZERO, turn: None };
         let is_let_in = match entry {
             Entry::Read => true,
             Entry::Wait(woken) => {
@@ -127,7 +132,7 @@ impl Admission {
             room,
         );
         set("write_window_bytes", "How much of writes the node works on at once", queue.window.bytes());
-        set("write_running_bytes", "How much it is working on", queue.running_bytes);
+        set("write_running_bytes", "How much it is working on", queue.running_bytes());
         set("write_unread_bytes", "Bodies that wait in their sockets", queue.unread_bytes());
         set("writes_queued", "Writes that wait for their turn", queue.waiting());
     }
@@ -143,15 +148,16 @@ pub(crate) struct Ticket<'a> {
     /// In the lobby and in the queue.
     pub waited: Duration,
     turn: Option<Turn>,
-    /// Only backlog has one.
-    pass: Option<Pass>,
 }
 
 struct Turn {
+    lane: LaneKey,
     cost: usize,
     charge: usize,
     /// Its number in the queue, if it had to wait.
     number: Option<u64>,
+    /// The bytes in progress when it came, with its own.
+    beside: usize,
     began: Instant,
 }
 
@@ -169,46 +175,32 @@ impl Ticket<'_> {
         read.await
     }
 
-    /// Has a body of `bytes` let live rows go first, if its own `age` makes it backlog.
-    pub async fn give_way(&mut self, bytes: usize, age: Duration) -> Result<()> {
-        let (backlog, began) = (&self.admission.backlog, Instant::now());
-        if !backlog.has(self.key, age) {
-            return Ok(());
-        }
-        let mut pass = pin!(backlog.pass(self.key, bytes + REQUEST_COST_BYTES));
-        self.pass = match pass.as_mut().now_or_never() {
-            Some(pass) => pass,
-            None => {
-                // Live bodies may wait behind this one. If none do, the others are better left in their sockets.
-                if backlog.is_live(self.key) {
-                    self.admission.leave_lobby(self.key, self.in_lobby.take());
-                }
-                let pass = timeout(LONGEST_WAIT.saturating_sub(self.waited), pass).await;
-                self.waited += began.elapsed();
-                pass.ok().flatten()
-            }
-        };
-        if self.pass.is_some() { Ok(()) } else { Err(self.shed()) }
-    }
-
-    /// The third step: waits until a body that inflates to `bytes` may be worked on.
-    pub async fn wait(&mut self, bytes: usize) -> Result<()> {
+    /// The third step: waits until a body may be worked on that inflates to `bytes`, with rows of this `age`.
+    pub async fn wait(&mut self, bytes: usize, age: Duration) -> Result<()> {
         let (cost, began) = (bytes + REQUEST_COST_BYTES, Instant::now());
         let woken = {
             let mut queue = self.admission.queue.lock();
+            let lane = (self.key, queue.tenant(self.key).judge(age, began));
             let charge = queue.window.charge(cost, began);
-            let turn = self.turn.insert(Turn { cost, charge, number: None, began });
-            let woken = (!queue.try_start(self.key, charge)).then(|| {
+            let beside = queue.running_bytes() + charge;
+            let mut turn = Turn { lane, cost, charge, number: None, beside, began };
+            let woken = (!queue.try_start(lane, charge)).then(|| {
                 let (wake, woken) = oneshot::channel();
-                turn.number = Some(queue.push(self.key, Waiter { cost, charge, wake }, began));
+                turn.number = queue.push(lane, Waiter { cost, charge, wake }, began);
                 woken
             });
+            self.turn = (woken.is_none() || turn.number.is_some()).then_some(turn);
             if let Some((number, bytes)) = self.in_lobby.take() {
                 queue.leave_lobby(self.key, number, bytes);
             }
             woken
         };
         let Some(woken) = woken else { return Ok(()) };
+        if self.turn.is_none() {
+            return Err(self.shed());
+        }
+        // The window may have to widen as soon as a write ends, so the lag should be known by then.
+        self.admission.lag.get(&self.admission.env, cost >= LARGE_BYTES);
         let is_late = timeout_at(began + LONGEST_WAIT.saturating_sub(self.waited), woken).await.is_err();
         self.waited += began.elapsed();
         self.admission.waits.observe(self.waited.as_secs_f64());
@@ -216,26 +208,26 @@ impl Ticket<'_> {
         if is_late { Err(self.shed()) } else { Ok(()) }
     }
 
-    /// Only writes that were dealt with widen the window.
-    pub fn saved(self) {
-        self.note_done(|began| began.elapsed());
+    /// Only writes that were dealt with widen the window. `was_held_up` tells whether a home has reported a queue to this
+    /// database since a moment.
+    pub fn saved(self, was_held_up: impl FnOnce(Instant) -> bool) {
+        let Some(Turn { lane, cost, charge, beside, began, .. }) = self.turn else { return };
+        let Admission { env, queue, lag, .. } = self.admission;
+        let (mut queue, now) = (queue.lock(), Instant::now());
+        let (took, used) = (now - began, beside.max(queue.running_bytes()));
+        if queue.window.goes_by(took, used)
+            && let Some(lag) = lag.get(env, cost >= LARGE_BYTES)
+        {
+            let way = if lag > MOST_LAG || was_held_up(began) { Way::Congested } else { Way::Clear };
+            queue.window.note_way(way, charge, used, took, now);
+        }
+        queue.note_saved(lane, cost, took, now);
     }
 
     /// For a write with bad lines. It may never have reached the store, so its speed says nothing.
     pub fn partly_saved(self) {
-        self.note_done(|_| Duration::MAX);
-    }
-
-    fn note_done(&self, took: impl FnOnce(Instant) -> Duration) {
-        if let Some(Turn { cost, began, .. }) = self.turn {
-            let slow_after = {
-                let mut queue = self.admission.queue.lock();
-                queue.note_saved(self.key, cost, took(began), Instant::now());
-                queue.window.slow_after()
-            };
-            if self.pass.is_none() {
-                self.admission.backlog.note_live(self.waited + began.elapsed() > slow_after);
-            }
+        if let Some(Turn { lane, cost, .. }) = self.turn {
+            self.admission.queue.lock().note_saved(lane, cost, Duration::MAX, Instant::now());
         }
     }
 
@@ -255,10 +247,10 @@ impl Drop for Ticket<'_> {
         if let Some((number, bytes)) = self.in_lobby {
             queue.leave_lobby(self.key, number, bytes);
         }
-        if let Some(Turn { charge, number, .. }) = self.turn
-            && number.and_then(|number| queue.withdraw(self.key, number)).is_none()
+        if let Some(Turn { lane, charge, number, .. }) = self.turn
+            && number.and_then(|number| queue.withdraw(lane, number)).is_none()
         {
-            queue.end(self.key, charge);
+            queue.end(lane, charge);
         }
         queue.tenant(self.key).requests -= 1;
     }

@@ -1,4 +1,4 @@
-//! Whose write goes next: start-time fair queueing among databases, by bytes.
+//! Whose write goes next: live rows before backlog, and then start-time fair queueing among databases, by bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -7,6 +7,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use windlass_base::{Budget, HashMap};
 
+use super::age::{Class, Freshest};
 use super::lobby::Lobby;
 use super::window::{Fading, Window};
 
@@ -29,11 +30,25 @@ const RETRY_SECONDS: std::ops::RangeInclusive<f64> = 2.0..=10.0;
 /// A hash of a database's name.
 pub(super) type Key = u64;
 
+/// One database's writes of one class.
+pub(super) type LaneKey = (Key, Class);
+
 pub(super) struct Waiter {
     /// The bytes that it stands for, and those that it takes of the window.
     pub cost: usize,
     pub charge: usize,
     pub wake: oneshot::Sender<()>,
+}
+
+/// Writes whose bodies have been read.
+#[derive(Default)]
+struct Lane {
+    /// By their order of arrival.
+    waiters: BTreeMap<u64, Waiter>,
+    waiting_bytes: usize,
+    running_bytes: usize,
+    /// Its place in line: the clock when it came, and every byte that it has been served since.
+    place: u64,
 }
 
 /// One database's writes at this node.
@@ -42,16 +57,15 @@ pub(super) struct Tenant {
     pub requests: usize,
     pub memory: Budget,
     lobby: Lobby,
-    /// By their order of arrival.
-    waiters: BTreeMap<u64, Waiter>,
-    waiting_bytes: usize,
+    lanes: [Lane; 2],
+    freshest: Freshest,
+    /// The class whose queue keeps further bodies in the lobby, and has them refused. It is backlog only if the database
+    /// sends nothing else, since a body's class is not known until it is read.
+    foremost: Class,
     /// Since when some write has been waiting, read or not.
     waiting_since: Instant,
     moving_since: Instant,
     last_saved: Instant,
-    running_bytes: usize,
-    /// Its place in line: the clock when it came, and every byte that it has been served since.
-    place: u64,
     served_bytes: Fading,
     served: Fading,
     refused: Fading,
@@ -72,7 +86,13 @@ impl Tenant {
     }
 
     fn waiting(&self) -> usize {
-        self.waiters.len() + self.lobby.len()
+        self.lanes[self.foremost as usize].waiters.len() + self.lobby.len()
+    }
+
+    pub fn judge(&mut self, age: Duration, now: Instant) -> Class {
+        let class = self.freshest.judge(age, now);
+        self.foremost = if self.freshest.is_live(now) { Class::Live } else { Class::Backlog };
+        class
     }
 
     /// Notes a refusal, and gives the seconds over which to spread the retries: more, the more are refused.
@@ -87,13 +107,15 @@ pub(super) struct Queue {
     pub window: Window,
     tenants: HashMap<Key, Tenant>,
     forgotten: Instant,
-    /// The tenants that have waiters, by their places.
-    line: BTreeSet<(u64, Key)>,
-    /// The place of the tenant that was last at the front.
-    clock: u64,
+    /// The lanes that have waiters, by their classes and places.
+    line: BTreeSet<(Class, u64, Key)>,
+    /// For each class, the place of the lane that was last at the front.
+    clocks: [u64; 2],
     arrivals: u64,
-    pub running_bytes: usize,
-    running_tenants: usize,
+    /// Of each class.
+    running_bytes: [usize; 2],
+    running_lanes: usize,
+    waiting_backlog_bytes: usize,
     /// In all lobbies, and the most that may be: the kernel holds them.
     unread_bytes: usize,
     most_unread_bytes: usize,
@@ -114,10 +136,11 @@ impl Queue {
             tenants,
             forgotten: now,
             line,
-            clock: 0,
+            clocks: [0; 2],
             arrivals: 0,
-            running_bytes: 0,
-            running_tenants: 0,
+            running_bytes: [0; 2],
+            running_lanes: 0,
+            waiting_backlog_bytes: 0,
             unread_bytes: 0,
             most_unread_bytes,
         }
@@ -125,20 +148,19 @@ impl Queue {
 
     pub fn arrive(&mut self, key: Key, now: Instant) -> &mut Tenant {
         if now - self.forgotten >= FORGET_INTERVAL {
-            self.tenants.retain(|_, tenant| tenant.requests > 0);
+            self.tenants.retain(|_, tenant| tenant.requests > 0 || tenant.freshest.is_live(now));
             self.forgotten = now;
         }
         self.tenants.entry(key).or_insert_with(|| Tenant {
             requests: 0,
             memory: Budget::new(usize::MAX),
-            waiters: BTreeMap::new(),
-            waiting_bytes: 0,
+            lanes: Default::default(),
+            freshest: Freshest::default(),
+            foremost: Class::Live,
             waiting_since: now,
             moving_since: now,
             last_saved: now,
             lobby: Lobby::default(),
-            running_bytes: 0,
-            place: 0,
             served_bytes: Fading::new(RATE_SPAN, now),
             served: Fading::new(RATE_SPAN, now),
             refused: Fading::new(RATE_SPAN, now),
@@ -149,8 +171,18 @@ impl Queue {
         self.tenants.get_mut(&key).expect("a tenant with a request is kept")
     }
 
+    fn lane(&mut self, (key, class): LaneKey) -> &mut Lane {
+        &mut self.tenant(key).lanes[class as usize]
+    }
+
     pub fn waiting(&self) -> usize {
-        self.tenants.values().map(Tenant::waiting).sum()
+        let waiting =
+            |it: &Tenant| it.lobby.len() + it.lanes.iter().map(|it| it.waiters.len()).sum::<usize>();
+        self.tenants.values().map(waiting).sum()
+    }
+
+    pub fn running_bytes(&self) -> usize {
+        self.running_bytes.iter().sum()
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -197,59 +229,70 @@ impl Queue {
         self.unread_bytes -= before - after;
     }
 
-    /// The tenants in line have one window of bodies ready between them.
+    /// The lanes in line have one window of bodies ready between them.
     fn room_to_read(&self, key: Key) -> usize {
-        (self.window.bytes() / self.line.len().max(1)).saturating_sub(self.tenants[&key].waiting_bytes)
+        let tenant = &self.tenants[&key];
+        let waiting_bytes = tenant.lanes[tenant.foremost as usize].waiting_bytes;
+        (self.window.bytes() / self.line.len().max(1)).saturating_sub(waiting_bytes)
     }
 
-    /// Starts a write if nobody waits and there is room, as there nearly always is.
-    pub fn try_start(&mut self, key: Key, charge: usize) -> bool {
-        let has_room = self.line.is_empty() && self.running_bytes < self.window.bytes();
+    /// Starts a write if none waits ahead of it and there is room, as there nearly always is.
+    pub fn try_start(&mut self, lane: LaneKey, charge: usize) -> bool {
+        let is_first = self.line.first().is_none_or(|&(class, ..)| lane.1 < class);
+        let has_room = is_first && self.share(lane.1) == usize::MAX;
         if has_room {
-            self.start(key, charge);
+            self.start(lane, charge);
         }
         has_room
     }
 
-    /// Returns the waiter's number. It may have been woken already.
-    pub fn push(&mut self, key: Key, waiter: Waiter, now: Instant) -> u64 {
+    /// Returns the waiter's number. It may have been woken already. `None` if it is backlog that the lobby could not hold
+    /// back, and as much of that is waiting as may be.
+    pub fn push(&mut self, (key, class): LaneKey, waiter: Waiter, now: Instant) -> Option<u64> {
         self.arrivals += 1;
-        let (number, clock) = (self.arrivals, self.clock);
+        let (number, clock) = (self.arrivals, self.clocks[class as usize]);
+        let is_full = self.waiting_backlog_bytes >= self.window.widest();
         let tenant = self.tenant(key);
         if tenant.waiting() == 0 {
             tenant.waiting_since = now;
         }
-        if tenant.waiters.is_empty() {
-            tenant.place = tenant.place.max(clock);
+        let lane = &mut tenant.lanes[class as usize];
+        if lane.waiters.is_empty() {
+            lane.place = lane.place.max(clock);
+        } else if class != tenant.foremost && is_full {
+            return None;
         }
-        tenant.waiting_bytes += waiter.cost;
-        tenant.waiters.insert(number, waiter);
-        let place = tenant.place;
-        self.line.insert((place, key));
+        let (place, cost) = (lane.place, waiter.cost);
+        lane.waiting_bytes += cost;
+        lane.waiters.insert(number, waiter);
+        self.waiting_backlog_bytes += if class == Class::Backlog { cost } else { 0 };
+        self.line.insert((class, place, key));
         self.start_waiters();
-        number
+        Some(number)
     }
 
     /// Takes a waiter out of the line, unless it has been started.
-    pub fn withdraw(&mut self, key: Key, number: u64) -> Option<Waiter> {
-        let tenant = self.tenant(key);
-        let waiter = tenant.waiters.remove(&number)?;
-        tenant.waiting_bytes -= waiter.cost;
-        if tenant.waiters.is_empty() {
-            let place = tenant.place;
-            self.line.remove(&(place, key));
+    pub fn withdraw(&mut self, (key, class): LaneKey, number: u64) -> Option<Waiter> {
+        let lane = self.lane((key, class));
+        let waiter = lane.waiters.remove(&number)?;
+        lane.waiting_bytes -= waiter.cost;
+        if lane.waiters.is_empty() {
+            let place = lane.place;
+            self.line.remove(&(class, place, key));
         }
+        self.waiting_backlog_bytes -= if class == Class::Backlog { waiter.cost } else { 0 };
         self.change_lobby(key, |_| ());
         Some(waiter)
     }
 
-    pub fn note_saved(&mut self, key: Key, cost: usize, took: Duration, now: Instant) {
+    pub fn note_saved(&mut self, (key, class): LaneKey, cost: usize, took: Duration, now: Instant) {
         self.window.note_saved(cost, took, now);
         let is_backed_up = self.is_backed_up();
+        let is_beside_backlog = class == Class::Live && self.running_bytes[Class::Backlog as usize] > 0;
         let tenant = self.tenant(key);
         let is_light = tenant.waiting() == 0 && cost <= SMALL_WRITE_BYTES;
         let rate = tenant.served_bytes.rate(now);
-        if is_light && (!is_backed_up || rate < SMALL_SHARE * self.window.rate(now)) {
+        if is_beside_backlog || is_light && (!is_backed_up || rate < SMALL_SHARE * self.window.rate(now)) {
             self.window.note_small_tenant(now);
         }
         let tenant = self.tenant(key);
@@ -260,46 +303,65 @@ impl Queue {
         }
     }
 
-    pub fn end(&mut self, key: Key, charge: usize) {
-        self.running_bytes -= charge;
-        let tenant = self.tenant(key);
-        tenant.running_bytes -= charge;
-        self.running_tenants -= usize::from(tenant.running_bytes == 0);
+    pub fn end(&mut self, key: LaneKey, charge: usize) {
+        self.running_bytes[key.1 as usize] -= charge;
+        let lane = self.lane(key);
+        lane.running_bytes -= charge;
+        self.running_lanes -= usize::from(lane.running_bytes == 0);
         self.start_waiters();
     }
 
-    fn start(&mut self, key: Key, charge: usize) {
-        self.running_bytes += charge;
-        let tenant = self.tenant(key);
-        tenant.running_bytes += charge;
-        self.running_tenants += usize::from(tenant.running_bytes == charge);
+    fn start(&mut self, key: LaneKey, charge: usize) {
+        self.running_bytes[key.1 as usize] += charge;
+        let lane = self.lane(key);
+        lane.running_bytes += charge;
+        self.running_lanes += usize::from(lane.running_bytes == charge);
     }
 
     fn start_waiters(&mut self) {
-        while let Some((place, key)) = self.next() {
-            self.clock = self.line.first().map_or(place, |(first, _)| *first);
-            let number = *self.tenant(key).waiters.keys().next().expect("a tenant in line has a waiter");
-            self.line.remove(&(place, key));
-            let Waiter { cost, charge, wake } = self.withdraw(key, number).expect("it was just found");
-            self.start(key, charge);
-            let tenant = self.tenant(key);
-            tenant.place += cost as u64;
-            if !tenant.waiters.is_empty() {
-                self.line.insert((place + cost as u64, key));
+        while let Some((class, place, key)) = self.next() {
+            let clock = self.in_line(class).next().map_or(place, |(_, first, _)| first);
+            self.clocks[class as usize] = clock;
+            let number = *self.lane((key, class)).waiters.keys().next().expect("a lane in line has a waiter");
+            self.line.remove(&(class, place, key));
+            let Waiter { cost, charge, wake } =
+                self.withdraw((key, class), number).expect("it was just found");
+            self.start((key, class), charge);
+            let lane = self.lane((key, class));
+            lane.place += cost as u64;
+            if !lane.waiters.is_empty() {
+                self.line.insert((class, place + cost as u64, key));
             }
             let _ = wake.send(());
         }
     }
 
-    /// All tenants share one window. A second is kept for those that have less than their share of it running, so
-    /// that they wait neither for a flood nor for writes that are stuck behind one shard.
-    fn next(&self) -> Option<(u64, Key)> {
-        let window = self.window.bytes();
-        let share = match self.running_bytes / window {
+    fn in_line(&self, class: Class) -> impl Iterator<Item = (Class, u64, Key)> {
+        self.line.range((class, 0, 0)..=(class, u64::MAX, Key::MAX)).copied()
+    }
+
+    fn next(&self) -> Option<(Class, u64, Key)> {
+        [Class::Live, Class::Backlog].into_iter().find_map(|class| {
+            let share = Some(self.share(class)).filter(|&share| share > 0)?;
+            self.in_line(class)
+                .find(|(.., key)| self.tenants[key].lanes[class as usize].running_bytes < share)
+        })
+    }
+
+    /// A lane may start a write while it has fewer bytes than this running.
+    ///
+    /// All lanes share one window. A second is kept for those that have less than their share of it running, so that they
+    /// wait neither for a flood nor for writes that are stuck behind one shard. Live writes do not count the backlog that
+    /// is running, and while any of them waits, a database runs one write of backlog at a time.
+    fn share(&self, class: Class) -> usize {
+        let (window, all) = (self.window.bytes(), self.running_bytes());
+        let running = if class == Class::Live { self.running_bytes[class as usize] } else { all };
+        match running / window {
+            _ if all >= 2 * self.window.widest() => 0,
+            0 | 1 if self.line.first().is_some_and(|&(first, ..)| first < class) => 1,
             0 => usize::MAX,
-            1 => window / (self.running_tenants + 1),
-            _ => return None,
-        };
-        self.line.iter().copied().find(|(_, key)| self.tenants[key].running_bytes < share)
+            1 => window / (self.running_lanes + 1),
+            _ => 0,
+        }
     }
 }

@@ -1,19 +1,31 @@
 //! Admission before a model of a cluster, in simulated time.
 
+use std::ops::Range;
+
 use futures::future::join_all;
+use tokio::sync::Notify;
 use tokio::time::sleep;
+use windlass_base::HashMap;
 
 use super::*;
 
 const MEGABYTE: usize = 1_000_000;
 const SECOND: Duration = Duration::from_secs(1);
+const MS: Duration = Duration::from_millis(1);
 
-/// Saves `rate` bytes a second in the order of their arrival, each after `latency`.
+/// Saves `rate` bytes a second in the order of their arrival, each after `latency`. It reports a queue as a home does.
 struct Cluster {
     admission: Admission,
     rate: usize,
     latency: Duration,
     free_at: Mutex<Instant>,
+    held_up: Mutex<HashMap<String, Instant>>,
+    /// Every write but those of `small` takes longer, by a random time in this range.
+    detour: Range<Duration>,
+    /// What the node's one core does for each request, and for each megabyte that is let in.
+    work: (Duration, Duration),
+    jobs: Mutex<Vec<(Duration, oneshot::Sender<()>)>>,
+    has_jobs: Notify,
 }
 
 /// When a write was sent, how long its answer took, and the refusal if it was one.
@@ -22,7 +34,32 @@ type Answer = (Duration, Duration, Option<Error>);
 impl Cluster {
     fn new(rate: usize, latency: Duration) -> Self {
         let admission = Admission::new(&Env::seeded(0), 256 << 20);
-        Self { admission, rate, latency, free_at: Mutex::new(Instant::now()) }
+        let (held_up, detour, work, jobs, has_jobs) = Default::default();
+        let free_at = Mutex::new(Instant::now());
+        Self { admission, rate, latency, free_at, held_up, detour, work, jobs, has_jobs }
+    }
+
+    async fn compute(&self, work: Duration) {
+        if !work.is_zero() {
+            let (wake, done) = oneshot::channel();
+            self.jobs.lock().push((work, wake));
+            self.has_jobs.notify_one();
+            done.await.unwrap();
+        }
+    }
+
+    /// Runs `load` on an event loop, whose timers fire only between its turns.
+    async fn on_one_core<T>(&self, load: impl Future<Output = T>) -> T {
+        let core = async {
+            loop {
+                self.has_jobs.notified().await;
+                let jobs = std::mem::take(&mut *self.jobs.lock());
+                tokio::time::advance(jobs.iter().map(|(work, _)| *work).sum()).await;
+                jobs.into_iter().for_each(|(_, wake)| _ = wake.send(()));
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! { biased; outcome = tokio::task::unconstrained(load) => outcome, () = core => unreachable!() }
     }
 
     async fn write(&self, database: &str, bytes: usize) -> Result<()> {
@@ -30,23 +67,31 @@ impl Cluster {
     }
 
     async fn write_aged(&self, database: &str, bytes: usize, age: Duration) -> Result<()> {
+        self.compute(self.work.0).await;
         let mut ticket = self.admission.enter(database, Some(bytes)).await?;
         if database == "distant" {
             ticket.read(async |_| sleep(SECOND).await).await;
         }
-        ticket.give_way(bytes, age).await?;
-        ticket.wait(bytes).await?;
+        ticket.wait(bytes, age).await?;
+        self.compute(self.work.1.mul_f64(bytes as f64 / MEGABYTE as f64)).await;
         if database == "stuck" {
             sleep(4 * SECOND).await;
             return Err(Error::unavailable("its shard does not answer"));
         }
-        let done = {
+        let (queued, done) = {
             let mut free_at = self.free_at.lock();
-            *free_at = free_at.max(Instant::now()) + SECOND.mul_f64(bytes as f64 / self.rate as f64);
-            *free_at
+            let queued = free_at.saturating_duration_since(Instant::now());
+            *free_at = Instant::now() + queued + SECOND.mul_f64(bytes as f64 / self.rate as f64);
+            (queued, *free_at)
         };
-        tokio::time::sleep_until(done + self.latency).await;
-        ticket.saved();
+        let (Range { start, end }, draw) = (self.detour.clone(), self.admission.env.random() % 1000);
+        let detour =
+            if database == "small" { Duration::ZERO } else { start + (end - start) * draw as u32 / 1000 };
+        tokio::time::sleep_until(done + self.latency + detour).await;
+        if queued > 30 * MS || database == "held back" {
+            self.held_up.lock().insert(database.into(), Instant::now());
+        }
+        ticket.saved(|since| self.held_up.lock().get(database).is_some_and(|&at| at >= since));
         Ok(())
     }
 
@@ -67,7 +112,7 @@ impl Cluster {
 
     fn assert_idle(&self) {
         let queue = self.admission.queue.lock();
-        assert_eq!((queue.running_bytes, queue.waiting(), queue.is_backed_up()), (0, 0, false));
+        assert_eq!((queue.running_bytes(), queue.waiting(), queue.is_backed_up()), (0, 0, false));
     }
 }
 
@@ -211,5 +256,74 @@ async fn a_loader_that_gives_way_to_another_database_waits_unread_and_is_not_ref
     };
     let (live, _) = tokio::join!(cluster.offer("grid", 1000, 100), join_all((0..16).map(load)));
     assert_eq!(saved(&live), live.len());
+    cluster.assert_idle();
+}
+
+/// A node's share of the utility mix, beside a database whose writes are quick.
+#[tokio::test(start_paused = true)]
+async fn a_long_way_with_room_to_spare_sheds_and_delays_nothing() {
+    for detour in [40 * MS..41 * MS, 40 * MS..250 * MS, 249 * MS..250 * MS] {
+        for (bytes, age) in [(MEGABYTE / 10, Duration::ZERO), (MEGABYTE, 86_400 * SECOND)] {
+            let cluster = Cluster { detour: detour.clone(), ..Cluster::new(1000 * MEGABYTE, MS) };
+            let load = cluster.offer_aged("a", bytes, (100 * MEGABYTE / bytes) as u32, age);
+            let (large, small) = tokio::join!(load, cluster.offer("small", 1000, 50));
+            assert_eq!((saved(&large), saved(&small)), (large.len(), small.len()), "{detour:?} {bytes}");
+            let longest = slowest(&large[large.len() / 4..]);
+            assert!(longest < detour.end + 10 * MS, "{detour:?} {bytes}: {longest:?}");
+            cluster.assert_idle();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_database_that_its_home_holds_back_takes_no_credit_from_the_others() {
+    let cluster = Cluster { detour: 80 * MS..120 * MS, ..Cluster::new(1000 * MEGABYTE, MS) };
+    let (large, ..) = tokio::join!(
+        cluster.offer("a", MEGABYTE / 10, 1000),
+        cluster.offer("held back", MEGABYTE / 10, 50),
+        cluster.offer("small", 1000, 50)
+    );
+    assert!(
+        saved(&large) == large.len() && slowest(&large[5000..]) < 250 * MS,
+        "{:?}",
+        slowest(&large[5000..])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lack_of_cores_keeps_the_window_narrow_and_a_small_tenant_quick() {
+    let cluster = Cluster { work: (MS / 50, 20 * MS), ..Cluster::new(1000 * MEGABYTE, 5 * MS) };
+    let load =
+        async { tokio::join!(cluster.offer("flood", MEGABYTE / 5, 750), cluster.offer("small", 1000, 50)) };
+    let (flood, small) = cluster.on_one_core(load).await;
+    assert!(saved(&flood) > 20 * 225, "the core can do 246 a second: {}", saved(&flood));
+    assert!(saved(&small) == small.len() && slowest(&small[50..]) < 150 * MS, "{:?}", slowest(&small[50..]));
+    cluster.assert_idle();
+}
+
+/// The senders need 60% of the core, and each refusal costs a fifth of a write.
+#[tokio::test(start_paused = true)]
+async fn senders_that_retry_catch_up_after_an_outage_of_a_distant_store() {
+    let (work, detour) = ((MS / 4, 5 * MS), 40 * MS..120 * MS);
+    let (cluster, start) = (Cluster { work, detour, ..Cluster::new(1000 * MEGABYTE, MS) }, Instant::now());
+    *cluster.free_at.lock() = start + 10 * SECOND;
+    // Returns when it was last refused, and how late its last write was saved.
+    let sender = async |number: u32| {
+        let mut last = (Duration::ZERO, Duration::ZERO);
+        for due in (0..50).map(|round| start + SECOND * round + SECOND * number / 480) {
+            tokio::time::sleep_until(due).await;
+            while cluster.write("a", MEGABYTE / 5).await.is_err() {
+                last.0 = start.elapsed();
+                sleep(cluster.admission.env.jitter(SECOND / 2)).await;
+            }
+            last.1 = due.elapsed();
+        }
+        last
+    };
+    let load = async { tokio::join!(join_all((0..480).map(sender)), cluster.offer("small", 1000, 10)) };
+    let (senders, _) = cluster.on_one_core(load).await;
+    let (refused, late): (Vec<_>, Vec<_>) = senders.into_iter().unzip();
+    let (refused, late) = (refused.into_iter().max().unwrap(), late.into_iter().max().unwrap());
+    assert!((3 * SECOND..15 * SECOND).contains(&refused) && late < 200 * MS, "{refused:?} {late:?}");
     cluster.assert_idle();
 }

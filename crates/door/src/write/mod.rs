@@ -123,11 +123,7 @@ impl Door {
         }
         let (read, bytes) = (Instant::now(), self.bodies.text_bytes(&received));
         let age = self.bodies.as_sent(&received).age(options.precision, self.env.present_nanos());
-        let turn = async {
-            ticket.give_way(bytes, age).await?;
-            ticket.wait(bytes).await
-        };
-        let turn = turn.await;
+        let turn = ticket.wait(bytes, age).await;
         usage.waited = ticket.waited;
         turn?;
         let gives_way = || bytes >= FLOOD_BYTES && self.env.is_giving_way();
@@ -160,7 +156,10 @@ impl Door {
         if refused.is_some() {
             ticket.partly_saved()
         } else {
-            ticket.saved()
+            ticket.saved(|since| {
+                let database = session.log.current().database_named(target.name()).map(|it| it.id);
+                database.is_some_and(|database| session.shards.streams().have_held_up(database, since))
+            })
         }
         Ok(refused)
     }

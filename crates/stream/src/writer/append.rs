@@ -40,6 +40,10 @@ const MAX_SLOT_BYTES: usize = 4 << 20;
 /// during an outage they are the only writes whose fate is unknown.
 pub(crate) const MAX_IN_FLIGHT: usize = 8;
 const MAX_IN_FLIGHT_BYTES: usize = 8 << 20;
+/// A distant store may have more bytes in flight: those that arrive at this rate during its quickest put.
+const STORE_BYTES_PER_SECOND: f64 = 400e6;
+/// With each put, the quickest so far counts as this much longer. A lasting queue is then not taken for distance.
+const QUICKEST_PUT_FADES: f64 = 1.0002;
 /// What a waiting batch takes besides its rows.
 const BATCH_OVERHEAD_BYTES: usize = 256;
 /// With more streams than this, each gathers its batches for longer.
@@ -56,7 +60,8 @@ pub(super) struct Intake {
     ledger: Ledger,
     queue: Queue,
     pub closed: bool,
-    /// As much is in flight as may be.
+    /// The store has not taken what it was given, so that more waits than the next slot will take away. Slots that are
+    /// many but small only show that it is far away.
     is_blocked: bool,
     pub unsettled_since: Option<Instant>,
     /// When a batch last found no memory.
@@ -245,15 +250,18 @@ impl Writer {
         let mut in_flight = VecDeque::<(Instant, usize)>::new();
         let mut written = Written::new((node.config.cache_bytes / CACHE_BYTES_PER_POINT).max(MIN_POINTS));
         let (mut blank_due, mut held) = (None, FuturesUnordered::new());
+        let mut quickest_put = None::<f64>;
         loop {
             pace.is_billed = node.bucket.kind().is_billed();
             let now = Instant::now();
             let stalled = in_flight.front().is_some_and(|&(began, _)| now >= began + STALLED);
-            let full = in_flight.len() >= MAX_IN_FLIGHT
-                || in_flight.iter().map(|&(_, bytes)| bytes).sum::<usize>() >= MAX_IN_FLIGHT_BYTES;
+            let is_heavy = in_flight.iter().map(|&(_, bytes)| bytes).sum::<usize>()
+                >= MAX_IN_FLIGHT_BYTES.max((STORE_BYTES_PER_SECOND * quickest_put.unwrap_or(0.0)) as usize);
+            let full = is_heavy || in_flight.len() >= MAX_IN_FLIGHT;
             let wake = {
                 let mut intake = self.intake.lock();
-                intake.is_blocked = stalled || full;
+                let fills_slot = intake.queue.backlog().is_some_and(|it| it.bytes >= MAX_SLOT_BYTES);
+                intake.is_blocked = stalled || is_heavy || full && fills_slot;
                 intake.unsettled_since = in_flight.front().map(|&(began, _)| began);
                 if in_flight.is_empty()
                     && held.is_empty()
@@ -296,7 +304,9 @@ impl Writer {
                         return Stop::Sealed;
                     }
                     let (began, _) = in_flight.pop_front().expect("its put was in flight");
-                    node.metrics.put_seconds.observe(began.elapsed().as_secs_f64());
+                    let took = began.elapsed().as_secs_f64();
+                    node.metrics.put_seconds.observe(took);
+                    quickest_put = Some(quickest_put.map_or(took, |it| took.min(it * QUICKEST_PUT_FADES)));
                     let alone = in_flight.is_empty() && self.intake.lock().queue.backlog().is_none();
                     pace.settled(slot.judges.len(), alone && !slot.judges.is_empty());
                     blank_due = (!slot.judges.is_empty()).then(|| Instant::now() + BLANK_AFTER);
