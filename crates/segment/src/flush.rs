@@ -1,135 +1,252 @@
 //! Turning memtables into a set of segments.
+//!
+//! One thread writes under a million short series a second, and a shard can get them faster. So a large table is cut into
+//! *lots* of neighbouring series, which are drafted side by side and then become the set's segments in turn.
 
-use windlass_base::{ClusterId, Env, Sequence, TableId};
+use std::collections::VecDeque;
+
+use futures::StreamExt;
+use futures::future::RemoteHandle;
+use futures::stream::FuturesOrdered;
+use smallvec::SmallVec;
+use windlass_base::{ClusterId, Env, Sequence, TableId, drop_aside};
 use windlass_scan::TimeRange;
 
+use crate::format::{Draft, Layout};
 use crate::memtable::{BlockView, Series};
 use crate::rewrite::{Rewriter, STEP_WEIGHT};
 use crate::tags::Probes;
 use crate::timeline::Piece;
-use crate::{Built, Engine, Erase, Erasures, Keep, SegmentId, Snapshot};
+use crate::{Built, Engine, Erase, Erasures, Keep, SegmentFormat, SegmentId, Snapshot};
+
+/// A lot takes as much of its memtable as this many segments have bytes. It makes from one to three.
+const SEGMENTS_PER_LOT: usize = 4;
+/// A lot in progress needs about as much memory again. So a table gets a lane for this many lots, and with one is not cut.
+const LOTS_PER_LANE: usize = 3;
+const MAX_LANES: usize = 4;
 
 /// A flush in progress. If a call is dropped halfway, the next one panics: the output would have a gap.
 pub struct Flush {
     env: Env,
     /// Away while a compute thread works on it.
     state: Option<Box<State>>,
+    /// Of the table that was cut: the lots that have begun, and the drafts of those that have ended.
+    running: FuturesOrdered<RemoteHandle<Vec<Draft>>>,
+    drafts: VecDeque<Draft>,
 }
 
 struct State {
     cluster: ClusterId,
-    memtables: Vec<Snapshot>,
     keep: Keep,
     erase: Option<Erase>,
     /// The lowest of the batches, and that of the outputs.
     stamps: (Sequence, Sequence),
-    segment_bytes: usize,
-    /// Of one output, at most.
-    expected_bytes: usize,
     /// Those not yet begun, the last first. `None` until the first step.
     tables: Option<Vec<TableId>>,
-    /// What is left of the table being written, the last first, each with the position of its memtable.
+    /// Writes the tables that are not cut, and seals all segments.
+    lane: Lane,
+    /// Those not yet begun, and how many of them may run at once.
+    lots: VecDeque<Lane>,
+    lanes: usize,
+    id: SegmentId,
+    done: bool,
+}
+
+/// Some series of one table, and what writes them.
+struct Lane {
+    memtables: Vec<Snapshot>,
+    /// What is left, the last first, each with the position of its memtable.
     series: Vec<(Series, usize)>,
     pieces: Vec<Piece<usize>>,
     rewriter: Rewriter,
-    id: SegmentId,
-    done: bool,
+    /// Of one output, at most.
+    expected_bytes: usize,
 }
 
 impl Flush {
     pub(crate) fn new(engine: &Engine, memtables: Vec<Snapshot>, keep: Keep) -> Self {
         let lowest = memtables.iter().map(Snapshot::lowest_stamp).min().unwrap_or_default();
         let stamp = engine.output_stamp(memtables.iter().map(Snapshot::stamp).max().unwrap_or_default());
-        let (held, segment_bytes) = (memtables.iter().map(Snapshot::bytes), engine.sizes.segment_bytes);
         let state = State {
             cluster: engine.cluster,
-            expected_bytes: held.sum::<usize>().min(segment_bytes + segment_bytes / 8),
-            memtables,
             keep,
             erase: engine.erase.clone(),
             stamps: (lowest, stamp.expect("a flush knows the catalog of its batches")),
-            segment_bytes,
             tables: None,
-            series: Vec::new(),
-            pieces: Vec::new(),
-            rewriter: Rewriter::new(engine.layout(), None),
+            lane: Lane::new(memtables, engine.layout()),
+            lots: VecDeque::new(),
+            lanes: 1,
             id: SegmentId { set: engine.env.random(), part: 0 },
             done: false,
         };
-        Self { env: engine.env.clone(), state: Some(Box::new(state)) }
+        let (running, drafts) = Default::default();
+        Self { env: engine.env.clone(), state: Some(Box::new(state)), running, drafts }
     }
 
     /// The next segment. A manifest lists all of them at once, in this order.
     pub async fn next(&mut self) -> Option<Built> {
         let (mut state, mut built) = (self.state.take().expect("a flush was stopped halfway"), None);
         while built.is_none() && !state.done {
-            (built, state) = self.env.compute(move || (state.step(), state)).await;
+            // Half of the threads are left to scans and merges.
+            while self.running.len() < state.lanes.min(self.env.parallelism().div_ceil(2))
+                && let Some(lot) = state.lots.pop_front()
+            {
+                self.running.push_back(self.env.drive(lot.draft_all(self.env.clone())));
+            }
+            // A table's last segment differs from the others, so one waits until it is known whether another follows.
+            if self.drafts.len() < 2
+                && let Some(drafts) = self.running.next().await
+            {
+                self.drafts.extend(drafts);
+            } else if let Some(draft) = self.drafts.pop_front() {
+                let may_go_on = !self.drafts.is_empty();
+                (built, state) = self.env.compute(move || (Some(state.seal(draft, may_go_on)), state)).await;
+            } else {
+                (built, state) = self.env.compute(move || (state.step(), state)).await;
+            }
         }
         self.state = Some(state);
         built
     }
 }
 
+impl Drop for Flush {
+    fn drop(&mut self) {
+        if let Some(unfinished) = self.state.take().filter(|state| !state.done) {
+            drop_aside(unfinished);
+        }
+    }
+}
+
 impl State {
     fn step(&mut self) -> Option<Built> {
-        if self.rewriter.writers[1].bytes() == 0 {
-            self.rewriter.writers[1].reserve(self.expected_bytes);
-        }
-        self.rewriter.weight = 0;
-        while self.rewriter.weight < STEP_WEIGHT {
-            self.done = self.series.is_empty() && !self.begin_table();
-            let writer = &mut self.rewriter.writers[1];
-            if self.done || writer.bytes() >= self.segment_bytes {
-                let id = self.id;
-                self.id.part += 1;
-                return writer.finish(self.cluster, id, self.stamps.1);
+        self.lane.begin_step();
+        while self.lane.rewriter.weight < STEP_WEIGHT {
+            self.done = self.lane.series.is_empty() && !self.begin_table();
+            if self.done || self.lane.is_full() || !self.lots.is_empty() {
+                let built = self.lane.rewriter.writers[1].finish(self.cluster, self.id, self.stamps.1);
+                self.id.part += u32::from(built.is_some());
+                return built;
             }
-            self.write_series();
+            self.lane.write_series();
         }
         None
     }
 
+    fn seal(&mut self, draft: Draft, may_go_on: bool) -> Built {
+        let id = self.id;
+        self.id.part += 1;
+        self.lane.rewriter.writers[1].seal(draft, may_go_on, (self.cluster, id, self.stamps.1))
+    }
+
     /// Moves to the next table with series that are kept. False if there is none.
     fn begin_table(&mut self) -> bool {
+        let Lane { memtables, series, rewriter, .. } = &mut self.lane;
         let tables = self.tables.get_or_insert_with(|| {
-            let mut tables: Vec<_> = self.memtables.iter().flat_map(Snapshot::tables).collect();
+            let mut tables: Vec<_> = memtables.iter().flat_map(Snapshot::tables).collect();
             tables.sort_unstable_by(|a, b| b.cmp(a));
             tables.dedup();
             tables
         });
-        while self.series.is_empty() {
+        while series.is_empty() && self.lots.is_empty() {
             let Some(table) = tables.pop() else { return false };
             let Some(places) = (self.keep)(table) else { continue };
-            self.rewriter.begin_table(
-                &places,
-                Erasures::of(self.erase.as_ref(), table, TimeRange::ALL, self.stamps.0),
-            );
-            let order = self.rewriter.layout.order(&places);
-            for (position, memtable) in self.memtables.iter().enumerate() {
+            let erasures = || Erasures::of(self.erase.as_ref(), table, TimeRange::ALL, self.stamps.0);
+            let (layout, order, mut bytes) = (rewriter.layout, rewriter.layout.order(&places), 0);
+            for (position, memtable) in memtables.iter().enumerate() {
                 let is_kept = |it: &Series| places.contains_hashed(it.key(), it.hash());
                 let kept = memtable.series(table, &Probes::default(), order, is_kept);
-                self.series.extend(kept.into_iter().map(|it| (it, position)));
+                bytes += kept.len() * memtable.bytes_per_series();
+                series.extend(kept.into_iter().map(|it| (it, position)));
             }
-            if self.memtables.len() > 1 {
+            if memtables.len() > 1 {
                 let place = |series: &Series| order.place(series.key(), series.hash());
-                self.series.sort_by(|(a, _), (b, _)| (place(a), a.key()).cmp(&(place(b), b.key())));
+                series.sort_by(|(a, _), (b, _)| (place(a), a.key()).cmp(&(place(b), b.key())));
             }
-            self.series.reverse();
+            series.reverse();
+            let lots = (bytes / layout.sizes.segment_bytes.saturating_mul(SEGMENTS_PER_LOT).max(1))
+                .min(series.len());
+            self.lanes = MAX_LANES.min(lots / LOTS_PER_LANE);
+            if self.lanes < 2 || layout.format == SegmentFormat::FIRST {
+                rewriter.begin_table(&places, erasures());
+                continue;
+            }
+            let (size, mut rest) = (series.len().div_ceil(lots), std::mem::take(series));
+            while !rest.is_empty() {
+                let mut lot = Lane::new(memtables.clone(), layout);
+                lot.rewriter.begin_table(&places, erasures());
+                lot.series = rest.split_off(start_of_series(&rest, rest.len().saturating_sub(size)));
+                self.lots.push_back(lot);
+            }
         }
         true
+    }
+}
+
+/// The first position that has the same series as the one `at`, which several memtables may hold.
+#[inline]
+fn start_of_series(series: &[(Series, usize)], at: usize) -> usize {
+    let key = series[at].0.key();
+    series[..at].iter().rposition(|it| it.0.key() != key).map_or(0, |other| other + 1)
+}
+
+impl Lane {
+    fn new(memtables: Vec<Snapshot>, layout: Layout) -> Self {
+        let (held, segment_bytes) = (memtables.iter().map(Snapshot::bytes), layout.sizes.segment_bytes);
+        Self {
+            expected_bytes: held.sum::<usize>().min(segment_bytes + segment_bytes / 8),
+            memtables,
+            series: Vec::new(),
+            pieces: Vec::new(),
+            rewriter: Rewriter::new(layout, None),
+        }
+    }
+
+    fn begin_step(&mut self) {
+        if self.rewriter.writers[1].bytes() == 0 {
+            self.rewriter.writers[1].reserve(self.expected_bytes);
+        }
+        self.rewriter.weight = 0;
+    }
+
+    fn is_full(&self) -> bool {
+        self.rewriter.writers[1].bytes() >= self.rewriter.layout.sizes.segment_bytes
+    }
+
+    /// Writes a lot.
+    async fn draft_all(self, env: Env) -> Vec<Draft> {
+        let (mut unfinished, mut drafts) = (Some(Box::new(self)), Vec::new());
+        while let Some(mut lane) = unfinished {
+            let step = move || (lane.step_of_lot(), Some(lane).filter(|lane| !lane.series.is_empty()));
+            let draft;
+            (draft, unfinished) = env.compute(step).await;
+            drafts.extend(draft);
+        }
+        drafts
+    }
+
+    fn step_of_lot(&mut self) -> Option<Draft> {
+        self.begin_step();
+        while self.rewriter.weight < STEP_WEIGHT {
+            self.write_series();
+            if self.series.is_empty() || self.is_full() {
+                return self.rewriter.writers[1].draft(true);
+            }
+        }
+        None
     }
 
     fn write_series(&mut self) {
         let Self { memtables, series, pieces, rewriter, .. } = self;
         let (last, _) = &series[series.len() - 1];
         let (table, key) = (last.table(), last.key());
-        let (rest, same) =
-            series.split_at(series.iter().rposition(|it| it.0.key() != key).map_or(0, |at| at + 1));
+        let (rest, same) = series.split_at(start_of_series(series, series.len() - 1));
         let ahead = |steps| rest.iter().nth_back(steps).map(|it| &it.0);
-        ahead(5).inspect(|series| series.prefetch_head());
-        ahead(2).inspect(|series| series.prefetch_start());
+        ahead(9).inspect(|series| series.prefetch_page());
+        ahead(6).inspect(|series| series.prefetch_head());
+        ahead(3).inspect(|series| series.prefetch_start());
         ahead(0).inspect(|series| series.prefetch());
-        let mut blocks: Vec<_> =
+        let mut blocks: SmallVec<[_; 4]> =
             same.iter().rev().flat_map(|(series, memtable)| memtables[*memtable].blocks(series)).collect();
         BlockView::sort(&mut blocks);
 
@@ -143,6 +260,7 @@ impl State {
         }
         pieces.sort_unstable_by_key(|piece| piece.time.min);
         rewriter.rewrite((table, key), pieces, |place| blocks[place]).expect("blocks need no parsing");
+        drop(blocks);
         series.truncate(rest.len());
     }
 }

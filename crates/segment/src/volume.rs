@@ -129,7 +129,7 @@ impl Engine {
         let guide;
         (guide, bytes) = self
             .env
-            .compute(move || (entries.map(|it| it.finish(SegmentFormat::VOLUME, &mut bytes)), bytes))
+            .compute(move || (entries.map(|mut it| it.finish(SegmentFormat::VOLUME, &mut bytes)), bytes))
             .await;
         let (id, format) = (SegmentId { set: self.env.random(), part: 0 }, SegmentFormat::VOLUME);
         let root = Root { tables: Vec::new(), listing: Some(listing), listed_tables, guide }.encode(

@@ -12,7 +12,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -43,6 +43,8 @@ pub struct Disk {
     limit: u64,
     usage: Mutex<Usage>,
     open: Cache<Name, Arc<File>>,
+    /// The folder is on a `tmpfs`, which has no device to wait for, and refuses a read that says it will not wait.
+    pub is_in_memory: bool,
 }
 
 /// The files, their sizes, and the order in which they were last used.
@@ -99,7 +101,8 @@ impl Disk {
             }
         }
         found.sort_unstable();
-        let disk = Self { folder, limit, usage: Mutex::default(), open: Cache::new(MAX_OPEN_FILES) };
+        let (is_in_memory, open) = (is_tmpfs(&folder), Cache::new(MAX_OPEN_FILES));
+        let disk = Self { folder, limit, usage: Mutex::default(), open, is_in_memory };
         found
             .into_iter()
             .for_each(|(_, name, bytes)| disk.usage.lock().insert(name, bytes, labels.remove(&name)));
@@ -266,6 +269,17 @@ fn read_resident(file: &File, buffer: &mut [u8], offset: u64) -> Option<()> {
 #[cfg(not(target_os = "linux"))]
 fn read_resident(_: &File, _: &mut [u8], _: u64) -> Option<()> {
     None
+}
+
+#[cfg(target_os = "linux")]
+fn is_tmpfs(folder: &Path) -> bool {
+    const TMPFS_MAGIC: rustix::fs::FsWord = 0x0102_1994;
+    rustix::fs::statfs(folder).is_ok_and(|it| it.f_type == TMPFS_MAGIC)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn is_tmpfs(_: &Path) -> bool {
+    false
 }
 
 fn disk_bytes(metadata: &fs::Metadata) -> u64 {

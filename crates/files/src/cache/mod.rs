@@ -222,7 +222,8 @@ impl StoredSegment {
         if let Some(disk) = &self.cache.disk
             && (1..=most).contains(&missing(&reads).map(Range::len).sum())
         {
-            fill(disk, self.name, self.database, self.size(), &mut reads, Wait::No);
+            let wait = if disk.is_in_memory { Wait::Yes } else { Wait::No };
+            fill(disk, self.name, self.database, self.size(), &mut reads, wait);
         }
         reads
     }

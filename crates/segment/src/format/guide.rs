@@ -101,7 +101,7 @@ impl GuideWriter {
     }
 
     /// Appends the pages to a segment.
-    pub fn finish(mut self, format: SegmentFormat, out: &mut Vec<u8>) -> Guide {
+    pub fn finish(&mut self, format: SegmentFormat, out: &mut Vec<u8>) -> Guide {
         self.settle();
         let (count, mut rest) = (self.entries.len().div_ceil(PAGE_ENTRIES).max(1), &self.entries[..]);
         let mut pages = Extents::at(out.len() as u64);

@@ -39,7 +39,7 @@ use spread::Spread;
 pub(crate) use table_writer::PIECE_BYTES;
 pub(crate) use totals::Totals;
 use windlass_base::DecodeError;
-pub(crate) use writer::{Layout, SegmentWriter, for_each_chunk_of};
+pub(crate) use writer::{Draft, Layout, SegmentWriter, for_each_chunk_of};
 
 /// The most rows in a chunk. Readers refuse more.
 pub(crate) const MAX_CHUNK_ROWS: usize = 1024;

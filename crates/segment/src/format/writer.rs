@@ -1,7 +1,7 @@
 //! Writing a segment, a series at a time in the order of tables and series.
 
 use std::mem::take;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use windlass_base::{ClusterId, ColumnId, ColumnKind, Sequence, TableId};
@@ -45,6 +45,19 @@ struct Span {
     segments: u32,
     /// `None` once it has grown too large.
     guide: Option<GuideWriter>,
+}
+
+/// A segment that lacks only its place in a set.
+pub struct Draft {
+    out: Vec<u8>,
+    entries: Vec<TableEntry>,
+    /// Of the last table, if that may span segments.
+    guide: Option<GuideWriter>,
+    last_table: TableId,
+    hashes: RangeInclusive<u64>,
+    bulk: TimeRange,
+    series: u64,
+    points: u64,
 }
 
 /// The segment being written.
@@ -159,7 +172,7 @@ impl SegmentWriter {
     fn start_chunk(&mut self, table: TableId, key: &[u8], chunk: Chunk) {
         if table != self.table_id || self.series == 0 {
             assert!(table >= self.table_id, "tables are written in order");
-            self.finish_table(false);
+            self.finish_table();
             (self.table_id, self.table.order) = (table, self.order);
             self.totals = self.layout.has_totals.then(TotalsWriter::default);
         }
@@ -173,76 +186,127 @@ impl SegmentWriter {
         self.spans.push((chunk.time, chunk.rows));
     }
 
-    /// A table that has filled its segment `may_go_on` in the next.
-    fn finish_table(&mut self, may_go_on: bool) {
-        let (table, start) = (self.table_id, self.out.len() as u64);
-        let is_spanning = may_go_on || self.span.as_ref().is_some_and(|span| span.table == table);
-        let mut guide = (is_spanning || self.table.is_in_pieces()).then(|| self.table.guide(table));
-        let Some(Written { page_bytes, time, pieces, spread }) = self.table.finish(&mut self.out) else {
-            return;
-        };
-        let mut span = self.span.take().filter(|span| span.table == table);
-        if let Some(guide) = guide.as_mut().filter(|_| is_spanning) {
-            let span =
-                span.get_or_insert_with(|| Span { table, segments: 0, guide: Some(GuideWriter::default()) });
-            span.guide.iter_mut().for_each(|all| all.add_all(guide, span.segments));
-            span.guide.take_if(|all| all.entries() > MAX_SPAN_ENTRIES);
-            span.segments += 1;
+    fn is_spanning(&self) -> bool {
+        self.span.as_ref().is_some_and(|span| span.table == self.table_id)
+    }
+
+    /// Ends a table that another follows in this segment.
+    fn finish_table(&mut self) {
+        if let Some(guide) = self.close_table(self.is_spanning()) {
+            let entry = self.entries.last_mut().expect("it has just been added");
+            Span::extend(&mut self.span, guide, false, (self.layout.format, entry, &mut self.out));
         }
+    }
+
+    /// Appends the open table, if there is one. If that `is_spanning`, returns what the guide to its set must know of it.
+    fn close_table(&mut self, is_spanning: bool) -> Option<GuideWriter> {
+        let (table, start) = (self.table_id, self.out.len() as u64);
+        let mut guide = (is_spanning || self.table.is_in_pieces()).then(|| self.table.guide(table));
+        let Written { page_bytes, time, pieces, spread } = self.table.finish(&mut self.out)?;
         let format = self.layout.format;
-        let pieces =
-            pieces.zip(guide).map(|(pieces, guide)| Arc::new((pieces, guide.finish(format, &mut self.out))));
-        self.span = span.take_if(|_| may_go_on);
-        let span =
-            span.and_then(|span| Some(Arc::new((span.segments, span.guide?.finish(format, &mut self.out)))));
+        let pieces = pieces
+            .zip(guide.as_mut())
+            .map(|(pieces, guide)| Arc::new((pieces, guide.finish(format, &mut self.out))));
         let totals = self.totals.take().filter(|_| pieces.is_some()).map(|totals| Arc::new(totals.finish()));
         let (order, spread) = (self.table.order, spread.map(Arc::new));
         let (pages, end) = (start..start + page_bytes as u64, self.out.len() as u64);
-        assert!(end - start <= u32::MAX.into(), "a table's part of a segment is under 4 GiB");
+        let index = pages.end..end;
         self.entries.push(TableEntry {
             table,
-            index: pages.end..end,
+            index,
             pages,
             time,
             order,
             pieces,
             spread,
             totals,
-            span,
+            span: None,
         });
+        guide.filter(|_| is_spanning)
     }
 
     /// `None` if nothing was written. The writer is then ready for the next segment.
     pub fn finish(&mut self, cluster: ClusterId, id: SegmentId, stamp: Sequence) -> Option<Built> {
-        self.finish_table(
-            self.layout.format != SegmentFormat::FIRST && self.bytes() >= self.layout.sizes.segment_bytes,
-        );
-        let (low, high) = self.hashes.take()?;
-        let tables = self.entries[0].table..=take(&mut self.table_id);
-        let time = self.entries.iter().fold(TimeRange::EMPTY, |time, entry| time.union(entry.time));
-        let root = Root { tables: take(&mut self.entries), ..Root::default() }.encode(
-            cluster,
-            id,
-            self.layout.format,
-        );
-        self.out.extend_from_slice(&root);
+        // A table that has filled its segment may go on in the next.
+        let may_go_on =
+            self.layout.format != SegmentFormat::FIRST && self.bytes() >= self.layout.sizes.segment_bytes;
+        let draft = self.draft(may_go_on || self.is_spanning())?;
+        Some(self.seal(draft, may_go_on, (cluster, id, stamp)))
+    }
 
-        let summary = Summary {
-            renumbered: Default::default(),
-            rollup: self.layout.rollup,
-            id,
-            format: self.layout.format,
-            bytes: self.out.len() as u64,
-            root_bytes: root.len() as u32,
-            tables,
+    /// The part of [`Self::finish`] that needs no knowledge of earlier segments, which is nearly all of its work. The last
+    /// table `is_spanning` if it may have other segments in the set.
+    pub fn draft(&mut self, is_spanning: bool) -> Option<Draft> {
+        let guide = self.close_table(is_spanning);
+        let (low, high) = self.hashes.take()?;
+        Some(Draft {
+            out: take(&mut self.out),
+            entries: take(&mut self.entries),
+            guide,
             hashes: low..=high,
-            time,
             bulk: bulk(&mut take(&mut self.spans)),
             series: take(&mut self.series),
             points: take(&mut self.points),
+            last_table: take(&mut self.table_id),
+        })
+    }
+
+    /// Makes a draft, which another writer may have made, the next segment of this one's set.
+    pub fn seal(
+        &mut self,
+        draft: Draft,
+        may_go_on: bool,
+        (cluster, id, stamp): (ClusterId, SegmentId, Sequence),
+    ) -> Built {
+        let Draft { mut out, mut entries, guide, hashes, bulk, series, points, last_table } = draft;
+        let Layout { rollup, format, .. } = self.layout;
+        if let Some((guide, entry)) = guide.zip(entries.last_mut()) {
+            Span::extend(&mut self.span, guide, may_go_on, (format, entry, &mut out));
+        }
+        let fits = |entry: &TableEntry| entry.index.end - entry.pages.start <= u32::MAX.into();
+        assert!(entries.iter().all(fits), "a table's part of a segment is under 4 GiB");
+        let tables = entries[0].table..=last_table;
+        let time = entries.iter().fold(TimeRange::EMPTY, |time, entry| time.union(entry.time));
+        let root = Root { tables: entries, ..Root::default() }.encode(cluster, id, format);
+        out.extend_from_slice(&root);
+        let summary = Summary {
+            renumbered: Default::default(),
+            rollup,
+            id,
+            format,
+            bytes: out.len() as u64,
+            root_bytes: root.len() as u32,
+            tables,
+            hashes,
+            time,
+            bulk,
+            series,
+            points,
             stamp,
         };
-        Some(Built { bytes: take(&mut self.out).into(), summary })
+        Built { bytes: out.into(), summary }
+    }
+}
+
+impl Span {
+    /// Adds a segment's part of a table, with which `out` ends. Unless the table `may_go_on`, that gets the guide to the set.
+    fn extend(
+        open: &mut Option<Self>,
+        mut guide: GuideWriter,
+        may_go_on: bool,
+        (format, entry, out): (SegmentFormat, &mut TableEntry, &mut Vec<u8>),
+    ) {
+        let new = Self { table: entry.table, segments: 0, guide: Some(GuideWriter::default()) };
+        let mut span = open.take().filter(|span| span.table == entry.table).unwrap_or(new);
+        span.guide.iter_mut().for_each(|all| all.add_all(&mut guide, span.segments));
+        span.guide.take_if(|all| all.entries() > MAX_SPAN_ENTRIES);
+        span.segments += 1;
+        if may_go_on {
+            *open = Some(span);
+        } else if let Some(mut all) = span.guide {
+            entry.span = Some(Arc::new((span.segments, all.finish(format, out))));
+            entry.index.end = out.len() as u64;
+        }
     }
 }
 

@@ -165,6 +165,12 @@ impl Snapshot {
         self.state.read().bytes()
     }
 
+    /// On average.
+    pub(crate) fn bytes_per_series(&self) -> usize {
+        let state = self.state.read();
+        state.bytes() / state.series.count().max(1)
+    }
+
     /// No batch has a lower stamp.
     pub(crate) fn lowest_stamp(&self) -> Sequence {
         if self.batches == 0 { Sequence(u64::MAX) } else { self.state.read().lowest_stamp }

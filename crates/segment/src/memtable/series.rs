@@ -48,6 +48,12 @@ impl Series {
         plain.map(|rows| Body::Plain(rows, self.page.epoch)).chain(blocks.stepped().map(Body::Stepped))
     }
 
+    /// Starts fetching what [`Self::prefetch_head`] reads.
+    #[inline]
+    pub fn prefetch_page(&self) {
+        crate::cpu::prefetch_value::<Page>(&self.page);
+    }
+
     /// Starts fetching what [`Self::prefetch_start`] reads.
     #[inline]
     pub fn prefetch_head(&self) {

@@ -161,7 +161,12 @@ pub(crate) async fn catch_up_from(
             None if view.follows => owner.streams.follow(&catalog, stream, &wants).await,
             None => {
                 let flushed = view.contents.lock().places.flushed_ahead();
-                owner.streams.fetch_unflushed(&catalog, stream, &wants, barrier, &flushed).await
+                // Rows that go into the memory that is kept for queries are fetched as by a follower, so that they still
+                // count as waiting. The writer then refuses writes before that memory is spent and queries wait for a flush.
+                match barrier || !flushed.is_empty() || has_memory(owner, false, Goal::Upkeep) {
+                    true => owner.streams.fetch_unflushed(&catalog, stream, &wants, barrier, &flushed).await,
+                    false => owner.streams.follow(&catalog, stream, &wants).await,
+                }
             }
         };
         let Ok(fetched) = fetched else { continue };

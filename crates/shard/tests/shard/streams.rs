@@ -174,6 +174,29 @@ async fn one_fetch_of_packed_rows_does_not_carry_its_owner_far_past_its_memory()
 }
 
 #[tokio::test(start_paused = true)]
+async fn writes_are_refused_before_queries_have_spent_the_memory_that_is_kept_for_them() {
+    let (cluster, [a, _b, _c], table) = trio(Config { unflushed_bytes: 1 << 20, ..Config::default() }).await;
+    a.link.hold("put shard/");
+    let mut saved = 0;
+    for _ in 0..400 {
+        let some = Vec::from_iter((saved..saved + 30).map(|device| (device, 1, 1)));
+        match cluster.append(table, &some).await.unwrap() {
+            Verdict::Refused(cause) => {
+                assert_eq!(cause, Cause::Overloaded);
+                assert!(saved > 5000, "{saved} series leave much of the memory free");
+                a.link.release("put shard/");
+                pass(5).await;
+                return cluster.write(table, &some).await;
+            }
+            _ => saved += 30,
+        }
+        assert_eq!(cluster.read(table).await.len(), saved as usize);
+        pass(3).await;
+    }
+    panic!("no write was refused");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lost_slot_is_no_end_and_stops_only_the_shards_that_it_held() {
     for lost in [0, 1, 30, 31, 62, 63, 64, 70, 71] {
         let (cluster, [a, b, c], table) = trio(Config::default()).await;
