@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use hyper_util::client::legacy::connect::HttpInfo;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use windlass_harness::{Role, Signal};
 
 use crate::support::{Fixture, send};
@@ -138,6 +140,83 @@ async fn silent_connections_make_way_and_the_node_keeps_descriptors_for_itself()
     assert_eq!(status(&mut write(&cluster, "node1", "t v=1 1").await).await, "HTTP/1.1 204");
     assert_eq!(silent[0].read(&mut [0]).await.unwrap(), 0);
     assert_eq!(cluster.count(0, "db", "t").await, 1);
+}
+
+/// Writes a line over an open connection, and returns the head of the answer.
+async fn write_again(cluster: &Fixture, stream: &mut TcpStream) -> String {
+    let head = format!("Host: x\r\nContent-Length: 7\r\nAuthorization: Bearer {}", cluster.token());
+    stream
+        .write_all(format!("POST /write?db=db HTTP/1.1\r\n{head}\r\n\r\nt v=1 1").as_bytes())
+        .await
+        .unwrap();
+    let mut answer = Vec::new();
+    while !answer.ends_with(b"\r\n\r\n") {
+        assert_ne!(stream.read_buf(&mut answer).await.unwrap(), 0);
+    }
+    assert!(answer.starts_with(b"HTTP/1.1 204"));
+    String::from_utf8(answer).unwrap()
+}
+
+async fn connect(cluster: &Fixture) -> TcpStream {
+    TcpStream::connect(cluster.urls()[0].trim_start_matches("http://")).await.unwrap()
+}
+
+#[tokio::test]
+async fn the_smallest_node_keeps_the_connections_of_hundreds_of_devices() {
+    let cluster = Fixture::start(1, &["--memory", "320MiB"]).await;
+    let mut devices = Vec::new();
+    for _ in 0..800 {
+        devices.push(connect(&cluster).await);
+    }
+    for _ in 0..3 {
+        let answers = join_all(devices.iter_mut().map(|device| write_again(&cluster, device))).await;
+        assert!(answers.iter().all(|answer| !answer.contains("connection: close")));
+    }
+}
+
+#[tokio::test]
+async fn unfinished_heads_take_no_more_than_the_memory_for_connections() {
+    let cluster = Fixture::start(1, &["--memory", "320MiB"]).await;
+    let mut strangers = Vec::new();
+    for _ in 0..900 {
+        strangers.push(connect(&cluster).await);
+    }
+    let head = format!("GET /health HTTP/1.1\r\npadding: {}", "x".repeat(60_000));
+    for stranger in &mut strangers {
+        _ = stranger.write_all(head.as_bytes()).await;
+    }
+    write_again(&cluster, &mut connect(&cluster).await).await;
+    let metrics = cluster.get(0, "/metrics").await.expect(200).text;
+    let held = metrics.lines().find_map(|line| line.strip_prefix("windlass_connection_bytes ")).unwrap();
+    assert!(held.parse::<usize>().unwrap() <= 46 << 20, "{held} bytes, where all would take 67 MiB");
+}
+
+#[tokio::test]
+async fn senders_are_asked_to_connect_anew_once_a_node_has_come_back() {
+    let cluster = Fixture::start(2, &[]).await;
+    let mut plain = connect(&cluster).await;
+    write_again(&cluster, &mut plain).await;
+    let multiplexed =
+        reqwest::Client::builder().no_proxy().tls_certs_only([]).http2_prior_knowledge().build().unwrap();
+    let write = async || {
+        let request = multiplexed.post(format!("{}/write?db=db", cluster.urls()[0]));
+        let answer = request.bearer_auth(cluster.token()).body("t v=1 1").send().await.unwrap();
+        assert_eq!(answer.status(), 204);
+        answer.extensions().get::<HttpInfo>().unwrap().local_addr()
+    };
+    let first = write().await;
+    sleep(Duration::from_secs(2)).await;
+    cluster.restart("node2").await.unwrap();
+    let moves = async {
+        while !write_again(&cluster, &mut plain).await.contains("connection: close") {
+            sleep(Duration::from_millis(200)).await;
+        }
+        while write().await == first {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), moves).await.unwrap();
+    assert!(!write_again(&cluster, &mut connect(&cluster).await).await.contains("connection: close"));
 }
 
 #[tokio::test]

@@ -105,14 +105,18 @@ async fn heavy_and_unread_queries_stay_inside_the_memory_limit() {
 #[tokio::test]
 async fn a_crowd_of_clients_is_served_without_keeping_all_their_connections() {
     let cluster = Fixture::start(1, &["--memory", "320MiB"]).await;
-    let mut idle = Vec::new();
-    // More than the 640 that may be open at once, and each client would keep its own for ever.
+    let (mut idle, padding) = (Vec::new(), "x".repeat(60_000));
+    // A long head makes each hold 76 KiB. So these are more than the 540 that may be open at once, and each client would
+    // keep its own for ever.
     for _ in 0..700 {
         let client = windlass_harness::http_client();
-        send(client.get(format!("{}/health", cluster.urls()[0]))).await.expect(200);
+        send(client.get(format!("{}/health", cluster.urls()[0])).header("padding", &padding))
+            .await
+            .expect(200);
         idle.push(client);
     }
-    let metrics = cluster.get(0, "/metrics").await.expect(200);
+    let metrics =
+        send(cluster.request(0, Method::GET, "/metrics").header("padding", &padding)).await.expect(200);
     assert_eq!(metrics.headers["connection"], "close");
     cluster.write(0, "db", "t v=1 1").await.expect(204);
 }

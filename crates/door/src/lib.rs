@@ -3,6 +3,7 @@
 //! | To | Call |
 //! |---|---|
 //! | make room for a connection | [`slots::Slots`] |
+//! | have a sender connect anew | [`spread::Spread`] |
 //! | learn who is asking | [`Door::identify`] |
 //! | query | [`Reading::respond`], or the [`Engine`] with a [`Reading`] as its source |
 //! | change something with SQL | [`Reading::execute`] |
@@ -24,6 +25,7 @@ mod reading;
 mod referral;
 mod revocation;
 pub mod slots;
+pub mod spread;
 mod statements;
 mod times;
 mod tokens;
@@ -54,6 +56,7 @@ pub use crate::reading::Reading;
 use crate::referral::Referrals;
 pub use crate::revocation::end_revoked_queries;
 use crate::slots::Slots;
+use crate::spread::Spread;
 pub use crate::times::{Period, refuse_ambiguous, timestamp};
 pub use crate::tokens::Tokens;
 pub use crate::traffic::{Kind, Traffic};
@@ -78,6 +81,7 @@ pub struct Door {
     pub statements: Statements,
     pub bodies: body::Limits,
     pub slots: Slots,
+    pub spread: Spread,
     pub traffic: Traffic,
     conditions: windlass_sql::Conditions,
     tokens: Tokens,
@@ -87,7 +91,7 @@ pub struct Door {
 }
 
 impl Door {
-    /// `request_memory_bytes` is for the requests in progress. The buffers of connections can take as much again.
+    /// `request_memory_bytes` is for the requests in progress. Connections have memory of their own, in proportion.
     pub fn open(
         env: &Env,
         node: Node,
@@ -105,7 +109,8 @@ impl Door {
             statements: Statements::new(engine.clone()),
             engine,
             bodies: body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) },
-            slots: Slots::new(request_memory_bytes / 2),
+            slots: Slots::new(request_memory_bytes),
+            spread: Spread::default(),
             traffic: Traffic::new(env),
             tokens,
             admission: Admission::new(env, request_memory_bytes),
@@ -122,6 +127,7 @@ impl Door {
         let metrics = self.env.metrics();
         let set = |name, help, value: usize| metrics.gauge(name, help).set(value as i64);
         set("http_connections", "Open connections from clients", self.slots.open());
+        set("connection_bytes", "Memory that they hold", self.slots.bytes());
         set("request_bytes", "Memory reserved for requests in progress", self.bodies.budget.used());
         set("request_limit_bytes", "The most that requests may reserve", self.bodies.budget.limit());
         self.admission.publish(metrics, &self.bodies.budget);

@@ -9,10 +9,16 @@ use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use windlass_base::HashMap;
+use windlass_base::{Budget, HashMap, Reservation};
 
-/// What a connection may buffer without reserving memory for it.
+/// The most that a connection buffers outside the memory for requests.
 pub const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+/// Code, stacks and the allocator's slack share a quarter of a node's memory with connections, and need this much of it.
+const OTHER_MEMORY_BYTES: usize = 128 << 20;
+/// The store, other nodes and the cache get a quarter of the file descriptors, or this many if that is at most half.
+const OTHER_DESCRIPTORS: usize = 4096;
+/// One part in so many of the room is for connections that are not kept alive, so that a fleet never locks a probe out.
+const PASSING_ONE_IN: usize = 8;
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 /// How often a full node, or one that is stopping, looks for connections to close.
 const URGENT_INTERVAL: Duration = Duration::from_millis(50);
@@ -67,6 +73,9 @@ pub struct Slots(Arc<Shared>);
 
 struct Shared {
     limit: usize,
+    memory: Budget,
+    /// Told when connections have outgrown that.
+    outgrown: Notify,
     /// By their addresses in memory.
     open: Mutex<HashMap<usize, Arc<dyn Occupant>>>,
     count: AtomicUsize,
@@ -77,37 +86,60 @@ struct Shared {
 pub struct Slot {
     slots: Slots,
     key: usize,
+    _memory: Reservation,
 }
 
 impl Slots {
-    /// Connections are kept alive while their buffers fit in `memory_bytes`. As many again are let in for one
-    /// request each, so that a fleet's idle connections never lock a probe out. Half of the file descriptors are
-    /// left for the store, other nodes and the cache.
-    pub fn new(memory_bytes: usize) -> Self {
+    /// For a node whose requests have an eighth of its memory.
+    pub fn new(request_memory_bytes: usize) -> Self {
         let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let limit = (2 * memory_bytes / CONNECTION_BUFFER_BYTES).min(descriptors / 2);
-        Self(Arc::new(Shared { limit, open: Mutex::default(), count: 0.into(), freed: Notify::new() }))
+        let limit = descriptors - OTHER_DESCRIPTORS.min(descriptors / 2).max(descriptors / 4);
+        let bytes = (2 * request_memory_bytes).saturating_sub(OTHER_MEMORY_BYTES).max(request_memory_bytes);
+        let (open, count, freed, outgrown) = Default::default();
+        Self(Arc::new(Shared { limit, memory: Budget::new(bytes), outgrown, open, count, freed }))
+    }
+
+    /// What the connections hold.
+    pub fn bytes(&self) -> usize {
+        self.0.memory.used()
     }
 
     pub fn open(&self) -> usize {
         self.0.count.load(Relaxed)
     }
 
+    /// Whether no connection should be kept alive after its answer.
     pub fn are_scarce(&self) -> bool {
-        self.open() > self.0.limit / 2
+        let is_scarce = |used, limit| used > limit - limit / PASSING_ONE_IN;
+        is_scarce(self.open(), self.0.limit) || is_scarce(self.bytes(), self.0.memory.limit())
     }
 
-    pub fn take(&self, connection: Arc<dyn Occupant>) -> Slot {
+    /// Whether those that were let in have grown so far that no connection may grow its buffers.
+    pub fn are_outgrown(&self) -> bool {
+        self.bytes() > self.0.memory.limit() + self.0.memory.limit() / PASSING_ONE_IN
+    }
+
+    /// Counts memory that a connection has taken.
+    pub fn charge(&self, bytes: usize) -> Reservation {
+        let memory = self.0.memory.reserve_anyway(bytes);
+        if self.are_outgrown() {
+            self.0.outgrown.notify_one();
+        }
+        memory
+    }
+
+    /// The connection is charged `bytes` from the start.
+    pub fn take(&self, connection: Arc<dyn Occupant>, bytes: usize) -> Slot {
         let key = Arc::as_ptr(&connection).addr();
         self.0.open.lock().insert(key, connection);
         self.0.count.fetch_add(1, Relaxed);
-        Slot { slots: self.clone(), key }
+        Slot { slots: self.clone(), key, _memory: self.charge(bytes) }
     }
 
     /// Waits for a free slot. New connections wait in the kernel meanwhile.
     pub async fn make_room(&self) {
         let mut searched: Option<Instant> = None;
-        while self.open() >= self.0.limit {
+        while self.open() >= self.0.limit || self.bytes() >= self.0.memory.limit() {
             if searched.is_none_or(|at| at.elapsed() >= URGENT_INTERVAL) {
                 searched = Some(Instant::now());
                 self.close_some();
@@ -119,7 +151,10 @@ impl Slots {
     /// Closes the connections that have kept the node waiting for too long.
     pub async fn sweep(&self) -> Infallible {
         loop {
-            sleep(SWEEP_INTERVAL).await;
+            if timeout(SWEEP_INTERVAL, self.0.outgrown.notified()).await.is_ok() {
+                self.make_room().await;
+                sleep(URGENT_INTERVAL).await;
+            }
             // Silent connections must not cost the others their keep-alive.
             let is_scarce = self.are_scarce();
             self.close_all(|wait| match wait {
@@ -150,7 +185,7 @@ impl Slots {
         let mut overdue = self.overdue(patience_when_full);
         overdue.sort_unstable_by_key(|(wait, _)| *wait);
         let kind = overdue.chunk_by(|((a, _), _), ((b, _), _)| a == b).next().unwrap_or_default();
-        let some = kind.iter().take(self.0.limit.div_ceil(CLOSED_AT_ONCE));
+        let some = kind.iter().take(self.open().div_ceil(CLOSED_AT_ONCE));
         some.for_each(|(_, connection)| connection.order(Order::Close));
     }
 

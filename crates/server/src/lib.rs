@@ -100,6 +100,7 @@ impl Server {
             never = listener.accept(&server.door.env, &server.door.slots, Routes::new(server.clone())) => match never {},
             Some(never) = async { Some(postgres?.accept_postgres(&server.door).await) } => match never {},
             never = server.door.slots.sweep() => match never {},
+            never = server.door.spread.watch(&server.door.env, &server.door.node) => match never {},
             () = drained => {}
         }
         let deadline = tokio::time::Instant::now() + server.query_time + FINISH_MARGIN;

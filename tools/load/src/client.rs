@@ -79,6 +79,8 @@ pub struct Nodes {
     token: String,
     http: reqwest::Client,
     picks: AtomicU64,
+    /// A node has closed a connection after its answer to a write.
+    is_sent_away: AtomicBool,
 }
 
 impl Nodes {
@@ -90,6 +92,7 @@ impl Nodes {
             token: token.into(),
             http: if secure { reqwest::Client::new() } else { windlass_harness::http_client() },
             picks: AtomicU64::new(0),
+            is_sent_away: AtomicBool::new(false),
         }
     }
 
@@ -143,7 +146,16 @@ impl Nodes {
         if body.gzipped {
             request = request.header("content-encoding", "gzip");
         }
-        send(request.body(body.bytes.clone()), 204).await.map(drop)
+        let answer = request.body(body.bytes.clone()).send().await.map_err(lost)?;
+        if answer.headers().get("connection").is_some_and(|value| value == "close") {
+            self.is_sent_away.store(true, Relaxed);
+        }
+        judge(answer, 204).await.map(drop)
+    }
+
+    /// Whether an answer to a write has closed its connection since the last call.
+    pub fn was_sent_away(&self) -> bool {
+        self.is_sent_away.swap(false, Relaxed)
     }
 
     /// The JSON text of the result, to be decoded by [`rows`] once the clock is stopped.
@@ -159,12 +171,14 @@ pub fn rows(result: &[u8]) -> Result<Vec<Row>> {
 
 /// Sends a request and returns the answer's body if it has the `expected` status.
 pub async fn send(request: RequestBuilder, expected: u16) -> Result<Bytes, Failure> {
-    let lost = |error: reqwest::Error| Failure {
-        status: None,
-        retry_after: None,
-        detail: format!("{:#}", anyhow::Error::from(error)),
-    };
-    let answer = request.send().await.map_err(lost)?;
+    judge(request.send().await.map_err(lost)?, expected).await
+}
+
+fn lost(error: reqwest::Error) -> Failure {
+    Failure { status: None, retry_after: None, detail: format!("{:#}", anyhow::Error::from(error)) }
+}
+
+async fn judge(answer: reqwest::Response, expected: u16) -> Result<Bytes, Failure> {
     let status = answer.status().as_u16();
     let retry_after = answer.headers().get("retry-after").and_then(|value| value.to_str().ok()?.parse().ok());
     let body = answer.bytes().await.map_err(lost)?;

@@ -6,6 +6,7 @@
 //! client has done since: a query goes on, a write is saved only where nothing newer is, and any other change is dropped.
 
 use std::future::poll_fn;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker};
@@ -14,11 +15,15 @@ use std::time::{Duration, Instant};
 use hyper::body::{Body, Incoming};
 use hyper::{Request, Version};
 use parking_lot::Mutex;
+use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
-use windlass_door::slots::{Occupant, Order, Wait};
+use windlass_base::Env;
+use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Occupant, Order, Slots, Wait};
+use windlass_door::spread::{Spread, Stay};
 use windlass_ingest::Presence;
 
+use super::buffers::Buffers;
 use super::secure::Session;
 use super::socket::{AT_ONCE, FIRST_BYTES, Peer, Stream};
 
@@ -35,6 +40,7 @@ pub(crate) struct Connection {
     /// Set after the handshake. Lock it before `stream`.
     pub(super) tls: OnceLock<Weak<Mutex<Session>>>,
     pub(super) stream: Mutex<Stream>,
+    buffers: Buffers,
     state: Mutex<State>,
 }
 
@@ -55,6 +61,7 @@ struct State {
     probe: Option<Probe>,
     order: Option<Order>,
     task: Waker,
+    stay: Stay,
 }
 
 /// The sending of [`FIRST_BYTES`], one by one, to a client that has closed its side.
@@ -66,7 +73,7 @@ struct Probe {
 }
 
 impl Connection {
-    pub(super) fn new(tcp: TcpStream, client: SocketAddr) -> Arc<Self> {
+    pub(super) fn new(env: &Env, slots: &Slots, tcp: TcpStream, client: SocketAddr) -> Arc<Self> {
         let state = State {
             since: Instant::now(),
             version: None,
@@ -79,18 +86,23 @@ impl Connection {
             probe: None,
             order: None,
             task: Waker::noop().clone(),
+            stay: Stay::begin(env),
         };
         Arc::new(Self {
             client,
             presence: Presence::default(),
             tls: OnceLock::new(),
             stream: Mutex::new(Stream::new(tcp)),
+            buffers: Buffers::new(slots),
             state: Mutex::new(state),
         })
     }
 
     pub(super) fn begin(self: &Arc<Self>, request: &Request<Incoming>, is_harmless: bool) -> Exchange {
         let (arrived, has_body) = (Instant::now(), !request.body().is_end_stream());
+        if request.version() >= Version::HTTP_2 {
+            self.buffers.hold(CONNECTION_BUFFER_BYTES);
+        }
         let mut state = self.state.lock();
         (state.since, state.version, state.is_streaming) = (arrived, Some(request.version()), false);
         (state.is_harmless, state.has_turn) = (is_harmless, false);
@@ -98,6 +110,20 @@ impl Connection {
         state.requests += 1;
         state.arriving += usize::from(has_body);
         Exchange { connection: self.clone(), arrived, version: request.version() }
+    }
+
+    /// Every read into a buffer of HTTP or TLS goes through here.
+    pub(super) fn read(
+        &self,
+        into: &mut ReadBuf<'_>,
+        read: impl FnOnce(&mut ReadBuf<'_>) -> Poll<io::Result<()>>,
+    ) -> Poll<io::Result<()>> {
+        self.buffers.read(into, || self.state.lock().version.is_none(), read)
+    }
+
+    /// Whether its sender should now connect anew.
+    pub fn has_stayed_enough(&self, spread: &Spread) -> bool {
+        spread.is_over(&mut self.state.lock().stay)
     }
 
     /// Wakes the reader only for so many bytes, which the client must be certain to send. HTTP/2 never is: its

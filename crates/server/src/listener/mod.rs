@@ -1,5 +1,6 @@
 //! Accepting connections: HTTP/1.1 and HTTP/2 on one port, and PostgreSQL's protocol on another, with TLS or without.
 
+mod buffers;
 mod connection;
 mod secure;
 mod socket;
@@ -30,6 +31,7 @@ use windlass_door::Door;
 use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Occupant, Order, Slots};
 use windlass_postgres::Postgres;
 
+use self::buffers::{PLAIN_BYTES, SECURE_BYTES};
 pub(crate) use self::connection::{Connection, Exchange};
 use self::secure::Secure;
 use self::socket::Socket;
@@ -77,27 +79,30 @@ impl Listener {
             config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
             Arc::new(config).into()
         });
+        let bytes = if tls.is_some() { SECURE_BYTES } else { PLAIN_BYTES };
         let port = Arc::new(Port { http, tls, routes });
         let converse = |stream, client| {
-            let (port, connection) = (port.clone(), Connection::new(stream, client));
+            let (port, connection) = (port.clone(), Connection::new(env, slots, stream, client));
             (connection.clone() as _, async move { port.converse(&connection).await })
         };
-        Self::take_each(self.socket, env, slots, converse).await
+        Self::take_each(self.socket, env, slots, bytes, converse).await
     }
 
     /// As [`Self::accept`].
     pub(crate) async fn accept_postgres(self, door: &Arc<Door>) -> Infallible {
         let postgres = Postgres::new(door.clone(), self.tls);
-        Self::take_each(self.socket, &door.env, &door.slots, |stream, client| {
+        Self::take_each(self.socket, &door.env, &door.slots, CONNECTION_BUFFER_BYTES, |stream, client| {
             postgres.clone().converse(stream, client)
         })
         .await
     }
 
+    /// Each connection is charged `bytes` from the start.
     async fn take_each<E: std::fmt::Display, F: Future<Output = Result<(), E>> + Send + 'static>(
         socket: TcpListener,
         env: &Env,
         slots: &Slots,
+        bytes: usize,
         converse: impl Fn(TcpStream, SocketAddr) -> (Arc<dyn Occupant>, F),
     ) -> Infallible {
         let mut turn_left = Duration::ZERO;
@@ -106,7 +111,7 @@ impl Listener {
             match socket.accept().await {
                 Ok((stream, client)) => {
                     let (connection, conversation) = converse(stream, client);
-                    let slot = slots.take(connection);
+                    let slot = slots.take(connection, bytes);
                     Tasks::spawn(env, async move {
                         let _slot = slot;
                         if let Err(error) = conversation.await {

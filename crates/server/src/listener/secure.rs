@@ -48,7 +48,9 @@ impl AsyncRead for Secure {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0.lock().tls).poll_read(context, into)
+        let tls = &mut self.0.lock().tls;
+        let connection = tls.get_ref().0.0.clone();
+        connection.read(into, |into| Pin::new(tls).poll_read(context, into))
     }
 }
 

@@ -148,7 +148,7 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.0.stream.lock().poll_read(context, into)
+        self.0.read(into, |into| self.0.stream.lock().poll_read(context, into))
     }
 }
 

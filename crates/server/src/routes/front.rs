@@ -11,6 +11,7 @@ use axum::response::Response;
 use hyper::body::{Frame, Incoming};
 use tower::ServiceExt;
 use windlass_door::Meter;
+use windlass_door::slots::{Occupant, Order};
 
 use super::write::Api;
 use super::{legacy, query, write};
@@ -47,7 +48,8 @@ impl Routes {
         Box::pin(async move {
             let (server, router) = &*routes;
             let meter = Meter::default();
-            let mut response = if let Some(api) = Api::of(&head) {
+            let api = Api::of(&head);
+            let mut response = if let Some(api) = api {
                 meter.run(pin!(write::respond(&server.door, api, &head, body, &exchange, &meter))).await
             } else {
                 head.extensions.insert(exchange.connection.client);
@@ -73,10 +75,15 @@ impl Routes {
             }
             // Moves clients off their kept-alive connections while that is harmless. Closing an idle connection
             // later would race with its next request.
-            let is_shunned = server.door.node.session().is_some_and(|it| it.why_shunned().is_some());
-            if (server.door.is_draining() || is_shunned || server.door.slots.are_scarce())
-                && exchange.version < Version::HTTP_2
-            {
+            let (door, connection) = (&server.door, &exchange.connection);
+            let is_shunned = door.node.session().is_some_and(|it| it.why_shunned().is_some());
+            let should_move =
+                api.is_some() && (!door.node.is_ready() || connection.has_stayed_enough(&door.spread));
+            if exchange.version >= Version::HTTP_2 {
+                if should_move {
+                    connection.order(Order::Finish);
+                }
+            } else if should_move || door.is_draining() || is_shunned || door.slots.are_scarce() {
                 response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
             if response.body().size_hint().exact().is_some() {

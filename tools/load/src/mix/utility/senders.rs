@@ -1,4 +1,5 @@
-//! The utility's senders. Each keeps a connection of its own to one node, until that fails it or is not ready.
+//! The utility's senders. Each keeps a connection of its own to one node, as a client behind a balancer does. It picks
+//! a node anew when that connection breaks or is closed, or the node is not ready.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -123,8 +124,10 @@ impl Sender {
         let body = &body;
         let attempt = |node| async move {
             let outcome = self.client.write(node, database, body, WRITE_TIMEOUT).await;
-            // A refusal comes over a connection that still works.
-            self.node.lock().take_if(|_| outcome.as_ref().is_err_and(|failure| failure.status.is_none()));
+            let is_broken = outcome.as_ref().is_err_and(|failure| failure.status.is_none());
+            if self.client.was_sent_away() || is_broken {
+                self.node.lock().take();
+            }
             outcome
         };
         let outcome = run.request_at(pick, class, database, due, attempt).await;
