@@ -37,7 +37,7 @@ mod volume;
 use windlass_base::cpu;
 
 pub use compact::{
-    Compaction, Effort, Plan, Recovered, Recovery, Rival, Surroundings, plan_compaction,
+    Compaction, Effort, Plan, RESORTED_AT_ONCE, Recovered, Recovery, Rival, Surroundings, plan_compaction,
     plan_compaction_within,
 };
 pub use engine::{Engine, Keep, Sizes};

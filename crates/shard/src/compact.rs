@@ -1,5 +1,7 @@
 //! The steps of compactions. Which segments to merge is [`plan_compaction`]'s choice.
 
+pub(crate) mod resort;
+
 use std::sync::Arc;
 use windlass_files::Error;
 use windlass_segment::{
@@ -62,13 +64,26 @@ pub(crate) fn runs(
 
 /// The runs of a layer within which segments may be merged, each with the position of its first. No merge takes a segment
 /// that is missing or damaged, or moves another past it.
-fn mergeable(layer: &[Arc<StoredSegment>]) -> impl Iterator<Item = (usize, &[Arc<StoredSegment>])> {
-    runs(layer, |it| it.part.volume.is_some() || it.damage().is_some())
+fn mergeable(
+    layer: &[Arc<StoredSegment>],
+    spared: impl Fn(&StoredSegment) -> bool,
+) -> impl Iterator<Item = (usize, &[Arc<StoredSegment>])> {
+    runs(layer, move |it| it.part.volume.is_some() || it.damage().is_some() || spared(it))
 }
 
-fn plan(segments: &[Arc<StoredSegment>], effort: Effort, held_bytes: u64) -> Option<Plan> {
+/// A large merge runs alone, and may borrow the share of the scans, which are seldom all in use.
+fn held_bytes(owner: &Owner) -> u64 {
+    2 * owner.config.working_bytes as u64
+}
+
+fn plan(
+    segments: &[Arc<StoredSegment>],
+    effort: Effort,
+    held_bytes: u64,
+    spared: impl Fn(&StoredSegment) -> bool,
+) -> Option<Plan> {
     layers(segments).find_map(|(positions, layer)| {
-        mergeable(&layer).find_map(|(offset, run)| {
+        mergeable(&layer, &spared).find_map(|(offset, run)| {
             let Plan { inputs, anchor } = plan_compaction_within(&summaries(run), effort, held_bytes)?;
             Some(Plan {
                 inputs: inputs.into_iter().map(|index| positions[offset + index]).collect(),
@@ -87,7 +102,8 @@ fn summaries(segments: &[Arc<StoredSegment>]) -> Vec<&Summary> {
 pub(crate) fn backlog(segments: &[Arc<StoredSegment>]) -> u64 {
     let mut bytes = 0;
     let layers: Vec<_> = layers(segments).map(|(_, layer)| layer).collect();
-    for mut left in layers.iter().flat_map(|layer| mergeable(layer)).map(|(_, run)| summaries(run)) {
+    for mut left in layers.iter().flat_map(|layer| mergeable(layer, |_| false)).map(|(_, run)| summaries(run))
+    {
         while let Some(due) = plan_compaction(&left, Effort::Routine) {
             bytes += due.inputs.iter().rev().map(|&index| left.remove(index).bytes).sum::<u64>();
         }
@@ -95,17 +111,23 @@ pub(crate) fn backlog(segments: &[Arc<StoredSegment>]) -> u64 {
     bytes
 }
 
-/// Runs the next merge, if there is one within `allowance` bytes, and returns how many it read.
+/// Runs the next merge, if there is one within `allowance` bytes, and returns how many it read. One that would sort much anew
+/// waits for [`resort`].
 pub(crate) async fn merge_next(
     owner: &Arc<Owner>,
     tenure: &Arc<Tenure>,
     effort: Effort,
     allowance: u64,
 ) -> Result<Option<u64>, Error> {
-    // A large merge runs alone, and may borrow the share of the scans, which are seldom all in use.
-    let (held_bytes, renews) = (2 * owner.config.working_bytes as u64, effort == Effort::Full);
+    let (held_bytes, renews, order) = (held_bytes(owner), effort == Effort::Full, tenure.shard.order.id());
     let plan = |segments: &[_]| {
-        plan(segments, effort, held_bytes).or_else(|| plan_renewal(segments).filter(|_| renews))
+        let merge = match plan(segments, effort, held_bytes, |_| false) {
+            Some(dear) if resort::is_dear(segments, &dear, order) => {
+                plan(segments, effort, held_bytes, |it| resort::is_unsorted(it, order))
+            }
+            cheap => cheap,
+        };
+        merge.or_else(|| plan_renewal(segments).filter(|_| renews))
     };
     run(owner, tenure, plan, allowance).await
 }

@@ -23,11 +23,13 @@ use windlass_scan::TimeRange;
 use self::input::Input;
 use self::recover::Sieve;
 use self::resort::{Mark, Pass};
-use crate::rewrite::{Rewriter, STEP_WEIGHT};
+use crate::rewrite::{Rewriter, SEGMENT_BYTES, STEP_WEIGHT};
 use crate::{Built, Engine, Erase, Erasures, Keep, Segment, SegmentError, SegmentFormat, SegmentId};
 
 /// The inputs that are in another order share the room of this many segments, or of fewer on a small node.
 const RESORT_SEGMENTS: usize = 8;
+/// A merge with up to this many bytes of them, or with just one, reads each only once, however many passes that takes.
+pub const RESORTED_AT_ONCE: u64 = SEGMENT_BYTES as u64;
 
 /// A merge in progress. After an error, or if a call is dropped halfway, it only gives errors.
 pub struct Compaction {
@@ -49,6 +51,8 @@ struct State {
     sets: Vec<InputSet>,
     /// The bytes that a [`Pass`] may keep. `None` until it is known which inputs need any.
     pass_room: Option<usize>,
+    /// Whether a segment's bytes are held from one pass to the next.
+    holds_sources: bool,
     /// With the position of its set.
     pass: Option<(usize, Pass)>,
     /// The table whose erasures the rewriter has.
@@ -66,6 +70,8 @@ struct InputSet {
     input: Option<(usize, Input)>,
     /// If it is one segment in another order: the last series that a pass has taken, if any.
     resorted: Option<Option<Mark>>,
+    /// That segment's bytes, if they are held.
+    source: Option<Bytes>,
 }
 
 enum Step {
@@ -103,7 +109,7 @@ impl Compaction {
             let mut unread: Vec<_> =
                 set.positions.iter().map(|&position| (position, segments[position].clone())).collect();
             unread.sort_by_key(|(_, segment)| segment.summary.id.part);
-            InputSet { unread: unread.into(), input: None, resorted: None }
+            InputSet { unread: unread.into(), input: None, resorted: None, source: None }
         };
         let state = State {
             cluster: engine.cluster,
@@ -114,6 +120,7 @@ impl Compaction {
             expected_bytes: (input_bytes as usize).min(segment_bytes + segment_bytes / 8),
             sets: sets.iter().map(input_set).collect(),
             pass_room: None,
+            holds_sources: false,
             pass: None,
             table: None,
             rewriter,
@@ -146,8 +153,11 @@ impl Compaction {
             (step, state) = self.engine.env.compute(move || (state.step(arrived), state)).await;
             let done = match step? {
                 Step::Read(set) => {
-                    let (_, segment) = &state.sets[set].unread[0];
-                    arrived = Some((set, segment.read_one(0..segment.summary.bytes).await?));
+                    let (held, (_, segment)) = (state.sets[set].source.take(), &state.sets[set].unread[0]);
+                    arrived = Some(match held {
+                        Some(bytes) => (set, bytes),
+                        None => (set, segment.read_one(0..segment.summary.bytes).await?),
+                    });
                     continue;
                 }
                 Step::Again => ControlFlow::Continue(()),
@@ -187,12 +197,16 @@ impl State {
                         unread: VecDeque::new(),
                         input: None,
                         resorted: (!is_in_order).then_some(None),
+                        source: None,
                     });
                 }
                 sets.last_mut().expect("one has been added").unread.push_back((position, segment));
             }
         }
-        let passes = sets.iter().filter(|set| set.resorted.is_some()).count();
+        let resorted =
+            || sets.iter().filter(|set| set.resorted.is_some()).map(|set| set.unread[0].1.summary.bytes);
+        let passes = resorted().count();
+        self.holds_sources = passes == 1 || resorted().sum::<u64>() <= RESORTED_AT_ONCE;
         self.pass_room = Some(
             self.segment_bytes.saturating_mul(RESORT_SEGMENTS.min(engine.jobs_at_once())) / passes.max(2),
         );
@@ -207,6 +221,7 @@ impl State {
         let keep = segment.narrow(&self.keep);
         if let Some(after) = &mut set.resorted {
             let (output, room) = ((self.cluster, self.rewriter.layout), self.pass_room.unwrap_or_default());
+            set.source = self.holds_sources.then(|| bytes.clone());
             self.pass = Some((at, Pass::new((bytes, &segment.summary), output, keep, after.take(), room)?));
         } else {
             set.input = Some((*position, Input::open(bytes, self.cluster, &segment.summary, keep)?));
@@ -223,6 +238,7 @@ impl State {
             set.input = Some((*position, Input::open(bytes, self.cluster, &summary, self.keep.clone())?));
         }
         set.unread.retain(|_| last.is_some());
+        set.source.take_if(|_| last.is_none());
         set.resorted = Some(last);
         Ok(())
     }

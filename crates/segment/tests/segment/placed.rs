@@ -117,6 +117,18 @@ async fn the_pieces_of_a_split_shard_together_read_what_it_did() {
 }
 
 #[tokio::test]
+async fn a_segment_is_read_once_however_many_passes_sort_it_anew() {
+    let (mut shard, model) = stored(SegmentFormat::THIRD, Sizes::default(), &[only(0..5000, 0..2, 1)]).await;
+    shard.engine = shard.engine.clone().with_sizes(Sizes { segment_bytes: 16 << 10, ..Sizes::default() });
+    shard.keep = Arc::new(|_| Some(Places::ALL));
+    let (size, bytes) = (shard.bytes(), count_reads(&mut shard));
+    shard.merge(&windlass_segment::Plan { inputs: vec![0], anchor: 0 }).await.unwrap();
+    assert!((size..size * 2).contains(&bytes.load(Relaxed)), "{bytes:?} of {size}");
+    let scan = Scan::rows(TABLE, vec![Column::tag(ID), field(0)]);
+    model.check(&scan, &shard.scan(&scan).await.unwrap());
+}
+
+#[tokio::test]
 async fn the_newest_row_of_a_long_series_takes_no_page() {
     let (mut shard, model) = stored(SegmentFormat::THIRD, Sizes::default(), &[only(0..3, 0..1500, 20)]).await;
     let (bytes, latest) = (count_reads(&mut shard), aggregate(&[], Function::LastRow, 20));

@@ -15,6 +15,7 @@ use windlass_segment::Effort;
 
 use super::plan::{Agenda, IDLE_INTERVALS, Job, Step, Terms, Waits};
 use crate::cache::warm;
+use crate::compact::resort;
 use crate::owner::Owner;
 use crate::sweep::Inherited;
 use crate::tenure::Tenure;
@@ -147,8 +148,17 @@ async fn change_manifest(
             }
             !rollup::step(owner, tenure, kept.rolling).await?
         }
-        Job::Merge => merge(Effort::Routine, u64::MAX).await?.is_some(),
-        Job::Compact => merge(Effort::Full, u64::MAX).await?.is_some(),
+        Job::Merge => {
+            let has_merged = merge(Effort::Routine, u64::MAX).await?.is_some();
+            if !has_merged && resort::is_due(owner, tenure) {
+                owner.upkeep.want(tenure, Job::Resort);
+            }
+            has_merged
+        }
+        Job::Compact => {
+            resort::step(owner, tenure, Effort::Full).await? || merge(Effort::Full, u64::MAX).await?.is_some()
+        }
+        Job::Resort => return resort::paced_step(owner, tenure).await,
         Job::Settle => {
             let earned = tenure.flushed_bytes.load(Relaxed) * IDLE_AMPLIFICATION;
             if begins_run {
@@ -178,7 +188,7 @@ pub(super) fn failure(job: Job) -> &'static str {
         Job::Erase | Job::Sift => "cannot free erased rows yet",
         Job::Graft => "cannot carry out a restore or an undelete yet",
         Job::Seal | Job::RollUp => "cannot roll up yet",
-        Job::Merge | Job::Compact | Job::Settle | Job::Bind | Job::Renew => {
+        Job::Merge | Job::Compact | Job::Settle | Job::Bind | Job::Renew | Job::Resort => {
             "a compaction will be tried again"
         }
         Job::Warm | Job::Sweep | Job::Forget => "cannot look for the segments of former shards yet",

@@ -46,7 +46,7 @@ pub(crate) struct Upkeep {
 enum Message {
     Serves(Arc<Tenure>, Option<Inherited>),
     Changed(Id),
-    Ordered(Id, Job, Reply),
+    Ordered(Id, Job, Option<Reply>),
     /// With how long to rest before the run's next step, if it has one.
     Stepped(Id, Job, Result<Option<Duration>, Error>),
     Ended(Id),
@@ -72,9 +72,14 @@ impl Upkeep {
     /// does not stop the run.
     pub async fn order(&self, tenure: &Tenure, job: Job) -> Result<(), Arc<Error>> {
         let (reply, result) = oneshot::channel();
-        self.send(Message::Ordered(tenure.id(), job, reply));
+        self.send(Message::Ordered(tenure.id(), job, Some(reply)));
         // The executor drops the order of a tenure that has ended.
         result.await.unwrap_or(Ok(()))
+    }
+
+    /// The same without the wait.
+    fn want(&self, tenure: &Tenure, job: Job) {
+        self.send(Message::Ordered(tenure.id(), job, None));
     }
 
     fn send(&self, message: Message) {
@@ -141,7 +146,7 @@ impl Executor {
             Message::Changed(id) => self
                 .note(id, |entry| Event::Changed { is_leaving: entry.tenure.leaving.swap(false, Relaxed) }),
             Message::Ordered(id, job, reply) => self.note(id, |entry| {
-                entry.waiting.push((job, reply));
+                entry.waiting.extend(reply.map(|reply| (job, reply)));
                 Event::Ordered(job)
             }),
             Message::Stepped(id, job, result) => {

@@ -42,6 +42,8 @@ pub(crate) enum Job {
     Bind,
     /// Rewrites segments of the first format.
     Renew,
+    /// Rewrites the segments of an earlier order for which a merge waits.
+    Resort,
     /// Fetches the newest segments of an earlier owner.
     Warm,
     /// Deletes what earlier owners left unlisted.
@@ -53,8 +55,8 @@ pub(crate) enum Job {
 use Job::*;
 
 impl Job {
-    pub const ALL: [Self; 13] =
-        [Erase, Sift, Graft, Seal, RollUp, Merge, Compact, Settle, Bind, Renew, Warm, Sweep, Forget];
+    pub const ALL: [Self; 14] =
+        [Erase, Sift, Graft, Seal, RollUp, Merge, Compact, Settle, Bind, Renew, Resort, Warm, Sweep, Forget];
 
     /// The others mostly wait for scans or the store, so each runs beside all else.
     pub fn changes_manifest(self) -> bool {

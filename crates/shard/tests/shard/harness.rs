@@ -189,8 +189,12 @@ impl Cluster {
     pub async fn node_with_clock_error(&self, name: &str, nanos: i64) -> Node {
         let host = SeededHost::new(self.env.random());
         host.set_clock_error(self.env.wall_nanos() - windlass_base::Host::wall_nanos(&host) + nanos);
+        self.node_on(name, Arc::new(host)).await
+    }
+
+    pub async fn node_on(&self, name: &str, host: Arc<SeededHost>) -> Node {
         Node::start(
-            &Env::new(Arc::new(host)),
+            &Env::new(host),
             &self.store,
             &self.hub,
             (&self.config, self.client.log.supported_level()),

@@ -189,3 +189,52 @@ async fn deleted_rows_stay_deleted_there_and_back_and_a_repair_finds_rows_of_the
     pass(5).await;
     assert_eq!(cluster.read(table).await, expected);
 }
+
+#[tokio::test(start_paused = true)]
+async fn much_data_of_an_earlier_order_is_sorted_anew_only_in_spare_time() {
+    let (cluster, host) = (Cluster::new().await, std::sync::Arc::new(windlass_base::SeededHost::new(1)));
+    let node = cluster.node_on("a", host.clone()).await;
+    let table = cluster.table("db", &node).await;
+    let count = |name| node.env.metrics().counter(name, "").get();
+    // Noise, so that five of these sets are more than is sorted anew at once.
+    let flush = async |set: i64, times: i64| {
+        let times = (0..times).map(|it| set * 1_000_000 + it);
+        let readings =
+            times.flat_map(|time| fleet(time, 0)).map(|it| (it.0, it.1, cluster.env.random() as i64));
+        let readings = Vec::from_iter(readings);
+        for part in readings.chunks(50_000) {
+            cluster.write(table, part).await;
+        }
+        pass(1).await;
+        node.shards.flush_all().await;
+        readings
+    };
+    let stay_busy = async |seconds| {
+        for _ in 0..seconds {
+            host.add_loop_demand(std::time::Duration::from_millis(700));
+            pass(1).await;
+        }
+    };
+    let mut written = Vec::new();
+    for set in 0..5 {
+        written.push(flush(set, 4_400).await);
+    }
+    pass(2).await;
+    cluster.repartition(table, true, &[&node]).await;
+    written.push(flush(5, 4_400).await);
+    stay_busy(120).await;
+    assert_eq!((count("compacted_bytes"), node.shards.segment_infos().len()), (0, 6));
+
+    for set in 6..12 {
+        written.push(flush(set, 1).await);
+        stay_busy(5).await;
+    }
+    assert!((1..1 << 20).contains(&count("compacted_bytes")), "new segments are merged meanwhile");
+
+    let fetched = count("segment_fetched_bytes");
+    pass(60).await;
+    let stored = node.shards.segment_infos().iter().map(|it| it.bytes).sum::<u64>();
+    assert!(count("compacted_bytes") > stored * 2 / 3 && node.shards.segment_infos().len() < 6);
+    assert!(count("segment_fetched_bytes") - fetched < 2 * stored);
+    assert!(cluster.read(table).await == sorted(&Vec::from_iter(written.iter().map(Vec::as_slice))));
+}
