@@ -180,7 +180,7 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_STREAMS", value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=256))]
     streams: Option<u32>,
 
-    /// A shard that takes fewer points a second is never split
+    /// Split shards above so many points a second, and never for fewer [default: by what their owners can carry]
     #[arg(long, env = "WINDLASS_SPLIT_ABOVE", value_name = "POINTS")]
     split_above: Option<u64>,
 
@@ -236,7 +236,7 @@ impl Tuning {
         set(&mut config.cluster.undo_window, self.undo_window);
         set(&mut config.shards.past_bytes, self.undo_space.map(|it| it.as_u64()));
         set(&mut config.cluster.failure_timeout, self.failure_timeout);
-        set(&mut config.cluster.split_above, self.split_above);
+        config.cluster.split_above = self.split_above;
         set(&mut config.cluster.heir_above, self.heir_above);
         set(&mut config.cluster.balance_interval, self.balance_interval);
         set(&mut config.shards.flush_interval, self.flush_interval);

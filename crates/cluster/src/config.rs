@@ -16,8 +16,8 @@ pub struct ClusterConfig {
     pub accept_loss: bool,
     /// How long a drop or a shortened retention that this node is asked for can be undone.
     pub undo_window: Duration,
-    /// A shard that takes fewer points a second than this is never split.
-    pub split_above: u64,
+    /// The points a second above which a shard is split. Without it, that follows from what its owner can carry.
+    pub split_above: Option<u64>,
     /// A shard that takes this many points a second has a standing follower in another zone.
     pub heir_above: u64,
     /// There is a home for each so many stored bytes, which is what one can cache.
@@ -38,7 +38,7 @@ impl Default for ClusterConfig {
             migrate: false,
             accept_loss: false,
             undo_window: Duration::from_secs(24 * 3600),
-            split_above: 250_000,
+            split_above: None,
             heir_above: 20_000,
             home_bytes: 8 << 30,
             least_streams: 1,

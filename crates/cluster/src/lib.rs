@@ -6,6 +6,7 @@
 mod admission;
 mod config;
 mod detour;
+mod gauge;
 mod heartbeat;
 mod heirs;
 mod homes;
@@ -17,6 +18,7 @@ mod placement;
 mod probe;
 mod steward;
 mod store_level;
+mod strain;
 mod survey;
 mod tags;
 mod undo;

@@ -1,10 +1,19 @@
-//! What the steward knows of shards' loads and of members' strength. No I/O.
+//! What the steward knows of shards' loads, and of what they cost their owners. No I/O.
+//!
+//! Work is counted in points. But a point costs more in a small request, in a new series or on a slow machine, by a factor that no
+//! report can give. So each shard has a *dearness*: it rises when its owner is full beside idle homes, and falls as far as
+//! its owner's time shows that it should.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::time::Instant;
 use windlass_base::{Epoch, HashMap, Incarnation, ShardId};
-use windlass_catalog::{Catalog, Member, Shard};
+use windlass_catalog::{Catalog, Database, Member, Shard};
 use windlass_shard::{POINTS_PER_SCAN, Profile, Samples};
+
+use crate::strain::{FULL, Running, Strain};
 
 /// What an idle shard weighs, in points a second, so that quiet shards are spread by their number.
 const IDLE_WEIGHT: u64 = 250;
@@ -16,14 +25,17 @@ const BYTES_PER_POINT: u64 = 160 << 10;
 pub(crate) const SETTLING_ROUNDS: u32 = 2;
 /// A shard is as hot as it has been in this many rounds.
 const COOLING_ROUNDS: usize = 12;
-/// A member is relieved once its threads run or wait for this share of its cores' time,
-const PRESSED: f64 = 0.6;
-/// if that is this many times the middle member's.
-const MORE_THAN_PEERS: f64 = 1.25;
-/// Its strength then falls by this factor in each round, down to the least, and later recovers by the other.
-const WEAKENING: f64 = 0.8;
-const RECOVERY: f64 = 1.02;
-const LEAST_STRENGTH: f64 = 0.1;
+/// A load is steady if it has stayed within this factor for so many rounds.
+const STEADY: (f64, usize) = (1.5, 3);
+/// A member that has gained or lost a shard is not judged for this long. It flushes or replays, and its gauge lags.
+const SETTLING_TIME: Duration = Duration::from_secs(4);
+/// A home is idle below this strain.
+const IDLE: f64 = 0.5;
+/// In each round, dearness rises by at least the first factor while the owner stays full, or falls by at most the second.
+const RISE: f64 = 1.5;
+const FALL: f64 = 0.9;
+/// About that of a point with a request of its own.
+const MAX_DEARNESS: f64 = 128.0;
 
 /// What a member says of itself.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -33,13 +45,16 @@ pub(crate) struct Report {
     pub shards: Vec<(ShardId, Load)>,
     /// As `pressure`, for its event loop alone.
     pub loop_pressure: Option<u64>,
+    /// `None` from release 0.8.1.
+    pub running: Option<Running>,
 }
 
-impl Report {
-    /// How full the member is, from 0 to 1. One with many cores, or on a crowded machine, runs out of its event loop first.
-    pub fn fullness(&self) -> Option<f64> {
-        Some((self.pressure.max(self.loop_pressure)? as f64 / 1e3).min(1.0))
-    }
+/// The members that were asked at one time, with what they said in time.
+pub(crate) struct Survey {
+    pub at: Instant,
+    /// Only a regular survey is a round, by which time is counted here.
+    pub is_round: bool,
+    pub answers: Vec<(Incarnation, Option<Report>)>,
 }
 
 /// What a shard's owner says of it.
@@ -54,25 +69,52 @@ pub(crate) struct Load {
     pub inherits_from: Option<Vec<ShardId>>,
     /// Only at the level of partitions.
     pub profile: Option<Profile>,
+    /// Those that its next flush gains, if that has many. Release 0.8.1 does not say.
+    pub series_per_second: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Loads {
     shards: HashMap<ShardId, Known>,
-    /// By name, which outlasts a restart. A member that is not here has a strength of 1.
-    strengths: HashMap<String, f64>,
+    strains: HashMap<Incarnation, Strain>,
+    /// When each member was last found to have gained or lost a shard.
+    unsettled: HashMap<Incarnation, Instant>,
 }
 
-#[derive(Default)]
 struct Known {
     load: Load,
+    /// At least 1.
+    dearness: f64,
+    owner: Option<Incarnation>,
     epoch: Epoch,
     /// How many rounds have found it under that epoch.
     rounds: u32,
-    /// Whether its owner was pressed in the last of them.
-    is_pressed: bool,
     /// Its work in the last rounds.
     history: VecDeque<u64>,
+}
+
+impl Known {
+    fn new(shard: &Shard) -> Self {
+        let (load, history) = Default::default();
+        Self { load, dearness: 1.0, owner: shard.owner, epoch: shard.epoch, rounds: 0, history }
+    }
+
+    fn note(&mut self, mut load: Load, is_round: bool) {
+        if self.rounds < SETTLING_ROUNDS {
+            load.points_per_second = load.points_per_second.max(self.load.points_per_second);
+            load.scans_per_second = load.scans_per_second.max(self.load.scans_per_second);
+        }
+        if is_round {
+            self.rounds = self.rounds.saturating_add(1);
+            self.history.truncate(COOLING_ROUNDS - 1);
+            self.history.push_front(load.work());
+        }
+        self.load = load;
+    }
+
+    fn dear(&self, work: u64) -> u64 {
+        (work as f64 * self.dearness) as u64
+    }
 }
 
 impl Load {
@@ -80,12 +122,11 @@ impl Load {
         self.profile.as_ref().map_or(0, |it| it.series)
     }
 
-    fn weight(&self) -> u64 {
-        let bulk = self
-            .profile
+    /// What its size weighs.
+    fn bulk(&self) -> u64 {
+        self.profile
             .as_ref()
-            .map(|it| it.series / SERIES_PER_POINT + self.stored_bytes / BYTES_PER_POINT);
-        self.work().saturating_add(bulk.unwrap_or(0))
+            .map_or(0, |it| it.series / SERIES_PER_POINT + self.stored_bytes / BYTES_PER_POINT)
     }
 
     pub fn work(&self) -> u64 {
@@ -99,7 +140,11 @@ impl Loads {
     }
 
     pub fn weight(&self, shard: &Shard) -> u64 {
-        IDLE_WEIGHT + self.of(shard).map_or(0, Load::weight)
+        IDLE_WEIGHT + self.shards.get(&shard.id).map_or(0, |it| it.dear(it.load.work()) + it.load.bulk())
+    }
+
+    pub fn dearness(&self, shard: &Shard) -> f64 {
+        self.shards.get(&shard.id).map_or(1.0, |it| it.dearness)
     }
 
     /// The most work that it has had lately, once it has been watched for long enough.
@@ -108,35 +153,78 @@ impl Loads {
         history.iter().copied().max().filter(|_| history.len() == COOLING_ROUNDS)
     }
 
-    /// Whether its owner has had it for a while, and has time to spare.
-    pub fn is_calm(&self, shard: &Shard) -> bool {
-        let known = self.shards.get(&shard.id);
-        known.is_some_and(|it| it.epoch == shard.epoch && it.rounds >= SETTLING_ROUNDS && !it.is_pressed)
+    /// Whether its owner has had it for a while.
+    pub fn is_settled(&self, shard: &Shard) -> bool {
+        self.shards.get(&shard.id).is_some_and(|it| it.epoch == shard.epoch && it.rounds >= SETTLING_ROUNDS)
     }
 
-    pub fn total_points_per_second(&self) -> u64 {
-        self.total(|load| load.points_per_second)
+    /// Whether its owner has had it for a while, and has time to spare.
+    pub fn is_calm(&self, shard: &Shard) -> bool {
+        let is_busy = |owner| self.finds(owner, Strain::is_pressed) || self.finds(owner, Strain::is_full);
+        self.is_settled(shard) && !shard.owner.is_some_and(is_busy)
+    }
+
+    /// Whether every shard with `busy` work has had about as much for a while. Moves that follow a burst would soon be undone.
+    pub fn is_steady(&self, busy: u64) -> bool {
+        let (factor, rounds) = STEADY;
+        self.shards.values().all(|it| {
+            let past = (0..rounds).map(|back| it.history.get(back).copied().unwrap_or(0));
+            let works = past.chain([it.load.work()]);
+            let (least, most) = (works.clone().min().unwrap_or(0), works.max().unwrap_or(0));
+            most < busy || most as f64 <= least as f64 * factor
+        })
+    }
+
+    /// False of a member that has yet to be surveyed.
+    pub fn finds(&self, member: Incarnation, that: fn(&Strain) -> bool) -> bool {
+        self.strains.get(&member).is_some_and(that)
+    }
+
+    /// How many homes the owners' load would fill.
+    pub fn filled_homes(&self, catalog: &Catalog) -> f64 {
+        let owners = BTreeSet::from_iter(catalog.shards().filter_map(|shard| shard.owner));
+        owners.iter().filter_map(|owner| self.strains.get(owner)).map(Strain::filled).sum()
+    }
+
+    /// All shards' work, each by its dearness.
+    pub fn dear_work(&self) -> u64 {
+        self.shards.values().map(|known| known.dear(known.load.work())).sum()
     }
 
     pub fn total(&self, of: impl Fn(&Load) -> u64) -> u64 {
         self.shards.values().map(|known| of(&known.load)).sum()
     }
 
-    /// How much a member should carry, beside one that is not pressed.
-    pub fn strength(&self, member: &Member) -> f64 {
-        self.strengths.get(&member.name).copied().unwrap_or(1.0)
+    /// For the log: each member's strain, and each database's shards; points, scans and series a second; series, bytes and dearness.
+    pub fn describe(&self, catalog: &Catalog) -> String {
+        let level =
+            |it: &Arc<Member>| Some(format!("{}={:.2}", it.name, self.strains.get(&it.incarnation)?.level()));
+        let database = |it: &Arc<Database>| {
+            let sum =
+                |of: fn(&Load) -> u64| it.shards().iter().filter_map(|it| self.of(it)).map(of).sum::<u64>();
+            let [points, scans, new, series, bytes] = [
+                |it: &Load| it.points_per_second,
+                |it: &Load| it.scans_per_second,
+                |it: &Load| it.series_per_second,
+                Load::series,
+                |it: &Load| it.stored_bytes,
+            ]
+            .map(sum);
+            let dearness = it.shards().iter().map(|it| self.dearness(it)).fold(1.0, f64::max);
+            format!("{}={},{points},{scans},{new},{series},{bytes},{dearness:.1}", it.name, it.shards().len())
+        };
+        Vec::from_iter(catalog.members().filter_map(level).chain(catalog.databases().map(database))).join(" ")
     }
 
     /// Shares the load of shards that are gone among their heirs, whose own meters have yet to settle.
-    pub fn inherit(&mut self, catalog: &Catalog) {
+    pub fn inherit(&mut self, catalog: &Catalog, now: Instant) {
         let gone: Vec<_> = self.shards.extract_if(|&id, _| catalog.shard(id).is_none()).collect();
-        for (id, Known { load, .. }) in gone {
+        for (id, Known { load, dearness, owner, .. }) in gone {
             let heirs: Vec<_> = catalog.heirs_of(id).collect();
             for heir in &heirs {
-                let known = self
-                    .shards
-                    .entry(heir.id)
-                    .or_insert_with(|| Known { epoch: heir.epoch, ..Known::default() });
+                self.unsettled.extend(owner.into_iter().chain(heir.owner).map(|member| (member, now)));
+                let known = self.shards.entry(heir.id).or_insert_with(|| Known::new(heir));
+                known.dearness = known.dearness.max(dearness);
                 known.load.points_per_second += load.points_per_second / heirs.len() as u64;
                 known.load.scans_per_second += load.scans_per_second / heirs.len() as u64;
                 if let Some(profile) = &load.profile {
@@ -147,77 +235,50 @@ impl Loads {
         }
     }
 
-    /// Takes in the answers to a survey. Only a regular one is a `round`, by which time is counted here.
-    pub fn absorb(&mut self, catalog: &Catalog, reports: Vec<(Incarnation, Report)>, is_round: bool) {
-        self.inherit(catalog);
-        if is_round {
-            self.weigh_members(catalog, &reports);
-        }
-        for (owner, report) in reports {
-            let fullness = report.fullness();
-            for (id, mut load) in report.shards {
-                let Some(shard) = catalog.shard(id).filter(|shard| shard.owner == Some(owner)) else {
-                    continue;
-                };
-                let known = self.shards.entry(id).or_default();
-                if std::mem::replace(&mut known.epoch, shard.epoch) != shard.epoch {
-                    known.rounds = 0;
-                }
-                if known.rounds < SETTLING_ROUNDS {
-                    load.points_per_second = load.points_per_second.max(known.load.points_per_second);
-                    load.scans_per_second = load.scans_per_second.max(known.load.scans_per_second);
-                }
-                if is_round {
-                    known.rounds = known.rounds.saturating_add(1);
-                    known.history.truncate(COOLING_ROUNDS - 1);
-                    known.history.push_front(load.work());
-                }
-                known.is_pressed = fullness.map_or(known.is_pressed, |it| it > PRESSED);
-                known.load = load;
+    /// Takes in a survey. A shard with `limit` of work should by itself just fill its owner.
+    pub fn absorb(&mut self, catalog: &Catalog, Survey { at, is_round, answers }: Survey, limit: u64) {
+        self.inherit(catalog, at);
+        self.strains.retain(|&member, _| catalog.member(member).is_some());
+        self.unsettled.retain(|_, since| at < *since + SETTLING_TIME);
+        for shard in catalog.shards() {
+            if let Some(known) = self.shards.get_mut(&shard.id).filter(|it| it.epoch != shard.epoch) {
+                self.unsettled.extend(known.owner.into_iter().chain(shard.owner).map(|member| (member, at)));
+                (known.owner, known.epoch, known.rounds) = (shard.owner, shard.epoch, 0);
             }
         }
-    }
-
-    /// A point costs more on a slow or crowded machine, by a factor that no report can give, since members do other work
-    /// too. So this takes load off a member step by step, for as long as it is pressed harder than its peers.
-    fn weigh_members(&mut self, catalog: &Catalog, reports: &[(Incarnation, Report)]) {
-        self.strengths.retain(|name, strength| *strength < 1.0 && catalog.last_run_of(name).is_some());
-        let pressure =
-            |(member, report): &(_, Report)| Some((catalog.member(*member)?, report.pressure? as f64 / 1e3));
-        let mut pressures: Vec<_> = reports.iter().filter_map(pressure).collect();
-        pressures.sort_by(|a, b| a.1.total_cmp(&b.1));
-        let Some(&(_, middle)) = pressures.get(pressures.len().saturating_sub(1) / 2) else { return };
-        for (member, pressure) in pressures {
-            let strength =
-                (self.strength(member) * change_of_strength(pressure, middle)).clamp(LEAST_STRENGTH, 1.0);
-            self.strengths.insert(member.name.clone(), strength);
+        let mut answered = Vec::new();
+        for (member, report) in answers {
+            self.strains.entry(member).or_default().note(report.as_ref(), is_round);
+            answered.extend(report.is_some().then_some(member));
+            for (id, load) in report.into_iter().flat_map(|it| it.shards) {
+                if let Some(shard) = catalog.shard(id).filter(|shard| shard.owner == Some(member)) {
+                    self.shards.entry(id).or_insert_with(|| Known::new(shard)).note(load, is_round);
+                }
+            }
         }
+        self.price(catalog, &answered, limit, is_round);
     }
-}
 
-fn change_of_strength(pressure: f64, middle: f64) -> f64 {
-    if pressure > PRESSED.max(middle * MORE_THAN_PEERS) {
-        WEAKENING
-    } else if pressure <= middle.max(PRESSED / MORE_THAN_PEERS) {
-        RECOVERY
-    } else {
-        1.0
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_member_that_is_pressed_harder_than_its_peers_is_relieved() {
-        assert_eq!(
-            [0.5, 0.7, 2.0].map(|pressure| change_of_strength(pressure, 0.1)),
-            [1.0, WEAKENING, WEAKENING]
-        );
-        assert_eq!(
-            [0.2, 1.9, 2.2, 3.0].map(|pressure| change_of_strength(pressure, 2.0)),
-            [RECOVERY, RECOVERY, 1.0, WEAKENING]
-        );
+    /// Sets the dearness of the shards of `members`. What the idlest home has to do is taken for work that no move changes.
+    fn price(&mut self, catalog: &Catalog, members: &[Incarnation], limit: u64, is_round: bool) {
+        let level = |member: &Incarnation| Some(self.strains.get(member)?.level());
+        let homes = Vec::from_iter(crate::placement::homes(catalog).iter().filter_map(level));
+        let idlest = homes.iter().copied().fold(1.0, f64::min);
+        let has_room = idlest < IDLE && homes.iter().sum::<f64>() < FULL * homes.len() as f64;
+        let mut works = HashMap::<_, u64>::default();
+        self.shards.values().for_each(|it| *works.entry(it.owner).or_default() += it.load.work());
+        let judged = members.iter().filter(|it| has_room && !self.unsettled.contains_key(it));
+        let levels: HashMap<_, _> = judged.filter_map(|it| Some((Some(*it), level(it)?))).collect();
+        for known in self.shards.values_mut() {
+            let Some(&level) = levels.get(&known.owner) else { continue };
+            let seen = (level - idlest) / (FULL - idlest) * limit as f64 / works[&known.owner].max(1) as f64;
+            let dearness = match (level >= FULL, is_round) {
+                (true, true) => seen.max(known.dearness * RISE),
+                (true, false) => seen.max(known.dearness),
+                (false, true) => seen.clamp(known.dearness * FALL, known.dearness),
+                (false, false) => known.dearness,
+            };
+            known.dearness = dearness.clamp(1.0, MAX_DEARNESS);
+        }
     }
 }

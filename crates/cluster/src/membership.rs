@@ -9,8 +9,10 @@ use windlass_shard::Shards;
 
 use crate::admission::{await_admission, check_not_moved};
 use crate::config::Timing;
+use crate::gauge::Gauge;
 use crate::heartbeat::Heartbeat;
 use crate::liveness::Liveness;
+use crate::placement::Policy;
 use crate::probe::{Prober, Standing};
 use crate::steward::Steward;
 use crate::undo::finalize_overdue;
@@ -84,9 +86,14 @@ impl Membership {
         let loads = Arc::default();
         let streams = shards.streams().clone();
         Liveness::start(env, self.clone(), log.clone(), streams, Arc::clone(&loads));
-        let surges = survey::serve(env, &*self.network, shards.clone());
-        env.spawn(survey::tell_of_surges(self.network.clone(), log.clone(), shards, self.config.split_above));
+        let gauge = Arc::new(Gauge::new(env));
+        let surges = survey::serve(env, &*self.network, shards.clone(), gauge.clone());
+        env.spawn(survey::tell_of_surges(self.clone(), env.clone(), log.clone(), shards, gauge));
         env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), loads).run(surges));
+    }
+
+    pub(crate) fn policy(&self, env: &Env) -> Policy {
+        Policy { config: self.config, cores: env.cores(), is_store_billed: self.bucket.kind().is_billed() }
     }
 
     /// Records that the incarnation has ended.

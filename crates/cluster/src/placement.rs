@@ -3,7 +3,10 @@
 //! Every shard has a home, the name of the node whose cache is warm for it. Failovers and drains move a
 //! shard but leave its home, so it goes back when that node returns. Only balancing changes a home.
 
+mod policy;
 mod reshape;
+#[cfg(test)]
+mod tests;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -12,7 +15,10 @@ use std::sync::Arc;
 use windlass_base::Incarnation;
 use windlass_catalog::{Catalog, Change, Member, Shard};
 
+pub(crate) use self::policy::Policy;
 use crate::loads::Loads;
+use crate::strain::Strain;
+use crate::tags::Schemas;
 
 /// The most shards moved for balance at once. A move costs a flush and a cold cache.
 const MAX_BALANCE_MOVES: usize = 64;
@@ -28,38 +34,95 @@ struct Exchange<'a> {
     taken: Vec<&'a Arc<Shard>>,
 }
 
-/// The homes, or without those all active members, and what each carries, updated as moves are planned.
+/// What the steward should do next about the load.
+#[derive(Debug)]
+pub(crate) enum Step {
+    /// Splits shards, and gives databases their first tags.
+    Cut(Vec<Change>, Urgency),
+    Merge(Vec<Change>),
+    Move(Vec<Change>, Urgency),
+    /// Something is due, but must wait for a moment.
+    LookAgain,
+    Rest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    /// An owner needs it. It is done even if that cannot flush in time, though queries then wait for a replay.
+    Relief,
+    /// It is done only once the flush has ended.
+    Tidying,
+}
+
+/// What the steward's circumstances allow beside splits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Scope {
+    /// It has only just got its role, and so has no earlier reports to set against the new meters of the last steward's shards.
+    Learning,
+    /// A home that is away is expected back.
+    Expecting,
+    Free,
+}
+
+/// The homes, or without those all active members.
+pub(crate) fn homes(catalog: &Catalog) -> Vec<Incarnation> {
+    let active = || catalog.members().filter(|it| catalog.takes_work(it)).map(|it| it.incarnation).collect();
+    catalog.homes().map_or_else(active, |homes| homes.members)
+}
+
+/// The homes and the weight that each carries, updated as moves are planned.
+#[derive(Clone)]
 pub(crate) struct Planner<'a> {
     catalog: &'a Catalog,
     loads: &'a Loads,
-    members: BTreeMap<Incarnation, Carrier>,
-}
-
-#[derive(Clone, Copy)]
-struct Carrier {
-    weight: u64,
-    strength: f64,
-}
-
-impl Carrier {
-    /// How hard it would be pressed with `more` weight. Members are even when this is.
-    fn strain(self, more: u64) -> u64 {
-        ((self.weight + more) as f64 / self.strength) as u64
-    }
+    members: BTreeMap<Incarnation, u64>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(catalog: &'a Catalog, loads: &'a Loads) -> Self {
-        let homes = catalog.homes().map(|homes| homes.members);
-        let active = catalog.members().filter(|member| catalog.takes_work(member));
-        let active = active.filter(|it| homes.as_ref().is_none_or(|homes| homes.contains(&it.incarnation)));
-        let members =
-            active.map(|it| (it.incarnation, Carrier { weight: 0, strength: loads.strength(it) })).collect();
+        let members = homes(catalog).into_iter().map(|it| (it, 0)).collect();
         let mut planner = Self { catalog, loads, members };
         for shard in catalog.shards() {
             shard.owner.inspect(|&owner| planner.load(owner, loads.weight(shard)));
         }
         planner
+    }
+
+    /// `schemas` has the tables of [`Self::untagged`].
+    ///
+    /// Cuts do not wait for absent nodes: the shard may be the reason why they were evicted, and would fell its next owner too.
+    pub fn next(self, policy: Policy, schemas: &Schemas, scope: Scope) -> Step {
+        let catalog = self.catalog;
+        let is_home = |name| catalog.member_named(name).is_some_and(|home| catalog.is_on_duty(home));
+        let may_tidy = match scope {
+            Scope::Learning => false,
+            Scope::Expecting => catalog.shards().all(|shard| is_home(&shard.home)),
+            Scope::Free => true,
+        };
+        let moves = if may_tidy { self.clone().balance(policy) } else { Vec::new() };
+        let needs_relief = self.members.keys().any(|&it| self.needs_relief(it, policy));
+        let is_any_full = self.members.keys().any(|&it| self.loads.finds(it, Strain::is_full));
+        match self.clone().cuts(policy, schemas) {
+            Some(step @ Step::Cut(_, Urgency::Relief)) => step,
+            _ if needs_relief && !moves.is_empty() => {
+                Step::Move(moves, if is_any_full { Urgency::Relief } else { Urgency::Tidying })
+            }
+            Some(step) => step,
+            None => match if may_tidy { self.merges(policy) } else { Vec::new() } {
+                merges if !merges.is_empty() => Step::Merge(merges),
+                _ if !moves.is_empty() => Step::Move(moves, Urgency::Tidying),
+                _ => Step::Rest,
+            },
+        }
+    }
+
+    fn needs_relief(&self, member: Incarnation, policy: Policy) -> bool {
+        self.loads.finds(member, Strain::is_full) || self.members[&member] > policy.floor()
+    }
+
+    /// Whether it has the time for a flush or a replay that nothing urges.
+    fn is_at_ease(&self, member: Incarnation) -> bool {
+        !self.loads.finds(member, Strain::is_full) && !self.loads.finds(member, Strain::is_stalled)
     }
 
     /// Owners for the shards that have none, or one that is sidelined.
@@ -86,9 +149,9 @@ impl<'a> Planner<'a> {
                 .map(|home| home.incarnation)
                 .or_else(|| {
                     let heirs = self.members.iter().filter(|it| followed.contains(&(*it.0, shard.id)));
-                    heirs.min_by_key(|it| it.1.strain(0)).map(|it| *it.0)
+                    heirs.min_by_key(|it| it.1).map(|it| *it.0)
                 })
-                .or_else(|| self.best_for(self.loads.weight(shard)))?;
+                .or_else(|| self.members.iter().min_by_key(|it| it.1).map(|it| *it.0))?;
             let may_return = plan.as_ref().is_none_or(|plan| plan.names.contains(&shard.home));
             Some(if may_return { self.assign(shard, owner, None) } else { self.rehome(shard, owner) })
         };
@@ -109,9 +172,12 @@ impl<'a> Planner<'a> {
     /// Moves from the heaviest members to the lightest, while they differ by enough to be worth it.
     ///
     /// The heaviest member limits the whole cluster, so less is tolerated once members carry several times what
-    /// makes a shard `hot`.
-    pub fn balance(mut self, hot: u64) -> Vec<Change> {
-        let (loads, mean) = (self.loads, self.mean_strain());
+    /// splits a shard. A member that has stalled neither gives nor takes, and a full one only gives. While the load
+    /// changes, only those give that need relief, unless some member has no shard at all.
+    fn balance(mut self, policy: Policy) -> Vec<Change> {
+        let (loads, hot) = (self.loads, policy.floor());
+        let may_even_out = loads.is_steady(policy.busy()) || self.members.values().any(|&weight| weight == 0);
+        let mean = self.members.values().sum::<u64>() / self.members.len().max(1) as u64;
         let tolerated = hot.saturating_mul(5).clamp(mean * 3 / 20, mean * 2 / 5);
         let mut movable = Movable::new();
         let has_homes = self.catalog.home_plan().is_some();
@@ -120,20 +186,24 @@ impl<'a> Planner<'a> {
         for shard in self.catalog.shards().filter(may_move) {
             movable.entry(shard.owner.expect("it has an owner")).or_default().push(shard);
         }
+        movable.retain(|&it, _| self.is_at_ease(it) || loads.finds(it, Strain::is_full));
         let mut moves = Vec::new();
         while moves.len() < MAX_BALANCE_MOVES
-            && let Some(light) = self.best_for(0)
-            && let Some((&heavy, shards)) =
-                movable.iter_mut().max_by_key(|(it, _)| self.members[it].strain(0))
+            && let Some(light) = self.lightest().filter(|&it| self.is_at_ease(it))
+            && let Some((&heavy, shards)) = movable.iter_mut().max_by_key(|(it, _)| self.members[it])
         {
-            let (from, to) = (self.members[&heavy], self.members[&light]);
-            let gap = from.strain(0) - to.strain(0);
+            let from = self.members[&heavy];
+            let gap = from.saturating_sub(self.members[&light]);
             // A member that is far above the rest holds them all back, however even they are.
-            if gap <= tolerated && from.strain(0) <= mean + tolerated / 2 {
+            if gap <= tolerated && from <= mean + tolerated / 2 {
                 break;
             }
+            if !may_even_out && !self.needs_relief(heavy, policy) {
+                movable.remove(&heavy);
+                continue;
+            }
             // A shard of this weight closes the gap. One of nearly twice that would only swap the two roles.
-            let ideal = (gap as f64 / (from.strength.recip() + to.strength.recip())) as u64;
+            let ideal = gap / 2;
             let useful = shards.iter().enumerate().filter(|(_, shard)| loads.weight(shard) <= ideal * 4 / 3);
             match useful.min_by_key(|(_, shard)| loads.weight(shard).abs_diff(ideal)) {
                 Some((index, _)) => moves.push(self.rehome(shards.swap_remove(index), light)),
@@ -166,9 +236,7 @@ impl<'a> Planner<'a> {
         let (weight, from) = (|shard: &Shard| self.loads.weight(shard), self.members[&heavy]);
         let given = *movable[&heavy].iter().min_by_key(|shard| weight(shard))?;
         let with = |(&to, shards): (&Incarnation, &Vec<&'a Arc<Shard>>)| {
-            let worst = |net: u64| {
-                Carrier { weight: from.weight - net, ..from }.strain(0).max(self.members[&to].strain(net))
-            };
+            let worst = |net: u64| (from - net).max(self.members[&to] + net);
             let (mut shards, mut net) = (shards.clone(), weight(given));
             shards.sort_by_key(|shard| Reverse(weight(shard)));
             let mut helps = |shard: &&Arc<Shard>| {
@@ -178,8 +246,9 @@ impl<'a> Planner<'a> {
             let taken = shards.into_iter().filter(&mut helps).take(MAX_EXCHANGED).collect();
             (worst(net), Exchange { given, to, taken })
         };
-        let best = movable.iter().filter(|it| *it.0 != heavy).map(with).min_by_key(|it| it.0)?;
-        (best.0 + gain <= from.strain(0)).then_some(best.1)
+        let others = movable.iter().filter(|it| *it.0 != heavy && self.is_at_ease(*it.0));
+        let best = others.map(with).min_by_key(|it| it.0)?;
+        (best.0 + gain <= from).then_some(best.1)
     }
 
     fn rehome(&mut self, shard: &Shard, owner: Incarnation) -> Change {
@@ -193,24 +262,18 @@ impl<'a> Planner<'a> {
     }
 
     fn load(&mut self, member: Incarnation, weight: u64) {
-        self.members.entry(member).and_modify(|member| member.weight += weight);
+        self.members.entry(member).and_modify(|carried| *carried += weight);
     }
 
     fn unload(&mut self, shard: &Shard) {
         if let Some(owner) = shard.owner.and_then(|owner| self.members.get_mut(&owner)) {
-            owner.weight -= self.loads.weight(shard);
+            *owner -= self.loads.weight(shard);
         }
     }
 
-    /// What each member's would be, were they even.
-    fn mean_strain(&self) -> u64 {
-        let weight = self.members.values().map(|member| member.weight).sum();
-        Carrier { weight, strength: self.members.values().map(|member| member.strength).sum() }.strain(0)
-    }
-
-    /// The member that would be pressed least with `weight` more.
-    fn best_for(&self, weight: u64) -> Option<Incarnation> {
-        self.members.iter().min_by_key(|(_, member)| member.strain(weight)).map(|(&member, _)| member)
+    /// Of the members that are at ease, if any is.
+    fn lightest(&self) -> Option<Incarnation> {
+        self.members.iter().min_by_key(|it| (!self.is_at_ease(*it.0), it.1)).map(|it| *it.0)
     }
 
     fn has_active_owner(&self, shard: &Shard) -> bool {

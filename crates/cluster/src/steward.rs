@@ -19,10 +19,11 @@ use windlass_catalog::{Catalog, Change, Member};
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
 
-use crate::homes::{Demand, Machines};
-use crate::loads::{Load, Loads, Report, SETTLING_ROUNDS};
-use crate::placement::Planner;
+use crate::homes::Demand;
+use crate::loads::{Loads, SETTLING_ROUNDS, Survey};
+use crate::placement::{Planner, Policy, Scope, Step, Urgency};
 use crate::probe::large_ping;
+use crate::tags::Schemas;
 use crate::upgrade::raise_after_soak;
 use crate::waves::waves;
 use crate::{Membership, survey};
@@ -117,7 +118,8 @@ impl Steward {
         loop {
             let catalog = self.log.current();
             let moves = Planner::new(&catalog, &self.loads.lock()).evacuation();
-            if self.move_in_waves(&catalog, moves, "moving shards off a draining node").await {
+            if self.move_in_waves(&catalog, moves, Urgency::Relief, "moving shards off a draining node").await
+            {
                 topology_change(&mut catalogs, &catalog).await;
             } else {
                 sleep(self.env.jitter(RETRY_PAUSE)).await;
@@ -140,7 +142,7 @@ impl Steward {
         loop {
             let catalog = self.log.current();
             let homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
-            self.move_in_waves(&catalog, homecoming, "taking shards home").await;
+            self.move_in_waves(&catalog, homecoming, Urgency::Relief, "taking shards home").await;
 
             let present = catalog.members().filter(|it| !catalog.is_set_aside(it));
             let now: Vec<_> = present.map(|member| member.incarnation).collect();
@@ -156,17 +158,17 @@ impl Steward {
             let absences_are_lasting = members_since.elapsed() > interval * ABSENCE_INTERVALS;
             let is_round = round_due <= Instant::now();
             if is_round || look_due.is_some_and(|due| due <= Instant::now()) {
-                (looked_at, look_due) = (Instant::now(), None);
+                looked_at = Instant::now();
                 if is_round {
                     round_due = looked_at + interval;
                 }
                 self.survey(&mut turn, is_round).await;
-                if self.split().await {
-                    // The pieces may be too hot as well.
-                    look_due = Some(Instant::now() + interval / 3);
-                } else if loads_known <= Instant::now() {
-                    self.even_out(absences_are_lasting).await;
-                }
+                let scope = match absences_are_lasting {
+                    _ if Instant::now() < loads_known => Scope::Learning,
+                    true => Scope::Free,
+                    false => Scope::Expecting,
+                };
+                look_due = self.take_step(scope).await.map(|pause| Instant::now() + pause);
             }
             if self.choose_homes(absences_are_lasting).await {
                 look_due = Some(looked_at + BETWEEN_SURGES.min(interval));
@@ -186,9 +188,7 @@ impl Steward {
         if !self.node.config.chooses_homes {
             return false;
         }
-        let machines =
-            Machines { cores: self.env.cores(), is_store_billed: self.node.bucket.kind().is_billed() };
-        let plan = self.demand.lock().plan(&catalog, &self.node.config, machines, absences_are_lasting);
+        let plan = self.demand.lock().plan(&catalog, self.policy(), absences_are_lasting);
         let differs = !plan.names.is_empty() && catalog.home_plan().as_ref() != Some(&plan);
         if differs {
             self.commit(vec![plan.change()], "choosing the homes").await;
@@ -205,66 +205,77 @@ impl Steward {
         members.rotate_left(first);
         members.truncate(MAX_SURVEYED);
         *turn = first + members.len();
-        let (network, floor) = (&*self.node.network, self.node.config.split_above);
-        let reports = join_all(members.iter().map(|it| survey::report(network, it, floor, is_round))).await;
-        let owners: HashSet<_> = catalog.shards().filter_map(|shard| shard.owner).collect();
-        let of_owners =
-            members.iter().zip(&reports).filter(|(it, _)| is_round && owners.contains(&it.incarnation));
-        // One that does not answer in time has no room either.
-        let full_homes =
-            of_owners.filter_map(|(_, it)| it.as_ref().map_or(Some(1.0), Report::fullness)).sum();
-        let answered =
-            members.iter().zip(reports).filter_map(|(member, report)| Some((member.incarnation, report?)));
+        let policy = self.policy();
+        let floors =
+            Vec::from_iter(members.iter().map(|it| policy.sample_floor(&catalog, &self.loads.lock(), it)));
+        let ask = async |(member, floor): (&Arc<Member>, u64)| {
+            (member.incarnation, survey::report(&*self.node.network, member, floor, is_round).await)
+        };
+        let answers = join_all(members.into_iter().zip(floors).map(ask).collect::<Vec<_>>()).await;
         let mut loads = self.loads.lock();
-        loads.absorb(&catalog, answered.collect(), is_round);
-        self.demand.lock().note(
-            loads.total(Load::work),
-            loads.total(|it| it.stored_bytes),
-            full_homes,
-            is_round,
-        );
+        loads.absorb(&catalog, Survey { at: Instant::now(), is_round, answers }, policy.limit());
+        self.demand.lock().take_from(&catalog, &loads, is_round);
+        tracing::debug!(is_round, "surveyed: {}", loads.describe(&catalog));
     }
 
-    /// Returns whether any shard was too hot. This does not wait for absent nodes: the shard may be the reason
-    /// why they were evicted, and would fell its next owner too.
-    ///
-    /// The shard is flushed first. Otherwise each piece would read every slot since the last flush from the store.
-    async fn split(&self) -> bool {
-        let catalog = self.log.current();
-        let splits = Planner::new(&catalog, &self.loads.lock()).splits(self.node.config.split_above);
-        let any = !splits.is_empty();
-        self.flush(&catalog, &splits).await;
-        self.commit(splits, "splitting hot shards").await;
-        self.loads.lock().inherit(&self.log.current());
-        any
+    fn policy(&self) -> Policy {
+        self.node.policy(&self.env)
     }
 
-    async fn even_out(&self, absences_are_lasting: bool) {
-        let catalog = self.log.current();
-        let is_home = |name| catalog.member_named(name).is_some_and(|home| catalog.is_on_duty(home));
-        if self.demand.lock().fills_all(&catalog) {
-            return;
+    /// Does what the planner says. Returns how soon to look again, if before the next round.
+    async fn take_step(&self, scope: Scope) -> Option<Duration> {
+        let (policy, mut schemas) = (self.policy(), Schemas::new());
+        let untagged = Planner::new(&self.log.current(), &self.loads.lock()).untagged(policy);
+        for (database, table) in untagged {
+            // Without its schema, a table is cut by hash.
+            let schema = timeout(BETWEEN_SURGES, self.log.table_by_id(database, table)).await;
+            schemas.extend(schema.ok().and_then(Result::ok).flatten().map(|it| (table, it)));
         }
-        if absences_are_lasting || catalog.shards().all(|shard| is_home(&shard.home)) {
-            let merges = Planner::new(&catalog, &self.loads.lock()).merges(self.node.config.split_above);
-            if !merges.is_empty()
-                && self.move_in_waves(&catalog, merges, "merging shards that have cooled").await
-            {
-                return self.loads.lock().inherit(&self.log.current());
+        let (catalog, interval) = (self.log.current(), policy.config.balance_interval);
+        let step = Planner::new(&catalog, &self.loads.lock()).next(policy, &schemas, scope);
+        let pause = match step {
+            // Without a flush, each piece would read every slot since the last one from the store.
+            Step::Cut(cuts, urgency) => {
+                let goes_on = self.flush(&catalog, &cuts).await || urgency == Urgency::Relief;
+                if goes_on {
+                    self.commit(cuts, "splitting hot shards, or giving new databases their tags").await;
+                }
+                // The pieces may be too hot as well.
+                goes_on.then_some(interval / 3)
             }
-            let moves = Planner::new(&catalog, &self.loads.lock()).balance(self.node.config.split_above);
-            self.move_in_waves(&catalog, moves, "moving shards to even out load").await;
-        }
+            Step::Merge(merges) => {
+                self.move_in_waves(&catalog, merges, Urgency::Tidying, "merging shards that have cooled")
+                    .await;
+                None
+            }
+            Step::Move(moves, urgency) => {
+                self.move_in_waves(&catalog, moves, urgency, "moving shards to even out load").await;
+                None
+            }
+            Step::LookAgain => Some(BETWEEN_SURGES.min(interval)),
+            Step::Rest => None,
+        };
+        self.loads.lock().inherit(&self.log.current(), Instant::now());
+        pause
     }
 
     /// Returns whether all the moves were made.
-    async fn move_in_waves(&self, catalog: &Catalog, moves: Vec<Change>, purpose: &str) -> bool {
+    async fn move_in_waves(
+        &self,
+        catalog: &Catalog,
+        moves: Vec<Change>,
+        urgency: Urgency,
+        purpose: &str,
+    ) -> bool {
         if !self.new_owners_answer(catalog, &moves).await {
             return false;
         }
         let mut waves = waves(catalog, moves).into_iter();
         while let Some(mut wave) = waves.next() {
             if !self.flush(catalog, &wave).await {
+                if urgency == Urgency::Tidying {
+                    return false;
+                }
                 // Waiting as long again for each further wave would outlast a drain.
                 let rest: Vec<_> = waves.by_ref().flatten().collect();
                 self.flush(catalog, &rest).await;

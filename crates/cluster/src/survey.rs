@@ -4,9 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use windlass_base::{DecodeError, Env, Reader, ShardId, TableId, Writer};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Member, OrderId, Position};
@@ -14,6 +13,8 @@ use windlass_log::Log;
 use windlass_peer::{Network, Service};
 use windlass_shard::{Samples, ShardLoad, Shards};
 
+use crate::Membership;
+use crate::gauge::Gauge;
 use crate::loads::{Load, Report};
 
 // Request 0 was for loads, in releases before 0.4.0. Request 10 was sent below level 84.
@@ -34,26 +35,17 @@ const FLUSH_SPREAD: Duration = Duration::from_millis(400);
 /// An owner tells of surges at most this often.
 const BETWEEN_SURGES: Duration = Duration::from_millis(250);
 
-/// A time, and the demand for this machine's cores and for its event loop until then.
-type Demands = (Instant, [Duration; 2]);
-
-fn demands(env: &Env) -> Demands {
-    (Instant::now(), [env.cpu_demand(), env.loop_demand()])
-}
-
 /// An owner's side.
 struct Answerer {
-    env: Env,
     shards: Shards,
     surges: Arc<Notify>,
-    /// As of the last report that gave the pressure.
-    demands: Mutex<Demands>,
+    gauge: Arc<Gauge>,
 }
 
 /// Returns what is notified when some owner tells of a surge.
-pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards) -> Arc<Notify> {
-    let (surges, demands) = (Arc::new(Notify::new()), Mutex::new(demands(env)));
-    let answerer = Arc::new(Answerer { env: env.clone(), shards, surges: surges.clone(), demands });
+pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards, gauge: Arc<Gauge>) -> Arc<Notify> {
+    let surges = Arc::new(Notify::new());
+    let answerer = Arc::new(Answerer { shards, surges: surges.clone(), gauge });
     let handler = move |request: Bytes| {
         let answerer = answerer.clone();
         async move { answerer.answer(&request).await.unwrap_or_default().into() }
@@ -68,9 +60,16 @@ impl Answerer {
         match reader.u8()? {
             FLUSH => self.shards.flush(&reader.list(Reader::varint)?, FLUSH_SPREAD).await,
             REPORT => {
-                let shards = self.loads(reader.varint()?);
-                let (pressure, loop_pressure) = reader.bool()?.then(|| self.pressures()).unzip();
-                return Ok(encode_report(&Report { pressure, shards, loop_pressure }));
+                let (floor, running) = (reader.varint()?, self.gauge.running());
+                // Any shard of a full member may have to be split.
+                let shards = self.loads(if running.is_full() { 0 } else { floor });
+                let (pressure, loop_pressure) = reader.bool()?.then(|| self.gauge.pressures()).unzip();
+                return Ok(encode_report(&Report {
+                    pressure,
+                    shards,
+                    loop_pressure,
+                    running: Some(running),
+                }));
             }
             STAND_BY => self.shards.stand_by(&reader.list(Reader::varint)?),
             SURGE => self.surges.notify_one(),
@@ -88,30 +87,41 @@ impl Answerer {
                 samples: it.samples,
                 inherits_from: it.inherits_from,
                 profile: it.profile,
+                series_per_second: it.series_per_second as u64,
             };
             (it.shard, load)
         };
         self.shards.loads_sampled_above(sampled_above as f64).into_iter().map(load).collect()
     }
-
-    fn pressures(&self) -> (u64, u64) {
-        let now = demands(&self.env);
-        let before = std::mem::replace(&mut *self.demands.lock(), now);
-        let share = |of: usize| now.1[of].saturating_sub(before.1[of]).div_duration_f64(now.0 - before.0);
-        [0, 1].map(|of| (share(of) * 1e3) as u64).into()
-    }
 }
 
-/// Tells the steward whenever a shard's load has leapt to over `floor`, so that it need not wait for its next round.
-pub(crate) async fn tell_of_surges(network: Arc<dyn Network>, log: Log, shards: Shards, floor: u64) {
-    loop {
-        shards.surge_above(floor as f64).await;
-        let catalog = log.current();
-        if let Some(steward) = catalog.steward() {
-            call(&*network, steward, vec![SURGE], SHORT_PATIENCE).await;
+/// Tells the steward whenever a shard's load has leapt, or this member has become full, so that it need not wait for its next round.
+pub(crate) async fn tell_of_surges(
+    node: Arc<Membership>,
+    env: Env,
+    log: Log,
+    shards: Shards,
+    gauge: Arc<Gauge>,
+) {
+    let tell = async || {
+        if let Some(steward) = log.current().steward() {
+            call(&*node.network, steward, vec![SURGE], SHORT_PATIENCE).await;
         }
-        sleep(BETWEEN_SURGES).await;
-    }
+    };
+    let leaps = async {
+        loop {
+            shards.surge_above(|| node.policy(&env).surge_floor() as f64).await;
+            tell().await;
+            sleep(BETWEEN_SURGES).await;
+        }
+    };
+    let fillings = async {
+        loop {
+            gauge.fills().await;
+            tell().await;
+        }
+    };
+    futures::join!(leaps, fillings);
 }
 
 /// What a member says of its shards, with samples for those above `floor`. Only a `round` asks for its pressure.
@@ -173,13 +183,19 @@ fn encode_report(report: &Report) -> Vec<u8> {
         }
         part.put_list(load.samples.positions().iter().copied(), put_position);
         load.inherits_from.put(&mut part);
-        if load.profile.is_some() {
+        if load.profile.is_some() || load.series_per_second > 0 {
             load.profile.put(&mut part);
+        }
+        if load.series_per_second > 0 {
+            part.put_varint(load.series_per_second);
         }
         out.put_bytes(&part);
     });
-    if report.loop_pressure.is_some() {
+    if report.loop_pressure.is_some() || report.running.is_some() {
         report.loop_pressure.put(&mut out);
+    }
+    if report.running.is_some() {
+        report.running.put(&mut out);
     }
     out
 }
@@ -197,15 +213,18 @@ fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
             samples: Samples::new(part.list(take_position)?),
             inherits_from: Wire::take(part)?,
             profile: Wire::take(part).unwrap_or_default(),
+            series_per_second: part.varint::<u32>().map_or(0, u64::from),
         };
         Ok((shard, load))
     })?;
-    Ok(Report { pressure, shards, loop_pressure: Wire::take(reader).unwrap_or_default() })
+    let loop_pressure = Wire::take(reader).unwrap_or_default();
+    Ok(Report { pressure, shards, loop_pressure, running: Wire::take(reader).unwrap_or_default() })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::strain::Running;
 
     const AT: Position = Position::new(TableId(5), 6);
 
@@ -223,13 +242,21 @@ mod tests {
             samples: Samples::new(vec![AT]),
             inherits_from: Some(vec![ShardId(2)]),
             profile: None,
+            series_per_second: 0,
         };
-        let report = Report { pressure: Some(99), shards: vec![(ShardId(3), load)], loop_pressure: None };
+        let report = Report { pressure: Some(99), shards: vec![(ShardId(3), load)], ..Report::default() };
         let mut bytes = encode_report(&report);
         assert_eq!(bytes, [1, 99, 1, 17, 3, 4, 7, 9, 1, 5, 6, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2]);
         let longer = Report { loop_pressure: Some(5), ..report.clone() };
         assert_eq!(encode_report(&longer), [&bytes[..], &[1, 5]].concat());
         assert_eq!(decode_report(&encode_report(&longer)), Ok(longer));
+        let running = Report { running: Some(Running { tasks: 8, event_loop: 3 }), ..report.clone() };
+        assert_eq!(encode_report(&running), [&bytes[..], &[0, 1, 8, 3]].concat());
+        assert_eq!(decode_report(&encode_report(&running)), Ok(running));
+        let mut growing = report.clone();
+        growing.shards[0].1.series_per_second = 6;
+        assert_eq!(encode_report(&growing), [&[1, 99, 1, 19], &bytes[4..], &[0, 6]].concat());
+        assert_eq!(decode_report(&encode_report(&growing)), Ok(growing));
         bytes[3] += 1;
         bytes.extend([0xff, 0xff]);
         assert_eq!(decode_report(&bytes), Ok(report));

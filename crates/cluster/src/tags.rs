@@ -2,7 +2,8 @@
 //!
 //! An order costs a scan for each shard that a query visits, and a hop for each row that lies apart from the rest of its request.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use windlass_base::{ColumnId, ColumnKind, HashMap, TableId};
 use windlass_catalog::{Database, Group, Order, OrderId, TableSchema};
 use windlass_shard::{POINTS_PER_SCAN, RowSample, ScanSample};
 
-use crate::loads::Loads;
+use crate::loads::{Load, Loads};
 
 /// What passing a point on to another shard costs, where applying and flushing it costs 1. Where bodies are parsed by
 /// whichever node they come to, every point is passed on anyway.
@@ -21,6 +22,8 @@ const MIN_SHARDS: usize = 4;
 const FEW_BREAKS: f64 = 0.02;
 /// A table with less than this share of a shard's load gets no tag of its own.
 const SMALL_TABLE: f64 = 1.0 / 16.0;
+/// A tag with fewer values than this among the samples is not guessed at.
+const FEW_VALUES: usize = 16;
 /// A gain of less than this share of a database's work may be chance.
 const MARGIN: f64 = 0.1;
 /// What a change costs, in points: for each shard, and for each stored byte, which wide scans then read once for each shard.
@@ -71,18 +74,56 @@ fn tag_column(schema: &TableSchema, tag: &str) -> Option<ColumnId> {
     schema.column(tag).filter(|it| it.kind == ColumnKind::Tag).map(|it| it.id)
 }
 
+fn own_group((table, column): (TableId, ColumnId), schemas: &Schemas) -> Option<Group> {
+    Some(Group { tag: schemas.get(&table)?.column_by_id(column)?.name.into(), tables: vec![(table, column)] })
+}
+
 impl Usage {
     pub fn of(database: &Database, loads: &Loads, bodies_are_passed: bool) -> Self {
         let is_restless = !database.shards().iter().all(|shard| loads.is_calm(shard));
         let mut usage =
             Self { shards: database.shards().len(), bodies_are_passed, is_restless, ..Self::default() };
-        for load in database.shards().iter().filter_map(|shard| loads.of(shard)) {
-            let Some(traffic) = load.profile.as_ref().map(|it| &it.traffic) else { continue };
-            usage.rows.extend(weighed(&traffic.rows, load.points_per_second));
-            usage.scans.extend(weighed(&traffic.scans, load.scans_per_second * POINTS_PER_SCAN));
-            usage.stored_bytes += load.stored_bytes;
-        }
+        database.shards().iter().filter_map(|shard| loads.of(shard)).for_each(|load| usage.add(load));
         usage
+    }
+
+    pub fn of_shard(load: &Load) -> Self {
+        let mut usage = Self { shards: 1, ..Self::default() };
+        usage.add(load);
+        usage
+    }
+
+    fn add(&mut self, load: &Load) {
+        let Some(traffic) = load.profile.as_ref().map(|it| &it.traffic) else { return };
+        self.rows.extend(weighed(&traffic.rows, load.points_per_second));
+        self.scans.extend(weighed(&traffic.scans, load.scans_per_second * POINTS_PER_SCAN));
+        self.stored_bytes += load.stored_bytes;
+    }
+
+    /// Each table with `busy` points a second, and the tag to cut it by before anything has been paid for.
+    ///
+    /// That is the one that most of its scans name, or else the one with most values, since a load often comes before any
+    /// query. Such a tag spreads rows as well as their hash does, so a wrong guess costs no more than none.
+    pub fn first_tags(&self, busy: u64) -> Vec<(TableId, ColumnId)> {
+        let points = totals(self.rows.iter().map(|(weight, row)| (row.table, *weight)));
+        let tag = |table: TableId| {
+            let tags = self.rows.iter().filter(|it| it.1.table == table).flat_map(|it| &it.1.tags);
+            let values = BTreeSet::from_iter(tags.map(|tag| (tag.column, tag.value)));
+            let counts = totals(values.into_iter().map(|it| (it.0, 1.0)));
+            let named = |column| {
+                let names =
+                    |scan: &ScanSample| scan.table == table && scan.named.iter().any(|it| it.0 == column);
+                self.scans.iter().filter(|it| names(&it.1)).count()
+            };
+            let varied = counts.into_iter().map(|it| (it.0, it.1 as usize)).filter(|it| it.1 >= FEW_VALUES);
+            Some((table, varied.max_by_key(|&(column, values)| (named(column), values, Reverse(column)))?.0))
+        };
+        let tables = BTreeSet::from_iter(points.iter().filter(|it| *it.1 >= busy as f64).map(|it| *it.0));
+        tables.into_iter().filter_map(tag).collect()
+    }
+
+    pub fn first_groups(&self, busy: u64, schemas: &Schemas) -> Vec<Group> {
+        self.first_tags(busy).into_iter().filter_map(|it| own_group(it, schemas)).collect()
     }
 
     /// The tables that are being written. Some come more than once.
@@ -129,13 +170,7 @@ impl Usage {
         let mut named = Vec::from_iter(totals(named));
         named.sort_by(|a, b| a.0.0.cmp(&b.0.0).then(b.1.total_cmp(&a.1)).then(a.0.cmp(&b.0)));
         named.dedup_by_key(|it| it.0.0);
-        let group = |((table, column), _)| {
-            Some(Group {
-                tag: schemas.get(&table)?.column_by_id(column)?.name.into(),
-                tables: vec![(table, column)],
-            })
-        };
-        named.into_iter().filter_map(group).collect()
+        named.into_iter().filter_map(|it| own_group(it.0, schemas)).collect()
     }
 
     fn pieces(&self) -> f64 {

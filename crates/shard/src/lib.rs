@@ -56,7 +56,7 @@ mod volume;
 pub use config::Config;
 pub use meter::Samples;
 pub use mirror::{AsOf, ManifestCopy};
-pub use shards::profile::{POINTS_PER_SCAN, Profile, SPLIT_BYTES, SPLIT_SERIES};
+pub use shards::profile::{POINTS_PER_SCAN, Profile, SPLIT_BYTES, SPLIT_SERIES, WATCHED_SHARE};
 pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};
 pub use stream::poison::{Sandbox, try_rows};
 pub use traffic::{RowSample, ScanSample, TagSample, Traffic};

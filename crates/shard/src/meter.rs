@@ -1,6 +1,7 @@
 //! How hot a shard is, and where to split it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -23,6 +24,8 @@ const SURGE_FACTOR: f64 = 1.5;
 const MIN_SURGE: f64 = 1000.0;
 /// At so many points a second, applying and flushing take a good part of a core.
 const FLOOD: f64 = 3e6;
+/// The first rows after a flush all begin a series, so fewer series than this say nothing of the rest.
+const MANY_SERIES: usize = 500_000;
 /// One row in about this many bytes is sampled, so the samples span the last 8 MiB or so.
 const SAMPLE_STRIDE: u64 = 8 << 10;
 const MAX_SAMPLES: usize = 1024;
@@ -47,10 +50,11 @@ pub(crate) struct Meter {
     pub has_surged: bool,
     /// When it last rose steeply to [`FLOOD`] or more.
     pub flooded: Option<Instant>,
+    /// The series and the points that have been counted in the newest memtable.
+    unflushed: (usize, usize),
     samples: VecDeque<Position>,
     bytes_to_sample: usize,
-    /// Only at the level of partitions.
-    pub sampler: Option<Sampler>,
+    pub sampler: Sampler,
 }
 
 /// A moving average of events a second.
@@ -94,17 +98,18 @@ impl Meter {
             tick_began: now,
             has_surged: false,
             flooded: None,
+            unflushed: (0, 0),
             samples: VecDeque::new(),
             bytes_to_sample: 0,
-            sampler: None,
+            sampler: Sampler::default(),
         }
     }
 
     /// Perhaps samples a row. Returns its points, for [`Self::count`].
     #[inline]
     pub fn see(&mut self, env: &Env, order: &Order, row: Row<'_>) -> usize {
-        if let Some(sampler) = self.sampler.as_mut().filter(|it| it.is_waiting()) {
-            sampler.see_next(env, row.table(), row.key());
+        if self.sampler.is_waiting() {
+            self.sampler.see_next(env, row.table(), row.key());
         }
         match self.bytes_to_sample.checked_sub(row.size()) {
             Some(left) => self.bytes_to_sample = left,
@@ -138,6 +143,18 @@ impl Meter {
         self.points.add(now, points);
     }
 
+    /// So many points have taken the newest memtable from one count of series to another.
+    pub fn count_series(&mut self, series: Range<usize>, points: usize) {
+        let before = if series.start == 0 { (0, 0) } else { self.unflushed };
+        self.unflushed = (before.0 + series.len(), before.1 + points);
+    }
+
+    /// How fast its flushes gain series, if they have many.
+    pub fn series_per_second(&self, now: Instant) -> f64 {
+        let (series, points) = self.unflushed;
+        if series < MANY_SERIES { 0.0 } else { self.points.at(now) * series as f64 / points.max(1) as f64 }
+    }
+
     /// The new rate, once after each steep rise.
     pub fn take_surge(&mut self) -> Option<f64> {
         std::mem::take(&mut self.has_surged).then_some(self.points.sum)
@@ -154,7 +171,7 @@ impl Meter {
             self.samples.pop_front();
         }
         self.samples.push_back(order.position(table, key));
-        self.sampler.iter_mut().for_each(|it| it.offer_row(env, table, key));
+        self.sampler.offer_row(env, table, key);
         self.sampled[SURGE_TICKS] += 1;
     }
 
@@ -249,6 +266,21 @@ mod tests {
         };
         assert_eq!(cuts_within(0), [false; 3]);
         assert_eq!(cuts_within(120), [true, true, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn series_that_keep_coming_have_a_rate_and_those_that_recur_none() {
+        let rate = |most: usize| {
+            let (mut meter, began) = (Meter::new(), Instant::now());
+            let at = |tenth| began + Duration::from_millis(100) * tenth as u32;
+            for tenth in 0..30 {
+                meter.count(at(tenth), 600_000);
+                meter.count_series(most.min(tenth * 100_000)..most.min((tenth + 1) * 100_000), 600_000);
+            }
+            meter.series_per_second(at(30))
+        };
+        assert!((0.7e6..1.3e6).contains(&rate(usize::MAX)), "{}", rate(usize::MAX));
+        assert_eq!(rate(400_000), 0.0);
     }
 
     #[tokio::test(start_paused = true)]

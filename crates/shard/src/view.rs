@@ -202,12 +202,13 @@ impl View {
         contents.stamp = contents.stamp.max(stamp);
         let live = contents.live.get_or_insert_with(|| self.new_buffer());
         self.burden.note_rows(rows.plain_bytes());
-        let mut points = 0;
+        let (mut points, series) = (0, live.memtable.series_count());
         live.append(&self.memory, order, stamp, rows, |row| {
             points += if new { contents.meter.see(&owner.env, &self.shard.order, row) } else { 0 }
         });
         if new {
             contents.meter.count(Instant::now(), points);
+            contents.meter.count_series(series..live.memtable.series_count(), points);
             owner.metrics.points.inc_by(points as u64);
             if contents.meter.has_surged {
                 owner.surged.notify_one();

@@ -209,7 +209,7 @@ fn choose_settings(sim: &Sim) {
     streams.kept_bytes = world.pick(&[1 << 10, 1 << 30, 1 << 30]);
     // Two draws that once chose settings. Without them every recorded seed would be another run.
     let _ = [(); 2].map(|()| world.pick(&[0; 3]));
-    config.cluster.split_above = world.pick(&[1, 50_000]);
+    config.cluster.split_above = Some(world.pick(&[1, 50_000]));
     let mut weather = Weather { lax_swaps: world.chance(0.3), ..Weather::default() };
     weather.store_latency = world.pick(&[0..=2, 1..=10, 5..=40]);
     weather.network_latency = world.pick(&[0..=1, 0..=5]);

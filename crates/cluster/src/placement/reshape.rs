@@ -1,15 +1,16 @@
-//! Splitting the shards that are too heavy to balance, merging those that have cooled, and cutting a database anew.
+//! Splitting the shards that are too heavy for one owner, merging those that have cooled, and cutting a database anew.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use windlass_base::{HashMap, Incarnation, ShardId};
+use windlass_base::{DatabaseId, HashMap, Incarnation, ShardId, TableId};
 use windlass_catalog::{Change, Database, Group, Manifested, Order, OrderId, Position, Shard};
 use windlass_shard::{POINTS_PER_SCAN, SPLIT_BYTES, SPLIT_SERIES, Samples};
 
-use super::Planner;
+use super::{Planner, Policy, Step, Urgency};
 use crate::loads::Load;
+use crate::tags::{Schemas, Usage};
 
 /// The most pieces of one split. Each costs a claim, and a place in every query of its table.
 const MAX_PIECES: usize = 64;
@@ -20,6 +21,9 @@ const MAX_MERGES: usize = 8;
 /// A shard's history is scanned by its owner and listed in one manifest, so large shards stay apart.
 const MAX_MERGED_BYTES: u64 = 8 << 30;
 
+/// A database is given its first tag unasked only while it has stored less than this, all of which is then in the wrong order.
+const NEW_BYTES: u64 = 256 << 20;
+
 /// A mix of samples has about this many.
 const MIXED_SAMPLES: f64 = 2048.0;
 
@@ -28,6 +32,7 @@ struct Burden {
     amount: u64,
     limit: u64,
     samples: Samples,
+    urgency: Urgency,
 }
 
 /// Samples in which each list has the share that comes with it.
@@ -53,7 +58,7 @@ fn narrow_scans(shard: &Shard, load: &Load) -> (u64, Vec<Position>) {
     (load.scans_per_second * POINTS_PER_SCAN * narrow.len() as u64 / scans.len().max(1) as u64, narrow)
 }
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
     /// The series and the stored bytes above which a shard is split.
     fn size_limits(&self) -> [u64; 2] {
         let limit = |floor: u64, total: u64| floor.max(total / self.members.len().max(1) as u64 * 2 / 3);
@@ -63,102 +68,193 @@ impl Planner<'_> {
         ]
     }
 
-    /// Of a shard's work, series and bytes, the one that is furthest over its limit, if any is over.
-    fn burden(&self, shard: &Shard, [most_work, most_series, most_bytes]: [u64; 3]) -> Option<Burden> {
+    /// A shard's work or its new series if those are over their limit, or else whichever of its series and bytes is further over.
+    fn burden(
+        &self,
+        shard: &Shard,
+        policy: Policy,
+        [most_work, most_series, most_bytes]: [u64; 3],
+    ) -> Option<Burden> {
         let load = self.loads.of(shard)?;
         let scans = narrow_scans(shard, load);
         let work = load.points_per_second + scans.0;
         // Writes come without samples once they have stopped.
         let work = if load.samples.positions().is_empty() { scans.0 } else { work };
         let all = [
-            (work, most_work, true),
+            (self.cost(shard, work, policy), most_work, true),
+            (
+                if policy.config.split_above.is_none() { load.series_per_second } else { 0 },
+                policy.series_limit(),
+                true,
+            ),
             (load.series(), most_series, false),
             (load.stored_bytes, most_bytes, false),
         ];
-        let over = all
-            .into_iter()
-            .filter(|&(amount, limit, is_work)| amount > limit && (is_work || load.profile.is_some()));
-        let (amount, limit, is_work) = over.max_by_key(|it| it.0.saturating_mul(100) / it.1)?;
+        let may_tidy = load.profile.is_some() && shard.owner.is_some_and(|it| self.is_at_ease(it));
+        let over =
+            all.into_iter().filter(|&(amount, limit, is_work)| amount > limit && (is_work || may_tidy));
+        let (amount, limit, is_work) = over.max_by_key(|it| (it.2, it.0.saturating_mul(100) / it.1))?;
         let samples = match is_work {
             true if scans.0 == 0 => load.samples.clone(),
             true => mix(&[(load.points_per_second, load.samples.positions().to_vec()), scans]),
             false => Samples::new(load.profile.as_ref()?.stored.clone()),
         };
-        Some(Burden { amount, limit, samples })
+        Some(Burden {
+            amount,
+            limit,
+            samples,
+            urgency: if is_work { Urgency::Relief } else { Urgency::Tidying },
+        })
     }
 
-    /// The load above which a shard is split: `floor`, or most of one member's share if that is more.
-    fn split_limit(&self, floor: u64) -> u64 {
+    /// What some of a shard's work counts for against [`Policy::floor`].
+    fn cost(&self, shard: &Shard, work: u64, policy: Policy) -> u64 {
+        let dearness = self.loads.dearness(shard);
+        if policy.config.split_above.is_some() || dearness == 1.0 {
+            return work;
+        }
+        // An owner may be full of work that no move changes. So its shards are cut no finer than is needed to use every home.
+        let all = self.catalog.database(shard.database).map_or(&[][..], |it| it.shards());
+        let whole = all.iter().filter_map(|it| self.loads.of(it)).map(Load::work).sum::<u64>().max(1);
+        let most = (policy.limit() * self.members.len() as u64) as f64 / whole as f64;
+        (work as f64 * dearness.min(most).max(1.0)) as u64
+    }
+
+    /// The load above which a shard is split: the floor, or most of one member's share if that is more.
+    fn split_limit(&self, policy: Policy) -> u64 {
         let scans = self.catalog.shards().filter_map(|it| Some(narrow_scans(it, self.loads.of(it)?).0));
-        let work = self.loads.total_points_per_second() + scans.sum::<u64>();
-        floor.max(work / self.members.len().max(1) as u64 * 2 / 3).max(1)
+        let work = self.loads.total(|it| it.points_per_second) + scans.sum::<u64>();
+        policy.floor().max(work / self.members.len().max(1) as u64 * 2 / 3).max(1)
     }
 
-    /// Splits each shard that is over a limit into pieces of at most three quarters of it, all at once.
-    pub fn splits(mut self, floor: u64) -> Vec<Change> {
+    /// The only shard of each database that is new and busy, and has yet to be given an order.
+    fn newcomers(&self, policy: Policy) -> impl Iterator<Item = (&'a Arc<Shard>, &'a Load)> {
+        let (catalog, loads) = (self.catalog, self.loads);
+        let is_free = |it: &&Arc<Database>| it.order().id() == OrderId::HASH && it.wanted_tag().is_none();
+        catalog.databases().filter(is_free).filter_map(move |database| {
+            let [shard] = database.shards() else { return None };
+            let load =
+                loads.of(shard).filter(|it| it.stored_bytes < NEW_BYTES && it.work() >= policy.busy())?;
+            (self.members.len() > 1 && self.has_active_owner(shard)).then_some((shard, load))
+        })
+    }
+
+    /// The tables that are due their first tag.
+    pub fn untagged(&self, policy: Policy) -> Vec<(DatabaseId, TableId)> {
+        let tables = |(shard, load): (&Arc<Shard>, &Load)| {
+            let (database, tags) = (shard.database, Usage::of_shard(load).first_tags(policy.busy()));
+            tags.into_iter().map(move |(table, _)| (database, table))
+        };
+        self.newcomers(policy).flat_map(tables).collect()
+    }
+
+    /// Splits each shard that is over a limit into pieces of at most three quarters of it, all at once. A new and busy database
+    /// is put in the order of its tags meanwhile, split or not.
+    pub(super) fn cuts(mut self, policy: Policy, schemas: &Schemas) -> Option<Step> {
         let (catalog, manifested, [series, bytes]) =
             (self.catalog, self.catalog.manifested(), self.size_limits());
-        let limits = [self.split_limit(floor), series, bytes];
-        let divisible =
-            catalog.shards().filter(|shard| self.members.len() > 1 && self.has_active_owner(shard));
-        let mut hot: Vec<_> =
-            divisible.filter_map(|shard| Some((shard, self.burden(shard, limits)?))).collect();
-        hot.sort_by_key(|(shard, _)| Reverse(self.loads.of(shard).map(|load| load.points_per_second)));
-        let (mut counts, mut plans) = (HashMap::default(), Vec::new());
-        for (shard, burden) in hot {
+        let limits = [self.split_limit(policy), series, bytes];
+        let (mut orders, mut waiting) = (HashMap::default(), Vec::new());
+        for (shard, load) in self.newcomers(policy) {
+            let groups = Usage::of_shard(load).first_groups(policy.busy(), schemas);
+            match Order::new(OrderId::TRIAL, groups).ok().filter(|it| !it.groups().is_empty()) {
+                Some(order) if self.may_be_reordered(shard, &manifested) => {
+                    _ = orders.insert(shard.id, order)
+                }
+                // The catalog hears of a new shard's manifest within a second or so.
+                Some(_) if !self.loads.is_settled(shard) => waiting.push(shard.id),
+                _ => {}
+            }
+        }
+        let is_divisible = |shard: &&Arc<Shard>| {
+            self.members.len() > 1 && self.has_active_owner(shard) && !waiting.contains(&shard.id)
+        };
+        let mut due: Vec<_> = (catalog.shards().filter(is_divisible))
+            .map(|shard| (shard, self.burden(shard, policy, limits), orders.remove(&shard.id)))
+            .filter(|(_, burden, order)| burden.is_some() || order.is_some())
+            .collect();
+        let is_urgent = |it: &Option<Burden>| it.as_ref().is_none_or(|it| it.urgency == Urgency::Relief);
+        due.sort_by_key(|it| {
+            Reverse((is_urgent(&it.1), self.loads.of(it.0).map(|load| load.points_per_second)))
+        });
+        let (mut counts, mut plans, mut urgency) = (HashMap::default(), Vec::new(), Urgency::Tidying);
+        for (shard, burden, order) in due {
+            if urgency == Urgency::Relief && !is_urgent(&burden) && order.is_none() {
+                continue;
+            }
             let count = counts
                 .entry(shard.database)
                 .or_insert_with(|| catalog.database(shard.database).map_or(0, |it| it.shards().len()));
             let room =
                 (MAX_SHARDS_PER_MEMBER * self.members.len() + 1).saturating_sub(*count).min(MAX_PIECES);
-            let needed = (burden.amount * 4).div_ceil(burden.limit * 3) as usize;
-            // With a few more pieces than members, some members would carry twice as much as the rest.
-            let members = self.members.len();
-            let pieces = if needed > members { needed.next_multiple_of(members) } else { needed }.min(room);
-            let mut cuts = burden.samples.cuts(pieces);
-            cuts.retain(|&(at, _)| shard.range.split(at).is_some());
-            if !cuts.is_empty() {
+            let pieces = burden.as_ref().map_or(1, |it| self.pieces(it).min(room));
+            let cuts = match (&order, &burden) {
+                (Some(order), _) => self.samples_in(order, std::slice::from_ref(shard)).cuts(pieces),
+                (None, burden) => {
+                    let cuts = burden.iter().flat_map(|it| it.samples.cuts(pieces));
+                    cuts.filter(|&(at, _)| shard.range.split(at).is_some()).collect()
+                }
+            };
+            if !cuts.is_empty() || order.is_some() {
                 *count += cuts.len();
                 self.unload(shard);
-                plans.push((shard, cuts));
+                // Each second that a first tag waits leaves more rows in the wrong order.
+                if is_urgent(&burden) || order.is_some() {
+                    urgency = Urgency::Relief;
+                }
+                plans.push((shard, cuts, order));
             }
         }
-        let split = |(shard, cuts): (&Arc<Shard>, Vec<_>)| {
-            let children = self.place_pieces(shard, &cuts)?;
-            Some(self.reshard(std::slice::from_ref(shard), children, &manifested))
+        let cut = |(shard, cuts, order): (&Arc<Shard>, Vec<_>, Option<Order>)| {
+            let start = order.as_ref().map_or(shard.range.start, |it| Position::first(it.id()));
+            let (parents, children) = (std::slice::from_ref(shard), self.place_pieces(shard, start, &cuts)?);
+            Some(match order {
+                Some(order) => self.reorder(parents, order.groups().into(), children, &manifested),
+                None => self.reshard(parents, children, &manifested),
+            })
         };
-        plans.into_iter().filter_map(split).collect()
+        match Vec::from_iter(plans.into_iter().filter_map(cut)) {
+            cuts if cuts.is_empty() => (!waiting.is_empty()).then_some(Step::LookAgain),
+            cuts => Some(Step::Cut(cuts, urgency)),
+        }
     }
 
-    /// The first piece stays with the shard's owner, whose cache is warm.
+    fn pieces(&self, burden: &Burden) -> usize {
+        let (needed, members) = ((burden.amount * 4).div_ceil(burden.limit * 3) as usize, self.members.len());
+        // With a few more pieces than members, some members would carry twice as much as the rest.
+        if needed > members { needed.next_multiple_of(members) } else { needed }
+    }
+
+    /// The `first` piece stays with the shard's owner, whose cache is warm.
     fn place_pieces(
         &mut self,
         shard: &Shard,
+        first: Position,
         cuts: &[(Position, f64)],
     ) -> Option<Vec<(Position, Incarnation)>> {
-        let starts = [(shard.range.start, 0.0)].into_iter().chain(cuts.iter().copied());
+        let starts = [(first, 0.0)].into_iter().chain(cuts.iter().copied());
         let ends = cuts.iter().map(|cut| cut.1).chain([1.0]);
         let place = |((start, below), end): ((_, f64), f64)| {
-            let weight = (self.loads.weight(shard) as f64 * (end - below)) as u64;
-            let owner = if start == shard.range.start { shard.owner } else { self.best_for(weight) }?;
-            self.load(owner, weight);
+            let owner = if start == first { shard.owner } else { self.lightest() }?;
+            self.load(owner, (self.loads.weight(shard) as f64 * (end - below)) as u64);
             Some((start, owner))
         };
         starts.zip(ends).map(place).collect()
     }
 
     /// Merges adjoining shards that together have stayed under half of the limit for a while.
-    pub fn merges(self, floor: u64) -> Vec<Change> {
+    pub(super) fn merges(&self, policy: Policy) -> Vec<Change> {
         // Their rewrite for a lowering would then be one node's work.
         if self.catalog.descent().is_some() {
             return Vec::new();
         }
         let (catalog, manifested) = (self.catalog, self.catalog.manifested());
-        let most_work = self.split_limit(floor) / 2;
+        let most_work = self.split_limit(policy) / 2;
         let size = |shard: &Shard| {
             let load = self.loads.of(shard).filter(|load| load.inherits_from.is_some())?;
             let is_ready = manifested.contains(shard.id) && self.has_active_owner(shard);
-            Some((self.loads.recent_peak(shard)?, load.stored_bytes, load.series())).filter(|_| is_ready)
+            let work = self.cost(shard, self.loads.recent_peak(shard)?, policy);
+            (is_ready && self.is_at_ease(shard.owner?)).then(|| (work, load.stored_bytes, load.series()))
         };
         let (mut merges, has_homes) = (Vec::new(), catalog.home_plan().is_some());
         for database in catalog.databases() {
@@ -200,18 +296,9 @@ impl Planner<'_> {
     /// Cuts a database in the order of `groups`, into as many shards as it has, for the same owners.
     pub fn repartition(self, database: &Database, groups: Vec<Group>) -> Option<Change> {
         let (shards, manifested) = (database.shards(), self.catalog.manifested());
-        // A lost object would stop all the new shards, where it now stops one.
-        let is_ready = |it: &Arc<Shard>| {
-            let is_sound = self.loads.of(it).is_some_and(|load| load.inherits_from.is_some());
-            is_sound && manifested.contains(it.id) && self.has_active_owner(it)
-        };
-        let order =
-            Order::new(OrderId::TRIAL, groups.clone()).ok().filter(|_| shards.iter().all(is_ready))?;
-        let positions = |load: &Load| {
-            let rows = load.profile.iter().flat_map(|it| &it.traffic.rows);
-            (load.points_per_second.max(1), rows.map(|row| row.position(&order)).collect())
-        };
-        let samples = mix(&Vec::from_iter(shards.iter().filter_map(|it| self.loads.of(it)).map(positions)));
+        let is_ready = shards.iter().all(|it| self.may_be_reordered(it, &manifested));
+        let order = Order::new(OrderId::TRIAL, groups.clone()).ok().filter(|_| is_ready)?;
+        let samples = self.samples_in(&order, shards);
         let mut starts = BTreeSet::from_iter(samples.cuts(shards.len()).into_iter().map(|cut| cut.0));
         // An idle database has few samples. One owner would get all its history, which an older release never splits.
         if groups.is_empty() && starts.len() + 1 < shards.len() {
@@ -219,13 +306,38 @@ impl Planner<'_> {
         }
         starts.insert(Position::first(order.id()));
         let children = starts.into_iter().zip(shards.iter().filter_map(|it| it.owner)).collect();
-        let parents = shards.iter().map(|it| (it.id, it.epoch)).collect();
-        Some(Change::Repartition {
-            parents,
-            forgotten: self.forgotten(shards, &manifested),
+        Some(self.reorder(shards, groups, children, &manifested))
+    }
+
+    /// A lost object would stop all the new shards, where it now stops one.
+    fn may_be_reordered(&self, shard: &Shard, manifested: &Manifested) -> bool {
+        let is_sound = self.loads.of(shard).is_some_and(|load| load.inherits_from.is_some());
+        is_sound && manifested.contains(shard.id) && self.has_active_owner(shard)
+    }
+
+    /// Where some shards' rows would go in another order.
+    fn samples_in(&self, order: &Order, shards: &[Arc<Shard>]) -> Samples {
+        let positions = |load: &Load| {
+            let rows = load.profile.iter().flat_map(|it| &it.traffic.rows);
+            (load.points_per_second.max(1), rows.map(|row| row.position(order)).collect())
+        };
+        mix(&Vec::from_iter(shards.iter().filter_map(|it| self.loads.of(it)).map(positions)))
+    }
+
+    fn reorder(
+        &self,
+        parents: &[Arc<Shard>],
+        groups: Vec<Group>,
+        children: Vec<(Position, Incarnation)>,
+        manifested: &Manifested,
+    ) -> Change {
+        let forgotten = self.forgotten(parents, manifested);
+        Change::Repartition {
+            parents: parents.iter().map(|it| (it.id, it.epoch)).collect(),
+            forgotten,
             groups,
             children,
-        })
+        }
     }
 
     fn reshard(

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use windlass_base::{DatabaseId, HashMap, TableId};
 use windlass_catalog::{Database, Group, Order};
 use windlass_log::LogError;
@@ -107,6 +107,6 @@ impl Steward {
             return;
         }
         self.commit(change, &purpose).await;
-        self.loads.lock().inherit(&self.log.current());
+        self.loads.lock().inherit(&self.log.current(), Instant::now());
     }
 }

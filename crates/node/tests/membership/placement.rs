@@ -32,7 +32,7 @@ async fn a_new_node_gets_its_share() {
 async fn one_hot_table_spreads_over_every_node_and_then_stays_put() {
     let mut fleet = Fleet::default();
     for node in 0..3 {
-        fleet.start(node, |config| config.cluster.split_above = 1_000).joined().await.unwrap();
+        fleet.start(node, |config| config.cluster.split_above = Some(1_000)).joined().await.unwrap();
     }
     let mut settled = Vec::new();
     for second in 0..180 {
@@ -51,7 +51,7 @@ async fn one_hot_table_spreads_over_every_node_and_then_stays_put() {
 async fn a_hot_shard_splits_while_its_home_is_away() {
     let mut fleet = Fleet::default();
     for node in 0..4 {
-        fleet.start(node, |config| config.cluster.split_above = 1_000).joined().await.unwrap();
+        fleet.start(node, |config| config.cluster.split_above = Some(1_000)).joined().await.unwrap();
     }
     assert_eq!(fleet.write(0, 0, "t v=1 1".into()).await, Outcome::Saved);
     let home = fleet.owners()[0];
@@ -80,7 +80,7 @@ async fn spread_uneven_traffic(least_streams: usize, least_homes: usize) {
     let mut fleet = Fleet::default();
     for node in 0..NODES {
         let adjust = |config: &mut NodeConfig| {
-            config.cluster.split_above = 200;
+            config.cluster.split_above = Some(200);
             config.cluster.least_streams = least_streams;
         };
         fleet.start(node, adjust).joined().await.unwrap();
@@ -119,7 +119,7 @@ async fn steady(fleet: &Fleet, table: &str, lines: usize, tenths: std::ops::Rang
 async fn a_step_on_one_table_spreads_in_one_split_and_merges_again_when_it_has_cooled() {
     let mut fleet = Fleet::default();
     for node in 0..8 {
-        fleet.start(node, |config| config.cluster.split_above = 40_000).joined().await.unwrap();
+        fleet.start(node, |config| config.cluster.split_above = Some(40_000)).joined().await.unwrap();
     }
     steady(&fleet, "t", 70, 0..210).await;
     assert_eq!(fleet.owners().len(), 1);

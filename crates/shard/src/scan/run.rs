@@ -301,7 +301,7 @@ impl Pinned {
         let purged_at =
             if owner.holds_in(&catalog, tenure.id()) { catalog.sequence() } else { open.sequence };
         owner.metrics.scans.inc();
-        tenure.contents.lock().meter.sampler.iter_mut().for_each(|it| it.offer_scan(&owner.env, &open.scan));
+        tenure.contents.lock().meter.sampler.offer_scan(&owner.env, &open.scan);
         Self { pin: tenure.snapshot(), purged_at, hold: Some(hold), as_of: None }
     }
 

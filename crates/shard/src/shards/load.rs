@@ -18,6 +18,8 @@ pub struct ShardLoad {
     /// Averaged over the last 20 seconds or so, or since its last steep rise. It starts from zero with each tenure.
     pub points_per_second: f64,
     pub scans_per_second: f64,
+    /// Those that its next flush gains, if that has many.
+    pub series_per_second: f64,
     /// The memory of its unflushed rows.
     pub unflushed_bytes: u64,
     pub stored_bytes: u64,
@@ -39,9 +41,9 @@ impl Shards {
     }
 
     /// Waits until a shard's points a second leap to over `floor`.
-    pub async fn surge_above(&self, floor: f64) {
+    pub async fn surge_above(&self, floor: impl Fn() -> f64) {
         let is_hot =
-            |tenure: &Tenure| tenure.contents.lock().meter.take_surge().is_some_and(|rate| rate > floor);
+            |tenure: &Tenure| tenure.contents.lock().meter.take_surge().is_some_and(|rate| rate > floor());
         while self.tenures().iter().filter(|tenure| is_hot(tenure)).count() == 0 {
             self.0.surged.notified().await;
         }
@@ -58,14 +60,16 @@ fn load(owner: &Owner, tenure: &Tenure, sampled_above: f64) -> ShardLoad {
     let profile = Profile::of(owner, tenure, stored_bytes, sampled_above);
     let contents = tenure.contents.lock();
     let points_per_second = contents.meter.points_per_second(now);
+    let series_per_second = contents.meter.series_per_second(now);
     ShardLoad {
         shard: tenure.shard.id,
         epoch: tenure.shard.epoch,
         points_per_second,
         scans_per_second: contents.meter.scans_per_second(now),
+        series_per_second,
         unflushed_bytes: contents.buffers().map(|buffer| buffer.memory.bytes() as u64).sum(),
         stored_bytes,
-        samples: if points_per_second > sampled_above {
+        samples: if points_per_second > sampled_above || series_per_second > 0.0 {
             contents.meter.samples()
         } else {
             Samples::default()

@@ -14,8 +14,8 @@ pub const POINTS_PER_SCAN: u64 = 1_000;
 /// No shard is split for its size while it has at most this many series, and this many bytes.
 pub const SPLIT_SERIES: u64 = 2_000_000;
 pub const SPLIT_BYTES: u64 = 16 << 30;
-/// A database's tag is chosen once it has this share of the load at which it is split, while that still costs nothing.
-const WATCHED_SHARE: f64 = 0.25;
+/// The traffic of a database's only shard is sent once it has this share of the load above which the steward wants samples.
+pub const WATCHED_SHARE: f64 = 0.25;
 /// A database's shards together send about this many samples of each kind, and each at least the second number.
 const SENT_SAMPLES: usize = 1024;
 const MIN_SENT_SAMPLES: usize = 24;
@@ -34,8 +34,8 @@ pub struct Profile {
 wire_struct!(Profile { series, stored, traffic });
 
 impl Profile {
-    /// `None` below the level of partitions, unless the shard has yet to be cut by hash again. Sampling begins with the first call.
-    pub(super) fn of(owner: &Owner, tenure: &Tenure, stored_bytes: u64, split_above: f64) -> Option<Self> {
+    /// `None` below the level of partitions, unless the shard has yet to be cut by hash again.
+    pub(super) fn of(owner: &Owner, tenure: &Tenure, stored_bytes: u64, sampled_above: f64) -> Option<Self> {
         let (catalog, shard, segments) = (owner.log.current(), &tenure.shard, tenure.segments());
         let is_wanted = catalog.level() >= PARTITION.level() || !shard.order.groups().is_empty();
         let shards = catalog.database(shard.database).filter(|_| is_wanted)?.shards().len();
@@ -45,11 +45,11 @@ impl Profile {
         let is_large = series > SPLIT_SERIES || stored_bytes > SPLIT_BYTES;
         let stored = if is_large { stored(&owner.env, shard, &parts) } else { Vec::new() };
 
-        let (meter, now) = (&mut tenure.contents.lock().meter, tokio::time::Instant::now());
+        let (meter, now) = (&tenure.contents.lock().meter, tokio::time::Instant::now());
         let work = meter.points_per_second(now) + meter.scans_per_second(now) * POINTS_PER_SCAN as f64;
-        let is_watched = shards > 1 || work > split_above * WATCHED_SHARE;
+        let is_watched = shards > 1 || work > sampled_above * WATCHED_SHARE;
         let count = if is_watched { (SENT_SAMPLES / shards).max(MIN_SENT_SAMPLES) } else { 0 };
-        let Traffic { rows, scans } = &meter.sampler.get_or_insert_default().traffic;
+        let Traffic { rows, scans } = &meter.sampler.traffic;
         let (rows, scans) =
             (rows.iter().take(count).cloned().collect(), scans.iter().take(count).cloned().collect());
         Some(Self { series, stored, traffic: Traffic { rows, scans } })

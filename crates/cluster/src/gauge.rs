@@ -1,0 +1,73 @@
+//! What a member measures of itself for the steward.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use windlass_base::Env;
+
+use crate::strain::Running;
+
+const READ_EVERY: Duration = Duration::from_secs(1);
+/// [`Running`] spans the time between this many readings. A batch, or the backlog of a short stall, fills less of it.
+const READINGS: usize = 4;
+
+/// A time, and two counts of time until then.
+type Reading = (Instant, [Duration; 2]);
+
+/// In thousandths of the time between two readings.
+fn shares(before: Reading, after: Reading) -> [u64; 2] {
+    let share = |of: usize| after.1[of].saturating_sub(before.1[of]).div_duration_f64(after.0 - before.0);
+    [0, 1].map(|of| (share(of) * 1e3) as u64)
+}
+
+fn demands(env: &Env) -> Reading {
+    (Instant::now(), [env.cpu_demand(), env.loop_demand()])
+}
+
+pub(crate) struct Gauge {
+    env: Env,
+    /// As of the last call of [`Self::pressures`].
+    demands: Mutex<Reading>,
+    /// The oldest first.
+    times: Mutex<VecDeque<Reading>>,
+}
+
+impl Gauge {
+    pub fn new(env: &Env) -> Self {
+        Self { env: env.clone(), demands: Mutex::new(demands(env)), times: Mutex::default() }
+    }
+
+    /// The shares of their time that the cores and the event loop have run or waited to, since the last call.
+    pub fn pressures(&self) -> (u64, u64) {
+        let now = demands(&self.env);
+        shares(std::mem::replace(&mut *self.demands.lock(), now), now).into()
+    }
+
+    /// A member that has only just started counts as idle.
+    pub fn running(&self) -> Running {
+        let times = self.times.lock();
+        let [tasks, event_loop] = times.get(READINGS - 1).map_or([0; 2], |&last| shares(times[0], last));
+        Running { tasks, event_loop }
+    }
+
+    /// Takes readings until the member becomes full, having not been.
+    pub async fn fills(&self) {
+        loop {
+            let was_full = self.running().is_full();
+            self.env.doze(READ_EVERY).await;
+            let reading = (Instant::now(), [self.env.task_time(), self.env.loop_time()]);
+            {
+                let mut times = self.times.lock();
+                times.push_back(reading);
+                if times.len() > READINGS {
+                    times.pop_front();
+                }
+            }
+            if !was_full && self.running().is_full() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! How full a member is, from its reports. No I/O.
+//!
+//! Time on a core is load, and is believed within seconds. Waiting for a core is not: it comes with every stall, and moving
+//! shards then only deepens that. It counts only once it has lasted, and only as far as it leaves the event loop no rest.
+
+use std::collections::VecDeque;
+
+use windlass_catalog::wire_struct;
+
+use crate::loads::Report;
+
+/// A member is full when its requests take this share of its cores. Flushes and merges need the rest.
+pub(crate) const FULL: f64 = 0.7;
+/// An event loop keeps all tasks until it is four fifths busy, however many cores are idle. So its share counts for less.
+const LOOP_WEIGHT: f64 = 0.8;
+/// A member is pressed while its threads, or its event loop, run or wait for this share of their time.
+const PRESSED: f64 = 0.6;
+/// What has held for this many rounds is no stall.
+const LASTING_ROUNDS: usize = 3;
+
+/// The time that a member has spent on its cores in the last seconds, in thousandths.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Running {
+    /// Of all the cores that its requests can use. Flushes, merges and large scans are left out.
+    pub tasks: u64,
+    pub event_loop: u64,
+}
+
+wire_struct!(Running { tasks, event_loop });
+
+fn share(thousandths: u64) -> f64 {
+    (thousandths as f64 / 1e3).min(1.0)
+}
+
+impl Running {
+    fn strain(self) -> f64 {
+        share(self.tasks).max(LOOP_WEIGHT * share(self.event_loop))
+    }
+
+    pub fn is_full(self) -> bool {
+        self.strain() >= FULL
+    }
+}
+
+/// What one round has found.
+#[derive(Clone, Copy)]
+struct Round {
+    /// The greater of the shares in [`Running`].
+    running: f64,
+    /// The share that the event loop has used of the time in which it could get a core.
+    crowded: f64,
+    is_pressed: bool,
+}
+
+impl Round {
+    fn of(report: Option<&Report>) -> Self {
+        let Some(report) = report else { return Self { running: 0.0, crowded: 1.0, is_pressed: true } };
+        let asked = share(report.loop_pressure.unwrap_or(0));
+        // Release 0.8.1 does not tell running from waiting.
+        let crowded = report.running.map(|it| share(it.event_loop)).map_or(asked, |ran| {
+            let waited = (asked - ran).max(0.0);
+            ran / (1.0 - waited).max(f64::EPSILON)
+        });
+        Self {
+            running: report.running.map_or(0.0, |it| share(it.tasks.max(it.event_loop))),
+            crowded,
+            is_pressed: asked.max(share(report.pressure.unwrap_or(0))) > PRESSED,
+        }
+    }
+}
+
+/// One member's last reports.
+#[derive(Default)]
+pub(crate) struct Strain {
+    running: Running,
+    /// The newest first.
+    rounds: VecDeque<Round>,
+}
+
+impl Strain {
+    /// `None` is no answer in time.
+    pub fn note(&mut self, report: Option<&Report>, is_round: bool) {
+        if is_round || report.is_some() {
+            self.running = report.and_then(|it| it.running).unwrap_or_default();
+        }
+        if is_round {
+            self.rounds.truncate(LASTING_ROUNDS - 1);
+            self.rounds.push_front(Round::of(report));
+        }
+    }
+
+    /// The least in each of so many rounds.
+    fn kept(&self, rounds: usize, of: impl Fn(&Round) -> f64) -> f64 {
+        (0..rounds).map(|back| self.rounds.get(back).map_or(0.0, &of)).fold(1.0, f64::min)
+    }
+
+    /// From 0 to 1.
+    pub fn level(&self) -> f64 {
+        self.running.strain().max(LOOP_WEIGHT * self.kept(LASTING_ROUNDS, |it| it.crowded))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.level() >= FULL
+    }
+
+    /// How much of a home it has filled for a while. New homes start cold, so a few seconds are no reason for them.
+    pub fn filled(&self) -> f64 {
+        self.kept(2, |it| it.running).max(self.kept(LASTING_ROUNDS, |it| it.crowded))
+    }
+
+    pub fn is_pressed(&self) -> bool {
+        self.rounds.front().is_some_and(|it| it.is_pressed)
+    }
+
+    /// Whether it has lately begun to wait for its cores or to answer late, which may pass by itself.
+    pub fn is_stalled(&self) -> bool {
+        self.is_pressed() && self.kept(LASTING_ROUNDS, |it| u8::from(it.is_pressed).into()) == 0.0
+    }
+}
