@@ -23,7 +23,7 @@ A *withdrawal* is read from an entry's records, by IDs, which the two sites shar
 | Reader | Does |
 |---|---|
 | A standby's log | Gives out its catalog without them, as if by one more entry. So tokens, scans and rollups needed no code of their own |
-| A promotion | Writes them into its entry, so that nothing shows again in between |
+| A promotion | Writes them into its entry, so that nothing shows again in between. It uses [the forms that can be undone](bugs/standby-promotion_drops_source_of_clients_copy.md) |
 | `rejoin` | Has the primary commit those that concern what both sites had. The merge passes over those entries, since the stranded rows came after them |
 
 ## What is not carried out

@@ -61,6 +61,10 @@ async fn take_over(client: &Client, path: &str) -> Result<()> {
     } else {
         println!("Have senders send again all that was acknowledged from {} on.", promotion.as_of);
         println!(
+            "What was erased for good after that is hidden here, but still stored. If a client had copied such rows first, and \
+             the other site is lost, take the erasure back: see `windlass database dropped`, and `windlass undelete`."
+        );
+        println!(
             "When the other site is back, run `windlass standby rejoin --of URL` there, with a URL of this one."
         );
     }

@@ -98,6 +98,9 @@ pub async fn run(args: &Args, client: &Client) -> Result<()> {
         Ok(Some(stranded)) => {
             withdraw(args, &client.at(&args.of), stranded).await?;
             hand_over(args, client, stranded).await?;
+            if !args.no_merge && !args.accept_loss {
+                end_reprieves(&client.at(&args.of), stranded).await?;
+            }
         }
         Err(why) if !args.accept_loss => bail!("{why}"),
         _ => {}
@@ -188,6 +191,26 @@ async fn withdraw(args: &Args, primary: &Client, stranded: &StrandedView) -> Res
              also take what has been written there since, or with `--erasures skip` to let their rows show at both sites",
             listed(&erasures)
         ),
+    }
+    Ok(())
+}
+
+/// The primary now has any copy that a client made before a final drop, and need not keep the dropped rows.
+async fn end_reprieves(primary: &Client, stranded: &StrandedView) -> Result<()> {
+    let Some(withdrawals) = &stranded.withdrawals else { return Ok(()) };
+    let request = || {
+        let request =
+            primary.request(Method::POST, "/api/standby/withdraw").query(&[("term", stranded.term)]);
+        request.query(&[("erase", true), ("reprieved", true)]).body(withdrawals.clone())
+    };
+    match ask(request).await.and_then(|it| it.map_err(anyhow::Error::msg)) {
+        Ok(WithdrawnView { erasures, .. }) if !erasures.is_empty() => {
+            println!("The primary had hidden these, and now destroys them:{}", listed(&erasures))
+        }
+        Err(why) if !why.is::<Unknown>() => {
+            bail!("the primary has not destroyed what its promotion had hidden ({why}). Run this again")
+        }
+        _ => {}
     }
     Ok(())
 }

@@ -46,6 +46,7 @@ mod quota;
 mod record;
 pub mod records;
 mod region;
+mod reprieve;
 mod rollup;
 mod rules;
 mod schema;
@@ -98,6 +99,7 @@ pub use quota::Quota;
 pub use record::{RawRecord, Record, RecordId, Records, Scope};
 pub use records::{BASE_LEVEL, ColumnSet, SUPPORTED_LEVEL};
 pub use region::Region;
+pub use reprieve::{SinceCut, UNTIL_TOLD};
 pub use rollup::{MAX_ROLLUPS, ROLLUP_WIDTHS, Rollup, RollupChange, RollupTerms};
 pub use rules::{
     MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE, RowDelete, RowFilter, TableRules,

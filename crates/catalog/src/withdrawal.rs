@@ -1,7 +1,7 @@
 //! What a site has taken away for good: tokens, and data that it has erased.
 //!
 //! Another site that shares the history before that must follow, though it lacks the entries between. A standby that is behind
-//! [hides](Catalog::without) all of it, and carries it out when it is promoted. A primary is handed it by the site that it has superseded.
+//! [hides](Catalog::without) all of it, and [makes it](crate::SinceCut) when it is promoted. A primary is handed it by the site that it has superseded.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -65,6 +65,8 @@ pub struct Withdrawals {
     born: BTreeSet<Scope>,
     born_rollups: BTreeSet<RollupId>,
     first_columns: BTreeMap<TableId, ColumnId>,
+    /// The last entry that was a promotion.
+    promotion: Option<Sequence>,
 }
 
 impl Withdrawals {
@@ -127,8 +129,9 @@ impl Withdrawals {
                 let deed = Deed::take(&mut windlass_base::Reader::new(record.body))?;
                 self.copied.1.extend(deed.action.starts_with("insert").then_some(deed.database));
             }
-            // This follows the record of a deletion that can be taken back.
-            records::UNDOABLE_DELETE => {
+            records::PROMOTION => self.promotion = Some(sequence),
+            // This follows the record of a deletion that can be taken back. A promotion's stands for a final one.
+            records::UNDOABLE_DELETE if self.promotion != Some(sequence) => {
                 let RowDelete { sequence: made, rows, .. } = RowDelete::decode(record.body)?;
                 let what = Withdrawn::Rows(rows);
                 self.all.pop_if(|it| {
@@ -189,7 +192,7 @@ impl Withdrawn {
 }
 
 impl Withdrawal {
-    fn table(&self) -> Option<TableId> {
+    pub(crate) fn table(&self) -> Option<TableId> {
         self.scope.table().map(|it| it.1)
     }
 

@@ -145,6 +145,18 @@ impl Outlook {
         node.log.current().invalidated_since(self.database.id, self.catalog.sequence())
     }
 
+    /// Whether a promotion may have hidden rows with this stamp, which the lost primary had erased for good.
+    fn may_be_reprieved(&self, stamp: Sequence) -> bool {
+        let hides = |entry| {
+            let mut made = self.ahead.happened.iter().filter(|it| it.sequence == entry);
+            self.database.shortenings().next().is_some()
+                || made.any(|it| {
+                    matches!(it.what, Happening::Dropped { is_final: false, .. } | Happening::Deleted(_))
+                })
+        };
+        self.catalog.promotions().any(|it| it.from.is_none() && stamp <= it.after && hides(it.after.next()))
+    }
+
     /// What is gone for good of the rows that are stamped `oldest` or later.
     fn erased(&self, node: &Node, oldest: Sequence) -> Erased {
         let kept = self.catalog.horizon().map_or(Sequence(u64::MAX), |it| it.sequence);
@@ -276,6 +288,17 @@ impl<C: Consumer> Walk<'_, C> {
     async fn pass_rows(&mut self, outlook: &Outlook, shares: &[Share]) -> Result<(), Stop<C::Error>> {
         self.learn_names(outlook, shares).await?;
         let oldest = shares.iter().map(|it| it.piece.stamp).min().unwrap_or_default();
+        if shares
+            .iter()
+            .filter(|it| !it.rows.is_empty())
+            .map(|it| it.piece.stamp)
+            .min()
+            .is_some_and(|it| outlook.may_be_reprieved(it))
+        {
+            return Err(
+                Error::Gone("a promotion has hidden rows that the cursor has yet to pass".into()).into()
+            );
+        }
         let (erased, mut found) = (outlook.erased(self.node, oldest), Vec::new());
         let mut withheld = Vec::new();
         for (at, Share { piece, rows, .. }) in shares.iter().enumerate() {

@@ -50,7 +50,8 @@ impl Node {
     /// Joins the cluster in the background, and again after each eviction, until `env` is cancelled.
     pub fn start(env: &Env, bucket: Bucket, network: Arc<dyn Network>, config: NodeConfig) -> Self {
         let state = watch::Sender::new(State::default());
-        let NodeConfig { name, url, version, site, .. } = config.clone();
+        let NodeConfig { name, url, version, mut site, .. } = config.clone();
+        site.undo_window = config.cluster.undo_window;
         let info = NodeInfo { name, url, peer_address: network.address().to_string(), version };
         let site =
             Site::new(env, bucket.clone(), network.clone(), SiteNode { info, level: config.log.level }, site);

@@ -45,6 +45,8 @@ pub struct SiteConfig {
     /// The URLs of a primary, whose standby an empty bucket becomes.
     pub standby_of: Vec<String>,
     pub discover: Option<Discover>,
+    /// How long a deletion that a promotion makes ahead of its cut can be taken back.
+    pub undo_window: Duration,
 }
 
 /// Clones share it.

@@ -1,5 +1,7 @@
 //! The rules for [sites](crate::site).
 
+use std::time::Duration;
+
 use super::pins::relies_on_a_flush;
 use super::{Draft, Loaded, Step, Stop, Verdict};
 use crate::records::{CLOSURE, CORDON, DeleteRows, OpenGeneration, PROMOTION, STANDBY, SkipIds};
@@ -7,7 +9,7 @@ use crate::site::record;
 use crate::wire::Wire;
 use crate::{
     Author, Catalog, Change, Closure, Deed, Departure, Entry, Generation, Limits, PastChange, Promotion,
-    Reach, Refusal, SiteChange, SiteId, SiteNode, Standby, Withdrawal,
+    Reach, Refusal, SinceCut, SiteChange, SiteId, SiteNode, Standby, UNTIL_TOLD, Withdrawal, Withdrawn,
 };
 
 impl Draft<'_> {
@@ -135,38 +137,54 @@ impl Draft<'_> {
 
 impl Draft<'_> {
     /// The old primary has judged it, so no limit holds it up. What that took from namesakes is listed by itself.
-    fn withdraw(&mut self, withdrawal: &Withdrawal, nonce: u64) -> Step {
+    /// With a `reprieve`, which is a window and the time of its end, it can be taken back where the catalog has a form for that.
+    fn withdraw(&mut self, withdrawal: &Withdrawal, nonce: u64, reprieve: Option<(Duration, i64)>) -> Step {
         let schema =
             withdrawal.scope.table().map_or(Ok(None), |(database, table)| self.table(database, table))?;
         let has_column = |id| schema.as_ref().is_some_and(|it| it.column_by_id(id).is_some());
+        let offer = reprieve.filter(|it| !it.0.is_zero());
         for change in withdrawal.changes(&self.catalog, has_column, nonce) {
+            let until = match change {
+                Change::SetRetention { .. } => offer.map(|it| it.1),
+                _ => reprieve.map(|_| UNTIL_TOLD),
+            };
+            if let Some(undoable) = until.and_then(|until| self.catalog.undoable(&change, until)) {
+                undoable.iter().try_for_each(|it| self.make_unless_refused(it))?;
+                continue;
+            }
             match change {
                 Change::DeleteRows { database, table, rows, nonce } => {
+                    let offer = offer.filter(|_| self.check_no_undelete(database, table).is_ok());
                     self.write(withdrawal.scope, &DeleteRows { rows, nonce });
-                    self.note_delete(database, table, true)?;
+                    self.note_delete(database, table, offer.is_none())?;
+                    offer.map_or(Ok(()), |(window, until)| self.make(&Change::offer_undo(window, until)))?;
                 }
                 Change::DropFields { database, table, columns } => {
                     let schema = self.existing_table(database, table)?;
                     self.write_drop_of_fields(schema, columns);
                 }
-                change => match self.make(&change) {
-                    // Nothing may keep a site from taking over, and `rejoin` brings it up again.
-                    Err(Stop::Refused(_)) => {}
-                    made => made?,
-                },
+                change => self.make_unless_refused(&change)?,
             }
         }
         Ok(())
     }
+
+    /// Nothing may keep a site from taking over, and `rejoin` brings it up again.
+    fn make_unless_refused(&mut self, change: &Change) -> Step {
+        match self.make(change) {
+            Err(Stop::Refused(_)) => Ok(()),
+            made => made,
+        }
+    }
 }
 
 impl Catalog {
-    /// The entry by which a standby that has come this far takes over without the primary. It also carries out what the
-    /// primary is known to have `withdrawn` since. An error is [`Verdict::Refused`] or [`Verdict::Needs`].
+    /// The entry by which a standby that has come this far takes over without the primary. It also takes away what the
+    /// primary is known to have since. An error is [`Verdict::Refused`] or [`Verdict::Needs`].
     pub fn promoted(
         &self,
         (promotion, reach): (&Promotion, &Reach),
-        (withdrawn, deed): (&[Withdrawal], Option<&Deed>),
+        (SinceCut { withdrawn, given_up, undo_window }, deed): (SinceCut<'_>, Option<&Deed>),
         loaded: Loaded<'_>,
         author: Author,
     ) -> Result<Entry, Verdict> {
@@ -174,8 +192,13 @@ impl Catalog {
         // This site lacks the place to which rows may have moved, so it keeps them where they were.
         let due =
             self.outstanding(withdrawn.iter().filter(|it| it.sequence > self.sequence && !it.may_have_moved));
+        let until = author.wall_time.saturating_add(undo_window.as_nanos().try_into().unwrap_or(i64::MAX));
         let made = draft.promote(promotion, reach).and_then(|()| {
-            due.into_iter().try_for_each(|it| draft.withdraw(it, author.nonce))?;
+            given_up.iter().try_for_each(|it| draft.withdraw(it, author.nonce, None))?;
+            for (at, it) in due.iter().enumerate() {
+                let reprieve = self.may_reprieve(it, &due[at + 1..]).then_some((undo_window, until));
+                draft.withdraw(it, author.nonce, reprieve)?;
+            }
             deed.map_or(Ok(()), |deed| draft.make(&Change::Record(deed.clone())))
         });
         match made {
@@ -183,5 +206,15 @@ impl Catalog {
             Err(Stop::Refused(refusal)) => Err(Verdict::Refused(refusal)),
             Err(Stop::Needs(part)) => Err(Verdict::Needs(part)),
         }
+    }
+
+    /// What this cut has dropped already was copied before it, if at all. And a later period would take a shorter one back.
+    fn may_reprieve(&self, withdrawal: &Withdrawal, later: &[&Withdrawal]) -> bool {
+        let database = withdrawal.scope.database();
+        let is_period = |it: &Withdrawal| matches!(it.what, Withdrawn::Period { .. });
+        let is_changed_again = |it: &&Withdrawal| is_period(it) && it.scope == withdrawal.scope;
+        let mut scopes = database.map(crate::Scope::Database).into_iter().chain([withdrawal.scope]);
+        scopes.all(|it| self.hidden(it).is_none())
+            && !(is_period(withdrawal) && later.iter().any(is_changed_again))
     }
 }

@@ -6,7 +6,7 @@ use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Sequence, TableId};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{
     Author, Catalog, Change, Grant, Hint, PastChange, Promotion, Reach, RowFilter, SUPPORTED_LEVEL, Scope,
-    SiteId, Terms, Token, Withdrawal, Withdrawals, Withdrawn,
+    SinceCut, SiteId, Terms, Token, Withdrawal, Withdrawals, Withdrawn,
 };
 
 use crate::model::{Model, create_rollup, ensure};
@@ -80,11 +80,47 @@ fn a_veil_and_a_promotion_take_just_what_the_primary_has_taken_for_good() {
         let promotion =
             Promotion { term: 1, site: SiteId(1), from: None, after, ends, as_of: 6, urls: vec![] };
         let (mut loaded, reach) = (|part| Some(cut.part(part)), Reach::default());
+        // Without a window, deletions and periods are final at once.
+        let since_cut = SinceCut { withdrawn: &found.all, ..SinceCut::default() };
         let entry =
-            cut.catalog.promoted((&promotion, &reach), (&found.all, None), &mut loaded, Author::default());
+            cut.catalog.promoted((&promotion, &reach), (since_cut, None), &mut loaded, Author::default());
         standby.apply(entry.unwrap()).unwrap();
 
         let (was, is) = (&cut.catalog, &primary.catalog);
+        // All that could be read at the cut is still stored, and is hidden if the primary has destroyed it.
+        for schema in
+            cut.parts.iter().filter(|it| it.0.table.is_some()).filter_map(|it| it.1.clone().into_table())
+        {
+            let (database, table) =
+                (Scope::Database(schema.database), Scope::Table(schema.database, schema.id));
+            let fields =
+                (0..schema.next_column().0).map(|id| Scope::Column(schema.database, schema.id, ColumnId(id)));
+            for scope in fields.chain([table, database]) {
+                let within = || {
+                    [database, table, scope]
+                        .into_iter()
+                        .filter(move |&it| it == database || scope != database)
+                };
+                let is_gone = |catalog: &Catalog| {
+                    within().any(|it| catalog.is_destroyed(it) || catalog.hidden(it).is_some())
+                };
+                if !is_gone(was) {
+                    assert!(!within().any(|it| standby.catalog.is_destroyed(it)), "seed {seed}: {scope}");
+                    assert_eq!(
+                        is_gone(&standby.catalog),
+                        within().any(|it| is.is_destroyed(it)),
+                        "seed {seed}: {scope}"
+                    );
+                }
+            }
+        }
+        standby.join("b", SUPPORTED_LEVEL).unwrap();
+        for it in found.of_older_things() {
+            for end in it.ends_of_reprieve(&standby.catalog) {
+                // It may lie within what an earlier one has destroyed.
+                _ = standby.commit(end);
+            }
+        }
         for follower in [&was.without(&found.all), &was.without(&found.of_older_things()), &standby.catalog] {
             assert!(follower.tokens().eq(is.tokens()), "seed {seed}");
             for schema in

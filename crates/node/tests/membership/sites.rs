@@ -54,7 +54,8 @@ impl Sites {
         let discover = Discover(Arc::new(move |peer_address| {
             Box::pin(async move { Ok(Contact { cluster, peer_address }) })
         }));
-        sites.config = SiteConfig { standby_of: vec!["0".into()], discover: Some(discover) };
+        sites.config =
+            SiteConfig { standby_of: vec!["0".into()], discover: Some(discover), ..SiteConfig::default() };
         NODES[1].into_iter().for_each(|node| sites.start(node));
         sites.settle(1, Role::Standby).await;
         // So that they can find the other site too.

@@ -12,7 +12,7 @@ use windlass_base::DatabaseId;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Change, Deed};
 use windlass_door::{Caller, commit_unsigned, new_deed, note_deed, timestamp};
-use windlass_standby::stranded::{self, Due, Merge, REPEAT_ERASURE, REPEAT_REVOCATION, Stranded};
+use windlass_standby::stranded::{self, Due, Merge, Owed, REPEAT_ERASURE, REPEAT_REVOCATION, Stranded};
 
 use super::Shared;
 use super::input::Parameters;
@@ -100,11 +100,14 @@ async fn lines(
 struct Following {
     term: u32,
     erase: bool,
+    /// The stranded rows are here, so what the promotion has kept in their place can go.
+    #[serde(default)]
+    reprieved: bool,
 }
 
 async fn withdraw(
     State(server): Shared,
-    Parameters(Following { term, erase }): Parameters<Following>,
+    Parameters(Following { term, erase, reprieved }): Parameters<Following>,
     request: Request,
 ) -> ApiResult<Json<WithdrawnView>> {
     let body = server.door.bodies.read(false, request.into_body()).await?;
@@ -112,8 +115,10 @@ async fn withdraw(
     let withdrawals =
         withdrawals.ok_or_else(|| ApiError::invalid("the body is not as `standby rejoin` sends it"))?;
     let (session, _) = server.door.before_change().await?;
-    let mut due =
-        stranded::due(&session.log, term, &withdrawals, server.door.env.random()).await.map_err(failed)?;
+    let owed = if reprieved { Owed::Reprieved } else { Owed::Unmade };
+    let mut due = stranded::due(&session.log, term, &withdrawals, owed, server.door.env.random())
+        .await
+        .map_err(failed)?;
     // So that no erasure which is refused keeps a token alive.
     due.sort_by_key(|it| !it.is_revocation);
     let mut view = WithdrawnView { revoked: Vec::new(), erasures: Vec::new() };

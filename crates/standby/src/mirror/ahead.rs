@@ -1,6 +1,6 @@
 //! Reading the primary's log ahead of the cuts, so that what it revokes or erases for good reaches a standby that is behind.
 //!
-//! That goes into the head, which a full store still lets be replaced. Each node hides it, and a promotion carries it out.
+//! That goes into the head, which a full store still lets be replaced. Each node hides it, and so does a promotion.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -84,9 +84,9 @@ impl Mirror {
                 self.publish(&shown.catalog, &shown.catalog, &[], false).await?;
             }
             if is_end {
-                // Below that level the primary may be of a release that does not note its copies, and any new database may be one.
+                // A client may have copied rows into any new database.
                 let is_new = |id| shown.catalog.database(id).is_none();
-                if catalog.level() < WITHDRAWALS.level() && catalog.databases().any(|it| is_new(it.id)) {
+                if catalog.databases().any(|it| is_new(it.id)) {
                     return Ok(());
                 }
                 return self.make_room(&shown, &found.all).await;

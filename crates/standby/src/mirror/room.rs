@@ -37,11 +37,16 @@ impl Mirror {
     }
 
     /// The drops of the databases that a cut has, and whose segments may be gone.
-    pub(super) async fn given_up(&self, held: &Held) -> Result<Vec<Withdrawal>> {
+    ///
+    /// A round that had begun before the note may end after it. So an earlier cut's counts too, for what is still `withdrawn`.
+    pub(super) async fn given_up(&self, held: &Held, withdrawn: &[Withdrawal]) -> Result<Vec<Withdrawal>> {
         let (folder, sequence) = (notes_of(held), held.cut.rows.sequence.next());
-        let notes = self.site.bucket.list(&folder, None).await?;
-        let ids = notes.iter().filter_map(|it| it.key.strip_prefix(&folder)?.parse().ok());
-        let scopes = ids.map(|id| Scope::Database(DatabaseId(id)));
+        let notes = self.site.bucket.list(GIVEN_UP, None).await?;
+        let scopes = notes.iter().filter_map(|it| {
+            let scope = Scope::Database(DatabaseId(it.key.rsplit_once('/')?.1.parse().ok()?));
+            let is_dropped = |it: &Withdrawal| it.scope == scope && it.what == Withdrawn::All;
+            (it.key.starts_with(&folder) || withdrawn.iter().any(is_dropped)).then_some(scope)
+        });
         Ok(scopes
             .map(|scope| Withdrawal { sequence, scope, what: Withdrawn::All, may_have_moved: false })
             .collect())

@@ -59,7 +59,7 @@ impl Mirror {
             shown
         };
         // It would fetch again what has just made room.
-        if !self.given_up(&shown.held).await?.is_empty() {
+        if !self.given_up(&shown.held, &[]).await?.is_empty() {
             return Ok(Duration::ZERO);
         }
         let (rows, number, began) = (&shown.held.cut.rows, shown.held.number, Instant::now());

@@ -9,7 +9,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use windlass_base::{HashMap, HashSet};
 use windlass_blob::{Created, Swapped, Version};
-use windlass_catalog::{Author, Catalog, Closure, Entry, Part, PartState, Promotion, Standby, Verdict};
+use windlass_catalog::{
+    Author, Catalog, Closure, Entry, Part, PartState, Promotion, SinceCut, Standby, Verdict,
+};
 use windlass_cuts::keys;
 use windlass_log::Log;
 use windlass_log::stored::entry_key;
@@ -80,12 +82,13 @@ impl Mirror {
         };
         let author = Author { nonce: self.env.random(), wall_time, ..Author::default() };
         let Annex { ahead, author: deed } = self.standing(|it| it.annex.clone());
-        let (mut withdrawn, deed) = (ahead.after(catalog).to_vec(), deed.map(|it| deed_of(&promotion, it)));
-        withdrawn.extend(self.given_up(held).await?);
+        let (withdrawn, deed) = (ahead.after(catalog), deed.map(|it| deed_of(&promotion, it)));
+        let (given_up, undo_window) = (&self.given_up(held, withdrawn).await?, self.site.config.undo_window);
+        let since_cut = SinceCut { withdrawn, given_up, undo_window };
         let (log, mut parts) = (self.log().await?, HashMap::default());
         let entry = loop {
             let mut loaded = |part| parts.get(&part).cloned();
-            match catalog.promoted((&promotion, &reach), (&withdrawn, deed.as_ref()), &mut loaded, author) {
+            match catalog.promoted((&promotion, &reach), (since_cut, deed.as_ref()), &mut loaded, author) {
                 Ok(entry) => break entry,
                 Err(Verdict::Needs(first)) => {
                     let named =

@@ -69,13 +69,13 @@ impl Course {
         }
         for happened in Happened::in_entry(entry)? {
             match (happened.scope, &happened.what) {
+                (_, Happening::Dropped { .. }) if self.repeats.contains(&entry.sequence) => {}
                 (Scope::Database(id), Happening::Dropped { name, .. } | Happening::Undropped { name }) => {
                     self.names.insert(id, name.clone());
                     self.steps.push(Step::Happened(happened));
                 }
                 (Scope::Database(id), Happening::Restoring(_)) => _ = self.restored.insert(id),
                 (_, Happening::TableCreated | Happening::ColumnsAdded(_) | Happening::Deleted(_)) => {}
-                (_, Happening::Dropped { .. }) if self.repeats.contains(&entry.sequence) => {}
                 (Scope::Table(..), _) => self.steps.push(Step::Happened(happened)),
                 _ => {}
             }

@@ -26,7 +26,7 @@ use windlass_stream::Streams;
 use self::course::Course;
 pub use self::merge::{Merge, Merged};
 use self::renames::Renames;
-pub use self::withdrawn::{Due, REPEAT_ERASURE, REPEAT_REVOCATION, due};
+pub use self::withdrawn::{Due, Owed, REPEAT_ERASURE, REPEAT_REVOCATION, due};
 use crate::{Error, Result, refused, unavailable};
 
 /// A row may be wider than a line can be.

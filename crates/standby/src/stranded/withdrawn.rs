@@ -25,18 +25,37 @@ pub struct Due {
     pub detail: String,
 }
 
-/// Those of the old site's `withdrawals` since the promotion `term` that this site has not made too, in their order.
-pub async fn due(log: &Log, term: u32, withdrawals: &[Withdrawal], nonce: u64) -> Result<Vec<Due>> {
+/// Which of the old site's withdrawals are asked for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Owed {
+    /// Those that this site has not made.
+    Unmade,
+    /// The drops that its promotion has made, and whose rows it still keeps.
+    Reprieved,
+}
+
+/// Those of the old site's `withdrawals` since the promotion `term` that are `owed`, in their order.
+pub async fn due(
+    log: &Log,
+    term: u32,
+    withdrawals: &[Withdrawal],
+    owed: Owed,
+    nonce: u64,
+) -> Result<Vec<Due>> {
     let catalog = log.fresh().await?;
     let own = Course::read(log, &promotion_of(&catalog, term)?, &catalog).await?.withdrawals.all;
     let mut all = Vec::new();
-    for it in catalog.outstanding(withdrawals.iter().filter(|it| !own.iter().any(|own| own.covers(it)))) {
+    let is_made = |it: &Withdrawal| it.is_reprieved(&catalog) || own.iter().any(|own| own.covers(it));
+    for it in catalog.outstanding(withdrawals.iter().filter(|it| owed == Owed::Reprieved || !is_made(it))) {
         let schema = match it.scope.table() {
             Some((database, table)) => log.table_by_id(database, table).await?,
             None => None,
         };
         let has_column = |id| schema.as_ref().is_some_and(|it| it.column_by_id(id).is_some());
-        let mut changes = it.changes(&catalog, has_column, nonce);
+        let mut changes = match owed {
+            Owed::Unmade => it.changes(&catalog, has_column, nonce),
+            Owed::Reprieved => it.ends_of_reprieve(&catalog),
+        };
         if changes.is_empty() {
             continue;
         }
