@@ -15,6 +15,8 @@ use windlass_local::{Cluster, Process, Role};
 use windlass_log::stored::{read_entries, read_root};
 use windlass_standby::Head;
 
+use crate::up::fork::Source;
+
 const ENTRIES_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
@@ -82,15 +84,14 @@ impl WhichBuckets {
             return Ok(self.segments.clone());
         }
         ensure!(self.segments.segment_store_bucket.is_none(), "--segment-store-bucket needs --segment-store");
-        let node = local_node(&self.main.dir)?;
-        let setting = |flag: &str, variable: &str| {
-            let given = node.argv.iter().find_map(|word| match word.strip_prefix(flag)? {
-                "" => node.flag(flag).or(Some("")),
-                rest => rest.strip_prefix('='),
-            });
-            given.map(String::from).or_else(|| node.env.get(variable).cloned())
-        };
-        Ok(SegmentStoreArgs::of_process(setting))
+        local_segment_store(&self.main.dir)
+    }
+
+    pub fn for_fork(&self) -> Result<Source> {
+        let (store, segment_store) = (self.main.store()?, self.segment_store()?);
+        let local =
+            self.main.store.endpoints.is_empty().then(|| Cluster::read(&self.main.dir)).transpose()?;
+        Ok(Source { store, segment_store, local })
     }
 
     /// The segment store is not reached until [`windlass_blob::pairing::attach`] has been called.
@@ -112,6 +113,19 @@ pub fn local_store(dir: &Path) -> Result<S3Args> {
     let endpoints = flag("--store")?.split(',').map(String::from).collect();
     let store = S3Args::new(endpoints, key("WINDLASS_STORE_ACCESS_KEY")?, key("WINDLASS_STORE_SECRET_KEY")?);
     Ok(S3Args { bucket: flag("--store-bucket")?.into(), ..store })
+}
+
+/// The segment store that they are given.
+pub fn local_segment_store(dir: &Path) -> Result<SegmentStoreArgs> {
+    let node = local_node(dir)?;
+    let setting = |flag: &str, variable: &str| {
+        let given = node.argv.iter().find_map(|word| match word.strip_prefix(flag)? {
+            "" => node.flag(flag).or(Some("")),
+            rest => rest.strip_prefix('='),
+        });
+        given.map(String::from).or_else(|| node.env.get(variable).cloned())
+    };
+    Ok(SegmentStoreArgs::of_process(setting))
 }
 
 /// A standby's bucket is not laid out as a cluster's until it takes over.

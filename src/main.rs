@@ -80,6 +80,9 @@ enum Command {
     Verify(verify::Args),
     /// Mend the objects that `verify` finds missing or damaged, while the cluster runs
     Repair(verify::RepairArgs),
+    /// Run the store of a cluster that `up --fork-of` has started
+    #[command(hide = true)]
+    ForkStore(Box<daemon::Args<up::fork::StoreArgs>>),
     /// Apply the rows on standard input and store nothing, for a node that suspects them of felling its peers
     #[command(hide = true)]
     TryRows,
@@ -96,6 +99,7 @@ fn main() -> ExitCode {
         Command::Up(args) => on_this_thread(up::run(args)),
         Command::Serve(args) => return args.run(serve::run),
         Command::Store(args) => return args.run(stores::serve),
+        Command::ForkStore(args) => return args.run(up::fork::serve_store),
         Command::Stores(args) => on_this_thread(stores::run(args)),
         Command::Write(args) => on_this_thread(client::write::run(args)),
         Command::Query(args) => on_this_thread(client::query::run(args)),

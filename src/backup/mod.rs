@@ -18,7 +18,7 @@ use chrono::{DateTime, FixedOffset};
 use windlass_backup::{Backup, BackupArgs, Contents, Copied, Needs, OldBucket, Place};
 use windlass_base::{ClusterId, Env, Incarnation, Level, Reader};
 use windlass_blob::Bucket;
-use windlass_blob::s3::S3Args;
+use windlass_blob::s3::{S3Args, SegmentStoreArgs};
 use windlass_catalog::records::SEGMENT_STORE;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, RawRecord, RecordId};
@@ -101,8 +101,14 @@ impl Args {
                 "a backup cannot be kept in the cluster's segment store"
             );
         }
-        Ok(BackupArgs { place, store, segment_store, accept_loss, contents: CONTENTS, keep: None, at: None })
+        Ok(BackupArgs { accept_loss, ..args(place, &store, &segment_store) })
     }
+}
+
+/// The two ends, with nothing else asked for.
+pub fn args(place: Place, store: &S3Args, segment_store: &SegmentStoreArgs) -> BackupArgs {
+    let (store, segment_store) = (store.clone(), segment_store.clone());
+    BackupArgs { place, store, segment_store, accept_loss: false, contents: CONTENTS, keep: None, at: None }
 }
 
 #[derive(clap::Args)]

@@ -1,7 +1,8 @@
 //! `windlass up`: a whole cluster on loopback, each node a process of its own.
 
 mod demo;
-mod supervisor;
+pub mod fork;
+pub mod supervisor;
 
 use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
@@ -10,9 +11,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use reqwest::Method;
 use tokio::signal::unix::{SignalKind, signal};
-use windlass_blob::s3::SegmentStoreArgs;
+use windlass_blob::s3::{S3Args, SegmentStoreArgs};
+use windlass_fork::Folder;
 use windlass_local::{Cluster, Layout, MAX_NODES, MAX_STORES, PORTS, PidFile, Process, Role, Storage};
 
+use self::fork::{Source, Taken};
 use self::supervisor::Supervisor;
 use crate::client::Client;
 use crate::serve::identity;
@@ -54,6 +57,14 @@ pub struct Args {
     #[arg(long, value_name = "DIR", conflicts_with = "demo")]
     standby_of: Option<PathBuf>,
 
+    /// Start a private cluster that has all that the one in this folder has, or that at --store. It changes none of that
+    #[arg(long, value_name = "DIR", num_args = 0..=1, conflicts_with = "standby_of")]
+    fork_of: Option<Option<PathBuf>>,
+
+    /// Run a fork's nodes with this binary, such as another release's [default: this one]
+    #[arg(long, value_name = "PATH", requires = "fork_of")]
+    binary: Option<PathBuf>,
+
     /// Feed in a small simulated wind farm
     #[arg(long)]
     demo: bool,
@@ -70,20 +81,57 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "An existing bucket, in place of store processes")]
+#[command(next_help_heading = "An existing bucket: in place of store processes, or as the source of a fork")]
 struct External {
     /// The S3 endpoint
-    #[arg(long, conflicts_with_all = ["store_nodes", "store_latency"], requires_all = ["store_access_key", "store_secret_key"])]
+    #[arg(long, conflicts_with_all = ["store_nodes", "store_latency"])]
     store: Option<String>,
 
-    #[arg(long, default_value = "windlass")]
-    store_bucket: String,
+    /// [default: windlass]
+    #[arg(long)]
+    store_bucket: Option<String>,
 
     #[arg(long, env = "WINDLASS_STORE_ACCESS_KEY", hide_env_values = true)]
     store_access_key: Option<String>,
 
     #[arg(long, env = "WINDLASS_STORE_SECRET_KEY", hide_env_values = true)]
     store_secret_key: Option<String>,
+
+    /// For a fork, as for `backup`
+    #[arg(long, requires = "fork_of")]
+    store_region: Option<String>,
+
+    /// The same
+    #[arg(long, env = "WINDLASS_STORE_SESSION_TOKEN", hide_env_values = true)]
+    store_session_token: Option<String>,
+
+    /// The same
+    #[arg(long, requires = "fork_of")]
+    store_instance_credentials: bool,
+
+    /// The same
+    #[arg(long, requires = "fork_of", value_name = "FILE")]
+    store_ca: Option<PathBuf>,
+}
+
+impl External {
+    /// The bucket that is forked. Only for that do the variables of a node count, so that none makes `up` join a cluster.
+    fn source(&self) -> Option<S3Args> {
+        let variable = |end| std::env::var(format!("WINDLASS_STORE{end}")).ok().filter(|it| !it.is_empty());
+        let (given, usual) =
+            (|flag: &Option<String>, end| flag.clone().or(variable(end)), S3Args::new(vec![], "", ""));
+        Some(S3Args {
+            endpoints: given(&self.store, "")?.split(',').map(String::from).collect(),
+            bucket: given(&self.store_bucket, "_BUCKET").unwrap_or(usual.bucket),
+            region: given(&self.store_region, "_REGION").unwrap_or(usual.region),
+            access_key: self.store_access_key.clone(),
+            secret_key: self.store_secret_key.clone(),
+            session_token: self.store_session_token.clone(),
+            instance_credentials: self.store_instance_credentials
+                || variable("_INSTANCE_CREDENTIALS").is_some_and(|it| it == "true"),
+            ca: self.store_ca.clone().or(variable("_CA").map(PathBuf::from)),
+        })
+    }
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -92,6 +140,13 @@ pub async fn run(args: Args) -> Result<()> {
         "there may be at most {MAX_NODES} nodes, query nodes included"
     );
     let dir = std::path::absolute(&args.dir)?;
+    let is_fork = Folder::of(&dir).is_begun();
+    ensure!(
+        args.fork_of.is_none() || is_fork || !Cluster::path(&dir).exists(),
+        "{} holds a cluster; give the fork a --dir and a --port of its own",
+        args.dir.display()
+    );
+    let is_fork = is_fork || args.fork_of.is_some();
     DirBuilder::new()
         .recursive(true)
         .mode(0o700)
@@ -107,18 +162,25 @@ pub async fn run(args: Args) -> Result<()> {
             );
         }
     }
-    let layout = Layout {
+    let mut layout = Layout {
         binary: std::env::current_exe()?,
         dir: dir.clone(),
         port: args.port,
         nodes: args.nodes,
         query_nodes: args.query_nodes,
         zones: args.zones,
-        storage: args.storage(earlier.as_ref())?,
+        storage: match is_fork {
+            true => Storage::Bundled { processes: 1, latency: args.store_latency.clone() },
+            false => args.storage(earlier.as_ref())?,
+        },
         serve_flags: args.serve_flags.clone(),
-        serve_variables: [args.segment_store.variables(), vec![("WINDLASS_MIGRATE".into(), "true".into())]]
-            .concat(),
+        serve_variables: vec![("WINDLASS_MIGRATE".into(), "true".into())],
     };
+    if !is_fork {
+        layout.serve_variables.extend(args.segment_store.variables());
+        let token = args.external.store_session_token.clone().filter(|_| args.external.store.is_some());
+        layout.serve_variables.extend(token.map(|it| ("WINDLASS_STORE_SESSION_TOKEN".into(), it)));
+    }
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut stop_requested = async || {
@@ -130,7 +192,12 @@ pub async fn run(args: Args) -> Result<()> {
     // A site that has run knows its role from its bucket, and its primary's folder may be lost.
     let has_run =
         earlier.iter().flat_map(|it| &it.processes).any(|it| identity::noted_cluster(&it.dir).is_some());
+    let mut taken = None;
     let plan = match args.standby_of.as_deref().map(Cluster::read) {
+        _ if is_fork => tokio::select! {
+            plan = args.plan_fork(layout, earlier.as_ref(), &mut taken) => plan?,
+            () = stop_requested() => return Ok(()),
+        },
         Some(Ok(primary)) => layout.plan_standby(earlier.as_ref(), &primary),
         Some(Err(error)) if !has_run => {
             return Err(error.context("--standby-of must name the folder of a cluster"));
@@ -139,7 +206,7 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let mut supervisor = Supervisor::new(&dir, plan);
     let outcome = tokio::select! {
-        outcome = operate(&mut supervisor, &args) => outcome,
+        outcome = operate(&mut supervisor, &args, taken) => outcome,
         () = stop_requested() => Ok(()),
     };
     tokio::select! {
@@ -151,8 +218,12 @@ pub async fn run(args: Args) -> Result<()> {
     outcome
 }
 
-async fn operate(supervisor: &mut Supervisor, args: &Args) -> Result<()> {
-    supervisor.start().await?;
+async fn operate(supervisor: &mut Supervisor, args: &Args, taken: Option<Taken>) -> Result<()> {
+    match taken {
+        Some(taken) => fork::plant(supervisor, &taken.seed).await?,
+        None => supervisor.start_stores().await?,
+    }
+    supervisor.start_nodes().await?;
     let cluster = supervisor.cluster().clone();
     let farm = match args.demo {
         true => Some(demo::Farm::with_history(&cluster).await?),
@@ -162,6 +233,9 @@ async fn operate(supervisor: &mut Supervisor, args: &Args) -> Result<()> {
     if let Some(status) = crate::standby::unless_primary(&first_node(&cluster)).await {
         print!("\nThis site is not the primary, and refuses writes:\n{status}");
     }
+    if let Some(as_of) = Folder::of(supervisor.dir()).as_of() {
+        println!("\nThis is a fork, of its source as of {as_of}. Delete its folder to begin a newer one.");
+    }
     if let Some(farm) = farm {
         tokio::spawn(farm.run());
     }
@@ -169,8 +243,68 @@ async fn operate(supervisor: &mut Supervisor, args: &Args) -> Result<()> {
 }
 
 impl Args {
+    /// Also takes the seed of a fork that is new.
+    async fn plan_fork(
+        &self,
+        mut layout: Layout,
+        earlier: Option<&Cluster>,
+        taken: &mut Option<Taken>,
+    ) -> Result<Cluster> {
+        fork::check_flags(&self.serve_flags)?;
+        ensure!(
+            self.store_nodes.is_none_or(|it| it == 1),
+            "a fork has one store process; leave out --store-nodes"
+        );
+        ensure!(self.standby_of.is_none(), "{} holds a fork, and cannot be a standby", self.dir.display());
+        let (folder, source) = (Folder::of(&layout.dir), self.source()?);
+        match (&source, folder.as_of()) {
+            (Some(_), Some(_)) => {}
+            (Some(source), None) => {
+                fork::clear_unfinished(&layout.dir, earlier)?;
+                *taken = Some(source.take(&layout.dir).await?);
+            }
+            (None, as_of) => ensure!(as_of.is_some(), "this fork was not finished; give --fork-of again"),
+        }
+        let sources = source.as_ref().map_or_else(Vec::new, |it| it.ports(taken.as_ref().map(|it| &it.seed)));
+        if let Some(port) =
+            Layout::ports(self.port, self.nodes + self.query_nodes).find(|it| sources.contains(it))
+        {
+            anyhow::bail!("the source uses port {port}; give the fork another --port");
+        }
+        // Its keys or addresses may have changed.
+        source.iter().filter(|_| taken.is_none()).try_for_each(|it| folder.set_origin(&it.origin()))?;
+        let token = match source.as_ref().filter(|_| taken.is_some()).map(|it| &it.local) {
+            Some(Some(local)) => Some(local.token.clone()),
+            Some(None) => std::env::var("WINDLASS_TOKEN").ok().filter(|it| !it.is_empty()),
+            None => None,
+        };
+        let own = layout.binary.clone();
+        layout.binary = self.binary.as_deref().map_or(Ok(own.clone()), std::path::absolute)?;
+        Ok(layout.plan_fork(earlier, token.as_deref(), &own))
+    }
+
+    fn source(&self) -> Result<Option<Source>> {
+        let remote = || {
+            let store =
+                self.external.source().context("--fork-of needs the folder of a cluster, or --store")?;
+            Ok(Source { store, segment_store: self.segment_store.clone(), local: None })
+        };
+        let source = match &self.fork_of {
+            None => return Ok(None),
+            Some(Some(dir)) if self.external.store.is_none() => {
+                Source::local(dir).context("--fork-of must name the folder of a cluster")
+            }
+            Some(_) => remote(),
+        };
+        source.map(Some)
+    }
+
     fn storage(&self, earlier: Option<&Cluster>) -> Result<Storage> {
-        let External { store, store_bucket, store_access_key, store_secret_key } = &self.external;
+        let External { store, store_bucket, store_access_key, store_secret_key, .. } = &self.external;
+        ensure!(
+            store.is_none() || store_access_key.is_some() && store_secret_key.is_some(),
+            "--store needs --store-access-key and --store-secret-key"
+        );
         // Only store processes that have run have data to lose.
         let has_data = |dir: &Path| dir.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         let made_with = earlier
@@ -199,9 +333,12 @@ impl Args {
             );
         }
         Ok(match (store.clone(), store_access_key.clone(), store_secret_key.clone()) {
-            (Some(url), Some(access_key), Some(secret_key)) => {
-                Storage::External { url, bucket: store_bucket.clone(), access_key, secret_key }
-            }
+            (Some(url), Some(access_key), Some(secret_key)) => Storage::External {
+                url,
+                bucket: store_bucket.clone().unwrap_or("windlass".into()),
+                access_key,
+                secret_key,
+            },
             _ => Storage::Bundled { processes, latency: self.store_latency.clone() },
         })
     }

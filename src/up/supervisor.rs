@@ -34,29 +34,54 @@ impl Supervisor {
         &self.cluster
     }
 
-    /// Starts the store and then the nodes, and returns when all are ready.
-    pub async fn start(&mut self) -> Result<()> {
+    pub fn dir(&self) -> &Path {
+        &self.dir
+    }
+
+    /// Returns when all are ready.
+    pub async fn start_stores(&mut self) -> Result<()> {
         // The secrets are on disk before any data depends on them.
         self.cluster.write(&self.dir)?;
         // Every folder of the store is here, so if all are empty, no other process can have its data.
         let is_new = !self.cluster.with_role(Role::Store).any(|it| windlass_store::has_joined(&it.dir));
-        for role in [Role::Store, Role::Node] {
-            for process in self.cluster.processes.iter_mut().filter(|process| process.role == role) {
-                let mut started =
-                    if is_new && role == Role::Store { process.founding() } else { process.clone() };
-                let child = started.spawn(Lifetime::Bound)?;
-                process.pid = started.pid;
-                self.children.push((process.clone(), child));
-            }
-            self.cluster.write(&self.dir)?;
-            // One process can wait for ever on another that has died, so any exit ends the wait.
-            let waiting: Vec<_> = self.cluster.with_role(role).cloned().collect();
-            tokio::select! {
-                ready = all_ready(&waiting) => ready?,
-                exit = self.next_exit() => bail!("{}", exit?),
-            }
-        }
+        self.start(Role::Store, is_new).await
+    }
+
+    /// The same, once the store runs.
+    pub async fn start_nodes(&mut self) -> Result<()> {
+        self.start(Role::Node, false).await?;
         self.note_cluster_id().await
+    }
+
+    /// Stops the nodes that run, and starts all with `binary`.
+    pub async fn restart_nodes(&mut self, binary: &Path) -> Result<()> {
+        self.end(Role::Node, Signal::SIGINT).await;
+        self.end(Role::Node, Signal::SIGKILL).await;
+        for (_, mut child) in self.children.extract_if(.., |it| it.0.role == Role::Node) {
+            child.wait()?;
+        }
+        self.cluster
+            .processes
+            .iter_mut()
+            .filter(|it| it.role == Role::Node)
+            .for_each(|it| it.set_binary(binary));
+        self.start_nodes().await
+    }
+
+    async fn start(&mut self, role: Role, is_founding: bool) -> Result<()> {
+        for process in self.cluster.processes.iter_mut().filter(|process| process.role == role) {
+            let mut started = if is_founding { process.founding() } else { process.clone() };
+            let child = started.spawn(Lifetime::Bound)?;
+            process.pid = started.pid;
+            self.children.push((process.clone(), child));
+        }
+        self.cluster.write(&self.dir)?;
+        // One process can wait for ever on another that has died, so any exit ends the wait.
+        let waiting: Vec<_> = self.cluster.with_role(role).cloned().collect();
+        tokio::select! {
+            ready = all_ready(&waiting) => ready,
+            exit = self.next_exit() => bail!("{}", exit?),
+        }
     }
 
     /// A node that is restarted from cluster.json then founds no second cluster, even if every folder is empty.

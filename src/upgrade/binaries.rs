@@ -99,7 +99,7 @@ impl Binaries {
 }
 
 /// If a process's path no longer leads to the file that it runs, saves that file, which Linux still has.
-fn copy_if_replaced(process: &Process, folder: &Path) -> Result<Option<PathBuf>> {
+pub(super) fn copy_if_replaced(process: &Process, folder: &Path) -> Result<Option<PathBuf>> {
     let Some(pid) = process.running_pid() else { return Ok(None) };
     let running = PathBuf::from(format!("/proc/{pid}/exe"));
     let (Ok(file), Ok(words)) = (std::fs::metadata(&running), std::fs::read(format!("/proc/{pid}/cmdline")))

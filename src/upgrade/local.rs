@@ -44,7 +44,7 @@ pub struct Local {
 }
 
 /// What a binary's `--version` says after the program's name.
-fn version_of(binary: &Path) -> Result<String> {
+pub(super) fn version_of(binary: &Path) -> Result<String> {
     let said = std::process::Command::new(binary).arg("--version").output();
     let said = said.with_context(|| format!("cannot run {}", binary.display()))?.stdout;
     let version = said.strip_prefix(b"windlass ");
@@ -125,6 +125,8 @@ impl Local {
     /// The store's processes, but for those that it says are retired. They never get ready again.
     async fn serving_stores(&self) -> Vec<Process> {
         let mut stores = self.all(Role::Store);
+        // No roll changes the release of a fork's store.
+        stores.retain(|store| !store.is_of_fork());
         let status = async {
             let bucket = Bucket::new(&Env::system(), Arc::new(S3::new(&local_store(&self.dir).ok()?).ok()?));
             timeout(STATUS_PATIENCE, bucket.get(orders::STATUS)).await.ok()?.ok()?

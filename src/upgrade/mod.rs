@@ -14,6 +14,7 @@ mod observer;
 pub mod older_nodes;
 mod overwrites;
 mod questions;
+mod rehearse;
 mod remote_stores;
 mod restart;
 mod roll;
@@ -48,6 +49,8 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Try a release on two forks of the cluster, and list what it would change. Exits 0 if nothing, 1 if something, and 2 if it cannot tell
+    Rehearse(Box<rehearse::Args>),
     /// Restart the nodes in widening steps, judge the release as it spreads, and turn a bad one back
     Roll(Box<roll::Args>),
     /// Keep the feature level from rising by itself, so that a rollback stays possible
@@ -83,6 +86,7 @@ pub async fn run(args: Args) -> Result<()> {
     let open = || args.connection.open();
     let view = match args.command {
         Command::Roll(roll) => return roll::run(*roll, &args.connection).await,
+        Command::Rehearse(rehearse) => std::process::exit(rehearse::run(*rehearse, &args.connection).await),
         Command::Status { json: true } => {
             println!("{:#}", open()?.best_informed().await?.get::<serde_json::Value>("/api/cluster").await?);
             return Ok(());

@@ -104,7 +104,7 @@ pub fn stamp(time: NaiveDateTime) -> String {
 }
 
 /// The rest of a query of `information_schema` about one table.
-fn schema_of(view: &str, table: &str) -> String {
+pub fn schema_of(view: &str, table: &str) -> String {
     format!("FROM information_schema.{view} WHERE table_schema = 'iox' AND table_name = {}", literal(table))
 }
 

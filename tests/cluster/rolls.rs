@@ -167,10 +167,7 @@ async fn a_wrong_a_crashing_and_a_disowned_release_are_turned_back() {
 
 /// Two nodes of the release before this one, whose level is lower.
 async fn on_the_last_release(flags: &[&str]) -> Option<Fixture> {
-    let Ok(last) = std::env::var("WINDLASS_PREVIOUS_BINARY") else {
-        assert!(std::env::var_os("WINDLASS_NO_SKIPS").is_none(), "WINDLASS_PREVIOUS_BINARY is not set");
-        return None;
-    };
+    let last = crate::support::last_release()?;
     let serve_flags = flags.iter().map(|&flag| flag.into()).collect();
     Some(behind_proxies(Fixture::with(Options { nodes: 2, serve_flags, ..Options::new(&last) }).await).await)
 }

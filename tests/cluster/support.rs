@@ -105,6 +105,16 @@ pub fn minio() -> Option<PathBuf> {
     std::env::var_os("WINDLASS_MINIO").map(PathBuf::from)
 }
 
+/// The binary of the release before this one. Without it a test passes itself over, where that is allowed.
+pub fn last_release() -> Option<String> {
+    let last = std::env::var("WINDLASS_PREVIOUS_BINARY").ok();
+    assert!(
+        last.is_some() || std::env::var_os("WINDLASS_NO_SKIPS").is_none(),
+        "WINDLASS_PREVIOUS_BINARY is not set"
+    );
+    last
+}
+
 pub fn gzip(bytes: &[u8]) -> Vec<u8> {
     let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
     std::io::Write::write_all(&mut encoder, bytes).unwrap();

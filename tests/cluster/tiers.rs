@@ -14,7 +14,7 @@ use windlass_harness::{Minio, Options, Role, Signal};
 use crate::repairing::{bucket_of, segments_in, windlass};
 use crate::support::{BINARY, Fixture, minio, run};
 
-async fn segment_store() -> (Minio, Bucket) {
+pub async fn segment_store() -> (Minio, Bucket) {
     let server = match minio() {
         Some(binary) => Minio::start(&binary).await.unwrap(),
         None => Minio::stand_in(BINARY.as_ref()).await.unwrap(),
@@ -24,7 +24,7 @@ async fn segment_store() -> (Minio, Bucket) {
 }
 
 /// One node, whose main bucket is on the bundled store unless `main` is a MinIO binary.
-async fn start(main: Option<PathBuf>, server: &Minio, flags: &[&str]) -> Fixture {
+pub async fn start(main: Option<PathBuf>, server: &Minio, flags: &[&str]) -> Fixture {
     let serve_flags = ["--grace", "0s"].iter().chain(flags).map(|flag| flag.to_string()).collect();
     let env = server.s3.as_segment_store();
     let cluster = Fixture::on(main, Options { nodes: 1, serve_flags, env, ..Options::new(BINARY) }).await;
@@ -37,7 +37,7 @@ async fn start(main: Option<PathBuf>, server: &Minio, flags: &[&str]) -> Fixture
     cluster
 }
 
-async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(90);
     while !holds().await {
         assert!(Instant::now() < deadline, "gave up waiting until {what}");

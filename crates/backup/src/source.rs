@@ -10,9 +10,10 @@ use anyhow::{Context, Result, ensure};
 use futures::future::OptionFuture;
 use windlass_base::Env;
 use windlass_blob::pairing::{self, SEGMENTS};
-use windlass_blob::s3::{NEW_SNAPSHOT, S3, S3Args, SNAPSHOTS, StoreName, Unreadable, directory};
+use windlass_blob::s3::{CATALOG, NEW_SNAPSHOT, S3, S3Args, SNAPSHOTS, StoreName, Unreadable, directory};
 use windlass_blob::{Bucket, Listed, Object, StoreError};
 
+use crate::look::{ASSETS, SHARDS, WAL};
 use crate::{BackupArgs, is_left_out};
 
 /// How long one endpoint is asked for a snapshot before the next is.
@@ -26,6 +27,9 @@ pub const HINTS: &str = "cluster/";
 
 /// What a cluster keeps of its past is no part of a backup.
 pub const PAST: &str = "past/";
+
+/// The folders of all that a backup holds, in the order of a listing.
+const PRESENT: [&str; 5] = [ASSETS, CATALOG, HINTS, SHARDS, WAL];
 
 pub type Listing = BTreeMap<String, Listed>;
 
@@ -43,6 +47,7 @@ pub struct Source {
     dropped: Rc<BTreeSet<String>>,
     /// What lies in those, and the segments that their own databases have replaced, each as it was last listed.
     replaced: Rc<RefCell<BTreeMap<String, Option<Listed>>>>,
+    lists_past: bool,
 }
 
 pub fn is_hint(key: &str) -> bool {
@@ -66,7 +71,13 @@ impl Source {
             root: String::new(),
             marked_segment: args.contents.marked_segment,
             replaced: Rc::default(),
+            lists_past: true,
         })
+    }
+
+    /// The past has most of a bucket's keys. Without it, replaced segments are listed like any others.
+    pub fn without_the_past(self) -> Self {
+        Self { lists_past: false, ..self }
     }
 
     pub fn segment_store(&self) -> Option<&Bucket> {
@@ -128,6 +139,13 @@ impl Source {
 
     /// A snapshot lists the main bucket alone.
     pub async fn list(&self, directory: &str) -> Result<Listing, StoreError> {
+        if directory.is_empty() && !self.lists_past {
+            let mut all = Listing::new();
+            for folder in PRESENT {
+                all.extend(Box::pin(self.list(folder)).await?);
+            }
+            return Ok(all);
+        }
         let listed = match directory.is_empty() || directory.starts_with(SEGMENTS) {
             true => self.bucket.segments().list(&format!("{}{directory}", self.root)).await?,
             false => self.bucket.list(&format!("{}{directory}", self.root), None).await?,
@@ -138,7 +156,9 @@ impl Source {
 
     /// Those in the segment store.
     pub async fn list_far(&self, far: &Bucket) -> Result<Listing, StoreError> {
-        self.list(PAST).await?;
+        if self.lists_past {
+            self.list(PAST).await?;
+        }
         Ok(self.sift(far.list(SEGMENTS, None).await?.into_iter().map(|it| (it.key.clone(), it)).collect()))
     }
 

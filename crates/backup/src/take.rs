@@ -38,7 +38,7 @@ pub(crate) struct Run {
     pub contents: Contents,
     pub cluster: ClusterId,
     pub files: Files,
-    uplink: Uplink,
+    pub uplink: Uplink,
     /// The last finished backup, or nothing.
     pub last: Index,
     /// The newest intact copy of each object that a dated backup has, and that is not meant to change.
@@ -46,15 +46,17 @@ pub(crate) struct Run {
     /// The best copy of each object that is in place: the newest intact one, if there is any.
     pub held: Index,
     /// The keys whose held copies are to be taken anew.
-    suspects: BTreeSet<String>,
+    pub suspects: BTreeSet<String>,
     /// The keys that the bucket has listed during this run, and those of them that have been read.
     pub listed: BTreeSet<String>,
-    fetched: BTreeSet<String>,
+    pub fetched: BTreeSet<String>,
     /// Why the bucket's objects cannot be used.
     pub failures: BTreeMap<String, String>,
     /// The bucket's, as the run began, and the mark by which they count.
     pub landmarks: BTreeMap<String, Bytes>,
-    copied: Copied,
+    pub copied: Copied,
+    /// Whether it is for an [`Outline`](crate::Outline).
+    pub is_outline: bool,
 }
 
 /// Copies what the backup lacks of the bucket, while the cluster runs, and then drops what the cluster no longer
@@ -190,6 +192,26 @@ async fn check_place(files: &Files, live: &Source) -> Result<()> {
 }
 
 impl Run {
+    /// One that holds nothing yet.
+    pub(crate) fn new(files: Files, contents: Contents, cluster: ClusterId) -> Self {
+        Self {
+            contents,
+            cluster,
+            files,
+            uplink: Uplink::default(),
+            last: Index::default(),
+            dated: Index::default(),
+            held: Index::default(),
+            suspects: BTreeSet::new(),
+            listed: BTreeSet::new(),
+            fetched: BTreeSet::new(),
+            failures: BTreeMap::new(),
+            landmarks: BTreeMap::new(),
+            copied: Copied::default(),
+            is_outline: false,
+        }
+    }
+
     async fn resume(files: Files, args: &BackupArgs, live: &Source) -> Result<Self> {
         let (last, partial) = (finished_index(&files).await?, files.read(PARTIAL_INDEX).await?);
         ensure!(
@@ -203,19 +225,11 @@ impl Run {
         let partial = partial.and_then(|text| Index::decode(&text).ok()).unwrap_or_default();
         let suspects = files.read(SUSPECTS).await?.unwrap_or_default();
         let mut run = Self {
-            contents: args.contents,
-            cluster,
             dated: dated::copies(&files).await?,
-            files,
-            uplink: Uplink::default(),
             last: last.unwrap_or_default(),
-            held: Index::default(),
             suspects: String::from_utf8_lossy(&suspects).lines().map(String::from).collect(),
-            listed: BTreeSet::new(),
-            fetched: BTreeSet::new(),
-            failures: BTreeMap::new(),
             landmarks: landmarks(live).await?,
-            copied: Copied::default(),
+            ..Self::new(files, args.contents, cluster)
         };
         // Whatever is in `incoming/` may belong to the last backup, if that was cut off as it tidied up.
         run.settle_incoming(&run.last).await?;
@@ -272,7 +286,7 @@ impl Run {
     }
 
     /// Copies until one whole state of the bucket is held, and returns its index.
-    async fn catch_up(&mut self, source: &Source) -> Result<Index> {
+    pub(crate) async fn catch_up(&mut self, source: &Source) -> Result<Index> {
         for round in 0..MAX_ROUNDS {
             let listing = source.list("").await?;
             let has_log = |key: &String| key.starts_with(CATALOG_LOG);
@@ -317,6 +331,9 @@ impl Run {
     /// Copies what is new in `listing`, and returns its index unless an object changed or went meanwhile.
     pub(crate) async fn copy(&mut self, source: &Source, listing: &Listing) -> Result<Option<Index>> {
         self.listed.extend(listing.keys().cloned());
+        for (key, it) in listing.iter().filter(|it| self.is_outline && self.contents.is_only_listed(it.0)) {
+            self.held.0.insert(key.clone(), Some(Entry { size: it.size, ..Entry::of(&[], &it.version) }));
+        }
         let keys = listing.iter().filter(|(key, listed)| !self.has_dealt_with(key, listed));
         let keys: Vec<_> = keys.map(|(key, _)| (key.as_str(), self.held.get(key))).collect();
         let fetcher = Fetcher {
@@ -347,7 +364,7 @@ impl Run {
             }
             self.suspects.remove(key);
             self.fetched.insert(key.to_owned());
-            if noted.elapsed() >= NOTE_PROGRESS_EVERY {
+            if noted.elapsed() >= NOTE_PROGRESS_EVERY && !self.is_outline {
                 self.files.commit(PARTIAL_INDEX, self.held.encode()).await?;
                 noted = Instant::now();
             }

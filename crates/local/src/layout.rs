@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use crate::process::PID_FILE_VARIABLE;
+use crate::process::{FORK_VARIABLE, PID_FILE_VARIABLE};
 use crate::{Cluster, Process, Role};
 
 /// Every port of a cluster lies within this many of its first.
@@ -18,6 +18,9 @@ const PG_PORTS: std::ops::Range<u16> = 905..995;
 
 /// A variable, which earlier releases pass over, and an offset, so that a copy of a node's settings gives another port.
 pub const PG_OFFSET_VARIABLE: &str = "WINDLASS_PG_PORT_OFFSET";
+
+/// Each shard fills a 64th of the cache as it is taken over, which a fork would fetch from its source.
+const FORKS_CACHE: &str = "64MiB";
 
 const TOKEN: &str = "WINDLASS_TOKEN";
 const PEER_SECRET: &str = "WINDLASS_PEER_SECRET";
@@ -108,6 +111,29 @@ impl Layout {
             node.env.extend(shared.iter().cloned().chain([("WINDLASS_STANDBY_OF".into(), urls.join(","))]));
         }
         Cluster { token: primary.token.clone(), ..standby }
+    }
+
+    /// Describes a fork, whose storage must be one bundled process. That one runs `own_binary` whatever the nodes do.
+    pub fn plan_fork(&self, earlier: Option<&Cluster>, token: Option<&str>, own_binary: &Path) -> Cluster {
+        let mut fork = self.plan(earlier);
+        fork.token = token.map_or(fork.token, String::from);
+        for process in &mut fork.processes {
+            process.env.insert(FORK_VARIABLE.into(), "true".into());
+            if process.role == Role::Store {
+                process.set_binary(own_binary);
+                process.argv[1] = "fork-store".into();
+                process.set_flag("--fork", self.dir.display());
+                continue;
+            }
+            // Whoever starts it from cluster.json may have the source's settings in the environment.
+            process.env.extend([
+                (TOKEN.into(), fork.token.clone()),
+                ("WINDLASS_SEGMENT_STORE".into(), String::new()),
+            ]);
+            process.env.insert("WINDLASS_HOST".into(), "127.0.0.1".into());
+            process.env.insert("WINDLASS_DISK_CACHE".into(), FORKS_CACHE.into());
+        }
+        fork
     }
 
     /// Node number `index`, counted from zero, with the other settings of `template`.

@@ -17,6 +17,8 @@ use tokio::time::{Instant, sleep};
 use crate::{PidFile, port};
 
 pub(crate) const PID_FILE_VARIABLE: &str = "WINDLASS_PID_FILE";
+/// Every process of a fork has it.
+pub(crate) const FORK_VARIABLE: &str = "WINDLASS_FORK";
 const POLL: Duration = Duration::from_millis(10);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const LOG_TAIL_BYTES: u64 = 2000;
@@ -80,6 +82,10 @@ impl Process {
         first
     }
 
+    pub fn is_of_fork(&self) -> bool {
+        self.env.contains_key(FORK_VARIABLE)
+    }
+
     /// The ID of the process if it is running, whoever started it.
     pub fn running_pid(&self) -> Option<u32> {
         PidFile::holder(Path::new(self.env.get(PID_FILE_VARIABLE)?))
@@ -100,6 +106,13 @@ impl Process {
             .with_context(|| format!("cannot open {}", self.log.display()))?;
         let (program, arguments) = self.argv.split_first().context("argv is empty")?;
         let mut command = Command::new(program);
+        // Those may be the source's settings, such as its segment store, or the address at which a node is called.
+        for (name, _) in std::env::vars_os().filter(|_| self.is_of_fork()) {
+            if name.to_str().is_some_and(|it| it.starts_with("WINDLASS_") && !it.starts_with("WINDLASS_LOG"))
+            {
+                command.env_remove(name);
+            }
+        }
         command.args(arguments).envs(&self.env).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         // Ctrl-C must reach only the starter, which stops the nodes before the store that they flush to.
         command.process_group(0);

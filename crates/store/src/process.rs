@@ -15,7 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
-use crate::front::{Front, RESERVED_NAMES};
+use crate::front::{Front, RESERVED_NAMES, Underlay};
 use crate::group::storage::blocking;
 use crate::peer::Peers;
 use crate::replicas::Replicas;
@@ -40,7 +40,7 @@ const BACKLOG: u32 = 4096;
 /// How the names of the store's files and folders begin.
 const OWN_NAMES: [&str; 6] = ["group-", "roster", "reserve", "lock", "zones", "moved"];
 
-pub async fn serve(args: Args) -> anyhow::Result<()> {
+pub async fn serve(args: Args, underlay: Option<Arc<dyn Underlay>>) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let _lock = prepare(&args)?;
     let tls = Tls::load(&args)?;
@@ -49,7 +49,7 @@ pub async fn serve(args: Args) -> anyhow::Result<()> {
     let listener = listen(args.listen).with_context(|| format!("cannot listen on {}", args.listen))?;
     tracing::info!("store process {} listens on {}", peers.me, args.listen);
 
-    let front = Front::new(&args, router.clone(), tls)?;
+    let front = Front::new(&args, router.clone(), tls, underlay)?;
     let listening = tokio::spawn(front.clone().listen(listener));
     tokio::spawn(peers.clone().gossip());
     let mut work = JoinSet::new();

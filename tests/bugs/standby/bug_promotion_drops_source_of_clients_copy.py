@@ -58,7 +58,7 @@ with site(*SMALL, nodes=1) as east:
         set_full(False)
         west.must("standby", "promote")
         west.await_ready()
-        fed = [line for line in west.feed("plant", cursor)[1] if line.get("table") != "beat" and "v" in line.get("fields", {})]
+        fed = [line for line in west.feed("plant", cursor)[1] if line.get("table") != "beat" and "event" not in line and "v" in line["fields"]]
         shown = [] if CONTROL else values() + fed
         west.ask("POST", "/api/node/flush")
         west.ask("POST", "/api/node/compact")

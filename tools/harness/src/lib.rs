@@ -29,5 +29,6 @@ mod usage;
 pub use cluster::Cluster;
 pub use minio::Minio;
 pub use options::{ExternalS3, Options};
+pub use ports::Ports;
 pub use usage::Usage;
 pub use windlass_local::{Process, Role, Signal, http_client, make_room_for_files};

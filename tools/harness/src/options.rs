@@ -46,6 +46,8 @@ pub struct Options {
     pub s3: Option<ExternalS3>,
     /// The folder of the cluster whose standby site this is.
     pub standby_of: Option<PathBuf>,
+    /// Further flags of `windlass up`, such as `--fork-of`, one word each.
+    pub up_flags: Vec<String>,
     /// Appended to every `windlass serve`, one word each.
     pub serve_flags: Vec<String>,
     /// Set for every process, restarted ones included.
@@ -67,6 +69,7 @@ impl Options {
             store_latency: None,
             s3: None,
             standby_of: None,
+            up_flags: Vec::new(),
             serve_flags: Vec::new(),
             env: BTreeMap::new(),
         }
@@ -105,6 +108,7 @@ impl Options {
         if let Some((put, get)) = self.store_latency {
             up.set_flag("--store-latency", format!("{put},{get}"));
         }
+        up.argv.extend(self.up_flags.iter().cloned());
         up.argv.push("--".into());
         up.argv.extend(self.serve_flags.iter().cloned());
         up

@@ -16,7 +16,7 @@ const LANE_WIDTH: u16 = 18;
 const SPARE_NODES: u16 = 6;
 
 /// A range of ports, reserved among harnesses by listening on ports that no cluster uses.
-pub(crate) struct Ports {
+pub struct Ports {
     pub first: u16,
     _guards: Vec<TcpListener>,
 }

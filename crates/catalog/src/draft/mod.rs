@@ -8,6 +8,7 @@ mod cluster;
 mod copies;
 mod expiries;
 mod family;
+mod forks;
 mod hints;
 mod lowering;
 mod namesakes;

@@ -73,7 +73,19 @@ impl Draft<'_> {
         }
     }
 
-    fn detach(&mut self) -> Step {
+    /// Evicts all, and expects none back.
+    pub(super) fn dismiss_nodes(&mut self) -> Step {
+        let before = self.catalog.clone();
+        before.members().try_for_each(|member| self.depart(member.incarnation, Departure::Evicted))?;
+        before.roster().try_for_each(|node| self.forget(&node.name))?;
+        // The next zones and nodes may have the same names.
+        for place in before.cordons() {
+            self.attach(&record(CORDON, place.into(), None).as_raw())?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn detach(&mut self) -> Step {
         let sites: Vec<_> = self.catalog.standbys().map(|it| it.site).collect();
         sites.into_iter().try_for_each(|site| self.set_standby(site, None))?;
         self.set_closure(None)
@@ -94,12 +106,7 @@ impl Draft<'_> {
         }
         let &Reach { next_database, next_shard, last_stream, .. } = reach;
         self.write(crate::Scope::Cluster, &SkipIds { next_database, next_shard, last_stream });
-        before.members().try_for_each(|member| self.depart(member.incarnation, Departure::Evicted))?;
-        before.roster().try_for_each(|node| self.forget(&node.name))?;
-        // This site's zones and nodes may have the same names.
-        for place in before.cordons() {
-            self.attach(&record(CORDON, place.into(), None).as_raw())?;
-        }
+        self.dismiss_nodes()?;
         self.restart_past_elsewhere(promotion.as_of)?;
         self.detach()?;
         if let Some(site) = promotion.from {

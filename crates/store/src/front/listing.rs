@@ -5,6 +5,7 @@ use s3s::dto::{CommonPrefix, ListObjectsV2Input, ListObjectsV2Output, Object};
 use s3s::{S3Result, s3_error};
 
 use super::s3::{etag, modified, open_snapshot};
+use super::{Underlay, underlay};
 use crate::command::Meta;
 use crate::router::Router;
 use crate::snapshot;
@@ -39,6 +40,7 @@ fn past(prefix: &str) -> String {
 
 async fn first_keys(
     router: &Router,
+    underlay: Option<&dyn Underlay>,
     prefix: &str,
     after: &str,
     limit: usize,
@@ -53,12 +55,19 @@ async fn first_keys(
     } else {
         router.list(prefix, after, limit).await?
     };
+    let lent = underlay.iter().flat_map(|it| it.first_keys(prefix, after, limit));
+    keys.extend(lent.map(|(key, size)| (key.clone(), underlay::meta(&key, size))));
     keys.sort_by(|a, b| a.0.cmp(&b.0));
+    keys.dedup_by(|later, stored| later.0 == stored.0);
     keys.truncate(limit);
     Ok(keys)
 }
 
-pub async fn list(router: &Router, input: ListObjectsV2Input) -> S3Result<ListObjectsV2Output> {
+pub async fn list(
+    router: &Router,
+    underlay: Option<&dyn Underlay>,
+    input: ListObjectsV2Input,
+) -> S3Result<ListObjectsV2Output> {
     let limit = input.max_keys.unwrap_or(MAX_KEYS).clamp(0, MAX_KEYS) as usize;
     let prefix = input.prefix.as_deref().unwrap_or_default();
     let delimiter = input.delimiter.as_deref().filter(|delimiter| !delimiter.is_empty());
@@ -72,7 +81,7 @@ pub async fn list(router: &Router, input: ListObjectsV2Input) -> S3Result<ListOb
         input.continuation_token.as_deref().map(key_in).or(input.start_after.clone()).unwrap_or_default();
     let (mut objects, mut folders) = (Vec::new(), Vec::new());
     let truncated = 'pages: loop {
-        let page = first_keys(router, prefix, &after, limit + 1).await?;
+        let page = first_keys(router, underlay, prefix, &after, limit + 1).await?;
         let is_last = page.len() <= limit;
         for (key, meta) in page {
             if key <= after {

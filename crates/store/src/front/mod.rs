@@ -10,10 +10,12 @@ mod ranges;
 mod s3;
 mod signatures;
 mod status;
+mod underlay;
 mod upload;
 mod writes;
 
 pub use self::status::RESERVED_NAMES;
+pub use self::underlay::Underlay;
 
 use std::convert::Infallible;
 use std::io;
@@ -70,7 +72,7 @@ pub struct Front {
     router: Arc<Router>,
     s3: signatures::Services,
     api: s3::Api,
-    /// `None` while the store stands in for S3, which has no such things.
+    /// `None` while the store stands in for S3, which has no such things, or has an underlay, of which they know nothing.
     additions: Option<Additions>,
     /// The value of [`STORE_HEADER`], once this process knows which store it is of.
     name: OnceLock<HeaderValue>,
@@ -84,9 +86,14 @@ pub struct Front {
 }
 
 impl Front {
-    pub fn new(args: &Args, router: Arc<Router>, tls: Tls) -> io::Result<Arc<Self>> {
-        let is_itself = args.latency.unwrap_or_default() == Latency::default();
-        let api = s3::Api::new(router.clone(), args.bucket.clone(), is_itself);
+    pub fn new(
+        args: &Args,
+        router: Arc<Router>,
+        tls: Tls,
+        underlay: Option<Arc<dyn Underlay>>,
+    ) -> io::Result<Arc<Self>> {
+        let is_itself = args.latency.unwrap_or_default() == Latency::default() && underlay.is_none();
+        let api = s3::Api::new(router.clone(), args.bucket.clone(), is_itself, underlay);
         let pairs = KeyPair::all(&args.access_key, &args.secret_key);
         let writers = Identity::all(write_wire::PROTOCOL, &pairs, &args.bucket);
         let s3 = signatures::Services::new(&api, &pairs);

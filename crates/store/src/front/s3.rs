@@ -7,15 +7,15 @@ use http::header::{CONNECTION, IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use s3s::dto::{
     DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ETag,
-    GetObjectInput, GetObjectOutput, HeadBucketInput, HeadBucketOutput, HeadObjectInput, HeadObjectOutput,
-    ListObjectsV2Input, ListObjectsV2Output, PutObjectInput, PutObjectOutput, Timestamp,
+    ETagCondition, GetObjectInput, GetObjectOutput, HeadBucketInput, HeadBucketOutput, HeadObjectInput,
+    HeadObjectOutput, ListObjectsV2Input, ListObjectsV2Output, PutObjectInput, PutObjectOutput, Timestamp,
 };
 use s3s::{S3, S3Error, S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 use windlass_blob::Version;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::parts::Memory;
-use super::{download, listing, upload};
+use super::{Underlay, download, listing, underlay, upload};
 use crate::command::{Meta, Refusal};
 use crate::orders;
 use crate::router::Router;
@@ -30,6 +30,7 @@ pub struct Api {
     pub memory: Arc<Memory>,
     /// False while the store stands in for S3, which has neither those nor gets of many ranges.
     takes_snapshots: bool,
+    underlay: Option<Arc<dyn Underlay>>,
 }
 
 impl From<Refusal> for S3Error {
@@ -89,8 +90,21 @@ pub fn open_snapshot<'a>(router: &Router, path: &'a str) -> S3Result<(Arc<Snapsh
 }
 
 impl Api {
-    pub fn new(router: Arc<Router>, bucket: String, takes_snapshots: bool) -> Self {
-        Self { router, bucket, takes_snapshots, memory: Arc::default() }
+    pub fn new(
+        router: Arc<Router>,
+        bucket: String,
+        takes_snapshots: bool,
+        underlay: Option<Arc<dyn Underlay>>,
+    ) -> Self {
+        Self { router, bucket, takes_snapshots, underlay, memory: Arc::default() }
+    }
+
+    /// The underlay, if it has this key and no stored object hides it.
+    async fn lender_of(&self, key: &str) -> S3Result<Option<&dyn Underlay>> {
+        let Some(underlay) = self.underlay.as_deref().filter(|it| it.size_of(key).is_some()) else {
+            return Ok(None);
+        };
+        Ok(self.router.look_up(key).await?.is_none().then_some(underlay))
     }
 
     fn check_bucket(&self, bucket: &str) -> S3Result<()> {
@@ -106,6 +120,9 @@ impl Api {
         for key in &keys {
             check_holder(&self.router, key)?;
             self.router.snapshots.release(key);
+        }
+        if let Some(underlay) = &self.underlay {
+            underlay.forget(&keys).await.map_err(|error| s3_error!(InternalError, "{error}"))?;
         }
         Ok(self.router.delete(keys).await?)
     }
@@ -154,7 +171,18 @@ impl S3 for Api {
         {
             return Err(s3_error!(InvalidArgument, "a condition must not be empty"));
         }
-        let meta = upload::put(&self.router, &self.memory, request.input).await?;
+        let mut input = request.input;
+        if self.lender_of(&input.key).await?.is_some() {
+            // The condition is judged here, and the put then requires that no stored object has come between.
+            let holds = |it: &ETagCondition| {
+                it.as_etag().is_none_or(|it| parse_etag(it) == Some(underlay::meta(&input.key, 0).etag))
+            };
+            if input.if_none_match.is_some() || !input.if_match.as_ref().is_none_or(holds) {
+                return Err(s3_error!(PreconditionFailed));
+            }
+            input.if_none_match = input.if_match.take().map(|_| ETagCondition::Any);
+        }
+        let meta = upload::put(&self.router, &self.memory, input).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(etag(&meta)), ..Default::default() }))
     }
 
@@ -175,6 +203,9 @@ impl S3 for Api {
         {
             return super::ranges::get(&self.router, ranges).await;
         }
+        if let Some(lender) = self.lender_of(&request.input.key).await? {
+            return underlay::get(lender, &request.input.key, request.input.range).await.map(S3Response::new);
+        }
         download::get(&self.router, request.input).await.map(S3Response::new)
     }
 
@@ -185,12 +216,16 @@ impl S3 for Api {
         let input = request.input;
         self.check_bucket(&input.bucket)?;
         check_version(&input.version_id)?;
-        let (_, object) =
-            download::find(&self.router, &input.key, &input.if_match, &input.if_none_match).await?;
+        let meta = match self.lender_of(&input.key).await?.and_then(|it| it.size_of(&input.key)) {
+            Some(size) => underlay::meta(&input.key, size),
+            None => {
+                download::find(&self.router, &input.key, &input.if_match, &input.if_none_match).await?.1.meta
+            }
+        };
         Ok(S3Response::new(HeadObjectOutput {
-            content_length: Some(object.meta.size as i64),
-            e_tag: Some(etag(&object.meta)),
-            last_modified: Some(modified(&object.meta)),
+            content_length: Some(meta.size as i64),
+            e_tag: Some(etag(&meta)),
+            last_modified: Some(modified(&meta)),
             ..Default::default()
         }))
     }
@@ -207,7 +242,7 @@ impl S3 for Api {
         request: S3Request<ListObjectsV2Input>,
     ) -> S3Result<S3Response<ListObjectsV2Output>> {
         self.check_bucket(&request.input.bucket)?;
-        listing::list(&self.router, request.input).await.map(S3Response::new)
+        listing::list(&self.router, self.underlay.as_deref(), request.input).await.map(S3Response::new)
     }
 
     async fn delete_object(

@@ -1,0 +1,66 @@
+//! What a query's text leaves open: the order of its rows, and which of them a limit keeps.
+
+use datafusion::sql::sqlparser::ast::{Expr, OrderByKind, Query, SelectItem, SetExpr, Statement};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+/// Of the outermost query. A text that cannot be read leaves nothing open.
+#[derive(Debug, Default, PartialEq)]
+pub struct Shape {
+    /// The columns by which it sorts, as far as they are in its answer.
+    pub order: Vec<String>,
+    /// The same query without its limit, if `order` has all that decides which rows that keeps.
+    pub unlimited: Option<String>,
+}
+
+impl Shape {
+    /// `columns` are the names in its answer.
+    pub fn of(sql: &str, columns: &[&str]) -> Self {
+        let Ok([Statement::Query(mut query)]) =
+            <[_; 1]>::try_from(Parser::parse_sql(&GenericDialect, sql).unwrap_or_default())
+        else {
+            return Self::default();
+        };
+        let keys = match query.order_by.as_ref().map(|it| &it.kind) {
+            Some(OrderByKind::Expressions(keys)) => {
+                Vec::from_iter(keys.iter().map(|it| column_of(&query, &it.expr, columns)))
+            }
+            Some(OrderByKind::All(_)) => columns.iter().map(|&it| Some(it.into())).collect(),
+            None => Vec::new(),
+        };
+        let is_open = keys.iter().all(Option::is_some) && query.limit_clause.take().is_some();
+        Self {
+            order: keys.into_iter().map_while(|it| it).collect(),
+            unlimited: is_open.then(|| query.to_string()),
+        }
+    }
+}
+
+fn column_of(query: &Query, key: &Expr, columns: &[&str]) -> Option<String> {
+    let items = match &*query.body {
+        SetExpr::Select(select) if select.projection.len() == columns.len() => &select.projection[..],
+        _ => &[],
+    };
+    let is_key = |it: &SelectItem| matches!(it, SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if expr == key);
+    let named = match key {
+        Expr::Value(number) => number.to_string().parse::<usize>().ok()?.checked_sub(1),
+        Expr::Identifier(name) => columns.iter().position(|it| *it == name.value),
+        _ => None,
+    };
+    Some(columns.get(named.or_else(|| items.iter().position(is_key))?)?.to_string())
+}
+
+#[test]
+fn a_limit_is_open_only_if_all_keys_of_the_order_are_in_the_answer() {
+    let of = |sql: &str| {
+        let Shape { order, unlimited } = Shape::of(sql, &["id", "s"]);
+        (order.join(","), unlimited)
+    };
+    let top = "SELECT id, sum(v) AS s FROM t GROUP BY 1 ORDER BY sum(v) DESC, 1";
+    assert_eq!(of(&format!("{top} LIMIT 3")), ("s,id".into(), Some(top.into())));
+    assert_eq!(of("SELECT * FROM t LIMIT 3"), (String::new(), Some("SELECT * FROM t".into())));
+    assert_eq!(of("SELECT id, s FROM t ORDER BY s, time, id LIMIT 3"), ("s".into(), None));
+    for odd in ["", "SHOW TABLES", "SELECT (", "SELECT 1 ORDER BY 0 LIMIT 1", "SELECT 1 ORDER BY 9 LIMIT 1"] {
+        assert_eq!(of(odd), (String::new(), None), "{odd}");
+    }
+}
