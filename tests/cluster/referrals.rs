@@ -34,12 +34,16 @@ async fn every_node_answers_as_it_would_have_by_itself() {
     assert!(total(&cluster, "peer_referral_calls").await > 0);
     assert_eq!(total(&cluster, "points_written").await, 1 + 2 * NODES as u64);
 
+    let returned = total(&cluster, "write_returned").await;
     for node in 0..NODES {
         let lines = format!("t,d=good v=1 {node}\nt,d=bad v=\"text\",left=1 1\nnonsense");
         let refused = cluster.write(node, "plant", lines).await.expect(400).json();
         assert_eq!(refused["refused_lines"], 2);
         assert!(cluster.sql(node, "plant", "SELECT \"left\" FROM t").await.expect(400).text.contains("left"));
         assert_eq!(cluster.count(node, "plant", "t").await, (2 + NODES + node) as u64);
+    }
+    assert_eq!(total(&cluster, "write_returned").await, returned, "the home names the lines to refuse");
+    for node in 0..NODES {
         cluster.post(node, "/write?db=plant", "# a probe").await.expect(204);
     }
     assert!(total(&cluster, "write_returned").await > 0 && total(&cluster, "sql_returned_queries").await > 0);

@@ -11,6 +11,7 @@ use windlass_log::{Log, LogError};
 use windlass_stream::{Author, stale_rows};
 
 use crate::Outcome;
+use crate::refusals::Refusals;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -22,6 +23,7 @@ pub(crate) enum Obstacle {
     Departed,
     Catalog,
     Dropped,
+    Retention,
     Forbidden,
     NoOwner,
     WriterSilent,
@@ -39,6 +41,7 @@ impl Obstacle {
             Self::Departed => "this node is no longer a member of the cluster",
             Self::Catalog => "the catalog could not be read or changed in time",
             Self::Dropped => "a table or database was dropped during the write",
+            Self::Retention => "how long the table keeps its rows was changed during the write",
             Self::Forbidden => "the token lost its grant on the database during the write",
             Self::NoOwner => "a shard or its stream is moving to another node",
             Self::WriterSilent => {
@@ -70,6 +73,8 @@ struct State {
     untouched: Vec<usize>,
     /// A catalog that is as new as the request, once the log's tail has been read.
     tail: Option<Sequence>,
+    /// The catalog by which it was first referred to a home that may have made columns for it.
+    referred: Option<(DatabaseId, Sequence)>,
     obstacle: Obstacle,
     backoff: Backoff,
 }
@@ -81,6 +86,7 @@ impl Progress {
             added_schema: false,
             untouched: Vec::new(),
             tail: None,
+            referred: None,
             obstacle: Obstacle::ReceiverOverloaded,
             backoff: Backoff::new(FIRST_PAUSE, LONGEST_PAUSE),
         };
@@ -92,6 +98,10 @@ impl Progress {
 
     pub fn deadline(&self) -> Instant {
         self.deadline
+    }
+
+    pub fn extend(&mut self, extra: Duration) {
+        self.deadline += extra;
     }
 
     pub fn waited(&self) -> Duration {
@@ -133,6 +143,21 @@ impl Progress {
     pub fn may_have_left(&self, line: usize) -> bool {
         let state = self.state.lock();
         (state.added_schema || state.exposed > 0) && state.untouched.binary_search(&line).is_err()
+    }
+
+    pub fn note_home_may_have_added_schema(&self, database: DatabaseId, seen: Sequence) {
+        self.state.lock().referred.get_or_insert((database, seen));
+    }
+
+    pub fn home_may_have_added_schema(&self) -> bool {
+        self.state.lock().referred.is_some()
+    }
+
+    /// Whether a home may have made columns for one of these lines before a shorter retention ruled it out. A refused line
+    /// leaves nothing behind, so the write must fail instead.
+    pub fn is_too_late_for(&self, refusals: &Refusals, catalog: &Catalog) -> bool {
+        let has_changed = |(id, seen)| catalog.database(id).is_some_and(|it| it.terms_changed_since(seen));
+        refusals.may_have_expired && self.state.lock().referred.is_some_and(has_changed)
     }
 
     pub async fn read_tail(&self, log: &Log) -> Result<(), LogError> {

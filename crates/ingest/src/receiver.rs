@@ -78,7 +78,7 @@ pub(crate) struct Shared {
 pub(crate) struct Counters {
     pub returned: Counter,
     pub points: Counter,
-    refused_lines: Counter,
+    pub refused_lines: Counter,
     pub deferred_lines: Counter,
     pub retries: Counter,
 }
@@ -93,11 +93,30 @@ pub(crate) struct Request<'a> {
     pub accept_partial: bool,
     /// `database` stands for its default policy, which was `autogen` as far as this node knew.
     pub means_default: bool,
-    /// The catalog of the node that referred it here, if one did.
-    pub referred_at: Option<Sequence>,
+    pub referred: Option<Referrer>,
     /// This node's catalog when it began on the request.
     pub first_catalog: &'a Catalog,
     pub permit: Permit<'a>,
+}
+
+/// The node that referred a request here.
+#[derive(Clone, Copy)]
+pub(crate) struct Referrer {
+    /// Its catalog.
+    pub seen: Sequence,
+    /// Whether it can be told of refused lines, and of columns that were made.
+    pub takes_remark: bool,
+}
+
+/// A write that its receiver is to parse.
+pub(crate) struct Unsaved<'a> {
+    pub target: Target<'a>,
+    pub permit: Permit<'a>,
+    pub body: &'a [u8],
+    pub clock: Clock,
+    pub accept_partial: bool,
+    /// If homes have saved or refused some of its lines: a body with the others at their offsets, and those refusals.
+    pub rest: Option<(Vec<u8>, Refusals)>,
 }
 
 /// Where a write goes.
@@ -225,42 +244,18 @@ impl Receiver {
         options: WriteOptions,
         premise: Option<Premise>,
     ) -> Outcome {
-        let shared = &*self.0;
-        let database = target.name();
-        if let Err(refusal) = check_database_name(database) {
+        if let Err(refusal) = check_database_name(target.name()) {
             return Outcome::Invalid(refusal.to_string());
         }
         if first_line(&body).is_none() {
             return Outcome::Invalid("the body holds no points".into());
         }
-        let (lines, bytes) = measure(&body);
-        let Some(_memory) = shared.room.reserve(database, bytes) else {
-            return Progress::new(shared.patience, waited).fail(Obstacle::ReceiverOverloaded);
-        };
-        let extra = Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64);
-        let mut progress = Progress::new(shared.patience + extra, waited);
+        let (shared, WriteOptions { precision, accept_partial }) = (&*self.0, options);
+        let mut progress = Progress::new(shared.patience, waited);
         (progress.premise, progress.author) = (premise, permit.author.clone());
-        let clock = Clock { precision: options.precision, now: shared.env.present_nanos() };
-        let (accept_partial, means_default) =
-            (options.accept_partial, matches!(target, Target::DefaultOf(_)));
-        let first_catalog = &*shared.log.current();
-        let request = Request {
-            database,
-            body: &body,
-            lines,
-            clock,
-            accept_partial,
-            means_default,
-            referred_at: None,
-            first_catalog,
-            permit,
-        };
-        match shared.env.run(timeout_at(progress.deadline(), shared.write(&request, target, &progress))).await
-        {
-            Some(Ok(outcome)) => outcome,
-            Some(Err(_)) => progress.give_up(),
-            None => progress.fail(Obstacle::Departed),
-        }
+        let clock = Clock { precision, now: shared.env.present_nanos() };
+        let unsaved = Unsaved { target, permit, body: &body, clock, accept_partial, rest: None };
+        shared.parse_and_save(unsaved, progress).await
     }
 }
 
@@ -272,8 +267,41 @@ pub(crate) fn measure(body: &[u8]) -> (usize, usize) {
 }
 
 impl Shared {
-    async fn write(&self, request: &Request<'_>, target: Target<'_>, progress: &Progress) -> Outcome {
-        let (mut rest, mut refusals, mut points) = (None::<Vec<u8>>, Refusals::default(), None);
+    pub(crate) async fn parse_and_save(&self, unsaved: Unsaved<'_>, mut progress: Progress) -> Outcome {
+        let Unsaved { target, permit, body, clock, accept_partial, rest } = unsaved;
+        let (lines, bytes) = measure(body);
+        let Some(_memory) = self.room.reserve(target.name(), bytes) else {
+            return progress.fail(Obstacle::ReceiverOverloaded);
+        };
+        progress.extend(Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64));
+        let request = Request {
+            database: target.name(),
+            body,
+            lines,
+            clock,
+            accept_partial,
+            means_default: matches!(target, Target::DefaultOf(_)),
+            referred: None,
+            first_catalog: &self.log.current(),
+            permit,
+        };
+        let writing = timeout_at(progress.deadline(), self.write(&request, target, rest, &progress));
+        match self.env.run(writing).await {
+            Some(Ok(outcome)) => outcome,
+            Some(Err(_)) => progress.give_up(),
+            None => progress.fail(Obstacle::Departed),
+        }
+    }
+
+    async fn write(
+        &self,
+        request: &Request<'_>,
+        target: Target<'_>,
+        rest: Option<(Vec<u8>, Refusals)>,
+        progress: &Progress,
+    ) -> Outcome {
+        let (mut rest, refusals) = rest.unzip();
+        let (mut refusals, mut points) = (refusals.unwrap_or_default(), None);
         let mut policy = matches!(target, Target::Default(_) | Target::UntilDropped(..))
             .then(|| request.database.to_owned());
         let mut policy_id = if let Target::UntilDropped(_, id) = target { id } else { None };
@@ -313,6 +341,9 @@ impl Shared {
             let left_behind = progress.is_exposed() || progress.has_added_schema();
             if !request.accept_partial && left_behind && !resolved.refusals.is_empty() {
                 return progress.fail(Obstacle::Dropped);
+            }
+            if progress.is_too_late_for(&resolved.refusals, &self.log.current()) {
+                return progress.fail(Obstacle::Retention);
             }
             let delivered = match resolved.parcel {
                 Some(parcel) => deliver(self, parcel, &is_allowed, progress).await,

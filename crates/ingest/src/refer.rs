@@ -1,37 +1,42 @@
-//! Referring a write to its stream's writer, as the client sent it.
+//! Referring a write to its homes, as text.
 //!
 //! In a large cluster a node meets each table too seldom to keep its layout at hand, and in a storm every node would ask
-//! for the same columns. The write goes to the writer in any case, so that may as well parse it.
+//! for the same columns. The write goes to its stream's writer in any case, so that may as well parse it (`home`). A body for
+//! one home goes as the client sent it, and one for several is cut (`cut`).
 //!
-//! The text travels as one batch, under the receiver's ID. The writer saves all of its lines or none, so "saved" is the
-//! whole answer, and the next writer can give it if this one fails. A body with a line to refuse comes back, and the
-//! receiver then treats it like any other.
+//! Each text travels as one batch, under the receiver's ID. The writer saves all of its lines or none, so "saved" is the
+//! whole answer, and the next writer can give it if this one fails. A home that finds lines to refuse therefore only names
+//! them, and is sent the others again. What no home takes, the receiver parses.
 
 mod credit;
+mod cut;
 mod glance;
+mod home;
 mod text;
 
-use std::sync::{Arc, Weak};
+use std::sync::OnceLock;
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{sleep, timeout, timeout_at};
-use windlass_base::{DatabaseId, Sequence, StreamId, step_aside};
+use windlass_base::{DatabaseId, Sequence, StreamId};
 use windlass_batch::{Cause, Verdict};
+use windlass_catalog::records::HOME_REMARKS;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Database, Shard};
-use windlass_line::{Clock, Precision, influx1};
-use windlass_stream::{Batch, Content, Parsed, Parser};
+use windlass_catalog::{Catalog, Database};
+use windlass_line::{Clock, first_line};
+use windlass_stream::{Batch, Content};
 
 pub(crate) use self::credit::{Credit, Suspensions};
-use self::glance::shards_of_lines;
-use self::text::Text;
-use crate::deliver::{by_shard, pause, send};
-use crate::permit::{ANYWHERE, Permit};
-use crate::piece::Piece;
+use self::cut::{Lines, only_stream};
+pub(crate) use self::home::parser;
+use self::text::{Opened, Remark, Text, Unopened, open, text_bytes};
+use crate::deliver::{pause, send};
+use crate::permit::Permit;
 use crate::progress::{Obstacle, Progress};
-use crate::receiver::{Request, Shared, Target};
-use crate::resolve::resolve;
-use crate::{Outcome, WriteOptions, gzip};
+use crate::receiver::{Shared, Target, Unsaved};
+use crate::refusals::Refusals;
+use crate::{Outcome, WriteOptions};
 
 /// A larger body is part of a bulk load. It repays the loading of its tables, and is best parsed by all the nodes.
 const MAX_SENT_BYTES: usize = 512 << 10;
@@ -39,12 +44,15 @@ const MAX_TEXT_BYTES: usize = 8 << 20;
 /// A body is offered again to a home that has no credit, at this interval, until its client has waited this long.
 const OFFER_EVERY: Duration = Duration::from_millis(400);
 const OFFER_FOR: Duration = Duration::from_millis(600);
+/// A body follows its shards for as long, or this many times. They move when the cluster is busiest, and its receiver is cold.
+const MOVES_FOLLOWED: u32 = 3;
 /// How long a node refuses a database's writes by itself, once its home has refused one for good.
 const WITHOUT_CREDIT: Duration = Duration::from_millis(300);
-/// How long it parses a database's bodies itself, once one has turned out to have lines for several homes.
+/// How long it parses a database's large bodies itself, once it has inflated one only to find that it had better.
 const SCATTERED: Duration = Duration::from_secs(5);
-/// How long a writer waits for schemas and new columns. The receiver then has time left to try, and to fail cleanly.
-const PARSE_PATIENCE: Duration = Duration::from_millis(1200);
+/// More text than this, for so few tables, repays the loading of their schemas. Its rows cost less to send than its pieces.
+const SMALL_BYTES: usize = 16 << 10;
+const FEW_TABLES: usize = 8;
 const DIRECTORY_PATIENCE: Duration = Duration::from_millis(200);
 /// More text than this is parsed away from the event loop.
 pub(crate) const LARGE_BYTES: usize = 512 << 10;
@@ -67,172 +75,268 @@ pub(crate) async fn refer(
     sent: Sent<'_>,
     options: WriteOptions,
 ) -> Option<Outcome> {
-    let text_bytes = text_bytes(sent.bytes, sent.is_gzipped);
     let suits = options.accept_partial
         && sent.bytes.len() <= MAX_SENT_BYTES
-        && text_bytes <= MAX_TEXT_BYTES.min(sent.max_text_bytes);
+        && text_bytes(sent.bytes, sent.is_gzipped) <= MAX_TEXT_BYTES.min(sent.max_text_bytes)
+        && shared.log.refers(&shared.log.current());
     let mut progress = suits.then(|| Progress::new(shared.patience, waited))?;
     progress.author = permit.author.clone();
-    let is_permitted = |catalog: &Catalog| permit.holds(&shared.streams, catalog, target.name());
-    loop {
-        let catalog = shared.log.current();
-        let database = catalog.database_named(target.name())?;
-        if !shared.log.refers(&catalog) || target.has_lapsed(&catalog) || !is_permitted(&catalog) {
-            return None;
-        }
-        let only = only_stream(&catalog, database.shards());
-        let stream = match only {
-            None if !shared.scattered.has(database.id) => {
-                guess_stream(shared, &catalog, database, sent).await
-            }
-            stream => stream,
-        }?;
-        shared.streams.referee(&catalog, stream)?;
-        let text = Text {
-            precision: options.precision.name(),
-            now: shared.env.present_nanos(),
-            means_default: matches!(target, Target::DefaultOf(_)),
-            is_gzipped: sent.is_gzipped,
-            body: sent.bytes,
-        };
-        let text = text.encode();
-        let batch = Batch { database: database.id, content: Content::Text(&text) };
-        let is_allowed = |now: &Catalog| now.sequence() == catalog.sequence() || is_permitted(now);
-        let sending =
-            timeout_at(progress.deadline(), send(shared, &catalog, stream, batch, &is_allowed, &progress));
-        let (cause, sequence) = match shared.env.run(sending).await {
-            Some(Ok((Verdict::Saved, _))) => return Some(Outcome::Saved),
-            Some(Ok((Verdict::Refused(cause), sequence))) => (cause, sequence),
-            Some(Ok((Verdict::Unknown(_), _))) => return Some(progress.fail(Obstacle::InDoubt)),
-            Some(Err(_)) => return Some(progress.give_up()),
-            None => return Some(progress.fail(Obstacle::Departed)),
-        };
-        progress.withdraw(1);
-        let is_early = progress.waited() < OFFER_FOR;
-        match cause {
-            Cause::Moved if is_early && only.is_some() => pause(shared, &catalog, sequence, &progress).await,
-            Cause::Overloaded if is_early => sleep(shared.env.jitter(OFFER_EVERY)).await,
-            Cause::Overloaded => {
-                shared.without_credit.suspend(database.id, WITHOUT_CREDIT);
-                return Some(progress.fail(Obstacle::OwnerOverloaded));
-            }
-            _ => {
-                if cause == Cause::Moved && only.is_none() {
-                    shared.scattered.suspend(database.id, SCATTERED);
-                }
-                shared.counters.returned.inc();
+    let mut referral = Referral {
+        shared,
+        target,
+        permit,
+        sent,
+        clock: Clock { precision: options.precision, now: shared.env.present_nanos() },
+        progress,
+        opened: OnceLock::new(),
+        rest: None,
+        refusals: Refusals::default(),
+        first_sent: None,
+    };
+    match shared.env.run(timeout_at(referral.progress.deadline(), referral.run())).await {
+        Some(Ok(Some(outcome))) => Some(outcome),
+        Some(Ok(None)) => Box::pin(referral.take_back()).await,
+        Some(Err(_)) => Some(referral.progress.give_up()),
+        None => Some(referral.progress.fail(Obstacle::Departed)),
+    }
+}
+
+struct Referral<'a> {
+    shared: &'a Shared,
+    target: Target<'a>,
+    permit: Permit<'a>,
+    sent: Sent<'a>,
+    /// Whoever parses a line, it has this time and is judged by it.
+    clock: Clock,
+    progress: Progress,
+    /// Most bodies are passed on unopened.
+    opened: OnceLock<Result<Opened<'a>, Unopened>>,
+    /// The lines that are neither saved nor refused. `None` for the whole body.
+    rest: Option<Lines>,
+    refusals: Refusals,
+    first_sent: Option<(DatabaseId, Sequence)>,
+}
+
+/// The lines for one home, or the whole body as it was sent.
+type Offer = (StreamId, Option<Lines>);
+
+struct Answer {
+    verdict: Verdict,
+    /// A catalog that shows its cause.
+    sequence: Sequence,
+    may_have_added_schema: bool,
+    /// The lines that the home refuses, if it has found the others sound.
+    refusals: Option<Refusals>,
+}
+
+impl Referral<'_> {
+    /// Offers the lines until each is saved or refused. `None` if the rest must be parsed here.
+    async fn run(&mut self) -> Option<Outcome> {
+        let (shared, mut moves) = (self.shared, 0);
+        loop {
+            let catalog = shared.log.current();
+            let database = catalog.database_named(self.target.name())?;
+            // A refusal is no longer true once its table has been dropped.
+            let is_outdated = |(id, seen)| !self.refusals.is_empty() && catalog.invalidated_since(id, seen);
+            if !shared.log.refers(&catalog)
+                || self.target.has_lapsed(&catalog)
+                || !self.is_permitted(&catalog)
+                || self.first_sent.is_some_and(is_outdated)
+            {
                 return None;
             }
+            if self.rest.as_ref().is_some_and(Lines::is_empty) {
+                return self.conclude();
+            }
+            let offers = self.offers(&catalog, database).await?;
+            self.first_sent.get_or_insert((database.id, catalog.sequence()));
+            let offering =
+                Vec::from_iter(offers.iter().map(|offer| self.offer(&catalog, database.id, offer)));
+            let answers = join_all(offering).await;
+            let causes = match self.heed(&catalog, database.id, offers, answers).await {
+                Ok(causes) => causes,
+                Err(obstacle) => return Some(self.progress.fail(obstacle)),
+            };
+            if self.rest.as_ref().is_some_and(Lines::is_empty) && self.progress.is_exposed() {
+                return self.conclude();
+            }
+            let (progress, is_early) = (&self.progress, self.progress.waited() < OFFER_FOR);
+            let gravity = |&(cause, _): &_| match cause {
+                Cause::Moved => 0,
+                Cause::Overloaded => 1,
+                Cause::Stale | Cause::Store | Cause::Damaged => 2,
+            };
+            match causes.into_iter().max_by_key(gravity) {
+                None => {}
+                Some((Cause::Moved, sequence)) if is_early || moves < MOVES_FOLLOWED => {
+                    moves += 1;
+                    pause(shared, &catalog, sequence, progress).await;
+                }
+                // With some lines saved, failing early spares nobody anything.
+                Some((Cause::Overloaded, _)) if is_early || progress.is_exposed() => {
+                    progress.note(Obstacle::OwnerOverloaded);
+                    sleep(shared.env.jitter(OFFER_EVERY)).await;
+                }
+                Some((Cause::Overloaded, _)) => {
+                    shared.without_credit.suspend(database.id, WITHOUT_CREDIT);
+                    return Some(progress.fail(Obstacle::OwnerOverloaded));
+                }
+                Some((Cause::Stale, _)) if progress.waited() + home::GIVES_UP_EARLIER >= shared.patience => {
+                    return Some(progress.fail(Obstacle::Catalog));
+                }
+                Some(_) => return None,
+            }
         }
     }
-}
 
-fn text_bytes(body: &[u8], is_gzipped: bool) -> usize {
-    if is_gzipped { gzip::size_hint(body) } else { body.len() }
-}
-
-fn only_stream(catalog: &Catalog, shards: &[Arc<Shard>]) -> Option<StreamId> {
-    the_same(shards.iter().map(|shard| catalog.route(shard).map(|route| route.stream)))
-}
-
-fn the_same(mut streams: impl Iterator<Item = Option<StreamId>>) -> Option<StreamId> {
-    let first = streams.next()?;
-    first.filter(|_| streams.all(|other| other == first))
-}
-
-/// For a database on several streams: the one that seems to have all the lines of a body, if one does.
-async fn guess_stream(
-    shared: &Shared,
-    catalog: &Catalog,
-    database: &Database,
-    sent: Sent<'_>,
-) -> Option<StreamId> {
-    let directory = timeout(DIRECTORY_PATIENCE, shared.log.tables(database.id)).await.ok()?.ok()?;
-    the_same(
-        shards_of_lines(database, &directory, &sent.sample()).map(|shards| only_stream(catalog, shards?)),
-    )
-}
-
-/// What this node does with the text that others refer to it.
-pub(crate) fn parser(shared: Weak<Shared>) -> Parser {
-    Arc::new(move |database, seen, text| {
-        let shared = shared.upgrade();
-        Box::pin(async move {
-            let (shared, text) = shared.zip(Text::decode(&text).ok()).ok_or(Cause::Stale)?;
-            let bytes = Some(text_bytes(text.body, text.is_gzipped))
-                .filter(|&it| it <= MAX_TEXT_BYTES)
-                .ok_or(Cause::Stale)?;
-            let _grant =
-                shared.credit.grant(database, bytes, shared.env.cores()).await.ok_or(Cause::Overloaded)?;
-            timeout(PARSE_PATIENCE, parse(&shared, database, seen, text))
-                .await
-                .ok()
-                .flatten()
-                .ok_or(Cause::Stale)
-        })
-    })
-}
-
-async fn parse(shared: &Shared, database: DatabaseId, seen: Sequence, text: Text<'_>) -> Option<Parsed> {
-    let Text { precision, now, means_default, is_gzipped, body } = text;
-    let text_bytes = text_bytes(body, is_gzipped);
-    let _text = shared.memory.try_reserve(text_bytes)?;
-    let _aside = if text_bytes >= LARGE_BYTES { Some(step_aside().await) } else { None };
-    let mut inflated = Vec::new();
-    if is_gzipped {
-        inflated.reserve_exact(text_bytes);
-        gzip::inflate_member(body, &mut inflated).ok().filter(|rest| rest.is_empty())?;
+    fn is_permitted(&self, catalog: &Catalog) -> bool {
+        self.permit.holds(&self.shared.streams, catalog, self.target.name())
     }
-    let body = if is_gzipped { &inflated } else { body };
-    // Only the receiver knows whose escapes these are.
-    if influx1::respelt_bytes(body).is_some() {
-        return None;
-    }
-    let (lines, bytes) = crate::receiver::measure(body);
-    let _rows = shared.room.reserve_shared(bytes)?;
-    let catalog = shared.log.catch_up(seen).await.ok()?;
-    // The client named the database as the receiver knew it. If it has been dropped since, that name means another.
-    if catalog.tables_invalidated_since(database, seen, []) {
-        return None;
-    }
-    let name = catalog.database(database)?.name.clone();
-    if means_default && catalog.default_policy(&name).is_some() {
-        return None;
-    }
-    let clock = Clock { precision: Precision::from_name(precision)?, now };
-    let referred_at = Some(seen);
-    let request = Request {
-        database: &name,
-        body,
-        lines,
-        clock,
-        accept_partial: true,
-        means_default,
-        referred_at,
-        first_catalog: &catalog,
-        // The receiver has asked, and no rows go to another database than the one that it meant.
-        permit: ANYWHERE,
-    };
-    let progress = Progress::new(PARSE_PATIENCE, Duration::ZERO);
-    let resolved = resolve(shared, catalog.clone(), &request, &progress).await.ok()?;
-    let parcel = resolved.parcel.filter(|it| it.database == database && resolved.refusals.is_empty())?;
-    let catalog = shared.log.current();
-    let parts = by_shard(catalog.database(database)?, Piece::new(parcel.rows, 0));
-    let counter = shared.counters.points.clone();
-    Some(Parsed {
-        stamp: parcel.stamp,
-        parts: parts.into_iter().map(|(shard, piece)| (shard.range, piece.rows)).collect(),
-        on_saved: Box::new(move || _ = counter.inc_by(resolved.points)),
-    })
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    fn body(&self) -> Result<&[u8], Unopened> {
+        let opened =
+            self.opened.get_or_init(|| open(self.sent.bytes, self.sent.is_gzipped, &self.shared.memory));
+        opened.as_ref().map(|it| &*it.lines).map_err(|&why| why)
+    }
 
-    #[test]
-    fn the_text_keeps_its_bytes() {
-        let text = Text { precision: "s", now: 1, means_default: false, is_gzipped: true, body: b"m" };
-        assert_eq!(text.encode(), b"\x01s\x02\0\x01\x01m");
+    /// What to send to whom. `None` if this node had better parse it.
+    async fn offers(&self, catalog: &Catalog, database: &Database) -> Option<Vec<Offer>> {
+        let Shared { log, streams, scattered, .. } = self.shared;
+        let whole = |stream| streams.referee(catalog, stream).map(|_| vec![(stream, self.rest.clone())]);
+        if let Some(stream) = only_stream(catalog, database.shards()) {
+            return whole(stream);
+        }
+        let is_large = text_bytes(self.sent.bytes, self.sent.is_gzipped) > SMALL_BYTES;
+        if is_large && scattered.has(database.id) {
+            return None;
+        }
+        let directory = timeout(DIRECTORY_PATIENCE, log.tables(database.id)).await.ok()?.ok()?;
+        let body = self.body().ok()?;
+        let cut = self.rest.clone().or_else(|| Lines::of(body));
+        let cut = cut.and_then(|lines| lines.cut(body, catalog, database, &directory));
+        let Some(cut) = cut.filter(|it| it.homes.len() <= 1 || !is_large || it.tables > FEW_TABLES) else {
+            if is_large {
+                scattered.suspend(database.id, SCATTERED);
+            }
+            return None;
+        };
+        if cut.homes.len() <= 1 {
+            return whole(*cut.homes.keys().next()?);
+        }
+        let takes_work = |&stream| {
+            let writer = catalog.stream(stream).and_then(|it| catalog.member(it.writer()));
+            writer.is_some_and(|it| catalog.takes_work(it))
+        };
+        let are_at_work = cut.homes.keys().all(takes_work);
+        are_at_work.then(|| cut.homes.into_iter().map(|(stream, lines)| (stream, Some(lines))).collect())
+    }
+
+    async fn offer(&self, catalog: &Catalog, database: DatabaseId, (stream, lines): &Offer) -> Answer {
+        let packed = lines.as_ref().map(|it| it.pack(self.body().expect("these lines are from it")));
+        let (body, is_gzipped) =
+            packed.as_ref().map_or((self.sent.bytes, self.sent.is_gzipped), |it| (&it.0, it.1));
+        let (precision, now) = (self.clock.precision.name(), self.clock.now);
+        let means_default = matches!(self.target, Target::DefaultOf(_));
+        let takes_remark = catalog.level() >= HOME_REMARKS.level();
+        let text = Text { precision, now, means_default, is_gzipped, body }.seal(takes_remark);
+        drop(packed);
+        let remark = OnceLock::new();
+        let batch = Batch { database, content: Content::Text { text: &text, remark: &remark } };
+        let is_allowed = |now: &Catalog| now.sequence() == catalog.sequence() || self.is_permitted(now);
+        let (verdict, sequence) =
+            send(self.shared, catalog, *stream, batch, &is_allowed, &self.progress).await;
+        if matches!(verdict, Verdict::Refused(_)) {
+            self.progress.withdraw(1);
+        }
+        let remark = remark.get().and_then(|it| Remark::decode(it).ok());
+        let refusals = remark.as_ref().filter(|it| !it.refused.is_empty()).and_then(|remark| match lines {
+            Some(lines) => {
+                let places = lines.places();
+                remark.refusals(|start| places.get(&start).copied())
+            }
+            None => remark.refusals(Some),
+        });
+        let may_have_added_schema = remark.map_or(takes_remark, |it| it.asked_for_columns);
+        Answer { verdict, sequence, may_have_added_schema, refusals }
+    }
+
+    /// Notes which lines are left. Returns why homes have taken none of theirs, and named none.
+    async fn heed(
+        &mut self,
+        catalog: &Catalog,
+        database: DatabaseId,
+        offers: Vec<Offer>,
+        answers: Vec<Answer>,
+    ) -> Result<Vec<(Cause, Sequence)>, Obstacle> {
+        let (mut rest, mut causes, mut refusals) = (Some(Lines::default()), Vec::new(), Refusals::default());
+        let (mut may_have_added_schema, mut judged_at) = (false, None);
+        for ((_, mut lines), answer) in offers.into_iter().zip(answers) {
+            let cause = match answer.verdict {
+                Verdict::Saved => continue,
+                Verdict::Unknown(_) => return Err(Obstacle::InDoubt),
+                Verdict::Refused(cause) => cause,
+            };
+            may_have_added_schema |= answer.may_have_added_schema;
+            if answer.refusals.is_some() {
+                lines = lines.or_else(|| Lines::of(self.body().ok()?));
+            }
+            match (&mut lines, answer.refusals) {
+                (Some(lines), Some(refused)) => {
+                    lines.remove(&refused.starts());
+                    refusals.merge(refused);
+                    judged_at = judged_at.max(Some(answer.sequence));
+                }
+                _ => causes.push((cause, answer.sequence)),
+            }
+            match (&mut rest, lines) {
+                (Some(rest), Some(lines)) => rest.merge(lines),
+                _ => rest = None,
+            }
+        }
+        self.rest = rest;
+        if let Some(sequence) = judged_at {
+            // That catalog may have taken the sender's grant, or have given the name to another database.
+            self.progress.note(Obstacle::Catalog);
+            let judged_by = self.shared.log.catch_up(sequence).await.map_err(|_| Obstacle::Catalog)?;
+            if self.progress.is_too_late_for(&refusals, &judged_by) {
+                return Err(Obstacle::Retention);
+            }
+            self.refusals.merge(refusals);
+        }
+        if may_have_added_schema {
+            self.progress.note_home_may_have_added_schema(database, catalog.sequence());
+        }
+        Ok(causes)
+    }
+
+    /// The answer, once no line is left.
+    fn conclude(&mut self) -> Option<Outcome> {
+        let refusals = std::mem::take(&mut self.refusals);
+        self.shared.counters.refused_lines.inc_by(refusals.count() as u64);
+        Some(if refusals.is_empty() { Outcome::Saved } else { refusals.into_outcome(self.body().ok()?) })
+    }
+
+    /// Parses here what no home has taken. `None` if they have left nothing behind, and the caller can do that.
+    async fn take_back(self) -> Option<Outcome> {
+        self.shared.counters.returned.inc_by(self.first_sent.is_some().into());
+        let has_saved = self.progress.is_exposed();
+        if !has_saved && !self.progress.home_may_have_added_schema() {
+            return None;
+        }
+        match self.body() {
+            Ok(body) if first_line(body).is_none() => return None,
+            Ok(_) => {}
+            Err(Unopened::Odd) => return None,
+            Err(Unopened::NoMemory) => return Some(self.progress.fail(Obstacle::ReceiverOverloaded)),
+        }
+        let Self { shared, target, permit, clock, progress, opened, rest, refusals, .. } = self;
+        let body = &*opened.get()?.as_ref().ok()?.lines;
+        // With nothing saved, the lines that were refused are judged again too.
+        let rest = rest.filter(|_| has_saved).map(|lines| {
+            progress.note_untouched(lines.starts());
+            (lines.in_place(body), refusals)
+        });
+        let unsaved = Unsaved { target, permit, body, clock, accept_partial: true, rest };
+        Some(shared.parse_and_save(unsaved, progress).await)
     }
 }

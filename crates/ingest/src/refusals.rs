@@ -13,6 +13,8 @@ pub(crate) struct Refusals {
     first: BTreeMap<usize, String>,
     /// Of all of them, in no order.
     starts: Vec<usize>,
+    /// Set if any is refused for its age.
+    pub may_have_expired: bool,
 }
 
 impl Refusals {
@@ -31,6 +33,7 @@ impl Refusals {
     pub fn merge(&mut self, other: Self) {
         self.starts.extend(other.starts);
         self.first.extend(other.first);
+        self.may_have_expired |= other.may_have_expired;
         while self.first.len() > MAX_REFUSALS_LISTED {
             self.first.pop_last();
         }
@@ -41,6 +44,11 @@ impl Refusals {
         let mut starts = self.starts.clone();
         starts.sort_unstable();
         starts
+    }
+
+    /// Of the first lines, in order.
+    pub fn reasons(&self) -> impl Iterator<Item = &str> {
+        self.first.values().map(String::as_str)
     }
 
     pub fn count(&self) -> usize {

@@ -64,7 +64,7 @@ pub(crate) async fn resolve(
 }
 
 /// IDs that were already used may have changed their meaning, or the database's terms have. Or the request was
-/// referred here, and is not plain enough to be answered with "saved".
+/// referred here, and only its receiver can settle it.
 pub(crate) struct Dropped;
 
 /// A well-formed line that did not fit a cached layout.
@@ -230,9 +230,9 @@ impl<'a> Resolution<'a> {
             self.drops = self.database.as_ref().map(|it| self.catalog.announced_drops(it.id));
         }
         let (asks, doubt) = self.judge(layouts).await;
-        if let Some(seen) = self.request.referred_at {
-            let is_plain = doubt.is_none() && self.refusals.is_empty();
-            return if is_plain { self.wish(asks, seen).await } else { Err(Dropped) };
+        let referred = self.request.referred;
+        if referred.is_some_and(|it| !it.takes_remark) && (doubt.is_some() || !self.refusals.is_empty()) {
+            return Err(Dropped);
         }
         Ok(match doubt {
             _ if self.is_void() => Ok(()),
@@ -242,7 +242,10 @@ impl<'a> Resolution<'a> {
                 self.shared.log.outwait(&[id]).await;
                 Ok(())
             }
-            None => self.commit(asks).await,
+            None => match referred {
+                Some(referred) => self.wish(asks, referred.seen).await?,
+                None => self.commit(asks).await,
+            },
         })
     }
 
@@ -350,7 +353,10 @@ impl<'a> Resolution<'a> {
             let table = layouts.get(line.table.as_bytes()).map(Layout::table);
             let need = match layouts.exceeded(table, line.time) {
                 Some(_) if self.cluster_time.is_none() => return (asks, Some(Doubt::Clock)),
-                Some(period) => Need::Conflict(Refusal::Invalid(expiry::reason(period))),
+                Some(period) => {
+                    self.refusals.may_have_expired = true;
+                    Need::Conflict(Refusal::Invalid(expiry::reason(period)))
+                }
                 None if layouts.is_closed(table, line.time) => {
                     Need::Conflict(Refusal::Invalid(expiry::CLOSED.into()))
                 }
@@ -404,6 +410,7 @@ impl<'a> Resolution<'a> {
         }
         let _memory = self.reserve_for(&asks);
         let intents = asks.intents.into_iter().map(|(_, intent)| intent).collect();
+        self.progress.note_added_schema();
         match self.shared.log.wish_all(intents, seen).await {
             Ok(true) => Ok(Ok(())),
             Ok(false) => Err(Dropped),

@@ -1,8 +1,9 @@
 //! Saving a batch in a stream, and asking its writer what is due.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::time::{Instant, timeout};
 use windlass_base::{Backoff, DatabaseId, Sequence, ShardId, StreamId};
 use windlass_batch::{BatchId, Cause, Form, Packed, Premise, Rows, Verdict};
@@ -33,15 +34,16 @@ pub struct Batch<'a> {
 pub enum Content<'a> {
     /// Each with the range of the shard that it is for. Every ID in them is live in the catalog that routed them.
     Rows(Vec<(ShardRange, &'a Rows)>),
-    /// For the writer's [`Parser`]. If that makes nothing of it, the batch is refused as stale.
-    Text(&'a [u8]),
+    /// For the writer's [`Parser`]. If that makes nothing of it, the batch is refused as stale. A refusal may come with the
+    /// parser's remark, which the next writer cannot give.
+    Text { text: &'a [u8], remark: &'a OnceLock<Bytes> },
 }
 
 impl Batch<'_> {
     pub fn bytes(&self) -> usize {
         match &self.content {
             Content::Rows(parts) => parts.iter().map(|(_, rows)| rows.as_bytes().len()).sum(),
-            Content::Text(text) => text.len(),
+            Content::Text { text, .. } => text.len(),
         }
     }
 }
@@ -144,9 +146,9 @@ impl Streams {
         let Some((not_before, stamp)) = known else {
             return (Verdict::Refused(Cause::Moved), catalog.sequence());
         };
-        let (parts, text) = match batch.content {
-            Content::Rows(parts) => (pack(catalog, parts), None),
-            Content::Text(text) => (Vec::new(), Some(text)),
+        let (parts, text, remarked) = match batch.content {
+            Content::Rows(parts) => (pack(catalog, parts), None, None),
+            Content::Text { text, remark } => (Vec::new(), Some(text), Some(remark)),
         };
         let own = parts.iter().filter(|_| first.writer() == node.me).map(|(_, rows)| rows.clone());
         let _wait =
@@ -181,7 +183,13 @@ impl Streams {
                     (None, append, None) => Ask::Append(append),
                 };
             let request = Request { stream, generation, sequence: catalog.sequence(), ask };
-            let reply = node.call(catalog, now, bytes_of(&request, payload)).await;
+            let mut reply = node.call(catalog, now, bytes_of(&request, payload)).await;
+            if let (Ok(whole), Some(remarked)) = (&reply, remarked)
+                && let Ok(Reply::Remarked { remark, judged }) = Reply::decode(whole)
+            {
+                let _ = remarked.set(whole.slice_ref(remark));
+                reply = Ok(whole.slice_ref(judged));
+            }
             let mut news = None;
             match reply.as_deref().map(Reply::decode) {
                 Ok(Ok(Reply::Judged { verdict, sequence, settled, congested }))

@@ -60,4 +60,4 @@ pub use succession::Flushed;
 pub use watch::Watched;
 pub use window::Turn;
 pub use witness::newest_stamp;
-pub use writer::{Parsed, Parser, stale_rows};
+pub use writer::{Parsed, Parser, Parsing, Referred, stale_rows};

@@ -144,6 +144,11 @@ pub enum Reply<'a> {
         horizon: Sequence,
         rows: &'a [u8],
     },
+    /// `judged` is a [`Self::Judged`] that saves nothing. Only a text that asks its parser for a remark gets one.
+    Remarked {
+        remark: &'a [u8],
+        judged: &'a [u8],
+    },
     /// There is no answer here, and the catalog at this sequence may say why.
     Elsewhere(Sequence),
 }
@@ -211,6 +216,7 @@ wire_enum!(Reply<'a> {
     21 => Awaited(ids),
     91 => Watched { horizon, rows },
     90 => End(end),
+    103 => Remarked { remark, judged },
 });
 
 /// Encodes a message that holds about `payload` bytes of rows, without growing its buffer.

@@ -20,7 +20,7 @@ use crate::cache::SlotCache;
 use crate::config::AFTERLIFE;
 use crate::link::Links;
 use crate::message::{Append, Ask, Reply, Request, bytes_of};
-use crate::succession::{succeed_departed, take_over};
+use crate::succession::{Sealing, succeed_departed, take_over};
 use crate::writer::Writer;
 use crate::{Config, Flushed, Parser, plan};
 
@@ -49,8 +49,7 @@ pub(crate) struct Node {
     pub queued: Budget,
     /// Lock a writer's feed before this.
     pub cached: Mutex<SlotCache>,
-    /// Held while this node seals a generation.
-    pub sealing: tokio::sync::Mutex<()>,
+    pub sealing: Sealing,
     backlogs: Mutex<BTreeMap<StreamId, u64>>,
     writers: OnceLock<Weak<Writers>>,
 }
@@ -223,12 +222,12 @@ impl Writers {
         let Request { stream, generation, sequence, ask } = request;
         let (node, id) = (&self.node, (stream, generation));
         let reply = match ask {
-            Ask::Append(append) => self.judge(id, sequence, (append, None, None), message).await?,
+            Ask::Append(append) => return self.judge(id, sequence, (append, None, None), message).await,
             Ask::Text { append, text } => {
-                self.judge(id, sequence, (append, Some(text), None), message).await?
+                return self.judge(id, sequence, (append, Some(text), None), message).await;
             }
             Ask::Signed { token, append, text } => {
-                self.judge(id, sequence, (append, text, Some(token)), message).await?
+                return self.judge(id, sequence, (append, text, Some(token)), message).await;
             }
             Ask::Fetch { wants, barrier } => {
                 return self.find(id, sequence).await?.fetch(&wants, barrier, sequence).await;
@@ -262,19 +261,19 @@ impl Writers {
         sequence: Sequence,
         (append, text, token): (Append<'_>, Option<&[u8]>, Option<TokenHash>),
         message: &Bytes,
-    ) -> Option<Reply<'static>> {
+    ) -> Option<Bytes> {
         let writer = self.find(id, sequence).await?;
-        let verdict = match text {
-            _ if writer.id() != id => writer.look_for(&append).await?,
+        let (verdict, remark) = match text {
+            _ if writer.id() != id => (writer.look_for(&append).await?, None),
             Some(text) => writer.take_text(append, token, message.slice_ref(text)).await?,
-            None => writer.take(append, token, message).await?,
+            None => (writer.take(append, token, message).await?, None),
         };
         let (sequence, settled) = (self.node.log.current().sequence(), writer.settled());
-        Some(Reply::Judged {
-            verdict: verdict.code().into(),
-            sequence,
-            settled,
-            congested: writer.is_congested(),
+        let (verdict, congested) = (verdict.code().into(), writer.is_congested());
+        let judged = bytes_of(&Reply::Judged { verdict, sequence, settled, congested }, 0);
+        Some(match remark {
+            Some(remark) => bytes_of(&Reply::Remarked { remark: &remark, judged: &judged }, remark.len()),
+            None => judged,
         })
     }
 

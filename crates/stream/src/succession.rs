@@ -1,10 +1,13 @@
 //! Ending the generation of a writer that is gone or sidelined.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{BoxFuture, try_join_all};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use windlass_base::{DatabaseId, Incarnation, ShardId, StreamId, obeys};
 use windlass_blob::{Created, StoreError};
@@ -27,6 +30,31 @@ const LAST_LISTED: usize = MAX_IN_FLIGHT + 1;
 const LANDMARK_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) const MANIFESTS_AT_ONCE: usize = 64;
+/// A lost zone can leave one node with dozens of streams. Each seal is a few round trips to the store, and may read manifests.
+const SEALS_AT_ONCE: usize = 16;
+
+/// The seals that this node is making: one at a time for each stream, and several streams side by side.
+pub(crate) struct Sealing {
+    streams: Mutex<BTreeMap<StreamId, Arc<tokio::sync::Mutex<()>>>>,
+    at_once: Semaphore,
+}
+
+impl Default for Sealing {
+    fn default() -> Self {
+        Self { streams: Mutex::default(), at_once: Semaphore::new(SEALS_AT_ONCE) }
+    }
+}
+
+impl Sealing {
+    async fn turn(&self, stream: StreamId) -> impl Sized {
+        let own = {
+            let mut streams = self.streams.lock();
+            streams.retain(|_, lock| Arc::strong_count(lock) > 1);
+            streams.entry(stream).or_default().clone()
+        };
+        (own.lock_owned().await, self.at_once.acquire().await)
+    }
+}
 
 /// Reads from a shard's manifest how far it has flushed, if that can be done promptly.
 pub type Flushed = Arc<dyn Fn(DatabaseId, ShardId) -> BoxFuture<'static, Option<Progress>> + Send + Sync>;
@@ -67,7 +95,7 @@ pub(crate) async fn succeed_departed(node: Arc<Node>, id: (StreamId, u64)) {
 
 /// Makes one attempt to seal a generation and become the next writer. The slots before `settled` are known to have.
 pub(crate) async fn take_over(node: &Node, id: (StreamId, u64), settled: u64) {
-    let _alone = node.sealing.lock().await;
+    let _turn = node.sealing.turn(id.0).await;
     let catalog = node.log.current();
     let Some(stream) = catalog.stream(id.0).filter(|_| is_open(&catalog, id)) else { return };
     let Some(writer) = successor(&catalog, stream, node.me) else { return sleep(TURN).await };
@@ -154,4 +182,24 @@ async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> 
         next = first_hole(next + 1);
     }
     Ok(next)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn streams_are_sealed_side_by_side_up_to_a_bound_and_each_by_one_task() {
+        let sealing = Sealing::default();
+        let turn = |stream| sealing.turn(StreamId(stream)).now_or_never();
+        let first = turn(0);
+        assert!(first.is_some() && turn(0).is_none());
+        let others: Vec<_> = (1..100).map_while(turn).collect();
+        assert_eq!(others.len(), SEALS_AT_ONCE - 1);
+        drop((first, others));
+        assert!(turn(0).is_some());
+        assert_eq!(sealing.streams.lock().len(), 1);
+    }
 }

@@ -1,27 +1,21 @@
-//! What a glance at a body tells, with no schema and no parsing. A wrong guess costs time, and nothing else.
+//! How old a body is, by a glance at it. A wrong guess costs time, and nothing else.
 
 use std::borrow::Cow;
 use std::io::Read;
-use std::sync::Arc;
 use std::time::Duration;
 
 use flate2::bufread::GzDecoder;
-use windlass_catalog::{Database, Directory, Shard};
-use windlass_line::{Line, Precision, first_line, next_line, skip_line};
+use windlass_line::Precision;
 
 use super::Sent;
 
-/// So much of a gzipped body is inflated. That holds a line of a thousand fields.
+/// At most so much of a gzipped body is inflated. That holds a line of a thousand fields.
 const INFLATED_BYTES: usize = 24 << 10;
 /// Every body is dated, and one line is enough for that.
 const DATING_BYTES: usize = 2 << 10;
 
 impl<'a> Sent<'a> {
     /// All of its lines, or the first few if it is gzipped.
-    pub(super) fn sample(self) -> Cow<'a, [u8]> {
-        self.lines_within(INFLATED_BYTES)
-    }
-
     fn lines_within(self, inflated_bytes: usize) -> Cow<'a, [u8]> {
         if !self.is_gzipped {
             return self.bytes.into();
@@ -37,7 +31,7 @@ impl<'a> Sent<'a> {
     /// How long before `now` one of its lines was stamped. Zero for a line without a time.
     pub fn age(self, precision: Precision, now: i64) -> Duration {
         let text = Some(self.lines_within(DATING_BYTES)).filter(|it| !it.is_empty());
-        let text = text.unwrap_or_else(|| self.sample());
+        let text = text.unwrap_or_else(|| self.lines_within(INFLATED_BYTES));
         let text = text.trim_ascii_end();
         let digits = text.iter().rev().take_while(|byte| byte.is_ascii_digit()).count();
         let (fields, stamp) = text.split_at(text.len() - digits);
@@ -48,29 +42,6 @@ impl<'a> Sent<'a> {
         let time = stamp.map_or(now, |stamp| stamp.saturating_mul(precision.unit(stamp)));
         Duration::from_nanos(now.saturating_sub(time).max(0) as u64)
     }
-}
-
-/// For each line, the shards that it may be for. `None` for one of a new table.
-pub(super) fn shards_of_lines<'a>(
-    database: &'a Database,
-    directory: &Directory,
-    text: &[u8],
-) -> impl Iterator<Item = Option<&'a [Arc<Shard>]>> {
-    let starts = std::iter::successors(first_line(text), |&start| next_line(text, skip_line(text, start)));
-    starts.map(|start| {
-        let table = directory.get(&Line::table(text, start)?)?;
-        let by_tag = database.order().group_of(table).and_then(|(group, _)| {
-            Some(database.shards_of_value(group, tag_value(&text[start..], &group.tag)?))
-        });
-        Some(by_tag.unwrap_or_else(|| database.shards_of_table(table)))
-    })
-}
-
-/// `None` also if the line's series has an escape.
-fn tag_value<'a>(line: &'a [u8], tag: &str) -> Option<&'a str> {
-    let end = memchr::memchr2(b' ', b'\\', line).filter(|&end| line[end] == b' ')?;
-    let mut tags = line[..end].split(|&byte| byte == b',').skip(1);
-    str::from_utf8(tags.find_map(|pair| pair.strip_prefix(tag.as_bytes())?.strip_prefix(b"="))?).ok()
 }
 
 #[cfg(test)]
@@ -94,12 +65,5 @@ mod tests {
             (format!("m {}f=1 800\n", "g=1,".repeat(DATING_BYTES)).repeat(9), Vec::new());
         GzEncoder::new(wide.as_bytes(), Compression::fast()).read_to_end(&mut zipped).unwrap();
         assert_eq!(age(&zipped, true), 200);
-    }
-
-    #[test]
-    fn a_tag_is_found_only_among_plain_tags() {
-        let site = |line: &'static str| tag_value(line.as_bytes(), "site");
-        assert_eq!(site("m,sites=a,site=b f=1"), Some("b"));
-        assert_eq!(["site=a f=1", "m f=1,site=2", r"m,site=a\ b f=1"].map(site), [None; 3]);
     }
 }

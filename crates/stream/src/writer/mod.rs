@@ -28,7 +28,7 @@ use self::append::{Intake, Stop};
 pub use self::cut::stale_rows;
 use self::feed::Feed;
 use self::inherit::Latest;
-pub use self::text::{Parsed, Parser};
+pub use self::text::{Parsed, Parser, Parsing, Referred};
 pub(crate) use self::watched::WATCH_HELD;
 use crate::history::Holes;
 use crate::slot::landmark;

@@ -1,6 +1,7 @@
 //! Batches that arrive as their client's text, and become rows here.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -12,9 +13,24 @@ use super::Writer;
 use crate::client::pack;
 use crate::message::Append;
 
-/// Makes rows of a text for a database, which its receiver knew as of a sequence. [`Cause::Stale`] leaves that to the receiver.
-pub type Parser =
-    Arc<dyn Fn(DatabaseId, Sequence, Bytes) -> BoxFuture<'static, Result<Parsed, Cause>> + Send + Sync>;
+/// Makes rows of a text.
+pub type Parser = Arc<dyn Fn(Referred) -> BoxFuture<'static, Parsing> + Send + Sync>;
+
+pub struct Referred {
+    pub database: DatabaseId,
+    /// The receiver's catalog.
+    pub seen: Sequence,
+    /// How long the client had waited when this was sent.
+    pub waited: Duration,
+    pub text: Bytes,
+}
+
+pub struct Parsing {
+    /// [`Cause::Stale`] leaves the text to its receiver.
+    pub rows: Result<Parsed, Cause>,
+    /// Goes to the receiver unless the batch is saved.
+    pub remark: Option<Vec<u8>>,
+}
 
 /// All the lines of a text.
 pub struct Parsed {
@@ -32,21 +48,21 @@ impl Writer {
         append: Append<'_>,
         token: Option<TokenHash>,
         text: Bytes,
-    ) -> Option<Verdict> {
+    ) -> Option<(Verdict, Option<Vec<u8>>)> {
         let (judge, verdict) = self.sight(&append)?;
-        let Some(judge) = judge else { return verdict.await.ok() };
-        let parse = async {
+        let Some(judge) = judge else { return Some((verdict.await.ok()?, None)) };
+        let Append { database, stamp: seen, waited, .. } = append;
+        let Parsing { rows, remark } = match self.node.parser.get() {
             // Before any work is spent on it. Only the rows can tell whether they are for a shard that is damaged.
-            if self.is_behind_with(append.database) {
-                return Err(Cause::Overloaded);
-            }
-            self.node.parser.get().ok_or(Cause::Stale)?(append.database, append.stamp, text).await
+            _ if self.is_behind_with(database) => Parsing { rows: Err(Cause::Overloaded), remark: None },
+            Some(parser) => self.env.run(parser(Referred { database, seen, waited, text })).await?,
+            None => Parsing { rows: Err(Cause::Stale), remark: None },
         };
-        let Parsed { stamp, parts, on_saved } = match self.env.run(parse).await? {
+        let Parsed { stamp, parts, on_saved } = match rows {
             Ok(parsed) => parsed,
             Err(cause) => {
                 let _ = judge.send(Verdict::Refused(cause));
-                return verdict.await.ok();
+                return Some((verdict.await.ok()?, remark));
             }
         };
         let parts = pack(&self.node.log.current(), parts.iter().map(|(range, rows)| (*range, rows)));
@@ -55,7 +71,7 @@ impl Writer {
         if verdict == Verdict::Saved {
             on_saved();
         }
-        Some(verdict)
+        Some((verdict, remark.filter(|_| verdict != Verdict::Saved)))
     }
 
     /// A shard that has left this stream may have rows here that its new owner found in a segment, and so never fetches.
