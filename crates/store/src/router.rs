@@ -6,13 +6,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
 
-use crate::command::{ChunkId, Operation, Outcome, Refusal};
+use crate::command::{ChunkId, Operation, Outcome, Query, Refusal};
 use crate::group::Group;
 use crate::layout::{GroupId, Slot};
 use crate::peer::message::{Ask, Reply, Request, ToGroup};
-use crate::peer::{CallError, Disk, Peers, Unfetched, piece_together};
+use crate::peer::{ASK_OTHERS_AFTER, CallError, Disk, Peers, Unfetched, piece_together};
 use crate::replicas::Replicas;
 use crate::snapshot::Snapshots;
 use crate::state::routes::Route;
@@ -31,6 +34,24 @@ pub struct Router {
     pub(crate) root_route: Arc<Route>,
     /// Guesses for the groups that this process has no leader for first hand.
     leaders: Mutex<HashMap<GroupId, Slot>>,
+    /// For those whose leader has kept a request waiting.
+    searches: Mutex<HashMap<GroupId, Search>>,
+}
+
+/// The requests that wait for one group's leader share the questions about it.
+#[derive(Default)]
+struct Search {
+    asked: Option<Instant>,
+    /// The leader that was last found silent and replaced.
+    replaced: watch::Sender<Option<Slot>>,
+}
+
+impl Search {
+    fn take_turn(&mut self) -> bool {
+        let is_due = self.asked.is_none_or(|at| at.elapsed() >= ASK_OTHERS_AFTER);
+        self.asked = is_due.then(Instant::now).or(self.asked);
+        is_due
+    }
 }
 
 impl Router {
@@ -42,6 +63,7 @@ impl Router {
             routes: Mutex::default(),
             root_route: Arc::new(Route { version: 0, groups: vec![GroupId::ROOT] }),
             leaders: Mutex::default(),
+            searches: Mutex::default(),
         }
     }
 
@@ -68,12 +90,14 @@ impl Router {
             }
             let next = replicas.iter().position(|slot| *slot == leader).map_or(0, |at| at + 1);
             match refusal {
+                // Another request has found a better guess meanwhile.
+                _ if self.groups.get(group).is_none() && self.leader(group) != Some(leader) => None,
                 Refusal::NotLeader(Some(hint)) if replicas.contains(&hint) && self.peers.is_up(hint) => {
                     self.leaders.lock().insert(group, hint)
                 }
                 _ => self.leaders.lock().insert(group, replicas[next % replicas.len()]),
             };
-            tokio::time::sleep(pause).await;
+            sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
         }
     }
@@ -99,7 +123,7 @@ impl Router {
         let replaced = async {
             match &replica {
                 Some(group) => group.until_replaced(slot).await,
-                None => std::future::pending().await,
+                None => Box::pin(self.until_replaced(group, slot)).await,
             }
         };
         let reply = tokio::select! {
@@ -115,6 +139,38 @@ impl Router {
             }
             Ok(_) | Err(CallError::NoReply(_)) => Err(Refusal::Unknown),
         }
+    }
+
+    /// As [`Group::until_replaced`], for a process that holds no replica of the group and so hears of no election.
+    async fn until_replaced(&self, group: GroupId, leader: Slot) {
+        sleep(ASK_OTHERS_AFTER).await;
+        let mut replaced = self.searches.lock().entry(group).or_default().replaced.subscribe();
+        let hear = async { while replaced.changed().await.is_ok() && *replaced.borrow() != Some(leader) {} };
+        let ask = async {
+            loop {
+                let is_due = self.searches.lock().entry(group).or_default().take_turn();
+                let pause = sleep(ASK_OTHERS_AFTER);
+                if is_due && let Some(successor) = self.successor_of(group, leader).await {
+                    self.leaders.lock().insert(group, successor);
+                    self.searches.lock().entry(group).or_default().replaced.send_replace(Some(leader));
+                }
+                pause.await;
+            }
+        };
+        tokio::select! { biased; () = hear => {}, () = ask => {} }
+    }
+
+    /// Another replica that serves a read, as only a confirmed leader does, while `leader` says nothing. One that has handed
+    /// over is still there, and answers for itself.
+    async fn successor_of(&self, group: GroupId, leader: Slot) -> Option<Slot> {
+        let read = |slot| async move {
+            let read = Request::Group(group, ToGroup::Execute(Operation::Read(Query::Position)));
+            (slot, timeout(ASK_OTHERS_AFTER, self.peers.call(slot, read)).await.ok().and_then(Result::ok))
+        };
+        let replies = join_all(self.peers.replicas(group).into_iter().map(read)).await;
+        let is_silent = replies.iter().all(|(slot, reply)| *slot != leader || reply.is_none());
+        let successor = replies.iter().find(|(_, reply)| matches!(reply, Some(Reply::Outcome(_))));
+        successor.map(|&(slot, _)| slot).filter(|_| is_silent)
     }
 
     /// Asks one replica, which may be this process's own.
@@ -142,7 +198,7 @@ impl Router {
             if bytes.is_ok() || Instant::now() >= deadline {
                 return bytes;
             }
-            tokio::time::sleep(LONGEST_PAUSE).await;
+            sleep(LONGEST_PAUSE).await;
         }
     }
 

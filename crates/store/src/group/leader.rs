@@ -42,6 +42,10 @@ pub struct Round {
 
 impl Group {
     pub async fn execute(&self, operation: Operation) -> Result<Outcome, Refusal> {
+        // Its sender may hold no replica, and have come here because the leader is silent.
+        if self.silent_leader().is_some() {
+            self.need_leader();
+        }
         match operation {
             _ if self.must_wait_for_map(&operation) => Err(Refusal::NoMajority),
             _ if self.storage.applied.lock().state.gate.hides_key_of(&operation) => Ok(Outcome::Moved),

@@ -17,6 +17,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use windlass_tls::Secrets;
@@ -36,6 +38,9 @@ use crate::tls::Tls;
 
 /// Ends a call to a process that greets us but does not answer. One that falls silent is noticed sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A silent process counts as up for 0.7 s. After this long a request that waits for it turns to the other replicas too.
+pub const ASK_OTHERS_AFTER: Duration = Duration::from_millis(40);
 
 /// Forwarded requests, and fetches of chunks, that are in flight to one process. More wait here: each is a
 /// link, and Raft's own messages must not queue behind a flood of new ones.
@@ -432,15 +437,36 @@ impl Peers {
         replicas.rotate_left(turn);
         replicas.sort_by_key(|slot| !self.is_ready(*slot));
         let former = self.roster.lock().seating.former_holder(group);
-        for slot in replicas.into_iter().chain(former).filter(|slot| *slot != self.me) {
+        let mut others = replicas.into_iter().chain(former).filter(|slot| *slot != self.me);
+        let mut calls = FuturesUnordered::new();
+        // Chunks never change, so whichever answers first will do.
+        loop {
             let fetch = ToGroup::Fetch { chunk, start: range.start as u32, end: range.end as u32 };
-            match self.call(slot, Request::Group(group, fetch)).await {
-                Ok(Reply::Chunk(Some(body))) => return Ok(body.data().clone()),
-                Ok(Reply::Chunk(None)) => {}
-                _ => failure = Unfetched::Unreachable,
+            let next = others.next();
+            calls.extend(next.map(|slot| self.call(slot, Request::Group(group, fetch))));
+            tokio::select! {
+                biased;
+                reply = calls.next() => match reply {
+                    Some(Ok(Reply::Chunk(Some(body)))) => return Ok(body.data().clone()),
+                    Some(Ok(Reply::Chunk(None))) => {}
+                    Some(_) => failure = Unfetched::Unreachable,
+                    None => return Err(failure),
+                },
+                () = self.until_quiet(next) => {}
             }
         }
-        Err(failure)
+    }
+
+    /// Returns once a process has replied to nothing for a while. One that is only busy keeps replying to others.
+    async fn until_quiet(&self, slot: Option<Slot>) {
+        let Some(slot) = slot else { return std::future::pending().await };
+        loop {
+            let began = Instant::now();
+            tokio::time::sleep(ASK_OTHERS_AFTER).await;
+            if self.pools.lock().get(&slot).is_none_or(|pool| pool.heard < Some(began)) {
+                return;
+            }
+        }
     }
 }
 

@@ -16,6 +16,7 @@ mod lookups;
 mod membership;
 mod minio;
 mod moving;
+mod outsiders;
 mod relay;
 mod secrets;
 #[cfg(target_os = "linux")]
