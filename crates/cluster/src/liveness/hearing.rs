@@ -46,7 +46,7 @@ impl Liveness {
 
     /// Returns whether this node could pass calls on to the accused.
     pub(super) async fn hear_appeal(self: &Arc<Self>, accused: &Arc<Member>) -> bool {
-        if !self.reaches(accused, self.head_start(accused)).await {
+        if !self.reaches(accused, self.allowance(accused) / 5).await {
             let (this, id) = (self.clone(), accused.incarnation);
             self.env.spawn(async move {
                 let Ok(mut last) = this.hearing.try_lock() else { return };

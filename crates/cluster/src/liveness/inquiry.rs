@@ -11,13 +11,16 @@ use windlass_base::HashMap;
 use windlass_catalog::{Ailment, Member};
 use windlass_peer::Service;
 
-use super::link::MOST_QUIET;
+use super::link::{MOST_QUIET, SLOWNESS_ALLOWED};
 use super::message::Request;
 use super::{Liveness, Members, address, hearing, panel};
 use crate::probe;
 
 /// TCP sends a lost packet again after 200 ms at the earliest.
 const AS_IF_LOST: Duration = Duration::from_millis(150);
+/// In a busy cluster every answer is late, and a judge examines only a few members a second. So all the members together
+/// report one late answer in this time at most.
+const BETWEEN_REPORTS: Duration = Duration::from_millis(20);
 /// How long calls go through a peer before the link itself is tried again.
 const DETOUR: Duration = Duration::from_secs(5);
 /// How often the judges of different zones probe each other, whether or not there are calls between them.
@@ -46,9 +49,11 @@ impl Liveness {
         }
     }
 
-    /// How long a probe is waited for before others are troubled.
-    pub(super) fn head_start(&self, member: &Member) -> Duration {
-        self.allowance(member) / 5
+    /// How long a probe is waited for before others are troubled: twice as long as a slow member has lately taken. Were it
+    /// less, every node of a busy cluster would appeal about every other, and the judges would have time for nothing else.
+    fn head_start(&self, member: &Member) -> Duration {
+        let slowest = self.link(member).lock().earned() / SLOWNESS_ALLOWED;
+        (slowest * 2).clamp(self.patience() / 5, self.allowance(member))
     }
 
     async fn inquire(self: &Arc<Self>, member: &Arc<Member>) {
@@ -70,7 +75,15 @@ impl Liveness {
                 }
             }
         };
-        let (helper, _) = futures::join!(first_helper, self.reaches(member, self.allowance(member)));
+        // A busy peer answers in turn, and the judge may only have been earlier in its queue.
+        let helper_with_lead = async {
+            let (appealed, helper) = (Instant::now(), first_helper.await?);
+            if !link.lock().has_answered_since(began) {
+                self.reaches(member, appealed.elapsed() * SLOWNESS_ALLOWED).await;
+            }
+            Some(helper)
+        };
+        let (helper, _) = futures::join!(helper_with_lead, self.reaches(member, self.allowance(member)));
         if link.lock().has_answered_since(began) {
             return self.report_if_late(member, began);
         }
@@ -86,7 +99,10 @@ impl Liveness {
     }
 
     fn report_if_late(self: &Arc<Self>, member: &Member, asked: Instant) {
-        if asked.elapsed() >= AS_IF_LOST {
+        let pause = BETWEEN_REPORTS * self.log.current().members().len() as u32;
+        let mut reported = self.reported.lock();
+        if asked.elapsed() >= AS_IF_LOST && reported.is_none_or(|at| at.elapsed() >= pause) {
+            *reported = Some(Instant::now());
             self.report(member);
         }
     }

@@ -14,7 +14,7 @@ pub(crate) const MOST_QUIET: Duration = Duration::from_millis(400);
 /// since the probe is large, and those calls may all be small.
 const WORKING_DISCOUNT: u32 = 8;
 /// A slow answer earns a peer this many times as long, for a while.
-const SLOWNESS_ALLOWED: u32 = 4;
+pub(super) const SLOWNESS_ALLOWED: u32 = 4;
 const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(5);
 /// A probe that hangs is followed by another after this long.
 const PROBE_AGAIN: Duration = Duration::from_millis(400);
@@ -82,9 +82,13 @@ impl Evidence {
     }
 
     /// Whether neither a call of this kind nor a probe has been answered for longer than is usual.
+    ///
+    /// A peer that answers probes and no calls is waiting for something else, as a rule the store. Every node would probe
+    /// it just when it has most to do, so the pauses double for as long as that lasts.
     pub fn is_stalled(&self, service: Service) -> bool {
-        let last = self.replies[service as usize].0.max(self.last_answer);
-        last.is_none_or(|at| at.elapsed() >= self.quiet(service))
+        let (reply, quiet) = (self.replies[service as usize].0, self.quiet(service));
+        let waiting = self.last_answer.zip(reply).map_or(Duration::ZERO, |(answer, reply)| answer - reply);
+        reply.max(self.last_answer).is_none_or(|at| at.elapsed() >= waiting.clamp(quiet, MOST_QUIET))
     }
 
     /// Returns whether a probe should be sent, which it then counts as sent.
@@ -173,5 +177,22 @@ mod tests {
         assert_eq!((link.silence(), link.stall()), (Duration::ZERO, step / WORKING_DISCOUNT));
         link.end_probe(Echo::Answered, step);
         assert_eq!((link.stall(), link.earned()), (Duration::ZERO, step * SLOWNESS_ALLOWED));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_that_answers_only_probes_gets_ever_fewer_until_it_replies_again() {
+        let mut link = Evidence::default();
+        for _ in 0..2 {
+            link.note_reply(Service::Stream, Duration::ZERO);
+            let (began, mut probed) = (Instant::now(), Vec::new());
+            while probed.len() < 6 {
+                advance(Duration::from_millis(10)).await;
+                if link.is_stalled(Service::Stream) && link.begin_probe() {
+                    link.end_probe(Echo::Answered, Duration::ZERO);
+                    probed.push(began.elapsed().as_millis());
+                }
+            }
+            assert_eq!(probed, [50, 100, 200, 400, 800, 1200]);
+        }
     }
 }

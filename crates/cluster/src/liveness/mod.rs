@@ -63,15 +63,28 @@ pub(crate) struct Liveness {
     trying_store: tokio::sync::Mutex<Option<(Instant, bool)>>,
     /// When members have last asked to be sidelined.
     recusals: Mutex<BTreeMap<Incarnation, Instant>>,
+    /// When this node last told the judges of a late answer.
+    reported: Mutex<Option<Instant>>,
 }
 
 impl Liveness {
     /// Runs until `env` is cancelled.
     pub fn start(env: &Env, node: Arc<Membership>, log: Log, streams: Streams, loads: Arc<Mutex<Loads>>) {
-        let (hearing, examining, trying_store, recusals) = Default::default();
+        let (hearing, examining, trying_store, recusals, reported) = Default::default();
         let (env, me) = (env.clone(), log.incarnation());
-        let this =
-            Arc::new(Self { env, node, log, me, streams, loads, hearing, examining, trying_store, recusals });
+        let this = Arc::new(Self {
+            env,
+            node,
+            log,
+            me,
+            streams,
+            loads,
+            hearing,
+            examining,
+            trying_store,
+            recusals,
+            reported,
+        });
         // The network outlives an incarnation.
         let weak = Arc::downgrade(&this);
         let handler = move |request: Bytes| {

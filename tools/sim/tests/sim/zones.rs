@@ -6,11 +6,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 use windlass_catalog::{Ailment, Catalog, Change};
+use windlass_peer::Service;
 use windlass_sim::history::{Place, Table};
-use windlass_sim::world::{Moment, Outage, Step, Tier};
+use windlass_sim::world::{Moment, Outage, Step, Tier, World};
 use windlass_sim::{FIRST_ZONED_SEED, Sim, Trouble, run_seed};
 
-use crate::{SAVED, play};
+use crate::{SAVED, STREAM, play};
 
 const DATABASES: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
 
@@ -209,4 +210,51 @@ fn random_runs_with_zones_keep_every_promise() {
     for seed in (FIRST_ZONED_SEED..).take(24) {
         assert_eq!(run_seed(seed).violations, [""; 0], "seed {seed}");
     }
+}
+
+/// It answers the judges late, and this asker later still.
+#[test]
+fn a_busy_peer_is_no_broken_link() {
+    play(async |sim| {
+        start(&sim, 6).await;
+        let (probe, busy) = (Step::Call(Service::Probe), *sim.writers().first().unwrap());
+        let asker = (3..6).find(|&it| it != busy).unwrap();
+        let (address, detours) = (World::address(busy), sim.count("detours"));
+        let own = [probe, STREAM].map(|step| sim.world.trap(asker, Moment::Before, step, &address));
+        let stall = async {
+            own[0].sprung().await;
+            let others = sim.world.trap(None, Moment::Before, probe, &address);
+            sleep(Duration::from_millis(90)).await;
+            drop(others);
+            sleep(Duration::from_millis(150)).await;
+            drop(own);
+        };
+        futures::join!(use_all(&sim, asker, 2), stall);
+        assert_eq!((sim.count("detours"), sim.count("sidelinings")), (detours, 0));
+    });
+}
+
+#[test]
+fn a_peer_that_is_always_slow_is_soon_no_matter_for_the_judges() {
+    play(async |sim| {
+        start(&sim, 6).await;
+        let busy = *sim.writers().first().unwrap();
+        let (asker, address) = ((3..6).find(|&it| it != busy).unwrap(), World::address(busy));
+        let slowly = async |time| {
+            let steps = [Step::Call(Service::Probe), STREAM];
+            let held = steps.map(|step| sim.world.trap(asker, Moment::Before, step, &address));
+            let release = async {
+                held[0].sprung().await;
+                sleep(Duration::from_millis(70)).await;
+                drop(held);
+            };
+            futures::join!(use_all(&sim, asker, time), release);
+        };
+        slowly(2).await;
+        let appeals = sim.world.trap(asker, Moment::Before, Step::Call(Service::Liveness), "");
+        for time in 3..9 {
+            slowly(time).await;
+        }
+        assert!(futures::FutureExt::now_or_never(appeals.sprung()).is_none());
+    });
 }
