@@ -6,11 +6,11 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use windlass_base::Env;
 use windlass_blob::BackendError::{NotFound, Refused, Throttled, Unavailable};
 use windlass_blob::s3::{S3, S3Args};
-use windlass_blob::{Backend, Bucket, Condition, StoreKind};
+use windlass_blob::{Backend, Bucket, Condition, StoreKind, Version};
 
 const OBJECT: &str = "etag: \"1\"\r\nlast-modified: Wed, 06 Jan 2027 09:00:00 GMT\r\n";
 const PAGE: &str = "<html><body><h1>Down for maintenance</h1></body></html>";
@@ -256,4 +256,30 @@ async fn an_answer_that_names_no_store_counts_only_while_the_store_has_such_a_pr
         }
         assert_eq!(was_believed, is_believed, "{word}");
     }
+}
+
+#[tokio::test]
+async fn only_a_request_that_can_take_effect_once_is_sent_again_while_it_hangs() {
+    let env = Env::system();
+    let hang_once = async |request: &str| {
+        let (stage, url) = Stage::start(&env).await;
+        let front = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let s3 = client(&[&format!("http://{}", front.local_addr().unwrap())]);
+        env.spawn(async move {
+            let _hung = front.accept().await.unwrap();
+            let (mut copy, _) = front.accept().await.unwrap();
+            let mut behind = TcpStream::connect(url.trim_start_matches("http://")).await.unwrap();
+            _ = tokio::io::copy_bidirectional(&mut copy, &mut behind).await;
+        });
+        stage.will(200, OBJECT, &if request == "list" { listing(false, "", &[]) } else { String::new() });
+        match request {
+            "get" => s3.get("k", None).await.is_ok(),
+            "list" => s3.list("a/", None).await.is_ok(),
+            "create" => s3.put("k", "body".into(), Condition::Absent).await.is_ok(),
+            "swap" => s3.put("k", "body".into(), Condition::Holds(Version("\"0\"".into()))).await.is_ok(),
+            _ => s3.put("k", "body".into(), Condition::Always).await.is_ok(),
+        }
+    };
+    let answered = futures::future::join_all(["get", "list", "create", "swap", "put"].map(hang_once)).await;
+    assert_eq!(answered, [true, true, true, true, false]);
 }

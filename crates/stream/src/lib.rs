@@ -26,7 +26,6 @@ mod credit;
 mod ends;
 mod fence;
 mod gaps;
-mod hedge;
 pub mod history;
 mod index;
 mod ledger;

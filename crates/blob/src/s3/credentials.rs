@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use reqwest::Client;
 use tokio::time::{Instant, timeout};
 
+use super::endpoints::client_for_credentials;
 use super::fault::describe;
 use super::{KeyPair, S3Args};
 
@@ -41,7 +42,7 @@ impl HttpConnector for SharedClient {
 }
 
 impl Credentials {
-    pub fn new(args: &S3Args, client: &Client) -> Result<Self, String> {
+    pub fn new(args: &S3Args) -> Result<Self, String> {
         match (&args.access_key, &args.secret_key, args.instance_credentials) {
             (Some(_), Some(_), false) => {
                 let token = args.session_token.clone().filter(|token| !token.is_empty());
@@ -55,7 +56,7 @@ impl Credentials {
                     .with_bucket_name(&args.bucket)
                     .with_region(&args.region)
                     .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-                    .with_http_connector(SharedClient(client.clone()))
+                    .with_http_connector(SharedClient(client_for_credentials(args)?))
                     .build();
                 Ok(Self::from_provider(store.map_err(|error| describe(&error))?.credentials().clone()))
             }

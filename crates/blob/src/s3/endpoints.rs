@@ -2,6 +2,7 @@
 
 use std::future::ready;
 use std::hash::{BuildHasher, RandomState};
+use std::path::Path;
 use std::pin::pin;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -65,7 +66,7 @@ struct Endpoint {
 
 pub struct Endpoints {
     all: Vec<Endpoint>,
-    pub client: Client,
+    client: Client,
     /// For keyed TLS, if we have a secret key and a use for that.
     keyed_client: Option<Client>,
     pub routes: Mutex<Routes>,
@@ -124,17 +125,24 @@ fn keyed_client(args: &S3Args) -> Result<Option<Client>, String> {
     builder().no_proxy().tls_backend_preconfigured(config).build().map(Some).map_err(|error| describe(&error))
 }
 
+/// Whatever `--store-ca` says of the store, this one must reach AWS's own services.
+pub(super) fn client_for_credentials(args: &S3Args) -> Result<Client, String> {
+    let roots = args.ca.as_deref().map(roots_in).transpose()?.unwrap_or_default();
+    builder().tls_certs_merge(roots).build().map_err(|error| describe(&error))
+}
+
+fn roots_in(path: &Path) -> Result<Vec<Certificate>, String> {
+    let pem = std::fs::read(path).map_err(|error| format!("cannot read {}: {error}", path.display()))?;
+    let roots = Certificate::from_pem_bundle(&pem).ok().filter(|roots| !roots.is_empty());
+    roots.ok_or(format!("{} holds no PEM certificate", path.display()))
+}
+
 fn client(args: &S3Args) -> Result<Client, String> {
     let client = builder();
     let is_public = args.instance_credentials || args.endpoints.iter().any(|url| url.starts_with("https:"));
     let client = if is_public { client } else { client.no_proxy() };
     let client = match &args.ca {
-        Some(path) => {
-            let pem =
-                std::fs::read(path).map_err(|error| format!("cannot read {}: {error}", path.display()))?;
-            let roots = Certificate::from_pem_bundle(&pem).ok().filter(|roots| !roots.is_empty());
-            client.tls_certs_only(roots.ok_or(format!("{} holds no PEM certificate", path.display()))?)
-        }
+        Some(path) => client.tls_certs_only(roots_in(path)?),
         None if is_public => client,
         // Loading the system's roots would slow every start for nothing.
         None => client.tls_certs_only([]),

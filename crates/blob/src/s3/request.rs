@@ -4,7 +4,7 @@
 use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use base64::Engine;
@@ -27,7 +27,7 @@ use super::endpoints::{Endpoints, STALL_TIMEOUT};
 use super::fault::{Fault, describe};
 use super::response::Response;
 use super::{CHECKSUM_HEADER, S3Args, STORE_HEADER};
-use crate::{BackendError, Condition};
+use crate::{BackendError, Condition, Hedge};
 
 /// What Signature V4 escapes in a query, and in a path.
 const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -41,6 +41,10 @@ const TRUSTED_LENGTH: u64 = 64 << 20;
 
 /// A proxy may pass on the head of a reply that has broken off, and keep the connection open.
 const FIRST_BYTE_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A request whose answer has not begun is sent again on another connection, as AWS advises, once it has taken this long and
+/// so many times the usual. A write that waits for it then still has most of its time.
+const COPY_AFTER: (Duration, u32) = (Duration::from_secs(1), 4);
 
 pub struct Request<'a> {
     method: Method,
@@ -122,6 +126,14 @@ impl<'a> Request<'a> {
     }
 }
 
+impl Request<'_> {
+    /// A put that has a condition takes effect once, whichever copy is late. The time of a large one is its link's.
+    fn may_be_copied(&self) -> bool {
+        let is_condition = |(name, _): &(&str, _)| *name == IF_MATCH || *name == IF_NONE_MATCH;
+        self.method == Method::GET || self.body.len() <= PIECE_BYTES && self.headers.iter().any(is_condition)
+    }
+}
+
 /// Signs requests for one bucket, and sends them.
 pub struct Sender {
     endpoints: Arc<Endpoints>,
@@ -130,6 +142,7 @@ pub struct Sender {
     choices: Vec<AtomicUsize>,
     bucket: String,
     region: String,
+    hedge: Mutex<Hedge>,
 }
 
 impl Sender {
@@ -150,7 +163,8 @@ impl Sender {
         let choices = (0..endpoints.count()).map(|_| AtomicUsize::new(0)).collect();
         Ok(Self {
             choices,
-            credentials: Credentials::new(args, &endpoints.client)?,
+            credentials: Credentials::new(args)?,
+            hedge: Mutex::new(Hedge::new(COPY_AFTER.0, COPY_AFTER.1)),
             endpoints,
             bucket,
             region,
@@ -177,7 +191,7 @@ impl Sender {
         let moved = Arc::new(Mutex::new(Instant::now()));
         let signed = self.sign(choice, at, origin, request, &moved).await?;
         let exchange = async {
-            let mut response = client.execute(signed).await.map_err(Fault::silence)?;
+            let mut response = self.begin(client, signed, request).await.map_err(Fault::silence)?;
             self.endpoints.hear(at, request.key, response.headers()).await?;
             let mut body =
                 Vec::with_capacity(response.content_length().unwrap_or(0).min(TRUSTED_LENGTH) as usize);
@@ -220,6 +234,27 @@ impl Sender {
             response = exchange => response,
             () = stalled => Err(self.endpoints.silence_of(at)),
         }
+    }
+
+    /// Waits for the head of the answer. Only one copy's body is read, so a large object does not come twice.
+    async fn begin(
+        &self,
+        client: &reqwest::Client,
+        signed: reqwest::Request,
+        request: &Request<'_>,
+    ) -> reqwest::Result<reqwest::Response> {
+        // A silent process of the bundled store is left for another, and much sooner.
+        if self.endpoints.is_bundled() || !request.may_be_copied() {
+            return client.execute(signed).await;
+        }
+        let is_copy = AtomicBool::new(false);
+        let send = || {
+            if is_copy.swap(true, Ordering::Relaxed) {
+                self.endpoints.count_probe();
+            }
+            client.execute(signed.try_clone().expect("its body is in one piece"))
+        };
+        Hedge::run(&self.hedge, send).await
     }
 
     async fn sign(

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 use windlass_base::{Sequence, insist, obeys};
 use windlass_batch::{BatchId, Cause, Packed, Verdict};
-use windlass_blob::Created;
+use windlass_blob::{Created, Hedge};
 use windlass_catalog::{ShardRange, TokenHash};
 
 use super::cut::{Cutter, Slot};
@@ -27,7 +27,6 @@ use super::{Retirement, Writer};
 use crate::config::{
     BILLED_PUTS_PER_SECOND, BILLED_STREAMS, LEAST_BILLED_PUTS_PER_SECOND, MAX_QUEUED, STALLED,
 };
-use crate::hedge::Hedge;
 use crate::ledger::{Awaited, Ledger, Sighting, VerdictSender};
 use crate::message::Append;
 use crate::pace::{Pace, Pacing};

@@ -1,7 +1,7 @@
-//! When to send a slow put a second time.
+//! When to send a slow request a second time.
 //!
-//! Every later write waits for it, and a copy usually gets past whatever holds it up. But if the store is
-//! slow because it is overloaded, copies make that worse. So a put must be slow compared with recent ones,
+//! A copy usually gets past whatever holds it up. But if the store is
+//! slow because it is overloaded, copies make that worse. So a request must be slow compared with recent ones,
 //! and only one in ten may be copied.
 
 use std::time::Duration;
@@ -9,35 +9,35 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-const PUTS_PER_COPY: u32 = 10;
+const REQUESTS_PER_COPY: u32 = 10;
 /// Enough saved up to copy all that is in flight when a store process hangs.
-const MAX_CREDIT: u32 = 8 * PUTS_PER_COPY;
+const MAX_CREDIT: u32 = 8 * REQUESTS_PER_COPY;
 
 pub struct Hedge {
     min_delay: Duration,
     times_usual: u32,
-    /// A moving average of the time that a put takes.
+    /// A moving average of the time that a request takes.
     usual: Duration,
     credit: u32,
 }
 
 impl Hedge {
-    /// A put is copied once it has taken both `min_delay` and this many times the usual.
+    /// A request is copied once it has taken both `min_delay` and this many times the usual.
     pub fn new(min_delay: Duration, times_usual: u32) -> Self {
         Self { min_delay, times_usual, usual: Duration::ZERO, credit: MAX_CREDIT }
     }
 
-    /// Makes a put, and a second if the first is slow. Gives the answer that comes first.
-    pub async fn run<F: Future>(hedge: &Mutex<Self>, put: impl Fn() -> F) -> F::Output {
+    /// Makes a request, and a second if the first is slow. Gives the answer that comes first.
+    pub async fn run<F: Future>(hedge: &Mutex<Self>, request: impl Fn() -> F) -> F::Output {
         let (began, delay) = (Instant::now(), hedge.lock().delay());
         let copy = async {
             sleep(delay).await;
             let allowed = hedge.lock().spend();
-            if allowed { put().await } else { std::future::pending().await }
+            if allowed { request().await } else { std::future::pending().await }
         };
         let answer = tokio::select! {
             biased;
-            answer = put() => answer,
+            answer = request() => answer,
             answer = copy => answer,
         };
         hedge.lock().landed(began.elapsed());
@@ -50,7 +50,7 @@ impl Hedge {
 
     /// Whether a copy may be sent now.
     fn spend(&mut self) -> bool {
-        self.credit.checked_sub(PUTS_PER_COPY).map(|left| self.credit = left).is_some()
+        self.credit.checked_sub(REQUESTS_PER_COPY).map(|left| self.credit = left).is_some()
     }
 
     fn landed(&mut self, took: Duration) {
