@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use windlass_base::{DatabaseId, Level, Sequence, TableId};
+use windlass_base::{DatabaseId, Level, Sequence, TableId, step_aside};
 use windlass_catalog::checkpoint::Root;
 use windlass_catalog::records::TYPES;
 use windlass_catalog::{Catalog, Part, PartState, Scope, TableSchema};
@@ -19,6 +19,9 @@ use crate::{Past, PastError};
 
 /// Another anchor is worth its room once it spares a replay of this many entries.
 const ENTRIES_BETWEEN: u64 = 4096;
+/// A replay leaves the event loop after this many bytes of records, with each entry counted as so many more.
+const BYTES_ON_THE_LOOP: usize = 256 << 10;
+const BYTES_PER_ENTRY: usize = 1 << 10;
 const READS_AT_ONCE: usize = 32;
 /// Whoever asks has a later catalog, so it can read this one.
 const KNOWN: Level = TYPES[TYPES.len() - 1].id.level();
@@ -81,9 +84,14 @@ impl Past<'_> {
     ) -> Result<Arc<Catalog>, PastError> {
         let window = READS_AT_ONCE.min(to.0.saturating_sub(catalog.sequence().0).max(1) as usize);
         let mut entries = pin!(read_entries(self.bucket, catalog.sequence().next(), window));
+        let (mut bytes, mut aside) = (0, None);
         while catalog.sequence() < to {
             let key = || entry_key(catalog.sequence().next());
             let entry = entries.try_next().await?.ok_or_else(|| PastError::missing(&key()))?;
+            bytes += BYTES_PER_ENTRY + entry.records.len();
+            if bytes > BYTES_ON_THE_LOOP && aside.is_none() {
+                aside = Some(step_aside().await);
+            }
             let next = catalog.apply_and_list(&entry, KNOWN, |part, place| each(part, &entry.records[place]));
             catalog = Arc::new(next.map_err(|why| PastError::lost(&key(), why))?);
         }

@@ -547,3 +547,24 @@ async fn a_database_takes_100_000_final_deletes_within_a_window_and_more_after_i
     pass(2 * WINDOW).await;
     cluster.erase_device(table, 3).await;
 }
+
+/// As after the restore of a backup. Each coordinator would otherwise replay all of the log, until the horizon passes an anchor.
+#[tokio::test(start_paused = true)]
+async fn a_past_that_begins_after_a_long_log_has_an_anchor_before_its_horizon() {
+    let (cluster, _nodes, _) = scene(config()).await;
+    for number in 0..4400 {
+        cluster.add_table(&format!("db{}", number % 8), &format!("t{number}")).await;
+    }
+    pass(10).await;
+    for key in cluster.keys("past/").await {
+        cluster.store.delete(&key).await.unwrap();
+    }
+    // The past begins only now.
+    assert!(cluster.try_restore("db", cluster.env.wall_nanos() - SECOND, "copy").await.is_err());
+    let horizon = cluster.client.log.current().horizon().unwrap().sequence;
+    let anchors = cluster.keys("past/catalog/root/").await;
+    assert!(
+        anchors.first().is_some_and(|it| *it < format!("past/catalog/root/{:020}", horizon.0)),
+        "{anchors:?}"
+    );
+}
