@@ -61,6 +61,12 @@ impl SeriesKey {
         })
     }
 
+    /// The same, for a caller that need not know that the values are UTF-8.
+    #[inline]
+    pub fn raw_tags(mut key: &[u8]) -> impl Iterator<Item = (ColumnId, &[u8])> {
+        std::iter::from_fn(move || take_tag(&mut key))
+    }
+
     /// The value of one tag.
     pub fn tag(mut key: &[u8], column: ColumnId) -> Option<&str> {
         let (_, value) = std::iter::from_fn(|| take_tag(&mut key)).find(|tag| tag.0 == column)?;

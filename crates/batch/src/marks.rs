@@ -38,9 +38,10 @@ pub struct Marks {
 
 #[derive(Default)]
 struct Part {
-    /// Probed linearly. At most five in eight are taken.
+    /// Probed linearly.
     places: Box<[[u32; 2]]>,
-    taken: u32,
+    /// How many more of them may be taken. It is negative in the fuller half of a split that was uneven.
+    room: i32,
     /// How many first bits its marks share.
     depth: u32,
 }
@@ -52,8 +53,17 @@ fn share(hash: u32, count: usize) -> usize {
 }
 
 impl Part {
-    fn new(places: usize, depth: u32) -> Self {
-        Self { places: vec![[0; 2]; places].into(), taken: 0, depth }
+    /// For the marks that begin as `mark` does.
+    fn new(places: usize, depth: u32, mark: u32) -> Self {
+        // Parts fill at the same pace, and one large batch would split them all. So each is full at another share of its
+        // places, from two fifths to four, which spreads the splits evenly over the time in which the table doubles.
+        let fifth = places / 5;
+        let limit = if depth == 0 { places * 5 / 8 } else { 2 * fifth + share(mark, 2 * fifth) };
+        // Zeroes that are written, and not only asked for. A fresh page that is read first takes a second fault when it is
+        // written, and that one interrupts every core that runs the process.
+        let mut free = Vec::with_capacity(places);
+        std::hint::black_box(&mut free).resize(places, [0; 2]);
+        Self { places: free.into(), room: limit as i32, depth }
     }
 
     #[inline(always)]
@@ -63,7 +73,7 @@ impl Part {
 
     #[inline(always)]
     fn is_full(&self) -> bool {
-        self.taken as usize * 8 >= self.places.len() * 5
+        self.room <= 0
     }
 
     /// The place of a number that has `mark` and passes `test`, or else the free one that ends the search.
@@ -85,7 +95,7 @@ impl Part {
 
     fn put(&mut self, entry: [u32; 2]) {
         let (Ok(at) | Err(at)) = self.probe(Mark(entry[0]), |_| false);
-        (self.places[at], self.taken) = (entry, self.taken + 1);
+        (self.places[at], self.room) = (entry, self.room - 1);
     }
 }
 
@@ -125,7 +135,7 @@ impl Marks {
         match part.probe(mark, test) {
             Ok(at) => Some(&mut part.places[at][1]),
             Err(at) => {
-                (part.places[at], part.taken, self.taken) = ([mark.0, new], part.taken + 1, self.taken + 1);
+                (part.places[at], part.room, self.taken) = ([mark.0, new], part.room - 1, self.taken + 1);
                 None
             }
         }
@@ -138,13 +148,14 @@ impl Marks {
         let full = std::mem::take(&mut self.parts[position]);
         let (places, depth) = (full.places.len(), full.depth);
         if places < PART_PLACES || depth == MAX_DEPTH {
-            let mut doubled = Part::new(LEAST_PLACES.max(2 * places), depth);
+            let mut doubled = Part::new(LEAST_PLACES.max(2 * places), depth, mark.0);
             full.entries().for_each(|entry| doubled.put(entry));
             self.places += doubled.places.len() - places;
             self.parts[position] = doubled;
             return;
         }
-        let mut halves = [(); 2].map(|()| Part::new(places, depth + 1));
+        let prefix = mark.0 & !(u32::MAX >> depth);
+        let mut halves = [0, 1].map(|bit| Part::new(places, depth + 1, prefix | bit << (31 - depth)));
         full.entries().for_each(|entry| halves[share(entry[0] << depth, 2)].put(entry));
         if self.directory.len() == 1 << depth {
             self.directory = self.directory.iter().flat_map(|&position| [position; 2]).collect();
@@ -165,8 +176,8 @@ impl Marks {
     /// Keeps the memory.
     pub fn clear(&mut self) {
         for part in &mut self.parts {
+            part.room += part.entries().count() as i32;
             part.places.fill([0; 2]);
-            part.taken = 0;
         }
         self.taken = 0;
     }
@@ -204,6 +215,17 @@ mod tests {
         assert!(marks.parts.len() >= 64 && marks.parts.iter().all(|part| part.places.len() == PART_PLACES));
         marks.clear();
         assert!((0..500_000).all(|number| marks.find(hashed(number), |_| true).is_none()));
+    }
+
+    #[test]
+    fn a_batch_splits_few_parts() {
+        let mut marks = filled(400_000, hashed);
+        for batch in 40..100 {
+            let before = marks.parts.len();
+            (batch * 10_000..(batch + 1) * 10_000)
+                .for_each(|it| _ = marks.find_or_add(hashed(it), |_| false, it));
+            assert!(marks.parts.len() - before <= 8, "{before} parts became {}", marks.parts.len());
+        }
     }
 
     #[test]

@@ -110,10 +110,11 @@ impl Flush {
     }
 }
 
-impl Drop for Flush {
+/// A flush ends halfway, and on the event loop, when its shard moves.
+impl Drop for Lane {
     fn drop(&mut self) {
-        if let Some(unfinished) = self.state.take().filter(|state| !state.done) {
-            drop_aside(unfinished);
+        if !self.series.is_empty() {
+            drop_aside(std::mem::take(&mut self.series));
         }
     }
 }
@@ -258,8 +259,16 @@ impl Lane {
                 pieces.push(Piece { time, weight, place });
             });
         }
-        pieces.sort_unstable_by_key(|piece| piece.time.min);
-        rewriter.rewrite((table, key), pieces, |place| blocks[place]).expect("blocks need no parsing");
+        // Most series of a large fleet have one row here, which needs no merging and no turning into columns.
+        if let ([block], [_]) = (&blocks[..], &pieces[..])
+            && let Some(values) = block.lone_row().filter(|_| erasures.dropped_columns.is_empty())
+        {
+            rewriter.writers[1].write_lone((table, key), block.time.min, values);
+            pieces.clear();
+        } else {
+            pieces.sort_unstable_by_key(|piece| piece.time.min);
+            rewriter.rewrite((table, key), pieces, |place| blocks[place]).expect("blocks need no parsing");
+        }
         drop(blocks);
         series.truncate(rest.len());
     }

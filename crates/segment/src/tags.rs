@@ -12,13 +12,13 @@ use windlass_scan::{Comparison, Datum, Literal, Predicate, Test};
 const SHORT_LIST: usize = 3;
 
 /// Frozen, since guides store it.
-fn pair_hash(column: ColumnId, value: &str) -> u32 {
-    xxhash_rust::xxh3::xxh3_64_with_seed(value.as_bytes(), column.0.into()) as u32
+fn pair_hash(column: ColumnId, value: impl AsRef<[u8]>) -> u32 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(value.as_ref(), column.0.into()) as u32
 }
 
 /// What a series is indexed under.
 pub fn pair_hashes(key: &[u8]) -> impl Iterator<Item = u32> {
-    SeriesKey::tags(key).map(|(column, value)| pair_hash(column, value))
+    SeriesKey::raw_tags(key).map(|(column, value)| pair_hash(column, value))
 }
 
 /// The value of a tag in a series.

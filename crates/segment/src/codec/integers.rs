@@ -51,8 +51,7 @@ impl Encoder {
         let (first, steps) = (values[0] as i64, &mut self.steps[..values.len() - 1]);
         let (mut values, mut found) = (values, survey(values, steps));
         if found.step_bits == 0 {
-            out.put_u8(0);
-            return out.put_signed(first);
+            return put_constant(first as u64, out);
         }
         let factor = factor::common(steps, found.step_bits);
         if factor != 1 {
@@ -80,6 +79,13 @@ impl Encoder {
             }
         }
     }
+}
+
+/// Appends any number of values that are all the same.
+#[inline]
+pub fn put_constant(value: u64, out: &mut Vec<u8>) {
+    out.put_u8(0);
+    out.put_signed(value as i64);
 }
 
 /// Also fills `steps`.

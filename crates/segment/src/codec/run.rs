@@ -12,6 +12,7 @@
 use std::ops::Range;
 
 use windlass_base::{ColumnKind, DecodeError, Reader, Writer};
+use windlass_batch::Value;
 
 use super::decimal::{self, Decimals};
 
@@ -88,6 +89,24 @@ impl Encoder {
             out[header] |= STATISTICS;
         }
         out.put_raw(&self.body);
+    }
+
+    /// What [`Self::encode`] appends for a chunk of one row, in a fraction of its time. The value is no string.
+    #[inline]
+    pub fn encode_lone(&mut self, value: Value<'_>, out: &mut Vec<u8>) {
+        let (scale, word) = match value {
+            Value::Decimal { mantissa, scale } => (scale, i64::from(mantissa) as u64),
+            Value::Float(float) => match self.decimals.convert(&[float.to_bits()]) {
+                Some(scale) => (scale, self.decimals.mantissas[0]),
+                None => (UNSCALED, float.to_bits()),
+            },
+            Value::Integer(integer) => (UNSCALED, integer as u64),
+            Value::Unsigned(unsigned) => (UNSCALED, unsigned),
+            Value::Boolean(boolean) => (UNSCALED, boolean.into()),
+            Value::String(_) => unreachable!("a string adds to its chunk's weight"),
+        };
+        out.put_u8(scale);
+        integers::put_constant(word, out);
     }
 
     fn put_presence(&mut self, present: &[u32], rows: &Range<u32>) -> u8 {

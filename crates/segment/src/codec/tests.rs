@@ -70,3 +70,27 @@ fn regular_signals_are_nearly_free() {
     assert!(size(|row| if row < 77 { 0.3 } else { 912.4 }) <= 10);
     assert!(size(|row| if row == 77 { -0.0 } else { 0.1 }) <= 14);
 }
+
+#[test]
+fn a_lone_value_has_the_bytes_that_any_run_of_it_has() {
+    use windlass_batch::Value;
+    let floats = [0.0, -0.0, 1.5, -123.456_789_012, std::f64::consts::PI, 1e300, 5e-324, 123_456_789_012.25];
+    let decimals = [(0, 0), (-7, 3), (134_000_000, 7)];
+    let cases = (floats.map(|it| (Value::Float(it), it.to_bits(), None)).into_iter())
+        .chain(
+            decimals
+                .map(|(mantissa, scale)| (Value::Decimal { mantissa, scale }, mantissa as u64, Some(scale))),
+        )
+        .chain([0, -1, i64::MIN, i64::MAX].map(|it| (Value::Integer(it), it as u64, None)))
+        .chain([0, u64::MAX].map(|it| (Value::Unsigned(it), it, None)))
+        .chain([false, true].map(|it| (Value::Boolean(it), it.into(), None)));
+    let mut encoder = super::run::Encoder::default();
+    for (value, word, scale) in cases {
+        let (mut cells, mut lone, mut usual) =
+            (crate::cells::Cells::new(value.kind()), Vec::new(), Vec::new());
+        (cells.rows, cells.words, cells.scale) = (vec![0], vec![word], scale);
+        encoder.encode_lone(value, &mut lone);
+        encoder.encode(&cells, 0..1, 0..1, &mut usual);
+        assert_eq!(lone, usual, "{value:?}");
+    }
+}

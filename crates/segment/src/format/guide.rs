@@ -70,7 +70,7 @@ impl GuideWriter {
         let start = guide.0.range().start;
         (0..guide.0.len()).map(|page| guide.0.get(page)).try_for_each(|page| {
             let page = &bytes[(page.start - start) as usize..(page.end - start) as usize];
-            for_each_entry(page, guide.1, |hashes, _| self.add(*hashes.start(), place))
+            for_each_entry(page, guide.1, 0..=u32::MAX, |hashes, _| self.add(*hashes.start(), place))
         })
     }
 
@@ -178,7 +178,9 @@ impl Lookup {
     pub fn places(&self, pages: &[impl AsRef<[u8]>]) -> Result<Vec<u32>, DecodeError> {
         let (mut found, mut wanted) = (Vec::new(), &self.wanted[..]);
         for page in pages {
-            for_each_entry(page.as_ref(), self.is_packed, |hashes, place| {
+            let sought =
+                wanted.first().map_or(u32::MAX, |it| it.0)..=wanted.last().map_or(u32::MAX, |it| it.0);
+            for_each_entry(page.as_ref(), self.is_packed, sought, |hashes, place| {
                 while wanted.first().is_some_and(|next| next.0 < *hashes.start()) {
                     wanted = &wanted[1..];
                 }
@@ -192,20 +194,27 @@ impl Lookup {
     }
 }
 
-/// Calls `visit` with the hashes that each entry may stand for, and its place.
+/// Calls `visit` with the hashes that each entry may stand for, and its place. It may pass over those with none that is `sought`.
 fn for_each_entry(
     page: &[u8],
     is_packed: bool,
+    sought: RangeInclusive<u32>,
     mut visit: impl FnMut(RangeInclusive<u32>, u32),
 ) -> Result<(), DecodeError> {
     const DISORDERED: DecodeError = DecodeError("a guide's hashes are out of order");
     let (mut reader, mut hash) = (Reader::new(verified(page)?), 0u32);
     if is_packed && let count @ 1..=MAX_PACKED_ENTRIES = reader.varint()? {
         let (shift, mut numbers) = (u32::from(reader.u8()?) % u32::BITS, Vec::new());
-        (0..2).try_for_each(|_| integers::decode(&mut reader, count, &mut numbers))?;
-        let (hashes, places) = numbers.split_at(count);
-        hashes.is_sorted().then_some(()).ok_or(DISORDERED)?;
-        for (&hash, &place) in hashes.iter().zip(places) {
+        integers::decode(&mut reader, count, &mut numbers)?;
+        numbers.is_sorted().then_some(()).ok_or(DISORDERED)?;
+        let start = numbers.partition_point(|&hash| hash < u64::from(sought.start() >> shift));
+        let end = start + numbers[start..].partition_point(|&hash| hash <= u64::from(sought.end() >> shift));
+        // A device is in few of the sets that are asked.
+        if start == end {
+            return Ok(());
+        }
+        integers::decode(&mut reader, count, &mut numbers)?;
+        for (&hash, &place) in numbers[start..end].iter().zip(&numbers[count + start..]) {
             let least = (hash as u32) << shift;
             visit(least..=least | !(u32::MAX << shift), place as u32);
         }

@@ -35,8 +35,8 @@ pub fn encode(list: &TableIndex) -> Option<Vec<u8>> {
     }
     let mut tags = BTreeMap::<ColumnId, Vec<Option<&[u8]>>>::new();
     for (series, key) in keys().enumerate() {
-        for (tag, value) in SeriesKey::tags(key) {
-            tags.entry(tag).or_insert_with(|| vec![None; count])[series] = Some(value.as_bytes());
+        for (tag, value) in SeriesKey::raw_tags(key) {
+            tags.entry(tag).or_insert_with(|| vec![None; count])[series] = Some(value);
         }
         if tags.len() > MAX_TAGS {
             return None;

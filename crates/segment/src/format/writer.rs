@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use windlass_base::{ClusterId, ColumnId, ColumnKind, Sequence, TableId};
-use windlass_batch::Places;
+use windlass_batch::{Places, Value};
 use windlass_scan::TimeRange;
 
 use super::chunking::for_each_chunk;
@@ -116,6 +116,28 @@ impl SegmentWriter {
                 }
             }
         });
+    }
+
+    /// Writes a chunk of one row, which has no string.
+    #[inline]
+    pub fn write_lone<'a>(
+        &mut self,
+        (table, key): (TableId, &[u8]),
+        time: i64,
+        values: impl Iterator<Item = (ColumnId, Value<'a>)>,
+    ) {
+        self.start_chunk(
+            table,
+            key,
+            Chunk { time: TimeRange::at(time), weight: 1, rows: 1, irregular: false },
+        );
+        self.totals = None;
+        for (column, value) in values {
+            self.run.clear();
+            self.runs.encode_lone(value, &mut self.run);
+            self.points += 1;
+            self.table.put_run(column, value.kind(), &self.run);
+        }
     }
 
     /// The run of the values that `cells` has in `rows`, if it has any, and how many they are.

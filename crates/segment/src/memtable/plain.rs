@@ -9,7 +9,7 @@
 use std::ops::Range;
 
 use windlass_base::{ColumnId, ColumnKind};
-use windlass_batch::{Cell, Row, run_columns};
+use windlass_batch::{Cell, Row, Value, run_columns};
 
 use crate::cells::Cells;
 use crate::cpu::short;
@@ -133,6 +133,17 @@ impl<'a> Plain<'a> {
         self.shape.ids().enumerate().filter_map(move |(position, id)| {
             Some((position, ColumnId(id), (0..rows).rev().find_map(|row| self.cell(row, position).kind())?))
         })
+    }
+
+    /// The values of the first row, unless one is a string.
+    #[inline]
+    pub fn first_numbers(self) -> Option<impl Iterator<Item = (ColumnId, Value<'a>)>> {
+        let cells =
+            self.shape.ids().enumerate().map(move |(position, id)| (ColumnId(id), self.cell(0, position)));
+        let tail = &self.bytes[self.shape.tail_start()..];
+        let has_string =
+            self.tail_bytes() > 0 && cells.clone().any(|it| it.1.kind() == Some(ColumnKind::String));
+        (!has_string).then(|| cells.filter_map(move |(column, cell)| Some((column, cell.decode(tail)?))))
     }
 
     /// Appends the values in the `wanted` rows, which are not none, of the column at `position`.

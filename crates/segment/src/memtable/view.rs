@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use windlass_base::{ColumnId, ColumnKind, DecodeError, Epoch};
+use windlass_batch::Value;
 use windlass_scan::TimeRange;
 
 use super::Snapshot;
@@ -64,6 +65,15 @@ impl<'a> BlockView<'a> {
             Body::Stepped(block) => block.time_at(row),
             Body::Plain(plain, _) => plain.time_at(row),
         })
+    }
+
+    /// Its values, if it is one plain row without a string.
+    #[inline]
+    pub fn lone_row(&self) -> Option<impl Iterator<Item = (ColumnId, Value<'a>)> + use<'a>> {
+        match self.body {
+            Body::Plain(plain, _) if self.rows == 1 => plain.first_numbers(),
+            _ => None,
+        }
     }
 
     /// The size of its strings, or more.
