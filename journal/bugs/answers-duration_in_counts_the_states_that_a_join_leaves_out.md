@@ -13,6 +13,6 @@ field an outer one. The test becomes part of the state, and the `FILTER` of othe
 
 **Cost.** `state <> 'Bad'` no longer bridges: `nullif(state, 'Bad')` does. A device whose points are all left out gets a row with 0. Other aggregates beside such a call are filtered at the node that was asked.
 
-**What remains.** A join on several keys, one in a subquery, one whose register is a key of the groups, and a condition on the register's other columns still bridge.
+**What remained.** [Other joins](answers-duration_in_counts_what_other_joins_leave_out.md).
 
 **Tests.** The script, and `a_point_that_a_condition_leaves_out_ends_a_state` in `crates/sql/tests/sql/historian.rs`.

@@ -138,17 +138,17 @@ impl Checks {
     }
 }
 
-/// A condition that passes every row, and fails the query at one for which its only operand is false.
-fn all_true(name: &str, operand: Vec<Expr>, refuse: fn() -> Result<ArrayRef>) -> Expr {
+/// A condition that fails the query at a row for which its first operand is false. Its value is that of the last.
+pub(super) fn all_true(name: &str, operand: Vec<Expr>, refuse: fn() -> Result<ArrayRef>) -> Expr {
     let run = move |found: &[ArrayRef], _: &DataType| match found[0].as_boolean().false_count() {
-        0 => Ok(found[0].clone()),
+        0 => Ok(found[found.len() - 1].clone()),
         _ => refuse(),
     };
     kernel(name, DataType::Boolean, run, operand)
 }
 
 /// `join` with only keys, if its condition does nothing but equate values of its two sides.
-pub(super) fn by_keys(join: &Join) -> Option<Join> {
+fn by_keys(join: &Join) -> Option<Join> {
     let key = |term: &Expr| {
         let Expr::BinaryExpr(equal) = term else { return None };
         let mut orders = [(&equal.left, &equal.right), (&equal.right, &equal.left)].into_iter();

@@ -23,6 +23,7 @@ mod call;
 mod covered;
 mod grid;
 mod hidden;
+mod kept;
 mod node;
 mod picks;
 mod piece;

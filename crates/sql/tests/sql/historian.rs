@@ -455,11 +455,60 @@ async fn a_point_that_a_condition_leaves_out_ends_a_state() {
             "m JOIN (VALUES ('run', 1), ('x', 2)) r (state, n) USING (state) WHERE",
             "90.0",
         ),
+        (
+            "duration_in(n, 1), duration_in(state, 'run'), count(*)",
+            "m JOIN (VALUES ('a', 'run', 1), ('a', 'x', 2), ('b', 'stop', 1)) r (id, state, n) USING (id, state) WHERE",
+            "90.0,90.0,1",
+        ),
+        (
+            "duration_in(n, 1)",
+            "(SELECT id, time, n FROM (VALUES ('run', 1), ('x', 2)) r (s, n), m WHERE s = state) AS v WHERE",
+            "90.0",
+        ),
+        (
+            "duration_in(state, 'run')",
+            "m JOIN (VALUES ('run', 1), ('run', 0), ('stop', 0), ('x', 2)) r (s, n) ON s = state WHERE n > 0 AND",
+            "90.0",
+        ),
+        (
+            "duration_in(state, 'run')",
+            "m LEFT JOIN (VALUES ('run', 1), ('x', 2)) r (s, n) ON s = state WHERE n IS NOT NULL AND",
+            "90.0",
+        ),
+        (
+            "duration_in(k, 5)",
+            "m JOIN (VALUES ('run', 1), ('stop', 2)) r (s, n) ON s = state JOIN (VALUES (1, 5), (3, 6)) q (o, k) ON o = n WHERE",
+            "90.0",
+        ),
+        (
+            "duration_in(state, 'run')",
+            "(SELECT id, time, state FROM m WHERE id = 'b' UNION ALL \
+             SELECT id, time, s FROM m JOIN (VALUES ('run'), ('x')) r (s) ON s = state WHERE id = 'a') WHERE",
+            "90.0",
+        ),
+        (
+            "duration_in(state, 'run')",
+            "m JOIN (VALUES ('a', 'stop'), ('b', 'run')) r (id, other) USING (id) WHERE state <> other AND",
+            "90.0",
+        ),
+        (
+            "duration_in(state, 'run')",
+            "(SELECT *, lag(state) OVER (PARTITION BY id ORDER BY time) AS p FROM m WHERE state <> 'x') \
+             WHERE state IS DISTINCT FROM p AND",
+            "90.0",
+        ),
         ("duration_in(kwh < 200, true)", "m WHERE kwh <> 100 AND", "40.0"),
         ("duration_in(nullif(state, 'stop'), 'run')", "m WHERE", "240.0"),
     ] {
         let sql = format!("SELECT {calls} FROM {source} {RANGE} AND id = 'a'");
         assert_eq!(rows(&database, &sql).await, [expected], "{sql}");
+    }
+    for source in [
+        "(SELECT *, count(*) OVER (PARTITION BY id) FROM m WHERE state <> 'stop')",
+        "m LEFT SEMI JOIN (VALUES ('run'), ('x')) r (s) ON state = s",
+    ] {
+        let sql = format!("SELECT duration_in(state, 'run') FROM {source} WHERE {RANGE} AND id = 'a'");
+        assert!(database.refusal(&sql).await.contains("the points at which the value changes"), "{sql}");
     }
 }
 
