@@ -55,7 +55,7 @@ use windlass_catalog::StoredView;
 use self::resolve::{Resolver, Rollups};
 use crate::functions::{self, Buckets};
 use crate::home::Home;
-use crate::parse::{Misread, Parsed, read_only, read_otherwise};
+use crate::parse::{Misread, Parsed, read_only, read_otherwise, with_series_named};
 use crate::push::Constants;
 use crate::session::Session;
 use crate::table::{CATALOG, SCHEMA};
@@ -125,7 +125,8 @@ pub(crate) async fn plan_and(
     match resolved.plan(parsed, &home, session).await.and_then(complete) {
         Err(refusal @ Error::Invalid(_)) => {
             let plan = |statement: &Statement| complete(first_plan(statement, &resolved.names)?);
-            read_otherwise(&parsed.statement, plan)?.ok_or(refusal)
+            let named = || plan(&with_series_named(&parsed.statement)?).ok();
+            read_otherwise(&parsed.statement, plan)?.or_else(named).ok_or(refusal)
         }
         planned => planned,
     }

@@ -191,6 +191,7 @@ fn coerce(
             .transform_data(unsigned::in_subqueries)?
             .transform_data(sets::count_copies)?
             .transform_data(subqueries::first_row_as_join)?
+            .transform_data(subqueries::first_row_of_lateral)?
             .transform_data(windows::computed_default)
     })?;
     crate::general::deep::analyse(numbers::settle(plan.data, constants)?, state)

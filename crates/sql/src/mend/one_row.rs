@@ -152,7 +152,7 @@ fn reads(expr: &Expr, side: &DFSchema) -> bool {
     expr.exists(is_of_side).unwrap_or(true)
 }
 
-fn is_lateral(side: &LogicalPlan) -> bool {
+pub(super) fn is_lateral(side: &LogicalPlan) -> bool {
     let is_subquery = |plan: &LogicalPlan| matches!(plan, LogicalPlan::Subquery(_));
     is_subquery(side) || matches!(side, LogicalPlan::SubqueryAlias(it) if is_subquery(&it.input))
 }

@@ -1,5 +1,5 @@
 //! `(SELECT v FROM t WHERE t.id = outer.id AND t.time <= outer.time ORDER BY t.time DESC LIMIT 1)`, which
-//! DataFusion cannot run, as a join.
+//! DataFusion cannot run, as a join. It may be a value, or the `LATERAL` side of a join.
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, JoinType, Result};
@@ -7,9 +7,10 @@ use datafusion::logical_expr::expr_rewriter::{NamePreserver, strip_outer_referen
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     BinaryExpr, Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, Projection, SkipType, SortExpr,
-    binary_expr,
+    binary_expr, when,
 };
 
+use super::one_row::is_lateral;
 use super::sets::columns_of;
 use crate::general::lower;
 
@@ -20,7 +21,9 @@ pub(super) fn first_row_as_join(node: LogicalPlan) -> Result<Transformed<Logical
     let mut lookups = Vec::new();
     node.apply_expressions(|expr| {
         expr.apply(|expr| {
-            lookups.extend(Lookup::of(expr).map(|lookup| (expr.clone(), lookup)));
+            if let Expr::ScalarSubquery(inner) = expr {
+                lookups.extend(Lookup::of(&inner.subquery).map(|lookup| (expr.clone(), lookup)));
+            }
             Ok(TreeNodeRecursion::Continue)
         })
     })?;
@@ -32,7 +35,7 @@ pub(super) fn first_row_as_join(node: LogicalPlan) -> Result<Transformed<Logical
     for (subquery, lookup) in lookups {
         let prefix = format!("__lookup_{}", input.schema().fields().len());
         input = lookup.join(input, &prefix)?;
-        values.push((subquery, column(&prefix, "value")));
+        values.push((subquery, column(&prefix, "value0")));
     }
     let replace = |expr: Expr| match values.iter().find(|(subquery, _)| *subquery == expr) {
         Some((_, value)) => Ok(Transformed::yes(value.clone())),
@@ -51,6 +54,42 @@ pub(super) fn first_row_as_join(node: LogicalPlan) -> Result<Transformed<Logical
     LogicalPlanBuilder::new(node).project(outputs)?.build().map(Transformed::yes)
 }
 
+pub(super) fn first_row_of_lateral(node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Join(join) = &node else { return Ok(Transformed::no(node)) };
+    let applies = matches!(join.join_type, JoinType::Inner | JoinType::Left)
+        && join.on.is_empty()
+        && is_lateral(&join.right)
+        && !join.filter.as_ref().is_some_and(Expr::is_volatile);
+    let names_left = |lookup: &Lookup| {
+        let outer = lookup.equal.iter().map(|it| &it.0).chain(lookup.bound.iter().map(|it| &it.0));
+        outer.flat_map(Expr::column_refs).all(|it| join.left.schema().has_column(it))
+    };
+    let Some(lookup) = applies.then(|| Lookup::of(&join.right)).flatten().filter(names_left) else {
+        return Ok(Transformed::no(node));
+    };
+    let prefix = format!("__lookup_{}", join.left.schema().fields().len());
+    let is_found = column(&prefix, if lookup.bound.is_some() { "at" } else { "0" }).is_not_null();
+    let shown = |keep: Option<&Expr>| {
+        let values = join.right.schema().iter().enumerate().map(|(index, (table, field))| {
+            let value = column(&prefix, &format!("value{index}"));
+            let value = keep.map_or(Ok(value.clone()), |keep| when(keep.clone(), value).end())?;
+            Ok(value.alias_qualified(table.cloned(), field.name()))
+        });
+        columns_of(&join.left).into_iter().map(Ok).chain(values).collect::<Result<Vec<_>>>()
+    };
+    let of_lookup = |part: Expr| {
+        let index = part.try_as_col().and_then(|it| join.right.schema().maybe_index_of_column(it));
+        Ok(index.map_or(Transformed::no(part), |at| Transformed::yes(column(&prefix, &format!("value{at}")))))
+    };
+    let on = join.filter.clone().map(|on| on.transform_up(of_lookup)).transpose()?.map(|on| on.data);
+    let rows = LogicalPlanBuilder::new(lookup.join(LogicalPlan::clone(&join.left), &prefix)?);
+    let rows = match join.join_type {
+        JoinType::Inner => rows.filter(on.into_iter().fold(is_found, Expr::and))?.project(shown(None)?)?,
+        _ => rows.project(shown(on.as_ref())?)?,
+    };
+    rows.build().map(Transformed::yes)
+}
+
 fn column(prefix: &str, name: &str) -> Expr {
     Expr::Column(Column::new_unqualified(format!("{prefix}_{name}")))
 }
@@ -58,7 +97,7 @@ fn column(prefix: &str, name: &str) -> Expr {
 /// The first of the `rows` that match a row of the outer query.
 struct Lookup {
     rows: LogicalPlan,
-    value: Expr,
+    values: Vec<Expr>,
     order: Vec<SortExpr>,
     /// Each as the outer side and the inner.
     equal: Vec<(Expr, Expr)>,
@@ -67,16 +106,24 @@ struct Lookup {
 }
 
 impl Lookup {
-    fn of(expr: &Expr) -> Option<Self> {
-        let Expr::ScalarSubquery(subquery) = expr else { return None };
-        let LogicalPlan::Limit(limit) = &*subquery.subquery else { return None };
+    fn of(mut plan: &LogicalPlan) -> Option<Self> {
+        let (mut values, mut order) = (columns_of(plan), Vec::new());
+        let limit = loop {
+            let input = *plan.inputs().first()?;
+            match plan {
+                LogicalPlan::Limit(limit) => break limit,
+                LogicalPlan::Subquery(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Projection(_) => {}
+                _ => return None,
+            }
+            values = values.into_iter().map(|value| lower(value, plan, input)).collect::<Option<_>>()?;
+            plan = input;
+        };
         let (SkipType::Literal(0), FetchType::Literal(Some(1))) =
             (limit.get_skip_type().ok()?, limit.get_fetch_type().ok()?)
         else {
             return None;
         };
-        let (mut plan, mut order) = (&*limit.input, Vec::new());
-        let mut value = columns_of(plan).pop()?;
+        plan = &limit.input;
         let filter = loop {
             let input = *plan.inputs().first()?;
             match plan {
@@ -85,14 +132,15 @@ impl Lookup {
                 LogicalPlan::Projection(_) => {}
                 _ => return None,
             }
-            for expr in order.iter_mut().map(|key| &mut key.expr).chain([&mut value]) {
+            for expr in order.iter_mut().map(|key| &mut key.expr).chain(&mut values) {
                 *expr = lower(expr.clone(), plan, input)?;
             }
             plan = input;
         };
         let (links, own): (Vec<_>, Vec<_>) =
             split_conjunction(&filter.predicate).into_iter().partition(|term| term.contains_outer());
-        let uses_outer = value.contains_outer() || order.iter().any(|key| key.expr.contains_outer());
+        let uses_outer =
+            values.iter().any(Expr::contains_outer) || order.iter().any(|key| key.expr.contains_outer());
         if links.is_empty() || uses_outer || !filter.input.all_out_ref_exprs().is_empty() {
             return None;
         }
@@ -100,7 +148,7 @@ impl Lookup {
         if let Some(own) = conjunction(own.into_iter().cloned()) {
             rows = rows.filter(own).ok()?;
         }
-        let mut lookup = Self { rows: rows.build().ok()?, value, order, equal: Vec::new(), bound: None };
+        let mut lookup = Self { rows: rows.build().ok()?, values, order, equal: Vec::new(), bound: None };
         links.into_iter().try_for_each(|term| lookup.link(term))?;
         Some(lookup)
     }
@@ -131,7 +179,9 @@ impl Lookup {
         let named = |value: Expr, name: &str| value.alias(format!("{prefix}_{name}"));
         let (outer_keys, keys): (Vec<_>, Vec<_>) = self.equal.into_iter().unzip();
         let on = (0..).zip(outer_keys).map(|(index, key)| key.eq(column(prefix, &index.to_string())));
-        let mut outputs = vec![named(self.value, "value")];
+        let mut outputs = Vec::from_iter(
+            (0..).zip(self.values).map(|(index, value)| named(value, &format!("value{index}"))),
+        );
         outputs.extend((0..).zip(&keys).map(|(index, key)| named(key.clone(), &index.to_string())));
         let (outer, rows) = (LogicalPlanBuilder::new(outer), LogicalPlanBuilder::new(self.rows));
         let Some((bound, op)) = self.bound else {

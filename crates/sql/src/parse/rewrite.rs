@@ -125,6 +125,7 @@ impl VisitorMut for Rewriter<'_> {
         {
             *alias = last_part(name).map(|name| using::alias(name, Vec::new()));
         }
+        super::series::type_arguments(table);
         flow(clauses::of_table(table))
     }
 

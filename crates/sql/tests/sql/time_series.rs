@@ -125,3 +125,28 @@ async fn counters_and_curves_are_followed_in_order_of_time() {
     assert_eq!(database.rows(sql).await, ["a,6.0,10.0,36000.0,10.0,10.0", "b,0.0,0.0,0.0,5.0,5.0"]);
     assert!(database.refusal("SELECT increase(v) FROM m").await.contains("group by more tags"));
 }
+
+#[tokio::test]
+async fn a_lateral_subquery_gives_the_first_row_that_matches() {
+    let database = Database::new("m,id=a kw=1,n=1i 1\nm,id=a kw=2 2\nm,id=b kw=3,n=3i 1\nm,id=b kw=4,n=4i 5");
+    let outer =
+        "(SELECT id, timestamp '2025-03-01T00:00:03' AS at FROM (VALUES ('a'), ('b'), ('c')) v (id)) a";
+    for (join, bound, on, expected) in [
+        ("JOIN", "", "true", &["a,2.0,0", "b,4.0,4"][..]),
+        ("LEFT JOIN", "", "true", &["a,2.0,0", "b,4.0,4", "c,-1.0,-1"]),
+        ("JOIN", "", "l.kw > 2", &["b,4.0,4"]),
+        ("LEFT JOIN", "", "l.kw > 2", &["a,-1.0,-1", "b,4.0,4", "c,-1.0,-1"]),
+        ("JOIN", "AND m.time <= a.at", "true", &["a,2.0,0", "b,3.0,3"]),
+        ("LEFT JOIN", "AND m.time <= a.at AND kw <> 2", "true", &["a,1.0,1", "b,3.0,3", "c,-1.0,-1"]),
+    ] {
+        let sql = format!(
+            "SELECT a.id, coalesce(l.kw, -1), coalesce(l.n, -1) FROM {outer} {join} LATERAL (SELECT kw, coalesce(n, 0) AS n FROM m \
+             WHERE m.id = a.id {bound} ORDER BY time DESC LIMIT 1) l ON {on} ORDER BY 1"
+        );
+        assert_eq!(database.rows(&sql).await, expected, "{sql}");
+    }
+    let two = format!(
+        "SELECT * FROM {outer}, LATERAL (SELECT kw FROM m WHERE m.id = a.id ORDER BY time LIMIT 2) l"
+    );
+    assert!(database.refusal(&two).await.contains("row_number()"));
+}
