@@ -14,7 +14,7 @@ use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::{ArrowColumnWriter, ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::errors::ParquetError;
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
 use windlass_base::Env;
@@ -25,8 +25,13 @@ use crate::answer::Batches;
 use crate::guard::bytes;
 use crate::{Answer, Error, Result};
 
-/// A row group is written out once it holds this much, or this many rows.
+/// A row group is written out once it holds this much, or this many rows. The footer keeps a record of each of its columns
+/// until the end, so a wide one may hold so much for each, up to the query's memory over the last.
 const ROW_GROUP_BYTES: usize = 16 << 20;
+const COLUMN_CHUNK_BYTES: usize = 128 << 10;
+const ROW_GROUP_SHARE: usize = 4;
+/// With more columns than this, empty dictionaries would take much of a row group.
+const NARROW: usize = 64;
 const ROW_GROUP_ROWS: usize = 1 << 20;
 /// The threads are given this much at a time, which takes each a millisecond or two.
 const STEP_BYTES: usize = 3 << 20;
@@ -104,7 +109,9 @@ impl File {
         self.columns = self.for_each_column(rows, write).await?;
         let held: usize =
             self.columns.iter().flat_map(|it| &it.leaves).map(ArrowColumnWriter::memory_size).sum();
-        if held >= ROW_GROUP_BYTES || self.rows >= ROW_GROUP_ROWS {
+        let wide =
+            (self.schema.fields().len() * COLUMN_CHUNK_BYTES).min(self.memory.limit() / ROW_GROUP_SHARE);
+        if held >= ROW_GROUP_BYTES.max(wide) || self.rows >= ROW_GROUP_ROWS {
             self.end_row_group().await
         } else {
             Ok(())
@@ -180,7 +187,14 @@ fn options(schema: &Schema) -> WriterProperties {
         _ => Compression::UNCOMPRESSED,
     };
     let mut options =
-        WriterProperties::builder().set_compression(compression).set_dictionary_enabled(columns <= 512);
+        WriterProperties::builder().set_compression(compression).set_dictionary_enabled(columns <= NARROW);
+    if columns > NARROW {
+        // The indexes of pages are held until the end too, and a wide row group has about one page of each column.
+        options = options.set_statistics_enabled(EnabledStatistics::Chunk).set_offset_index_disabled(true);
+    }
+    for text in schema.fields().iter().filter(|field| columns <= 512 && field.data_type().is_string()) {
+        options = options.set_column_dictionary_enabled(ColumnPath::from(text.name().as_str()), true);
+    }
     for time in schema.fields().iter().filter(|field| matches!(field.data_type(), DataType::Timestamp(..))) {
         let path = ColumnPath::from(time.name().as_str());
         options = options
