@@ -42,7 +42,9 @@ pub struct Config {
     pub past_bytes: u64,
     /// How long after a takeover the earlier owners are left to their own deletions.
     pub sweep_delay: Duration,
-    /// A slow scan is shared with other nodes if the segments that it may read hold this many points.
+    /// A scan that has run for this long is shared with other nodes, whatever its pace, if the segments that it may read
+    /// hold this many points.
+    pub scan_stalls_after: Duration,
     pub shared_scan_points: u64,
     pub binding: windlass_segment::Binding,
     /// Where rows are tried that may have felled a shard's earlier owners.
@@ -72,6 +74,7 @@ impl Config {
             undo_window: Duration::from_secs(24 * 3600),
             past_bytes: u64::MAX,
             sweep_delay: Duration::from_secs(30),
+            scan_stalls_after: Duration::from_millis(500),
             shared_scan_points: 1 << 30,
             binding: Default::default(),
             sandbox: None,

@@ -16,6 +16,7 @@ mod job;
 mod keyed;
 mod pages;
 mod plan;
+mod progress;
 mod query;
 mod rollup;
 mod rows;
@@ -37,6 +38,7 @@ use windlass_scan::{Frame, Merger, Output, Scan, TimeRange};
 
 use self::job::Job;
 use self::plan::{Bands, Planner, Round};
+pub use self::progress::Progress;
 use self::query::Query;
 use self::rollup::{Planned, RolledScan};
 pub use self::rollup::{RollUp, Rolled, RollupRules};
@@ -114,6 +116,7 @@ pub struct Execution {
     /// Whether slices' frames are returned as they are.
     passes_through: bool,
     sharers: usize,
+    progress: Option<Progress>,
     /// Kept, so that a caller who goes on after an error cannot get a partial answer.
     failure: Option<SegmentError>,
 }
@@ -168,6 +171,7 @@ impl Execution {
             merger: None,
             passes_through: false,
             sharers: 1,
+            progress: None,
             failure: None,
         }
     }
@@ -190,6 +194,12 @@ impl Execution {
     pub fn planned_values(&self) -> usize {
         let unplanned = if self.has_bands() { MAX_SLICES_IN_FLIGHT * SLICE_COST } else { 0 };
         unplanned + self.slices.iter().map(|slice| slice.cost).sum::<usize>()
+    }
+
+    /// Has it report from now on, beginning with the round that [`Self::size`] has planned.
+    pub fn report_to(&mut self, progress: Progress) {
+        progress.begin(self.slices.make_contiguous(), &self.sources, self.planner.query.columns.len().max(1));
+        self.progress = Some(progress);
     }
 
     /// The next partial result: a frame with rows, of a few megabytes.
@@ -290,6 +300,8 @@ impl Execution {
                 }
                 Round::Bands(bands) => (self.sources, self.bands) = (Arc::new([]), Some(bands)),
             }
+            // Only the first round is reported. After it nothing is left of that.
+            self.progress = None;
         }
         Ok(())
     }
@@ -326,6 +338,7 @@ impl Execution {
             self.running.push_back(if lone { job.boxed() } else { engine.env.drive(job).boxed() });
         }
         let Some((frame, rest)) = self.running.next().await.transpose()? else { return Ok(None) };
+        self.progress.iter().for_each(Progress::note_slice);
         rest.into_iter().rev().for_each(|slice| self.slices.push_front(slice));
         Ok(Some(frame))
     }

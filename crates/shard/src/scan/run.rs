@@ -1,10 +1,10 @@
 //! What a cursor's task does: pin a snapshot, run the scan, and send its pages.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use windlass_base::{DatabaseId, Epoch, Sequence, ShardId, TableId};
 use windlass_batch::Places;
 use windlass_catalog::{Catalog, PinId};
@@ -12,7 +12,7 @@ use windlass_files::Fault;
 use windlass_files::erase::erasures_for_queries;
 use windlass_gather::message::{Answerer, CursorId, Open, Page, QueryId, Reply, Terms};
 use windlass_scan::{Frame, Scan};
-use windlass_segment::{Execution, SegmentError, Size, Snapshot};
+use windlass_segment::{Execution, Progress, SegmentError, Size, Snapshot};
 
 use super::admission::Seat;
 use super::burden::Burden;
@@ -177,8 +177,12 @@ pub(super) async fn open(
     run.learn_time(owner).await?;
     let pager = Pager { owner, cursor: open.cursor, outlet, run: owner.env.random(), stamp, is_burdened };
     let mut running = run.clone().start(owner);
-    let cuts = || share::cuts(owner, &run, terms.map_or(1, |terms| terms.parts.into()));
+    let (parts, pace) = (terms.map_or(1, |terms| terms.parts.into()), OnceLock::new());
+    let cuts = || share::cuts_of_heavy(owner, &run, parts);
     let begin = async {
+        if parts > 1 && running.size().await? == Size::Merged {
+            running.execution.report_to(pace.get_or_init(|| (Instant::now(), Progress::default())).1.clone());
+        }
         if terms.is_none_or(|terms| terms.may_be_heavy) {
             return running.begin(owner, open.query, &burden).await;
         }
@@ -189,10 +193,7 @@ pub(super) async fn open(
         };
         begun.unwrap_or_else(|| Err(Reply::Heavy { cuts: cuts() }))
     };
-    let hand_back = async {
-        sleep(share::ALONE_FOR).await;
-        Some(cuts()).filter(|cuts| !cuts.is_empty())
-    };
+    let hand_back = share::when_worth_it(owner, &run, parts, (&pace, &burden));
     tokio::select! {
         biased;
         start = begin => match start? {
@@ -200,10 +201,10 @@ pub(super) async fn open(
             Start::InLine => pager.in_line(owner, open.query, running).await,
             Start::Again => {
                 drop(running);
-                pager.in_line(owner, open.query, run.start(owner)).await
+                pager.in_line(owner, open.query, run.clone().start(owner)).await
             }
         },
-        Some(cuts) = hand_back => Err(Reply::Heavy { cuts }),
+        cuts = hand_back => Err(Reply::Heavy { cuts }),
     }
 }
 

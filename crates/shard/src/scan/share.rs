@@ -1,34 +1,85 @@
 //! Cutting a long scan into parts of like size, which its asker gives to followers.
 //!
 //! Parts share no point, so their frames are partial results like any others. A follower's cache may be cold, and a scan's
-//! cost is hard to guess. So every scan starts alone, and only one that has proved long is handed back.
+//! cost is hard to guess. So every scan starts alone, and is handed back only if its pace shows that it will be long.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
+use tokio::time::{Instant, sleep};
 use windlass_scan::{Output, TimeRange};
-use windlass_segment::Summary;
+use windlass_segment::{Progress, Summary};
 
+use super::burden::Burden;
 use super::run::Run;
 use crate::owner::Owner;
 
-/// How long a scan runs alone first.
-pub(super) const ALONE_FOR: Duration = Duration::from_millis(500);
+/// A scan's pace is taken this often, and counts once so many of its slices have run.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+const FEWEST_SLICES: usize = 4;
+/// Sharing must save at least this. A follower has to open the shard, and may have to fetch its pages.
+const LEAST_SAVED: Duration = Duration::from_millis(250);
 const MAX_PARTS: usize = 16;
 
-/// Whether a scan is of a kind and size to share.
-fn is_divisible(owner: &Owner, run: &Run) -> bool {
-    let points: u64 = run.segments.iter().map(|segment| segment.part.summary.points).sum();
-    // Rows are as slow to receive as to read, so more readers would not help.
-    // Nor can a rollup be cut at any time, once its raw rows are gone.
-    !matches!(run.scan.output, Output::Rows(_))
-        && run.scan.rollup.is_none()
-        && points >= owner.config.shared_scan_points
+/// Returns, with the [`cuts`], once a scan is better done in up to `parts` parts. That may be never. `pace` is set once
+/// the scan is planned.
+pub(super) async fn when_worth_it(
+    owner: &Owner,
+    run: &Run,
+    parts: usize,
+    (pace, burden): (&OnceLock<(Instant, Progress)>, &Burden),
+) -> Vec<i64> {
+    if parts < 2 || !is_divisible(run) {
+        return std::future::pending().await;
+    }
+    let (parts, stalls_after) = (parts.min(MAX_PARTS), owner.config.scan_stalls_after);
+    let began = Instant::now();
+    loop {
+        let (taken, useful) = (began.elapsed(), pace.get().map_or(1, |it| parts.min(it.1.ranges())));
+        let saves = pace.get().map(|(since, progress)| saved(since.elapsed(), progress.slices(), useful));
+        let parts = if taken >= stalls_after && is_huge(owner, run) {
+            parts
+        } else if saves >= Some(LEAST_SAVED) && burden.is_worth_sharing() {
+            // Each follower applies all the shard's writes, so those go first.
+            useful
+        } else {
+            1
+        };
+        match cuts(run, parts) {
+            cuts if cuts.is_empty() => sleep(LOOK_EVERY.max(taken / 4)).await,
+            cuts => return cuts,
+        }
+    }
+}
+
+/// How much sooner a scan ends if it begins again in `parts`, given the time that it has `taken` so far.
+fn saved(taken: Duration, (done, left): (usize, usize), parts: usize) -> Duration {
+    if done < FEWEST_SLICES || parts < 2 {
+        return Duration::ZERO;
+    }
+    let alone = taken.mul_f64(left as f64 / done as f64);
+    alone.saturating_sub((taken + alone) / parts as u32)
+}
+
+/// Those for a scan that is handed back as heavy, before its pace is known.
+pub(super) fn cuts_of_heavy(owner: &Owner, run: &Run, parts: usize) -> Vec<i64> {
+    cuts(run, if is_divisible(run) && is_huge(owner, run) { parts.min(MAX_PARTS) } else { 1 })
+}
+
+/// Rows are as slow to receive as to read, so more readers would not help. Nor can a rollup be cut at any time, once its
+/// raw rows are gone.
+fn is_divisible(run: &Run) -> bool {
+    !matches!(run.scan.output, Output::Rows(_)) && run.scan.rollup.is_none()
+}
+
+fn is_huge(owner: &Owner, run: &Run) -> bool {
+    run.segments.iter().map(|segment| segment.part.summary.points).sum::<u64>()
+        >= owner.config.shared_scan_points
 }
 
 /// The times at which to begin all but the first of up to `parts` parts.
-pub(super) fn cuts(owner: &Owner, run: &Run, parts: usize) -> Vec<i64> {
+fn cuts(run: &Run, parts: usize) -> Vec<i64> {
     let summaries: Vec<_> = run.segments.iter().map(|segment| &segment.part.summary).collect();
-    let parts = if is_divisible(owner, run) { parts.min(MAX_PARTS) } else { 1 };
     cut(&summaries, run.scan.time, parts).iter().skip(1).map(|part| part.min).collect()
 }
 
@@ -57,4 +108,13 @@ fn cut(segments: &[&Summary], time: TimeRange, parts: usize) -> Vec<TimeRange> {
     }
     ranges.push(rest);
     ranges
+}
+
+#[test]
+fn a_scan_is_shared_only_while_most_of_a_long_one_is_left() {
+    let saved = |taken, slices, parts| saved(Duration::from_millis(taken), slices, parts).as_millis();
+    assert_eq!(saved(20, (10, 890), 6), 1480);
+    assert_eq!(saved(20, (3, 897), 6), 0, "too few slices to go by");
+    assert_eq!(saved(1600, (800, 100), 6), 0, "nearly done");
+    assert_eq!(saved(20, (10, 890), 1), 0);
 }
