@@ -192,7 +192,12 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_BALANCE_INTERVAL", value_parser = interval)]
     balance_interval: Option<Duration>,
 
-    /// How much of the disk the cache in --dir may take [default: 8GiB]
+    /// How much of the disk the cache and queries' files in --dir may take together. Set it where the folder has a limit that
+    /// the disk does not show [default: the cache, and 32GiB or a quarter of what is free]
+    #[arg(long, env = "WINDLASS_DISK")]
+    pub disk: Option<ByteSize>,
+
+    /// How much of the disk the cache in --dir may take [default: 8GiB, or three quarters of --disk if that is less]
     #[arg(long, env = "WINDLASS_DISK_CACHE")]
     disk_cache: Option<ByteSize>,
 
@@ -207,6 +212,14 @@ pub struct Tuning {
     /// A query that takes this long is logged [default: 1s]
     #[arg(long, env = "WINDLASS_SLOW_QUERY", value_parser = interval)]
     pub slow_query: Option<Duration>,
+
+    /// For checking answers: queries read every row, and are not divided or turned round
+    #[arg(long, hide = true)]
+    pub plain_plans: bool,
+
+    /// For checking answers: other nodes share each scan that can be cut, however short
+    #[arg(long, hide = true)]
+    share_every_scan: bool,
 
     /// Threads that requests spread over when one cannot keep up [default: one for each core and 128MiB of --memory]
     #[arg(long, env = "WINDLASS_THREADS")]
@@ -244,7 +257,12 @@ impl Tuning {
         set(&mut config.shards.streams.budget, self.wal_puts);
         set(&mut config.cluster.least_streams, self.streams.map(|count| count as usize));
         set(&mut config.shards.segment_backlog_bytes, self.segment_backlog.map(|size| size.as_u64()));
-        set(&mut config.shards.disk_cache_bytes, self.disk_cache.map(|size| size.as_u64()));
+        let disk = self.disk.map_or(u64::MAX, |size| size.as_u64());
+        let usual = config.shards.disk_cache_bytes.min(disk / 4 * 3);
+        config.shards.disk_cache_bytes = self.disk_cache.map_or(usual, |size| size.as_u64().min(disk));
+        if self.share_every_scan {
+            (config.shards.shared_scan_points, config.shards.scan_stalls_after) = (0, Duration::ZERO);
+        }
         config.cluster.home_bytes =
             config.shards.disk_cache_bytes.max(config.shards.memory_cache_bytes as u64);
     }

@@ -90,10 +90,14 @@ class Cluster:
 
 @contextlib.contextmanager
 def started(
-    *serve_flags: str, nodes: int = 3, binary: str | None = None
+    *serve_flags: str,
+    nodes: int = 3,
+    binary: str | None = None,
+    kept: str | None = None,
 ) -> Iterator[Cluster]:
-    """Starts `binary` or $WINDLASS_BINARY."""
-    with tempfile.TemporaryDirectory() as folder, reserved_ports() as port:
+    """Starts `binary` or $WINDLASS_BINARY, in the folder `kept` or a temporary one."""
+    with tempfile.TemporaryDirectory() as temporary, reserved_ports() as port:
+        folder = kept or temporary
         flags = ["--dir", folder, "--port", str(port), "--nodes", str(nodes)]
         command = [binary or os.environ["WINDLASS_BINARY"], "up", *flags]
         command += ["--", *serve_flags]
@@ -117,10 +121,13 @@ def reserved_ports() -> Iterator[int]:
 
 
 @contextlib.contextmanager
-def joined(cluster: Cluster) -> Iterator[None]:
-    """Adds a node of $WINDLASS_BINARY that is set up like the last, and sends it every call."""
+def joined(cluster: Cluster, *flags: str) -> Iterator[None]:
+    """Adds a node of $WINDLASS_BINARY that is set up like the last, but for `flags`, and sends it every call."""
     last = cluster.nodes[-1]
     argv = [os.environ["WINDLASS_BINARY"], *last["argv"][1:]]
+    for flag in {flag for flag in flags if flag.startswith("--")} & set(argv):
+        del argv[argv.index(flag) : argv.index(flag) + 2]
+    argv += flags
     for flag in ("--listen", "--peer-listen"):
         host, port = argv[argv.index(flag) + 1].split(":")
         argv[argv.index(flag) + 1] = f"{host}:{int(port) + 1}"

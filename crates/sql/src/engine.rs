@@ -84,6 +84,7 @@ pub(crate) struct Shared {
     pub direct_queries: Counter,
     pub quick_queries: Counter,
     pub general_queries: Counter,
+    pub spills_to_bins: Counter,
     pub limits: Limits,
     pub tenants: Tenants,
     pub bindings: Bindings,
@@ -105,6 +106,9 @@ impl Engine {
                 .metrics()
                 .counter("sql_quick_queries", "Those of them that needed no syntax tree"),
             general_queries: env.metrics().counter("sql_general_queries", "SQL queries that needed a plan"),
+            spills_to_bins: env
+                .metrics()
+                .counter("sql_spills", "Sides of joins, sets of groups and courses that went on in a file"),
             limits,
             tenants: Tenants::new(limits.memory_bytes),
             bindings: Bindings::default(),
@@ -124,6 +128,11 @@ impl Engine {
     pub fn spill_to(&self, folder: &Path) -> Result<()> {
         *self.shared.spills.lock() = Spills::in_folder(folder)?;
         Ok(())
+    }
+
+    /// Bounds the files that all queries have in that folder at once.
+    pub fn limit_spills_to(&self, bytes: u64) -> Result<()> {
+        Ok(self.shared.spills.lock().limit_to(bytes)?)
     }
 
     /// What each database has used of this node.

@@ -56,9 +56,19 @@ impl From<DataFusionError> for Error {
                 Some(ours) => ours.clone(),
                 None => Self::Invalid(inner.to_string()),
             },
+            // Its writers give this as an error of I/O, which Arrow may have wrapped.
+            root if root.to_string().contains("max_temp_directory_size") => Self::Invalid(
+                "the node's queries need more files than its --disk leaves them: narrow the time range, or select fewer columns"
+                    .into(),
+            ),
             root @ (DataFusionError::IoError(_) | DataFusionError::ExecutionJoin(_)) => {
                 Self::Internal(root.strip_backtrace())
             }
+            DataFusionError::NotImplemented(why) if why.contains("OuterReferenceColumn") => Self::Invalid(
+                "a LATERAL or correlated subquery cannot name the outer row there. With a LIMIT, that must be 1, and the rows be \
+                 matched by = and by one bound on what they are sorted by: for more, filter row_number() in a subquery"
+                    .into(),
+            ),
             // DataFusion calls many mistakes in a query "internal", such as a function given the wrong
             // types. Resending those cannot help, which is what 400 says.
             root => Self::Invalid(root.strip_backtrace()),

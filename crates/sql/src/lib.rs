@@ -14,6 +14,7 @@
 mod answer;
 mod assets;
 mod bindings;
+mod bins;
 mod cluster;
 mod condition;
 mod courses;

@@ -44,6 +44,11 @@ impl Operator {
         Self::with_properties(name, detail, properties(schema, 1), inputs, run)
     }
 
+    /// All the partitions of `input` as one stream, of which nothing more is known.
+    pub fn merging(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+        Self::plan("Merge", Arc::new(""), input.schema(), vec![input], |mut all| Box::pin(all.remove(0)))
+    }
+
     /// One without inputs, whose `run` is given the number of a partition.
     pub fn partitioned(
         name: &'static str,

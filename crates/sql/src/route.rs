@@ -127,9 +127,9 @@ impl Query {
                 continue;
             }
             let Some(batches) = physical.start(&self.session).await? else { continue };
-            let may_outgrow = physical.merges_groups()
+            let may_outgrow = physical.may_be_outgrown()
                 && !self.session.must_spill.load(Relaxed)
-                && self.session.runtime().disk_manager.tmp_files_enabled();
+                && self.session.can_spill();
             if !may_outgrow {
                 return Ok((physical, batches));
             }
@@ -199,7 +199,7 @@ impl Session {
         let (schema, tables) =
             (schemas.0.clone(), direct.fetches().map(|fetch| fetch.table.clone()).collect());
         let batches = if let Some(rest) = rest {
-            let may_outgrow = direct.holds_all() && self.runtime().disk_manager.tmp_files_enabled();
+            let may_outgrow = direct.holds_all() && self.can_spill();
             let room = may_outgrow.then(|| self.engine.limits.query_memory_bytes / HELD_SHARE);
             let mut batches =
                 self.on_pool(direct.run(schemas, head.chain(rest).boxed(), room, session)).fuse();

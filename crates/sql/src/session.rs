@@ -127,6 +127,11 @@ impl Session {
         (self.engine.pool.threads / self.admitted.tenant.starting_now().max(1)).max(1)
     }
 
+    /// Whether the node has a folder for what does not fit in memory.
+    pub fn can_spill(&self) -> bool {
+        self.runtime().disk_manager.tmp_files_enabled()
+    }
+
     pub fn runtime(&self) -> Arc<RuntimeEnv> {
         let new = || self.engine.spills.lock().runtime(self.engine.limits.query_memory_bytes);
         self.runtime.get_or_init(new).clone()

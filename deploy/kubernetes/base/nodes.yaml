@@ -73,6 +73,9 @@ spec:
             - {name: WINDLASS_LISTEN, value: "[::]:8181"}
             - {name: WINDLASS_DIR, value: /cache}
             - {name: WINDLASS_MEMORY, value: 2GiB}
+            # Within the volume's sizeLimit, which a node cannot see.
+            - {name: WINDLASS_DISK, value: 9GiB}
+            - {name: WINDLASS_DISK_CACHE, value: 8GiB}
             # Long enough for load balancers to hear that the pod is going.
             - {name: WINDLASS_GRACE, value: 10s}
             - name: WINDLASS_STORE

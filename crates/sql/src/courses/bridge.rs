@@ -1,6 +1,7 @@
-//! Joining each device's pieces. The inputs are already aggregated, so they are held whole; the output, which can be far
-//! larger, is made a few devices at a time.
+//! Joining each device's pieces. The inputs are already aggregated, so they are held whole, or a few [bins](crate::bins)
+//! of devices at a time. The output, which can be far larger, is made a few devices at a time.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Float64Array, RecordBatch, UInt32Array};
@@ -9,6 +10,7 @@ use arrow::compute::{concat_batches, take};
 use arrow::datatypes::{Int64Type, SchemaRef};
 use datafusion::common::{Result, exec_err};
 use datafusion::execution::SendableRecordBatchStream;
+use datafusion::physical_expr::expressions::Column;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::HashMap;
@@ -19,25 +21,69 @@ use super::call::{Call, Total};
 use super::node::{Role, Spec};
 use super::piece::{Piece, Point, Rule, end_of};
 use super::timetable::Periods;
+use crate::bins::{Stash, passes};
 use crate::operator::Batches;
+use crate::session::Session;
 use crate::{guard, overlapping_series};
 
 /// Most buckets between two points, as for gap filling.
 const MAX_CROSSED: usize = 1_000_000;
 /// Devices are packed into batches of about this many rows.
 const BATCH_ROWS: usize = 8192;
+/// The inputs go on in files once one takes a query's memory over this, and a pass takes about as much.
+const HELD_SHARE: usize = 12;
 
 pub(super) async fn run(
     spec: Arc<Spec>,
     schema: SchemaRef,
     inputs: Vec<SendableRecordBatchStream>,
+    session: Arc<Session>,
 ) -> Result<Batches> {
-    let whole = |input: SendableRecordBatchStream| async {
-        let (schema, batches) = (input.schema(), input.try_collect::<Vec<_>>().await?);
-        guard::claim(batches.iter().flat_map(RecordBatch::columns).map(|it| guard::bytes(it)).sum())?;
-        Result::<_>::Ok(concat_batches(&schema, &batches)?)
+    const PURPOSE: &str = "following devices";
+    let (most, session) = (session.engine.limits.query_memory_bytes / HELD_SHARE, &session);
+    let devices = Vec::from_iter((0..spec.roles.len()).filter(|&at| spec.roles[at] == Role::Device));
+    let schemas = Arc::new(Vec::from_iter(inputs.iter().map(|input| input.schema())));
+    let take_in = |(input, mut rows): (usize, SendableRecordBatchStream)| {
+        let key = |(place, &at)| Arc::new(Column::new("", if input == 0 { at } else { place })) as _;
+        let (mut stash, has_keys) =
+            (Stash::new(devices.iter().enumerate().map(key).collect()), !devices.is_empty());
+        async move {
+            while let Some(batch) = rows.try_next().await? {
+                stash.push(batch)?;
+                if !stash.has_spilled() && stash.size.indexed() > most && has_keys && session.can_spill() {
+                    stash.spill(session, PURPOSE)?;
+                }
+            }
+            Result::<_>::Ok(stash)
+        }
     };
-    let mut joiner = Joiner::new(spec, schema, try_join_all(inputs.into_iter().map(whole)).await?)?;
+    let mut inputs = try_join_all(Vec::from_iter(inputs.into_iter().enumerate().map(take_in))).await?;
+    if !inputs.iter().any(Stash::has_spilled) {
+        return joined(spec, schema, schemas, inputs.into_iter().map(Stash::into_rows).collect()).await;
+    }
+    inputs.iter_mut().try_for_each(|input| input.spill(session, PURPOSE))?;
+    let passes = passes(most, |bins| inputs.iter().map(|it| it.size_of(bins.clone()).indexed()).sum());
+    let pass = move |bins: Range<usize>| {
+        let rows = inputs.iter().map(|input| input.read(bins.clone())).collect();
+        joined(spec.clone(), schema.clone(), schemas.clone(), rows)
+    };
+    Ok(stream::iter(passes).then(pass).try_flatten().boxed())
+}
+
+/// `inputs`, which have these `schemas`, are all the rows of some devices.
+async fn joined(
+    spec: Arc<Spec>,
+    schema: SchemaRef,
+    schemas: Arc<Vec<SchemaRef>>,
+    inputs: Vec<Batches>,
+) -> Result<Batches> {
+    let mut whole = Vec::new();
+    for (input, rows) in inputs.into_iter().enumerate() {
+        let batches: Vec<_> = rows.try_collect().await?;
+        guard::claim(batches.iter().flat_map(RecordBatch::columns).map(|it| guard::bytes(it)).sum())?;
+        whole.push(concat_batches(&schemas[input], &batches)?);
+    }
+    let mut joiner = Joiner::new(spec, schema, whole)?;
     Ok(stream::iter(std::iter::from_fn(move || joiner.next_batch().transpose())).boxed())
 }
 

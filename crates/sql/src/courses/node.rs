@@ -15,6 +15,7 @@ use super::call::Call;
 use super::grid::TimeKey;
 use super::timetable::Timetable;
 use crate::operator::Operator;
+use crate::session::Session;
 
 /// What a column of the result is.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -71,10 +72,16 @@ impl Bridge {
         self.spec.roles[index] == Role::Device
     }
 
-    pub fn physical(&self, inputs: &[Arc<dyn ExecutionPlan>]) -> Arc<dyn ExecutionPlan> {
-        let (spec, schema) = (self.spec.clone(), self.schema.inner().clone());
+    pub fn physical(
+        &self,
+        inputs: &[Arc<dyn ExecutionPlan>],
+        session: &Arc<Session>,
+    ) -> Arc<dyn ExecutionPlan> {
+        let (spec, schema, session) = (self.spec.clone(), self.schema.inner().clone(), session.clone());
         Operator::plan("Bridge", spec.clone(), schema.clone(), inputs.to_vec(), move |inputs| {
-            stream::once(bridge::run(spec.clone(), schema.clone(), inputs)).try_flatten().boxed()
+            stream::once(bridge::run(spec.clone(), schema.clone(), inputs, session.clone()))
+                .try_flatten()
+                .boxed()
         })
     }
 }

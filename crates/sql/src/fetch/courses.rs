@@ -15,7 +15,8 @@ use windlass_scan::{
     TimeBucket, TimeRange, Vector, as_float,
 };
 
-use super::{Fetch, merge};
+use super::Fetch;
+use super::merge::merge;
 use crate::courses::{Course, Measure, Piece, Point, Rule, Want, end_of, sort};
 use crate::rollup::needs_expired_rows;
 use crate::session::{Session, unsettled};

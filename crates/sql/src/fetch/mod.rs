@@ -3,6 +3,7 @@
 mod arrays;
 mod courses;
 mod describe;
+mod merge;
 mod ties;
 
 use std::sync::Arc;
@@ -11,16 +12,17 @@ use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::TableSchema;
-use windlass_scan::{Aggregate, Datum, Frame, Function, Merger, Output, Scan, SortKey, Top};
+use windlass_scan::{Aggregate, Datum, Frame, Function, Output, Scan, SortKey, Top};
 
 pub(crate) use self::arrays::{column, row_bytes, sum_over};
 pub(crate) use self::courses::Followed;
+use self::merge::{Merged, merge_or_spill, needs_no_merge};
 pub(crate) use self::ties::mixes_rows;
 use crate::answer::Batches;
 use crate::courses::Want;
 use crate::push::{MAX_TOP_ROWS, Order, Pick, Wanted};
 use crate::session::Session;
-use crate::{Error, Frames, Result};
+use crate::{Frames, Result};
 
 /// How many rows beyond a limit are asked for in the hope of getting all that tie with the last.
 const SPARE_ROWS: usize = 32;
@@ -84,8 +86,13 @@ impl Fetch {
         Self { is_of_end_rows: true, ..self }
     }
 
-    /// Whether the plan that must spill asks the owners for as little, and merges none of it in memory.
-    pub fn spills_well(&self) -> bool {
+    /// Whether it holds all the series of a group to pick that group's first or last row, which another plan need not.
+    pub fn picks_among_series(&self) -> bool {
+        self.is_of_end_rows && self.extra_tags > 0
+    }
+
+    /// Whether a group's state is a few numbers, or one row.
+    pub fn has_small_groups(&self) -> bool {
         use Function::{Count, FloatSum, Max, Min, Sum};
         let is_plain = |it: &Aggregate| {
             use Aggregate::{CountRows, MaxTime, MinTime, Of};
@@ -173,10 +180,14 @@ impl Fetch {
     /// Merges partial results, asking again for a top list that may have left out a tie.
     pub async fn complete(mut self, mut frames: Frames, session: Arc<Session>) -> Result<Frames> {
         loop {
-            let mut merged = merge(frames, &self.scan.output).await?;
-            if self.extra_tags > 0 {
-                merged = ties::merge_series(merged, &mut self.scan.output, self.extra_tags, &self.followed)?;
-            }
+            let merged = match merge_or_spill(frames, &self, &session).await? {
+                Merged::Whole(merged) => merged,
+                Merged::InPasses(passes) => {
+                    return Ok(passes
+                        .and_then(move |pass| self.clone().finish(pass, session.clone()))
+                        .boxed());
+                }
+            };
             match &mut self.scan.output {
                 Output::Top(top)
                     if self.ties_after.is_some_and(|limit| may_lack_ties(&merged, top, limit)) =>
@@ -187,51 +198,30 @@ impl Fetch {
                         return session.scan_alike(&self.table, &self.scan).await;
                     }
                     frames = session.scan_alike(&self.table, &self.scan).await?;
-                    continue;
                 }
-                // Without GROUP BY, SQL gives one row even when there is nothing to aggregate.
-                Output::Aggregate { group_by, bucket: None, .. }
-                    if group_by.is_empty() && merged.is_empty() && !self.is_partial =>
-                {
-                    merged.time.push(0);
-                    merged.vectors.iter_mut().for_each(|vector| vector.push(Datum::Null));
-                }
-                _ => {}
+                _ => return Ok(stream::iter([Ok(self.finish(merged, session).await?)]).boxed()),
             }
-            if !self.followed.is_empty() {
-                Box::pin(courses::add_pieces(&self, &mut merged, &session)).await?;
-            }
-            return Ok(stream::iter([Ok(merged)]).boxed());
         }
     }
-}
 
-/// Most scans have one shard and one frame, in which each group is already whole.
-async fn merge(mut frames: Frames, output: &Output) -> Result<Frame> {
-    let (first, second) = match frames.try_next().await? {
-        Some(first) => (Some(first), frames.try_next().await?),
-        None => (None, None),
-    };
-    let mut frames = match (first, second) {
-        (Some(only), None) if needs_no_merge(&only, output) => return Ok(only),
-        (first, None) => stream::iter(first.map(Ok)).left_stream(),
-        (first, Some(second)) => stream::iter(first.into_iter().chain([second]).map(Ok).collect::<Vec<_>>())
-            .chain(frames)
-            .right_stream(),
-    };
-    let mut merger = Merger::new(output);
-    while let Some(frame) = frames.try_next().await? {
-        crate::guard::claim(frame.bytes())?;
-        merger.push(&frame).map_err(|invalid| Error::Internal(invalid.to_string()))?;
-        crate::pool::give_way().await;
+    /// Makes the groups that were wanted of some `merged` ones, which have all the series of each.
+    async fn finish(mut self, mut merged: Frame, session: Arc<Session>) -> Result<Frame> {
+        if self.extra_tags > 0 {
+            merged = ties::merge_series(merged, &mut self.scan.output, self.extra_tags, &self.followed)?;
+        }
+        // Without GROUP BY, SQL gives one row even when there is nothing to aggregate.
+        if matches!(&self.scan.output, Output::Aggregate { group_by, bucket: None, .. } if group_by.is_empty())
+            && merged.is_empty()
+            && !self.is_partial
+        {
+            merged.time.push(0);
+            merged.vectors.iter_mut().for_each(|vector| vector.push(Datum::Null));
+        }
+        if !self.followed.is_empty() {
+            Box::pin(courses::add_pieces(&self, &mut merged, &session)).await?;
+        }
+        Ok(merged)
     }
-    Ok(merger.finish())
-}
-
-fn needs_no_merge(only: &Frame, output: &Output) -> bool {
-    let is_cut = |top: &Top| only.len() <= top.limit.min(1) as usize;
-    only.vectors.iter().map(|vector| vector.kind).eq(output.kinds())
-        && if let Output::Top(top) = output { is_cut(top) } else { true }
 }
 
 /// Whether the list is full, and ends in a row that ties with the last of the first `limit`.

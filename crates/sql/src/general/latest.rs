@@ -4,8 +4,6 @@
 //! be replaced by the last row of each series, which owners find without reading history, and the rest of the
 //! plan is left as it is. Asking the owners for each column's last value by group would be wrong: where two
 //! series of a group tie, it could mix their rows.
-//!
-//! With `must_spill`, a series may come once for each part of the scan. The plan above picks the last of those, and can go on in files.
 
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::utils::split_conjunction;
@@ -38,14 +36,12 @@ pub(super) fn under_aggregate(aggregate: &Aggregate, must_spill: bool) -> Option
         return None;
     }
     let plan = || LogicalPlan::Aggregate(aggregate.clone());
-    (!must_spill)
-        .then(|| by_time_alone(aggregate, &read, last))
-        .flatten()
-        .or_else(|| end_rows(&read, &plan(), &aggregate.group_expr, last, must_spill))
+    by_time_alone(aggregate, &read, last, must_spill)
+        .or_else(|| end_rows(&read, &plan(), &aggregate.group_expr, last))
 }
 
 /// With nothing to break ties by, the fetch can choose each group's row itself. DataFusion would box every value.
-fn by_time_alone(aggregate: &Aggregate, read: &Read, last: bool) -> Option<LogicalPlan> {
+fn by_time_alone(aggregate: &Aggregate, read: &Read, last: bool, must_spill: bool) -> Option<LogicalPlan> {
     let pusher = read.source.pusher();
     let tag = |key| read.in_table(key).filter(|key| pusher.tag(key).is_some());
     let keys: Vec<_> = aggregate.group_expr.iter().map(tag).collect::<Option<_>>()?;
@@ -57,12 +53,12 @@ fn by_time_alone(aggregate: &Aggregate, read: &Read, last: bool) -> Option<Logic
         let ([value], 1) = (&call.params.args[..], order.count()) else { return None };
         picks.push(wanted.end_row(&read.in_table(value)?, last)?);
     }
-    let fetch = Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks);
-    ScanNode::plan(fetch.of_end_rows(), &aggregate.schema)
+    let fetch = Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks).of_end_rows();
+    (!must_spill || !fetch.picks_among_series()).then(|| ScanNode::plan(fetch, &aggregate.schema))?
 }
 
 /// `row_number() OVER (PARTITION BY device ORDER BY time DESC) = 1`.
-pub(super) fn under_row_number(filter: &Filter, must_spill: bool) -> Option<LogicalPlan> {
+pub(super) fn under_row_number(filter: &Filter) -> Option<LogicalPlan> {
     let mut below = &*filter.input;
     let mut rank = split_conjunction(&filter.predicate).into_iter().find_map(kept_if_first)?;
     while let (LogicalPlan::Projection(step), Expr::Column(column)) = (below, rank) {
@@ -79,7 +75,7 @@ pub(super) fn under_row_number(filter: &Filter, must_spill: bool) -> Option<Logi
     }
     let read = Read::whole(&window.input)?;
     let last = direction(&read, "first_value", call.params.order_by.first()?)?;
-    end_rows(&read, &LogicalPlan::Filter(filter.clone()), &call.params.partition_by, last, must_spill)
+    end_rows(&read, &LogicalPlan::Filter(filter.clone()), &call.params.partition_by, last)
 }
 
 /// `time = (SELECT max(time) …)`, where both read the same rows. This becomes one scan, and so also cannot miss
@@ -108,7 +104,7 @@ pub(super) fn at_latest_time(filter: &Filter) -> Option<LogicalPlan> {
     {
         return None;
     }
-    let rows = end_rows(&read, &filter.input, &[], call.func.name() == "max", false)?;
+    let rows = end_rows(&read, &filter.input, &[], call.func.name() == "max")?;
     let extreme = Expr::from(WindowFunction::new(call.func.clone(), vec![time.clone()])).alias(EXTREME);
     let plan =
         LogicalPlanBuilder::new(rows).window([extreme]).ok()?.filter(time.clone().eq(col(EXTREME))).ok()?;
@@ -127,17 +123,11 @@ fn direction(read: &Read, function: &str, order: &SortExpr) -> Option<bool> {
 }
 
 /// `plan` over the last or first row of each series, provided that `keys` never divide a series.
-fn end_rows(
-    read: &Read,
-    plan: &LogicalPlan,
-    keys: &[Expr],
-    last: bool,
-    must_spill: bool,
-) -> Option<LogicalPlan> {
+fn end_rows(read: &Read, plan: &LogicalPlan, keys: &[Expr], last: bool) -> Option<LogicalPlan> {
     let pusher = read.source.pusher();
     keys.iter().try_for_each(|key| pusher.tag(&read.in_table(key)?).map(drop))?;
     let fetch = end_of_each_series(read, read.scan()?, last)?;
-    read.replace(plan, if must_spill { fetch.unmerged() } else { fetch.of_end_rows() })
+    read.replace(plan, fetch.of_end_rows())
 }
 
 /// The columns of `read`, in the last or first row of each series that `scan` has.

@@ -107,7 +107,10 @@ fn goes_by_arrival(call: &Expr) -> bool {
 /// DataFusion's own, which drop a sort unless an operator above it states a need for its order, after one that states
 /// it for the sorts that are left below aggregates and windows.
 pub(super) fn physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
-    [Arc::new(KeepSorts) as _].into_iter().chain(PhysicalOptimizer::new().rules).collect()
+    [Arc::new(KeepSorts) as _, Arc::new(super::joins::OneStreamEach) as _]
+        .into_iter()
+        .chain(PhysicalOptimizer::new().rules)
+        .collect()
 }
 
 #[derive(Debug)]

@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use windlass_catalog::TableSchema;
-use windlass_scan::{Frame, Output};
+use windlass_scan::Frame;
 
 use super::parts::Leaf;
 use super::room::Room;
@@ -66,12 +66,9 @@ impl Physical {
         Ok(Self { plan, scans, tables, outgrown: ours.outgrown.clone() })
     }
 
-    /// Whether a scan outside its parts merges groups in memory, or has them made by a field.
-    pub fn merges_groups(&self) -> bool {
-        let mut fetches = self.scans.iter().map(|scan| &scan.fetch);
-        fetches.any(|fetch| {
-            fetch.is_a_guess() || fetch.is_merged() && matches!(fetch.scan.output, Output::Aggregate { .. })
-        })
+    /// Whether a scan outside its parts is better planned otherwise if it has very many groups.
+    pub fn may_be_outgrown(&self) -> bool {
+        self.scans.iter().any(|scan| scan.fetch.is_a_guess() || scan.fetch.picks_among_series())
     }
 
     /// Starts the query, or gives `None` if it must be planned again. Every scan is opened first, because
@@ -148,12 +145,11 @@ fn held_in(
     outgrown: Arc<Notify>,
 ) -> Frames {
     let most = session.engine.limits.query_memory_bytes / HELD_SHARE;
-    let (memory, spills_well, mut bytes) = (session.admitted.memory.clone(), fetch.spills_well(), 0);
+    let (memory, are_small, mut bytes) = (session.admitted.memory.clone(), fetch.has_small_groups(), 0);
     let make_room = move |frame: Frame| {
         bytes += frame.bytes();
         // Merged, small groups take several times the bytes of their frames. But the memory may also be another operator's.
-        let has_outgrown =
-            bytes > most || spills_well && bytes > most / HELD_SHARE && memory.used() > 2 * most;
+        let has_outgrown = bytes > most || are_small && bytes > most / HELD_SHARE && memory.used() > 2 * most;
         let (room, outgrown) = (room.clone(), outgrown.clone());
         async move {
             if has_outgrown {
@@ -200,7 +196,7 @@ impl ExtensionPlanner for OurNodes {
             return Ok(Some(join.physical(inputs)));
         }
         if let Some(bridge) = node.as_any().downcast_ref::<Bridge>() {
-            return Ok(Some(bridge.physical(inputs)));
+            return Ok(Some(bridge.physical(inputs, &self.session)));
         }
         let scan = node.as_any().downcast_ref::<ScanNode>().map(|node| self.scan(node));
         Ok(scan.or_else(|| node.as_any().downcast_ref::<GapFill>().map(|node| node.physical(inputs))))

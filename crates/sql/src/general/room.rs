@@ -11,6 +11,8 @@ const UNTURNED_SHARE: usize = 8;
 pub(crate) struct Room {
     /// Whether all the rows that the plan reads can be held at once.
     pub fits: bool,
+    /// How many other runs of it share the query's memory.
+    pub others: usize,
     turn: Option<Turn>,
 }
 
@@ -26,7 +28,11 @@ impl Room {
     /// For one of `threads` parts that share `memory`. A turn that it takes is given back when this is dropped.
     pub fn of_part(fits: bool, turns: Option<Arc<Semaphore>>, memory: usize, threads: usize) -> Self {
         let free_bytes = memory / UNTURNED_SHARE / threads;
-        Self { fits, turn: turns.map(|turns| Turn { free_bytes, turns, taken: OnceCell::new() }) }
+        Self {
+            fits,
+            others: threads - 1,
+            turn: turns.map(|turns| Turn { free_bytes, turns, taken: OnceCell::new() }),
+        }
     }
 
     /// Waits until the plan may hold this much in one place.

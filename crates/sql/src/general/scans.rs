@@ -56,7 +56,7 @@ impl TableSource for Source {
     }
 }
 
-/// With `must_spill`, groups are merged by DataFusion, which can go on in files, or else are made from rows.
+/// With `must_spill`, no scan counts on a field having few values, or on a group having few series.
 pub(super) fn rewrite(plan: LogicalPlan, must_spill: bool) -> Result<LogicalPlan> {
     let rewritten = plan.transform_down_with_subqueries(|plan| {
         let pushed = match &plan {
@@ -65,14 +65,13 @@ pub(super) fn rewrite(plan: LogicalPlan, must_spill: bool) -> Result<LogicalPlan
                 None => None,
             },
             LogicalPlan::Aggregate(aggregate) => latest::under_aggregate(aggregate, must_spill)
-                .or_else(|| must_spill.then(|| partial::split(aggregate, false))?)
                 .or_else(|| groups(aggregate, must_spill))
                 .or_else(|| groups(&distinct::in_one_step(aggregate)?, must_spill))
                 .or_else(|| partial::split(aggregate, !must_spill))
                 .or_else(|| ends::of_each_series(aggregate)),
             LogicalPlan::Sort(sort) => top(sort),
             LogicalPlan::Filter(filter) => {
-                latest::under_row_number(filter, must_spill).or_else(|| latest::at_latest_time(filter))
+                latest::under_row_number(filter).or_else(|| latest::at_latest_time(filter))
             }
             _ => None,
         };
@@ -108,8 +107,7 @@ pub(super) fn of_rollups(plan: &LogicalPlan) -> Vec<Arc<Fetch>> {
 }
 
 fn groups(aggregate: &Aggregate, must_spill: bool) -> Option<LogicalPlan> {
-    // A rollup has no rows.
-    let read = Read::whole(&aggregate.input).filter(|read| !must_spill || read.source.rollup.is_some())?;
+    let read = Read::whole(&aggregate.input)?;
     let in_table = |exprs: &[Expr]| exprs.iter().map(|expr| read.in_table(expr)).collect::<Option<Vec<_>>>();
     let (keys, values) = (in_table(&aggregate.group_expr)?, in_table(&aggregate.aggr_expr)?);
     // Stored sums give these without reading the rows.
@@ -122,7 +120,9 @@ fn groups(aggregate: &Aggregate, must_spill: bool) -> Option<LogicalPlan> {
         return None;
     }
     let fetch = Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks);
-    (read.source.rollup.is_none() || !fetch.is_a_guess()).then(|| ScanNode::plan(fetch, &aggregate.schema))?
+    // A rollup has no rows to go back to.
+    let may_guess = !must_spill && read.source.rollup.is_none();
+    (may_guess || !fetch.is_a_guess()).then(|| ScanNode::plan(fetch, &aggregate.schema))?
 }
 
 /// The sort stays, and finds its few rows among those that the scan has left.

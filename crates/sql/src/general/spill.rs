@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 const SPILLING_SHARE: usize = 3;
 /// A merge holds up to four batches of each, and takes fewer if those are large.
 const FILES_AT_ONCE: usize = 12;
-/// A node's queries together write no more than this, nor more than the disk's free space over the second.
+/// Unless they are given a bound, a node's queries together write no more than this, nor more than the disk's free space over the second.
 const MAX_DISK_BYTES: u64 = 32 << 30;
 const FREE_DISK_SHARE: u64 = 4;
 
@@ -56,6 +56,11 @@ impl Spills {
                 MAX_DISK_BYTES.min(disk.f_bavail * disk.f_frsize / FREE_DISK_SHARE),
             );
         RuntimeEnvBuilder::new().with_disk_manager_builder(files).build_arc().map(Self)
+    }
+
+    /// In the place of the bound that goes by the free disk.
+    pub fn limit_to(&self, bytes: u64) -> Result<()> {
+        self.0.disk_manager.set_max_temp_directory_size(bytes)
     }
 
     pub fn disk(&self) -> Arc<DiskManager> {

@@ -73,7 +73,8 @@ fn visit(plan: LogicalPlan, above: Above, session: &Session) -> BoxFuture<'_, Re
                 return Ok(plan);
             }
             let (parts, is_even) = cut(&plan, way, &spread, above, session);
-            let must_fit = parts.way.scans.iter().any(|(fetch, _)| fetch.is_merged() && !fetch.spills_well());
+            let must_fit =
+                parts.way.scans.iter().any(|(fetch, _)| fetch.is_merged() && !fetch.has_small_groups());
             if is_even && (parts.fits || !must_fit) {
                 best = Some(parts);
                 break;

@@ -51,13 +51,8 @@ impl Parts {
                 .try_flatten()
                 .boxed()
         };
-        let parts = Operator::partitioned("Parts", self.clone(), schema.clone(), self.threads, of_thread);
-        match self.as_one_stream {
-            true => {
-                Operator::plan("Merge", Arc::new(""), schema, vec![parts], |mut all| all.remove(0).boxed())
-            }
-            false => parts,
-        }
+        let parts = Operator::partitioned("Parts", self.clone(), schema, self.threads, of_thread);
+        if self.as_one_stream { Operator::merging(parts) } else { parts }
     }
 
     async fn start(self: Arc<Self>, part: usize, session: Arc<Session>) -> Result<Batches> {

@@ -125,7 +125,7 @@ async fn count(
     let (width, groups) = (fetch.picks.len() as u64 + 1, Groups::of(plan, fetch).unwrap_or_default());
     // Other groups go on in files, which costs less than more parts.
     let further = match &fetch.scan.output {
-        Output::Aggregate { group_by, .. } if fetch.is_merged() && !fetch.spills_well() => &group_by[..],
+        Output::Aggregate { group_by, .. } if fetch.is_merged() && !fetch.has_small_groups() => &group_by[..],
         _ => &[],
     };
     let mut frames = session.scan_alike(&fetch.table, &counting(fetch, key, further)).await?;

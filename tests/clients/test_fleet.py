@@ -1,0 +1,113 @@
+"""Questions about a whole fleet get the answers of DuckDB and of the plain plan, however they are divided, turned round or spilled.
+
+The nodes have the least memory, so that little data outgrows a query's. WINDLASS_SEEDS makes the run longer.
+"""
+
+import http.client
+import io
+import os
+import signal
+import threading
+import time
+from typing import Any
+
+import pyarrow.parquet as pq
+import pytest
+from local_cluster import TIMEOUT_S, Cluster, joined, started
+from random_fleet import ASSETS, Fleet, differences
+
+SEEDS = range(int(os.environ.get("WINDLASS_SEEDS", "1")))
+DB = "fleet"
+SMALL = ("--memory", "320MiB")
+SHARING = (*SMALL, "--share-every-scan")
+PLAIN = ("--memory", "8GiB", "--role", "query", "--plain-plans")
+
+
+def load(cluster: Cluster, fleet: Fleet) -> None:
+    """Leaves overlapping segments, rows in memory, and deletes that hide some of each."""
+    for percent in (70, 30, 10):
+        cluster.on_every_node("/api/node/flush")
+        for lines in fleet.write(percent):
+            cluster.write(DB, lines)
+        for table in ("m", "t") if percent == 30 else ("m",):
+            cluster.configure("POST", "/api/v3/delete", db=DB, **fleet.delete(table))
+    for statement in (
+        "CREATE TABLE asset (id TEXT PRIMARY KEY, supplier TEXT, code BIGINT, note TEXT)",
+        f"INSERT INTO asset {ASSETS}",
+    ):
+        cluster.configure("POST", "/api/v3/query_sql", db=DB, q=statement)
+
+
+def ask(cluster: Cluster, sql: str, may_fail: bool) -> Any:
+    deadline = time.monotonic() + TIMEOUT_S
+    while True:
+        try:
+            reply = cluster.sql(DB, sql, "parquet")
+            if reply.status == 200:
+                return pq.read_table(io.BytesIO(reply.body))
+            assert may_fail and reply.status == 503, f"{sql}: {reply.body!r}"
+        except (http.client.IncompleteRead, ConnectionError):
+            assert may_fail, f"{sql}: the answer broke off"
+        assert time.monotonic() < deadline, f"{sql}: it was never answered"
+        time.sleep(0.2)
+
+
+def compare(
+    cluster: Cluster,
+    fleet: Fleet,
+    questions: list[tuple[str, str]],
+    may_fail: bool = False,
+) -> None:
+    for sql, duck_sql in questions:
+        assert not differences(fleet.duck, ask(cluster, sql, may_fail), duck_sql), sql
+
+
+def counted(cluster: Cluster, metric: str) -> float:
+    pages = (cluster.call("GET", "/metrics", url=url).body for url in cluster.urls)
+    lines = b"".join(pages).decode().splitlines()
+    return sum(float(line.split()[-1]) for line in lines if line.startswith(metric))
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_answers_match_duckdb_and_the_plain_plan(seed: int) -> None:
+    fleet = Fleet(seed)
+    with started(*SHARING) as cluster:
+        load(cluster, fleet)
+        questions = fleet.questions()
+        cluster.ask_only(cluster.urls[0])
+        compare(cluster, fleet, questions)
+        assert counted(cluster, "windlass_sql_spills_total") > len(questions) / 2
+        assert counted(cluster, "windlass_follower_scans_total") > 0
+        with joined(cluster, *PLAIN):
+            compare(cluster, fleet, questions)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_answers_stay_right_while_the_owner_dies(seed: int) -> None:
+    fleet = Fleet(1000 + seed)
+    with started(*SHARING) as cluster:
+        load(cluster, fleet)
+        owner = cluster.sql(DB, "SELECT owner FROM system.shards").json()[0]["owner"]
+        victim, asked, *_ = sorted(cluster.nodes, key=lambda it: it["name"] != owner)
+        assert victim["name"] == owner
+        cluster.ask_only(asked["url"])
+        questions = fleet.questions()
+        fleet.random.shuffle(questions)
+        death = threading.Timer(
+            fleet.random.uniform(0.1, 1), os.kill, (victim["pid"], signal.SIGKILL)
+        )
+        death.start()
+        compare(cluster, fleet, questions, may_fail=True)
+        death.join()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_answers_are_right_from_owners_of_the_previous_release(seed: int) -> None:
+    old = os.environ.get("WINDLASS_PREVIOUS_BINARY")
+    if not old:
+        pytest.skip("WINDLASS_PREVIOUS_BINARY is not set")
+    fleet = Fleet(2000 + seed)
+    with started(*SMALL, nodes=2, binary=old) as cluster:
+        load(cluster, fleet)
+        with joined(cluster):
+            compare(cluster, fleet, fleet.questions())
