@@ -17,4 +17,4 @@ Parts by ranges of the tag would each test every series.
 
 **Cost.** These queries take two to three times as long where they used to fit in over half of their memory: from 70,000 to 180,000 groups on that node. Their scans stay open meanwhile, so a flush under load can break one off with 503.
 
-**What is left.** A last value beside other aggregates, or one that ignores NULLs, and selectors in a subquery, still get 400 from about 150,000 groups on that node. So does [a later branch of a union](../bugs/strain-later_branch_of_a_union_gets_400.md).
+**What was left.** Last values beside other aggregates, selectors in a subquery and a later branch of a union, until the merge could [spill](../spilling-by-bins.md).
