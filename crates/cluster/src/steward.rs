@@ -327,7 +327,16 @@ impl Steward {
             }
         }
         let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));
-        let flushes = owners.map(|(owner, shards)| survey::flush(&*self.node.network, owner, shards));
+        let has_many_series = |id: &ShardId| {
+            catalog
+                .shard(*id)
+                .is_some_and(|it| self.loads.lock().of(it).is_some_and(|it| it.series_per_second > 0))
+        };
+        let flushes = owners.map(|(owner, shards)| {
+            // A drain cannot wait.
+            let is_large = catalog.is_on_duty(owner) && shards.iter().any(has_many_series);
+            survey::flush(&*self.node.network, owner, shards, is_large)
+        });
         !join_all(flushes).await.contains(&false)
     }
 

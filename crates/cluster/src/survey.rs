@@ -28,6 +28,8 @@ const STAND_BY: u8 = 20;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// That for the flush of a shard with many series. Its next owners would take longer to replay them, and queries would wait.
+const LONG_PATIENCE: Duration = Duration::from_secs(12);
 /// The patience while a surge waits for the answer.
 const SHORT_PATIENCE: Duration = Duration::from_millis(300);
 /// The flushes of one wave of moves begin over this long at most.
@@ -138,10 +140,15 @@ pub(crate) async fn report(
 }
 
 /// Has a member flush, so that the next owner has little to replay. Returns whether it answered.
-pub(crate) async fn flush(network: &dyn Network, member: &Member, shards: &[ShardId]) -> bool {
+pub(crate) async fn flush(
+    network: &dyn Network,
+    member: &Member,
+    shards: &[ShardId],
+    is_large: bool,
+) -> bool {
     let mut request = vec![FLUSH];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
-    call(network, member, request, PATIENCE).await.is_some()
+    call(network, member, request, if is_large { LONG_PATIENCE } else { PATIENCE }).await.is_some()
 }
 
 /// Has a member follow some shards for a while.

@@ -12,8 +12,10 @@ const POINTS_PER_CORE: f64 = 2.5e6;
 const USABLE_CORES: f64 = 5.0;
 /// The share of a home that one shard may take. Its pieces take at most three quarters of that, and mostly half.
 const SHARD_SHARE: f64 = 0.8;
-/// A shard flushes on one thread, which takes this many series a second in about half of a core's time.
+/// Applying and flushing so many new series a second takes about half of a core. One task applies a shard's rows, so more
+/// cores than the second number do not help it.
 const SERIES_PER_CORE: f64 = 3e5;
+const CORES_PER_SHARD: f64 = 2.5;
 /// A table is busy if a step of this size would split it.
 const STEP: u64 = 10;
 
@@ -47,7 +49,7 @@ impl Policy {
 
     /// No shard should have to flush more series a second.
     pub fn series_limit(self) -> u64 {
-        (SERIES_PER_CORE * self.cores.min(1.0)) as u64
+        (SERIES_PER_CORE * self.cores.min(CORES_PER_SHARD)) as u64
     }
 
     pub fn busy(self) -> u64 {

@@ -47,7 +47,7 @@ fn a_busy_new_database_gets_its_tag_at_once_and_a_quiet_one_none() {
 #[test]
 fn a_flood_of_new_series_is_spread_before_one_flush_falls_behind() {
     let mut world = World::new(6, 8.0, 2);
-    world.run(2, &[1.2e6, 0.2e6].map(|new_series| Traffic { new_series, ..steady(7.2 * MILLION) }));
+    world.run(2, &[3e6, 0.5e6].map(|new_series| Traffic { new_series, ..steady(7.2 * MILLION) }));
     assert_eq!(([0, 1].map(|it| world.shards(it)), world.tag(0), world.cuts), ([6, 1], Some("device"), 2));
 }
 
