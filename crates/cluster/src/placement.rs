@@ -22,6 +22,8 @@ use crate::tags::Schemas;
 
 /// The most shards moved for balance at once. A move costs a flush and a cold cache.
 const MAX_BALANCE_MOVES: usize = 64;
+/// Whatever else speaks against it, a member or a shard is relieved at this many times its limit.
+const MAX_EXCESS: u64 = 4;
 /// The most shards that are taken in exchange for one.
 const MAX_EXCHANGED: usize = 3;
 
@@ -103,7 +105,7 @@ impl<'a> Planner<'a> {
         let needs_relief = self.members.keys().any(|&it| self.needs_relief(it, policy));
         let is_any_full = self.members.keys().any(|&it| self.loads.finds(it, Strain::is_full));
         match self.clone().cuts(policy, schemas) {
-            Some(step @ Step::Cut(_, Urgency::Relief)) => step,
+            Some(step @ (Step::Cut(_, Urgency::Relief) | Step::LookAgain)) => step,
             _ if needs_relief && !moves.is_empty() => {
                 Step::Move(moves, if is_any_full { Urgency::Relief } else { Urgency::Tidying })
             }
@@ -117,7 +119,15 @@ impl<'a> Planner<'a> {
     }
 
     fn needs_relief(&self, member: Incarnation, policy: Policy) -> bool {
-        self.loads.finds(member, Strain::is_full) || self.members[&member] > policy.floor()
+        self.loads.finds(member, Strain::is_full)
+            || self.members[&member] > policy.floor().saturating_mul(self.allowance(member, policy))
+    }
+
+    /// How many times the limit a member may carry. Wide rows cost far less than their points say.
+    fn allowance(&self, member: Incarnation, policy: Policy) -> u64 {
+        let has_headroom =
+            policy.config.split_above.is_none() && self.loads.finds(member, Strain::has_headroom);
+        if has_headroom { MAX_EXCESS } else { 1 }
     }
 
     /// Whether it has the time for a flush or a replay that nothing urges.

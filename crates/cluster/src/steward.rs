@@ -10,7 +10,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::channel::mpsc;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -48,6 +51,23 @@ pub(crate) struct Steward {
     demand: Mutex<Demand>,
 }
 
+/// The cuts that are under way, at most one for each shard. Each waits for its own flush, and holds up no other.
+struct Cuts {
+    shards: Mutex<HashSet<ShardId>>,
+    sender: mpsc::UnboundedSender<(Change, Urgency)>,
+}
+
+/// The shards that a change takes from their owners.
+fn taken(change: &Change) -> Vec<ShardId> {
+    match change {
+        Change::Assign { shard, .. } | Change::Split { shard, .. } => vec![*shard],
+        Change::Reshard { parents, .. } | Change::Repartition { parents, .. } => {
+            parents.iter().map(|parent| parent.0).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 impl Steward {
     pub fn new(env: Env, node: Arc<Membership>, log: Log, loads: Arc<Mutex<Loads>>) -> Self {
         Self { env, node, me: log.incarnation(), log, loads, demand: Mutex::default() }
@@ -68,7 +88,10 @@ impl Steward {
     }
 
     async fn act(&self, succeeds_another: bool, surges: &Notify) {
+        let (sender, planned) = mpsc::unbounded();
+        let cuts = Cuts { shards: Mutex::default(), sender };
         futures::join!(
+            self.make_cuts(planned, &cuts),
             self.beat(),
             self.poll(),
             self.rescue(),
@@ -76,7 +99,7 @@ impl Steward {
             self.choose_orders(),
             self.keep_heirs(),
             self.spare_zones(),
-            self.tidy(succeeds_another, surges),
+            self.tidy(succeeds_another, surges, &cuts),
             raise_after_soak(&self.log, self.node.config.soak)
         );
     }
@@ -128,7 +151,7 @@ impl Steward {
     }
 
     /// Takes shards home, splits hot ones, merges cool ones and evens out load.
-    async fn tidy(&self, succeeds_another: bool, surges: &Notify) {
+    async fn tidy(&self, succeeds_another: bool, surges: &Notify, cuts: &Cuts) {
         let interval = self.node.config.balance_interval;
         // The last steward's shards have just moved, and this one has no earlier report to set against their
         // new meters. Their node would look idle, and be given the hottest shards of the others.
@@ -168,7 +191,7 @@ impl Steward {
                     true => Scope::Free,
                     false => Scope::Expecting,
                 };
-                look_due = self.take_step(scope).await.map(|pause| Instant::now() + pause);
+                look_due = self.take_step(scope, cuts).await.map(|pause| Instant::now() + pause);
             }
             if self.choose_homes(absences_are_lasting).await {
                 look_due = Some(looked_at + BETWEEN_SURGES.min(interval));
@@ -223,7 +246,7 @@ impl Steward {
     }
 
     /// Does what the planner says. Returns how soon to look again, if before the next round.
-    async fn take_step(&self, scope: Scope) -> Option<Duration> {
+    async fn take_step(&self, scope: Scope, cuts: &Cuts) -> Option<Duration> {
         let (policy, mut schemas) = (self.policy(), Schemas::new());
         let untagged = Planner::new(&self.log.current(), &self.loads.lock()).untagged(policy);
         for (database, table) in untagged {
@@ -234,15 +257,16 @@ impl Steward {
         let (catalog, interval) = (self.log.current(), policy.config.balance_interval);
         let step = Planner::new(&catalog, &self.loads.lock()).next(policy, &schemas, scope);
         let pause = match step {
-            // Without a flush, each piece would read every slot since the last one from the store.
-            Step::Cut(cuts, urgency) => {
-                let goes_on = self.flush(&catalog, &cuts).await || urgency == Urgency::Relief;
-                if goes_on {
-                    self.commit(cuts, "splitting hot shards, or giving new databases their tags").await;
+            Step::Cut(changes, urgency) => {
+                for change in changes {
+                    if taken(&change).into_iter().all(|shard| cuts.shards.lock().insert(shard)) {
+                        cuts.sender.unbounded_send((change, urgency)).expect("the receiver lasts as long");
+                    }
                 }
-                // The pieces may be too hot as well.
-                goes_on.then_some(interval / 3)
+                // The pieces may be too hot as well, and a tag may be waiting.
+                (urgency == Urgency::Relief).then_some(interval / 6)
             }
+            Step::Merge(_) | Step::Move(..) if !cuts.shards.lock().is_empty() => None,
             Step::Merge(merges) => {
                 self.move_in_waves(&catalog, merges, Urgency::Tidying, "merging shards that have cooled")
                     .await;
@@ -257,6 +281,27 @@ impl Steward {
         };
         self.loads.lock().inherit(&self.log.current(), Instant::now());
         pause
+    }
+
+    async fn make_cuts(&self, mut planned: mpsc::UnboundedReceiver<(Change, Urgency)>, cuts: &Cuts) {
+        let mut under_way = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = under_way.next() => {}
+                Some((cut, urgency)) = planned.next() => under_way.push(self.cut(cut, urgency, cuts)),
+            }
+        }
+    }
+
+    /// Without a flush, each piece would read every slot since the last one from the store.
+    async fn cut(&self, cut: Change, urgency: Urgency, cuts: &Cuts) {
+        let (shards, cut) = (taken(&cut), vec![cut]);
+        if self.flush(&self.log.current(), &cut).await || urgency == Urgency::Relief {
+            self.commit(cut, "splitting a hot shard, or giving a new database its tag").await;
+            self.loads.lock().inherit(&self.log.current(), Instant::now());
+        }
+        cuts.shards.lock().retain(|shard| !shards.contains(shard));
     }
 
     /// Returns whether all the moves were made.
@@ -315,14 +360,7 @@ impl Steward {
     async fn flush(&self, catalog: &Catalog, changes: &[Change]) -> bool {
         let mut leaving: BTreeMap<Incarnation, Vec<ShardId>> = BTreeMap::new();
         for change in changes {
-            let taken = match change {
-                Change::Assign { shard, .. } | Change::Split { shard, .. } => vec![*shard],
-                Change::Reshard { parents, .. } | Change::Repartition { parents, .. } => {
-                    parents.iter().map(|parent| parent.0).collect()
-                }
-                _ => Vec::new(),
-            };
-            for shard in taken.into_iter().filter_map(|id| catalog.shard(id)) {
+            for shard in taken(change).into_iter().filter_map(|id| catalog.shard(id)) {
                 shard.owner.inspect(|&owner| leaving.entry(owner).or_default().push(shard.id));
             }
         }
@@ -337,6 +375,7 @@ impl Steward {
             let is_large = catalog.is_on_duty(owner) && shards.iter().any(has_many_series);
             survey::flush(&*self.node.network, owner, shards, is_large)
         });
+        let flushes = Vec::from_iter(flushes);
         !join_all(flushes).await.contains(&false)
     }
 

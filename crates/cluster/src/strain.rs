@@ -72,7 +72,7 @@ impl Round {
 /// One member's last reports.
 #[derive(Default)]
 pub(crate) struct Strain {
-    running: Running,
+    running: Option<Running>,
     /// The newest first.
     rounds: VecDeque<Round>,
 }
@@ -81,7 +81,7 @@ impl Strain {
     /// `None` is no answer in time.
     pub fn note(&mut self, report: Option<&Report>, is_round: bool) {
         if is_round || report.is_some() {
-            self.running = report.and_then(|it| it.running).unwrap_or_default();
+            self.running = report.and_then(|it| it.running);
         }
         if is_round {
             self.rounds.truncate(LASTING_ROUNDS - 1);
@@ -96,11 +96,18 @@ impl Strain {
 
     /// From 0 to 1.
     pub fn level(&self) -> f64 {
-        self.running.strain().max(LOOP_WEIGHT * self.kept(LASTING_ROUNDS, |it| it.crowded))
+        self.running
+            .map_or(0.0, Running::strain)
+            .max(LOOP_WEIGHT * self.kept(LASTING_ROUNDS, |it| it.crowded))
     }
 
     pub fn is_full(&self) -> bool {
         self.level() >= FULL
+    }
+
+    /// Whether it is known to be able to take twice its load.
+    pub fn has_headroom(&self) -> bool {
+        self.running.is_some() && self.level() < FULL / 2.0
     }
 
     /// How much of a home it has filled for a while. New homes start cold, so a few seconds are no reason for them.

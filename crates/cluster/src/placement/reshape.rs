@@ -8,7 +8,7 @@ use windlass_base::{DatabaseId, HashMap, Incarnation, ShardId, TableId};
 use windlass_catalog::{Change, Database, Group, Manifested, Order, OrderId, Position, Shard};
 use windlass_shard::{POINTS_PER_SCAN, SPLIT_BYTES, SPLIT_SERIES, Samples};
 
-use super::{Planner, Policy, Step, Urgency};
+use super::{MAX_EXCESS, Planner, Policy, Step, Urgency};
 use crate::loads::Load;
 use crate::tags::{Schemas, Usage};
 
@@ -74,26 +74,32 @@ impl<'a> Planner<'a> {
         shard: &Shard,
         policy: Policy,
         [most_work, most_series, most_bytes]: [u64; 3],
+        is_steady: bool,
     ) -> Option<Burden> {
         let load = self.loads.of(shard)?;
         let scans = narrow_scans(shard, load);
         let work = load.points_per_second + scans.0;
         // Writes come without samples once they have stopped.
         let work = if load.samples.positions().is_empty() { scans.0 } else { work };
+        let owner = shard.owner?;
+        // A new piece catches up as fast as it can, which says nothing of its load.
+        let is_telling = shard.ancestors.is_empty() || self.loads.is_settled(shard);
+        let new_series =
+            if is_telling && policy.config.split_above.is_none() { load.series_per_second } else { 0 };
+        let may_tidy = load.profile.is_some() && self.is_at_ease(owner);
+        let size = |amount, limit| {
+            (if may_tidy { amount } else { 0 }, limit, if is_steady { 1 } else { MAX_EXCESS }, false)
+        };
+        // The gauge lags a step by seconds, in which a first split would only get dearer. Later ones often follow a backlog.
+        let allowance = if shard.range.is_whole() { 1 } else { self.allowance(owner, policy) };
         let all = [
-            (self.cost(shard, work, policy), most_work, true),
-            (
-                if policy.config.split_above.is_none() { load.series_per_second } else { 0 },
-                policy.series_limit(),
-                true,
-            ),
-            (load.series(), most_series, false),
-            (load.stored_bytes, most_bytes, false),
+            (self.cost(shard, work, policy), most_work, allowance, true),
+            (new_series, policy.series_limit(), 1, true),
+            size(load.series(), most_series),
+            size(load.stored_bytes, most_bytes),
         ];
-        let may_tidy = load.profile.is_some() && shard.owner.is_some_and(|it| self.is_at_ease(it));
-        let over =
-            all.into_iter().filter(|&(amount, limit, is_work)| amount > limit && (is_work || may_tidy));
-        let (amount, limit, is_work) = over.max_by_key(|it| (it.2, it.0.saturating_mul(100) / it.1))?;
+        let over = all.into_iter().filter(|&(amount, limit, times, _)| amount > limit.saturating_mul(times));
+        let (amount, limit, _, is_work) = over.max_by_key(|it| (it.3, it.0.saturating_mul(100) / it.1))?;
         let samples = match is_work {
             true if scans.0 == 0 => load.samples.clone(),
             true => mix(&[(load.points_per_second, load.samples.positions().to_vec()), scans]),
@@ -154,6 +160,7 @@ impl<'a> Planner<'a> {
         let (catalog, manifested, [series, bytes]) =
             (self.catalog, self.catalog.manifested(), self.size_limits());
         let limits = [self.split_limit(policy), series, bytes];
+        let is_steady = self.loads.is_steady(policy.busy());
         let (mut orders, mut waiting) = (HashMap::default(), Vec::new());
         for (shard, load) in self.newcomers(policy) {
             let groups = Usage::of_shard(load).first_groups(policy.busy(), schemas);
@@ -170,7 +177,7 @@ impl<'a> Planner<'a> {
             self.members.len() > 1 && self.has_active_owner(shard) && !waiting.contains(&shard.id)
         };
         let mut due: Vec<_> = (catalog.shards().filter(is_divisible))
-            .map(|shard| (shard, self.burden(shard, policy, limits), orders.remove(&shard.id)))
+            .map(|shard| (shard, self.burden(shard, policy, limits, is_steady), orders.remove(&shard.id)))
             .filter(|(_, burden, order)| burden.is_some() || order.is_some())
             .collect();
         let is_urgent = |it: &Option<Burden>| it.as_ref().is_none_or(|it| it.urgency == Urgency::Relief);

@@ -157,3 +157,59 @@ fn in_a_small_cluster_few_log_under_a_light_load_and_every_owner_under_a_heavy_o
     };
     assert_eq!([3.0, 10.0, 30.0, 13.0, 10.0, 3.0].map(&mut loggers), [1, 2, 6, 6, 2, 1]);
 }
+
+#[test]
+fn an_owner_with_room_for_twice_its_load_keeps_a_piece_that_is_over_the_limit() {
+    let shards = |points, cost| {
+        let mut world = World::new(6, 8.0, 1);
+        for points in [14.0, points] {
+            world.run(30, &[Traffic { cost, ..steady(points * MILLION) }]);
+        }
+        world.shards(0)
+    };
+    assert_eq!([shards(28.0, 0.2), shards(28.0, 0.4)], [2, 4]);
+    assert!(shards(100.0, 0.02) > 4);
+}
+
+#[test]
+fn a_large_shard_is_split_for_its_size_only_once_the_load_is_steady() {
+    let (mut world, load) =
+        (World::new(6, 8.0, 1), [Traffic { series: 3e6, bytes: 1e9, ..steady(2.0 * MILLION) }]);
+    world.run(10, &load);
+    assert_eq!(world.shards(0), 1);
+    world.run(10, &load);
+    assert_eq!(world.shards(0), 2);
+}
+
+/// Each survey's traffic, by database.
+fn recording(text: &str) -> Vec<Vec<Traffic>> {
+    let traffic = |word: &str| {
+        let numbers = Vec::from_iter(word.split(',').map(|it| it.parse::<f64>().unwrap()));
+        let [points, scans, new_series, series, bytes] = numbers[..] else { panic!("{word}") };
+        Traffic { points, scans, new_series, series, bytes, cost: 1.0 }
+    };
+    let lines = text.lines().filter(|it| !it.starts_with('#'));
+    let databases = Vec::from_iter(lines.map(|it| Vec::from_iter(it.split(' ').skip(1).map(traffic))));
+    (0..databases[0].len()).map(|survey| databases.iter().map(|it| it[survey]).collect()).collect()
+}
+
+#[test]
+fn placement_settles_after_the_utilitys_burst() {
+    let surveys = recording(include_str!("tests/utility.txt"));
+    let last = surveys.last().unwrap();
+    for (nodes, cores, cost) in [(6, 32.0, 0.2), (6, 8.0, 0.5), (6, 8.0, 1.0), (12, 4.0, 1.0), (40, 1.0, 1.0)]
+    {
+        let mut world = World::new(nodes, cores, last.len());
+        let priced = |load: &[Traffic]| Vec::from_iter(load.iter().map(|&it| Traffic { cost, ..it }));
+        surveys.iter().for_each(|load| _ = world.run(5, &priced(load)));
+        assert!((0..4).all(|fleet| world.tag(fleet) == Some("device")), "{nodes} of {cores}");
+        world.run(180, &priced(last));
+        assert_eq!(world.run(600, &priced(last)), 0, "{nodes} of {cores}");
+        let shards = (0..last.len()).map(|it| world.shards(it) - 1).sum::<usize>();
+        assert!(
+            world.fullest() < 1.0 && shards <= 3 * nodes,
+            "{nodes} of {cores}: {shards}, {}",
+            world.fullest()
+        );
+    }
+}
