@@ -36,6 +36,16 @@ That last run showed three faults of the steward:
 
 The guess that points a second say what a shard costs was wrong in both directions: a battery's point costs a fifth of the usual, and a meter's ten times as much.
 
+With those mended, the next run had the cuts on time and no cascade, and still failed. Writes took 0.3 to 0.7 s in its first two seconds, beside the flushes of the meters' preload.
+The load tool then had no file left for a connection, and never recovered, while the nodes were nearly idle.
+
+## What is open
+
+- **An owner whose link is full does not count as full.** On separate machines one home kept 11 million points a second, and its slots took 200 ms where the others' took 25 to 45, with 5 of its 8 cores busy.
+  Its queue made every node refuse. The time of a slot, against the other loggers', should be part of its strain.
+- The meter counts rows as they are applied. An owner that is behind its stream so reports what it manages, and not what is sent.
+- A change of order that must pay for itself is still decided apart from the planner's other steps.
+
 ## Checks
 
 `crates/cluster/src/placement/tests.rs` runs the planner on a real catalog, with members that report what a load would make of them. It has a recording of the utility's burst, which
