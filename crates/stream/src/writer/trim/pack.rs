@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 use windlass_base::{DatabaseId, Sequence};
 use windlass_blob::StoreError;
@@ -28,10 +27,6 @@ const HELD_BYTES: usize = 64 << 20;
 const PIECE_BYTES: usize = 160;
 const READS_AT_ONCE: usize = 8;
 const PUTS_AT_ONCE: usize = 4;
-/// Reels of this size go one at a time for the first part of a round. Several at once keep the bundled store, which has one
-/// thread, from the slots that clients wait for. After that the packing must catch up.
-const LARGE_REEL_BYTES: usize = 1 << 20;
-const GENTLE_FOR: Duration = Duration::from_secs(3);
 /// A round that takes longer is begun again.
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -52,7 +47,6 @@ struct Run {
     /// Reels that wait to be put, and those that were.
     full: Vec<Reel>,
     reels: Vec<(DatabaseId, ReelId)>,
-    gentle_until: Option<Instant>,
 }
 
 impl Packer {
@@ -102,8 +96,7 @@ impl Packer {
     async fn pack_until(&mut self, writer: &Writer, floor: u64, end: u64) -> Result<(), StoreError> {
         let first = self.next.unwrap_or(floor).max(floor);
         let room = HELD_BYTES.min(writer.node.config.cache_bytes / 2);
-        let gentle_until = (!writer.node.bucket.kind().is_billed()).then(|| Instant::now() + GENTLE_FOR);
-        let (mut run, mut began) = (Run { first, gentle_until, ..Run::default() }, Instant::now());
+        let (mut run, mut began) = (Run { first, ..Run::default() }, Instant::now());
         let mut slots =
             stream::iter(first..end).map(|slot| writer.read_settled(slot)).buffered(READS_AT_ONCE);
         for slot in first..end {
@@ -162,13 +155,10 @@ impl Run {
     async fn put_full(&mut self, writer: &Writer) -> Result<(), StoreError> {
         let (past, node) = (writer.past(), &*writer.node);
         self.reels.extend(self.full.iter().map(|reel| (reel.database, reel.id)));
-        let (alone, gentle_until) = (Mutex::new(()), self.gentle_until);
         let put = async |reel: Reel| {
             let (key, cluster) = (reel.key(), past.cluster);
             let object = node.env.compute(move || reel.encode(cluster)).await;
             node.metrics.reel_bytes.inc_by(object.len() as u64);
-            let is_gentle = object.len() >= LARGE_REEL_BYTES && Some(Instant::now()) < gentle_until;
-            let _alone = if is_gentle { Some(alone.lock().await) } else { None };
             past.put_reel(&key, object).await
         };
         stream::iter(Vec::from_iter(self.full.drain(..).map(put)))
