@@ -62,6 +62,8 @@ pub(super) struct Tenant {
     /// The class whose queue keeps further bodies in the lobby, and has them refused. It is backlog only if the database
     /// sends nothing else, since a body's class is not known until it is read.
     foremost: Class,
+    /// It has a small share of what is being saved.
+    is_small: bool,
     /// Since when some write has been waiting, read or not.
     waiting_since: Instant,
     moving_since: Instant,
@@ -157,6 +159,7 @@ impl Queue {
             lanes: Default::default(),
             freshest: Freshest::default(),
             foremost: Class::Live,
+            is_small: true,
             waiting_since: now,
             moving_since: now,
             last_saved: now,
@@ -287,15 +290,16 @@ impl Queue {
 
     pub fn note_saved(&mut self, (key, class): LaneKey, cost: usize, took: Duration, now: Instant) {
         self.window.note_saved(cost, took, now);
-        let is_backed_up = self.is_backed_up();
+        let (is_backed_up, rate) = (self.is_backed_up(), self.window.rate(now));
         let is_beside_backlog = class == Class::Live && self.running_bytes[Class::Backlog as usize] > 0;
         let tenant = self.tenant(key);
         let is_light = tenant.waiting() == 0 && cost <= SMALL_WRITE_BYTES;
-        let rate = tenant.served_bytes.rate(now);
-        if is_beside_backlog || is_light && (!is_backed_up || rate < SMALL_SHARE * self.window.rate(now)) {
+        let is_small = tenant.served_bytes.rate(now) < SMALL_SHARE * rate;
+        if is_beside_backlog || is_light && (!is_backed_up || is_small) {
             self.window.note_small_tenant(now);
         }
         let tenant = self.tenant(key);
+        tenant.is_small = is_small;
         tenant.served_bytes.add(cost, now);
         tenant.served.add(1, now);
         if now - std::mem::replace(&mut tenant.last_saved, now) >= STALLED_AFTER {
@@ -343,22 +347,31 @@ impl Queue {
     fn next(&self) -> Option<(Class, u64, Key)> {
         [Class::Live, Class::Backlog].into_iter().find_map(|class| {
             let share = Some(self.share(class)).filter(|&share| share > 0)?;
-            self.in_line(class)
-                .find(|(.., key)| self.tenants[key].lanes[class as usize].running_bytes < share)
+            let is_behind_live = self.is_behind_live(class);
+            self.in_line(class).find(|(.., key)| {
+                let tenant = &self.tenants[key];
+                let running_bytes = tenant.lanes[class as usize].running_bytes;
+                // A flood of live rows must not shut out a loader, or the late rows of a small database.
+                let may_run_one = tenant.foremost == Class::Backlog || tenant.is_small;
+                if is_behind_live { may_run_one && running_bytes == 0 } else { running_bytes < share }
+            })
         })
+    }
+
+    fn is_behind_live(&self, class: Class) -> bool {
+        self.line.first().is_some_and(|&(first, ..)| first < class)
     }
 
     /// A lane may start a write while it has fewer bytes than this running.
     ///
     /// All lanes share one window. A second is kept for those that have less than their share of it running, so that they
     /// wait neither for a flood nor for writes that are stuck behind one shard. Live writes do not count the backlog that
-    /// is running, and while any of them waits, a database runs one write of backlog at a time.
+    /// is running.
     fn share(&self, class: Class) -> usize {
         let (window, all) = (self.window.bytes(), self.running_bytes());
         let running = if class == Class::Live { self.running_bytes[class as usize] } else { all };
         match running / window {
             _ if all >= 2 * self.window.widest() => 0,
-            0 | 1 if self.line.first().is_some_and(|&(first, ..)| first < class) => 1,
             0 => usize::MAX,
             1 => window / (self.running_lanes + 1),
             _ => 0,

@@ -327,3 +327,30 @@ async fn senders_that_retry_catch_up_after_an_outage_of_a_distant_store() {
     assert!((3 * SECOND..15 * SECOND).contains(&refused) && late < 200 * MS, "{refused:?} {late:?}");
     cluster.assert_idle();
 }
+
+#[tokio::test(start_paused = true)]
+async fn while_live_writes_wait_a_large_database_runs_no_backlog() {
+    let cluster = Cluster::new(40 * MEGABYTE, 5 * MS);
+    let backlog = cluster.offer_aged("homes", 2 * MEGABYTE, 20, 600 * SECOND);
+    let (homes, batteries, _) = tokio::join!(
+        cluster.offer("homes", MEGABYTE / 5, 50),
+        cluster.offer("batteries", MEGABYTE / 20, 500),
+        backlog
+    );
+    assert_eq!((saved(&homes), saved(&batteries)), (homes.len(), batteries.len()));
+    assert!(slowest(&batteries[1000..]) < SECOND / 2, "{:?}", slowest(&batteries[1000..]));
+    cluster.assert_idle();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_live_rows_shuts_out_neither_a_loader_nor_late_rows() {
+    let cluster = Cluster::new(40 * MEGABYTE, 5 * MS);
+    let (_, _, late, loaded) = tokio::join!(
+        cluster.offer("flood", MEGABYTE / 5, 600),
+        cluster.offer("small", 1000, 20),
+        cluster.offer_aged("small", 1000, 2, 600 * SECOND),
+        cluster.offer_aged("archive", MEGABYTE, 2, 86_400 * SECOND)
+    );
+    assert_eq!((saved(&late), saved(&loaded)), (late.len(), loaded.len()));
+    cluster.assert_idle();
+}

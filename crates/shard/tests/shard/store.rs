@@ -20,6 +20,7 @@ pub struct Link {
     /// Requests that take effect and then report failure, once for each entry.
     replies_to_lose: Mutex<Vec<String>>,
     seen: Mutex<Vec<String>>,
+    pub put_latency: Mutex<Duration>,
     /// Requests for which the store has no room.
     too_large: Mutex<Vec<String>>,
 }
@@ -31,6 +32,7 @@ impl Link {
             held: watch::Sender::default(),
             replies_to_lose: Mutex::default(),
             seen: Mutex::default(),
+            put_latency: Mutex::new(PUT_LATENCY),
             too_large: Mutex::default(),
         }
     }
@@ -85,7 +87,8 @@ impl Backend for Link {
     }
 
     async fn put(&self, key: &str, body: Bytes, condition: Condition) -> Result<Version, BackendError> {
-        self.pass(format!("put {key}"), PUT_LATENCY, self.store.put(key, body, condition)).await
+        let latency = *self.put_latency.lock();
+        self.pass(format!("put {key}"), latency, self.store.put(key, body, condition)).await
     }
 
     async fn delete(&self, key: &str) -> Result<(), BackendError> {

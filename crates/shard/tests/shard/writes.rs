@@ -101,6 +101,24 @@ async fn a_drop_overtakes_batches_before_and_after_their_put() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_writer_reports_a_queue_when_its_store_stalls_and_not_when_it_is_far() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    for (millis, is_queue) in [(250, false), (1500, true)] {
+        *a.link.put_latency.lock() = Duration::from_millis(millis);
+        let began = Instant::now();
+        let write = async |number: u64| {
+            tokio::time::sleep(Duration::from_millis(2 * number)).await;
+            cluster.append(table, &[(1, (millis * 1000 + number) as i64, 1)]).await.unwrap()
+        };
+        let verdicts = join_all((0..1000).map(write)).await;
+        assert!(is_queue || verdicts.iter().all(|&it| it == Verdict::Saved));
+        assert_eq!(cluster.client.shards.streams().have_held_up(table.database, began), is_queue);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_lone_writer_waits_for_the_store_only() {
     let cluster = Cluster::new().await;
     let a = cluster.node("a").await;
