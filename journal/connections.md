@@ -63,3 +63,37 @@ These get a 400, which makes agents drop them. So a receiver whose clock is a ye
 to look at, and they are refused by the cluster's time under a catalog that was read afterwards. The first version judged a line again in each
 round of its request. The simulation found a retention set between two rounds, and with it a refused line that had left its columns behind.
 A line that has asked for columns is now exempt.
+
+## What a connection is charged
+
+Each was charged the 64 KiB that it might buffer, and half of the room was for those that are not kept alive. A default node kept 2,048, so 60,000 devices on 6 nodes reconnected 48,000 times a second.
+
+| Option | Verdict |
+|---|---|
+| A flat 24 KiB | Right for devices. Agents hold three times as much, and so can a stranger with an unfinished head |
+| Drop HTTP's state between requests | An idle connection would hold a few KiB. It needs the library's unread bytes, which its detection of HTTP/2 hides. Not built |
+| **A base, and the room that HTTP offers to a read** | Follows the buffer as it grows. With TLS, 8,535 connections were charged 28 KiB each and took about 27 |
+
+Connections that were let in can still grow. An eighth past the limit, small buffers are kept small by short reads, and a first head that outgrows its buffer ends its connection.
+
+`experiments/cost-of-rows/devices.sh`, with a default cluster and the placement of 0.8.1, on 32 cores. Every node kept its 10,000 connections, and no device reconnected.
+
+| One run each | Lines saved a second | p99, ms |
+|---|---|---|
+| Plain | 43,684 | 2,197 |
+| With TLS | 59,993 | 47 |
+
+**The target of 25 ms is missed.** One node logged for all, and took over four cores. A write cost about 250 µs in all, with a flat profile of which a fifth is waking threads. A prototype with a flat charge had 76 µs and 12 ms on 9 cores, and the difference is not explained.
+
+## Spreading senders out again
+
+A sender stays with its node while its connection lasts. After a roll of six nodes the first had 1,992 connections and the last 43, and the last had given every refusal before its turn.
+
+| Option | Verdict |
+|---|---|
+| A node with more than its share closes the rest | Fewest reconnections, but needs a message with each node's count, and never ends for clients that know one address |
+| Close only those that came while a node was away | A client that picks at random goes back to that node one time in six |
+| A short life for every connection | At 20 s, 60,000 devices make 3,000 handshakes a second for ever |
+| **After a node has come, close each older connection once, within 20 s** | Even for any way of picking, and costs nothing in calm. A life of 10 to 20 minutes covers what the cluster cannot see |
+
+In a simulated roll no node had over 1.45 times its share, where the last would have 2.5 times. All were within 15% of it 22 s after the last start.

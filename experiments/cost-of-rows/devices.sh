@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# 60,000 devices, or four times EACH, have a connection each to 6 nodes and send a line a second. Only statuses are checked.
+# 60,000 devices, or twelve times EACH, have a connection each to 6 nodes and send a line a second. Only statuses are checked.
 # Needs WINDLASS_BINARY, PORT and an empty DIR. With TLS=1 they and the nodes use TLS, which needs OpenSSL's headers.
-EACH=${EACH:-15000}; mkdir -p "$DIR"
+EACH=${EACH:-5000}; mkdir -p "$DIR"
 cc -O2 -w ${TLS:+-DTLS} -o "$DIR/devices" "$(dirname "$0")/devices.c" -lm ${TLS:+-lssl} || exit
 "$WINDLASS_BINARY" up --nodes 6 --dir "$DIR/cluster" --port "$PORT" > "$DIR/up.log" 2>&1 & up=$!
 sleep 4
@@ -20,14 +20,14 @@ if [ "$TLS" ]; then
   sleep 4
 fi
 WINDLASS_TOKEN=$(python3 -c 'import json, sys; print(json.load(sys.stdin)["token"])' < "$DIR/cluster/cluster.json")
-export WINDLASS_TOKEN PORT; start=$(($(date +%s) + 3 ${TLS:++ 27})); clients=()
-for part in 0 1 2 3; do
-  timeout 75 "$DIR/devices" w 6 $((part * EACH)) "$EACH" "$EACH" $start 12 10 $((4 * EACH)) 400 2000 0 > "$DIR/$part.json" 2> /dev/null &
+export WINDLASS_TOKEN PORT; start=$(($(date +%s) + 3 ${TLS:++ 17})); clients=()
+for part in {0..11}; do
+  timeout 75 "$DIR/devices" w 6 $((part * EACH)) "$EACH" "$EACH" $start 12 10 $((12 * EACH)) 400 2000 0 > "$DIR/part$part.json" 2> /dev/null &
   clients+=($!)
 done
 sleep $((start + 21 - $(date +%s))); printf "MiB %s" "$(ps -o rss= $pids | awk '{ printf "%d ", $1 / 1024 }')"
 wait "${clients[@]}"; kill $up ${TLS:+$pids}; wait
-cat "$DIR"/?.json | python3 -c '
+cat "$DIR"/part*.json | python3 -c '
 import itertools, json, math, sys
 parts = [json.loads(line) for line in sys.stdin]
 below = list(itertools.accumulate(map(sum, zip(*(part["hist"] for part in parts)))))
