@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use libdeflater::{CompressionLvl, Compressor};
 use reqwest::{Method, RequestBuilder};
+use tokio::sync::Semaphore;
 
 use crate::data::hash;
 
@@ -78,6 +79,8 @@ pub struct Nodes {
     ready: Vec<AtomicBool>,
     token: String,
     http: reqwest::Client,
+    /// For writes, and for queries.
+    turns: [Semaphore; 2],
     picks: AtomicU64,
     /// A node has closed a connection after its answer to a write.
     is_sent_away: AtomicBool,
@@ -91,6 +94,7 @@ impl Nodes {
             urls: urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect(),
             token: token.into(),
             http: if secure { reqwest::Client::new() } else { windlass_harness::http_client() },
+            turns: [Semaphore::MAX_PERMITS; 2].map(Semaphore::new),
             picks: AtomicU64::new(0),
             is_sent_away: AtomicBool::new(false),
         }
@@ -99,6 +103,15 @@ impl Nodes {
     /// The same nodes, over connections of their own.
     pub fn another_client(&self) -> Self {
         Self::new(self.urls.clone(), &self.token)
+    }
+
+    /// The same, with at most `open` writes and as many queries at once. Others wait. It keeps `idle` connections to each node.
+    pub fn bounded_client(&self, open: usize, idle: usize) -> Self {
+        let http = reqwest::Client::builder().pool_max_idle_per_host(idle);
+        let is_secure = self.urls.iter().any(|url| url.starts_with("https:"));
+        let http = if is_secure { http } else { http.no_proxy().tls_certs_only([]) };
+        let http = http.build().expect("the settings are valid");
+        Self { http, turns: [open; 2].map(Semaphore::new), ..self.another_client() }
     }
 
     /// Polls every node's `/ready` for as long as the future is polled.
@@ -142,6 +155,7 @@ impl Nodes {
         body: &Body,
         timeout: Duration,
     ) -> Result<(), Failure> {
+        let _turn = self.turns[0].acquire().await;
         let mut request = self.post(node, &format!("/api/v2/write?bucket={database}")).timeout(timeout);
         if body.gzipped {
             request = request.header("content-encoding", "gzip");
@@ -160,6 +174,7 @@ impl Nodes {
 
     /// The JSON text of the result, to be decoded by [`rows`] once the clock is stopped.
     pub async fn query(&self, node: usize, database: &str, sql: &str) -> Result<Bytes, Failure> {
+        let _turn = self.turns[1].acquire().await;
         let body = serde_json::json!({ "db": database, "q": sql, "format": "json" });
         send(self.post(node, "/api/v3/query_sql").json(&body).timeout(QUERY_TIMEOUT), 200).await
     }

@@ -39,7 +39,12 @@ impl Run {
         start: Instant,
         end: Instant,
     ) {
-        let (run, client) = (self.clone(), self.nodes.another_client());
+        let (run, least) = (self.clone(), least_connections(supply.data.kind));
+        let client = if self.lacks_files {
+            self.nodes.bounded_client(least, least)
+        } else {
+            self.nodes.another_client()
+        };
         let sender = Arc::new(Sender { run, supply: supply.clone(), number, client, node: Mutex::default() });
         let (kind, measured) = (supply.data.kind, start + self.args.warm_up);
         if supply.returns(number) {
@@ -49,6 +54,12 @@ impl Run {
         // A fleet that sends in bursts begins one with the measurement.
         self.schedule(sender.send_live(if kind.is_bursty() { measured } else { start }, end));
     }
+}
+
+/// Enough for a sender to keep up while answers take 0.4 s.
+pub(super) fn least_connections(kind: &Kind) -> usize {
+    const ANSWER_NANOS: usize = 400_000_000;
+    ANSWER_NANOS.div_ceil(kind.window as usize / kind.groups)
 }
 
 /// How many times as fast as its live rows a sender sends its backlog.
