@@ -26,7 +26,7 @@ A writer reported a queue whenever eight slots were in flight, which on a distan
 ## Figures
 
 One machine of 32 cores, on which compilers kept the other cores busy. Each figure is one run, and the same code gave a backfill 18 and 26 million points a second.
-Runs were in turn. "Before" is the commit before this change. All but the last catch-up ran without the rule that large databases run no backlog while live writes wait.
+Runs were in turn. "Before" is the commit before this change. All ran without the rule that large databases run no backlog while live writes wait, which only the model has tested.
 
 | Scene | | Before | After |
 |---|---|---|---|
@@ -38,7 +38,10 @@ Runs were in turn. "Before" is the commit before this change. All but the last c
 | `run --utility --scale 0.2 --catch-up --cores 8`, with the placement of 0.8.1 | Million points a second | 7.6 | 12.8, 12.7 |
 | | Failed live attempts | 19,272 | 8,338; 6,909 |
 
-In simulated time, a node that is offered 100 MB a second over a way of 40 to 250 ms refuses nothing, and after 5 s delays nothing. No run on separate machines is behind this entry.
+In simulated time, a node that is offered 100 MB a second over a way of 40 to 250 ms refuses nothing, and after 5 s delays nothing.
+
+**On separate machines the whole mix was still refused,** in one run with this window. The floor was no longer the limit: windows were 20 to 90 MiB, except while the host stole half of a node's cores.
+One home had a full link, and its slots took 200 ms. Every node has one window for all homes, so each refused writes while it had 2 to 4 cores idle.
 
 ## Wrong turns
 
