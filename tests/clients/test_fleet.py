@@ -102,7 +102,7 @@ def test_answers_stay_right_while_the_owner_dies(seed: int) -> None:
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_answers_are_right_from_owners_of_the_previous_release(seed: int) -> None:
+def test_answers_are_right_from_owners_of_a_past_release(seed: int) -> None:
     old = os.environ.get("WINDLASS_PREVIOUS_BINARY")
     if not old:
         pytest.skip("WINDLASS_PREVIOUS_BINARY is not set")
