@@ -81,6 +81,7 @@ const ROWS: &[(Way, Who, u16)] = &[
     (Http("POST /write?db=db", LINE), Writers, 204),
     (Http("POST /api/v2/write?bucket=db", LINE), Writers, 204),
     (Http("POST /api/v3/write_lp?db=db", LINE), Writers, 204),
+    (Http("POST /api/v3/write_table?db=db&table=t", LINE), Writers, 400),
     (Http("GET /api/v3/rows?db=db&table=t", ""), Writers, 404),
     (Http("POST /api/v3/rows?db=db&table=none", ""), Writers, 400),
     (Http("GET /api/v3/query_sql?db=db&q=SELECT+v+FROM+t", ""), Readers, 200),
@@ -154,6 +155,7 @@ const ROWS: &[(Way, Who, u16)] = &[
     (Flight("DoExchange", ""), Tokens, 400),
     (Postgres("SELECT 1"), Members, 200),
     (Postgres(SELECT), Readers, 200),
+    (Postgres("COPY t TO STDOUT"), Readers, 200),
     (Postgres(INSERT), Writers, 200),
     (Postgres("SELECT * FROM system.audit"), Operators, 200),
 ];

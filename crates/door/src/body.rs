@@ -88,14 +88,18 @@ impl Charged {
     }
 
     fn grow_to(&mut self, capacity: usize, share: Option<&Share>) -> Result<(), Unread> {
-        let more = capacity - self.bytes.capacity();
+        self.charge(capacity - self.bytes.capacity(), share)?;
+        self.bytes.reserve_exact(capacity - self.bytes.len());
+        Ok(())
+    }
+
+    fn charge(&mut self, more: usize, share: Option<&Share>) -> Result<(), Unread> {
         let overhead = if self.shared.is_none() { REQUEST_OVERHEAD_BYTES } else { 0 };
         if !(share.is_none_or(|share| share.grow(&mut self.shared, more + overhead))
             && self.reservation.try_grow(more))
         {
             return Err(Unread::NoMemory);
         }
-        self.bytes.reserve_exact(capacity - self.bytes.len());
         Ok(())
     }
 }
@@ -114,7 +118,22 @@ pub struct Received {
     _aside: Option<Aside>,
 }
 
+/// Memory for what a load has decoded.
+pub(crate) struct Held(Charged);
+
 impl Limits {
+    /// Makes `held` at least `bytes`.
+    pub(crate) fn hold(&self, held: &mut Option<Held>, bytes: usize, share: &Share) -> Result<(), Unread> {
+        let Held(charged) = match held {
+            Some(held) => held,
+            None => held.insert(Held(Charged::new(&self.budget)?)),
+        };
+        match bytes.saturating_sub(charged.reservation.bytes()) {
+            0 => Ok(()),
+            more => charged.charge(more, Some(share)),
+        }
+    }
+
     /// Reads the whole body, and inflates it if need be.
     pub async fn read(&self, is_gzipped: bool, body: impl Source) -> Result<Bytes> {
         Ok(self.open(self.receive(is_gzipped, body, None).await?)?)

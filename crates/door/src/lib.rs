@@ -9,6 +9,7 @@
 //! | change something with SQL | [`Reading::execute`] |
 //! | follow a database's changes | [`Reading::follow`] |
 //! | write | [`Door::write`] |
+//! | load a stream of columns | [`Door::load`] |
 //! | change the catalog | [`Door::before_change`], and then [`commit`] within [`on_behalf_of`] |
 //!
 //! An adapter decodes requests and words the answers. It decides nothing about rights, turns or limits.
@@ -19,6 +20,7 @@ mod audit;
 pub mod body;
 mod error;
 mod follow;
+mod load;
 mod meter;
 mod order;
 mod reading;
@@ -50,6 +52,7 @@ use crate::admission::Admission;
 pub use crate::audit::{commit_deed, new_deed, note_deed, on_behalf_of};
 pub use crate::error::{Error, Result, StatusCode};
 pub use crate::follow::Follow;
+pub use crate::load::{Client, Load, Loaded};
 pub use crate::meter::Meter;
 pub use crate::order::{MAX_PATIENCE, commit, commit_unsigned, uncommitted, with_patience};
 pub use crate::reading::Reading;
@@ -60,7 +63,7 @@ use crate::spread::Spread;
 pub use crate::times::{Period, refuse_ambiguous, timestamp};
 pub use crate::tokens::Tokens;
 pub use crate::traffic::{Kind, Traffic};
-pub use crate::write::{Policy, Refused, Sender, Write, in_time, write_target};
+pub use crate::write::{Content, Policy, Refused, Sender, Write, in_time, write_target};
 
 /// The largest body, before or after decompression, if memory allows.
 const MAX_BODY_BYTES: usize = 32 << 20;

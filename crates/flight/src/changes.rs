@@ -9,18 +9,22 @@ use tonic::Status;
 use windlass_sql::{Request, is_change};
 use windlass_statements::{Done, Host, Statements};
 
-use crate::{Flight, status};
+use crate::{Flight, Loader, status};
 
 /// What runs them, and for whom.
 pub struct Changes {
     pub statements: Statements,
     pub host: Arc<dyn Host>,
+    pub loader: Arc<dyn Loader>,
 }
 
 impl Flight {
+    pub(crate) fn changes(&self) -> Result<&Changes, Status> {
+        self.changes.as_ref().ok_or_else(|| Status::invalid_argument("this service only reads"))
+    }
+
     pub(crate) async fn execute(&self, request: Request) -> Result<Done, Status> {
-        let Changes { statements, host } =
-            self.changes.as_ref().ok_or_else(|| Status::invalid_argument("this service only reads"))?;
+        let Changes { statements, host, .. } = self.changes()?;
         Box::pin(statements.execute(host.clone(), request)).await.map_err(status)
     }
 

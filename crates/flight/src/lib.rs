@@ -12,6 +12,7 @@
 mod changes;
 mod feed;
 mod grafana;
+mod ingest;
 mod labels;
 mod metadata;
 mod older;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use arrow_flight::flight_service_server::FlightServiceServer;
 pub use changes::Changes;
 pub use feed::Feed;
+pub use ingest::{Ingest, Loader};
 pub use older::OlderNodes;
 pub use service::Flight;
 use tonic::Status;

@@ -126,6 +126,7 @@ fn sql_info(wanted: CommandGetSqlInfo) -> Result<RecordBatch, FlightError> {
     info.append(SqlInfo::FlightSqlServerSql, true);
     info.append(SqlInfo::FlightSqlServerSubstrait, false);
     info.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+    info.append(SqlInfo::FlightSqlServerBulkIngestion, true);
     info.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
     wanted.into_builder(&info.build()?).build()
 }

@@ -75,7 +75,7 @@ impl Flight {
         Ok(bound.map_or(handle, Bytes::from))
     }
 
-    /// Answers a `DoPut` of a prepared statement's parameters, or of an update.
+    /// Answers a `DoPut` of a prepared statement's parameters, of an update, or of rows to save.
     pub(crate) async fn bind(
         &self,
         mut messages: Streaming<FlightData>,
@@ -89,6 +89,9 @@ impl Flight {
             Command::CommandPreparedStatementUpdate(it) => (it.prepared_statement_handle, true),
             Command::CommandStatementUpdate(it) => {
                 return self.update(QueryTicket::new(it.query).into_request(headers)?).await;
+            }
+            Command::CommandStatementIngest(it) => {
+                return self.ingest(it, stream::iter([Ok(first)]).chain(messages), headers).await;
             }
             other => return Err(Status::unimplemented(format!("{} is not supported", other.type_url()))),
         };

@@ -1,4 +1,4 @@
-//! The receiving side of a write: from a body of line protocol to an answer.
+//! The receiving side of a write: from a body of line protocol, or a frame of columns (`input`), to an answer.
 //!
 //! Any node takes any write. Its [`Receiver`] works in two steps.
 //!
@@ -22,6 +22,7 @@ mod cache;
 mod deliver;
 mod expiry;
 pub mod gzip;
+mod input;
 mod outcome;
 mod permit;
 mod piece;

@@ -9,6 +9,7 @@ use windlass_base::metrics::Counter;
 use windlass_base::{Budget, DatabaseId, Env, Sequence};
 use windlass_batch::Premise;
 use windlass_catalog::{Catalog, check_database_name, family_of, policy_database};
+use windlass_frame::Frame;
 use windlass_line::{Clock, Precision, first_line, next_line, skip_line};
 use windlass_log::Log;
 use windlass_stream::Streams;
@@ -16,6 +17,7 @@ use windlass_stream::Streams;
 use crate::cache::LayoutCache;
 use crate::deliver::{Delivered, deliver};
 use crate::expiry::{ClusterTime, TimeSource};
+use crate::input::only_rows;
 use crate::permit::{ANYWHERE, Permit};
 use crate::progress::{Obstacle, Progress};
 use crate::refer::{Credit, Sent, Suspensions, parser, refer};
@@ -87,6 +89,8 @@ pub(crate) struct Counters {
 pub(crate) struct Request<'a> {
     pub database: &'a str,
     pub body: &'a [u8],
+    /// If the rows have come as this, the body is empty.
+    pub frame: Option<&'a Frame>,
     /// At most this many, since strings and blank lines hold newlines too.
     pub lines: usize,
     pub clock: Clock,
@@ -113,6 +117,7 @@ pub(crate) struct Unsaved<'a> {
     pub target: Target<'a>,
     pub permit: Permit<'a>,
     pub body: &'a [u8],
+    pub frame: Option<&'a Frame>,
     pub clock: Clock,
     pub accept_partial: bool,
     /// If homes have saved or refused some of its lines: a body with the others at their offsets, and those refusals.
@@ -225,14 +230,33 @@ impl Receiver {
         body: Bytes,
         options: WriteOptions,
     ) -> Outcome {
-        self.write_here(waited, target, permit, body, options, None).await
+        self.write_here(waited, target, permit, (body, None), options, None).await
+    }
+
+    /// The same for rows that came as columns. No writer takes those in this node's place.
+    pub async fn write_frame(
+        &self,
+        waited: Duration,
+        target: Target<'_>,
+        permit: Permit<'_>,
+        frame: &Frame,
+        options: WriteOptions,
+    ) -> Outcome {
+        self.write_here(waited, target, permit, (Bytes::new(), Some(frame)), options, None).await
     }
 
     /// Saves lines in nanoseconds, each only if `premise` holds for it. The write ends with the first for which it does not.
     pub async fn write_on_premise(&self, database: &str, body: Bytes, premise: Premise) -> Outcome {
         let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
-        self.write_here(Duration::ZERO, Target::Database(database), ANYWHERE, body, options, Some(premise))
-            .await
+        self.write_here(
+            Duration::ZERO,
+            Target::Database(database),
+            ANYWHERE,
+            (body, None),
+            options,
+            Some(premise),
+        )
+        .await
     }
 
     async fn write_here(
@@ -240,21 +264,21 @@ impl Receiver {
         waited: Duration,
         target: Target<'_>,
         permit: Permit<'_>,
-        body: Bytes,
+        (body, frame): (Bytes, Option<&Frame>),
         options: WriteOptions,
         premise: Option<Premise>,
     ) -> Outcome {
         if let Err(refusal) = check_database_name(target.name()) {
             return Outcome::Invalid(refusal.to_string());
         }
-        if first_line(&body).is_none() {
+        if frame.is_none() && first_line(&body).is_none() {
             return Outcome::Invalid("the body holds no points".into());
         }
         let (shared, WriteOptions { precision, accept_partial }) = (&*self.0, options);
         let mut progress = Progress::new(shared.patience, waited);
         (progress.premise, progress.author) = (premise, permit.author.clone());
         let clock = Clock { precision, now: shared.env.present_nanos() };
-        let unsaved = Unsaved { target, permit, body: &body, clock, accept_partial, rest: None };
+        let unsaved = Unsaved { target, permit, body: &body, frame, clock, accept_partial, rest: None };
         shared.parse_and_save(unsaved, progress).await
     }
 }
@@ -268,8 +292,9 @@ pub(crate) fn measure(body: &[u8]) -> (usize, usize) {
 
 impl Shared {
     pub(crate) async fn parse_and_save(&self, unsaved: Unsaved<'_>, mut progress: Progress) -> Outcome {
-        let Unsaved { target, permit, body, clock, accept_partial, rest } = unsaved;
-        let (lines, bytes) = measure(body);
+        let Unsaved { target, permit, body, frame, clock, accept_partial, rest } = unsaved;
+        let (lines, bytes) =
+            frame.map_or_else(|| measure(body), |it| (it.len(), it.bytes() + LINE_OVERHEAD_BYTES * it.len()));
         let Some(_memory) = self.room.reserve(target.name(), bytes) else {
             return progress.fail(Obstacle::ReceiverOverloaded);
         };
@@ -277,6 +302,7 @@ impl Shared {
         let request = Request {
             database: target.name(),
             body,
+            frame,
             lines,
             clock,
             accept_partial,
@@ -302,6 +328,7 @@ impl Shared {
     ) -> Outcome {
         let (mut rest, refusals) = rest.unzip();
         let (mut refusals, mut points) = (refusals.unwrap_or_default(), None);
+        let mut frame = request.frame.cloned();
         let mut policy = matches!(target, Target::Default(_) | Target::UntilDropped(..))
             .then(|| request.database.to_owned());
         let mut policy_id = if let Target::UntilDropped(_, id) = target { id } else { None };
@@ -332,7 +359,7 @@ impl Shared {
                 now.sequence() == checked_at || request.permit.holds(&self.streams, now, database)
             };
             let means_default = is_open && policy.is_none();
-            let attempt = Request { database, body, means_default, ..*request };
+            let attempt = Request { database, body, frame: frame.as_ref(), means_default, ..*request };
             let Ok(resolved) = resolve(self, catalog, &attempt, progress).await else {
                 progress.note(Obstacle::Dropped);
                 continue;
@@ -353,7 +380,10 @@ impl Shared {
                 Delivered::InDoubt => return progress.fail(Obstacle::InDoubt),
                 // With nothing saved, the lines that were refused are judged again too.
                 Delivered::Stale(_) if !progress.is_exposed() => continue,
-                Delivered::Stale(places) => rest = Some(only_lines(body, &places, &resolved.refusals)),
+                Delivered::Stale(places) => {
+                    frame = frame.map(|frame| only_rows(&frame, &places, &resolved.refusals));
+                    rest = Some(only_lines(body, &places, &resolved.refusals));
+                }
                 Delivered::Saved => rest = None,
             }
             let points = *points.get_or_insert(resolved.points);
@@ -365,7 +395,7 @@ impl Shared {
                     0
                 });
                 self.counters.refused_lines.inc_by(refusals.count() as u64);
-                return refusals.into_outcome(request.body);
+                return refusals.into_outcome(request.body, request.frame);
             }
         }
     }

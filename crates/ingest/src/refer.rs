@@ -313,7 +313,11 @@ impl Referral<'_> {
     fn conclude(&mut self) -> Option<Outcome> {
         let refusals = std::mem::take(&mut self.refusals);
         self.shared.counters.refused_lines.inc_by(refusals.count() as u64);
-        Some(if refusals.is_empty() { Outcome::Saved } else { refusals.into_outcome(self.body().ok()?) })
+        Some(if refusals.is_empty() {
+            Outcome::Saved
+        } else {
+            refusals.into_outcome(self.body().ok()?, None)
+        })
     }
 
     /// Parses here what no home has taken. `None` if they have left nothing behind, and the caller can do that.
@@ -336,7 +340,7 @@ impl Referral<'_> {
             progress.note_untouched(lines.starts());
             (lines.in_place(body), refusals)
         });
-        let unsaved = Unsaved { target, permit, body, clock, accept_partial: true, rest };
+        let unsaved = Unsaved { target, permit, body, frame: None, clock, accept_partial: true, rest };
         Some(shared.parse_and_save(unsaved, progress).await)
     }
 }

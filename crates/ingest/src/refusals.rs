@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use memchr::{memchr, memchr_iter};
+use windlass_frame::Frame;
 
 use crate::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine};
 
@@ -60,12 +61,15 @@ impl Refusals {
     }
 
     /// The answer, once every line that is to be saved has been.
-    pub fn into_outcome(self, body: &[u8]) -> Outcome {
+    pub fn into_outcome(self, body: &[u8], frame: Option<&Frame>) -> Outcome {
         if self.is_empty() {
             return Outcome::Saved;
         }
         let (mut number, mut counted) = (1, 0);
         let describe = |(start, reason)| {
+            if let Some(frame) = frame {
+                return RefusedLine { number: start + 1, text: quote(frame.quote(start).as_bytes()), reason };
+            }
             number += memchr_iter(b'\n', &body[counted..start]).count();
             counted = start;
             RefusedLine { number, text: quote(&body[start..]), reason }

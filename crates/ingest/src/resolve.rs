@@ -15,12 +15,14 @@ use tokio::time::sleep;
 use windlass_base::{ColumnId, Reservation, Sequence, TableId};
 use windlass_batch::{Row, Rows, RowsBuilder};
 use windlass_catalog::{AnnouncementId, Catalog, Database, Quota, Refusal, TableSchema};
-use windlass_line::{Encoder, Layout, Layouts, Line, first_line, next_line, skip_line};
+use windlass_frame::Frame;
+use windlass_line::{Layout, Layouts, Line, first_line, next_line, skip_line};
 use windlass_log::LogError;
 
 use crate::cache::{Cached, Pinned, Scope, WIDE};
 use crate::deliver::Parcel;
 use crate::expiry::{self, Unexpired};
+use crate::input::Encoders;
 use crate::plan::{Asks, Need, Plan};
 use crate::progress::{Obstacle, Progress};
 use crate::receiver::{Request, Shared};
@@ -113,7 +115,7 @@ struct Resolution<'a> {
     /// Set once the catalog refuses a line. Lines that counted on that one must then ask for
     /// themselves, or a thousand alike would take a round each to fail.
     ask_for_each: bool,
-    encoder: Encoder,
+    encoder: Encoders,
     rows: RowsBuilder,
     late_rows: RowsBuilder,
     deferred: Vec<Deferred>,
@@ -141,8 +143,11 @@ impl<'a> Resolution<'a> {
             rests_on_terms: request.means_default,
             cluster_time: None,
             ask_for_each: false,
-            encoder: Encoder::default(),
-            rows: RowsBuilder::with_capacity(request.body.len() / 2 + request.lines * SMALLEST_ROW_BYTES),
+            encoder: Encoders::default(),
+            rows: RowsBuilder::with_capacity(
+                request.frame.map_or(request.body.len(), Frame::bytes) / 2
+                    + request.lines * SMALLEST_ROW_BYTES,
+            ),
             late_rows: RowsBuilder::default(),
             deferred: Vec::new(),
             settled: 0,
@@ -174,20 +179,25 @@ impl<'a> Resolution<'a> {
         let turn = if body.len() < LARGE_BYTES { BYTES_PER_TURN } else { BYTES_PER_TURN_ASIDE };
         let (mut next, mut turn_ends) = (first_line(body), turn);
         let young = clock.now.saturating_sub(YOUNG.as_nanos() as i64);
+        let mut defer = |start, time, place| {
+            self.rests_on_terms |= time < young;
+            let has_begun = self.progress.may_have_left(start);
+            self.deferred.push(Deferred { start, place, state: State::Waiting, has_begun });
+        };
+        if let Some(frame) = self.request.frame {
+            for row in frame.rows() {
+                match frame.time(row) {
+                    _ if self.encoder.encode(self.request, row, &mut layouts, &mut self.rows) => {}
+                    Some(time) => defer(row, time, self.rows.len()),
+                    None => self.refusals.add(row, frame.line(row).err().unwrap_or_default()),
+                }
+            }
+        }
         while let Some(start) = next {
-            let encoded = self.encoder.encode(body, start, clock, &mut layouts, &mut self.rows);
+            let encoded = self.encoder.lines.encode(body, start, clock, &mut layouts, &mut self.rows);
             let end = encoded.unwrap_or_else(|| {
                 match Line::parse(body, start, clock) {
-                    Ok(line) => {
-                        self.rests_on_terms |= line.time < young;
-                        let place = self.rows.len();
-                        self.deferred.push(Deferred {
-                            start,
-                            place,
-                            state: State::Waiting,
-                            has_begun: self.progress.may_have_left(start),
-                        });
-                    }
+                    Ok(line) => defer(start, line.time, self.rows.len()),
                     Err(error) => self.refusals.add(start, error),
                 }
                 skip_line(body, start)
@@ -276,10 +286,9 @@ impl<'a> Resolution<'a> {
     async fn load(&self) -> Result<Pinned, LogError> {
         let mut layouts = Pinned::default();
         let Some(database) = &self.database else { return Ok(layouts) };
-        let body = self.request.body;
         let mut tables = BTreeMap::<_, Vec<_>>::new();
         for line in self.waiting().take(self.lines_per_round()) {
-            if let Some(name) = Line::table(body, line.start) {
+            if let Some(name) = self.request.table(line.start) {
                 tables.entry(name).or_default().push(line.start);
             }
         }
@@ -310,8 +319,7 @@ impl<'a> Resolution<'a> {
                 yield_now().await;
             }
             for &start in starts {
-                let line = Line::parse(self.request.body, start, self.request.clock);
-                let columns = line.expect("the first pass parsed it").columns;
+                let columns = self.request.line(start).columns;
                 named.extend(columns.iter().filter_map(|column| Some(schema.column(&*column.name)?.id)));
             }
         }
@@ -321,7 +329,7 @@ impl<'a> Resolution<'a> {
     /// Encodes or refuses the waiting lines that it can. Returns what the others need, and whether
     /// a line would be refused on the word of a catalog that may be out of date or a clock that may be wrong.
     async fn judge(&mut self, layouts: Pinned) -> (Asks<'a>, Option<Doubt>) {
-        let Request { database, body, clock, accept_partial, first_catalog, .. } = *self.request;
+        let Request { database, clock, accept_partial, first_catalog, .. } = *self.request;
         let (mut plan, mut asks) = (Plan::default(), Asks::new(database, !accept_partial));
         let lines = self.lines_per_round();
         let now = self.cluster_time.unwrap_or(clock.now);
@@ -342,14 +350,14 @@ impl<'a> Resolution<'a> {
             }
             layouts.waived_since = deferred.has_begun.then_some(first_catalog);
             let offset = self.late_rows.byte_len();
-            if self.encoder.encode(body, deferred.start, clock, layouts, &mut self.late_rows).is_some() {
+            if self.encoder.encode(self.request, deferred.start, layouts, &mut self.late_rows) {
                 deferred.state = State::Encoded(offset);
                 continue;
             }
             if accept_partial && asks.columns >= MAX_COLUMNS_PER_ROUND {
                 continue;
             }
-            let line = Line::parse(body, deferred.start, clock).expect("the first pass parsed it");
+            let line = self.request.line(deferred.start);
             let table = layouts.get(line.table.as_bytes()).map(Layout::table);
             let need = match layouts.exceeded(table, line.time) {
                 Some(_) if self.cluster_time.is_none() => return (asks, Some(Doubt::Clock)),

@@ -82,9 +82,20 @@ impl Layout {
         self.table
     }
 
-    /// The kind of the column called `name`, if there is one.
+    /// The column called `name`, if there is one.
+    pub fn column(&self, name: &str) -> Option<(ColumnId, ColumnKind)> {
+        let slot = self.columns.slot(self.columns.find_name(name.as_bytes(), &mut Vec::new())?);
+        Some((slot.column, slot.kind))
+    }
+
     pub fn kind(&self, name: &str) -> Option<ColumnKind> {
-        self.columns.find_name(name.as_bytes(), &mut Vec::new()).map(|number| self.columns.slot(number).kind)
+        self.column(name).map(|(_, kind)| kind)
+    }
+
+    /// Whether the one is a clone of the other.
+    #[inline]
+    pub fn is(&self, other: &Self) -> bool {
+        self.table == other.table && Arc::ptr_eq(&self.columns, &other.columns)
     }
 
     /// The memory held, for caches to count.

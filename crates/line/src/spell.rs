@@ -38,9 +38,15 @@ pub fn name(name: &str, out: &mut Vec<u8>) -> Result<(), Unspellable> {
     token(Token::ColumnName, name, out)
 }
 
+/// Whether [`name`] takes it.
+#[inline]
+pub fn is_spellable(text: &str) -> bool {
+    !matches!(text.as_bytes(), [] | [b'\t', ..] | [.., b'\\']) && !text.as_bytes().contains(&b'\n')
+}
+
 fn token(kind: Token, text: &str, out: &mut Vec<u8>) -> Result<(), Unspellable> {
     let bytes = text.as_bytes();
-    if matches!(bytes, [] | [b'\t', ..] | [.., b'\\']) || bytes.contains(&b'\n') {
+    if !is_spellable(text) {
         return Err(Unspellable(format!("{text:.100}")));
     }
     for (index, &byte) in bytes.iter().enumerate() {

@@ -46,7 +46,7 @@ pub(crate) fn data_rows(
 }
 
 #[inline]
-fn with_length(out: &mut Vec<u8>, added: usize, write: impl FnOnce(&mut Vec<u8>)) {
+pub(crate) fn with_length(out: &mut Vec<u8>, added: usize, write: impl FnOnce(&mut Vec<u8>)) {
     out.extend_from_slice(&[0; 4]);
     let start = out.len();
     write(out);

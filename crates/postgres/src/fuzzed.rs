@@ -19,7 +19,7 @@ fn mixed(random: &mut StdRng, parts: &[&[u8]]) -> Vec<u8> {
 
 #[test]
 fn no_statement_panics() {
-    let words = "SET |DECLARE c CURSOR FOR |FETCH |BEGIN |ROLLBACK TO |SHOW |ALL |ANY(|statement_timeout |TO |$1|$0|$|$a$|'|E'|\"|\\|;|--|/*|*/|\n|é|9";
+    let words = "COPY |COPY t FROM STDIN |(|)|.|TO STDOUT |NULL |SET |DECLARE c CURSOR FOR |FETCH |BEGIN |ROLLBACK TO |SHOW |ALL |ANY(|statement_timeout |TO |$1|$0|$|$a$|'|E'|\"|\\|;|--|/*|*/|\n|é|9";
     let (parts, mut random): (Vec<_>, _) =
         (words.split('|').map(str::as_bytes).collect(), StdRng::seed_from_u64(1));
     for _ in 0..CASES {

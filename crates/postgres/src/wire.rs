@@ -13,6 +13,9 @@ use crate::socket::Socket;
 /// For each direction.
 pub(crate) const BUFFER_BYTES: usize = CONNECTION_BUFFER_BYTES / 2;
 const READ_BYTES: usize = 4 << 10;
+const COPY_READ_BYTES: usize = 64 << 10;
+/// A tag and a length.
+const HEAD_BYTES: usize = 5;
 /// It has room for the longest query, or for all its values.
 pub(crate) const MAX_MESSAGE_BYTES: usize = windlass_sql::MAX_SQL_BYTES + (64 << 10);
 
@@ -21,15 +24,19 @@ pub(crate) struct Inbox {
     /// What `stream` reads from.
     socket: Socket,
     buffer: BytesMut,
+    /// From the start of a `COPY` until its last message: how much of a `CopyData` is yet to be taken.
+    left_of_copy: Option<usize>,
 }
 
 impl Inbox {
     pub fn new(stream: impl AsyncRead + Send + Unpin + 'static, socket: Socket, read: &[u8]) -> Self {
-        Self { stream: Box::new(stream), socket, buffer: read.into() }
+        Self { stream: Box::new(stream), socket, buffer: read.into(), left_of_copy: None }
     }
 
     /// The next message's bytes. A connection's first has no tag before its length.
     pub async fn frame(&mut self, is_tagged: bool, max_bytes: usize, room: &Room) -> Result<BytesMut> {
+        // The client of a `COPY` that has failed sends the rest all the same.
+        while self.left_of_copy.is_some() && self.part_of_copy().await?.is_some() {}
         let tag = usize::from(is_tagged);
         while self.buffer.len() < tag + 4 {
             self.read(READ_BYTES).await?;
@@ -51,6 +58,57 @@ impl Inbox {
             self.buffer = self.buffer[..].into();
         }
         Ok(frame)
+    }
+
+    /// The next bytes of a `COPY`, or `None` at their end. A message of any length is taken as it arrives.
+    pub async fn copy_data(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            self.left_of_copy.get_or_insert(0);
+            match self.part_of_copy().await? {
+                Some((b'd', data)) => return Ok(Some(data)),
+                Some((b'c', _)) => return Ok(None),
+                Some((_, why)) => {
+                    let why = String::from_utf8_lossy(why.strip_suffix(&[0]).unwrap_or(&why));
+                    return Err(Error::new("57014", format!("COPY from stdin failed: {why}")));
+                }
+                // A driver may have sent these before it knew that the statement is a `COPY`.
+                None if matches!(self.buffer[..HEAD_BYTES], [b'S' | b'H', 0, 0, 0, 4]) => {
+                    self.buffer.advance(HEAD_BYTES)
+                }
+                None => return Err(Error::violation("another message has come during COPY")),
+            }
+        }
+    }
+
+    /// All the data that has arrived, or else the message that ends it. `None` before any other message.
+    async fn part_of_copy(&mut self) -> Result<Option<(u8, Bytes)>> {
+        let mut data = BytesMut::new();
+        loop {
+            let left = self.left_of_copy.unwrap_or(0);
+            let taken = left.min(self.buffer.len());
+            data.extend_from_slice(&self.buffer[..taken]);
+            self.buffer.advance(taken);
+            self.left_of_copy = Some(left - taken);
+            let head = self.buffer.get(..HEAD_BYTES).map(|mut head| (head.get_u8(), head.get_u32() as usize));
+            match head {
+                Some((b'd', length @ 4..)) => {
+                    self.buffer.advance(HEAD_BYTES);
+                    self.left_of_copy = Some(length - 4);
+                }
+                _ if !data.is_empty() => return Ok(Some((b'd', data.freeze()))),
+                Some((tag @ (b'c' | b'f'), length @ 4..BUFFER_BYTES)) if length < self.buffer.len() => {
+                    self.left_of_copy = None;
+                    let message = Bytes::copy_from_slice(&self.buffer.split_to(length + 1)[HEAD_BYTES..]);
+                    self.buffer = self.buffer[..].into();
+                    return Ok(Some((tag, message)));
+                }
+                None | Some((b'c' | b'f', 4..BUFFER_BYTES)) => self.read(COPY_READ_BYTES).await?,
+                Some(_) => {
+                    self.left_of_copy = None;
+                    return Ok(None);
+                }
+            }
+        }
     }
 
     async fn read(&mut self, bytes: usize) -> Result {

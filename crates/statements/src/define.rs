@@ -5,12 +5,15 @@ use datafusion::sql::sqlparser::ast::{
     CharacterLength, ColumnOption, CreateTable, CreateTableOptions, CreateView, DataType, ExactNumberInfo,
     Expr, ObjectType, Statement, TableConstraint,
 };
+use windlass_assets::data_type;
+use windlass_base::ColumnKind;
 use windlass_catalog::records::{ASSET_TABLE, VIEW, record_type};
 use windlass_catalog::{AssetChange, AssetColumn, AssetSchema, AssetType, RecordId, StoredView};
 use windlass_sql::{Error, Result, fold_case, refuse_any};
 
-use crate::target::Holder;
-use crate::{Context, Step, invalid};
+use crate::series::{NO_FIELD, TIME};
+use crate::target::{Holder, Target};
+use crate::{Context, Effect, Step, invalid};
 
 pub(crate) const ONLY_TABLES_AND_VIEWS: &str =
     "SQL creates and drops only views and tables without time, one at a time";
@@ -57,6 +60,9 @@ impl Context {
         let target = self.managed(&table.name).await?;
         let if_not_exists = std::mem::take(&mut table.if_not_exists);
         let schema = schema_of(table, self.env.random())?;
+        if schema.key.is_empty() {
+            return self.create_series(target, schema, if_not_exists);
+        }
         self.require(ASSET_TABLE)?;
         match target.holder {
             None => Ok(target.effect(COMMAND, 0, Some(AssetChange::CreateTable { schema }))),
@@ -64,6 +70,36 @@ impl Context {
             Some(Holder::Assets(_)) => invalid(format!("the table '{}' already exists", target.name)),
             Some(_) => Err(target.unfit_for(COMMAND).into()),
         }
+    }
+
+    /// Drivers that write a frame begin with this.
+    fn create_series(&self, target: Target, schema: AssetSchema, if_not_exists: bool) -> Step {
+        const COMMAND: &str = "CREATE TABLE";
+        let (times, others): (Vec<_>, Vec<_>) = schema.columns.into_iter().partition(|it| it.name == TIME);
+        if !matches!(times[..], [AssetColumn { kind: AssetType::Timestamp, .. }]) {
+            return invalid(
+                "CREATE TABLE needs one PRIMARY KEY or, for a table of time series, a TIMESTAMP called time",
+            );
+        }
+        let column = |AssetColumn { name, kind, is_required }| match windlass_frame::kind_of(&data_type(kind))
+        {
+            Some(found) if !is_required && !matches!(kind, AssetType::Decimal { .. }) => Ok((name, found)),
+            _ => invalid(format!(
+                "column '{name}' of a table of time series must be TEXT, DOUBLE, BIGINT, BIGINT UNSIGNED or BOOLEAN, and \
+                 take NULL"
+            )),
+        };
+        let columns = others.into_iter().map(column).collect::<Result<Vec<_>>>()?;
+        let changes = match target.holder {
+            None if columns.iter().all(|it| it.1 == ColumnKind::Tag) => return invalid(NO_FIELD),
+            None => self.ensure(&target, columns),
+            Some(Holder::Measurement(_)) if if_not_exists => Vec::new(),
+            Some(Holder::Measurement(_)) => {
+                return invalid(format!("the table '{}' already exists", target.name));
+            }
+            Some(_) => return Err(target.unfit_for(COMMAND).into()),
+        };
+        Ok(Effect { changes, ..target.effect(COMMAND, 0, None) })
     }
 
     pub(crate) async fn drop(&self, statement: Statement) -> Step {
@@ -129,12 +165,10 @@ fn schema_of(mut table: CreateTable, id: u64) -> Result<AssetSchema> {
             |part: &Expr| if let Expr::Identifier(name) = part { fold_case(name) } else { part.to_string() };
         keys.push(key.columns.iter().map(|part| name(&part.column.expr)).collect());
     }
-    let [key] = &keys[..] else {
-        return invalid(
-            "CREATE TABLE needs one PRIMARY KEY. A table of time series is made by its first write or INSERT",
-        );
-    };
-    for name in key {
+    if keys.len() > 1 {
+        return invalid("CREATE TABLE needs one PRIMARY KEY");
+    }
+    for name in keys.iter().flatten() {
         let Some(at) = schema.position(name) else {
             return invalid(format!("the primary key names '{name}', which is not a column"));
         };

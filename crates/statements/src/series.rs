@@ -14,6 +14,7 @@ use futures::TryStreamExt;
 use windlass_assets::to_type;
 use windlass_base::{ColumnKind, Env, HashSet, TableId};
 use windlass_catalog::{AssetType, Change, Database, Hint, TableSchema};
+use windlass_frame::kind_of;
 use windlass_line::{Clock, Line, Precision, next_line};
 use windlass_sql::numeric::shown;
 use windlass_sql::{Answer, Collisions, Error, Lines, Result, Spool, data_type, fold_case, in_pieces};
@@ -24,7 +25,9 @@ use crate::target::{Holder, Target};
 use crate::values::{cells, is_quoted, quote_numbers, read_apart, rows};
 use crate::{Context, Effect, Host, Step, invalid};
 
-const TIME: &str = "time";
+pub(crate) const TIME: &str = "time";
+pub(crate) const NO_FIELD: &str =
+    "the rows need a field. New columns of text become tags: create a string field before the INSERT";
 /// About the size of one write.
 const WRITE_BYTES: usize = 2 << 20;
 /// A line repeats the names of its columns, so it can be many times the size of its values.
@@ -66,12 +69,7 @@ impl Layout {
                 DataType::Null => continue,
                 DataType::Utf8 if held[at] == Some(ColumnKind::String) => held[at],
                 DataType::Decimal128(_, 0) if held[at] == Some(ColumnKind::Unsigned) => held[at],
-                // As a field, it would let rows that differ only in it overwrite each other.
-                DataType::Utf8 => Some(ColumnKind::Tag),
-                DataType::Boolean => Some(ColumnKind::Boolean),
-                other if other.is_signed_integer() => Some(ColumnKind::Integer),
-                other if other.is_unsigned_integer() => Some(ColumnKind::Unsigned),
-                other if other.is_numeric() => Some(ColumnKind::Float),
+                other if let Some(kind) = kind_of(other) => Some(kind),
                 other => {
                     return invalid(format!("column '{name}' is {other}, which no field can be: cast it"));
                 }
@@ -91,9 +89,7 @@ impl Layout {
             ([], _) => invalid(format!(
                 "'{table}' is not a table without time, so its rows need a column called {TIME}"
             )),
-            _ => invalid(
-                "the rows need a field. New columns of text become tags: create a string field before the INSERT",
-            ),
+            _ => invalid(NO_FIELD),
         }
     }
 
@@ -139,6 +135,13 @@ async fn kept_from(host: &dyn Host, database: &Database, table: TableId) -> Resu
 }
 
 impl Context {
+    /// The changes that give a measurement these columns, unless its name has changed its meaning.
+    pub(crate) fn ensure(&self, target: &Target, columns: Vec<(String, ColumnKind)>) -> Vec<Change> {
+        let (sequence, database) = (self.pass.view().catalog().sequence(), target.database.name.to_string());
+        let create = Change::EnsureTable { database, table: target.name.clone(), columns };
+        vec![Hint::ResolvedAt { sequence }.on(target.database.id), create]
+    }
+
     pub(crate) async fn insert_series(
         &self,
         target: Target,
@@ -189,10 +192,7 @@ impl Context {
 
         let (rows, columns, mut changes) = (points.counts.iter().sum(), layout.missing_in(table), Vec::new());
         if rows > 0 && !columns.is_empty() {
-            let (sequence, database) =
-                (self.pass.view().catalog().sequence(), target.database.name.to_string());
-            let create = Change::EnsureTable { database, table: target.name.clone(), columns };
-            changes = vec![Hint::ResolvedAt { sequence }.on(target.database.id), create];
+            changes = self.ensure(&target, columns);
         }
         Ok(Effect { command: COMMAND, target, rows, changes, points: (rows > 0).then_some(points) })
     }

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
+use arrow::array::RecordBatch;
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use tokio::sync::mpsc;
@@ -76,6 +77,7 @@ pub enum Step {
     Write(Chunk),
     /// Write to the default retention policy of the chunk's database.
     WriteToDefault(Chunk),
+    WriteTable(Batch),
     /// Create a database whose default retention policy is not `autogen`.
     CreateDatabase {
         name: String,
@@ -129,6 +131,18 @@ pub struct Chunk {
     pub may_overtake: bool,
     /// Its escapes are InfluxDB 1's.
     pub is_influx1: bool,
+}
+
+/// The rows of one request, from CSV or Parquet.
+pub struct Batch {
+    pub database: String,
+    pub table: String,
+    /// The time, so many `tags`, and the fields.
+    pub rows: RecordBatch,
+    pub tags: usize,
+    pub numbers: Numbers,
+    /// It overwrites nothing of so many batches before it.
+    pub apart: usize,
 }
 
 /// Takes each step of an input, and fails once no more are wanted.

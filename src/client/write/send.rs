@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use indicatif::{HumanBytes, HumanCount, ProgressBar};
 use reqwest::{Method, StatusCode};
 use serde_json::{Value, json};
@@ -18,10 +18,9 @@ use windlass_catalog::{AssetColumn, AssetSchema, policy_database};
 use windlass_line::influx1;
 use windlass_statements::type_named;
 
-use super::lines::newlines;
-use super::retry::{Answer, Link, Refusal};
+use super::retry::{Answer, Link, Refusal, Sent};
 use super::table::{Keys, Known};
-use super::{Chunk, Rows, Step};
+use super::{Batch, Chunk, Numbers, Rows, Step};
 use crate::client::{ANSWER_TIMEOUT, Client, WRITE_PATH};
 
 /// A chunk is compared only with the one before it.
@@ -74,18 +73,19 @@ impl Load {
         loop {
             let may_start = |step: &mut Option<_>| match step {
                 Some(Ok(Step::Write(Chunk { may_overtake: true, .. }))) => sent.len() < MAX_IN_FLIGHT,
+                Some(Ok(Step::WriteTable(Batch { apart, .. }))) => sent.len() <= *apart,
                 Some(Ok(Step::Refuse { .. })) => true,
                 _ => sent.is_empty(),
             };
             let Some(step) = next.take_if(may_start) else {
                 tokio::select! {
                     Some(answer) = sent.next() => {
-                        let (chunk, refusals): (Chunk, Vec<_>) = Result::map_err(answer, |it| stopped(it, next_line))?;
-                        bar.suspend(|| refusals.iter().for_each(|refusal| self.report(name, &chunk, refusal)));
-                        next_line = chunk.numbers.of(newlines(&chunk.text));
-                        self.lines += chunk.lines;
-                        self.bytes += chunk.text.len() as u64;
-                        self.databases.insert(chunk.database);
+                        let done: Sent = Result::map_err(answer, |it| stopped(it, next_line))?;
+                        bar.suspend(|| done.refusals.iter().for_each(|refusal| self.report(name, &done.numbers, refusal)));
+                        next_line = done.numbers.of(done.length);
+                        self.lines += done.lines;
+                        self.bytes += done.bytes as u64;
+                        self.databases.insert(done.database);
                     }
                     step = steps.recv(), if next.is_none() => next = Some(step),
                 }
@@ -93,10 +93,11 @@ impl Load {
             };
             let Some(step) = step else { return Ok(()) };
             match step.map_err(|error| stopped(error, next_line))? {
-                Step::Write(chunk) => sent.push_back(link.write(WRITE_PATH, respelt(chunk))),
+                Step::Write(chunk) => sent.push_back(link.write(WRITE_PATH, respelt(chunk)).boxed()),
+                Step::WriteTable(batch) => sent.push_back(link.write_table(batch).boxed()),
                 Step::WriteToDefault(mut chunk) => {
                     let path = self.aim_at_default(&mut chunk).await.map_err(|it| stopped(it, next_line))?;
-                    sent.push_back(link.write(path, respelt(chunk)));
+                    sent.push_back(link.write(path, respelt(chunk)).boxed());
                 }
                 Step::Refuse { line, reason, text } => {
                     (self.lines, self.refused) = (self.lines + 1, self.refused + 1);
@@ -253,11 +254,11 @@ impl Load {
         Ok(WRITE_PATH)
     }
 
-    fn report(&mut self, name: &str, chunk: &Chunk, (before, refusal): &Refusal) {
+    fn report(&mut self, name: &str, numbers: &Numbers, (before, refusal): &Refusal) {
         let listed = refusal["data"].as_array().map_or(std::slice::from_ref(&refusal["data"]), Vec::as_slice);
         self.refused += refusal["refused_lines"].as_u64().unwrap_or(listed.len() as u64);
         for line in listed {
-            let number = chunk.numbers.of(before + line["line_number"].as_u64().unwrap_or(1) - 1);
+            let number = numbers.of(before + line["line_number"].as_u64().unwrap_or(1) - 1);
             let [message, text] =
                 ["error_message", "original_line"].map(|key| line[key].as_str().unwrap_or(""));
             self.has_mixed_numbers |= message.contains("integer") && message.contains("float");

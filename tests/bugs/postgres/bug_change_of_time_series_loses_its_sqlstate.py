@@ -15,7 +15,9 @@ from rig import connect, plant, report
 
 with plant() as cluster:
     link, faults = connect(cluster), []
-    for sql in ["LISTEN news", "COPY first TO STDOUT"] if CONTROL else ["DELETE FROM first", "UPDATE first SET v = 2", "TRUNCATE first", "DROP TABLE first"]:
+    for sql in (
+        ["LISTEN news", "COPY first TO '/tmp/first'"] if CONTROL else ["DELETE FROM first", "UPDATE first SET v = 2", "TRUNCATE first", "DROP TABLE first"]
+    ):
         try:
             link.execute(sql)
         except psycopg.NotSupportedError:

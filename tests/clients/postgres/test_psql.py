@@ -51,7 +51,7 @@ COLUMNS = [
         (r"\dn", ["public|windlass"]),
         (r"\d turbine", COLUMNS),
         (r"\d+ turbine", [f"{column}|plain|||" for column in COLUMNS]),
-        ("COPY turbine TO STDOUT", ["ERROR:  COPY is not supported"]),
+        ("LISTEN news", ["ERROR:  LISTEN is not supported"]),
         (
             "SET TIME ZONE 'Europe/Oslo'",
             ['ERROR:  setting TimeZone to "Europe/Oslo" is not supported'],

@@ -1,4 +1,4 @@
-//! A write of line protocol, from its token to its outcome.
+//! A write, from its token to its outcome.
 
 mod target;
 
@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tokio::time::timeout;
 use windlass_base::step_aside;
 use windlass_catalog::Catalog;
+use windlass_frame::Frame;
 use windlass_ingest::{Outcome, Permit, Precision, Presence, RefusedLine, Target, WriteOptions};
 use windlass_sql::WriteUsage;
 
@@ -33,6 +34,12 @@ pub struct Write<'a> {
     pub arrived: Instant,
 }
 
+pub enum Content {
+    Lines(Received),
+    /// A part of a [load](Door::load).
+    Frame(Frame),
+}
+
 /// The connection that a write's body comes by.
 pub trait Sender: Send {
     /// About how many bytes the kernel holds while the body is left unread. `None` if it must not be.
@@ -43,7 +50,7 @@ pub trait Sender: Send {
         &mut self,
         limits: &Limits,
         share: &Share,
-    ) -> impl Future<Output = Result<Received, Unread>> + Send;
+    ) -> impl Future<Output = Result<Content, Unread>> + Send;
 
     fn presence(&self) -> Presence;
 
@@ -121,8 +128,13 @@ impl Door {
         if sender.is_abandoned(false).await {
             return Err(abandoned());
         }
-        let (read, bytes) = (Instant::now(), self.bodies.text_bytes(&received));
-        let age = self.bodies.as_sent(&received).age(options.precision, self.env.present_nanos());
+        let (read, now) = (Instant::now(), self.env.present_nanos());
+        let (bytes, age) = match &received {
+            Content::Lines(lines) => {
+                (self.bodies.text_bytes(lines), self.bodies.as_sent(lines).age(options.precision, now))
+            }
+            Content::Frame(frame) => (frame.bytes(), frame.age(now)),
+        };
         let turn = ticket.wait(bytes, age).await;
         usage.waited = ticket.waited;
         turn?;
@@ -136,20 +148,25 @@ impl Door {
         if sender.is_abandoned(true).await {
             return Err(abandoned());
         }
-        let (receiver, sent) = (&session.receiver, self.bodies.as_sent(&received));
+        let (receiver, waited) = (&session.receiver, || waited + read.elapsed());
         usage.bytes = bytes as u64;
-        let outcome = match receiver.refer(waited + read.elapsed(), target, permit, sent, options).await {
-            Some(outcome) => outcome,
-            None => {
-                let text = match has_influx1_escapes {
-                    true => self.bodies.open_respelt(received)?,
-                    false => self.bodies.open(received)?,
-                };
-                usage.bytes = text.len() as u64;
-                if may_be_empty && windlass_line::first_line(&text).is_none() {
-                    return Ok(None);
+        let outcome = match received {
+            Content::Frame(frame) => receiver.write_frame(waited(), target, permit, &frame, options).await,
+            Content::Lines(lines) => {
+                match receiver.refer(waited(), target, permit, self.bodies.as_sent(&lines), options).await {
+                    Some(outcome) => outcome,
+                    None => {
+                        let text = match has_influx1_escapes {
+                            true => self.bodies.open_respelt(lines)?,
+                            false => self.bodies.open(lines)?,
+                        };
+                        usage.bytes = text.len() as u64;
+                        if may_be_empty && windlass_line::first_line(&text).is_none() {
+                            return Ok(None);
+                        }
+                        receiver.write_after(waited(), target, permit, text, options).await
+                    }
                 }
-                receiver.write_after(waited + read.elapsed(), target, permit, text, options).await
             }
         };
         let refused = verdict(outcome)?;

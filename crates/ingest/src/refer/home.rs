@@ -84,6 +84,7 @@ async fn parse(
     let request = Request {
         database: &name,
         body: &opened.lines,
+        frame: None,
         lines,
         clock: Clock { precision: Precision::from_name(precision)?, now },
         accept_partial: true,

@@ -5,6 +5,7 @@ CREATE MACRO current_schemas(implicit) AS CASE WHEN implicit THEN ARRAY['pg_cata
 CREATE MACRO pg_client_encoding() AS 'UTF8';
 CREATE MACRO pg_encoding_to_char() AS 'UTF8';
 CREATE MACRO pg_is_in_recovery() AS false;
+CREATE MACRO pg_my_temp_schema() AS 0;
 CREATE MACRO pg_advisory_unlock_all() AS '';
 CREATE MACRO pg_get_userbyid() AS 'windlass';
 
@@ -42,6 +43,10 @@ CREATE MACRO pg_get_viewdef(relation) AS (SELECT max(of_query) FROM windlass.vie
 CREATE MACRO col_description(relation, place) AS
   (SELECT max(of_description) FROM windlass.attributes WHERE of_oid = relation AND of_place = place);
 
+-- How the names of a type's functions begin. ADBC knows a type by them.
+CREATE MACRO windlass_codec(category, kind) AS
+  CASE WHEN category = 'A' THEN 'array_' WHEN category IN ('D', 'T') OR kind IN ('numeric', 'uuid') THEN kind || '_' ELSE kind END;
+
 CREATE MACRO array_lower(items) AS CASE WHEN cardinality(items) > 0 THEN 1 END;
 CREATE MACRO array_upper(items) AS nullif(CAST(cardinality(items) AS BIGINT), 0);
 
@@ -55,6 +60,6 @@ CREATE MACRO quote_ident(word) AS
 CREATE MACRO windlass_unquoted(word) AS
   CASE WHEN word LIKE '"%"' THEN replace(substr(word, 2, length(word) - 2), '""', '"') ELSE lower(word) END;
 CREATE MACRO parse_ident(path) AS
-  CASE WHEN path ~ '^([A-Za-z_]+|"[a-z_]+")[.]'
-  THEN ARRAY[windlass_unquoted(split_part(path, '.', 1)), windlass_unquoted(substr(path, strpos(path, '.') + 1))]
+  CASE WHEN path ~ '^([A-Za-z_]+|"[a-z_]+") *[.]'
+  THEN ARRAY[windlass_unquoted(rtrim(split_part(path, '.', 1))), windlass_unquoted(ltrim(substr(path, strpos(path, '.') + 1)))]
   ELSE ARRAY[windlass_unquoted(path)] END;

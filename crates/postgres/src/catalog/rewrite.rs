@@ -100,6 +100,14 @@ impl Rewriter {
                 "current_schema" => text("public"),
                 _ => return Ok(None),
             },
+            // Every type has these functions, which are known here by their names and not by OIDs.
+            Expr::BinaryOp { left, op: BinaryOperator::NotEq, right }
+                if self.is_of_catalog
+                    && matches!(&**left, Expr::Identifier(it) if matches!(&*it.value, "typreceive" | "typsend"))
+                    && right.to_string() == "0" =>
+            {
+                expression("true", &[])
+            }
             Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(words), right }
                 if let Some(op) = words.last().filter(|op| {
                     ["~", "!~", "~*", "!~*", "=", "<>", "<", ">", "<=", ">=", "||"].contains(&op.as_str())

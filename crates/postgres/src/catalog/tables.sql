@@ -56,7 +56,7 @@ CREATE VIEW pg_type AS
 SELECT oid, typname, 11 AS typnamespace, 10 AS typowner, CAST(typlen AS SMALLINT) AS typlen, typlen BETWEEN 1 AND 8 AS typbyval,
   'b' AS typtype, typcategory, true AS typisdefined, ',' AS typdelim, 0 AS typrelid, typelem, typarray,
   CASE typcategory WHEN 'A' THEN 'array_in' ELSE typname || 'in' END AS typinput,
-  CASE typcategory WHEN 'A' THEN 'array_recv' ELSE typname || 'recv' END AS typreceive,
+  windlass_codec(typcategory, typname) || 'recv' AS typreceive, windlass_codec(typcategory, typname) || 'send' AS typsend,
   'p' AS typstorage, false AS typnotnull, 0 AS typbasetype, CAST(-1 AS INT) AS typtypmod, 0 AS typndims, 0 AS typcollation,
   CAST(NULL AS TEXT) AS typdefault, CAST(NULL AS TEXT[]) AS typacl
 FROM windlass.types;

@@ -439,6 +439,7 @@ impl<'a> Session<'a> {
                 self.portals.insert(name, cursor);
                 self.complete(format!("FETCH {count}"))
             }
+            Command::Copy(copy) => Box::pin(self.copy(copy)).await,
             Command::Change => self.change(bound).await,
             Command::Close(Some(name)) => self.take_portal(name).and_then(|_| self.complete("CLOSE CURSOR")),
             other => self.obey(other),

@@ -1,6 +1,7 @@
 //! A connection that has shown its token: one message at a time, until the client or the node ends it.
 
 mod commands;
+mod copy;
 mod extended;
 mod pooled;
 mod queries;
@@ -15,6 +16,7 @@ use bytes::BytesMut;
 use pgwire::messages::PgWireFrontendMessage as Sent;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
+use tokio::sync::mpsc;
 use windlass_base::{Budget, HashMap};
 use windlass_door::slots::Wait;
 use windlass_door::{Kind, Meter, Reading};
@@ -50,6 +52,8 @@ pub(crate) struct Session<'a> {
     transaction: Option<Transaction>,
     /// It has begun a query or a change since it last said that it was ready.
     is_midway: bool,
+    /// By which a `COPY` gets its data.
+    asks: mpsc::Sender<copy::Ask>,
 }
 
 impl<'a> Session<'a> {
@@ -73,13 +77,15 @@ impl<'a> Session<'a> {
             portals,
             transaction: None,
             is_midway: false,
+            asks: mpsc::channel(1).0,
         }
     }
 
     pub async fn run(mut self, inbox: &mut Inbox) -> Result {
         // After an error in the extended protocol, messages are passed over until `Sync`.
         let (mut is_ready, mut has_failed) = (true, false);
-        let mut worked = Duration::ZERO;
+        let (mut worked, mut asked);
+        (worked, (self.asks, asked)) = (Duration::ZERO, mpsc::channel(1));
         loop {
             if is_ready {
                 has_failed = false;
@@ -101,7 +107,7 @@ impl<'a> Session<'a> {
                 _ => {}
             }
             let began = Instant::now();
-            if let Err(error) = self.answer_unless_interrupted(frame, inbox).await {
+            if let Err(error) = self.answer_unless_interrupted(frame, inbox, &mut asked).await {
                 self.reading.door.traffic.note_failure(error.status, &error.message);
                 self.reading.door.traffic.answered(Kind::Query, error.status, began.elapsed());
                 let error = error.after(self.transaction.as_ref().map_or(0, |open| open.changes));
@@ -132,19 +138,17 @@ impl<'a> Session<'a> {
         }
     }
 
-    async fn answer_unless_interrupted(&mut self, frame: BytesMut, inbox: &mut Inbox) -> Result {
+    async fn answer_unless_interrupted(
+        &mut self,
+        frame: BytesMut,
+        inbox: &mut Inbox,
+        asked: &mut mpsc::Receiver<copy::Ask>,
+    ) -> Result {
         let (presence, meter) = (self.presence, Meter::default());
-        let cancelled = presence.cancelled.notified();
-        let interruption = async {
-            tokio::select! {
-                biased;
-                () = cancelled => Error::new("57014", "canceling statement due to user request"),
-                why = presence.ended(false) => why,
-            }
-        };
+        let interruption = cancelled(presence);
         // Boxed, because a connection would otherwise keep the room for it while it is idle.
         let mut work = pin!(presence.run_until(meter.run(Box::pin(self.answer(frame))), interruption));
-        let mut closed = pin!(inbox.closed());
+        let mut closed = pin!(copy::serve(inbox, asked));
         // All work ends with its client. A change takes no further step, which might undo what another has sent since.
         poll_fn(|context| {
             if presence.is_changing.load(Relaxed)
@@ -220,6 +224,18 @@ impl<'a> Session<'a> {
             }
         };
         self.outbox.put(ReadyForQuery::new(status))
+    }
+}
+
+/// Resolves once the statement that is running now must end.
+fn cancelled(presence: &Presence) -> impl Future<Output = Error> {
+    let cancelled = presence.cancelled.notified();
+    async {
+        tokio::select! {
+            biased;
+            () = cancelled => Error::new("57014", "canceling statement due to user request"),
+            why = presence.ended(false) => why,
+        }
     }
 }
 

@@ -33,13 +33,18 @@ impl Session<'_> {
         Ok(Instant::now())
     }
 
-    pub(super) async fn change(&mut self, bound: Bound) -> Result {
+    pub(super) async fn begin_change(&mut self) -> Result<Instant> {
         // A client that has left with much unsent shows that only by refusing an answer.
         self.outbox.flush(self.presence).await?;
         let began = self.begin_work()?;
         if self.settings.is_read_only() {
             return Err(Error::new("25006", "this transaction only reads"));
         }
+        Ok(began)
+    }
+
+    pub(super) async fn change(&mut self, bound: Bound) -> Result {
+        let began = self.begin_change().await?;
         self.presence.is_changing.store(true, Relaxed);
         let done = ask(&self.reading, &self.settings, bound, |request| self.reading.execute(request)).await;
         self.presence.is_changing.store(false, Relaxed);

@@ -1,17 +1,21 @@
 //! Arrow Flight and Flight SQL, which clients expect on the same port as HTTP.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
+use async_trait::async_trait;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::response::Response;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use tonic::{Code, Status};
 use tower::ServiceExt;
-use windlass_base::Budget;
-use windlass_door::{Confirm, Kind, Reading};
+use windlass_door::body::Limits;
+use windlass_door::{Confirm, Error, Kind, Load, Reading};
+use windlass_flight::{Ingest, Loader};
+use windlass_frame::{Ipc, Naming, Precision};
 
 use super::Shared;
 use crate::auth::identify;
@@ -32,15 +36,17 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     let is_query = head.uri.path().ends_with("/DoGet");
     let reading =
         Arc::new(Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() });
+    let loader = Arc::new(Loads { reading: reading.clone(), has_begun: Arc::default() });
+    let body = charged(body, &server.door.bodies, loader.has_begun.clone());
     let service = windlass_flight::service(
         server.door.engine.clone(),
         reading.clone(),
         Some(feed(reading.clone())),
-        Some(windlass_flight::Changes { statements: server.door.statements.clone(), host: reading }),
+        Some(windlass_flight::Changes { statements: server.door.statements.clone(), host: reading, loader }),
         Some(server.older_nodes.clone()),
     );
-    let Ok(response) =
-        service.oneshot(Request::from_parts(head, charged(body, &server.door.bodies.budget))).await;
+    let service = service.max_decoding_message_size(server.door.bodies.max_bytes.max(MAX_BODY_BYTES));
+    let Ok(response) = service.oneshot(Request::from_parts(head, body)).await;
     if is_query {
         let told = Status::from_header_map(response.headers());
         let status = match told.as_ref().map(Status::code) {
@@ -65,29 +71,85 @@ fn feed(reading: Arc<Reading>) -> windlass_flight::Feed {
         Box::pin(async move {
             let follow = serde_json::from_value(parameters)
                 .map_err(|error| Status::invalid_argument(format!("bad parameters for the feed: {error}")))?;
-            reading.follow(&follow).await.map_err(|refusal| {
-                let code = match refusal.status {
-                    StatusCode::BAD_REQUEST => Code::InvalidArgument,
-                    StatusCode::UNAUTHORIZED => Code::Unauthenticated,
-                    StatusCode::FORBIDDEN => Code::PermissionDenied,
-                    StatusCode::NOT_FOUND => Code::NotFound,
-                    StatusCode::GONE => Code::OutOfRange,
-                    StatusCode::INTERNAL_SERVER_ERROR => Code::Internal,
-                    _ => Code::Unavailable,
-                };
-                Status::new(code, refusal.message)
-            })
+            reading.follow(&follow).await.map_err(status)
         })
     })
 }
 
+fn status(refusal: Error) -> Status {
+    let code = match refusal.status {
+        StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE => Code::InvalidArgument,
+        StatusCode::UNAUTHORIZED => Code::Unauthenticated,
+        StatusCode::FORBIDDEN => Code::PermissionDenied,
+        StatusCode::NOT_FOUND => Code::NotFound,
+        StatusCode::CONFLICT => Code::AlreadyExists,
+        StatusCode::GONE => Code::OutOfRange,
+        StatusCode::INTERNAL_SERVER_ERROR => Code::Internal,
+        StatusCode::GATEWAY_TIMEOUT => Code::DeadlineExceeded,
+        _ => Code::Unavailable,
+    };
+    Status::new(code, refusal.message)
+}
+
+struct Loads {
+    reading: Arc<Reading>,
+    has_begun: Arc<AtomicBool>,
+}
+
+impl Loads {
+    async fn save(
+        &self,
+        Ingest { database, table, may_create, may_append, body }: Ingest,
+    ) -> Result<u64, Error> {
+        let Reading { door, caller, .. } = &*self.reading;
+        let known = match door.columns_to_load(caller, &database, &table).await? {
+            None if !may_create => return Err(Error::not_found(format!("table '{table}' not found"))),
+            Some(_) if !may_append => {
+                return Err(Error::conflict(format!("the table '{table}' already exists")));
+            }
+            known => known.unwrap_or_default(),
+        };
+        let naming = Naming { table, time: "time".into(), precision: Precision::Auto, tags: None, known };
+        let decoder = Box::<Ipc>::default();
+        let load = Load {
+            caller,
+            database: &database,
+            naming,
+            decoder,
+            accept_partial: false,
+            may_overwrite: false,
+        };
+        let cut = |why: Status| match why.code() {
+            Code::OutOfRange => Error::invalid(format!("send smaller batches: {}", why.message())),
+            _ => Error::unavailable(why.message()),
+        };
+        self.has_begun.store(true, Relaxed);
+        let loaded = door.load(load, body.map_err(cut), &()).await;
+        loaded.failure.map_or(Ok(loaded.rows), Err)
+    }
+}
+
+#[async_trait]
+impl Loader for Loads {
+    async fn load(&self, ingest: Ingest) -> Result<u64, Status> {
+        let (began, saved) = (Instant::now(), self.save(ingest).await);
+        let answer = saved.as_ref().map_or_else(|it| it.status, |_| StatusCode::NO_CONTENT);
+        self.reading.door.traffic.answered(Kind::Write, answer, began.elapsed());
+        saved.map_err(status)
+    }
+}
+
 /// Holds a call's messages to a size, and to the memory for requests. Unlike other bodies it is not read to its end
-/// first, because a gRPC client may wait for an answer before it ends its stream.
-fn charged(body: Body, budget: &Budget) -> Body {
-    let mut received = budget.reserve_anyway(0);
+/// first, because a gRPC client may wait for an answer before it ends its stream. A load has any length,
+/// and is charged for one message.
+fn charged(body: Body, limits: &Limits, is_load: Arc<AtomicBool>) -> Body {
+    let (mut received, max_bytes) = (limits.budget.reserve_anyway(0), limits.max_bytes);
     Body::from_stream(body.into_data_stream().map(move |chunk| {
         let chunk = chunk.map_err(|error| Status::from_error(error.into_inner()))?;
-        if received.bytes() + chunk.len() > MAX_BODY_BYTES {
+        let is_load = is_load.load(Relaxed);
+        if is_load && received.bytes() >= max_bytes {
+            return Ok(chunk);
+        } else if !is_load && received.bytes() + chunk.len() > MAX_BODY_BYTES {
             return Err(Status::invalid_argument(format!(
                 "a Flight request may be {} MiB",
                 MAX_BODY_BYTES >> 20
@@ -103,7 +165,7 @@ fn charged(body: Body, budget: &Budget) -> Body {
 #[cfg(test)]
 mod tests {
     use bytes::Bytes;
-    use futures::{TryStreamExt, stream};
+    use futures::stream;
 
     use super::*;
 
@@ -111,8 +173,9 @@ mod tests {
     async fn an_endless_stream_is_cut_off_by_its_size_or_by_the_budget() {
         for (limit, code) in [(2 * MAX_BODY_BYTES, Code::InvalidArgument), (10_000, Code::Unavailable)] {
             let endless = Body::from_stream(stream::repeat(Ok::<_, Status>(Bytes::from_static(&[0; 1000]))));
+            let limits = Limits { max_bytes: usize::MAX, budget: windlass_base::Budget::new(limit) };
             let read =
-                charged(endless, &Budget::new(limit)).into_data_stream().try_for_each(async |_| Ok(()));
+                charged(endless, &limits, Arc::default()).into_data_stream().try_for_each(async |_| Ok(()));
             assert_eq!(Status::from_error(read.await.unwrap_err().into()).code(), code);
         }
     }

@@ -14,7 +14,7 @@ use windlass_door::Meter;
 use windlass_door::slots::{Occupant, Order};
 
 use super::write::Api;
-use super::{legacy, query, write};
+use super::{legacy, query, write, write_table};
 use crate::Server;
 use crate::body::Sent;
 use crate::listener::Exchange;
@@ -32,7 +32,7 @@ impl Routes {
     pub fn is_harmless(request: &Request<Incoming>) -> bool {
         let path = request.uri().path();
         Api::at(path).is_some()
-            || [query::PATH, query::INFLUXQL_PATH, legacy::PATH].contains(&path)
+            || [query::PATH, query::INFLUXQL_PATH, legacy::PATH, write_table::PATH].contains(&path)
             || request.method() == Method::GET
     }
 
@@ -51,6 +51,8 @@ impl Routes {
             let api = Api::of(&head);
             let mut response = if let Some(api) = api {
                 meter.run(pin!(write::respond(&server.door, api, &head, body, &exchange, &meter))).await
+            } else if write_table::is_for(&head) {
+                Box::pin(write_table::respond(&server.door, &head, body, &exchange)).await
             } else {
                 head.extensions.insert(exchange.connection.client);
                 let is_sql =

@@ -21,6 +21,7 @@ mod rejoin;
 mod standby;
 mod upgrade;
 mod write;
+mod write_table;
 
 use std::sync::Arc;
 
@@ -121,7 +122,7 @@ async fn unknown_path(State(server): Shared, request: Request) -> ApiError {
     let message = format!("this node, of version {}, has no endpoint {method} {path}", server.version);
     match path {
         "/api/v2/query" => ApiError::not_found("Flux is not supported: send SQL to /api/v3/query_sql"),
-        _ if path == query::PATH || write::Api::at(path).is_some() => {
+        _ if [query::PATH, write_table::PATH].contains(&path) || write::Api::at(path).is_some() => {
             ApiError::new(StatusCode::METHOD_NOT_ALLOWED, message)
         }
         _ => ApiError::not_found(message),

@@ -5,8 +5,8 @@ use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use windlass_door::body::{Limits, Received, Share, Unread};
-use windlass_door::{Confirm, Door, Kind, Meter, Policy, Refused, Sender, Write, in_time};
+use windlass_door::body::{Limits, Share, Unread};
+use windlass_door::{Confirm, Content, Door, Kind, Meter, Policy, Refused, Sender, Write, in_time};
 use windlass_ingest::{Precision, Presence, RefusedLine, WriteOptions};
 
 use super::input::parameters;
@@ -96,8 +96,8 @@ impl Sender for Upload<'_> {
         self.body.can_wait(self.head.version)
     }
 
-    async fn receive(&mut self, limits: &Limits, share: &Share) -> Result<Received, Unread> {
-        limits.receive(is_gzipped(&self.head.headers)?, &mut self.body, Some(share)).await
+    async fn receive(&mut self, limits: &Limits, share: &Share) -> Result<Content, Unread> {
+        limits.receive(is_gzipped(&self.head.headers)?, &mut self.body, Some(share)).await.map(Content::Lines)
     }
 
     fn presence(&self) -> Presence {
@@ -126,25 +126,31 @@ fn target<'a>(api: Api, head: &Parts, given: &'a Parameters) -> ApiResult<(&'a s
     let (name, database) = if api == Api::V2 { ("bucket", &given.bucket) } else { ("db", &given.db) };
     let database =
         database.as_deref().ok_or_else(|| ApiError::invalid(format!("name the database with ?{name}=")))?;
-    let precision = match given.precision.as_deref() {
-        None | Some("") if api == Api::V3 && !is_telegraf(head) => Precision::Auto,
-        None | Some("") => Precision::Nanoseconds,
-        Some(name) => Precision::from_name(name).ok_or_else(|| {
-            ApiError::invalid(format!("unknown precision {name:?}: use auto, h, m, s, ms, us or ns"))
-        })?,
-    };
-    let accept_partial = match &given.accept_partial {
-        None => true,
-        Some(flag) => flag
-            .to_ascii_lowercase()
-            .parse()
-            .map_err(|_| ApiError::invalid("accept_partial is true or false"))?,
-    };
+    let usual = if api == Api::V3 && !is_telegraf(head) { Precision::Auto } else { Precision::Nanoseconds };
+    let precision = precision(given.precision.as_deref(), usual)?;
+    let accept_partial = flag("accept_partial", given.accept_partial.as_deref(), true)?;
     Ok((database, WriteOptions { precision, accept_partial }))
 }
 
+pub(super) fn precision(given: Option<&str>, usual: Precision) -> ApiResult<Precision> {
+    match given {
+        None | Some("") => Ok(usual),
+        Some(name) => Precision::from_name(name).ok_or_else(|| {
+            ApiError::invalid(format!("unknown precision {name:?}: use auto, h, m, s, ms, us or ns"))
+        }),
+    }
+}
+
+pub(super) fn flag(name: &str, given: Option<&str>, usual: bool) -> ApiResult<bool> {
+    let given = given.map_or(Ok(usual), |flag| flag.to_ascii_lowercase().parse());
+    given.map_err(|_| ApiError::invalid(format!("{name} is true or false")))
+}
+
+pub(super) fn detail(line: &RefusedLine) -> Value {
+    json!({"error_message": line.reason, "line_number": line.number, "original_line": line.text})
+}
+
 fn refusal(api: Api, options: WriteOptions, lines: &[RefusedLine], count: usize) -> ApiError {
-    let detail = |line: &RefusedLine| json!({"error_message": line.reason, "line_number": line.number, "original_line": line.text});
     let all = || lines.iter().map(detail).collect::<Value>();
     // Clients of v1 and v2 log only the message, so it has to identify the device by itself.
     let summary = || {

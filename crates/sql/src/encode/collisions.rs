@@ -16,7 +16,7 @@ use windlass_base::HashMap;
 
 use super::lines::Written;
 use crate::general::ScratchFile;
-use crate::{Answer, Error, Result};
+use crate::{Answer, Engine, Error, Result};
 
 /// How many points are held in memory, unless the node has no folder for files.
 const RUN_POINTS: usize = 100_000;
@@ -35,8 +35,8 @@ pub struct Collisions {
     run_points: usize,
     disk: Arc<DiskManager>,
     file: Option<ScratchFile>,
-    /// How many runs it has. All are of one length, but for the last.
-    runs: usize,
+    /// The bytes of each of its runs.
+    runs: Vec<u64>,
 }
 
 impl Collisions {
@@ -45,28 +45,45 @@ impl Collisions {
         Self::on(answer.engine.spills.lock().disk(), advice, RUN_POINTS)
     }
 
+    /// For rows that no query has made.
+    pub fn on_node(engine: &Engine, advice: String) -> Self {
+        Self::on(engine.shared.spills.lock().disk(), advice, RUN_POINTS)
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.points.capacity() * size_of::<Stored>()
+    }
+
     fn on(disk: Arc<DiskManager>, advice: String, run_points: usize) -> Self {
-        Self { advice, points: HashMap::default(), run_points, disk, file: None, runs: 0 }
+        Self { advice, points: HashMap::default(), run_points, disk, file: None, runs: Vec::new() }
     }
 
     /// A collision with a line that came long before is found only by [`Self::finish`].
     pub fn add(&mut self, line: &Written) -> Result<()> {
-        for (word, &fields) in line.fields.iter().enumerate().filter(|(_, fields)| **fields != 0) {
-            let key = (line.time.cast_unsigned(), self.points.hasher().hash_one((line.series, word)));
-            let given = self.points.entry(key).or_default();
+        match self.is_taken(self.points.hasher().hash_one(line.series), line.time, line.fields)? {
+            true => Err(self.refusal(&String::from_utf8_lossy(line.series), line.time)),
+            false => Ok(()),
+        }
+    }
+
+    /// As [`Self::add`], by the hash of a series. Says whether there is a collision.
+    #[inline]
+    pub fn is_taken(&mut self, series: u64, time: i64, fields: &[u64]) -> Result<bool> {
+        for (word, &fields) in (0..).zip(fields).filter(|(_, fields)| **fields != 0) {
+            let given = self.points.entry((time.cast_unsigned(), series.wrapping_add(word))).or_default();
             if *given & fields != 0 {
-                return Err(self.refusal(&String::from_utf8_lossy(line.series), key));
+                return Ok(true);
             }
             *given |= fields;
             if self.points.len() == self.run_points && self.disk.tmp_files_enabled() {
                 self.write_run()?;
             }
         }
-        Ok(())
+        Ok(false)
     }
 
-    fn refusal(&self, series: &str, (time, _): Key) -> Error {
-        let (time, advice) = (DateTime::from_timestamp_nanos(time.cast_signed()), &self.advice);
+    fn refusal(&self, series: &str, time: i64) -> Error {
+        let (time, advice) = (DateTime::from_timestamp_nanos(time), &self.advice);
         Error::Invalid(format!(
             "two rows of {series:.200} have the same time, {time:?}, so one would overwrite the other: {advice}"
         ))
@@ -81,20 +98,27 @@ impl Collisions {
             none => none.insert(ScratchFile::new(&self.disk, "looking for rows that overwrite each other")?),
         };
         file.append(run.as_flattened().as_flattened())?;
-        self.runs += 1;
+        self.runs.push(size_of_val(&run[..]) as u64);
         Ok(())
     }
 
     pub fn finish(mut self) -> Result<()> {
+        self.check_all()
+    }
+
+    /// Looks for a collision among all the lines so far.
+    pub fn check_all(&mut self) -> Result<()> {
         if self.file.is_none() {
             return Ok(());
         }
         self.write_run()?;
-        let (file, run_bytes) =
-            (self.file.take().expect("it has runs"), self.run_points * size_of::<Stored>());
-        let mut runs = Vec::from_iter((0..self.runs).map(|run| {
-            let bytes = Within { file: &file, at: (run * run_bytes) as u64 }.take(run_bytes as u64);
-            BufReader::with_capacity(MERGE_BYTES / self.runs, bytes)
+        let (file, mut end) = (self.file.as_ref().expect("it has runs"), 0);
+        let mut runs = Vec::from_iter(self.runs.iter().map(|&bytes| {
+            end += bytes;
+            BufReader::with_capacity(
+                MERGE_BYTES / self.runs.len(),
+                Within { file, at: end - bytes }.take(bytes),
+            )
         }));
         let mut heads = BinaryHeap::new();
         for (run, bytes) in runs.iter_mut().enumerate() {
@@ -106,7 +130,7 @@ impl Collisions {
                 given = 0;
             }
             if given & fields != 0 {
-                return Err(self.refusal("one series", (time, hash)));
+                return Err(self.refusal("one series", time.cast_signed()));
             }
             given |= fields;
             if runs[run].buffer().len() < size_of::<Stored>() {

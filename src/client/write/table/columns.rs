@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
+use arrow::datatypes::{DataType, FieldRef, Schema};
+use chrono_tz::Tz;
 use windlass_base::ColumnKind;
+use windlass_frame::{kind_of, takes};
 
 use super::doubts::Times;
 use super::notation::{self, Tally};
@@ -79,6 +82,17 @@ impl<'a> Survey<'a> {
         let zone = Zone::new(options.zone, tags, fields);
         let (times, zones) = (Times::new(args), [zone.clone(), zone]);
         Ok(Self { args, header, time, kinds, tallies, times, zones, scratch: Default::default() })
+    }
+
+    /// Whether a file of these types has one reading, whatever its rows are.
+    pub fn is_settled_by(&self, schema: &Schema) -> bool {
+        let is_plain = |(at, field): (usize, &FieldRef)| match (self.kinds[at], field.data_type()) {
+            (None, DataType::Timestamp(_, zone)) => {
+                self.time == [at] && (zone.is_some() || self.args.table.zone == Tz::UTC)
+            }
+            (kind, values) => kind.zip(kind_of(values)).is_some_and(|(kind, given)| takes(kind, given)),
+        };
+        schema.fields().iter().enumerate().all(is_plain)
     }
 
     /// A row that cannot be loaded shows nothing.

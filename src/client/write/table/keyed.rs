@@ -23,6 +23,7 @@ use super::register::check_shape;
 use super::row::{Fate, Form};
 use super::time::{Reader, Written, has_doubtful_century};
 use super::totals::Totals;
+use super::value::Value;
 use super::{Args, Header, Keys, Sheet, Steps, ahead, value};
 use crate::client::write::{RowChunks, Step};
 
@@ -209,9 +210,12 @@ impl<'a> Reading<'a> {
             (AssetType::Float, Form::Float(float), _) if float.is_infinite() => column.append_value(word),
             (AssetType::Float, ..) if ["inf", "-inf"].contains(&word) => column.append_value(word),
             _ if let Some(kind) = as_field(kind) => {
-                let mut text = Vec::new();
-                value::append(kind, (cell, form), self.decimal, &mut text)?;
-                column.append_value(String::from_utf8_lossy(&text).trim_end_matches(['i', 'u']));
+                column.append_value(match value::read(kind, (cell, form), self.decimal, &mut Vec::new())? {
+                    Value::Float(float) => format!("{float:?}"),
+                    Value::Integer(integer) => integer.to_string(),
+                    Value::Unsigned(integer) => integer.to_string(),
+                    Value::Boolean(_) | Value::Text => word.into(),
+                });
             }
             (AssetType::Boolean, ..) | (_, Form::Exact, _) => column.append_value(word),
             (_, Form::Float(float), _) => column.append_value(float.to_string()),

@@ -1,7 +1,7 @@
-//! CSV and Parquet files, as lines of one table.
+//! CSV and Parquet files, as rows of one table.
 //!
 //! A file is read twice, each time to its end: to find the one reading that all of it bears out, and then to be sent.
-//! So one that is ambiguous is refused before anything of it is saved.
+//! So one that is ambiguous is refused before anything of it is saved. Parquet whose types leave nothing to read is sent as columns.
 
 mod ahead;
 mod columns;
@@ -141,17 +141,25 @@ pub fn read(
 ) -> Result<()> {
     let copy = copy_of_pipe(path, progress)?;
     let path = copy.as_ref().map_or(path, NamedTempFile::path);
-    let sheet: Box<dyn Sheet> = match is_parquet(path)? {
-        true => Box::new(parquet::Parquet::open(path)?),
-        false => Box::new(csv::Csv::open(path, args, known)?),
+    let parquet = is_parquet(path)?.then(|| parquet::Parquet::open(path)).transpose()?;
+    let sheet: &dyn Sheet = match &parquet {
+        Some(parquet) => parquet,
+        None => &csv::Csv::open(path, args, known)?,
     };
     let mut survey = Survey::new(args, known, sheet.header())?;
-    ahead::rows(&*sheet, progress, |row| {
-        survey.add(row);
-        Ok(())
-    })?;
+    let typed = parquet.as_ref().filter(|it| survey.is_settled_by(&it.schema) && !it.has_int96);
+    match typed {
+        Some(parquet) => parquet.check_pages()?,
+        None => ahead::rows(sheet, progress, |row| {
+            survey.add(row);
+            Ok(())
+        })?,
+    }
     let mut converter = Converter::new(args, survey.finish()?, repeats, steps)?;
-    ahead::rows(&*sheet, progress, |row| converter.add(row))?;
+    match typed {
+        Some(parquet) => parquet.feed(&mut converter, progress)?,
+        None => ahead::rows(sheet, progress, |row| converter.add(row))?,
+    }
     converter.finish()
 }
 

@@ -3,45 +3,56 @@
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::TimestampNanosecondType;
 use foldhash::fast::RandomState;
 
 /// How many rows are remembered, at least.
 const REMEMBERED_ROWS: usize = 100_000;
+/// And how many batches. So many others may be in flight beside one.
+const REMEMBERED_BATCHES: usize = 7;
 
 #[derive(Default)]
 pub struct Repeats {
     hasher: RandomState,
-    /// By the hash of a row's series and time, the last chunk that had it. When `newer` is full, it replaces `older`.
-    newer: HashMap<u64, u64, RandomState>,
-    older: HashMap<u64, u64, RandomState>,
-    chunks: u64,
-    /// The hashes of the rows of the chunk that is being made, with their lines.
-    pending: Vec<(u64, u64)>,
+    /// By the hash of a row's series and time, the last batch that had it. When `newer` is full, it replaces `older`.
+    newer: HashMap<u64, usize, RandomState>,
+    older: HashMap<u64, usize, RandomState>,
+    /// How many there have been, and how many had been when `newer` was begun.
+    batches: usize,
+    begun: usize,
 }
 
 impl Repeats {
-    pub fn add(&mut self, series: &[u8], time: i64, line: u64) {
-        self.pending.push((self.hasher.hash_one((series, time)), line));
-    }
-
-    /// Reports the line of each row that overwrites one, and returns whether none of those was in the chunk before.
-    /// In a loop of their own, the cache misses overlap.
-    pub fn end_chunk(&mut self, mut report: impl FnMut(u64)) -> bool {
-        let mut is_apart = true;
-        self.newer.reserve(self.pending.len());
-        for (hash, line) in self.pending.drain(..) {
-            if let Some(chunk) =
-                self.newer.insert(hash, self.chunks).or_else(|| self.older.get(&hash).copied())
-            {
-                report(line);
-                is_apart &= chunk + 1 != self.chunks;
+    /// Reports each row that overwrites one. Returns how many of the latest batches are known to have none of those.
+    /// The first column is the time, and the `tags` follow it.
+    pub fn add(&mut self, rows: &RecordBatch, tags: usize, mut report: impl FnMut(usize)) -> usize {
+        let times = rows.column(0).as_primitive::<TimestampNanosecondType>().values();
+        let mut hashes = Vec::from_iter(times.iter().map(|time| self.hasher.hash_one(time)));
+        for (field, values) in rows.schema_ref().fields().iter().zip(rows.columns()).skip(1).take(tags) {
+            let name = self.hasher.hash_one(field.name());
+            for (hash, value) in hashes.iter_mut().zip(values.as_string::<i32>()) {
+                *hash ^=
+                    value.filter(|it| !it.is_empty()).map_or(0, |value| self.hasher.hash_one((name, value)));
             }
         }
-        if self.newer.len() >= REMEMBERED_ROWS {
+        let mut apart = REMEMBERED_BATCHES;
+        self.newer.reserve(hashes.len());
+        // In a loop of their own, the cache misses overlap.
+        for (row, hash) in hashes.into_iter().enumerate() {
+            if let Some(batch) =
+                self.newer.insert(hash, self.batches).or_else(|| self.older.get(&hash).copied())
+            {
+                report(row);
+                apart = apart.min((self.batches - batch).wrapping_sub(1));
+            }
+        }
+        self.batches += 1;
+        if self.newer.len() >= REMEMBERED_ROWS && self.batches - self.begun >= REMEMBERED_BATCHES {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
+            self.begun = self.batches;
         }
-        self.chunks += 1;
-        is_apart
+        apart
     }
 }

@@ -1,7 +1,11 @@
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::{DataType, Float64Type, TimestampNanosecondType};
+use arrow::util::display::array_value_to_string;
 use clap::Parser;
+use windlass_line::spell;
 
 use super::*;
-use crate::client::write::Step;
+use crate::client::write::{Batch, Step};
 
 #[derive(Parser)]
 struct Command {
@@ -25,12 +29,41 @@ fn read_steps(file: impl AsRef<[u8]>, flags: &[&str], steps: Steps) -> Result<()
     )
 }
 
-/// The lines that would be sent, and then each refusal.
+fn as_lines(Batch { table, rows, tags, .. }: &Batch) -> Result<String> {
+    let mut text = Vec::new();
+    for (row, time) in rows.column(0).as_primitive::<TimestampNanosecondType>().values().iter().enumerate() {
+        let (columns, mut separator) =
+            (rows.schema_ref().fields().iter().zip(rows.columns()).enumerate(), b' ');
+        spell::table(table, &mut text)?;
+        for (at, (field, values)) in columns.skip(1).filter(|(_, (_, values))| values.is_valid(row)) {
+            let shown = array_value_to_string(values, row)?;
+            if at <= *tags {
+                spell::tag(field.name(), &shown, &mut text)?;
+                continue;
+            }
+            text.push(std::mem::replace(&mut separator, b','));
+            spell::name(field.name(), &mut text)?;
+            text.push(b'=');
+            match values.data_type() {
+                DataType::Utf8 => spell::string(&shown, &mut text),
+                DataType::Float64 => {
+                    text.extend(values.as_primitive::<Float64Type>().value(row).to_string().bytes())
+                }
+                DataType::Boolean => text.push(shown.as_bytes()[0]),
+                _ => text.extend(format!("{shown}i").bytes()),
+            }
+        }
+        text.extend(format!(" {time}\n").bytes());
+    }
+    Ok(String::from_utf8(text)?)
+}
+
+/// The rows that would be sent, as lines, and then each refusal.
 fn load(file: impl AsRef<[u8]>, flags: &[&str]) -> Result<String> {
     let (mut sent, mut refused) = (String::new(), String::new());
     read_steps(file, flags, &mut |step| {
         match step {
-            Step::Write(chunk) => sent += str::from_utf8(&chunk.text)?,
+            Step::WriteTable(batch) => sent += &as_lines(&batch)?,
             Step::Refuse { line, reason, .. } => refused += &format!("{line}: {reason}\n"),
             _ => {}
         }
@@ -195,15 +228,25 @@ fn bad_rows_are_reported_by_line() {
 }
 
 #[test]
-fn a_chunk_may_overtake_the_one_before_unless_it_repeats_one_of_its_rows() {
-    let row = |number: u32| format!("{},a,1\n", 1_741_825_800 + if number == 15_000 { 5 } else { number });
-    let mut flags = Vec::new();
-    read_steps("time,id,v\n".to_owned() + &(0..30_000).map(row).collect::<String>(), &[], &mut |step| {
-        flags.extend(if let Step::Write(chunk) = step { Some(chunk.may_overtake) } else { None });
+fn a_batch_may_overtake_those_before_it_up_to_one_whose_row_it_repeats() {
+    let repeats = [(10_000, 5), (20_000, 6), (40_000, 40_001)];
+    let row = |number: u32| {
+        format!(
+            "{},a,1\n",
+            1_741_825_800 + repeats.iter().find(|it| it.0 == number).map_or(number, |it| it.1)
+        )
+    };
+    let mut batches = Vec::new();
+    read_steps("time,id,v\n".to_owned() + &(0..50_000).map(row).collect::<String>(), &[], &mut |step| {
+        batches.extend(if let Step::WriteTable(it) = step {
+            Some((it.numbers.of(0), it.apart))
+        } else {
+            None
+        });
         Ok(())
     })
     .unwrap();
-    assert_eq!(flags, [true, false, true]);
+    assert_eq!(batches, [(2, 7), (4949, 0), (14842, 1), (34627, 7)]);
 }
 
 #[test]

@@ -1,18 +1,20 @@
 //! The statements that are not queries, and those of PostgreSQL's that are refused by name.
 
+mod copy;
+
 use std::iter::Peekable;
 
+pub(crate) use self::copy::{Copy, Way};
 use crate::error::{Error, Result};
 use crate::lexer::{Lexeme, lexemes};
 
-const REFUSED: [&str; 21] = [
+const REFUSED: [&str; 20] = [
     "ALTER",
     "ANALYZE",
     "CALL",
     "CHECKPOINT",
     "CLUSTER",
     "COMMENT",
-    "COPY",
     "DO",
     "EXECUTE",
     "GRANT",
@@ -37,6 +39,7 @@ pub(crate) enum Command {
     Empty,
     /// One of the engine's that change something.
     Change,
+    Copy(Box<Copy>),
     Begin {
         is_read_only: Option<bool>,
     },
@@ -91,6 +94,7 @@ impl Command {
             "SHOW" if words.take("TABLES") || words.take("COLUMNS") => return Ok(None),
             "SHOW" => words.setting().map(Self::Show),
             "DECLARE" if let Some(declared) = words.declare(sql) => return Ok(Some(declared)),
+            "COPY" => return Ok(Some(Self::Copy(Box::new(words.copy(sql)?)))),
             "FETCH" => words.fetch(),
             "CLOSE" => words.name_or_all().map(Self::Close),
             "DEALLOCATE" => words.skip(&["PREPARE"]).name_or_all().map(Self::Deallocate),
@@ -238,7 +242,9 @@ fn commands_are_read_whole_or_refused() {
         "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "FETCH BACKWARD 1 FROM c",
         "COMMIT AND CHAIN",
-        "COPY t TO STDOUT",
+        "COPY t TO '/tmp/file'",
+        "COPY t FROM PROGRAM 'ls'",
+        "COPY t FROM STDIN WHERE v > 1",
         "DECLARE c SCROLL CURSOR FOR SELECT 1",
     ] {
         assert_eq!(Command::of(refused).unwrap_err().state, "0A000", "{refused}");

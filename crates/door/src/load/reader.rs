@@ -1,0 +1,83 @@
+//! Reading a load's next frame, within its memory.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt};
+use tokio::task::yield_now;
+use tokio::time::timeout;
+use windlass_frame::{Cutter, Frame};
+use windlass_quota::{Pool, Quota};
+
+use super::overwrites::Overwrites;
+use crate::body::{Held, READ_TIMEOUT, Share};
+use crate::{Door, Error, Result, StatusCode};
+
+/// Of one load, if the node has as much for bodies.
+const MAX_MEMORY_BYTES: usize = 256 << 20;
+
+pub(super) struct Reader<'a, B> {
+    door: &'a Door,
+    share: &'a Share,
+    body: B,
+    cutter: Cutter,
+    overwrites: Option<Overwrites>,
+    /// All that is decoded is charged to it, so a body cannot take more by claiming more.
+    quota: Quota,
+    /// The most that this has had, of the node's memory for requests.
+    held: Option<Held>,
+}
+
+impl<'a, B: Stream<Item = Result<Bytes>> + Unpin> Reader<'a, B> {
+    pub fn new(
+        door: &'a Door,
+        share: &'a Share,
+        body: B,
+        cutter: Cutter,
+        overwrites: Option<Overwrites>,
+    ) -> Self {
+        let bytes = MAX_MEMORY_BYTES.min(share.all.limit());
+        Self { door, share, body, cutter, overwrites, quota: Pool::new(bytes).quota(bytes), held: None }
+    }
+
+    /// `None` after the last.
+    pub async fn next(&mut self) -> Result<Option<Frame>> {
+        yield_now().await;
+        let frame = loop {
+            match self.step(Cutter::next_frame)? {
+                None if !self.cutter.has_ended() => {}
+                frame => break frame,
+            }
+            let late =
+                |_| Error::unavailable(format!("no more of the body has arrived for {READ_TIMEOUT:?}"));
+            let bytes = timeout(READ_TIMEOUT, self.body.next()).await.map_err(late)?.transpose()?;
+            self.step(|cutter| cutter.push(bytes.as_deref()))?;
+        };
+        if let Some(mut overwrites) = self.overwrites.take() {
+            let (frame, is_last) = (frame.clone(), self.cutter.is_done());
+            let check = move || overwrites.check(frame.as_ref(), is_last).map(|()| overwrites);
+            self.overwrites = Some(self.door.env.compute(check).await?);
+        }
+        Ok(frame)
+    }
+
+    fn step<T>(&mut self, work: impl FnOnce(&mut Cutter) -> windlass_frame::Result<T>) -> Result<T> {
+        let too_large = |why| Error::new(StatusCode::PAYLOAD_TOO_LARGE, why);
+        // Arrow's decoders take some damage for a fault of their caller's.
+        let done = match catch_unwind(AssertUnwindSafe(|| self.quota.run(|| work(&mut self.cutter)))) {
+            Ok(Ok(Ok(done))) => done,
+            Ok(Ok(Err(windlass_frame::Error::Invalid(why)))) => return Err(Error::invalid(why)),
+            Ok(Ok(Err(windlass_frame::Error::TooLarge(why)))) => return Err(too_large(why)),
+            Ok(Err(_)) => {
+                return Err(too_large(format!(
+                    "decoding takes over {} MiB of memory: send smaller batches or row groups",
+                    self.quota.limit() >> 20
+                )));
+            }
+            Err(_) => return Err(Error::invalid("the body is damaged")),
+        };
+        let bytes = self.quota.used() + self.overwrites.as_ref().map_or(0, Overwrites::bytes);
+        self.door.bodies.hold(&mut self.held, bytes, self.share)?;
+        Ok(done)
+    }
+}
