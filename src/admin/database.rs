@@ -31,16 +31,11 @@ pub enum Command {
         #[command(flatten)]
         when: When,
     },
-    /// Bound a database's schema. Lines that would add more get 400, and nothing that is there is removed
-    #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
+    /// Bound a database's schema, series and times. Lines past a limit get 400, and nothing that is there is removed
     Limit {
         name: String,
-        /// The most tags and fields in each table, or none
-        #[arg(long, group = "limits", value_name = "N", value_parser = limit)]
-        columns: Option<Value>,
-        /// The most tables, or none
-        #[arg(long, group = "limits", value_name = "N", value_parser = limit)]
-        tables: Option<Value>,
+        #[command(flatten)]
+        limits: Box<Limits>,
     },
     /// Choose the tag by which a database is cut into shards. With neither option, Windlass picks it from the traffic again
     Partition {
@@ -71,7 +66,24 @@ pub enum Command {
     Dropped,
 }
 
-fn limit(text: &str) -> Result<Value, String> {
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct Limits {
+    /// The most tags and fields in each table, or none
+    #[arg(long, value_name = "N", value_parser = limit)]
+    columns: Option<Value>,
+    /// The most tables, or none
+    #[arg(long, value_name = "N", value_parser = limit)]
+    tables: Option<Value>,
+    /// The most series in all its tables, or none. Those that it has go on taking rows
+    #[arg(long, value_name = "N", value_parser = limit)]
+    series: Option<Value>,
+    /// How far ahead of the present a line's time may lie, such as 1h, or none
+    #[arg(long, value_name = "PERIOD")]
+    future: Option<String>,
+}
+
+pub(super) fn limit(text: &str) -> Result<Value, String> {
     match text {
         "none" => Ok(text.into()),
         _ => text.parse::<u64>().map(Value::from).map_err(|_| "give a whole number, or none".into()),
@@ -94,8 +106,10 @@ pub async fn run(command: Command, client: &Client) -> Result<()> {
             report_retention(&order(client, Method::PUT, PATH, keys).await?, &["database", "retain", &name]);
             Ok(())
         }
-        Command::Limit { name, columns, tables } => {
-            let keys = json!({"db": name, "columns": columns, "tables": tables});
+        Command::Limit { name, limits } => {
+            let Limits { columns, tables, series, future } = *limits;
+            let keys =
+                json!({"db": name, "columns": columns, "tables": tables, "series": series, "future": future});
             change(client, Method::PUT, &format!("{PATH}/limits"), keys).await
         }
         Command::Partition { name, by, by_hash } => {
@@ -113,10 +127,12 @@ pub async fn run(command: Command, client: &Client) -> Result<()> {
 async fn list(client: &Client) -> Result<()> {
     let mut rows: Vec<Value> = client.get(PATH).await?;
     for row in &mut rows {
-        let limits = [("table_limit", "tables"), ("column_limit", "columns a table")];
+        let limits =
+            [("table_limit", "tables"), ("column_limit", "columns a table"), ("series_limit", "series")];
         let limits =
             limits.map(|(key, what)| row[key].as_u64().map(|limit| format!("at most {limit} {what}")));
-        row["limits"] = limits.into_iter().flatten().collect::<Vec<_>>().join(", ").into();
+        let future = row["future_limit"].as_str().map(|period| format!("at most {period} ahead"));
+        row["limits"] = limits.into_iter().chain([future]).flatten().collect::<Vec<_>>().join(", ").into();
     }
     let tags = Some("partition_tags").filter(|&key| rows.iter().any(|row| row.get(key).is_some()));
     print_rows(&rows, &Vec::from_iter([NAME, "retention_period", "limits"].into_iter().chain(tags)));

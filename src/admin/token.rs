@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use reqwest::Method;
 use serde::Deserialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{change, order};
 use crate::client::Client;
@@ -32,9 +32,28 @@ pub enum Command {
         /// How long it works, such as 8h or 90d [default: until it is revoked]
         #[arg(long, value_name = "PERIOD", value_parser = humantime::parse_duration)]
         expires: Option<Duration>,
+        #[command(flatten)]
+        limits: Limits,
+    },
+    /// Change a token's limits, which hold for the whole cluster. Past them it gets 503
+    #[command(group = clap::ArgGroup::new("any").args(["points_per_second", "queries"]).required(true).multiple(true))]
+    Limit {
+        name: String,
+        #[command(flatten)]
+        limits: Limits,
     },
     /// Make a token useless, on every node and at once
     Revoke { name: String },
+}
+
+#[derive(clap::Args)]
+pub struct Limits {
+    /// The most field values that it may write in a second, in the whole cluster, or none
+    #[arg(long, value_name = "N", value_parser = super::database::limit)]
+    points_per_second: Option<Value>,
+    /// The most queries that it may run at once, in the whole cluster, or none
+    #[arg(long, value_name = "N", value_parser = super::database::limit)]
+    queries: Option<Value>,
 }
 
 #[derive(Deserialize)]
@@ -45,6 +64,8 @@ struct Listed {
     #[serde(default)]
     operator: bool,
     expiry: Option<String>,
+    points_per_second: Option<u64>,
+    queries: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -68,11 +89,15 @@ pub async fn run(command: Command, client: &Client) -> Result<()> {
                 let grants: Vec<_> = token.permissions.iter().map(grant).collect();
                 let may = if token.operator { "operator".into() } else { grants.join("; ") };
                 let expiry = token.expiry.map(|time| format!("expires {time}"));
-                [token.name, token.created_at, may, expiry.unwrap_or_default()]
+                let limits =
+                    [(token.points_per_second, "points a second"), (token.queries, "queries at once")];
+                let limits = limits.map(|(limit, what)| Some(format!("at most {} {what}", limit?)));
+                let terms = Vec::from_iter([expiry].into_iter().chain(limits).flatten());
+                [token.name, token.created_at, may, terms.join(", ")]
             };
             print!("{}", align(&client.get::<Vec<_>>(PATH).await?.into_iter().map(row).collect::<Vec<_>>()));
         }
-        Command::Create { name, read, write, operator, expires } => {
+        Command::Create { name, read, write, operator, expires, limits } => {
             let permissions = [("read", read), ("write", write)]
                 .map(|(action, names)| json!({"resource_names": names, "actions": [action]}));
             let keys = json!({
@@ -80,9 +105,16 @@ pub async fn run(command: Command, client: &Client) -> Result<()> {
                 "permissions": permissions,
                 "operator": operator.then_some(true),
                 "expiry_secs": expires.map(|period| period.as_secs()),
+                "points_per_second": limits.points_per_second,
+                "queries": limits.queries,
             });
             let created: Created = serde_json::from_value(order(client, Method::POST, PATH, keys).await?)?;
             println!("{}", created.token);
+        }
+        Command::Limit { name, limits: Limits { points_per_second, queries } } => {
+            let keys =
+                json!({"token_name": name, "points_per_second": points_per_second, "queries": queries});
+            change(client, Method::PUT, &format!("{PATH}/limits"), keys).await?
         }
         Command::Revoke { name } => change(client, Method::DELETE, PATH, json!({"token_name": name})).await?,
     }

@@ -115,6 +115,7 @@ const ROWS: &[(Way, Who, u16)] = &[
     (Http("GET /api/v3/configure/token", ""), Operators, 200),
     (Http("POST /api/v3/configure/token", ""), Operators, 400),
     (Http("DELETE /api/v3/configure/token", ""), Operators, 400),
+    (Http("PUT /api/v3/configure/token/limits", ""), Operators, 400),
     (Http("POST /api/v3/enterprise/configure/token", ""), Operators, 400),
     (Http("POST /api/v3/delete", ""), Operators, 400),
     (Http("POST /api/v3/undelete", ""), Operators, 400),
@@ -135,6 +136,7 @@ const ROWS: &[(Way, Who, u16)] = &[
     (Http("POST /api/standby/merge", ""), Operators, 400),
     (Http("POST /api/standby/rejoin", ""), Operators, 400),
     (Http("GET /api/console/activity", ""), Operators, 200),
+    (Http("GET /api/console/senders", ""), Operators, 200),
     (Http("POST /api/console/link", ""), Operators, 200),
     (Http("GET /api/console/store", ""), Operators, 200),
     (Http("GET /api/queries", ""), Operators, 200),
@@ -158,6 +160,9 @@ const ROWS: &[(Way, Who, u16)] = &[
     (Postgres("COPY t TO STDOUT"), Readers, 200),
     (Postgres(INSERT), Writers, 200),
     (Postgres("SELECT * FROM system.audit"), Operators, 200),
+    (Postgres("SELECT * FROM system.tokens"), Operators, 200),
+    (Postgres("SELECT * FROM system.series"), Readers, 200),
+    (Postgres("SELECT * FROM system.growth"), Readers, 200),
 ];
 
 const FLIGHT: &str = "/arrow.flight.protocol.FlightService/{method}";

@@ -31,6 +31,7 @@ mod restarts;
 mod rolls;
 mod rollups;
 mod round_trips;
+mod senders;
 mod settings;
 mod sites;
 mod support;

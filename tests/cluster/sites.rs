@@ -18,7 +18,7 @@ async fn two_sites(nodes: u16) -> [Fixture; 2] {
     [east, west]
 }
 
-async fn caught_up(standby: &Fixture) {
+pub async fn caught_up(standby: &Fixture) {
     let began = Instant::now();
     loop {
         let (waited, answer) = (began.elapsed(), standby.get(0, "/api/standby").await);

@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use windlass_base::{ColumnId, DatabaseId, TableId};
-use windlass_catalog::records::{DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL, UNDO_OFFER};
+use windlass_catalog::records::{
+    DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL, TOKEN_LIMIT, UNDO_OFFER, WRITE_LIMIT,
+};
 use windlass_catalog::{
     Catalog, Change, Deed, DescentStep, GraftKind, Intent, PastChange, Quota, RollupChange, RowFilter, Scope,
-    Token,
+    Token, TokenLimit,
 };
 use windlass_log::Log;
 
@@ -198,8 +200,16 @@ fn describe(change: &Change, catalog: &Catalog) -> Described {
             Scope::Cluster,
             catalog.token_as_listed(hash).map(|it| it.name).unwrap_or_default(),
         ),
-        Change::Attach(ref record) if record.id == DATABASE_LIMIT => {
+        Change::Attach(ref record) if [DATABASE_LIMIT, WRITE_LIMIT].contains(&record.id) => {
             ("limit", record.scope, Quota::describe(record))
+        }
+        Change::Attach(ref record)
+            if record.id == TOKEN_LIMIT
+                && let Some((hash, limit, to)) = TokenLimit::set_by(record) =>
+        {
+            let name = catalog.token_as_listed(&hash).map_or("the new token".into(), |it| it.name);
+            let to = to.map_or("none".into(), |it| it.to_string());
+            ("limit token", Scope::Cluster, format!("{name}: {} {to}", limit.name()))
         }
         Change::Attach(ref record) if record.id == PARTITION_TAG => {
             let action = if record.tombstone { "clear partition tag" } else { "set partition tag" };

@@ -120,6 +120,8 @@ impl Door {
             referrals: Referrals::new(env, network),
             draining: false.into(),
         });
+        let weak = Arc::downgrade(&door);
+        door.engine.hold_to(Box::new(move || Some(weak.upgrade()?.node.session()?.limits.clone())));
         referral::serve(&door);
         env.spawn(usage::forget_with_catalog(env.clone(), door.node.clone(), door.engine.clone()));
         door

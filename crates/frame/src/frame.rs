@@ -146,6 +146,19 @@ impl Frame {
         Ok(Line { table: self.table().into(), columns: columns.collect(), time, end: row + 1 })
     }
 
+    /// The names and values of the tags that a row has.
+    pub fn tags(&self, row: usize) -> impl Iterator<Item = (&str, &str)> {
+        let tags = self.0.plan.columns.iter().zip(&self.0.tags);
+        tags.map(move |(column, values)| (column.name.as_str(), text(values, row)))
+            .filter(|it| !it.1.is_empty())
+    }
+
+    /// The field values of all its rows.
+    pub fn points(&self) -> u64 {
+        let nulls = self.0.fields.iter().map(|it| it.0.as_ref().map_or(0, NullBuffer::null_count));
+        nulls.map(|it| self.len().saturating_sub(it) as u64).sum()
+    }
+
     /// A row's table, tags and time, by which its sender can find it.
     pub fn quote(&self, row: usize) -> String {
         let Columns { plan, tags, times, .. } = &*self.0;

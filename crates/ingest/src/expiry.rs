@@ -1,6 +1,6 @@
-//! Refusing lines that are older than their table's retention.
+//! Refusing lines that are older than their table's retention, or further ahead than their database allows.
 //!
-//! Agents drop what gets a 400, so a node whose clock is ahead must not refuse by that clock. It only picks
+//! Agents drop what gets a 400, so a node whose clock is wrong must not refuse by that clock. It only picks
 //! out the lines to look at. They are refused by the cluster's time, under a catalog that was read after it.
 
 use std::sync::Arc;
@@ -47,6 +47,8 @@ pub(crate) struct Unexpired<'a, L> {
     /// `None` if nothing in it expires.
     database: Option<&'a Database>,
     now: i64,
+    /// The latest time that a line may have.
+    latest: i64,
     /// While this is set, every line is kept, unless its database or table got its period while empty, after this
     /// catalog. That order found no rows, so the line cannot count as older than the period.
     pub waived_since: Option<&'a Catalog>,
@@ -58,8 +60,20 @@ impl<'a, L> Unexpired<'a, L> {
             layouts,
             database: database.filter(|it| it.shortest_retention().is_some() || !it.rollups().is_empty()),
             now,
+            latest: i64::MAX,
             waived_since: None,
         }
+    }
+
+    /// The same, for lines that lie at most `period` after the time `now`.
+    pub fn ahead_by(self, period: Option<Duration>, now: i64) -> Self {
+        let nanos = period.and_then(|it| i64::try_from(it.as_nanos()).ok());
+        Self { latest: nanos.map_or(i64::MAX, |it| now.saturating_add(it)), ..self }
+    }
+
+    #[inline]
+    pub fn is_too_far_ahead(&self, time: i64) -> bool {
+        time > self.latest && self.waived_since.is_none()
     }
 
     /// The retention that rules out a line at `time`. A table that does not exist yet will have its database's.
@@ -95,8 +109,9 @@ impl<L: Layouts> Layouts for Unexpired<'_, L> {
 
     #[inline(always)]
     fn keeps(&self, table: TableId, time: i64) -> bool {
-        self.database.is_none()
-            || self.exceeded(Some(table), time).is_none() && !self.is_closed(Some(table), time)
+        !self.is_too_far_ahead(time)
+            && (self.database.is_none()
+                || self.exceeded(Some(table), time).is_none() && !self.is_closed(Some(table), time))
     }
 }
 
@@ -105,12 +120,20 @@ pub(crate) const CLOSED: &str = "points beyond retention policy: the raw rows of
 
 /// InfluxDB's words, which Telegraf knows, and the period in the largest unit that divides it.
 pub(crate) fn reason(period: Duration) -> String {
+    format!(
+        "points beyond retention policy: the line is older than its table's retention of {}",
+        spelt(period)
+    )
+}
+
+pub(crate) fn reason_ahead(period: Duration) -> String {
+    format!("the line's time lies more than {} ahead, which is the database's limit", spelt(period))
+}
+
+fn spelt(period: Duration) -> String {
     let seconds = period.as_secs();
     let units = [(86_400, 'd'), (3_600, 'h'), (60, 'm')];
     let (length, unit) =
         units.into_iter().find(|(length, _)| seconds.is_multiple_of(*length)).unwrap_or((1, 's'));
-    format!(
-        "points beyond retention policy: the line is older than its table's retention of {}{unit}",
-        seconds / length
-    )
+    format!("{}{unit}", seconds / length)
 }

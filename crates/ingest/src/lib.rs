@@ -20,6 +20,7 @@
 
 mod cache;
 mod deliver;
+mod density;
 mod expiry;
 pub mod gzip;
 mod input;

@@ -1,5 +1,7 @@
 //! On whose behalf a write is made.
 
+use std::sync::atomic::AtomicU64;
+
 use windlass_catalog::Catalog;
 use windlass_stream::{Author, Streams};
 
@@ -10,11 +12,13 @@ pub type Grant<'a> = &'a (dyn Fn(&Catalog, &str) -> bool + Sync);
 pub struct Permit<'a> {
     pub grant: Grant<'a>,
     pub author: &'a Author,
+    /// Is given the points that this node has parsed and saved.
+    pub points: Option<&'a AtomicU64>,
 }
 
 /// For a write of the cluster's own.
 pub const ANYWHERE: Permit<'static> =
-    Permit { grant: &|_, _| true, author: &Author { token: None, presence: None } };
+    Permit { grant: &|_, _| true, author: &Author { token: None, presence: None }, points: None };
 
 impl Permit<'_> {
     /// A name can pass to another tenant during a write, so this is asked in every catalog by which the name is resolved.

@@ -67,17 +67,20 @@ pub(crate) struct Asks<'a> {
     /// Whether all lines stand or fall together, in one intent.
     whole: bool,
     pub intents: Vec<(usize, Intent)>,
+    /// The offsets of the lines that ask.
+    pub starts: Vec<usize>,
     pub lines: usize,
     pub columns: usize,
 }
 
 impl<'a> Asks<'a> {
     pub fn new(database: &'a str, whole: bool) -> Self {
-        Self { database, whole, intents: Vec::new(), lines: 0, columns: 0 }
+        Self { database, whole, intents: Vec::new(), starts: Vec::new(), lines: 0, columns: 0 }
     }
 
     pub fn add(&mut self, start: usize, line: &Line<'_>) {
         (self.lines, self.columns) = (self.lines + 1, self.columns + line.columns.len());
+        self.starts.push(start);
         let change = Change::EnsureTable {
             database: self.database.to_owned(),
             table: line.table.to_string(),

@@ -25,6 +25,7 @@ pub(crate) enum Obstacle {
     Dropped,
     Retention,
     Forbidden,
+    SeriesKeeper,
     NoOwner,
     WriterSilent,
     NoStream,
@@ -43,6 +44,9 @@ impl Obstacle {
             Self::Dropped => "a table or database was dropped during the write",
             Self::Retention => "how long the table keeps its rows was changed during the write",
             Self::Forbidden => "the token lost its grant on the database during the write",
+            Self::SeriesKeeper => {
+                "the database is at its limit of series, and the node that counts them does not answer"
+            }
             Self::NoOwner => "a shard or its stream is moving to another node",
             Self::WriterSilent => {
                 "a stream's writer did not answer in time, or the blob store did not take its write"

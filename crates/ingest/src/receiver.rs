@@ -1,6 +1,7 @@
 //! One write from start to finish.
 
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use windlass_base::{Budget, DatabaseId, Env, Sequence};
 use windlass_batch::Premise;
 use windlass_catalog::{Catalog, check_database_name, family_of, policy_database};
 use windlass_frame::Frame;
+use windlass_limits::Limits;
 use windlass_line::{Clock, Precision, first_line, next_line, skip_line};
 use windlass_log::Log;
 use windlass_stream::Streams;
@@ -65,6 +67,7 @@ pub(crate) struct Shared {
     pub log: Log,
     pub streams: Streams,
     pub layouts: LayoutCache,
+    pub limits: OnceLock<Limits>,
     pub time: ClusterTime,
     pub tickets: Tickets,
     pub counters: Counters,
@@ -177,6 +180,7 @@ impl Receiver {
             log,
             streams,
             layouts: LayoutCache::new(config.layout_cache_bytes, env.random()),
+            limits: OnceLock::new(),
             time: ClusterTime::new(time),
             tickets: Tickets::default(),
             counters,
@@ -189,6 +193,13 @@ impl Receiver {
         });
         shared.streams.parse_with(parser(Arc::downgrade(&shared)));
         Self(shared)
+    }
+
+    /// From now on it obeys limits on series, and tells `limits` of the rows that it parses.
+    #[must_use]
+    pub fn held_to(self, limits: Limits) -> Self {
+        _ = self.0.limits.set(limits);
+        self
     }
 
     /// Saves the lines of `body`, creating the database, tables and columns that they need.
@@ -389,11 +400,9 @@ impl Shared {
             let points = *points.get_or_insert(resolved.points);
             refusals.merge(resolved.refusals);
             if rest.is_none() {
-                self.counters.points.inc_by(if request.accept_partial || refusals.is_empty() {
-                    points
-                } else {
-                    0
-                });
+                let points = if request.accept_partial || refusals.is_empty() { points } else { 0 };
+                self.counters.points.inc_by(points);
+                request.permit.points.inspect(|tally| _ = tally.fetch_add(points, Relaxed));
                 self.counters.refused_lines.inc_by(refusals.count() as u64);
                 return refusals.into_outcome(request.body, request.frame);
             }

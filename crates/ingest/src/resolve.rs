@@ -5,6 +5,8 @@
 //! need. Only deferred lines are read again, so one new column does not double a batch's cost. Their
 //! rows are then spliced back into line order, because the later of two lines for a point must win.
 
+mod series;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -122,6 +124,8 @@ struct Resolution<'a> {
     /// No deferred line before this one is waiting.
     settled: usize,
     refusals: Refusals,
+    /// The line of each row of the first pass, if the database limits its series.
+    starts: Option<Vec<usize>>,
 }
 
 impl<'a> Resolution<'a> {
@@ -132,6 +136,7 @@ impl<'a> Resolution<'a> {
         progress: &'a Progress,
     ) -> Self {
         Self {
+            starts: series::is_limited(&catalog, request, progress).then(Vec::new),
             shared,
             request,
             progress,
@@ -163,19 +168,21 @@ impl<'a> Resolution<'a> {
         self.progress.note_untouched(untouched.map(|it| it.start).collect());
         settled?;
         self.advance()?;
+        let [early, late] = [&mut self.rows, &mut self.late_rows].map(|it| std::mem::take(it).finish());
+        let (rows, points) = self.screen_rows(splice(early, &late, &self.deferred)).await?;
         let void = self.is_void();
-        let rows = splice(self.rows.finish(), &self.late_rows.finish(), &self.deferred);
         let database = self.database.filter(|_| !void && !rows.is_empty());
         let stamp = self.catalog.sequence();
         let parcel = database.map(|database| Parcel { database: database.id, stamp, rows });
-        Ok(Resolved { parcel, points: self.encoder.points(), refusals: self.refusals })
+        Ok(Resolved { parcel, points, refusals: self.refusals })
     }
 
     async fn first_pass(&mut self) {
         let Request { body, clock, .. } = *self.request;
         let scope = self.database.as_deref().map(|database| Scope { catalog: &self.catalog, database });
         let mut layouts =
-            Unexpired::new(Cached::new(&self.shared.layouts, scope), self.database.as_deref(), clock.now);
+            Unexpired::new(Cached::new(&self.shared.layouts, scope), self.database.as_deref(), clock.now)
+                .ahead_by(self.future_limit(), clock.now);
         let turn = if body.len() < LARGE_BYTES { BYTES_PER_TURN } else { BYTES_PER_TURN_ASIDE };
         let (mut next, mut turn_ends) = (first_line(body), turn);
         let young = clock.now.saturating_sub(YOUNG.as_nanos() as i64);
@@ -187,7 +194,9 @@ impl<'a> Resolution<'a> {
         if let Some(frame) = self.request.frame {
             for row in frame.rows() {
                 match frame.time(row) {
-                    _ if self.encoder.encode(self.request, row, &mut layouts, &mut self.rows) => {}
+                    _ if self.encoder.encode(self.request, row, &mut layouts, &mut self.rows) => {
+                        self.starts.iter_mut().for_each(|starts| starts.push(row))
+                    }
                     Some(time) => defer(row, time, self.rows.len()),
                     None => self.refusals.add(row, frame.line(row).err().unwrap_or_default()),
                 }
@@ -195,6 +204,9 @@ impl<'a> Resolution<'a> {
         }
         while let Some(start) = next {
             let encoded = self.encoder.lines.encode(body, start, clock, &mut layouts, &mut self.rows);
+            if let Some(starts) = self.starts.as_mut().filter(|_| encoded.is_some()) {
+                starts.push(start);
+            }
             let end = encoded.unwrap_or_else(|| {
                 match Line::parse(body, start, clock) {
                     Ok(line) => defer(start, line.time, self.rows.len()),
@@ -239,7 +251,12 @@ impl<'a> Resolution<'a> {
         } else if self.read_tail {
             self.drops = self.database.as_ref().map(|it| self.catalog.announced_drops(it.id));
         }
-        let (asks, doubt) = self.judge(layouts).await;
+        let (mut asks, doubt) = self.judge(layouts).await;
+        if doubt.is_none()
+            && let Err(error) = self.screen_asks(&mut asks).await
+        {
+            return Ok(Err(error));
+        }
         let referred = self.request.referred;
         if referred.is_some_and(|it| !it.takes_remark) && (doubt.is_some() || !self.refusals.is_empty()) {
             return Err(Dropped);
@@ -333,7 +350,9 @@ impl<'a> Resolution<'a> {
         let (mut plan, mut asks) = (Plan::default(), Asks::new(database, !accept_partial));
         let lines = self.lines_per_round();
         let now = self.cluster_time.unwrap_or(clock.now);
-        let layouts = &mut Unexpired::new(layouts, self.database.as_deref(), now);
+        let ahead = self.future_limit();
+        let layouts =
+            &mut Unexpired::new(layouts, self.database.as_deref(), now).ahead_by(ahead, now.max(clock.now));
         let is_dropped = |table| {
             let scope = self.database.as_ref().map(|it| windlass_catalog::Scope::Table(it.id, table));
             scope.is_some_and(|scope| self.catalog.hidden(scope).is_some())
@@ -365,6 +384,12 @@ impl<'a> Resolution<'a> {
                     self.refusals.may_have_expired = true;
                     Need::Conflict(Refusal::Invalid(expiry::reason(period)))
                 }
+                None if layouts.is_too_far_ahead(line.time) => match self.cluster_time {
+                    None => return (asks, Some(Doubt::Clock)),
+                    Some(_) => {
+                        Need::Conflict(Refusal::Invalid(expiry::reason_ahead(ahead.unwrap_or_default())))
+                    }
+                },
                 None if layouts.is_closed(table, line.time) => {
                     Need::Conflict(Refusal::Invalid(expiry::CLOSED.into()))
                 }
@@ -495,6 +520,11 @@ impl<'a> Resolution<'a> {
         }
         self.cluster_time = Some(time);
         Ok(())
+    }
+
+    /// Rows that a lost site had acknowledged are held to no limit.
+    fn future_limit(&self) -> Option<Duration> {
+        self.database.as_ref().filter(|_| self.progress.premise.is_none())?.future_limit()
     }
 
     fn lines_per_round(&self) -> usize {

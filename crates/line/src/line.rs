@@ -65,6 +65,17 @@ impl<'a> Line<'a> {
         Ok(Self { table, columns: reader.columns, time, end })
     }
 
+    /// The names and values of the tags of a line that [`Self::parse`] has read from `body`.
+    pub fn tags(&self, body: &'a [u8], start: usize) -> Option<Vec<(Cow<'a, str>, Cow<'a, str>)>> {
+        let mut reader = Reader { body, at: start, scratch: Vec::new(), columns: Vec::new() };
+        reader.name(Token::Table).ok()?;
+        let next = |_| {
+            let name = reader.take(b',').then(|| reader.name(Token::ColumnName))?.ok()?;
+            Some((name, reader.take(b'=').then(|| reader.text(Token::TagValue))?.ok()?))
+        };
+        self.columns.iter().filter(|it| it.kind == ColumnKind::Tag).map(next).collect()
+    }
+
     /// Reads only the table's name, if that much of the line is well formed.
     pub fn table(body: &'a [u8], start: usize) -> Option<Cow<'a, str>> {
         Reader { body, at: start, scratch: Vec::new(), columns: Vec::new() }.name(Token::Table).ok()

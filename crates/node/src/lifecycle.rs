@@ -12,6 +12,7 @@ use windlass_catalog::Departure;
 use windlass_cluster::{Arrival, Membership, Watched};
 use windlass_gather::Reader;
 use windlass_ingest::{Neighbours, Receiver, TimeSource};
+use windlass_limits::Limits;
 use windlass_log::{CommitError, Halt, Log, LogError};
 use windlass_peer::Network;
 use windlass_shard::Shards;
@@ -181,7 +182,9 @@ impl Lifecycle {
                 sleep(REJOIN_PAUSE).await;
             };
             let session = self.session(scope, &log, self.shards(scope, &log));
-            let session = Session { reader: session.reader.clone().as_of(mirror.moments()), ..session };
+            let reader = session.reader.clone().as_of(mirror.moments());
+            let limits = Limits::start(scope, self.network.clone(), reader.clone());
+            let session = Session { reader, limits, ..session };
             tracing::info!(name = self.config.name, "answering queries at a standby site");
             self.set_phase(Phase::Standby(Arc::new(session)));
             // Unlike a member, it has no eviction to read first.
@@ -209,12 +212,16 @@ impl Lifecycle {
 
     fn session(&self, scope: &Env, log: &Log, shards: Shards) -> Session {
         let neighbours = Neighbours { streams: shards.streams().clone(), time: cluster_time(shards.clone()) };
+        let reader = Reader::new(scope, self.network.clone(), log.clone())
+            .pushing(shards.pusher())
+            .taking_from(shards.handover());
+        let limits = Limits::start(scope, self.network.clone(), reader.clone());
+        let receiver = Receiver::new(scope, log.clone(), neighbours, self.config.receiver.clone());
         Session {
             incarnation: log.incarnation(),
-            receiver: Receiver::new(scope, log.clone(), neighbours, self.config.receiver.clone()),
-            reader: Reader::new(scope, self.network.clone(), log.clone())
-                .pushing(shards.pusher())
-                .taking_from(shards.handover()),
+            receiver: receiver.held_to(limits.clone()),
+            reader,
+            limits,
             feeds: windlass_feed::Feeds::new(
                 scope,
                 log.clone(),

@@ -25,6 +25,7 @@ pub struct Session {
     pub log: Log,
     pub receiver: Receiver,
     pub reader: Reader,
+    pub limits: windlass_limits::Limits,
     pub shards: Shards,
     pub feeds: windlass_feed::Feeds,
     /// How long every member must run a new level before it rises by itself.

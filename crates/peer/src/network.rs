@@ -44,10 +44,12 @@ pub enum Service {
     Site = 12,
     /// The objects that a standby copies.
     SiteObjects = 13,
+    /// Calls to the keeper of a limit, and the figures of tokens and tables. Releases before 0.9.0 turn it away.
+    Limits = 14,
 }
 
 impl Service {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Probe,
         Self::Placement,
         Self::Log,
@@ -62,6 +64,7 @@ impl Service {
         Self::Liveness,
         Self::Site,
         Self::SiteObjects,
+        Self::Limits,
     ];
 }
 

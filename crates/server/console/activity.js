@@ -1,4 +1,4 @@
-// The activity page: the load of each database, and the queries that are running.
+// The activity page: the load of each database and token, the tables that grow, and the queries that are running.
 
 import { get, request } from './api.js';
 import { $, html, numberCell, oneAtATime } from './dom.js';
@@ -53,7 +53,37 @@ function queryRow(query) {
     html('td', { class: 'number' }, html('button', { class: 'quiet', value: query.id, onclick: kill }, 'Kill')));
 }
 
+function tokenRow(token) {
+  const limit = (value) => numberCell(value === null ? '' : format.number(value));
+  return html('tr', {},
+    html('td', {}, token.token),
+    numberCell(format.count(Math.round(token.points_per_second))),
+    limit(token.points_per_second_limit),
+    numberCell(format.count(Number(token.queries_per_second.toFixed(2)))),
+    limit(token.queries_limit),
+    numberCell(format.count(token.refused_writes)),
+    numberCell(format.count(token.limited)));
+}
+
+function growthRow(table) {
+  return html('tr', {},
+    html('td', {}, table.database),
+    html('td', {}, table.table),
+    numberCell(format.count(table.new_series)),
+    numberCell(format.count(table.future_rows)));
+}
+
+const showSenders = oneAtATime(async () => {
+  const { tokens = [], tables = [], silent_nodes: silent = [], error } = await get('api/console/senders').catch((failure) => ({ error: failure }));
+  const note = (count, noun) => (error ? error.message : `${format.plural(count, noun)}${silent.length ? `; without ${silent.join(', ')}` : ''}`);
+  $('tokens').replaceChildren(...tokens.map(tokenRow));
+  $('tokens-note').textContent = note(tokens.length, 'token');
+  $('growth').replaceChildren(...tables.map(growthRow));
+  $('growth-note').textContent = note(tables.length, 'table');
+});
+
 export const show = oneAtATime(async ({ nodes }) => {
+  showSenders();
   const { usage = {}, queries = [], silent_nodes: silent = {}, error } = await get('api/console/activity').catch((failure) => ({ error: failure }));
   const source = !error && nodes.filter(({ name }) => !Object.hasOwn(silent, name)).map((node) => node.incarnation).join();
   const databases = busiestFirst(withRates(usage, source));

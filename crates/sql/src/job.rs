@@ -36,7 +36,8 @@ impl Job {
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        self.admitted.within_limits(self.engine.pool.run(&self.admitted, Box::pin(work))).await
+        let work = Box::pin(work);
+        self.admitted.within_limits(async { self.engine.pool.run(&self.admitted, work).await }).await
     }
 
     /// Computes `items` as they are read. The job ends with them.

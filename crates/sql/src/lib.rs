@@ -46,6 +46,7 @@ mod push;
 mod rollup;
 mod route;
 mod running;
+mod seat;
 mod session;
 mod source;
 mod spent;

@@ -16,6 +16,7 @@ use windlass_catalog::{Catalog, Database};
 use windlass_quota::{Quota, call_outside};
 
 use crate::home::databases_mentioned;
+use crate::seat::{Claim, Usher};
 use crate::tenants::{Account, Tenant, Tenants};
 use crate::{Error, Limits, Origin, Permit, Request, Result};
 
@@ -59,6 +60,7 @@ pub(crate) struct Entry {
     /// The tasks that its operators have spawned. It is closed, so it can be waited for whenever they have ended.
     pub tasks: TaskTracker,
     time_limit: Duration,
+    seat: Option<Claim>,
     /// Why it was ended from outside.
     ended: OnceLock<Error>,
     ending: Notify,
@@ -118,6 +120,9 @@ impl Entry {
 
     /// Runs `work` until the query's time is up, or it is ended.
     pub async fn within_limits<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        if let Some(seat) = &self.seat {
+            seat.granted().await?;
+        }
         let late =
             || Error::Invalid(format!("the query ran for longer than its limit of {:?}", self.time_limit));
         let work = work.and_then(|outcome| self.vouched_for().map(|()| Ok(outcome)));
@@ -148,6 +153,7 @@ pub(crate) struct Running {
     next_id: AtomicU64,
     entries: Mutex<BTreeMap<u64, Arc<Entry>>>,
     pub doubt: watch::Sender<bool>,
+    pub usher: Usher,
     count: Gauge,
     seconds: Histogram,
 }
@@ -168,6 +174,7 @@ impl Running {
             next_id: (env.random() >> 24).into(),
             entries: Mutex::default(),
             doubt: watch::Sender::new(false),
+            usher: Usher::default(),
             count: env.metrics().gauge("sql_queries_running", "SQL queries that this node is running"),
             seconds: env.metrics().seconds("sql_query_seconds", "Time that SQL queries ran for"),
         }
@@ -187,6 +194,7 @@ impl Running {
             // They last as long as the query, so the copy that it keeps is one that it is charged for.
             request.params = memory.run(|| request.params.clone())?;
         }
+        let seat = self.usher.claim(&origin);
         let (mut entries, Limits { concurrent, time, .. }) = (self.entries.lock(), self.limits);
         let has_few = || tenant.admitted.load(Relaxed) < FEW_QUERIES.min(concurrent as u64);
         if entries.len() >= concurrent && (entries.len() >= 2 * concurrent || !has_few()) {
@@ -222,6 +230,7 @@ impl Running {
             memory,
             tasks,
             time_limit: time,
+            seat,
             ended,
             ending,
         };
@@ -241,6 +250,7 @@ impl Drop for Ticket {
         let (Self { running, entry, .. }, took) = (&*self, self.entry.since.elapsed());
         running.entries.lock().remove(&entry.id);
         running.count.dec();
+        entry.seat.iter().for_each(Claim::give_up);
         running.seconds.observe(took.as_secs_f64());
         entry.tenant.admitted.fetch_sub(1, Relaxed);
         for Opened { tenant, .. } in entry.opened.lock().take().into_iter().flatten() {

@@ -1,5 +1,6 @@
 //! A write, from its token to its outcome.
 
+mod tab;
 mod target;
 
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use windlass_frame::Frame;
 use windlass_ingest::{Outcome, Permit, Precision, Presence, RefusedLine, Target, WriteOptions};
 use windlass_sql::WriteUsage;
 
+use self::tab::Tab;
 pub use self::target::{Policy, write_target};
 use crate::access::WritePermit;
 use crate::body::{LARGE_BYTES, Limits, Received, Share, Unread};
@@ -81,7 +83,9 @@ impl Door {
             Policy::InName | Policy::Named(_) => Target::Database(&database),
         };
         let (mut usage, permit) = (WriteUsage::default(), WritePermit::just_confirmed(caller));
-        let saved = self.save(write, target, &permit, sender, &mut usage).await;
+        let tab = Tab::open(self, caller);
+        let saved = self.save(write, target, (&permit, &tab), sender, &mut usage).await;
+        tab.close(usage.bytes, &saved);
         if permit.was_refused() {
             // Unless only the default policy has changed, and the write can be sent again, this is a 401 or a 403.
             if saved.as_ref().is_err_and(|refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE) {
@@ -107,11 +111,12 @@ impl Door {
         &self,
         write: Write<'_>,
         target: Target<'_>,
-        permit: &WritePermit<'_>,
+        (permit, tab): (&WritePermit<'_>, &Tab<'_>),
         mut sender: impl Sender,
         usage: &mut WriteUsage,
     ) -> Result<Option<Refused>> {
         let Write { options, has_influx1_escapes, may_be_empty, arrived, .. } = write;
+        tab.check()?;
         let mut ticket = self.admission.enter(target.name(), sender.can_wait()).await?;
         if self.node.session().is_some_and(|session| !session.receiver.has_credit(target.name())) {
             return Err(ticket.shed());
@@ -135,6 +140,10 @@ impl Door {
             }
             Content::Frame(frame) => (frame.bytes(), frame.age(now)),
         };
+        match &received {
+            Content::Lines(lines) => tab.pay(tab.estimate(bytes, self.bodies.as_sent(lines))).await?,
+            Content::Frame(frame) => tab.pay(frame.points()).await?,
+        }
         let turn = ticket.wait(bytes, age).await;
         usage.waited = ticket.waited;
         turn?;
@@ -143,7 +152,8 @@ impl Door {
         let session = self.open_session().await?;
         session.shards.clock().check_wall().await;
         let grant = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
-        let permit = Permit { grant, author: &permit.author(Some(sender.presence())) };
+        let permit =
+            Permit { grant, author: &permit.author(Some(sender.presence())), points: Some(&tab.parsed) };
         // Its client may since have written a newer value through another node, which this one would replace.
         if sender.is_abandoned(true).await {
             return Err(abandoned());
@@ -197,15 +207,22 @@ impl Reading {
     ) -> Result<Option<Refused>> {
         let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
         let (session, leave) = (self.door.open_session().await?, WritePermit::new(&self.caller));
+        let tab = Tab::open(&self.door, &self.caller);
+        if let Err(refusal) = tab.pay_patiently(&lines).await {
+            let refused = Err(refusal);
+            tab.close(0, &refused);
+            return refused;
+        }
         let is_granted = leave.in_session(&session).await?;
         let grant = &|catalog: &Catalog, database: &str| is_granted(catalog, database) && holds(catalog);
-        let permit = Permit { grant, author: &leave.author(None) };
+        let permit = Permit { grant, author: &leave.author(None), points: Some(&tab.parsed) };
         let usage = WriteUsage { bytes: lines.len() as u64, ..WriteUsage::default() };
         let written = session.receiver.write_after(Duration::ZERO, target, permit, lines, options).await;
         if leave.was_refused() {
             self.caller.confirm(&session, &session.log.current())?.check_write(target.name())?;
         }
         let saved = verdict(written);
+        tab.close(usage.bytes, &saved);
         self.door.count(&self.caller, target.name(), usage, &saved);
         saved
     }

@@ -62,7 +62,7 @@ impl From<Service> for Lane {
             Service::Probe | Service::Placement | Service::Log | Service::Tail | Service::Liveness => {
                 Self::Control
             }
-            Service::Write | Service::Stream | Service::Referral => Self::Write,
+            Service::Write | Service::Stream | Service::Referral | Service::Limits => Self::Write,
             Service::Scan | Service::Block | Service::Queries | Service::Detour => Self::Scan,
             Service::Site => Self::Site,
             Service::SiteObjects => Self::SiteObjects,
@@ -150,6 +150,7 @@ fn calls_metric(service: Service) -> &'static str {
         Service::Detour => "peer_detour_calls",
         Service::Site | Service::SiteObjects => "peer_site_calls",
         Service::Liveness => "peer_liveness_calls",
+        Service::Limits => "peer_limits_calls",
     }
 }
 

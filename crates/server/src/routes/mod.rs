@@ -18,6 +18,7 @@ mod order;
 mod queries;
 mod query;
 mod rejoin;
+mod senders;
 mod standby;
 mod upgrade;
 mod write;
@@ -71,6 +72,7 @@ fn router(server: Arc<Server>) -> Router {
         .route_layer(from_fn_with_state(server.clone(), order::in_turn));
     let for_the_operator = standby::orders()
         .route("/api/console/activity", get(console::activity))
+        .route("/api/console/senders", get(senders::view))
         .route("/api/console/link", post(links::make))
         .route("/api/console/store", get(console::store))
         .route("/api/queries", get(queries::list))

@@ -2,16 +2,17 @@
 
 use std::sync::atomic::AtomicU64;
 
-use axum::Json;
 use axum::extract::State;
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_base::metrics::Gauge;
 use windlass_catalog::SUPPORTED_LEVEL;
+use windlass_door::Caller;
 
 use super::Shared;
 use super::input::Parameters;
@@ -52,7 +53,7 @@ pub(super) async fn ping(State(server): Shared, headers: HeaderMap) -> Response 
     }
 }
 
-pub(super) async fn metrics(State(server): Shared) -> Response {
+pub(super) async fn metrics(State(server): Shared, Extension(caller): Extension<Caller>) -> Response {
     let metrics = server.door.env.metrics();
     let set = |name, help, value: usize| metrics.gauge(name, help).set(value as i64);
     set("ready", "Whether the node should get traffic", server.door.node.is_ready().into());
@@ -85,7 +86,12 @@ pub(super) async fn metrics(State(server): Shared) -> Response {
         );
     }
     let content_type = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-    ([(header::CONTENT_TYPE, content_type)], metrics.render()).into_response()
+    let mut text = metrics.render();
+    if let Some(session) = server.door.node.session() {
+        let senders = super::senders::metrics(&session.limits, caller.check_operator().is_ok()).await;
+        text.insert_str(text.rfind("# EOF").unwrap_or(text.len()), &senders);
+    }
+    ([(header::CONTENT_TYPE, content_type)], text).into_response()
 }
 
 #[derive(Deserialize)]

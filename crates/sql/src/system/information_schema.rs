@@ -111,7 +111,7 @@ fn columns(session: Arc<Session>, asked: &Asked) -> Rows {
     stored.chain(defined::columns(session, asked)).chain(stream::iter([Ok(built_in.collect())])).boxed()
 }
 
-fn for_each_table(
+pub(super) fn for_each_table(
     session: Arc<Session>,
     asked: &Asked,
     rows: impl Fn(Arc<TableSchema>) -> Rows + Send + 'static,

@@ -3,6 +3,7 @@
 mod cluster;
 mod defined;
 mod information_schema;
+mod senders;
 
 use std::fmt;
 use std::sync::Arc;
@@ -44,7 +45,7 @@ struct Asked {
 }
 
 fn definitions() -> impl Iterator<Item = &'static Definition> {
-    information_schema::TABLES.iter().chain(&defined::TABLES).chain(&cluster::TABLES)
+    information_schema::TABLES.iter().chain(&defined::TABLES).chain(&cluster::TABLES).chain(&senders::TABLES)
 }
 
 pub(crate) fn schemas() -> impl Iterator<Item = &'static str> {
@@ -71,9 +72,9 @@ pub(crate) fn table(
     }
     // While planning, so that nobody else can define a view of it, for an operator to copy from.
     if let Some(token) = session.admitted.origin.token.as_ref().filter(|token| !token.terms.operator)
-        && (schema, name) == ("system", "audit")
+        && matches!((schema, name), ("system", "audit" | "tokens"))
     {
-        return Err(Error::Denied(format!("the token {} may not read system.audit", token.name)));
+        return Err(Error::Denied(format!("the token {} may not read system.{name}", token.name)));
     }
     Ok(Some(Arc::new(SystemTable { definition, home: home.clone(), session: session.clone() })))
 }

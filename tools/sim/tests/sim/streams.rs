@@ -508,7 +508,7 @@ impl Stage {
             let grant = |catalog: &Catalog, _: &str| author.token.is_none_or(|it| catalog.lists_token(&it));
             let (target, permit) = (
                 windlass_ingest::Target::Database(TABLE.database),
-                Permit { grant: &grant, author: &author },
+                Permit { grant: &grant, author: &author, points: None },
             );
             session.receiver.write_after(Duration::ZERO, target, permit, line.into(), options).await
         });

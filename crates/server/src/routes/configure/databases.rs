@@ -9,7 +9,8 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use windlass_catalog::records::DEED;
-use windlass_catalog::{Catalog, Change, Database, Hint, Limits, Quota, Scope, goes_with};
+use windlass_catalog::records::WRITE_LIMIT;
+use windlass_catalog::{Catalog, Change, Database, Hint, Limits, Quota, Scope, WriteLimit, goes_with};
 use windlass_door::{Caller, Period, commit};
 
 use super::undo::{Destroyed, Dropped, destroy, purge};
@@ -43,6 +44,8 @@ pub(super) struct NewLimits {
     db: String,
     columns: Option<Value>,
     tables: Option<Value>,
+    series: Option<Value>,
+    future: Option<String>,
 }
 
 const QUOTA_KEYS: [(Quota, &str); 2] = [(Quota::Columns, "column_limit"), (Quota::Tables, "table_limit")];
@@ -72,6 +75,8 @@ pub(super) async fn list(
         for (quota, key) in QUOTA_KEYS {
             database.quota(quota).into_iter().for_each(|limit| row[key] = limit.into());
         }
+        database.write_limit(WriteLimit::Series).inspect(|&it| row["series_limit"] = it.into());
+        database.future_limit().inspect(|&it| row["future_limit"] = Period(it).to_string().into());
         row
     };
     Ok(Json(databases.into_iter().map(row).collect()))
@@ -96,18 +101,38 @@ pub(super) async fn limit(State(server): Shared, Document(new): Document<NewLimi
     let mut changes = Vec::new();
     for (quota, name, value, most) in given {
         let Some(value) = value else { continue };
-        let limit = value.as_u64().filter(|&limit| limit <= most as u64);
-        if limit.is_none() && value != "none" {
-            return Err(ApiError::invalid(format!(
-                "the limit on {name} must be from 0 to {most}, or \"none\""
-            )));
-        }
-        changes.push(quota.set(database, limit));
+        changes.push(quota.set(database, super::limit_given(name, &value, most as u64)?));
+    }
+    let series = new.series.map(|it| super::limit_given("series", &it, super::MAX_LIMIT)).transpose()?;
+    let future = new.future.as_deref().map(seconds_ahead).transpose()?;
+    if changes.is_empty() && series.is_none() && future.is_none() {
+        return Err(ApiError::invalid("give a limit on columns, tables, series or future"));
+    }
+    let is_change = |kind, limit: &Option<u64>| {
+        limit.is_some() || catalog.level() >= WRITE_LIMIT.level() || database.write_limit(kind).is_some()
+    };
+    for (kind, limit) in WriteLimit::ALL.into_iter().zip([series, future]) {
+        changes.extend(limit.filter(|it| is_change(kind, it)).map(|it| kind.set(database, it)));
     }
     if changes.is_empty() {
-        return Err(ApiError::invalid("give a limit on columns, on tables or on both"));
+        return Ok(());
     }
-    Ok(commit(&session, changes).await.map(drop)?)
+    let catalog = commit(&session, changes).await?;
+    // Until its series are counted, the database takes any.
+    if series.flatten().is_some() {
+        session.limits.count_series(&catalog, database.id).await;
+    }
+    Ok(())
+}
+
+fn seconds_ahead(text: &str) -> ApiResult<Option<u64>> {
+    match humantime::parse_duration(text) {
+        _ if text == "none" => Ok(None),
+        Ok(period) if period.as_secs() > 0 && period.subsec_nanos() == 0 => Ok(Some(period.as_secs())),
+        _ => Err(ApiError::invalid(format!(
+            "{text:?} is no limit on future: write one such as 90s, 10min, 2d or none"
+        ))),
+    }
 }
 
 /// Answers with the policies that went with it, the tokens that have lost their grants, and those that still have some.

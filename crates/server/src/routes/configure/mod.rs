@@ -33,6 +33,9 @@ const ROLLUP: &str = "/api/v3/configure/rollup";
 /// How often names are looked up, if other orders take them away before this one is carried out.
 const MAX_LOOKUPS: usize = 8;
 
+/// The highest limit on anything that has no other bound.
+const MAX_LIMIT: u64 = 1 << 40;
+
 /// For any token. Each shows only what the caller may read.
 pub(super) fn listings() -> Router<Arc<Server>> {
     Router::new()
@@ -58,6 +61,7 @@ pub(super) fn changes() -> Router<Arc<Server>> {
         .route("/api/v3/undelete", post(past::undelete))
         .route("/api/v3/restore", post(past::restore))
         .route("/api/v3/configure/token", get(tokens::list).post(tokens::create).delete(tokens::revoke))
+        .route("/api/v3/configure/token/limits", put(tokens::limit))
         .route("/api/v3/enterprise/configure/token", post(tokens::create))
 }
 
@@ -108,6 +112,16 @@ async fn on_tables<T, Given: Future<Output = ApiResult<T>>>(
         }
     }
     Err(ApiError::conflict("nothing was changed: others keep dropping or emptying these tables"))
+}
+
+/// A limit as a request gives it.
+fn limit_given(name: &str, value: &serde_json::Value, most: u64) -> ApiResult<Option<u64>> {
+    match value.as_u64().filter(|&limit| limit <= most) {
+        None if value != "none" => {
+            Err(ApiError::invalid(format!("the limit on {name} must be from 0 to {most}, or \"none\"")))
+        }
+        limit => Ok(limit),
+    }
 }
 
 fn column_named<'a>(table: &'a TableSchema, name: &str) -> ApiResult<Column<'a>> {

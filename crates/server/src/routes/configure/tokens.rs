@@ -8,10 +8,12 @@ use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::timeout;
-use windlass_catalog::{Change, Grant, Terms, Token};
+use windlass_catalog::records::TOKEN_LIMIT;
+use windlass_catalog::{Catalog, Change, Grant, Terms, Token, TokenHash, TokenLimit};
 use windlass_door::{Caller, commit, timestamp};
 use windlass_sql::Origin;
 
+use super::MAX_LIMIT;
 use super::tables::listing::json_list;
 use crate::error::{ApiError, ApiResult};
 use crate::routes::Shared;
@@ -30,6 +32,17 @@ pub(super) struct NewToken {
     #[serde(default)]
     operator: bool,
     expiry_secs: Option<u32>,
+    points_per_second: Option<Value>,
+    queries: Option<Value>,
+}
+
+/// A limit that is left out stays as it is.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NewLimits {
+    token_name: String,
+    points_per_second: Option<Value>,
+    queries: Option<Value>,
 }
 
 #[derive(Deserialize)]
@@ -71,20 +84,40 @@ impl Permission {
     }
 }
 
-fn describe(token: &Token) -> Value {
+/// The changes that give a token these limits, which are in the order of [`TokenLimit::ALL`].
+fn limits(catalog: &Catalog, token: &TokenHash, given: [Option<Value>; 2]) -> ApiResult<Vec<Change>> {
+    let mut changes = Vec::new();
+    for (limit, value) in TokenLimit::ALL.into_iter().zip(given) {
+        let Some(value) = value else { continue };
+        let number = super::limit_given(limit.name(), &value, MAX_LIMIT)?;
+        if number.is_some()
+            || catalog.level() >= TOKEN_LIMIT.level()
+            || catalog.token_limit(token, limit).is_some()
+        {
+            changes.push(limit.set(token, number));
+        }
+    }
+    Ok(changes)
+}
+
+fn describe(catalog: &Catalog, token: &Token) -> Value {
     let permission = |grant: &Grant| {
         let actions: Vec<_> =
             [grant.read.then_some("read"), grant.write.then_some("write")].into_iter().flatten().collect();
         json!({"resource_type": "db", "resource_names": [grant.database.as_deref().unwrap_or(EVERY_DATABASE)], "actions": actions})
     };
     let permissions: Vec<_> = token.grants.iter().map(permission).collect();
-    json!({
+    let mut described = json!({
         "name": token.name,
         "permissions": permissions,
         "operator": token.terms.operator,
         "created_at": timestamp(token.created_at),
         "expiry": token.terms.expires_at.map(timestamp),
-    })
+    });
+    for limit in TokenLimit::ALL {
+        catalog.token_limit(&token.hash, limit).inspect(|&it| described[limit.name()] = it.into());
+    }
+    described
 }
 
 /// This answer is the only place where the token itself ever appears.
@@ -113,8 +146,9 @@ pub(super) async fn create(
     }
     let terms = Terms { operator: new.operator, expires_at, ..Terms::default() };
     let token = Token { name: new.token_name, hash, grants, created_at, terms };
-    let mut described = describe(&token);
-    commit(&session, token.creation()).await?;
+    let mut changes = vec![token.clone().creation()];
+    changes.extend(limits(&session.log.current(), &hash, [new.points_per_second, new.queries])?);
+    let mut described = describe(&*commit(&session, changes).await?, &token);
     described["token"] = secret.into();
     Ok((StatusCode::CREATED, Json(described)))
 }
@@ -123,16 +157,30 @@ pub(super) async fn list(State(server): Shared) -> ApiResult {
     let (_, catalog) = server.door.fresh().await?;
     let mut tokens: Vec<_> = catalog.tokens().map(|token| (token.name, token.hash)).collect();
     tokens.sort();
-    let described =
-        tokens.into_iter().filter_map(move |(_, hash)| catalog.token_as_listed(&hash).as_ref().map(describe));
+    let described = tokens
+        .into_iter()
+        .filter_map(move |(_, hash)| Some(describe(&catalog, &catalog.token_as_listed(&hash)?)));
     Ok(json_list(String::new(), described, ""))
+}
+
+fn token_named(catalog: &Catalog, name: &str) -> ApiResult<Token> {
+    let token = catalog.tokens().find(|token| token.name == name);
+    token.ok_or_else(|| ApiError::not_found(format!("no token is named {name}")))
+}
+
+pub(super) async fn limit(State(server): Shared, Document(new): Document<NewLimits>) -> ApiResult<()> {
+    if new.points_per_second.is_none() && new.queries.is_none() {
+        return Err(ApiError::invalid("give a limit on points_per_second, on queries or on both"));
+    }
+    let (session, catalog) = server.door.fresh().await?;
+    let token = token_named(&catalog, &new.token_name)?;
+    let changes = limits(&catalog, &token.hash, [new.points_per_second, new.queries])?;
+    if changes.is_empty() { Ok(()) } else { Ok(commit(&session, changes).await.map(drop)?) }
 }
 
 pub(super) async fn revoke(State(server): Shared, Parameters(named): Parameters<TokenName>) -> ApiResult<()> {
     let (session, catalog) = server.door.fresh().await?;
-    let token = catalog.tokens().find(|token| token.name == named.token_name);
-    let token =
-        token.ok_or_else(|| ApiError::not_found(format!("no token is named {}", named.token_name)))?;
+    let token = token_named(&catalog, &named.token_name)?;
     commit(&session, Change::RevokeToken { hash: token.hash }).await?;
     // Its writes that are past their last check settle before the answer.
     let written =

@@ -1,0 +1,100 @@
+//! What one write costs its token.
+//!
+//! Its points are not known until it is parsed, and a node that refers it never learns them. So an estimate is paid first.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use tokio::time::sleep;
+use windlass_catalog::TokenHash;
+use windlass_ingest::Sent;
+use windlass_limits::{Limits, WriteCost};
+
+use super::Refused;
+use crate::{Caller, Door, Error, Result, StatusCode};
+
+/// A client is told to come back within its token's debt, as far as that lies between these seconds.
+const RETRY_WITHIN: [u64; 2] = [2, 30];
+/// A statement cannot send a piece of its rows again, so that waits out a debt of up to this.
+const STATEMENT_PATIENCE: Duration = Duration::from_secs(3);
+
+pub(super) struct Tab<'a> {
+    /// `None` while the node is no member, when the write fails.
+    limits: Option<Limits>,
+    caller: &'a Caller,
+    spent: AtomicU64,
+    is_limited: AtomicBool,
+    /// For [`windlass_ingest::Permit::points`].
+    pub parsed: AtomicU64,
+}
+
+impl<'a> Tab<'a> {
+    pub fn open(door: &Door, caller: &'a Caller) -> Self {
+        let limits = door.node.session().map(|it| it.limits.clone());
+        Self { limits, caller, spent: 0.into(), is_limited: false.into(), parsed: 0.into() }
+    }
+
+    fn token(&self) -> Option<&TokenHash> {
+        if let Caller::Scoped(token) = self.caller { Some(&token.hash) } else { None }
+    }
+
+    /// Refuses a write whose token is known to be past its rate, before its body is read.
+    pub fn check(&self) -> Result<()> {
+        let debt = self.limits.as_ref().zip(self.token()).and_then(|(limits, token)| limits.debt_of(token));
+        debt.map_or(Ok(()), |debt| Err(self.refusal(debt)))
+    }
+
+    /// About the points in a body of so many bytes of text.
+    pub fn estimate(&self, bytes: usize, sent: Sent<'_>) -> u64 {
+        self.limits.as_ref().map_or(0, |it| it.estimate_points(self.token(), bytes as u64, || sent.density()))
+    }
+
+    pub async fn pay(&self, points: u64) -> Result<()> {
+        self.spend(points).await.map_err(|debt| self.refusal(debt))
+    }
+
+    /// The same for a piece of a statement's rows.
+    pub async fn pay_patiently(&self, lines: &[u8]) -> Result<()> {
+        let (sent, mut left) =
+            (Sent { bytes: lines, is_gzipped: false, max_text_bytes: usize::MAX }, STATEMENT_PATIENCE);
+        let points = self.estimate(lines.len(), sent);
+        while let Err(debt) = self.spend(points).await {
+            let pause = debt.max(STATEMENT_PATIENCE / 64);
+            left = left.checked_sub(pause).ok_or_else(|| self.refusal(debt))?;
+            sleep(pause).await;
+        }
+        Ok(())
+    }
+
+    async fn spend(&self, points: u64) -> Result<(), Duration> {
+        if let Some((limits, token)) = self.limits.as_ref().zip(self.token()) {
+            limits.spend(token, points).await?;
+        }
+        self.spent.store(points, Relaxed);
+        Ok(())
+    }
+
+    /// It names neither the token nor a number, since some clients drop a batch whose error has certain words.
+    fn refusal(&self, debt: Duration) -> Error {
+        self.is_limited.store(true, Relaxed);
+        let message = "the token is past its points a second; nothing was saved, so send it again later";
+        Error {
+            retry_within: debt.as_secs().clamp(RETRY_WITHIN[0], RETRY_WITHIN[1]),
+            ..Error::unavailable(message)
+        }
+    }
+
+    /// Lines that were refused cost as much as any. A write that is to be sent again costs nothing.
+    pub fn close(self, bytes: u64, saved: &Result<Option<Refused>>) {
+        let Some(limits) = &self.limits else { return };
+        let (spent, parsed) = (self.spent.load(Relaxed), self.parsed.load(Relaxed));
+        let points = match saved {
+            Ok(None) if parsed > 0 => parsed,
+            Err(refusal) if refusal.status == StatusCode::SERVICE_UNAVAILABLE => 0,
+            _ => spent.max(parsed),
+        };
+        self.token().inspect(|token| limits.settle(token, spent, points));
+        let (is_refused, is_limited) = (!matches!(saved, Ok(None)), self.is_limited.load(Relaxed));
+        limits.note_write(self.token(), WriteCost { bytes, points, is_refused, is_limited });
+    }
+}

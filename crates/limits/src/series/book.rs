@@ -1,0 +1,131 @@
+//! A keeper's fingerprints of one database's series.
+
+use windlass_base::cpu::prefetch_item;
+
+use super::SeriesHash;
+use crate::message::SeriesReply;
+
+/// The book is in so many pages, so that none takes long to grow.
+const PAGES: usize = 256;
+/// A series is fetched from memory so many ahead of its turn.
+const AHEAD: usize = 16;
+
+/// It takes 5 to 10 bytes a series. With 32 million, one new series in 30,000 passes for an old one.
+pub(super) struct Book {
+    pages: Vec<Page>,
+    count: u64,
+}
+
+/// Open addressing, with zero for a vacancy.
+#[derive(Clone, Default)]
+struct Page {
+    prints: Vec<u32>,
+    count: usize,
+}
+
+impl Page {
+    #[inline]
+    fn home(&self, print: u32) -> usize {
+        ((u64::from(print) * self.prints.len() as u64) >> 32) as usize
+    }
+
+    /// Where it is, or else belongs.
+    #[inline]
+    fn find(&self, print: u32) -> Option<usize> {
+        let home = self.home(print);
+        (home..self.prints.len()).chain(0..home).find(|&at| self.prints[at] == print || self.prints[at] == 0)
+    }
+
+    fn insert(&mut self, print: u32) {
+        if (self.count + 1) * 5 > self.prints.len() * 4 {
+            let prints = vec![0; (self.prints.len() * 2).max(4)];
+            let old = std::mem::replace(self, Self { prints, count: 0 });
+            old.prints.into_iter().filter(|&it| it != 0).for_each(|it| self.insert(it));
+        }
+        let at = self.find(print).expect("a fifth of it is vacant");
+        (self.prints[at], self.count) = (print, self.count + 1);
+    }
+}
+
+#[inline]
+fn split(hash: SeriesHash) -> (usize, u32) {
+    ((hash.0 >> 8) as usize % PAGES, ((hash.0 >> 16) as u32).max(1))
+}
+
+impl Book {
+    pub fn new() -> Self {
+        Self { pages: vec![Page::default(); PAGES], count: 0 }
+    }
+
+    pub fn count(&self) -> u64 {
+        self.count
+    }
+
+    #[inline]
+    fn has(&self, hash: SeriesHash) -> bool {
+        let (page, print) = split(hash);
+        let page = &self.pages[page];
+        page.find(print).is_some_and(|at| page.prints[at] == print)
+    }
+
+    pub fn add(&mut self, hash: SeriesHash) {
+        if !self.has(hash) {
+            let (page, print) = split(hash);
+            self.pages[page].insert(print);
+            self.count += 1;
+        }
+    }
+
+    /// The places of those that it does not have.
+    pub fn lacking(&self, hashes: &[SeriesHash]) -> Vec<u32> {
+        let is_new = |&at: &usize| {
+            if let Some((page, print)) = hashes.get(at + AHEAD).copied().map(split) {
+                prefetch_item(&self.pages[page].prints, self.pages[page].home(print));
+            }
+            !self.has(hashes[at])
+        };
+        (0..hashes.len()).filter(is_new).map(|at| at as u32).collect()
+    }
+
+    /// Judges the hashes at the places `new`, first come first served, and returns those to add.
+    pub fn judge(&self, hashes: &[SeriesHash], new: &[u32], limit: u64) -> (SeriesReply, Vec<SeriesHash>) {
+        let (room, mut admitted) = (limit.saturating_sub(self.count), windlass_base::HashSet::default());
+        let mut is_refused = |&at: &u32| {
+            let hash = hashes[at as usize];
+            if (admitted.len() as u64) < room {
+                admitted.insert(hash);
+            }
+            !admitted.contains(&hash)
+        };
+        let refused = new.iter().copied().filter(&mut is_refused).collect();
+        (SeriesReply { refused, room: room - admitted.len() as u64 }, admitted.into_iter().collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use windlass_base::TableId;
+
+    use super::*;
+
+    fn hashes(numbers: std::ops::Range<u32>) -> Vec<SeriesHash> {
+        numbers.map(|it| SeriesHash::of(TableId(it % 3), &(it / 3).to_le_bytes())).collect()
+    }
+
+    #[test]
+    fn it_has_each_series_that_was_added_and_no_other() {
+        let mut book = Book::new();
+        hashes(0..100_000).into_iter().chain(hashes(0..10)).for_each(|it| book.add(it));
+        assert_eq!(book.count(), 100_000);
+        assert_eq!(book.lacking(&hashes(0..150_000)), Vec::from_iter(100_000..150_000));
+    }
+
+    #[test]
+    fn at_its_limit_it_refuses_only_new_series_and_counts_a_repeat_once() {
+        let mut book = Book::new();
+        hashes(0..8).into_iter().for_each(|it| book.add(it));
+        let asked = [8, 8, 0, 9, 10, 9, 1, 10].map(|it| hashes(it..it + 1)[0]);
+        let (reply, admitted) = book.judge(&asked, &book.lacking(&asked), 10);
+        assert_eq!((reply, admitted.len()), (SeriesReply { refused: vec![4, 7], room: 0 }, 2));
+    }
+}
