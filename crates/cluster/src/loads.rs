@@ -29,8 +29,8 @@ const COOLING_ROUNDS: usize = 12;
 const STEADY: (f64, usize) = (1.5, 3);
 /// A member that has gained or lost a shard is not judged for this long. It flushes or replays, and its gauge lags.
 const SETTLING_TIME: Duration = Duration::from_secs(4);
-/// A home is idle below this strain.
-const IDLE: f64 = 0.5;
+/// A home is idle below this strain. Unless half of them are, cutting finer only adds to everybody's work.
+const IDLE: f64 = FULL / 2.0;
 /// In each round, dearness rises by at least the first factor while the owner stays full, or falls by at most the second.
 const RISE: f64 = 1.5;
 const FALL: f64 = 0.9;
@@ -264,15 +264,16 @@ impl Loads {
         let level = |member: &Incarnation| Some(self.strains.get(member)?.level());
         let homes = Vec::from_iter(crate::placement::homes(catalog).iter().filter_map(level));
         let idlest = homes.iter().copied().fold(1.0, f64::min);
-        let has_room = idlest < IDLE && homes.iter().sum::<f64>() < FULL * homes.len() as f64;
+        let has_room = homes.iter().filter(|&&level| level < IDLE).count() * 2 >= homes.len();
         let mut works = HashMap::<_, u64>::default();
         self.shards.values().for_each(|it| *works.entry(it.owner).or_default() += it.load.work());
-        let judged = members.iter().filter(|it| has_room && !self.unsettled.contains_key(it));
+        let judged = members.iter().filter(|it| idlest < FULL && !self.unsettled.contains_key(it));
         let levels: HashMap<_, _> = judged.filter_map(|it| Some((Some(*it), level(it)?))).collect();
         for known in self.shards.values_mut() {
             let Some(&level) = levels.get(&known.owner) else { continue };
             let seen = (level - idlest) / (FULL - idlest) * limit as f64 / works[&known.owner].max(1) as f64;
             let dearness = match (level >= FULL, is_round) {
+                (true, _) if !has_room => known.dearness,
                 (true, true) => seen.max(known.dearness * RISE),
                 (true, false) => seen.max(known.dearness),
                 (false, true) => seen.clamp(known.dearness * FALL, known.dearness),

@@ -12,6 +12,9 @@ const POINTS_PER_CORE: f64 = 2.5e6;
 const USABLE_CORES: f64 = 5.0;
 /// The share of a home that one shard may take. Its pieces take at most three quarters of that, and mostly half.
 const SHARD_SHARE: f64 = 0.8;
+/// A split takes a core for its flush and its replay. A home that has none beside its first must split long before it is
+/// full, so that core counts for at most this much. A table with less is not worth a tag either.
+const ON_FIRST_CORE: u64 = 250_000;
 /// Applying and flushing so many new series a second takes about half of a core. One task applies a shard's rows, so more
 /// cores than the second number do not help it.
 const SERIES_PER_CORE: f64 = 3e5;
@@ -39,7 +42,9 @@ impl Policy {
 
     /// An owner with more work than this needs relief.
     pub fn limit(self) -> u64 {
-        (self.capacity() * SHARD_SHARE) as u64
+        let whole = (self.capacity() * SHARD_SHARE) as u64;
+        let further_cores = whole.saturating_sub((POINTS_PER_CORE * SHARD_SHARE) as u64);
+        whole.min(ON_FIRST_CORE + further_cores * 5 / 4)
     }
 
     /// No shard is split for less work.
@@ -53,7 +58,7 @@ impl Policy {
     }
 
     pub fn busy(self) -> u64 {
-        self.limit() / STEP
+        (self.limit() / STEP).max(ON_FIRST_CORE)
     }
 
     /// The steward is told at once of a shard that leaps to more than this.
