@@ -7,8 +7,6 @@ mod config;
 mod detour;
 #[path = "../../crates/peer/src/tcp/frame.rs"]
 mod frame;
-#[path = "../../crates/cluster/src/homes.rs"]
-mod homes;
 #[path = "../../crates/cluster/src/probe.rs"]
 mod probe;
 

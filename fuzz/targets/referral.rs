@@ -1,26 +1,48 @@
-//! What a node refers to a stream's writer: a write's text, which is inflated, a query, and the reply to it.
+//! What a node refers to a stream's writer: a write's text, which is inflated, a query, and the replies to both.
 #![no_main]
+
+// Frames are never referred, and their crate would bring Arrow and Parquet.
+extern crate self as windlass_frame;
 
 #[path = "../../crates/ingest/src/gzip.rs"]
 mod gzip;
 #[path = "../../crates/door/src/referral/message.rs"]
 mod message;
+#[path = "../../crates/ingest/src/outcome.rs"]
+mod outcome;
+#[path = "../../crates/ingest/src/refusals.rs"]
+mod refusals;
 #[path = "../../crates/ingest/src/refer/text.rs"]
 mod text;
 
 use message::{Referral, Reply};
-use text::Text;
+use outcome::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine};
+use text::{Remark, Text};
+use windlass_base::Budget;
 use windlass_catalog::wire::Wire;
+
+pub enum Frame {}
+
+impl Frame {
+    fn quote(&self, _: usize) -> String {
+        match *self {}
+    }
+}
 
 /// `m v=1`, gzipped.
 const GZIPPED: &[u8] =
     b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x02\x03\xcb\x55\x28\xb3\x35\x04\x00\xb9\xb7\xf8\x6c\x05\x00\x00\x00";
 
-fn seeds() -> [Vec<u8>; 3] {
+/// The body that a remark is taken to be about.
+const BODY: &[u8] = b"m v=1\nm v=\n\nm s=\"\xc3\xa9\"";
+
+fn seeds() -> [Vec<u8>; 5] {
     let text = Text { precision: "s", now: 1, means_default: false, is_gzipped: true, body: GZIPPED };
     let referral =
         Referral { token: Some([7; 32]), address: Some("a".into()), database: "d", sql: "q", format: "json" };
-    [text.encode(), referral.encode(), Reply::Answer(b"[]").encode()]
+    let remark =
+        Remark { asked_for_columns: true, refused: vec![6, 12], reasons: vec!["r"], may_have_expired: false };
+    [text.seal(false), text.seal(true), remark.encode(), referral.encode(), Reply::Answer(b"[]").encode()]
 }
 
 libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(seeds()), |input: &[u8]| {
@@ -30,10 +52,18 @@ libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(seeds()), |input: &[u8]| {
     if let Ok(reply) = Reply::decode(input) {
         assert_eq!(Reply::decode(&reply.encode()), Ok(reply));
     }
-    let Ok(text) = Text::decode(input) else { return };
+    if let Ok(remark) = Remark::decode(input) {
+        assert_eq!(Remark::decode(&remark.encode()).as_ref(), Ok(&remark));
+        if let Some(refusals) = remark.refusals(|start| (start < BODY.len()).then_some(start)) {
+            assert_eq!(refusals.count(), remark.refused.len());
+            assert_eq!(refusals.into_outcome(BODY, None) == Outcome::Saved, remark.refused.is_empty());
+        }
+    }
+    let Ok((text, takes_remark)) = Text::unseal(input) else { return };
+    _ = text::open(text.body, text.is_gzipped, &Budget::new(8 << 20));
     let mut inflated = Vec::with_capacity(gzip::size_hint(text.body));
     if gzip::inflate_member(text.body, &mut inflated).is_ok_and(<[u8]>::is_empty) {
         assert_eq!(inflated.len(), gzip::size_hint(text.body));
     }
-    assert_eq!(Text::decode(&text.encode()), Ok(text));
+    assert_eq!(Text::unseal(&text.seal(takes_remark)), Ok((text, takes_remark)));
 });
