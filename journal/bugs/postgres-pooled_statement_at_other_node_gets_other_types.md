@@ -11,6 +11,8 @@ restart, had only the messages, which are the same for clients that need differe
 It never guesses: if two descriptions fit, or none is remembered and statement and portal would differ, binary rows are refused with PostgreSQL's
 `cached plan must not change result type`, upon which drivers prepare again.
 
+Below level 104 a node asks nobody and goes by its own note as before, since older nodes do not answer, and a roll may refuse no request.
+
 **Cost.** One round to all nodes for each such statement on each pooled connection, which waits 2 s for a silent one. Up to 1 MiB of notes.
 
 **Not chosen.** Describing portals by samples too would need no notes, and would also cover two clients that share one connection's statement. But a

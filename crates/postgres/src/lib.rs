@@ -6,6 +6,7 @@
 
 mod catalog;
 mod command;
+mod described;
 mod encode;
 mod error;
 #[cfg(test)]
@@ -31,6 +32,7 @@ use tokio_rustls::TlsAcceptor;
 use windlass_door::Door;
 use windlass_door::slots::Occupant;
 
+use crate::described::Described;
 use crate::presence::{Presence, Register};
 use crate::room::Rooms;
 
@@ -43,6 +45,7 @@ pub struct Postgres {
     tls: Option<TlsAcceptor>,
     register: Register,
     rooms: Rooms,
+    described: Described,
 }
 
 impl Postgres {
@@ -54,7 +57,13 @@ impl Postgres {
         });
         catalog::load();
         let rooms = Rooms::new(door.bodies.budget.limit() / MEMORY_SHARE);
-        let service = Arc::new(Self { door, tls, register: Register::default(), rooms });
+        let service = Arc::new(Self {
+            door,
+            tls,
+            register: Register::default(),
+            rooms,
+            described: Described::default(),
+        });
         let watched = service.clone();
         service.door.env.detach(async move { watched.register.end_revoked(&watched.door).await });
         service

@@ -47,7 +47,9 @@ pub(crate) async fn converse(
         let reading = Reading { door: service.door.clone(), caller, address: Some(client) };
         let settings = Settings { process, ..settings };
         let room = service.rooms.of(reading.origin().token.map(|token| token.name.clone()));
-        Session::new(reading, settings, presence, &mut outbox, &room).run(&mut inbox).await
+        Session::new(reading, settings, presence, &mut outbox, &room, &service.described)
+            .run(&mut inbox)
+            .await
     };
     match served.await {
         Ok(()) => Ok(()),

@@ -10,11 +10,13 @@ use pgwire::messages::extendedquery::{
     TARGET_TYPE_BYTE_STATEMENT,
 };
 use windlass_base::{Reservation, Sequence};
+use windlass_catalog::records::HOME_REMARKS;
 use windlass_door::StatusCode;
 
 use super::Session;
 use super::pooled::Expected;
 use crate::command::Command;
+use crate::described::Note;
 use crate::error::{Error, Result};
 use crate::params::{Bound, Inferred, declared, infer, needs_types};
 use crate::room::Taken;
@@ -123,6 +125,17 @@ impl<'a> Session<'a> {
             .then(|| self.hash_of(&statement.sql, &statement.named))
     }
 
+    /// Whether every node answers the question of how it has described a statement. That has no row of its own.
+    fn may_ask_nodes(&self) -> bool {
+        self.reading.door.node.session().is_some_and(|it| it.log.current().level() >= HOME_REMARKS.level())
+    }
+
+    /// `None` once its client has had columns of it on this connection.
+    fn note_of(&self, statement: &Prepared) -> Option<Note<'a>> {
+        let name = statement.told.lock().is_none().then(|| self.shared_name(statement))??;
+        Some(self.described.of(name))
+    }
+
     fn note_description(&self, statement: &Prepared, columns: &Columns) {
         if let Some(name) = self.shared_name(statement) {
             self.reading.door.engine.note_description(name, columns.oids());
@@ -131,7 +144,9 @@ impl<'a> Session<'a> {
 
     /// For a run on a connection that has given no description.
     async fn expected_of(&mut self, statement: &Prepared) -> Result<Option<Expected>> {
-        let Some(name) = self.shared_name(statement) else { return Ok(None) };
+        let Some(name) = self.shared_name(statement).filter(|_| self.may_ask_nodes()) else {
+            return Ok(None);
+        };
         let known =
             self.reading.door.engine.descriptions(&self.reading, &self.settings.database, name).await?;
         if !known.is_empty() {
@@ -248,7 +263,8 @@ impl<'a> Session<'a> {
             Bound::new(&statement.sql, (&statement.named, &declared, &inferred), &sent_as, &bind.parameters)?;
         let formats = Formats(bind.result_column_format_codes);
         let _kept = self.keep_for(&name, bound.bytes() + size_of_val(&formats.0[..]))?;
-        let knows_description = !statement.has_listed_types && !declared.is_empty() && sent_as.0.contains(&1);
+        let knows_description = !statement.has_listed_types && !declared.is_empty() && sent_as.0.contains(&1)
+            || self.note_of(&statement).is_some_and(|it| it.was_by_statement() && !self.may_ask_nodes());
         let state = State::Bound(bound);
         self.add_portal(
             name,
@@ -262,6 +278,7 @@ impl<'a> Session<'a> {
             (self.describe_statement(&*self.statement(name)?).await?, Formats::default())
         } else {
             let (name, mut portal) = self.take_portal(&name.unwrap_or_default())?;
+            self.note_of(&portal.statement).inspect(Note::by_portal);
             let described = (self.start(&mut portal, true).await?, portal.formats.clone());
             described.0.iter().for_each(|columns| self.note_description(&portal.statement, columns));
             self.portals.insert(name, portal);
@@ -286,10 +303,12 @@ impl<'a> Session<'a> {
                 kind.scalar = Scalar::Timestamptz;
             }
         }
+        let note = self.note_of(statement);
         let columns = match &statement.command {
             Some(command) => self.columns_of(command)?,
             None => Some(self.settle_columns(statement, &types).await?),
         };
+        note.inspect(Note::by_statement);
         columns.iter().for_each(|columns| self.note_description(statement, columns));
         self.outbox.put(ParameterDescription::new(types.iter().map(|it| it.oid()).collect()))?;
         *statement.types.lock() = types.into_iter().map(Some).collect();

@@ -23,6 +23,7 @@ use windlass_door::{Kind, Meter, Reading};
 
 use self::commands::Transaction;
 use self::extended::{Portal, Prepared};
+use crate::described::Described;
 use crate::error::{Error, Result};
 use crate::lexer::statements;
 use crate::presence::Presence;
@@ -46,6 +47,7 @@ pub(crate) struct Session<'a> {
     room: &'a Room,
     /// What this connection has of that.
     kept: Budget,
+    described: &'a Described,
     statements: HashMap<String, std::sync::Arc<Prepared>>,
     portals: HashMap<String, Portal>,
     /// Outside a block, the statements up to the next `ReadyForQuery` are one.
@@ -63,6 +65,7 @@ impl<'a> Session<'a> {
         presence: &'a Presence,
         outbox: &'a mut Outbox,
         room: &'a Room,
+        described: &'a Described,
     ) -> Self {
         let (statements, portals) = Default::default();
         Self {
@@ -73,6 +76,7 @@ impl<'a> Session<'a> {
             outbox,
             room,
             kept: Budget::new(MAX_KEPT_BYTES),
+            described,
             statements,
             portals,
             transaction: None,
