@@ -199,16 +199,19 @@ async fn no_fork_calls_a_node_of_its_source_or_of_that_ones_standby() {
         Fixture::on(None, Options { standby_of: Some(source.dir().into()), ..options(BINARY, 1) }).await;
     add_bulk(&source, 0).await;
     source.typed("upgrade hold weekend").await.ok();
-    // The source's catalog still lists all of these. Listeners take their places.
+    // The source's catalog still lists all of these. Listeners take their places once none is left to call another.
+    let nodes = || {
+        let sites = [&source, &standby].into_iter();
+        sites.flat_map(|site| site.names(Role::Node).into_iter().map(move |name| (site, name)))
+    };
+    nodes().for_each(|(site, name)| site.pause(&name).unwrap());
+    for (site, name) in nodes() {
+        site.kill(&name).await.unwrap();
+    }
     let mut listeners = Vec::new();
-    for (site, node) in
-        [&source, &standby].into_iter().flat_map(|it| it.processes().into_iter().map(move |node| (it, node)))
-    {
-        if node.role == Role::Node {
-            site.kill(&node.name).await.unwrap();
-            for flag in ["--listen", "--peer-listen"] {
-                listeners.push(TcpListener::bind(node.flag(flag).unwrap()).await.unwrap());
-            }
+    for node in nodes().map(|(site, name)| site.process(&name).unwrap()) {
+        for flag in ["--listen", "--peer-listen"] {
+            listeners.push(TcpListener::bind(node.flag(flag).unwrap()).await.unwrap());
         }
     }
     // As in the shell of somebody who runs the source.
