@@ -84,3 +84,12 @@ fn a_release_is_refused_if_the_level_keeps_it_out_or_it_is_too_old() {
         assert!(!passes(level, to), "{level} {to:?}");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_table_of_releases_has_this_builds_level() {
+        let listed = super::level_of(env!("CARGO_PKG_VERSION"));
+        assert_eq!(listed, Some(windlass_catalog::SUPPORTED_LEVEL.0));
+    }
+}
