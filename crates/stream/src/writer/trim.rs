@@ -41,6 +41,8 @@ struct Needed {
     from: u64,
     /// Those of stuck shards.
     stuck: BTreeSet<u64>,
+    /// An owner was told to flush a shard that keeps more of the stream than it may.
+    is_too_much: bool,
 }
 
 impl Writer {
@@ -49,9 +51,11 @@ impl Writer {
         // The last writer may have failed between raising the floor and deleting.
         let (mut deleted, mut patrol_due) = (self.stream.clone(), Instant::now());
         let (mut checked, mut lost_before, mut noted) = (self.generation.first_slot, 0, Noted::default());
-        let (mut packer, mut pinned) = (Packer::default(), None);
+        let (mut packer, mut pinned, mut keeps_too_much) = (Packer::default(), None, false);
         loop {
-            sleep(self.env.jitter(node.config.trim_interval)).await;
+            // One round asks for a flush and the next frees its slots, so that one is never late.
+            let pause = self.env.jitter(node.config.trim_interval);
+            sleep(if keeps_too_much { pause.min(node.config.trim_interval) } else { pause }).await;
             let Some(holes) = self.inherited().await else { return };
             self.forget_finished();
             if let Some(lost) = self.last_lost(&mut checked).await.filter(|lost| lost.slot >= lost_before) {
@@ -59,6 +63,7 @@ impl Writer {
                 lost_before = lost.slot + 1;
             }
             let (needed, catalog) = self.needed(&holes, lost_before);
+            keeps_too_much = needed.is_too_much;
             let Some(known) = catalog.stream(stream) else { return };
             self.bound_pins(known, &catalog, &mut pinned).await;
             if obeys("Slots are packed before they are trimmed")
@@ -152,7 +157,7 @@ impl Writer {
         let feed = &mut *self.feed.lock();
         // Taken under the lock, so that it knows every shard that a settled slot has rows for.
         let (catalog, stream) = (self.node.log.current(), self.stream.id);
-        let mut needed = Needed { from: *self.settled.borrow(), stuck: BTreeSet::new() };
+        let mut needed = Needed { from: *self.settled.borrow(), stuck: BTreeSet::new(), is_too_much: false };
         let [overdue_before, stuck_before] =
             [1, STUCK_AT].map(|times| feed.index.newest(self.node.config.kept_bytes * times).unwrap_or(0));
         let newer_before = catalog.descent().and_then(|it| it.end_of_newer_slots(&self.stream)).unwrap_or(0);
@@ -177,6 +182,7 @@ impl Writer {
                 .and_then(|it| feed.owners.get_mut(&it))
                 && !owner.overdue.contains(&shard.id)
             {
+                needed.is_too_much |= held < overdue_before;
                 owner.overdue.push(shard.id);
                 owner.stirred.notify_one();
             }
