@@ -42,6 +42,8 @@ enum Command {
     Stores(stores::Args),
     /// Load line protocol from files or standard input
     Write(client::write::Args),
+    /// Save the messages of an MQTT broker, until stopped
+    Subscribe(Box<client::subscribe::Args>),
     /// Run SQL, given or at a prompt
     Query(client::query::Args),
     /// Print a database's rows and other changes as they arrive, as JSON lines
@@ -102,6 +104,7 @@ fn main() -> ExitCode {
         Command::ForkStore(args) => return args.run(up::fork::serve_store),
         Command::Stores(args) => on_this_thread(stores::run(args)),
         Command::Write(args) => on_this_thread(client::write::run(args)),
+        Command::Subscribe(args) => on_this_thread(client::subscribe::run(*args)),
         Command::Query(args) => on_this_thread(client::query::run(args)),
         Command::Follow(args) => on_this_thread(client::follow::run(args)),
         Command::Database(args) => on_this_thread(args.run(admin::database::run)),

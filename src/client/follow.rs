@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
 use reqwest::{Method, StatusCode};
-use windlass_server::api::{CAUGHT_UP, ClusterView};
+use windlass_server::api::CAUGHT_UP;
 
+use super::nodes::Nodes;
 use super::{ANSWER_TIMEOUT, Client, Connection, reason};
 
 const WAIT_SECONDS: &str = "10";
@@ -57,13 +58,12 @@ enum Attempt {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let first = args.connection.open()?;
-    let view: ClusterView = first.get("/api/cluster").await?;
+    let mut nodes = Nodes::discover(args.connection.open()?).await?;
     let saved = args.cursor_file.as_deref().map(read_cursor).transpose()?.flatten();
     let mut cursor = args.cursor.clone().or(saved).unwrap_or_default();
-    let (mut client, mut others, mut failing_since) = (first.clone(), view.nodes.iter().cycle(), None);
+    let mut failing_since = None;
     loop {
-        match ask(&client, &args, &cursor).await? {
+        match ask(&nodes.current, &args, &cursor).await? {
             Attempt::Answered { body, has_caught_up } => {
                 let (changes, last) = body.split_at(body.trim_end().rfind('\n').map_or(0, |at| at + 1));
                 let last_line: serde_json::Value = serde_json::from_str(last).unwrap_or_default();
@@ -85,11 +85,7 @@ pub async fn run(args: Args) -> Result<()> {
                     bail!("{error}; to go on from here, pass --cursor '{cursor}'");
                 }
                 tokio::time::sleep(RETRY_PAUSE).await;
-                client = match others.next().filter(|it| first.may_tell(&it.url)).map(|it| first.at(&it.url))
-                {
-                    Some(other) if other.is_of(&view).await => other,
-                    _ => first.clone(),
-                };
+                nodes.turn().await;
             }
         }
     }

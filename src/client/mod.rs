@@ -1,8 +1,10 @@
 //! The commands that talk to a running cluster, and the HTTP client that they share.
 
 pub mod follow;
+mod nodes;
 pub mod query;
 mod shell;
+pub mod subscribe;
 pub mod write;
 
 use std::collections::BTreeSet;

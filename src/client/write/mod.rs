@@ -8,10 +8,10 @@ mod export;
 mod input;
 mod lines;
 mod retry;
-mod rewrite;
+pub(super) mod rewrite;
 mod rows;
 mod send;
-mod table;
+pub(super) mod table;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -58,7 +58,7 @@ pub struct Args {
     connection: Connection,
 }
 
-fn precision_name(name: &str) -> Result<String, &'static str> {
+pub(super) fn precision_name(name: &str) -> Result<String, &'static str> {
     Precision::from_name(name).map(|_| name.into()).ok_or("use auto, h, m, s, ms, us or ns")
 }
 

@@ -14,18 +14,18 @@ mod later;
 mod layout;
 mod notation;
 mod notes;
-mod number;
+pub mod number;
 mod parquet;
 mod records;
 mod register;
 mod repeats;
-mod row;
+pub mod row;
 #[cfg(test)]
 mod tests;
-mod time;
+pub mod time;
 mod totals;
 mod units;
-mod value;
+pub mod value;
 mod zone;
 
 use std::collections::BTreeMap;

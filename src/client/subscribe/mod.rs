@@ -1,0 +1,153 @@
+//! `windlass subscribe`: saves the messages of an MQTT broker.
+//!
+//! All that has arrived goes out in one request, and is acknowledged to the broker once that is answered. So the broker
+//! holds whatever is not saved, and this command keeps nothing. Requests go one at a time, so the later message wins.
+
+mod batch;
+mod broker;
+mod json;
+mod lines;
+mod rows;
+mod save;
+mod sparkplug;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use windlass_line::Precision;
+
+use self::batch::Batch;
+use self::broker::{Broker, Message};
+use self::json::Json;
+use self::lines::Lines;
+use self::rows::Table;
+use self::save::Saver;
+use self::sparkplug::Sparkplug;
+use super::Connection;
+use super::nodes::Nodes;
+use super::write::{CHUNK_BYTES, Load, precision_name};
+
+/// How long a stop waits for the request in flight, and then for the broker to take its acknowledgements.
+const STOP_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The database, which is created if need be
+    #[arg(long, short, env = "WINDLASS_DB")]
+    db: String,
+
+    /// What a message holds
+    #[arg(long, default_value = "line")]
+    format: Format,
+
+    /// The table that the rows of JSON or Sparkplug go to [default for Sparkplug: sparkplug]
+    #[arg(long, short, required_if_eq("format", "json"))]
+    table: Option<String>,
+
+    /// The unit of times that are numbers: auto, h, m, s, ms, us or ns
+    #[arg(long, default_value = "auto", value_parser = precision_name)]
+    precision: String,
+
+    /// The table that bad messages are set aside in
+    #[arg(long, value_name = "TABLE", default_value = "mqtt_rejected")]
+    rejects: String,
+
+    #[command(flatten)]
+    json: json::Options,
+
+    #[command(flatten)]
+    broker: broker::Options,
+
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Format {
+    /// Lines of line protocol
+    Line,
+    /// A flat object, or an array of them
+    Json,
+    /// Sparkplug B
+    Sparkplug,
+}
+
+trait Reader {
+    /// Appends the message's rows as lines with times in nanoseconds. An error says why some or all were left out.
+    fn read(&mut self, message: &Message, out: &mut Vec<u8>) -> Result<()>;
+}
+
+async fn reader(args: &Args) -> Result<Box<dyn Reader>> {
+    let precision = Precision::from_name(&args.precision).context("the precision is unknown")?;
+    ensure!(args.format == Format::Json || args.json.is_unused(), "those options need --format json");
+    let table = async |name: &str| {
+        let known = Load::new(args.connection.open()?).columns(&args.db, name).await?;
+        Table::new(name, known)
+    };
+    Ok(match (args.format, args.table.as_deref()) {
+        (Format::Line, None) => Box::new(Lines::new(precision)),
+        (Format::Line, Some(_)) => anyhow::bail!("lines name their own tables; --table needs --format json"),
+        (Format::Json, name) => {
+            let table = table(name.context("--format json needs --table")?).await?;
+            Box::new(Json::new(args.json.clone(), table, precision)?)
+        }
+        (Format::Sparkplug, name) => {
+            ensure!(
+                !args.broker.is_shared(),
+                "Sparkplug cannot be shared, since a subscriber needs all of an edge node's messages: \
+                 give each subscriber its own groups or edge nodes in --topic"
+            );
+            Box::new(Sparkplug::new(table(name.unwrap_or("sparkplug")).await?))
+        }
+    })
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (stop, stopped) = watch::channel(false);
+    let saving = save_all(&args, stopped);
+    let stopping = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        stop.send_replace(true);
+        tokio::time::sleep(STOP_PATIENCE).await;
+    };
+    tokio::select! {
+        outcome = saving => outcome,
+        () = stopping => Ok(()),
+    }
+}
+
+async fn save_all(args: &Args, mut stopped: watch::Receiver<bool>) -> Result<()> {
+    let mut reader = reader(args).await?;
+    let nodes = Nodes::discover(args.connection.open()?).await?;
+    let mut saver = Saver::new(nodes, &args.db, &args.rejects, &args.broker.client_id)?;
+    let (mut broker, mut count) = (Broker::connect(&args.broker)?, 0);
+    loop {
+        let mut next = tokio::select! {
+            biased;
+            _ = stopped.changed() => break,
+            message = broker.next() => Some(message?),
+        };
+        let mut batch = Batch::default();
+        while let Some(message) = next {
+            batch.add(message, |message, out| {
+                args.broker.check_topic(&message.topic)?;
+                reader.read(message, out)
+            });
+            next = if batch.text.len() < CHUNK_BYTES { broker.try_next() } else { None };
+        }
+        saver.save(&mut batch).await?;
+        count += batch.entries.len();
+        batch.entries.iter().for_each(|entry| entry.message.acknowledge());
+    }
+    broker.disconnect().await;
+    println!("took {count} messages, of which {} were set aside", saver.set_aside);
+    Ok(())
+}

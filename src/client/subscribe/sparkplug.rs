@@ -1,0 +1,233 @@
+//! Messages of Sparkplug B. Each metric is a field, and the group, the edge node and the device are tags.
+//!
+//! A birth gives each metric's name and type, and later messages may have only its alias. An alias can mean something
+//! else after another birth. So births are forgotten whenever a message may have been missed, and the edge node is asked for them again.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result, bail, ensure};
+use prost::Message as _;
+use windlass_base::ColumnKind;
+
+use super::Reader;
+use super::broker::Message;
+use super::rows::{Cell, Fields, Table};
+use crate::client::write::table::row::Form;
+
+const NAMESPACE: &str = "spBv1.0";
+const REBIRTH: &str = "Node Control/Rebirth";
+const BOOLEAN: u32 = 11;
+const NANOS_PER_MILLI: i64 = 1_000_000;
+/// Between two requests to one edge node for its births, in nanoseconds.
+const REBIRTH_PAUSE: u64 = 5_000_000_000;
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Payload {
+    #[prost(uint64, optional, tag = "1")]
+    pub timestamp: Option<u64>,
+    #[prost(message, repeated, tag = "2")]
+    pub metrics: Vec<Metric>,
+    #[prost(uint64, optional, tag = "3")]
+    pub seq: Option<u64>,
+    #[prost(bytes, optional, tag = "5")]
+    pub body: Option<Vec<u8>>,
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Metric {
+    #[prost(string, optional, tag = "1")]
+    pub name: Option<String>,
+    #[prost(uint64, optional, tag = "2")]
+    pub alias: Option<u64>,
+    #[prost(uint64, optional, tag = "3")]
+    pub timestamp: Option<u64>,
+    #[prost(uint32, optional, tag = "4")]
+    pub datatype: Option<u32>,
+    #[prost(bool, tag = "6")]
+    pub is_transient: bool,
+    #[prost(bool, tag = "7")]
+    pub is_null: bool,
+    #[prost(oneof = "Value", tags = "10, 11, 12, 13, 14, 15, 18")]
+    pub value: Option<Value>,
+}
+
+#[derive(Clone, PartialEq, prost::Oneof)]
+pub enum Value {
+    #[prost(uint32, tag = "10")]
+    Int(u32),
+    #[prost(uint64, tag = "11")]
+    Long(u64),
+    #[prost(float, tag = "12")]
+    Float(f32),
+    #[prost(double, tag = "13")]
+    Double(f64),
+    #[prost(bool, tag = "14")]
+    Boolean(bool),
+    #[prost(string, tag = "15")]
+    Text(String),
+    #[prost(message, tag = "18")]
+    Template(Template),
+}
+
+#[derive(Clone, PartialEq, prost::Message)]
+pub struct Template {
+    #[prost(message, repeated, tag = "2")]
+    pub metrics: Vec<Metric>,
+    #[prost(bool, tag = "5")]
+    pub is_definition: bool,
+}
+
+pub struct Sparkplug {
+    table: Table,
+    /// By group and name.
+    nodes: HashMap<(String, String), EdgeNode>,
+}
+
+#[derive(Default)]
+struct EdgeNode {
+    /// The connection to the broker that its last message came by, and the number that its next must have.
+    expected: Option<(u64, u8)>,
+    /// By device. The node's own has no name.
+    births: HashMap<String, Birth>,
+    asked_at: Option<i64>,
+}
+
+#[derive(Default)]
+struct Birth {
+    names: HashMap<u64, String>,
+    types: HashMap<String, u32>,
+}
+
+/// The reading of one message's metrics.
+struct Reading<'a> {
+    birth: &'a mut Birth,
+    is_birth: bool,
+    /// By time and name.
+    values: BTreeMap<i64, BTreeMap<String, (String, Form, ColumnKind)>>,
+    lacks_birth: bool,
+}
+
+impl Sparkplug {
+    pub fn new(table: Table) -> Self {
+        Self { table, nodes: HashMap::new() }
+    }
+}
+
+impl Reader for Sparkplug {
+    fn read(&mut self, message: &Message, out: &mut Vec<u8>) -> Result<()> {
+        let (group, kind, name, device) = match Vec::from_iter(message.topic.split('/'))[..] {
+            [NAMESPACE, "STATE", ..] | ["STATE", _] | [NAMESPACE, _, "NCMD" | "DCMD" | "NDEATH", ..] => {
+                return Ok(());
+            }
+            [NAMESPACE, group, kind @ ("NBIRTH" | "NDATA"), node] => (group, kind, node, ""),
+            [NAMESPACE, group, kind @ ("DBIRTH" | "DDATA" | "DDEATH"), node, device] => {
+                (group, kind, node, device)
+            }
+            _ => bail!("its topic is not one of Sparkplug B"),
+        };
+        let payload = Payload::decode(&message.payload[..]).context("it is not Sparkplug B")?;
+        let node = self.nodes.entry((group.into(), name.into())).or_default();
+        let place = |step: u8| payload.seq.map(|seq| (message.connection, (seq as u8).wrapping_add(step)));
+        if kind == "NBIRTH" || place(0).is_none() || node.expected != place(0) {
+            node.births.clear();
+        }
+        node.expected = place(1);
+        ensure!(payload.body.is_none(), "it is compressed or has a body, which is not taken");
+        let is_birth = kind.ends_with("BIRTH");
+        let birth = node.births.entry(device.into()).or_default();
+        if is_birth {
+            *birth = Birth::default();
+        }
+        let mut reading = Reading { birth, is_birth, values: BTreeMap::new(), lacks_birth: false };
+        let sent = payload.timestamp.map_or(Ok(message.arrived), nanos)?;
+        let mut outcome = reading.all(&payload.metrics, "", sent);
+        let tags = [("group_id", group), ("edge_node", name), ("device", device)];
+        for (time, values) in &reading.values {
+            let mut fields = Fields::default();
+            for (name, (text, form, kind)) in values {
+                outcome =
+                    outcome.and(self.table.add(name, &Cell { text, form: *form, kind: *kind }, &mut fields));
+            }
+            outcome = outcome.and(self.table.line(&tags, &fields, *time, out));
+        }
+        if reading.lacks_birth && node.asked_at.is_none_or(|at| at.abs_diff(message.arrived) >= REBIRTH_PAUSE)
+        {
+            node.asked_at = Some(message.arrived);
+            message.answer(format!("{NAMESPACE}/{group}/NCMD/{name}"), rebirth(message.arrived));
+        }
+        outcome
+    }
+}
+
+impl Reading<'_> {
+    /// The members of a template are named after it, as `Motor/speed`.
+    fn all(&mut self, metrics: &[Metric], prefix: &str, time: i64) -> Result<()> {
+        metrics.iter().map(|metric| self.one(metric, prefix, time)).reduce(Result::and).unwrap_or(Ok(()))
+    }
+
+    fn one(&mut self, metric: &Metric, prefix: &str, time: i64) -> Result<()> {
+        let given = metric.name.as_ref().filter(|it| !it.is_empty()).map(|name| format!("{prefix}{name}"));
+        let name = given.or_else(|| self.birth.names.get(&metric.alias?).cloned());
+        self.lacks_birth |= name.is_none();
+        let name = name.context("it has an alias whose birth was not seen")?;
+        if self.is_birth {
+            self.birth.names.extend(metric.alias.map(|alias| (alias, name.clone())));
+            self.birth.types.extend(metric.datatype.map(|datatype| (name.clone(), datatype)));
+        }
+        let is_control = ["Node Control/", "Device Control/"].iter().any(|it| name.starts_with(it));
+        if metric.is_null || metric.is_transient || is_control || name == "bdSeq" {
+            return Ok(());
+        }
+        let time = metric.timestamp.map_or(Ok(time), nanos)?;
+        let datatype = metric.datatype.or_else(|| self.birth.types.get(&name).copied());
+        let float = |number: f64| (number.to_string(), Form::Float(number), ColumnKind::Float);
+        let value = match &metric.value {
+            Some(Value::Template(template)) if template.is_definition => return Ok(()),
+            Some(Value::Template(template)) => return self.all(&template.metrics, &format!("{name}/"), time),
+            Some(Value::Int(bits)) => self.integer(&name, (*bits).into(), datatype)?,
+            Some(Value::Long(bits)) => self.integer(&name, *bits, datatype)?,
+            Some(Value::Float(number)) => float((*number).into()),
+            Some(Value::Double(number)) => float(*number),
+            Some(Value::Boolean(flag)) => (flag.to_string(), Form::Text, ColumnKind::Boolean),
+            Some(Value::Text(text)) => (text.clone(), Form::Text, ColumnKind::String),
+            None => bail!("{name:.100} is no number, boolean or text"),
+        };
+        if !matches!(value.1, Form::Float(number) if number.is_nan()) {
+            self.values.entry(time).or_default().insert(name, value);
+        }
+        Ok(())
+    }
+
+    /// Signed integers travel as unsigned ones, so only the type tells what the bits mean.
+    fn integer(
+        &mut self,
+        name: &str,
+        bits: u64,
+        datatype: Option<u32>,
+    ) -> Result<(String, Form, ColumnKind)> {
+        self.lacks_birth |= datatype.is_none();
+        let (text, kind) = match datatype.with_context(|| format!("the birth of {name:.100} was not seen"))? {
+            1 => ((bits as i8).to_string(), ColumnKind::Integer),
+            2 => ((bits as i16).to_string(), ColumnKind::Integer),
+            3 => ((bits as i32).to_string(), ColumnKind::Integer),
+            // The second counts the milliseconds since 1970.
+            4 | 13 => ((bits as i64).to_string(), ColumnKind::Integer),
+            5..=7 => (bits.to_string(), ColumnKind::Integer),
+            8 => (bits.to_string(), ColumnKind::Unsigned),
+            other => bail!("{name:.100} has an integer, but the type {other}"),
+        };
+        Ok((text, Form::Exact, kind))
+    }
+}
+
+fn nanos(millis: u64) -> Result<i64> {
+    let nanos = i64::try_from(millis).ok().and_then(|it| it.checked_mul(NANOS_PER_MILLI));
+    nanos.with_context(|| format!("{millis} is no time in milliseconds"))
+}
+
+fn rebirth(now: i64) -> Vec<u8> {
+    let (name, value) = (Some(REBIRTH.into()), Some(Value::Boolean(true)));
+    let timestamp = Some((now / NANOS_PER_MILLI) as u64);
+    let metric = Metric { name, timestamp, datatype: Some(BOOLEAN), value, ..Metric::default() };
+    Payload { timestamp, metrics: vec![metric], ..Payload::default() }.encode_to_vec()
+}

@@ -1,0 +1,294 @@
+"""`windlass subscribe` against mosquitto, with Paho as the devices and pysparkplug as an edge node."""
+# mypy: allow-untyped-defs, allow-untyped-calls
+
+import contextlib
+import itertools
+import json
+import os
+import queue
+import signal
+import socket
+import subprocess
+import threading
+import time
+
+import paho.mqtt.client as paho
+import pysparkplug as sp
+import pytest
+from local_cluster import START_NS, TIMEOUT_S, started
+
+BINARY = os.environ.get("WINDLASS_BINARY", "")
+
+
+def until(condition):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not (found := condition()):
+        assert time.monotonic() < deadline, "it never happened"
+        time.sleep(0.05)
+    return found
+
+
+def rows(cluster, db, query):
+    """None while the table is yet to be made."""
+    reply = cluster.sql(db, query)
+    return reply.json() if reply.status == 200 else None
+
+
+def await_count(cluster, db, table, count):
+    query = f"SELECT count(*) AS n FROM {table}"
+    until(lambda: (rows(cluster, db, query) or [{"n": 0}])[0]["n"] >= count)
+    assert rows(cluster, db, query) == [{"n": count}]
+
+
+class Broker:
+    def __init__(self, folder, cleanup):
+        with socket.create_server(("127.0.0.1", 0)) as spare:
+            self.port = spare.getsockname()[1]
+        self.folder, self.cleanup = folder, cleanup
+        self.url = f"mqtt://127.0.0.1:{self.port}"
+
+    def spawn(self, command, **options):
+        process = self.cleanup.enter_context(subprocess.Popen(command, **options))
+        self.cleanup.callback(process.kill)
+        return process
+
+    def start(self, more="allow_anonymous true"):
+        config = self.folder / "mosquitto.conf"
+        config.write_text(
+            f"user root\nlog_dest none\nmax_queued_messages 0\npersistence true\n"
+            f"persistence_location {self.folder}/\nlistener {self.port} 127.0.0.1\n{more}\n"
+        )
+        self.process = self.spawn(["mosquitto", "-c", config])
+
+        def listens():
+            with socket.socket() as probe:
+                return probe.connect_ex(("127.0.0.1", self.port)) == 0
+
+        until(listens)
+
+    def stop(self, how=signal.SIGTERM):
+        self.process.send_signal(how)
+        self.process.wait()
+
+    def device(self, prepare=lambda client: None):
+        client = paho.Client()
+        client.reconnect_delay_set(1, 1)
+        prepare(client)
+        client.connect("localhost", self.port)
+        client.loop_start()
+        self.cleanup.callback(client.loop_stop)
+        self.cleanup.callback(client.disconnect)
+        until(client.is_connected)
+        return client
+
+    def command(self, cluster, db, flags, client_id="a"):
+        command = [BINARY, "subscribe", "--mqtt", self.url, "--client-id", client_id]
+        command += ["--url", cluster.url(), "--token", cluster.token, "--db", db]
+        return command + flags.split()
+
+    def subscriber(self, *arguments):
+        command = self.command(*arguments)
+        process = self.spawn(command, stdout=subprocess.PIPE, text=True)
+        assert process.stdout.readline().startswith("subscribed")
+        return process
+
+
+@pytest.fixture
+def broker(tmp_path):
+    with contextlib.ExitStack() as cleanup:
+        yield Broker(tmp_path, cleanup)
+
+
+def publish(device, topic, payloads):
+    """Returns once the broker has them."""
+    for sent in [device.publish(topic, payload, qos=1) for payload in payloads]:
+        until(lambda: sent._published)
+
+
+def stopped(subscriber):
+    subscriber.terminate()
+    said = subscriber.communicate()[0]
+    assert subscriber.returncode == 0
+    return said.splitlines()[-1]
+
+
+def test_no_message_is_lost_while_the_subscriber_the_broker_and_nodes_are_killed(
+    broker,
+):
+    broker.start()
+    with started() as cluster:
+        device, sent, done = broker.device(), [0], threading.Event()
+
+        def send():
+            for first in itertools.count(0, 20):
+                # Each message also corrects the point of the one before it.
+                lines = (
+                    f"t v=-1 {START_NS + n + 1}\nt v={n} {START_NS + n}"
+                    for n in range(first, first + 20)
+                )
+                publish(device, "plant/7", lines)
+                sent[0] = first + 20
+                if done.is_set():
+                    return
+
+        def goes_on():
+            goal, query = sent[0] + 100, "SELECT max(v) AS v FROM t"
+            until(lambda: (rows(cluster, "db", query) or [{"v": 0}])[0]["v"] > goal)
+
+        def subscribe():
+            cluster.ask_only(cluster.urls[0])
+            subscriber = broker.subscriber(cluster, "db", "--topic plant/#")
+            cluster.ask_only(cluster.urls[1])
+            return subscriber
+
+        subscriber, sender = subscribe(), threading.Thread(target=send, daemon=True)
+        sender.start()
+        broker.cleanup.callback(done.set)
+        goes_on()
+        folder = os.path.dirname(cluster.nodes[0]["dir"])
+        roll = [BINARY, "upgrade", "roll", "--no-judge", "--dir", folder]
+        subprocess.run(roll, check=True)
+        goes_on()
+
+        # It dies with messages that it has read and that no node has saved.
+        with open(f"{folder}/cluster.json") as file:
+            processes = json.load(file)["processes"]
+        nodes = [it["pid"] for it in processes if it["role"] == "node"]
+        os.kill(nodes[0], signal.SIGSTOP)
+        goal = sent[0] + 100
+        until(lambda: sent[0] > goal)
+        subscriber.kill()
+        os.kill(nodes[0], signal.SIGKILL)
+        cluster.ask_only(cluster.urls[2])
+        subscriber = broker.subscriber(cluster, "db", "--topic plant/#")
+        cluster.ask_only(cluster.urls[1])
+        goes_on()
+
+        broker.stop()
+        broker.start()
+        goes_on()
+        os.kill(nodes[2], signal.SIGKILL)
+        goes_on()
+
+        done.set()
+        sender.join()
+        expected = [{"v": n} for n in [*range(sent[0]), -1]]
+        until(lambda: rows(cluster, "db", "SELECT v FROM t ORDER BY time") == expected)
+        assert stopped(subscriber).endswith("0 were set aside")
+
+
+def test_it_subscribes_again_at_a_broker_that_has_lost_everything(cluster, db, broker):
+    broker.start()
+    subscriber = broker.subscriber(cluster, db, "--topic a")
+    broker.stop(signal.SIGKILL)
+    broker.start()
+    assert subscriber.stdout.readline().startswith("subscribed")
+    publish(broker.device(), "a", ["t v=1"])
+    await_count(cluster, db, "t", 1)
+
+
+def test_subscribers_share_json_and_a_stop_repeats_nothing(cluster, db, broker):
+    broker.start()
+    flags = "--topic $share/all/+/x --format json --table t --topic-tags site"
+    subscribers = [broker.subscriber(cluster, db, flags, name) for name in "ab"]
+    device = broker.device()
+    publish(device, "Ødegård/x", (json.dumps({"n": n}) for n in range(200)))
+    await_count(cluster, db, "t", 200)
+    assert {stopped(it) for it in subscribers} == {
+        "took 100 messages, of which 0 were set aside"
+    }
+    # These have no times, so one that came again would be another row.
+    for name in "ab":
+        broker.subscriber(cluster, db, flags, name)
+    publish(device, "Ødegård/x", (json.dumps({"n": n}) for n in (200, 201)))
+    await_count(cluster, db, "t", 202)
+    saved = rows(cluster, db, "SELECT site, n FROM t ORDER BY n")
+    assert saved == [{"site": "Ødegård", "n": n} for n in range(202)]
+
+
+def test_bad_messages_are_set_aside_and_hold_up_no_other(cluster, db, broker):
+    broker.start()
+    cluster.write(db, "t v=0 0")
+    stopped(broker.subscriber(cluster, db, "--topic a --topic old"))
+    # A node names only 100 refused lines, and takes no request of this size.
+    mistyped = [f't v="text\n{n}" {n}' for n in range(250)]
+    huge = f't s="{"x" * 1_000_000}" 0\n' * 34
+    bad = [*mistyped, 't s="open 1', b"\xff", huge]
+    mixed = (it for n, one in enumerate(bad, 1) for it in (one, f"t v={n} {n}"))
+    device = broker.device()
+    publish(device, "a", mixed)
+    publish(device, "old", ["t v=1 999"])
+    subscriber = broker.subscriber(cluster, db, "--topic a")
+    await_count(cluster, db, "mqtt_rejected", len(bad) + 1)
+    await_count(cluster, db, "t", len(bad) + 1)
+    assert stopped(subscriber).endswith(f"{len(bad) + 1} were set aside")
+    aside = rows(cluster, db, "SELECT * FROM mqtt_rejected ORDER BY time")
+    assert [it["payload"] for it in aside[:250]] == mistyped
+    assert all("float" in it["reason"] for it in aside[:250])
+    assert aside[251]["payload_base64"] == "/w=="
+    assert aside[252]["bytes"] == len(huge)
+    assert "an earlier run" in aside[253]["reason"]
+
+
+def test_tls_and_a_password(cluster, db, broker):
+    cert, key, passwords = (broker.folder / it for it in ("cert", "key", "passwords"))
+    make = "openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /CN=localhost"
+    make += " -addext subjectAltName=DNS:localhost -addext basicConstraints=CA:false"
+    subprocess.run([*make.split(), "-out", cert, "-keyout", key], check=True)
+    subprocess.run(["mosquitto_passwd", "-b", "-c", passwords, "me", "pw"], check=True)
+    broker.start(f"certfile {cert}\nkeyfile {key}\npassword_file {passwords}")
+    broker.url = f"mqtts://localhost:{broker.port}"
+    user = "--topic a --mqtt-user me --mqtt-password"
+    for flags, cause in [
+        (f"{user} pw", "certificate"),
+        (f"{user} wrong --mqtt-ca {cert}", "NotAuthorized"),
+    ]:
+        command = broker.command(cluster, db, flags)
+        ran = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        assert (ran.returncode, cause in ran.stderr) == (1, True), ran.stderr
+    broker.subscriber(cluster, db, f"{user} pw --mqtt-ca {cert}")
+
+    def sign_in(client):
+        client.tls_set(str(cert))
+        client.username_pw_set("me", "pw")
+
+    publish(broker.device(sign_in), "a", ["t v=1"])
+    await_count(cluster, db, "t", 1)
+
+
+def test_sparkplug_asks_for_the_births_that_it_missed(cluster, db, broker):
+    broker.start()
+    broker.subscriber(cluster, db, "--topic spBv1.0/# --format sparkplug")
+    node, orders, now = broker.device(), queue.Queue(), START_NS // 10**6
+    node.on_message = lambda *passed: orders.put(passed[2].payload)
+    node.subscribe("spBv1.0/grid/NCMD/gate")
+    types = sp.DataType
+    kinds = [types.INT8, types.INT32, types.INT64, types.UINT32, types.UINT64]
+    kinds += [types.FLOAT, types.DOUBLE, types.BOOLEAN, types.STRING]
+    first = [-1, -2, -(2**60), 2**32 - 1, 2**64 - 1, 1.5, 0.1, True, "on"]
+    second = [-128, -(2**31), 3, 4, 5, -2.5, 1e300, False, 'o"ff']
+
+    def send(kind, seq, values, step):
+        is_birth = "Birth" in kind.__name__
+        metrics = tuple(
+            sp.Metric(now + step, f"m{n}" if is_birth else None, it, None, value, n)
+            for n, (it, value) in enumerate(zip(kinds, values), 1)
+        )
+        topic = f"spBv1.0/grid/{kind.__name__.upper()}/gate"
+        payload = kind(now + step, seq, metrics).encode(include_dtypes=is_birth)
+        publish(node, topic + "/pump" * (kind is not sp.NBirth), [payload])
+
+    send(sp.DData, 77, first, 0)
+    [order] = sp.NCmd.decode(orders.get(timeout=TIMEOUT_S)).metrics
+    assert (order.name, order.value) == ("Node Control/Rebirth", True)
+    send(sp.NBirth, 0, [], 1)
+    send(sp.DBirth, 1, first, 1)
+    send(sp.DData, 2, second, 2)
+    await_count(cluster, db, "sparkplug", 2)
+    tags = {"group_id": "grid", "edge_node": "gate", "device": "pump"}
+    assert rows(cluster, db, "SELECT * EXCEPT (time) FROM sparkplug ORDER BY time") == [
+        tags | {f"m{n}": value for n, value in enumerate(values, 1)}
+        for values in (first, second)
+    ]
+    [aside] = rows(cluster, db, "SELECT reason FROM mqtt_rejected")
+    assert "alias" in aside["reason"]
