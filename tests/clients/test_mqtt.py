@@ -230,6 +230,21 @@ def test_bad_messages_are_set_aside_and_hold_up_no_other(cluster, db, broker):
     assert "an earlier run" in aside[253]["reason"]
 
 
+def test_a_database_without_room_for_bad_messages_takes_the_others(cluster, db, broker):
+    cluster.write(db, "t v=0 0")
+    order = [BINARY, "database", "limit", db, "--tables", "1"]
+    subprocess.run(
+        [*order, "--url", cluster.url(), "--token", cluster.token], check=True
+    )
+    broker.start()
+    subscriber, device = broker.subscriber(cluster, db, "--topic a"), broker.device()
+    for count in (2, 3):
+        publish(device, "a", ["bad", f"t v=1 {count}"])
+        await_count(cluster, db, "t", count)
+    assert stopped(subscriber).endswith("2 were set aside")
+    assert rows(cluster, db, "SELECT * FROM mqtt_rejected") is None
+
+
 def test_tls_and_a_password(cluster, db, broker):
     cert, key, passwords = (broker.folder / it for it in ("cert", "key", "passwords"))
     make = "openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /CN=localhost"

@@ -12,6 +12,7 @@ use windlass_line::{BYTE_ORDER_MARK, Precision};
 
 use super::Reader;
 use super::broker::Message;
+use super::recent::Recent;
 use super::rows::{Cell, Fields, Table};
 use crate::client::write::table::row::Form;
 use crate::client::write::table::time::{self, DateOrder, Written};
@@ -62,6 +63,8 @@ pub struct Json {
     times: [time::Reader; 2],
     /// The time of the last row that had none.
     last_stamp: i64,
+    /// While nothing but the topic tells devices apart, and nobody has said that this is enough.
+    recent: Option<Recent>,
 }
 
 impl Json {
@@ -78,8 +81,10 @@ impl Json {
         if table.known.values().all(|kind| *kind != ColumnKind::Tag) {
             table.known.entry(TOPIC.into()).or_insert(ColumnKind::Tag);
         }
+        let has_own_tags = table.known.iter().any(|(name, kind)| *kind == ColumnKind::Tag && name != TOPIC);
+        let recent = (!has_own_tags && options.tags.is_empty()).then(Recent::default);
         let times = [DateOrder::Dmy, DateOrder::Mdy].map(|order| time::Reader::new(order, precision));
-        Ok(Self { options, table, times, last_stamp: i64::MIN })
+        Ok(Self { options, table, times, last_stamp: i64::MIN, recent })
     }
 
     fn row(&mut self, object: &str, message: &Message, out: &mut Vec<u8>) -> Result<()> {
@@ -120,6 +125,13 @@ impl Json {
                 self.last_stamp
             }
         };
+        if let Some(recent) = &mut self.recent {
+            let values = object.iter().map(|(name, value)| ((&tags, time, name), value.get()));
+            ensure!(
+                recent.admits(values),
+                "it would overwrite another row of its topic and time: name the --tags"
+            );
+        }
         let tags = Vec::from_iter(tags.iter().map(|(name, value)| (*name, &**value)));
         self.table.line(&tags, &fields, time, out)
     }

@@ -7,6 +7,7 @@ mod batch;
 mod broker;
 mod json;
 mod lines;
+mod recent;
 mod rows;
 mod save;
 mod sparkplug;

@@ -38,6 +38,7 @@ impl Table {
     /// On an error, `fields` is as it was.
     pub fn add(&self, name: &str, cell: &Cell, Fields(fields): &mut Fields) -> Result<()> {
         let kind = self.known.get(name).copied().unwrap_or(cell.kind);
+        ensure!(kind != ColumnKind::Tag && name != "time", "no field can be called {name}");
         let value = value::read(kind, (cell.text, cell.form), Decimal::Point, &mut Vec::new())
             .map_err(|why| anyhow!("{name:.100}: {:.100} {why}", cell.text))?;
         let start = fields.len();

@@ -60,9 +60,12 @@ impl Saver {
             starts.push(text.len());
             self.describe(entry, &mut text)?;
         }
-        if let Some((_, reason)) = self.send(text.into(), &starts).await?.first() {
-            bail!(
-                "cannot set a bad message aside in {}: {reason}; name another table with --rejects",
+        // A database that is at a limit may have no room for them. They must not hold up the others even so.
+        for (offset, reason) in self.send(text.into(), &starts).await? {
+            let Entry { message, fault, .. } = bad[starts.partition_point(|it| *it <= offset) - 1];
+            let (topic, payload) = (&message.topic, message.payload.escape_ascii());
+            eprintln!(
+                "{} refused a bad message ({reason}), so it is only here: {topic:?} {fault:?} {payload}",
                 self.rejects.0
             );
         }

@@ -15,6 +15,7 @@ use super::rows::{Cell, Fields, Table};
 use crate::client::write::table::row::Form;
 
 const NAMESPACE: &str = "spBv1.0";
+const TAGS: [&str; 3] = ["group_id", "edge_node", "device"];
 const REBIRTH: &str = "Node Control/Rebirth";
 const BOOLEAN: u32 = 11;
 const NANOS_PER_MILLI: i64 = 1_000_000;
@@ -108,7 +109,8 @@ struct Reading<'a> {
 }
 
 impl Sparkplug {
-    pub fn new(table: Table) -> Self {
+    pub fn new(mut table: Table) -> Self {
+        table.known.extend(TAGS.map(|name| (name.into(), ColumnKind::Tag)));
         Self { table, nodes: HashMap::new() }
     }
 }
@@ -141,10 +143,14 @@ impl Reader for Sparkplug {
         let mut reading = Reading { birth, is_birth, values: BTreeMap::new(), lacks_birth: false };
         let sent = payload.timestamp.map_or(Ok(message.arrived), nanos)?;
         let mut outcome = reading.all(&payload.metrics, "", sent);
-        let tags = [("group_id", group), ("edge_node", name), ("device", device)];
+        let tags = Vec::from_iter(TAGS.into_iter().zip([group, name, device]));
         for (time, values) in &reading.values {
             let mut fields = Fields::default();
             for (name, (text, form, kind)) in values {
+                // Another device's metric of this name is converted, or left out by itself.
+                if !self.table.known.contains_key(name) {
+                    self.table.known.insert(name.clone(), *kind);
+                }
                 outcome =
                     outcome.and(self.table.add(name, &Cell { text, form: *form, kind: *kind }, &mut fields));
             }

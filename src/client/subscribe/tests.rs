@@ -79,6 +79,24 @@ fn devices_that_only_their_topics_tell_apart_do_not_overwrite_each_other() {
 }
 
 #[test]
+fn devices_that_share_a_topic_do_not_overwrite_each_other_unnoticed() {
+    let [a, b] = ["a", "b"].map(|id| format!(r#"{{"time": 1740787200, "id": "{id}", "v": 1}}"#));
+    let (untagged, tagged) = (&mut json("", &[]), &mut json("--tags topic", &[]));
+    assert_eq!(read(untagged, "t", &a), read(untagged, "t", &a));
+    assert!(read(untagged, "t", &b).starts_with("! it would overwrite"));
+    assert!([a, b].iter().all(|it| read(tagged, "t", it).starts_with("t,topic=t id=")));
+}
+
+#[test]
+fn a_metric_that_fits_no_field_costs_only_itself() {
+    let reader = &mut Sparkplug::new(table(&[]));
+    let mut send = |metrics| read(reader, "spBv1.0/g/NBIRTH/n", payload(0, metrics));
+    send(vec![metric("v", 1, Some(10), Value::Double(0.5)), metric("on", 2, Some(11), Value::Boolean(true))]);
+    let integers = ["v", "on", "time", "device"].map(|name| metric(name, 1, Some(3), Value::Int(7)));
+    assert!(send(integers.into()).starts_with("t,group_id=g,edge_node=n v=7.0 1000000\n! "));
+}
+
+#[test]
 fn a_local_time_that_clocks_repeat_is_refused() {
     let reader = &mut json("--zone Europe/Oslo", &[]);
     assert!(read(reader, "a", r#"{"time": "2025-03-01 01:00", "v": 1}"#).ends_with(" 1740787200000000000\n"));
