@@ -29,7 +29,7 @@ Only the option in bold was built.
 | A slot that a repair gave up | It looked like one without rows, which is a skip. **It lists each lost part with no bytes** |
 | Rows of a dropped database | Deliver them before the event: no grant names that database any more. **Announce the drop, and leave the cursor where it is** |
 
-A first design read trimmed slots under their own keys, which needed each slot's generation and a get for each part. The reels of [the past](../docs/past.md) replaced it before it was built.
+A first design read trimmed slots under their own keys, which needed each slot's generation and a get for each part. The reels of [the past](../docs/use/past.md) replaced it before it was built.
 
 ## First figures
 

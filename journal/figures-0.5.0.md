@@ -60,7 +60,7 @@ Variations without a roll, on small machines:
 | `--nodes 60 --s3-like` | Acknowledgement p99; with new schema, ms | 221; 432 **miss** | 250; 400 | 202; 340 |
 | | Device query p99, ms; S3 requests, $ a month | 79; 1,216 | 100; 1,500 | 56; 1,140 |
 | `--hot-database` | Acknowledgement p99, ms | 17 **miss** | 15 | |
-| `--nodes 30`, with [two tiers](../docs/two-tiers.md) on a stand-in for S3 | Its requests, $ a month, over four minutes | 150 | 300 | 185 with steady compaction |
+| `--nodes 30`, with [two tiers](../docs/operate/two-tiers.md) on a stand-in for S3 | Its requests, $ a month, over four minutes | 150 | 300 | 185 with steady compaction |
 
 ## Recovery
 

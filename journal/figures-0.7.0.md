@@ -83,7 +83,7 @@ That last run says nothing about correctness. It counted 201,955 requests or aud
 
 ## Historian arithmetic
 
-`python tests/clients/time_historian.py 200 20000` asks three nodes of `$WINDLASS_BINARY` about 4 million rows of 200 devices. [The aggregates](../docs/historian.md)
+`python tests/clients/time_historian.py 200 20000` asks three nodes of `$WINDLASS_BINARY` about 4 million rows of 200 devices. [The aggregates](../docs/use/historian.md)
 go by device and hour, and the fleet's range covers four fifths of the rows. Each figure is the median of five requests to one cluster, in ms.
 
 | Query | A device's hour: 0.6.0 | 0.7.0 | The fleet: 0.6.0 | 0.7.0 |

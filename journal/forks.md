@@ -1,6 +1,6 @@
 # Forks, and rehearsing a release on them
 
-[forks.md](../docs/forks.md) and [rehearsing.md](../docs/rehearsing.md) say what users see.
+[forks.md](../docs/operate/forks.md) and [rehearsing.md](../docs/operate/rehearsing.md) say what users see.
 
 ## The problem
 

@@ -11,7 +11,7 @@ the first has left the network behind a proxy. Release 0.8.1 therefore dropped a
 ## A proof that was wrong
 
 The journal held that no rule can mend both, since the node gets the same packets from both clients and "must save both writes or neither". But the cluster
-differs. Only the client that gave up has written something newer, and [writers already detect that](../docs/streams.md#late-batches) for batches that were held up on a link.
+differs. Only the client that gave up has written something newer, and [writers already detect that](../crates/stream/README.md#late-batches) for batches that were held up on a link.
 
 ## Options
 

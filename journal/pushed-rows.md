@@ -2,7 +2,7 @@
 
 Before an owner scans, it asks its stream's writer how far the stream has settled, and gets the rows that it lacks with the answer.
 [That was chosen](write-streams.md#rows-are-pulled-not-pushed) over pushing every slot. On 150 machines those fetches were 1,250 calls a
-second, at about 330 µs for each wake-up. Since short queries are [referred to the writer](../docs/streams.md), the owner was asking the very
+second, at about 330 µs for each wake-up. Since short queries are [referred to the writer](../crates/stream/README.md), the owner was asking the very
 node that had just called it.
 
 | Design | Messages between nodes for a query | Verdict |

@@ -1,6 +1,6 @@
 # The seeded simulation
 
-[docs/simulation.md](../docs/simulation.md) says what it does. This is why, and what it found.
+[docs/simulation.md](../tools/sim/README.md) says what it does. This is why, and what it found.
 
 ## Our own world, not turmoil
 

@@ -1,6 +1,6 @@
 # A standby copies cuts, under the primary's own keys
 
-[standby.md](../docs/standby.md) says how to use it, and [failing-over.md](failing-over.md) how it takes over.
+[standby.md](../docs/operate/standby.md) says how to use it, and [failing-over.md](failing-over.md) how it takes over.
 
 ## What is copied
 
@@ -14,7 +14,7 @@ The log is the primary's byte for byte. Checkpoints are copied only at first, an
 
 ## The primary keeps nothing for it
 
-A pin would keep a cut's objects while they are copied, and would need a bound and an end for a standby that has died. The [past](../docs/past.md)
+A pin would keep a cut's objects while they are copied, and would need a bound and an end for a standby that has died. The [past](../docs/use/past.md)
 already keeps replaced segments, within its own bound. Only slots go sooner. A round that finds one gone asks for a newer cut, and keeps the segments
 that it has copied. So each round is shorter than the last for as long as the link outruns the load.
 

@@ -30,7 +30,7 @@ The coordinator goes by its own cores. A cluster of mixed sizes can set `--strea
 
 A stream needs about ten puts a second for a p99 of 250 ms, and those cost $130 a month whatever they carry. Gathering batches in a tree
 before two writers would separate connections from puts, but not bytes: whoever puts a slot must receive and upload all of it, and a part of a multipart
-upload is billed as a put. So the bytes had to shrink, which [packed rows](../docs/streams.md) did, to 1.9 MB a second for each of four writers.
+upload is billed as a put. So the bytes had to shrink, which [packed rows](../crates/stream/README.md) did, to 1.9 MB a second for each of four writers.
 Four streams stand there. If the load opens more they share the puts of four, so the wait rises and the bill does not, until there are ten.
 
 ## Who takes over

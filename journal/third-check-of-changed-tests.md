@@ -34,6 +34,6 @@ Two of these have been narrowed since, as [the fourth check](fourth-check-of-cha
 ## The guard of the past's objects
 
 `admitted/damage_to_any_object_of_past` failed in one run of the gate. Its restore mostly needs no reel. In that run it did, and it failed and named the reel after the repair too, as
-[the manual](../docs/damage.md) says, since no backup has the past. The guard accepts that one refusal, so its verdict is looser. It still meets that case only by chance.
+[the manual](../docs/operate/damage.md) says, since no backup has the past. The guard accepts that one refusal, so its verdict is looser. It still meets that case only by chance.
 
 It has been narrowed since. After a repair only a `restore` that exits with an error may name the object, and not a query of the copy. A folder may stand for the key only in such an error, and only if its table of contents is lost.

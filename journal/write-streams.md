@@ -1,7 +1,7 @@
 # Write streams
 
 [The skeletons](write-path-skeleton.md) chose the design: receivers log through a member that writes a shared stream, and owners follow.
-This is what building it in the product taught. [docs/streams.md](../docs/streams.md) describes the result. Figures are from single
+This is what building it in the product taught. [docs/streams.md](../crates/stream/README.md) describes the result. Figures are from single
 runs on shared hosts unless they say otherwise, and CPU is compared only within a table.
 
 ## What it bought, and what it did not

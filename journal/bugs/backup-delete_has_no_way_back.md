@@ -7,7 +7,7 @@ Script: `tests/bugs/backup/bug_delete_has_no_way_back.py`. Found by a reviewer w
 **Cause.** Slots, manifests and segments were destroyed within minutes, and a backup had one index.
 
 **Fix.** `backup --keep` keeps earlier indexes over the same objects, at any level. From level 90 the cluster [keeps its past](../cuts.md), which
-`undelete` and `restore --at` [read](../restoring-the-past.md). That costs [space](../../docs/past.md#what-it-costs).
+`undelete` and `restore --at` [read](../restoring-the-past.md). That costs [space](../../docs/use/past.md#what-it-costs).
 
 A dated backup could have been a folder of hard links, but a bucket has none. It could have renamed every object by its checksum, but then no earlier release could
 restore from that place. So only the few keys that are overwritten get a second copy.

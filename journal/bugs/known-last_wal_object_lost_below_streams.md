@@ -1,7 +1,7 @@
 # An end of a crashed owner's WAL could be lost unnoticed
 
 Found by a model's reading. The migration showed four of five rows, with no error. Script: `tests/bugs/known/bug_last_wal_object_lost_below_streams.py`. It takes a crash below level 55, and the store's loss of an object before a
-[migration](../../docs/migrating.md) has flushed its rows. Nodes that are stopped in good order have flushed everything, except perhaps writes that arrived during the stop.
+[migration](../../docs/operate/migrating.md) has flushed its rows. Nodes that are stopped in good order have flushed everything, except perhaps writes that arrived during the stop.
 
 ## The bucket alone cannot tell
 

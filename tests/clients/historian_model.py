@@ -1,4 +1,4 @@
-"""What docs/historian.md says of `increase` and its like, computed from a list of points, one minute at a time."""
+"""What docs/use/historian.md says of `increase` and its like, computed from a list of points, one minute at a time."""
 
 from __future__ import annotations
 

@@ -1,7 +1,7 @@
 """Seeded data and InfluxQL, for comparison with InfluxDB 1.6.
 
 It keeps clear of what InfluxDB leaves to chance, such as the order of rows that share a time, and of the
-differences that docs/influxql.md lists.
+differences that docs/reference/influxql.md lists.
 """
 
 import random

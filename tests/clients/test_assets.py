@@ -550,7 +550,7 @@ def test_each_statement_counts_once_while_nodes_are_killed_and_paused() -> None:
 
 def test_the_recipes(cluster: Cluster) -> None:
     page, sql = (
-        (Path(__file__).parents[2] / "docs/recipes.md").read_text(),
+        (Path(__file__).parents[2] / "docs/use/recipes.md").read_text(),
         Session(cluster, "farm"),
     )
     for db, lines in re.findall(r"```lp (\w+)\n(.*?)```", page, re.DOTALL):

@@ -33,7 +33,7 @@ STATES: dict[str, list[Any]] = {
     "brake": [True, False],
     "set_point": [0, 2400],
 }
-PAGE = Path(__file__).parents[2] / "docs/historian.md"
+PAGE = Path(__file__).parents[2] / "docs/use/historian.md"
 
 
 def stamp(seconds: int) -> str:

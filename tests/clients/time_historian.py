@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times each feature of docs/historian.md on three nodes of $WINDLASS_BINARY, for one device's hour and for all rows.
+"""Times each feature of docs/use/historian.md on three nodes of $WINDLASS_BINARY, for one device's hour and for all rows.
 
 usage: time_historian.py [DEVICES [READINGS]]    ten seconds apart; 200 and 20000 by default
 """

@@ -1,4 +1,4 @@
-"""Installs deploy/kubernetes as docs/deploying.md says, and upgrades, rolls back and drains it under writes."""
+"""Installs deploy/kubernetes as docs/operate/deploying.md says, and upgrades, rolls back and drains it under writes."""
 
 import functools
 import itertools

@@ -1,5 +1,5 @@
 //! Values of the type `NUMERIC`, which has 38 whole digits and 38 places. It is that of quotients and means of decimals, and
-//! holds every integer and every decimal that a table can. `mend::numbers` puts it in a plan; `docs/numbers.md` has the rules.
+//! holds every integer and every decimal that a table can. `mend::numbers` puts it in a plan; `docs/reference/numbers.md` has the rules.
 
 use std::sync::Arc;
 

@@ -51,7 +51,7 @@ spec:
         - name: windlass
           image: windlass
           args: [store]
-          # This ConfigMap exists only while a new store is begun: see docs/deploying.md.
+          # This ConfigMap exists only while a new store is begun: see docs/operate/deploying.md.
           envFrom: [{configMapRef: {name: windlass-first-start, optional: true}}]
           # Settings are variables, which an older release passes over, so that a rollback starts.
           env:

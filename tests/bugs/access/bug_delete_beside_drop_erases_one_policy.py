@@ -1,7 +1,7 @@
 """An InfluxQL `DELETE` that runs while its database is dropped erases only some of its policies, as an undrop shows.
 
 Kind: wrong
-Promise: E2, influxql.md ("A statement that erases does all that it says, or nothing")
+Promise: E2, docs/reference/influxql.md ("A statement that erases does all that it says, or nothing")
 Takes: plain use
 Shows: mostly within a few rounds
 Trigger: a database has a row in each of 30 policies. `DELETE` and `DROP DATABASE` are sent to two nodes at about the same time, and the drop is undone, up

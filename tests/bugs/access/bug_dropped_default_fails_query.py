@@ -1,7 +1,7 @@
 """A query that names no policy fails with "database not found" if the default policy is dropped while it begins.
 
 Kind: wrong
-Promise: P7, influxql.md ("When the default policy is dropped alone, `autogen` is the default until that is undone")
+Promise: P7, docs/reference/influxql.md ("When the default policy is dropped alone, `autogen` is the default until that is undone")
 Takes: plain use
 Shows: always, in 0.6.0 too. Release 0.5.0 holds
 Trigger: clients send InfluxQL that names no policy, while the default policy is dropped and brought back 15 times. The control drops another policy.

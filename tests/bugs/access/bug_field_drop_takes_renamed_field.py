@@ -1,7 +1,7 @@
 """A drop and a rename of one field both succeed, and the field is gone under its new name, which nobody dropped.
 
 Kind: loss
-Promise: E2, managing-data.md ("A rename keeps the values")
+Promise: E2, docs/use/managing-data.md ("A rename keeps the values")
 Takes: plain use
 Shows: mostly within a few rounds, in 0.6.0 too
 Trigger: a final drop of the field `old` and its rename to `new` are sent to two nodes at about the same time, up to 40 times. The control sends them in turn.

@@ -1,7 +1,7 @@
 """A statement of a token that may write to its database, but not read it, gets 403 now and then, and always if it is long.
 
 Kind: other
-Promise: sql.md ("`INSERT` needs the grant to write to its table's database")
+Promise: docs/use/sql.md ("`INSERT` needs the grant to write to its table's database")
 Takes: plain use
 Shows: in about one statement of ten
 Trigger: such a token sends 100 `INSERT`s of 20,000 rows. In the control it may read too.

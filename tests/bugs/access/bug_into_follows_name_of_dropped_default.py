@@ -1,7 +1,7 @@
 """A `SELECT INTO` that names no policy files rows under a new policy that only has the name of the dropped default.
 
 Kind: wrong
-Promise: B1, E2, influxql.md (a request that names no policy means the default one)
+Promise: B1, E2, docs/reference/influxql.md (a request that names no policy means the default one)
 Takes: plain use, three requests at once
 Shows: always
 Trigger: while a long `SELECT INTO` writes to the default policy `week`, that is dropped, and an agent that names it makes it again. In the control no

@@ -1,7 +1,7 @@
 """Dropping the default policy during a `SELECT INTO` brings it back without its retention, with rows that no dashboard shows, and its undrop gets 409.
 
 Kind: loss
-Promise: E2, E4, influxql.md ("a request that names no policy means the default one")
+Promise: E2, E4, docs/reference/influxql.md ("a request that names no policy means the default one")
 Takes: plain use
 Shows: always
 Trigger: `SELECT * INTO plant..m` names no policy. The default policy `week` is dropped once its first rows show. The control waits for the end.

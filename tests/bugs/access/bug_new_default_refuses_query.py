@@ -1,7 +1,7 @@
 """A token's query that names no policy gets 403 if the database's default policy changes while it runs.
 
 Kind: wrong
-Promise: T2 (influxql.md: a grant on `db` covers the default policy)
+Promise: T2 (docs/reference/influxql.md: a grant on `db` covers the default policy)
 Takes: plain use
 Shows: always
 Trigger: a token for `farm` sends InfluxQL that names no policy, while the default changes 60 times between two policies. The control sets the same

@@ -1,7 +1,7 @@
 """A drop that waits through an outage of the store is carried out long after its named operator's token has expired.
 
 Kind: leak
-Promise: tokens.md ("A request that is under way makes no further change"), CHANGELOG.md (an expiry "also stops requests that are under way")
+Promise: docs/operate/securing.md ("A request that is under way makes no further change"), CHANGELOG.md (an expiry "also stops requests that are under way")
 Takes: ordinary fault
 Shows: always. Before orders were announced, the held put itself landed late, with or without the header
 Trigger: the store takes no puts for 9 s. A token with 3 s left asks for a final drop with `Prefer: wait=60`, as the commands do. In the control the

@@ -1,7 +1,7 @@
 """A policy that is created while its database is dropped stays behind, and passes to the next holder of the name.
 
 Kind: wrong
-Promise: E4, influxql.md (`DROP DATABASE` drops its policies too)
+Promise: E4, docs/reference/influxql.md (`DROP DATABASE` drops its policies too)
 Takes: plain use
 Shows: mostly within a few rounds, in 0.6.0 too
 Trigger: `DROP DATABASE` and `CREATE RETENTION POLICY` are sent to two nodes at about the same time, up to 40 times. The control sends them in turn.

@@ -5,7 +5,7 @@ Promise: T9, U11
 Takes: plain use
 Shows: always
 Trigger: two plain nodes are rolled with `upgrade roll --exec`, which restarts each with `--tls-cert`. The system trusts the certificate's CA, so by
-    docs/operations.md no `--ca` is needed. The roll starts from an http URL, as it must. The control also gives `--ca`.
+    docs/operate/cluster.md no `--ca` is needed. The roll starts from an http URL, as it must. The control also gives `--ca`.
 Expected: the roll passes.
 Got: it fails with "was not ready within 8s of its start" and a verdict against the release, while `windlass upgrade status` at that node's https URL
     works without `--ca`. The level stays held.

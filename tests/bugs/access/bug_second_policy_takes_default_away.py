@@ -1,7 +1,7 @@
 """If two policies are created at once, the one without `DEFAULT` takes the other's `DEFAULT` away, so points are filed in `autogen`.
 
 Kind: loss
-Promise: Q21, E1, influxql.md (the default "is `autogen` until a statement with `DEFAULT` changes it")
+Promise: Q21, E1, docs/reference/influxql.md (the default "is `autogen` until a statement with `DEFAULT` changes it")
 Takes: plain use
 Shows: always
 Trigger: `CREATE RETENTION POLICY year ... DEFAULT` and `CREATE RETENTION POLICY day ...` are sent together, as a provisioning tool does. In the

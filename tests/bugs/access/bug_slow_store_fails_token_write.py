@@ -1,7 +1,7 @@
 """On a slow store, a token's write waits for one read of the catalog more than it needs, and so runs out of time sooner.
 
 Kind: outage
-Promise: tokens.md (a token's request waits "for one more read of the store")
+Promise: docs/operate/securing.md (a token's request waits "for one more read of the store")
 Takes: ordinary fault
 Shows: always
 Trigger: each read of the catalog's log takes 700 ms. A token and the operator write in turn. In the control a read takes 350 ms.

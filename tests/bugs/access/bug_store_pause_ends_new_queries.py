@@ -1,7 +1,7 @@
 """In a pause of the store, a token's query gets 503 after a moment's wait, because another token's query has waited for 4 s.
 
 Kind: outage
-Promise: tokens.md (such queries are ended "after 4 s")
+Promise: docs/operate/securing.md (such queries are ended "after 4 s")
 Takes: ordinary fault
 Shows: always
 Trigger: the store stands still for 5.5 s. One token's query is sent at the start, and another token's 3 s later. The control leaves out the first.

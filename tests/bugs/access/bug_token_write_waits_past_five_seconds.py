@@ -1,7 +1,7 @@
 """On a slow store, a token's write to a default policy is answered only after 6 s, when Telegraf has given up at 5 s.
 
 Kind: other
-Promise: P5 (guarantees.md: "A node gives up on a write after 4 s")
+Promise: P5 (docs/start/guarantees.md: "A node gives up on a write after 4 s")
 Takes: ordinary fault
 Shows: always, in some of the writes, as it depends on the reads that are under way
 Trigger: each read of the catalog's log takes 2.7 s. A scoped token sends to `/write` with no policy. The control sends the operator's own token.

@@ -1,7 +1,7 @@
 """A write that names no policy is filed under a new policy that only has the name of the dropped default.
 
 Kind: wrong
-Promise: B1, E2, influxql.md (a write that names no policy goes to the default)
+Promise: B1, E2, docs/reference/influxql.md (a write that names no policy goes to the default)
 Takes: plain use
 Shows: always
 Trigger: a write to `/write?db=plant` is slow to send its body. Meanwhile the default policy `week` is dropped, and an agent that names it makes it again.

@@ -1,7 +1,7 @@
 """Dropping the default policy while agents write brings it back without its retention, with points that no dashboard shows, and its undrop gets 409.
 
 Kind: loss
-Promise: B1, E2, E4, influxql.md ("a request that names no policy means the default one"; "When the default policy is dropped alone, `autogen` is
+Promise: B1, E2, E4, docs/reference/influxql.md ("a request that names no policy means the default one"; "When the default policy is dropped alone, `autogen` is
     the default until that is undone")
 Takes: plain use
 Shows: always (4 of 5 drops). Release 0.5.0, which changed the default one commit earlier, held in 25 of 25

@@ -1,7 +1,7 @@
 """If two buckets were prepared from one place, a backup after the finished move closes the new bucket, and no node starts on it.
 
 Kind: outage
-Promise: Backups close the old bucket "from `--prepare` until the last restore" (docs/backup.md)
+Promise: Backups close the old bucket "from `--prepare` until the last restore" (docs/operate/backup.md)
 Takes: plain use: a second store is tried during a move
 Trigger: Two buckets are prepared, and the move is finished into the first. The cluster runs there, is stopped, and is backed up into the same place. In the
     control only one bucket is prepared. `--reopen` ends the outage.

@@ -2,7 +2,7 @@
 
 Kind: leak
 Promise: T4; O8, "What is missing is an error that names the object"; a backup is checked "as by `verify --quick` before it replaces the last backup"
-    (docs/backup.md)
+    (docs/operate/backup.md)
 Takes: a crash just after the order, a lost end of the log, and a restore or a move
 Trigger: Two tokens are revoked, the node is killed, and the store loses the log's end from the last revocation on. `verify --quick` reports that. The bucket
     is backed up, the backup verified, and restored. In the control nothing is lost.

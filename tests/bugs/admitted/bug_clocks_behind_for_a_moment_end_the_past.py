@@ -1,7 +1,7 @@
 """If all clocks are a year behind for some seconds, the whole past is deleted once they are mended. No delete can be undone, and young cursors end.
 
 Kind: loss
-Promise: P9, a cursor lasts five minutes; docs/past.md, "A jump of the clocks ends no window until it is confirmed"
+Promise: P9, a cursor lasts five minutes; docs/use/past.md, "A jump of the clocks ends no window until it is confirmed"
 Takes: a clock that is set back by more than the undo window, on a machine that has both the nodes and the store
 Shows: 3 runs of 3
 Trigger: Rows are deleted. All processes restart 400 days behind, take a write, and restart with the right time. The database is restored to before the

@@ -1,8 +1,8 @@
 """Rows that are erased with `--now` after the repair of a sealed-over slot, and before their owner's next flush, show again for good.
 
 Kind: leak
-Promise: "What was dropped, deleted or revoked stays gone on every node" (docs/guarantees.md). Without a flush after the repair, the rows are only to show
-    later (docs/damage.md)
+Promise: "What was dropped, deleted or revoked stays gone on every node" (docs/start/guarantees.md). Without a flush after the repair, the rows are only to show
+    later (docs/operate/damage.md)
 Takes: a crash and one lost object, and a delete on a shard that takes no writes
 Trigger: The node crashes, the bucket is backed up, and the last slot is lost with the landmark, as if the crash had come before its put. The node starts, and
     `repair --backup` takes the rows. 30 of them are erased, the deletion is retired, and the node flushes. In the control it also flushes before the delete.

@@ -1,7 +1,7 @@
 """After 0.8.0 has repaired a lost end of the log, a stale landmark has nodes seal past slots that they never wrote, and queries fail.
 
 Kind: outage
-Promise: A bucket is "called sound" only if nothing is wrong (docs/damage.md); a landmark is put after what it names, "so an old one is still true"
+Promise: A bucket is "called sound" only if nothing is wrong (docs/operate/damage.md); a landmark is put after what it names, "so an old one is still true"
 Takes: a lost end of the log, and the repair of the release before
 Trigger: A node restarts, takes writes and is killed. The store loses the entries from that restart on, and 0.8.0 gives them up. This build's `verify` passes,
     and the node serves. It is restarted before any write. In the control 0.8.1 has repaired.

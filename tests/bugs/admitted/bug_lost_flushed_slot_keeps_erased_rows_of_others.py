@@ -1,7 +1,7 @@
 """Beside a lost slot whose rows are all flushed, rows that are erased from another database with `--now` stay in the bucket and go into new backups.
 
 Kind: leak
-Promise: "A final erasure also reaches the past and the feed" (docs/guarantees.md); PA11
+Promise: "A final erasure also reaches the past and the feed" (docs/start/guarantees.md); PA11
 Takes: a crash and one lost object
 Shows: 3 runs of 3. 0.8.0 holds
 Trigger: Two databases are written to and flushed. The node is killed before it has trimmed the slots, and the store loses one of the first database. The

@@ -1,7 +1,7 @@
 """After a slot is lost whose rows are all flushed, `restore --db` of another database fails from later backups, though they have every row.
 
 Kind: outage
-Promise: docs/backup.md, "Restoring one database"; docs/damage.md, "Shards need it no more once the owners that hold its rows in memory have flushed"
+Promise: docs/operate/backup.md, "Restoring one database"; docs/operate/damage.md, "Shards need it no more once the owners that hold its rows in memory have flushed"
 Takes: a crash and one lost object
 Shows: 3 runs of 3. 0.8.0 holds
 Trigger: Rows are flushed, the node is killed before it has trimmed their slots, and the store loses one. Once the floor has risen, another database is

@@ -1,7 +1,7 @@
 """A lost slot whose rows are all flushed keeps a standby from following for the whole undo window. A promotion then lacks all that was written since.
 
 Kind: outage
-Promise: docs/standby.md, that a standby which was away catches up by itself; docs/damage.md, that only the feed and the past still need such a slot
+Promise: docs/operate/standby.md, that a standby which was away catches up by itself; docs/operate/damage.md, that only the feed and the past still need such a slot
 Takes: a crash and one lost object
 Shows: 3 runs of 3. 0.8.0 holds
 Trigger: The standby is down. Rows are flushed, the primary's node is killed before it has trimmed their slots, and the store loses one. Both start again,

@@ -1,9 +1,9 @@
 """After `--reopen` for a cluster that was merely down, the move's last backup closes nothing and does not warn. Writes to the old store are then lost.
 
 Kind: loss
-Promise: O7; "From `--prepare` until the last restore, every backup into that place closes the bucket" (docs/backup.md); P1
+Promise: O7; "From `--prepare` until the last restore, every backup into that place closes the bucket" (docs/operate/backup.md); P1
 Takes: a backup while the cluster is down during a move, and one restart with the old settings
-Trigger: Between steps 1 and 2, a backup finds the cluster down and closes it. The operator runs `--reopen`, as backup.md says for that case, and later goes
+Trigger: Between steps 1 and 2, a backup finds the cluster down and closes it. The operator runs `--reopen`, as docs/operate/backup.md says for that case, and later goes
     on with steps 2 and 3. The node is started once as it was, takes writes, and then joins the new store. In the control the cluster is not down in between.
 Cause: `--reopen` also removes `moving` from the place (src/backup/mod.rs, `give_up_move`), while the new bucket stays prepared. The restore that finishes a
     prepared bucket does not ask whether the backup closed the old one (crates/backup/src/restore.rs).

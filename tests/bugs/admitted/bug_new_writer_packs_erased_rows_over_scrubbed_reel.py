@@ -1,7 +1,7 @@
 """After a lost slot, a new writer puts rows that were erased with `--now` back in a reel that had been scrubbed. They stay there after a repair.
 
 Kind: leak
-Promise: "A final erasure also reaches the past and the feed" (docs/guarantees.md); PA11
+Promise: "A final erasure also reaches the past and the feed" (docs/start/guarantees.md); PA11
 Takes: a crash, one lost object and a restart
 Shows: 3 runs of 3. 0.8.0 holds
 Trigger: As in lost_flushed_slot_keeps_erased_rows_of_others. Once the reel has been scrubbed, the node is restarted and the slot repaired. In the control

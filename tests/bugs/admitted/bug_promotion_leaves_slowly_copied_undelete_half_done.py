@@ -1,7 +1,7 @@
 """A standby that needs over 20 s to copy what an undelete reads, and is promoted before it has that, has only some shards' rows back for good.
 
 Kind: loss
-Promise: PA7, "If the node fails once a restore or an undelete has begun, the coordinator finishes it". docs/past.md states it as a limit
+Promise: PA7, "If the node fails once a restore or an undelete has begun, the coordinator finishes it". docs/use/past.md states it as a limit
 Takes: the loss of a site during an undelete, and a slow link or store
 Shows: always. 0.8.0 has it however fast the link is
 Trigger: All rows of a table of several shards are deleted, and that is taken back while the standby is paused. One shard finishes. The primary's store is then

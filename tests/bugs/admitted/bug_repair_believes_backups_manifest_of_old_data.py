@@ -1,7 +1,7 @@
 """If a manifest of old data is lost with all segments that are newer than a backup, `repair --backup` puts back its copy, and calls the bucket sound.
 
 Kind: loss
-Promise: O8, "What is missing is an error"; a backup's manifest is "put back, unless anything shows that the shard has changed since" (docs/damage.md)
+Promise: O8, "What is missing is an error"; a backup's manifest is "put back, unless anything shows that the shard has changed since" (docs/operate/damage.md)
 Takes: the loss of a manifest and of every segment that its shard wrote after a backup, for a shard that only a release before 0.7.0 has flushed
 Shows: always
 Trigger: 0.6.0 flushed 100 rows, was backed up, and flushed 100 more. This release opens that and raises the level, and is killed. The manifest and the later segment are lost.

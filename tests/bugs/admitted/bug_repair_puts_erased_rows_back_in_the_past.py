@@ -1,7 +1,7 @@
 """`repair --backup` puts rows that were erased with `--now` back in the bucket, in a segment of the past, and no scrub takes them out again.
 
 Kind: leak
-Promise: "A final erasure also reaches the past and the feed" (docs/guarantees.md); PA11
+Promise: "A final erasure also reaches the past and the feed" (docs/start/guarantees.md); PA11
 Takes: one lost object
 Shows: 3 runs of 3. 0.8.0 holds, since it puts no such segment back
 Trigger: The store loses a segment that only the past has. Its row is then deleted with `--now`, and is nowhere in the bucket. A repair takes the segment

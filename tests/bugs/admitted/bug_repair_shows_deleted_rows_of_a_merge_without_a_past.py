@@ -1,7 +1,7 @@
 """Under --undo-window 0s and an old copy of a manifest from before a merge, a repair brings deleted rows back.
 
 Kind: leak
-Promise: E2, a deleted row stays gone; "Put back, unless that would show deleted rows" (docs/damage.md)
+Promise: E2, a deleted row stays gone; "Put back, unless that would show deleted rows" (docs/operate/damage.md)
 Takes: a store that puts back an old copy of one object
 Shows: always on 0.8.0
 Trigger: Two flushes of 50 rows are backed up and merged. 40 rows are deleted, and the replaced segments leave the bucket. The node is killed, the manifest from

@@ -1,7 +1,7 @@
 """After a restore to an earlier date, `repair --backup` on the sound bucket brings back the later writes that the restore had taken away.
 
 Kind: wrong
-Promise: From a backup "of a history that a restore has left, only what both histories share is taken" (docs/damage.md)
+Promise: From a backup "of a history that a restore has left, only what both histories share is taken" (docs/operate/damage.md)
 Takes: plain use below level 90, if the catalog got no entry between the two backups
 Trigger: At level 67 a dated backup is taken, ten rows are written, and another is taken. The first is restored, the node starts, and a repair is given the
     place. In the control a database is made between the backups.

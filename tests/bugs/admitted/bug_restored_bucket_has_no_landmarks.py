@@ -1,7 +1,7 @@
 """A restore puts no landmarks, so a restored or moved bucket that loses a stream's last slot before the first start answers without its rows.
 
 Kind: loss
-Promise: W34; O8. "What cannot be noticed" in docs/damage.md does not have it
+Promise: W34; O8. "What cannot be noticed" in docs/operate/damage.md does not have it
 Takes: one lost object between a restore and the first start
 Trigger: A cluster with unflushed rows is backed up and restored to another store, which loses the last slot with rows. The node then starts there. In the
     control nothing is lost.

@@ -1,7 +1,7 @@
 """Once a rollup has sealed the time of a slot that was sealed over, `repair` calls the bucket sound, and `backup` replaces the only copy of those rows.
 
 Kind: loss
-Promise: A backup that has such slots "proves the loss, so `backup` refuses to replace it" (docs/damage.md)
+Promise: A backup that has such slots "proves the loss, so `backup` refuses to replace it" (docs/operate/damage.md)
 Takes: a crash and one lost object, and a retention period under a rollup
 Trigger: The node crashes, the bucket is backed up, and the last slot is lost with the landmark. The node starts, and the raw rows expire. In the control they
     do not.

@@ -1,7 +1,7 @@
 """A standby never gets what an undelete reads if that is held up for 20 s and slow after that, so a promotion leaves that half done however late it comes.
 
 Kind: loss
-Promise: docs/past.md: a standby "copies what an undelete reads, and finishes it after a promotion"
+Promise: docs/use/past.md: a standby "copies what an undelete reads, and finishes it after a promotion"
 Takes: the loss of a site during an undelete, and a slow link or store
 Shows: always
 Trigger: One shard finishes an undelete while the standby is paused. Reads of its list are then held for 24 s, and take 4 s from then on. The primary is killed

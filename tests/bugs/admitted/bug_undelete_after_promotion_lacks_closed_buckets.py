@@ -1,7 +1,7 @@
 """An undelete that a promoted standby finishes leaves its rows out of the buckets that a rollup has closed since the delete.
 
 Kind: loss
-Promise: PA7, "If the node fails once a restore or an undelete has begun, the coordinator finishes it". docs/past.md states it as a limit
+Promise: PA7, "If the node fails once a restore or an undelete has begun, the coordinator finishes it". docs/use/past.md states it as a limit
 Takes: the loss of a site during an undelete, and raw rows that expire within the undo window
 Shows: always
 Trigger: A delete cuts a bucket, into which a later row is written. It is taken back once the buckets are closed, while the primary's store takes no segment.

@@ -1,7 +1,7 @@
 """`verify` calls a sound bucket damaged, since it takes the work of a running cluster for holes in the past.
 
 Kind: other
-Promise: `verify` needs no stop, and names only what is lost or damaged (docs/damage.md)
+Promise: `verify` needs no stop, and names only what is lost or damaged (docs/operate/damage.md)
 Takes: nothing
 Shows: never so far. It guards the search for holes, which has only the neighbours of a lost object to go by
 Trigger: Under writes and a short undo window, a shard is split, rows are deleted and brought back, a database is copied, a node is killed, and the level is

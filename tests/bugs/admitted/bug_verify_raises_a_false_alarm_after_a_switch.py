@@ -1,7 +1,7 @@
 """`verify` calls a sound bucket damaged once it has had a standby, or has been one.
 
 Kind: other
-Promise: `verify` names only what is lost or damaged (docs/damage.md)
+Promise: `verify` names only what is lost or damaged (docs/operate/damage.md)
 Takes: nothing
 Shows: never so far. It guards the search for holes, which has only the neighbours of a lost object to go by
 Trigger: Rows are written and deleted on a primary, and the sites switch roles twice. Each primary is verified between the writes. The control does not switch.

@@ -1,7 +1,7 @@
 """A paused writer that wakes puts its landmark over its successor's, so the loss of the stream's last slot passes unnoticed again.
 
 Kind: loss
-Promise: W34; O8; such a loss goes unnoticed only "if its writer crashed within 0.75 s" (docs/damage.md)
+Promise: W34; O8; such a loss goes unnoticed only "if its writer crashed within 0.75 s" (docs/operate/damage.md)
 Takes: a pause, and a crash and one lost object before the stream's next write
 Trigger: A writer is paused just after two writes. The other node takes the stream over, saves two rows and names them. The first wakes, both are killed 3 s
     after the last write, and its slot is lost. In the control the pause comes 2 s later, when no put is due.

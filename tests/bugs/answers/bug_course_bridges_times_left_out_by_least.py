@@ -1,7 +1,7 @@
 """A course counts the hours that `time = least(time, X)` leaves out.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: a rare combination
 Trigger: two ranges in that spelling. The control has plain comparisons.
 Cause: Any equality with the time on one side passed for a test of single instants.

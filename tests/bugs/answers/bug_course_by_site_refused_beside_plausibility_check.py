@@ -1,7 +1,7 @@
 """Energy by an asset's site gets 400 as "grouped by a field", under `kw BETWEEN -rated AND rated`. 0.8.0 answered rightly.
 
 Kind: other
-Promise: Conditions on fields "pick points", and a key counts as a field if a join finds it "by a field" (docs/historian.md). This one is found by a tag
+Promise: Conditions on fields "pick points", and a key counts as a field if a join finds it "by a field" (docs/use/historian.md). This one is found by a tag
 Takes: plain use
 Trigger: A join to the register by its primary key, and a check of a field against that row which is not one bare comparison. The control has `kw <= rated`.
 Cause: `is_looked_up` (crates/sql/src/courses/trace.rs) takes every other such condition for a band, though the key leaves each device one row.

@@ -1,7 +1,7 @@
 """Each state gets the energy of the whole day, if its label comes from a branch of a `UNION`, or from a register that is listed before the one that links it.
 
 Kind: wrong
-Promise: A field can be a key "only without a range, buckets or steps", and so can "what a join, a subquery or `unnest` finds by a field" (docs/historian.md)
+Promise: A field can be a key "only without a range, buckets or steps", and so can "what a join, a subquery or `unnest` finds by a field" (docs/use/historian.md)
 Takes: plain use
 Trigger: `SELECT 'up' AS kind … WHERE code = 0 UNION ALL SELECT 'down' …`, or `FROM meter, kinds, codes`. With `codes` before `kinds` it gets 400.
     The control groups by the hour. 0.8.0 has this too.

@@ -2,7 +2,7 @@
 
 Kind: other
 Promise: `duration_in` refuses a condition "unless it can see that another state passes too"; a condition "against single instants … only picks points"
-    (docs/historian.md)
+    (docs/use/historian.md)
 Takes: plain use
 Trigger: A dashboard's "All", `($1 IS NULL OR state = $1)` with NULL, or instants that are left out by `<> ALL`. The control has no such condition.
 Cause: `part_on` (crates/sql/src/courses/picks.rs) drops each branch of an `OR` that does not name the field, also one that is always true.

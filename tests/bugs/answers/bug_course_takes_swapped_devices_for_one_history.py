@@ -1,7 +1,7 @@
 """In a view of an old meter until 08:00 and its successor from then on, the old one is stopped for 20 hours out of eight, and lacks energy.
 
 Kind: wrong
-Promise: The range "is what comparisons of `time` in `WHERE` or `ON` leave, also in the subqueries", and the first point after it counts (docs/historian.md)
+Promise: The range "is what comparisons of `time` in `WHERE` or `ON` leave, also in the subqueries", and the first point after it counts (docs/use/historian.md)
 Takes: plain use
 Trigger: Branches of a `UNION` whose ranges meet, and which are of different devices. The control asks for the first branch alone. 0.8.0 has this too.
 Cause: `are_seamless` (crates/sql/src/courses/hidden.rs) looks only at the ends, so courses/range.rs takes the branches for one history without any range.

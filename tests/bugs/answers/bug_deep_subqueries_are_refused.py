@@ -1,7 +1,7 @@
 """Subqueries that nest 20 deep get 400. 0.8.0 answers them, if slowly.
 
 Kind: outage
-Promise: a query may nest 50 levels (docs/sql.md)
+Promise: a query may nest 50 levels (docs/use/sql.md)
 Takes: a rare combination
 Trigger: 22 subqueries within each other, or a chain of 50 `WITH` queries. The controls have 3. One that is not valid must still be refused.
 Cause: DataFusion's check of a plan doubles with each level, so crates/sql/src/guard/planning.rs refused what would take it long.

@@ -1,7 +1,7 @@
 """`to_hex(coalesce(word, 0))` of an unsigned field gets 400, and an `INSERT` of that value makes a float field.
 
 Kind: other
-Promise: integers stay exact (docs/sql.md)
+Promise: integers stay exact (docs/use/sql.md)
 Takes: plain use
 Trigger: a default without quotes. The control writes `'0'`. 0.8.0 has this too.
 Cause: DataFusion coerces an unsigned and a signed integer to a decimal.

@@ -1,7 +1,7 @@
 """`SELECT DISTINCT ON (1) id, kw` gives one row for all devices.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Trigger: the number of a column. The control names it.
 Cause: The planner takes the number for a constant.

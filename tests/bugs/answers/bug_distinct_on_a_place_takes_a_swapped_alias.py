@@ -1,7 +1,7 @@
 """`DISTINCT ON (1)` keeps one row for each value of another column, if that column's alias is the name of the first.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Shows: always
 Trigger: `SELECT DISTINCT ON (1) a AS b, b AS a`, where `a` has two values and `b` three. The control has other aliases.

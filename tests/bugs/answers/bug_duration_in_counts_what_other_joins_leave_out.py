@@ -1,7 +1,7 @@
 """`duration_in` counts a machine's stops as running, if they are left out by a join on several keys, or by one in a subquery.
 
 Kind: wrong
-Promise: "a point that a condition or a join on its field leaves out still ends the state before it" (docs/historian.md)
+Promise: "a point that a condition or a join on its field leaves out still ends the state before it" (docs/use/historian.md)
 Takes: plain use
 Shows: always
 Trigger: A machine runs in two of four hours. Its register of codes lacks the stop, or a condition on the register leaves that out. The control has no join.

@@ -2,7 +2,7 @@
 
 Kind: wrong
 Promise: "`duration_in` refuses a condition on its field, also in a view or on a register that the field is joined to, unless it can see that another
-    state passes too" (docs/historian.md)
+    state passes too" (docs/use/historian.md)
 Takes: plain use
 Trigger: `JOIN (SELECT * FROM codes WHERE name = 'Run') USING (code)`, or the same by a view, `EXISTS`, `= ANY` or `NOT IN`. The control has no condition.
 Cause: `keeps_one_state` (crates/sql/src/courses/picks.rs) now goes only into inputs that have the time (`Rows::within`), so it never sees a filter

@@ -1,7 +1,7 @@
 """`extract(epoch FROM time)` is not the float nearest to the time, so many times in milliseconds come out one too early.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Shows: every run. 0.8.0 has it too
 Trigger: times at quarters of a second, which floats hold exactly: 15.25 s becomes 15.2499998. The control has whole seconds.

@@ -1,7 +1,7 @@
 """Gap filling by a zoned time plus a day leaves buckets out, if subqueries give bounds near a change of clocks.
 
 Kind: wrong
-Promise: `date_bin_gapfill` "adds a row for each empty bucket of each group" (docs/sql.md)
+Promise: `date_bin_gapfill` "adds a row for each empty bucket of each group" (docs/use/sql.md)
 Takes: a rare combination
 Trigger: the range ends in the hour that Oslo's clocks repeat. The control has constant bounds.
 Cause: Such bounds change places when the day is added, and only constant ones were corrected.

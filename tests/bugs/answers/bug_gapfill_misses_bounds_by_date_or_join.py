@@ -1,7 +1,7 @@
 """Gap filling stops at the data if its bounds are on `time::date`, in a left join's `ON`, or in a table of one row.
 
 Kind: wrong
-Promise: "Buckets run between the bounds on time" (docs/sql.md)
+Promise: "Buckets run between the bounds on time" (docs/use/sql.md)
 Takes: plain use
 Trigger: those forms. The control compares the time with constants.
 Cause: Only comparisons of the time itself with a constant or a subquery were bounds, and only in inner joins.

@@ -1,7 +1,7 @@
 """`greatest`, `least` and `nullif` take a date beside a time in a zone for UTC's midnight, though `>=` takes it for the zone's.
 
 Kind: wrong
-Promise: a date that is compared with a time in a zone is that zone's midnight (docs/sql.md)
+Promise: a date that is compared with a time in a zone is that zone's midnight (docs/use/sql.md)
 Takes: plain use
 Shows: every run. 0.8.0 has it too, but there the comparison agreed with them
 Trigger: a reading at 00:30 in Oslo is clamped to the start of its own day, and moves to 01:00. The control gives the day as text.

@@ -1,7 +1,7 @@
 """An instant that is built from a UTC date moves by a zone's offset when it meets a local time, and a daily `date_bin` of one matches no date.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md); "A time without a zone is in UTC" (docs/sql.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md); "A time without a zone is in UTC" (docs/use/sql.md)
 Takes: plain use
 Shows: 3 runs of 3. 0.8.0 answers all of these rightly
 Trigger: a view's column `DATE '1970-01-01' + seconds * interval '1 second'`, or `time::date + time::time`, equals `time` and is shown as it, but differs

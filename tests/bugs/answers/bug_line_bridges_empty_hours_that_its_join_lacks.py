@@ -1,7 +1,7 @@
 """`increase` over a join by `USING (hour)` counts the hours that the table lacks, if the device has no point in them.
 
 Kind: wrong
-Promise: "periods from a join" get 400 (docs/historian.md)
+Promise: "periods from a join" get 400 (docs/use/historian.md)
 Takes: a rare combination
 Trigger: points at 00:00 and 03:00, and a table of just those hours. The control names them in `WHERE`. 0.8.0 has this too.
 Cause: crates/sql/src/courses/covered.rs checks that each point finds a period, and not the time between them.

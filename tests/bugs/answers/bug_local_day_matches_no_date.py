@@ -1,7 +1,7 @@
 """A local day that is joined to a column of dates matches nothing.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Trigger: a date or a column of dates beside a time in Oslo. The control casts that time to a date.
 Cause: A date is midnight in UTC, where text and a bound date are the zone's.

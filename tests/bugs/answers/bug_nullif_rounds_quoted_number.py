@@ -1,7 +1,7 @@
 """`nullif` and `greatest` round a number in quotes to a decimal's places before they compare, so 1.10 equals `'1.104'`.
 
 Kind: wrong
-Promise: "Text that is compared with a decimal keeps up to 38 places" (docs/sql.md)
+Promise: "Text that is compared with a decimal keeps up to 38 places" (docs/use/sql.md)
 Takes: plain use
 Trigger: the number is text, as drivers bind it. The control has it without quotes. 0.8.0 has this too.
 Cause: `meet` (crates/sql/src/mend/decimals.rs) calls `beside_text` only for `Purpose::Compared`.

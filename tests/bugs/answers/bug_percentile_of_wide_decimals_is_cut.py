@@ -1,7 +1,7 @@
 """The median of a `DECIMAL(40, 2)` is cut to two places, and `approx_median` of a `REAL` is not exact for few values.
 
 Kind: wrong
-Promise: a percentile "of decimals is a decimal, with as many more places as the share has" (docs/sql.md)
+Promise: a percentile "of decimals is a decimal, with as many more places as the share has" (docs/use/sql.md)
 Takes: plain use
 Trigger: those types. The control has `DECIMAL(38, 2)` and `DOUBLE`.
 Cause: The rewrites knew only decimals of 128 bits and floats of 64.

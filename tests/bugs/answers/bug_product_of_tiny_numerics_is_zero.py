@@ -1,7 +1,7 @@
 """A product of bare numerics that passes through a very small value is 0.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Trigger: constants make a product smaller than 1e-18. The control computes in floats. 0.8.0 is right only for the last.
 Cause: crates/sql/src/mend/places.rs rounded all such arithmetic to 18 places.

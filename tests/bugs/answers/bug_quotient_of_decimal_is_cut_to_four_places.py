@@ -1,7 +1,7 @@
 """A sum of decimals that are each divided by a million is 0, since each quotient is cut four places after its dividend's.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Trigger: a decimal of few places is divided before it is summed. The control divides floats. 0.8.0 has this too.
 Cause: crates/sql/src/mend/places.rs gave more places only to the quotient of an integer.

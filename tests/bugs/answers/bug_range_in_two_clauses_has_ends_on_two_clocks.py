@@ -1,7 +1,7 @@
 """A local time falls into two periods that adjoin, or into neither, if their ends are tested in different clauses.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md); what 0.8.0 answered rightly stays so
+Promise: a query gives the right answer or fails (docs/start/guarantees.md); what 0.8.0 answered rightly stays so
 Takes: plain use
 Trigger: one clause has a date, and another has a date that has met a time without a zone. The controls have dates at both ends.
     The figures are the same whichever clock both ends are read by. 0.8.0 counts each row once.

@@ -1,7 +1,7 @@
 """A local time between `valid_from` and `coalesce(valid_to, now())` falls into two periods that adjoin, or into neither.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md); what 0.8.0 answered rightly stays so
+Promise: a query gives the right answer or fails (docs/start/guarantees.md); what 0.8.0 answered rightly stays so
 Takes: plain use
 Shows: 3 runs of 3. 0.8.0 counts each row once
 Trigger: one end of a range is a date, and the other is a date that has met a time without a zone. The controls have dates at both ends.

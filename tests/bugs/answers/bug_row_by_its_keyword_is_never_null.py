@@ -1,7 +1,7 @@
 """`ROW(a, b) IS NULL` passes no row, and `IS NOT NULL` passes all.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Trigger: the row is written with its keyword, or in further brackets. The control has one pair. 0.8.0 has this too.
 Cause: crates/sql/src/parse/spellings.rs knew only that spelling.

@@ -1,7 +1,7 @@
 """`(a, b) IS NOT NULL` passes rows in which `b` is NULL, and `(a, b) IS NULL` passes none.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Trigger: a row is tested. The control tests each value. 0.8.0 has this too.
 Cause: DataFusion's planner makes a struct of the row, which is never NULL.

@@ -1,7 +1,7 @@
 """`extract(second FROM a - b)` drops the fraction, so a gap of 0.75 s is 0, and a difference's parts do not add up to it.
 
 Kind: wrong
-Promise: the difference of two times has parts, as in PostgreSQL (docs/sql.md, CHANGELOG.md)
+Promise: the difference of two times has parts, as in PostgreSQL (docs/use/sql.md, CHANGELOG.md)
 Takes: plain use
 Shows: every run. 0.8.0 has it too
 Trigger: two readings that are 0.75 s apart. The control has them 2 s apart.

@@ -1,7 +1,7 @@
 """`increase` gets 400 for a view that adds an offset after a meter's exchange, as `coalesce(CASE WHEN time >= … END, 0)`, though no time is left out.
 
 Kind: other
-Promise: only a `CASE` that can give NULL, and a `UNION` of other devices, are refused (docs/historian.md)
+Promise: only a `CASE` that can give NULL, and a `UNION` of other devices, are refused (docs/use/historian.md)
 Takes: plain use
 Shows: every time. 0.8.0 answers each rightly.
 Trigger: a `CASE` on time without `ELSE`, under `coalesce`; or two branches that list the same devices in another order. The control has an `ELSE`, and one order.

@@ -1,7 +1,7 @@
 """A step or a state over `JOIN tariff USING (hour)` holds the price of its last point through hours that have another.
 
 Kind: wrong
-Promise: "A price for each hour … is answered if … the tariff has each hour that the course crosses" (docs/historian.md); a query is right or fails
+Promise: "A price for each hour … is answered if … the tariff has each hour that the course crosses" (docs/use/historian.md); a query is right or fails
 Takes: plain use
 Shows: 3 runs of 3. 0.8.0 has it too. It had been refused since, until such joins were checked
 Trigger: a device that reports on change runs at 10 kW all day, with points at 00:00 and 22:00. Hours 8 to 19 cost thrice as much. The control groups by hours first.

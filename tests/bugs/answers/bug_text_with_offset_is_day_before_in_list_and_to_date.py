@@ -1,7 +1,7 @@
 """Local midnight with its offset is still the day before, in `to_date` and in an array that is cast to `date[]`.
 
 Kind: wrong
-Promise: "Text becomes the date that it begins with, whatever its offset" (docs/sql.md)
+Promise: "Text becomes the date that it begins with, whatever its offset" (docs/use/sql.md)
 Takes: plain use
 Trigger: `'2025-03-01T00:00:00+02:00'` in either place. The control casts the one text. 0.8.0 has it in `to_date`, and refused the quoted array.
 Cause: `written_date` (crates/sql/src/mend/times.rs) mends only the cast of one text.

@@ -1,7 +1,7 @@
 """The time that is left of an interval has a day too many, and hours below zero: 50 hours are 3 days and -22 hours.
 
 Kind: wrong
-Promise: "The difference of two times has days, hours below 24 and so on, also after a default or a sum" (docs/sql.md)
+Promise: "The difference of two times has days, hours below 24 and so on, also after a default or a sum" (docs/use/sql.md)
 Takes: plain use
 Shows: 3 runs of 3. 0.8.0 is wrong too, with 5 days and -70 hours
 Trigger: a difference of three days is taken from `interval '5 days 2 hours'`. The control adds the interval to a time first.

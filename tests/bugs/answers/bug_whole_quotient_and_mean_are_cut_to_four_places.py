@@ -1,7 +1,7 @@
 """A quotient of decimals without places, and a mean of decimals, are cut four places after their operand's.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Trigger: the query casts to a decimal of few places. The control casts to a float. 0.8.0 has this too.
 Cause: crates/sql/src/mend/places.rs passed over means, and over all decimals without places, since some stand for integers.

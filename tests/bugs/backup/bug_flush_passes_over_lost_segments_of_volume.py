@@ -5,7 +5,7 @@ Promise: O10, O12
 Takes: operator's slip
 Shows: always
 Trigger: a shard has 100 segments, of which a volume lists 48, and its owner has them all in its cache. All 100 are deleted, and the steps of
-    docs/damage.md follow. The control deletes only the 52 that the manifest lists itself.
+    docs/operate/damage.md follow. The control deletes only the 52 that the manifest lists itself.
 Expected: the flush "writes again the missing manifests and segments that it has in memory or in its cache", so nothing is lost.
 Got: 52 come back. Queries still show every row, but `repair` says that the other 48 have no copy. After --accept-loss and a restart, 21,186 of 36,764 rows are left.
 Cause: crates/shard/src/damage.rs:90-101. `look_for_losses` goes by `tenure.segments()`, and does not open the volumes among them. In a shard of some

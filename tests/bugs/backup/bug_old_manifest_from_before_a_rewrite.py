@@ -7,7 +7,7 @@ Shows: always
 Trigger: Two databases each flush 100 rows, and only the first is backed up. 40 rows of each are deleted, and the segments are rewritten. The node
     is killed, and the manifests from before the deletions are put back. Then `repair --backup`, and with `--accept-loss` if that asks for it.
     The control leaves the manifests alone.
-Expected: The manifests are known for old copies, as damage.md says. Both databases show their 60 rows, or the repair says that deleted ones may show.
+Expected: The manifests are known for old copies, as docs/operate/damage.md says. Both databases show their 60 rows, or the repair says that deleted ones may show.
 Got: Only the replaced segments are reported, as missing. The first is "taken from the backup", and 100 rows show. The second is given up, and no
     row shows. Both times "the bucket is sound", and the sweep then deletes the intact segments that hold the 60 rows.
 Cause: crates/catalog/src/progress.rs, `is_behind`, compares only places in the stream, and a purge or a merge changes none.

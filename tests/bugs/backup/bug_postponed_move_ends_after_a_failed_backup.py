@@ -1,7 +1,7 @@
 """If a move was put off after a backup of the stopped cluster, and its last backup then fails at once, the restore succeeds without the rows saved in between.
 
 Kind: loss
-Promise: O7, the documented move loses nothing; docs/backup.md: a restore "after a backup that has failed" is refused
+Promise: O7, the documented move loses nothing; docs/operate/backup.md: a restore "after a backup that has failed" is refused
 Takes: a backup that cannot close the bucket, a wrong key for the old store, and an operator who gives the restore all the same
 Shows: always. 0.8.0 has it too
 Trigger: A move is prepared, the node stops, and a backup finishes. The node is started on the old store again, saves more rows and stops. The last backup

@@ -1,7 +1,7 @@
 """`backup` into a folder that is no backup deletes all that lies under its move/current/, and then refuses the folder.
 
 Kind: loss
-Promise: docs/backup.md: the command refuses "a place that holds anything else"
+Promise: docs/operate/backup.md: the command refuses "a place that holds anything else"
 Takes: a mistyped place that happens to have such a subfolder
 Shows: always. 0.8.0 leaves the files alone
 Trigger: The folder has somebody's move/current/plans/a.txt. In the control that is move/later/plans/a.txt.

@@ -6,7 +6,7 @@ Takes: operator's slip
 Shows: always
 Trigger: a cluster with a checkpoint is stopped and backed up. All of `catalog/log/` is deleted, as a lifecycle rule on an idle cluster would do, and
     `repair --backup` runs. The control spares the newest entry.
-Expected: "An entry or a pack of the catalog: put back" (docs/damage.md). The checkpoint and the manifests show that the bucket had those entries.
+Expected: "An entry or a pack of the catalog: put back" (docs/operate/damage.md). The checkpoint and the manifests show that the bucket had those entries.
 Got: status 1, "it has no first entry", with no word of the backup, and no node starts. The only way on is a whole restore into another bucket.
 Cause: crates/shard/src/audit/repair.rs:148. An entry counts as a hole only if a later key of `catalog/` is present, and `catalog/log/` sorts last.
 Siblings: by the code, any loss of the log's end that reaches back past the checkpoint's entry.

@@ -5,8 +5,8 @@ Promise: O6
 Takes: plain use
 Shows: always
 Trigger: `plant` and `plant/week` are backed up, and `plant` is dropped for good. A client goes on writing to `plant/week`. In the control it does not.
-Expected: some form of `restore --db` brings `plant` back and leaves the new rows alone, as `--db plant` does in 0.5.0. backup.md says that
-    `--db plant/rp` restores one policy alone, and influxql.md that the commands take `plant/autogen` for `plant`.
+Expected: some form of `restore --db` brings `plant` back and leaves the new rows alone, as `--db plant` does in 0.5.0. docs/operate/backup.md says that
+    `--db plant/rp` restores one policy alone, and docs/reference/influxql.md that the commands take `plant/autogen` for `plant`.
 Got: `--db plant` says "database plant/week already exists", also with --accept-loss, and `--db plant/autogen --as plant` says "the backup has no
     database plant/autogen". Only dropping `plant/week`, with its new rows, makes room.
 Cause: src/backup/family.rs, `members` and `check_cluster`. Every policy of the backup must be free, and `autogen` cannot be named alone.

@@ -1,7 +1,7 @@
 """`restore --db` takes minutes for one megabyte of a wide table whose rows each have few of its fields, and the time grows with rows times columns.
 
 Kind: other
-Promise: docs/backup.md, "Restoring one database"; docs/limits.md allows 500,000 columns in a table
+Promise: docs/operate/backup.md, "Restoring one database"; docs/reference/limits.md allows 500,000 columns in a table
 Takes: plain use, with an agent that puts an ID into its field names
 Shows: always. 0.8.0 has it too
 Trigger: 40,000 rows have one point each, in a field of its own. The restore gets 40 s. In the control the table is as wide, and the points are in 40 rows.

@@ -1,7 +1,7 @@
 """`restore --db` cannot bring back a database that has one row which is larger than a request's body may be.
 
 Kind: outage
-Promise: docs/backup.md, "Restoring one database": the copy gets the tables, columns and rows
+Promise: docs/operate/backup.md, "Restoring one database": the copy gets the tables, columns and rows
 Takes: plain use, with a row of large strings that several requests have written
 Shows: always. 0.8.0 has it too
 Trigger: One row gets 40 strings of 900 kB, each in a request of its own, at a node that takes bodies of 32 MiB. In the control they go to 40 rows.

@@ -6,7 +6,7 @@ Takes: ordinary fault
 Shows: always
 Trigger: a database keeps 7 days, and has a row for each of the last 160 hours. It is backed up, and restored as `copy` by a command whose clock is
     3 days ahead. The nodes and the store have the right time. In the control the command has it too.
-Expected: the copy has all 160 rows, or the command fails. "A wrong clock does not make rows expire early" (docs/managing-data.md).
+Expected: the copy has all 160 rows, or the command fails. "A wrong clock does not make rows expire early" (docs/use/managing-data.md).
 Got: "saved 96 of 96 lines", status 0, and no warning. The copy has 96 rows, and the original 160.
 Cause: src/backup/sandbox.rs:44 and 96. The node that runs on the backup is not shown `cluster/time`, and its store stamps objects with the command's
     own clock. So all three clocks by which rows expire are that one, and the cluster that takes the rows is never asked for its time.

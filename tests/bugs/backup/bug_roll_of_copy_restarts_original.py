@@ -4,8 +4,8 @@ Kind: outage
 Promise: W23, U9, U11
 Takes: plain use
 Shows: always
-Trigger: a cluster of three runs, with nodes that are named after their hosts as in docs/operations.md. Its backup is restored, and one node with
-    another name and peer secret serves the copy, as docs/backup.md allows. `upgrade roll --exec` is then given the copy's URL and a command that,
+Trigger: a cluster of three runs, with nodes that are named after their hosts as in docs/operate/cluster.md. Its backup is restored, and one node with
+    another name and peer secret serves the copy, as docs/operate/backup.md allows. `upgrade roll --exec` is then given the copy's URL and a command that,
     like the runbook's, acts on $NODE_HOST. In the control the operator first runs `upgrade forget` for the three, which no document asks for.
 Expected: the command is run for the copy's node alone, or the roll is refused.
 Got: it is run for a machine of the original, which would get the untried release with no hold, no judge and no --undo-exec. The roll then says that

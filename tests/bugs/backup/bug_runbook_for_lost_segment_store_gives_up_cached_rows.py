@@ -4,11 +4,11 @@ Kind: loss
 Promise: O10
 Takes: lost bucket
 Shows: always
-Trigger: the segment store's bucket is deleted. As two-tiers.md says, an empty one is marked, the bucket is repaired "as usual" (flush, repair, then
+Trigger: the segment store's bucket is deleted. As docs/operate/two-tiers.md says, an empty one is marked, the bucket is repaired "as usual" (flush, repair, then
     --accept-loss), and the node is restarted with the new bucket. In the control the restart comes before the flush.
-Expected: by damage.md, "what has a good copy is mended from it", and the flush writes again the segments that the node has in its cache.
+Expected: by docs/operate/damage.md, "what has a good copy is mended from it", and the flush writes again the segments that the node has in its cache.
 Got: the node knows only the old bucket, so the flush's puts fail. The repair finds no copy, and --accept-loss gives up all 100 rows.
-Cause: docs/two-tiers.md has the restart last, and damage.md says to restart nothing. `Segments::put` in crates/blob/src/tiers/mod.rs does not fall back
+Cause: docs/operate/two-tiers.md has the restart last, and docs/operate/damage.md says to restart nothing. `Segments::put` in crates/blob/src/tiers/mod.rs does not fall back
     on the main bucket, as a flush does.
 Siblings: a node without --dir loses its cache in the restart, so for it no order of the steps helps.
 """

@@ -4,7 +4,7 @@ Kind: loss
 Promise: O10, O12, W6
 Takes: ordinary fault
 Shows: always
-Trigger: one bit of a segment is changed in the bucket, while its owner runs with all of it in its cache. The steps of docs/damage.md follow: a flush
+Trigger: one bit of a segment is changed in the bucket, while its owner runs with all of it in its cache. The steps of docs/operate/damage.md follow: a flush
     of each node, `verify`, `repair`, and `repair --accept-loss` since that says "has no copy". The control deletes the segment instead.
 Expected: "What has a good copy is mended from it": the flush writes the segment again, as it does a missing one, and all 1,000 rows stay.
 Got: the segment is given up. Queries go on showing 1,000 rows, also after another flush, so the operator sees nothing to write again. After a restart they show 0.

@@ -4,7 +4,7 @@ Kind: other
 Promise: O6, O11
 Takes: plain use
 Shows: always
-Trigger: a shell exports the bucket's name and region, and gives --store to the commands that need it, as in the move of backup.md. A backup in a
+Trigger: a shell exports the bucket's name and region, and gives --store to the commands that need it, as in the move of docs/operate/backup.md. A backup in a
     folder is then checked, and one database restored from it. In the control nothing is exported.
 Expected: both work, as in 0.5.0. Neither opens a bucket, so the variables cannot send them to the wrong one.
 Got: both exit with 2: "the following required arguments were not provided: --store".

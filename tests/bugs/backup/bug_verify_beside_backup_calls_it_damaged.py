@@ -1,7 +1,7 @@
 """`verify --backup` calls a sound backup damaged if a scheduled `backup` into that place finishes meanwhile.
 
 Kind: wrong
-Promise: docs/backup.md: "An interrupted run leaves the last finished backup whole", and "A folder is locked"; docs/damage.md, "Checking"
+Promise: docs/operate/backup.md: "An interrupted run leaves the last finished backup whole", and "A folder is locked"; docs/operate/damage.md, "Checking"
 Takes: plain use: two scheduled commands that overlap
 Shows: always. 0.8.0 has it too
 Trigger: Under writes, `backup` and `verify --backup` each run again and again. In the control they take turns. A right answer is "sound", or a refusal that

@@ -6,7 +6,7 @@ Takes: plain use
 Shows: always; 0.5.0 holds
 Trigger: `time,flow,pH` has `time,m3/h,pH` under it, or `time,V,U` has `UTC,m3,V`. Or a third line names the statistics, or an empty line
     comes before the units. The control has no such lines.
-Expected: as docs/loading-files.md says, "a row of units right under the header is bad by itself", and the rows are saved.
+Expected: as docs/use/loading-files.md says, "a row of units right under the header is bad by itself", and the rows are saved.
 Got: exit 1 and no rows: "line 2 is a header with other columns". No flag helps.
 Cause: src/client/write/table/layout.rs, `is_replaced_by` takes a line for units only if it is the next line and none of its cells is a name.
     A later header can as well be told by the rows that the first one has had.

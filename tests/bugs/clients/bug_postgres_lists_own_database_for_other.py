@@ -1,7 +1,7 @@
 """Over PostgreSQL's protocol, `market.information_schema.tables` lists the connection's own database.
 
 Kind: wrong
-Promise: docs/sql.md: "Likewise `latest('market.public.price')` and `market.information_schema.tables`."
+Promise: docs/use/sql.md: "Likewise `latest('market.public.price')` and `market.information_schema.tables`."
 Takes: plain use
 Shows: always
 Trigger: a connection to another database than the one that is named. The control connects to that one.

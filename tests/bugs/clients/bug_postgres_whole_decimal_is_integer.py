@@ -1,7 +1,7 @@
 """Over PostgreSQL's protocol, a bound decimal without a fraction is an integer, so `7 / $1` with 2 gives 3.
 
 Kind: wrong
-Promise: docs/sql.md: a bound decimal in a quotient is "exact until it is divided, and the result is a float".
+Promise: docs/use/sql.md: a bound decimal in a quotient is "exact until it is divided, and the result is a float".
 Takes: plain use
 Shows: always
 Trigger: the messages that psycopg sends for `Decimal(2)`. The control binds 2.0.

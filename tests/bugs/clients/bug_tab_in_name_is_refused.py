@@ -5,7 +5,7 @@ Promise: W15, W16, C1, C14
 Takes: plain use
 Shows: always
 Trigger: sends a tab in a tag's value, a tag's name and a field's name, unescaped as `influxdb` 5.3 does. The control has a dash there.
-Expected: 204 and the rows. docs/writing.md has names "hold any Unicode" and spaces alone separate the parts, and refuses no tab.
+Expected: 204 and the rows. docs/use/writing.md has names "hold any Unicode" and spaces alone separate the parts, and refuses no tab.
 Got: 400, "expected a field", which does not name the tab. Release 0.5.0 does the same.
 Cause: crates/line/src/text.rs:193 ends a name at a tab.
 Siblings: clients/tab_in_tag_breaks_exports, where a backslash stands before the tab.

@@ -2,7 +2,7 @@
 build's to the same statement with a literal of that type.
 
 It prints each statement that is refused though one of the other two is answered, or whose answer is neither's. Some of those are meant, as
-docs/sql.md says, so this is a tool for whoever changes how values are bound, and no test. With `--all` it also prints where the two disagree.
+docs/use/sql.md says, so this is a tool for whoever changes how values are bound, and no test. With `--all` it also prints where the two disagree.
 
     PYTHONPATH=tests/bugs python tests/bugs/clients/compare_bound.py
 """

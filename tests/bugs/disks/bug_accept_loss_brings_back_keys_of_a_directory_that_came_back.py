@@ -1,7 +1,7 @@
 """Deleted keys come back after --accept-loss if their directory has left the map, and has been placed anew on the very ring that then goes back.
 
 Kind: leak
-Promise: "Each key is linearizable" (docs/store.md).
+Promise: "Each key is linearizable" (docs/operate/store.md).
 Takes: a rare combination: a ring goes on from a copy of a disk that is older than a move.
 Shows: always
 Trigger: Keys move off the second ring, and are deleted. After 30 s that ring has room again, and their directories get keys in subfolders. It goes on

@@ -1,7 +1,7 @@
 """Keys that were deleted on intact disks come back after --accept-loss on another ring, if their directory has left the map and is in use again.
 
 Kind: leak
-Promise: "Each key is linearizable" (docs/store.md).
+Promise: "Each key is linearizable" (docs/operate/store.md).
 Takes: a rare combination: a ring goes on from a copy of a disk that is older than a move.
 Shows: always
 Trigger: Keys move off the second ring, and are deleted. After 30 s their directories get keys in subfolders. That ring goes on from an old copy with

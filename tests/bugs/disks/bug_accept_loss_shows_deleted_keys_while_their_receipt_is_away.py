@@ -1,7 +1,7 @@
 """Deleted keys can be read after --accept-loss, for as long as the ring that they had moved to is away.
 
 Kind: leak
-Promise: "Each key is linearizable" (docs/store.md).
+Promise: "Each key is linearizable" (docs/operate/store.md).
 Takes: rare faults
 Shows: always
 Trigger: Keys move off the second of three rings, and are deleted. Their directories are placed on that ring anew. It goes on from an old copy with

@@ -1,7 +1,7 @@
 """A ring that starts on empty folders, and first hears only a process from before the growth, counts as new, and its keys get 404.
 
 Kind: loss
-Promise: With two or three empty disks "the group waits" (docs/store-design.md).
+Promise: With two or three empty disks "the group waits" (crates/store/README.md).
 Takes: a rare combination: three volumes that are not mounted, and a process that was down throughout the growth.
 Shows: always
 Trigger: The store grows while process 2 is down. All stop. The second ring starts on empty folders beside process 2, and the other two start 3 s

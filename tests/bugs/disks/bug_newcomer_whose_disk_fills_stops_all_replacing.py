@@ -1,7 +1,7 @@
 """If the disk of a process fills up while a group is copied to it, no seat passes any more, and `stores retire` never ends.
 
 Kind: outage
-Promise: "If the newcomer dies during the copy, or its disk fills, the group passes to another process" (docs/store.md).
+Promise: "If the newcomer dies during the copy, or its disk fills, the group passes to another process" (docs/operate/store.md).
 Takes: an ordinary fault while a group is copied.
 Shows: always
 Trigger: Process 2 is retired. Just as the root group, of 48 MB, begins to pass to process 3, another program fills that one's disk. The control leaves it empty.

@@ -1,7 +1,7 @@
 """Deleted keys of a directory that came back to its ring stay for good if that ring accepts its loss under 0.8.0.
 
 Kind: leak
-Promise: "Each key is linearizable" (docs/store.md).
+Promise: "Each key is linearizable" (docs/operate/store.md).
 Takes: a rare combination: a ring goes on from a copy of a disk that is older than a move.
 Shows: always
 Trigger: As in its sibling, but the second ring accepts its loss under 0.8.0, so that only the root group's leader can find the keys. A client puts

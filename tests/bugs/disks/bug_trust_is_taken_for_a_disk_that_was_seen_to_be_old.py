@@ -1,7 +1,7 @@
 """`stores trust` is taken for a disk that an earlier run had found to be old, and acknowledged puts are lost.
 
 Kind: loss
-Promise: "It is refused for a disk that is visibly empty, damaged or old" (docs/store.md).
+Promise: "It is refused for a disk that is visibly empty, damaged or old" (docs/operate/store.md).
 Takes: a rare combination: one old disk, one peer that dies, and the operator's word.
 Shows: always
 Trigger: Process 1 is cut off while 0 and 2 acknowledge a put. Process 0 comes back on an older copy of its disk, and hears both others. Process 2, whose own

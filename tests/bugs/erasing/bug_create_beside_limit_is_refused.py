@@ -1,7 +1,7 @@
 """Creating a table gets 503 while its database's limit of tables is being changed.
 
 Kind: outage
-Promise: managing-data.md (what would go past a limit gets a 400 that names it)
+Promise: docs/use/managing-data.md (what would go past a limit gets a 400 that names it)
 Takes: plain use, two clients at once
 Shows: always, for some of the requests. It came with the fix that announces limits
 Trigger: tables are created while the limit is set to 1 and lifted, again and again. In the control it is set to a million.

@@ -1,7 +1,7 @@
 """An InfluxQL `DELETE` that runs while a period is shortened, or a field is dropped, succeeds and erases only a part. The rest returns with the undo.
 
 Kind: wrong
-Promise: E2, influxql.md ("A statement that erases does all that it says, or nothing", and it erases the rows that can be brought back too)
+Promise: E2, docs/reference/influxql.md ("A statement that erases does all that it says, or nothing", and it erases the rows that can be brought back too)
 Takes: plain use, two requests at once
 Shows: always, within a few rounds. In 0.5.0 too
 Trigger: 100 tables have a row of 20 days. `DELETE` of that series and a period of 9 days for the database are sent at about the same time, and both

@@ -1,7 +1,7 @@
 """A `DELETE` over many measurements gets 503 at its first try if one of them is dropped while it searches.
 
 Kind: other
-Promise: influxql.md ("A statement is worked out again if its policies or measurements are dropped … After 8 tries it gets 503")
+Promise: docs/reference/influxql.md ("A statement is worked out again if its policies or measurements are dropped … After 8 tries it gets 503")
 Takes: plain use, two requests at once
 Shows: always, within a few rounds. Release 0.5.0 answers 200
 Trigger: `DELETE WHERE host = 'a'` searches 1,500 measurements, and one `DROP MEASUREMENT` is sent meanwhile. The control sends it afterwards.

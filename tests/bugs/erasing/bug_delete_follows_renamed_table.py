@@ -1,7 +1,7 @@
 """A `DELETE FROM t` that is held up erases rows that are written to `x` meanwhile, if `t` was brought back under that name.
 
 Kind: loss
-Promise: influxql.md ("A statement is worked out again if its policies or measurements are dropped … while it runs")
+Promise: docs/reference/influxql.md ("A statement is worked out again if its policies or measurements are dropped … while it runs")
 Takes: ordinary fault
 Shows: always. Release 0.5.0 has no announcements, and loses such a row if the same happens during a long search
 Trigger: the node that runs `DELETE FROM t WHERE host = 'a'` is paused as its announcement is put, until that has been called off. Through another node,

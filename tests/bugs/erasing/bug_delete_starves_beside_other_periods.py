@@ -1,7 +1,7 @@
 """A `DELETE` gets 503 for as long as a script gives shorter periods to other tables of its database.
 
 Kind: outage
-Promise: influxql.md, which gives a silent writer as the only reason for which `DELETE` gets 503
+Promise: docs/reference/influxql.md, which gives a silent writer as the only reason for which `DELETE` gets 503
 Takes: plain use, two clients at once
 Shows: always. It came with the fix that searches again for rows just hidden, and 0.5.0 carries every statement out
 Trigger: `DELETE` searches a table of 200,000 series while other tables are given 30 days, one after another. In the control they are given `forever`.

@@ -1,7 +1,7 @@
 """A table's drop gets 200 and leaves the table with its own retention, if `DROP SERIES` empties it at the same moment.
 
 Kind: wrong
-Promise: managing-data.md (a drop "takes effect at once for every query and write, and the name is free again")
+Promise: docs/use/managing-data.md (a drop "takes effect at once for every query and write, and the name is free again")
 Takes: plain use, two requests at once
 Shows: always, within a few rounds. Release 0.5.0 keeps no emptied table
 Trigger: in a database that keeps rows for ever, a table with 9 days gets `DROP MEASUREMENT` and `DROP SERIES` at once. Both succeed. In the control

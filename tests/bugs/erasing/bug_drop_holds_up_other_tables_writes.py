@@ -1,7 +1,7 @@
 """While the drop of one table is slow, a write to another table gets 503 and saves nothing, if one of its lines is bad.
 
 Kind: outage
-Promise: catalog.md, "Orders", and managing-data.md (of the writes after a change, "those that it would touch wait")
+Promise: crates/log/README.md, "Orders", and docs/use/managing-data.md (of the writes after a change, "those that it would touch wait")
 Takes: ordinary fault
 Shows: always. Release 0.5.0 saves the good line and answers 400 at once
 Trigger: on MinIO, a proxy holds back the puts of catalog entries from the second entry of the drop of `u` on. Two writes to `t` follow, each with a

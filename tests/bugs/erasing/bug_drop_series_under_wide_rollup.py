@@ -1,7 +1,7 @@
 """`DROP SERIES` over thousands of tables that a rollup names gets 504, and blames the store.
 
 Kind: outage
-Promise: P7, influxql.md (`DROP SERIES`)
+Promise: P7, docs/reference/influxql.md (`DROP SERIES`)
 Takes: plain use
 Shows: always. Release 0.6.0 holds
 Trigger: a rollup names 15,000 tables, and `DROP SERIES FROM /.*/` empties them. In the control the rollup names one.

@@ -1,7 +1,7 @@
 """`field drop --match --now` says that it is final, but spares a fitting field that was dropped earlier. Its values stay stored, and come back.
 
 Kind: leak
-Promise: E20, "`drop --now` also destroys what was dropped under that name earlier, if nothing has the name now" (docs/managing-data.md)
+Promise: E20, "`drop --now` also destroys what was dropped under that name earlier, if nothing has the name now" (docs/use/managing-data.md)
 Takes: plain use
 Shows: always
 Trigger: `pii_name` is dropped. `field drop --match 'pii_*' --now` follows while the table still has `pii_phone`. In the control both were dropped earlier,

@@ -1,7 +1,7 @@
 """`database drop --now`, given to clear the new policy that blocks an undrop, destroys the database that was to come back.
 
 Kind: loss
-Promise: a dropped database can be brought back within the undo window (docs/managing-data.md)
+Promise: a dropped database can be brought back within the undo window (docs/use/managing-data.md)
 Takes: plain use
 Shows: always; not in 0.8.0
 Trigger: `plant` is dropped with its policy `weekly`, which an agent then makes anew, so an undrop gets 409. `plant` is dropped with `--now`. The control drops

@@ -1,7 +1,7 @@
 """`table drop --now` of a new table without columns also destroys an earlier table of that name, whose drop could still be undone.
 
 Kind: loss
-Promise: E2, E4, managing-data.md ("`drop --now` also destroys what was dropped under that name earlier, if nothing has the name now")
+Promise: E2, E4, docs/use/managing-data.md ("`drop --now` also destroys what was dropped under that name earlier, if nothing has the name now")
 Takes: plain use
 Shows: always. Release 0.6.0 holds
 Trigger: a table with 5 rows is dropped by mistake, and a set-up script creates it again, with a retention and no columns. To free the name, the

@@ -1,7 +1,7 @@
 """The table that `DROP SERIES` left is in the way of an undrop, and dropping it with `--now` destroys the rows that were to come back.
 
 Kind: loss
-Promise: E4 (managing-data.md: `drop --now` destroys what was dropped under that name earlier only "if nothing has the name now")
+Promise: E4 (docs/use/managing-data.md: `drop --now` destroys what was dropped under that name earlier only "if nothing has the name now")
 Takes: plain use
 Shows: always. It came with the fix that ties a successor to one table. Before that, and in 0.5.0, the second undrop succeeds
 Trigger: a table with its own period is emptied with `DROP SERIES` twice, and an agent writes between. The second is undone under another name. Undoing

@@ -1,7 +1,7 @@
 """`database drop --now` says that it is final, but spares the dropped database of that name if an agent has made one of its policies anew.
 
 Kind: leak
-Promise: E20, "`drop --now` also destroys what was dropped under that name earlier, if nothing has the name now" (docs/managing-data.md)
+Promise: E20, "`drop --now` also destroys what was dropped under that name earlier, if nothing has the name now" (docs/use/managing-data.md)
 Takes: plain use
 Shows: always
 Trigger: `plant` is dropped. An agent goes on writing with `rp=weekly`, which makes `plant/weekly` and no `plant`. `plant` is dropped with `--now`. In the

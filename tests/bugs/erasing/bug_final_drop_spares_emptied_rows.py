@@ -1,7 +1,7 @@
 """`table drop --now` after `DROP SERIES` says that it is final, but the table's rows stay stored and can be brought back.
 
 Kind: wrong
-Promise: E5, E13, managing-data.md ("`drop --now` also destroys what was dropped under that name earlier")
+Promise: E5, E13, docs/use/managing-data.md ("`drop --now` also destroys what was dropped under that name earlier")
 Takes: plain use
 Shows: always. Release 0.6.0 holds
 Trigger: a table with a retention of its own is emptied with `DROP SERIES`, and then dropped with `now=true` to be rid of its rows. In the

@@ -1,7 +1,7 @@
 """The final drop of an emptied table destroys both the emptied rows and a row that is written while it is on its way.
 
 Kind: loss
-Promise: influxql.md (once the table is written to, "`--now` does not apply" to the emptied rows)
+Promise: docs/reference/influxql.md (once the table is written to, "`--now` does not apply" to the emptied rows)
 Takes: ordinary fault
 Shows: always
 Trigger: after `DROP SERIES`, the node that is given `table drop --now` is paused as its announcement is put, until that has been called off. A row is

@@ -1,7 +1,7 @@
 """A longer period with `--now` destroys rows that `DROP SERIES` took before the table was written again.
 
 Kind: loss
-Promise: E4, E7 (managing-data.md: a drop and a shorter retention can be undone for 24 hours)
+Promise: E4, E7 (docs/use/managing-data.md: a drop and a shorter retention can be undone for 24 hours)
 Takes: plain use
 Shows: always. It came with the fix that passes a longer period to a table's emptied forerunners
 Trigger: a table that is kept for ever is given 9 days by mistake, emptied with `DROP SERIES` and written again. It is given 5 days and then 30, both

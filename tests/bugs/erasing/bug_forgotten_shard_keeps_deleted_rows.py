@@ -6,7 +6,7 @@ Takes: plain use
 Shows: always
 Trigger: under 0.6.0 a shard splits, a device is deleted, the nodes restart within half a minute, and the idle shards merge. This build then
     opens that bucket. In the control's archive the nodes did not restart.
-Expected: the parent's segment is deleted soon after the takeover (docs/shards.md, "Deletion"), here after about 32 s, and the other rows stay.
+Expected: the parent's segment is deleted soon after the takeover (crates/shard/README.md, "Deletion"), here after about 32 s, and the other rows stay.
 Got: the segment, with the deleted text readable in it, is still in the bucket 80 s later, and nothing is left that would delete it.
 Cause: the merge dropped the parent from the catalog's ancestors, and crates/shard/src/sweep.rs looks only in the folders of those.
 Siblings: a segment that a paused owner puts in the folder of a shard that has been forgotten meanwhile.

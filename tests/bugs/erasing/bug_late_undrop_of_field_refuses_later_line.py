@@ -1,7 +1,7 @@
 """A field's undrop that got 504 is made after a later line with that field was refused for the limit on columns.
 
 Kind: wrong
-Promise: managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards: those that it would touch wait")
+Promise: docs/use/managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards: those that it would touch wait")
 Takes: ordinary fault
 Shows: always
 Trigger: a dropped field's room has been taken. On MinIO, a proxy holds back the puts of catalog entries from the undrop's second entry on, so it gets

@@ -1,7 +1,7 @@
 """A longer period for a table that `DROP SERIES` once emptied destroys rows of another table, which was dropped under its name earlier.
 
 Kind: loss
-Promise: E4, E7 (managing-data.md: a drop and a shorter retention can be undone for 24 hours)
+Promise: E4, E7 (docs/use/managing-data.md: a drop and a shorter retention can be undone for 24 hours)
 Takes: plain use
 Shows: always. It came with the fix that passes a longer period to a table's emptied forerunners
 Trigger: a table that is kept for ever is given 9 days by mistake, and is dropped. A new table of that name is created with 20 days, written to,

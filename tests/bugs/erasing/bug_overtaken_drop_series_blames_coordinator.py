@@ -1,7 +1,7 @@
 """During an upgrade, one of two `DROP SERIES` at once gets 503 for an older coordinator, although the coordinator is new.
 
 Kind: other
-Promise: influxql.md (503 "while the coordinator runs a release before 0.7.0"; a statement "is worked out again" if its measurements are dropped)
+Promise: docs/reference/influxql.md (503 "while the coordinator runs a release before 0.7.0"; a statement "is worked out again" if its measurements are dropped)
 Takes: plain use, two requests at once, beside a node of the last release
 Shows: always, within a few rounds
 Trigger: a table with its own period gets `DROP SERIES` twice at once. The control sends them in turn.

@@ -1,7 +1,7 @@
 """A table's longer retention gets 200 and is lost, if `DROP SERIES` empties that table at the same moment.
 
 Kind: loss
-Promise: E1, E6, influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
+Promise: E1, E6, docs/reference/influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
 Takes: plain use, two requests at once
 Shows: always, in about a tenth of the rounds
 Trigger: a table with 9 days is given 90 days while `DROP SERIES` is sent for it. Both succeed. In the control they are sent in turn, in either order.

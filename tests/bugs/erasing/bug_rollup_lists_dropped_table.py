@@ -1,7 +1,7 @@
 """`rollup list` names a dropped table, also once its name means a new table that the rollup does not cover.
 
 Kind: wrong
-Promise: E1, managing-data.md (a drop "takes effect at once", and "the name is free again")
+Promise: E1, docs/use/managing-data.md (a drop "takes effect at once", and "the name is free again")
 Takes: plain use
 Shows: always
 Trigger: a rollup covers the tables `t` and `u`. `t` is dropped, and an agent makes it again. In the control the drop is final.

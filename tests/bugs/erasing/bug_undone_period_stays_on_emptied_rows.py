@@ -1,7 +1,7 @@
 """A shorter period that was undone in time still destroys the rows that `DROP SERIES` had taken, once they are brought back.
 
 Kind: loss
-Promise: E4, E7 (managing-data.md: a shorter retention can be undone, and "setting a longer one shows them again")
+Promise: E4, E7 (docs/use/managing-data.md: a shorter retention can be undone, and "setting a longer one shows them again")
 Takes: plain use
 Shows: always. It came with the fix that gives an emptied table its successor's terms
 Trigger: a table with 90 days is emptied with `DROP SERIES`, and given 9 days by mistake. An agent writes to it. The period is set back to 90 days,

@@ -1,7 +1,7 @@
 """A shorter retention that was undone after `DROP SERIES` stays on the rows that the undrop brings back, and destroys them.
 
 Kind: loss
-Promise: E4, E7, influxql.md (after `DROP SERIES` "the table keeps its own retention")
+Promise: E4, E7, docs/reference/influxql.md (after `DROP SERIES` "the table keeps its own retention")
 Takes: plain use
 Shows: always
 Trigger: a table's 90 days are shortened to 9, and it is emptied with `DROP SERIES`. An agent writes to it. The period is set back to 90 days, and

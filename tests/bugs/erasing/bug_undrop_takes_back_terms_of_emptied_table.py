@@ -1,7 +1,7 @@
 """Undoing `DROP SERIES` silently takes back a longer retention that the table was given since, and its place in a new rollup.
 
 Kind: loss
-Promise: E1, E6, Q23, Q24, influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
+Promise: E1, E6, Q23, Q24, docs/reference/influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
 Takes: plain use
 Shows: always. In releases 0.5.0 and 0.6.0 the table is not there to be changed, and both commands get 404
 Trigger: a table with a retention of 9 days is emptied with `DROP SERIES`. It is given a retention of 90 days and a rollup, and both get 200.

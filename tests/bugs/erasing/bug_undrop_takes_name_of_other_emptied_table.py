@@ -1,7 +1,7 @@
 """An undrop under the name of another table, which `DROP SERIES` has emptied, destroys that table's retention and its place in a rollup.
 
 Kind: loss
-Promise: E4 (409 if the name is taken), Q23, influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
+Promise: E4 (409 if the name is taken), Q23, docs/reference/influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
 Takes: plain use
 Shows: always. Releases 0.5.0 and 0.6.0 keep no emptied table
 Trigger: in a database of 9 days, `alarms` is kept for 90 days, is named by a rollup, and is emptied. Another table is dropped, and brought back as

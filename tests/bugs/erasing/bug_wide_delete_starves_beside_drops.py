@@ -1,7 +1,7 @@
 """A `DELETE` over many measurements gets 503 while another client keeps making and dropping measurements in its database.
 
 Kind: other
-Promise: none of the documents, since influxql.md gives the 8 tries. Release 0.5.0 answers 200
+Promise: none of the documents, since docs/reference/influxql.md gives the 8 tries. Release 0.5.0 answers 200
 Takes: plain use, two clients at once
 Shows: always, within a few rounds
 Trigger: `DELETE WHERE host = 'a'` searches 1,000 measurements, while a client writes a new one and drops the one before, over and over. The control drops none.

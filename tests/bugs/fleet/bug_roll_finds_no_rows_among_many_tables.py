@@ -1,8 +1,8 @@
 """A roll compares no answers in a database with very many tables, and says that it has found no rows.
 
 Kind: wrong
-Promise: U11 and U29; a roll sends "test queries … about recent rows of up to eight of your tables" (docs/upgrading.md), and a database may have 1,000,000
-    (docs/limits.md). 0.8.0 finds them
+Promise: U11 and U29; a roll sends "test queries … about recent rows of up to eight of your tables" (docs/operate/upgrading.md), and a database may have 1,000,000
+    (docs/reference/limits.md). 0.8.0 finds them
 Takes: plain use: so many tables that their names cannot be fetched in 3 s
 Shows: 3 of 3
 Trigger: A database has 100,000 tables with rows, and the command reaches the cluster over a link of 1 MB/s. The control gives the same command with the previous release.

@@ -1,7 +1,7 @@
 """A roll whose release keeps the only store process from starting waits up to 6 s for each node before it turns that back. Nothing is served meanwhile.
 
 Kind: outage
-Promise: a release that fails at a store process is turned back by `--store-undo-exec` (docs/upgrading.md). 0.8.0 runs that at once
+Promise: a release that fails at a store process is turned back by `--store-undo-exec` (docs/operate/upgrading.md). 0.8.0 runs that at once
 Takes: a bad release or a failed restart, with a store of one process
 Shows: 3 of 3
 Trigger: `--store-exec` stops the process and fails. The control gives the same command with the previous release.

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: W20: "A write whose client has closed the connection before its turn comes is dropped", and a close after 0.1 s "counts as giving up"
-    (docs/http-api.md). Only the request's head and the start of its body had reached the node, so W24 may excuse it
+    (docs/reference/http-api.md). Only the request's head and the start of its body had reached the node, so W24 may excuse it
 Takes: an ordinary fault: a node stalls for longer than a client waits
 Shows: always
 Trigger: Through deploy/haproxy.cfg and without TLS, a client sends 10,000 lines with v=1 to a paused node, and closes its socket half a second later.

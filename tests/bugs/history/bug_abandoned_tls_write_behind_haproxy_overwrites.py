@@ -1,7 +1,7 @@
 """Under TLS and behind the shipped HAProxy, a write or delete whose client gave up long ago is carried out, and takes a value that was acknowledged later.
 
 Kind: loss
-Promise: W20: "A write whose client has closed the connection before its turn comes is dropped" (docs/http-api.md); W24; E16
+Promise: W20: "A write whose client has closed the connection before its turn comes is dropped" (docs/reference/http-api.md); W24; E16
 Takes: an ordinary fault: a node stalls for longer than a client waits
 Shows: always
 Trigger: Through deploy/haproxy.cfg, a client sends v=1, or a delete, over TLS to a paused node. It gives up after 0.4 s, and closes as Go's `tls.Conn`

@@ -1,7 +1,7 @@
 """Behind the shipped HAProxy, a write whose client has closed its connection is begun all the same, and replaces a value that was acknowledged later.
 
 Kind: loss
-Promise: W20: "A write whose client has closed the connection before its turn comes is dropped" (docs/http-api.md); W24
+Promise: W20: "A write whose client has closed the connection before its turn comes is dropped" (docs/reference/http-api.md); W24
 Takes: an ordinary fault: a node stalls for longer than a client waits
 Shows: always
 Trigger: Through deploy/haproxy.cfg, a client sends v=1 to a paused node, gives up and closes its socket. It writes v=2 to the same point through

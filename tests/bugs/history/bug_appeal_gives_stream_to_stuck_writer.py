@@ -1,7 +1,7 @@
 """In a cluster of three, a stream goes back to the node that gave it up because it cannot put, although the third node is healthy.
 
 Kind: outage
-Promise: W7, streams.md (a writer that was relieved is "everybody's last choice as a writer")
+Promise: W7, crates/stream/README.md (a writer that was relieved is "everybody's last choice as a writer")
 Takes: rare faults
 Shows: nearly always in a round. It does not if the stuck node is the first to miss the writer
 Trigger: Of three nodes, the stream's writer loses its packets of over 1,500 bytes to the store, and gives the stream to a peer. That peer is then

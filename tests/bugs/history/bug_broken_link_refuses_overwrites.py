@@ -1,7 +1,7 @@
 """While the link between a node and a stream's writer is broken, an overwrite through that node gets 503, and the writes of all other nodes are slowed.
 
 Kind: outage
-Promise: W7, W21; streams.md, by which a caller's requests go through a peer
+Promise: W7, W21; crates/stream/README.md, by which a caller's requests go through a peer
 Takes: ordinary fault
 Shows: always
 Trigger: The link between the writer and one node drops all packets. Another node writes a point, and then that one overwrites it.

@@ -1,7 +1,7 @@
 """One node's wrong clock hides and destroys live rows, if its container shows a longer uptime than that of the node which recorded the time.
 
 Kind: loss
-Promise: E8, W11, guarantees.md ("One wrong clock, on a node or on the store, hides and destroys nothing")
+Promise: E8, W11, docs/start/guarantees.md ("One wrong clock, on a node or on the store, hides and destroys nothing")
 Takes: rare faults
 Shows: always. Release 0.6.0 holds
 Trigger: a row has 400 s left. The node restarts with its clock 800 s ahead, in a time namespace whose uptime is a day longer. The boot ID is the same,

@@ -1,8 +1,8 @@
 """A node whose clock runs fast or slow never notices: it hides live rows, refuses valid tokens or takes expired ones, and reports no skew.
 
 Kind: wrong
-Promise: E8, W11, P1, guarantees.md ("One wrong clock, on a node or on the store, hides and destroys nothing"), tokens.md ("A node whose clock is
-    over 5 s from the store's makes and checks tokens by the store's"), shards.md (`clock_skew_seconds`)
+Promise: E8, W11, P1, docs/start/guarantees.md ("One wrong clock, on a node or on the store, hides and destroys nothing"), docs/operate/securing.md ("A node whose clock is
+    over 5 s from the store's makes and checks tokens by the store's"), crates/shard/README.md (`clock_skew_seconds`)
 Takes: ordinary fault
 Shows: always
 Trigger: a node's clock starts right and gains time, as on a machine without NTP. That takes weeks to add up to minutes, so here it runs eight times

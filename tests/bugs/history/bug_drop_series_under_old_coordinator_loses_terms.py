@@ -1,7 +1,7 @@
 """While a node of an earlier release coordinates, `DROP SERIES` through a new node takes the table's own retention and its place in a rollup.
 
 Kind: loss
-Promise: E6, Q23, influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
+Promise: E6, Q23, docs/reference/influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
 Takes: plain use, while releases are mixed
 Shows: always. A cluster of 0.5.0 alone does the same
 Trigger: a node of 0.6.0 coordinates. In a database of 9 days, a table is kept for 90 days and named by a rollup. A new node is sent `DROP SERIES`, and

@@ -1,7 +1,7 @@
 """During a roll from 0.6.0, a drop through a new node leaves a token its grant on a policy that was not in use, and the token reads the next tenant's rows.
 
 Kind: leak
-Promise: tokens.md (a drop takes the name of each policy "whether it was used or not" out of every token), CHANGELOG.md ("During a roll, a drop or
+Promise: docs/operate/securing.md (a drop takes the name of each policy "whether it was used or not" out of every token), CHANGELOG.md ("During a roll, a drop or
     undrop means what it does in the release of the node that takes it")
 Takes: plain use
 Shows: always

@@ -1,7 +1,7 @@
 """After `DROP SERIES` and a rollback of the coordinator, the undrop gets 409 for a table that nobody has created.
 
 Kind: wrong
-Promise: E4, U1, influxql.md ("`DROP SERIES` without `WHERE` can be undone like `DROP MEASUREMENT`")
+Promise: E4, U1, docs/reference/influxql.md ("`DROP SERIES` without `WHERE` can be undone like `DROP MEASUREMENT`")
 Takes: plain use, while releases are mixed
 Shows: always. A cluster of 0.5.0 or 0.6.0 alone holds
 Trigger: a table with a retention of its own is emptied with `DROP SERIES` under a new coordinator. That node restarts, and one of 0.6.0 takes over. The

@@ -1,7 +1,7 @@
 """While a node of an earlier release coordinates, a table's first retention is lost if it is set in the middle of `DROP SERIES`.
 
 Kind: loss
-Promise: E1, E6, influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
+Promise: E1, E6, docs/reference/influxql.md (after `DROP SERIES` "the table keeps its own retention and its place in rollups")
 Takes: two requests at once, while releases are mixed
 Shows: always, within a few rounds
 Trigger: a node of 0.6.0 coordinates. In a database of 9 days, a new node is sent `DROP SERIES` and a period of 90 days for the same table at once.

@@ -1,7 +1,7 @@
 """A client that closes only its sending side gets `TTP/1..1 204` for a status line, if its write comes with `Expect`.
 
 Kind: other
-Promise: a client that closes only its sending side "is answered" (docs/http-api.md)
+Promise: a client that closes only its sending side "is answered" (docs/reference/http-api.md)
 Takes: a client such as `nc -N` that sends `Expect: 100-continue` with its body
 Shows: always. Release 0.8.0 answers rightly
 Trigger: The request and the close reach the node together, for which it is paused. In the control the client closes nothing until it has its answer.

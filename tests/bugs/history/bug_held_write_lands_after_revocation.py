@@ -1,7 +1,7 @@
 """A row of a revoked token appears after the revocation was answered, if its batch was on a slow link.
 
 Kind: leak
-Promise: "A request that is under way makes no further change" (docs/tokens.md)
+Promise: "A request that is under way makes no further change" (docs/operate/securing.md)
 Takes: an ordinary fault: a link between two nodes stalls for a moment
 Trigger: The batch has left its receiver, and reaches its writer only after the revocation. In the control it is not held.
 Cause: A batch does not name its token, so its writer cannot tell it from those of other tokens.

@@ -1,7 +1,7 @@
 """A change of the default policy that got 504 is made after a write that was sent later, so that write is filed under the former default.
 
 Kind: loss
-Promise: managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards"), guarantees.md (a delete, a drop
+Promise: docs/use/managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards"), docs/start/guarantees.md (a delete, a drop
     "or another change" can apply late, "but before any write or change that is sent afterwards")
 Takes: ordinary fault
 Shows: always

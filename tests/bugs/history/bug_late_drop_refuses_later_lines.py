@@ -1,7 +1,7 @@
 """A drop or rename that got 504 is made after a later line was refused because of what it removes.
 
 Kind: wrong
-Promise: E11, managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards: those that it would touch wait")
+Promise: E11, docs/use/managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards: those that it would touch wait")
 Takes: ordinary fault
 Shows: always
 Trigger: on MinIO, a proxy holds back the puts of catalog entries from the order's second entry on, so it gets 504. A line is then sent that gives the

@@ -1,7 +1,7 @@
 """An InfluxQL query at `/query` gets no answer if its client closes its sending side over 0.1 s after the request.
 
 Kind: other
-Promise: after a late close, a query "is answered" (docs/http-api.md)
+Promise: after a late close, a query "is answered" (docs/reference/http-api.md)
 Takes: a client such as `nc -N`, and a request that takes a while
 Shows: always
 Trigger: SELECTs go to a paused node, and each client closes its sending side after 0.3 s. In the control it does so at once.

@@ -1,7 +1,7 @@
 """A client that closes only its sending side, and does so a moment after its request, gets no answer. Release 0.8.0 answers it.
 
 Kind: other
-Promise: a client that only closes its sending side is answered (docs/http-api.md)
+Promise: a client that only closes its sending side is answered (docs/reference/http-api.md)
 Takes: a client such as `nc -N`, and a request that takes a while
 Shows: always
 Trigger: A write and a query wait for a paused store, and each client closes its sending side after 0.3 s. In the control it does so at once.

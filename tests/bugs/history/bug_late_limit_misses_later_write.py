@@ -1,7 +1,7 @@
 """A limit whose client has left is set after a write that was sent later, and that write has gone past it.
 
 Kind: wrong
-Promise: E14, managing-data.md (a change whose client left "comes before every write and change that is sent afterwards")
+Promise: E14, docs/use/managing-data.md (a change whose client left "comes before every write and change that is sent afterwards")
 Takes: ordinary fault
 Shows: mostly; the order is called off if its message is late by over 1.5 s
 Trigger: a node's messages to the coordinator are dropped for a moment, once its order for a limit has been announced. The client leaves. A line with a

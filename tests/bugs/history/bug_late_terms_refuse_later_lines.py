@@ -1,7 +1,7 @@
 """A longer retention or a higher limit that got 504 is made after a later line was refused by the former one.
 
 Kind: wrong
-Promise: managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards")
+Promise: docs/use/managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards")
 Takes: ordinary fault
 Shows: always
 Trigger: on MinIO, a proxy holds back the puts of catalog entries from the order's second entry on, so it gets 504. A line that only the new terms allow is

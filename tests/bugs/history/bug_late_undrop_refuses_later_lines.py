@@ -1,7 +1,7 @@
 """An undrop that got 504 is made after a later line was refused for an age that the table's own period allows.
 
 Kind: wrong
-Promise: managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards")
+Promise: docs/use/managing-data.md (a change that got 504 "comes before every write and change that is sent afterwards")
 Takes: ordinary fault
 Shows: always
 Trigger: a table with a period of 90 days, in a database with one of 9, has been dropped. On MinIO, a proxy holds back the undrop's second entry, so it

@@ -1,7 +1,7 @@
 """Under a rollup, giving a young table a longer retention of its own brings back rows that had expired under its database's final one.
 
 Kind: wrong
-Promise: E7, E2 (managing-data.md: "Once a period is final, lengthening it does not bring back what has expired")
+Promise: E7, E2 (docs/use/managing-data.md: "Once a period is final, lengthening it does not bring back what has expired")
 Takes: plain use
 Shows: always
 Trigger: a database has 30 days and a rollup. A write makes a table, and its row expires. The table is then set to `forever`. The control has no rollup.

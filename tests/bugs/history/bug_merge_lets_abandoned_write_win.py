@@ -1,7 +1,7 @@
 """A write whose client has gone replaces a later, acknowledged value if the shards merge or split between the two.
 
 Kind: loss
-Promise: B1, P6, guarantees.md (a write with no clear answer can apply late, "but not over a write or deletion that was sent after its 504,
+Promise: B1, P6, docs/start/guarantees.md (a write with no clear answer can apply late, "but not over a write or deletion that was sent after its 504,
     or after its node saw the client go")
 Takes: plain use
 Shows: always

@@ -1,7 +1,7 @@
 """Nodes on several machines restart with every clock ahead, and answer 200 without live rows, although no machine was rebooted.
 
 Kind: wrong
-Promise: B1, W11, CHANGELOG.md ("Without a reboot, a node tells a stop from a wrong clock"), guarantees.md (rows are hidden only "after a reboot")
+Promise: B1, W11, CHANGELOG.md ("Without a reboot, a node tells a stop from a wrong clock"), docs/start/guarantees.md (rows are hidden only "after a reboot")
 Takes: rare faults
 Shows: always, in 0.6.0 too
 Trigger: each of two nodes has a boot ID of its own, as on two machines, and keeps it. Rows have 400 s left. All processes restart at once with their

@@ -1,7 +1,7 @@
 """While a node of an earlier release coordinates, a policy that is created beside `DROP DATABASE` outlives its database.
 
 Kind: wrong
-Promise: influxql.md (a database is dropped "with every `db/…`, in one commit")
+Promise: docs/reference/influxql.md (a database is dropped "with every `db/…`, in one commit")
 Takes: two requests at once, while releases are mixed
 Shows: always, within a few rounds
 Trigger: a node of 0.6.0 coordinates. A new node is sent `CREATE RETENTION POLICY` and `DROP DATABASE` at once. In the control both nodes are new.

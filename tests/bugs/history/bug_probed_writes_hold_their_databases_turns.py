@@ -1,7 +1,7 @@
 """Batches whose clients close only their sending side hold their database's turns while they are probed, so other writes get 503 from an idle node.
 
 Kind: outage
-Promise: a client that closes only its sending side "is answered 0.1 to 1 s later" (docs/http-api.md)
+Promise: a client that closes only its sending side "is answered 0.1 to 1 s later" (docs/reference/http-api.md)
 Takes: some dozens of clients such as `collect | nc -N`, each of which connects a second before its batch is ready
 Shows: always. Release 0.8.0 saves them all
 Trigger: Twenty clients a second each send 5,000 lines and close their sending side, for four seconds. An ordinary client writes single lines meanwhile. In the

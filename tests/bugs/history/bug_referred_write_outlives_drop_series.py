@@ -1,7 +1,7 @@
 """In a cluster of over 8 nodes, a write whose client has gone shows up after a later `DROP SERIES` of a table that was empty already.
 
 Kind: wrong
-Promise: E2, guarantees.md (a write with no clear answer can apply late, "but not over a write or deletion that was sent after its 504, or after its
+Promise: E2, docs/start/guarantees.md (a write with no clear answer can apply late, "but not over a write or deletion that was sent after its 504, or after its
     node saw the client go")
 Takes: ordinary fault
 Shows: always

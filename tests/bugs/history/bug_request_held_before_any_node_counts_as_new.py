@@ -1,7 +1,7 @@
 """A write that is held up before it reaches any node counts as new, and replaces a value that was acknowledged after its client had given up.
 
 Kind: loss
-Promise: P6, which docs/guarantees.md limits to requests that have reached a node
+Promise: P6, which docs/start/guarantees.md limits to requests that have reached a node
 Takes: a relay that delivers a request after its client has gone, and keeps its own connection open
 Shows: always, on 0.8.0 too
 Trigger: A relay takes a write of v=1, and its client gives up. That writes v=2 directly. The relay then passes v=1 on. In the control it does so at once.

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: W24: a write with no clear answer can apply late, "but not over a write or deletion that was sent after its 504, or after its node saw the
-    client go" (docs/guarantees.md)
+    client go" (docs/start/guarantees.md)
 Takes: an ordinary fault, and a client that closes its sending side, as `nc -N` does
 Shows: always
 Trigger: One node's packets to the others are dropped for a moment. A client sends it v=1 with a new field and closes its sending side. It gives up

@@ -1,7 +1,7 @@
 """After a stop, a node shows expired rows, if its container's uptime has begun again and was under a minute before. Every clock is right.
 
 Kind: wrong
-Promise: shards.md ("if every member joined with the new time, queries follow it at once")
+Promise: crates/shard/README.md ("if every member joined with the new time, queries follow it at once")
 Takes: rare faults
 Shows: always. Release 0.6.0 holds
 Trigger: a node runs in a time namespace whose uptime is 40 s. A row has 10 s left. The node is stopped for 70 s, and starts in one whose uptime is 1 s.

@@ -1,7 +1,7 @@
 """Through a node whose peers take 0.3 s to get an answer from it, overwrites of a recent point get 503, and other writes are held up.
 
 Kind: outage
-Promise: W7, P6; streams.md, by which racing overwrites "are all saved"
+Promise: W7, P6; crates/stream/README.md, by which racing overwrites "are all saved"
 Takes: ordinary fault
 Shows: always
 Trigger: Calls to one node are 0.3 s late, as on a congested link. Nothing is lost, and nobody is evicted. Another node writes a point, and then

@@ -6,7 +6,7 @@ Takes: plain use
 Shows: always
 Trigger: on one node with default settings, clients of two databases each run 4 exports, and never pause for more than 0.1 s. A third database
     is asked for 120,000 rows. The control runs only 3 exports, so that nobody waits for a place.
-Expected: every export is whole, as on 0.6.0. docs/shards.md takes a place only from a reader that has been away for 4 s.
+Expected: every export is whole, as on 0.6.0. crates/shard/README.md takes a place only from a reader that has been away for 4 s.
 Got: one export is broken off after a quarter of its rows, also at 1 MB a second. The log says "breaking off a stalled scan".
     The two databases do this to each other without the third too.
 Cause: crates/shard/src/scan/admission.rs, `free_a_seat_for`, goes by when the asking node last came for a page. A page is over 10 MB of text,

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: W24: a write with no clear answer can apply late, "but not over a write or deletion that was sent after its 504, or after its node saw the
-    client go" (docs/guarantees.md)
+    client go" (docs/start/guarantees.md)
 Takes: a rare combination: a short cut, and a client that pipelines or ends its body with an extra CR LF, which RFC 9112 tells servers to pass over
 Shows: always
 Trigger: One node's packets to the others are dropped for a moment. A client sends it v=1 with a new field, and CR LF in a later packet. It gives up and

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: W20: "A write whose client has closed the connection before its turn comes is dropped"; one that has closed only its sending side is answered "once it
-    is seen to be still reading" (docs/http-api.md)
+    is seen to be still reading" (docs/reference/http-api.md)
 Takes: two ordinary faults: a node stalls for longer than a client waits, and the client's address goes silent after its close, as a finished container's does
 Shows: always
 Trigger: Through deploy/haproxy.cfg, a client sends v=1 to a paused node, and closes its socket half a second later. Packets to its port are dropped from then

@@ -1,7 +1,7 @@
 """Under TLS, a write whose asyncio client has closed its connection is begun all the same, and replaces a value that was acknowledged later.
 
 Kind: loss
-Promise: W20: "A write whose client has closed the connection before its turn comes is dropped" (docs/http-api.md); W24
+Promise: W20: "A write whose client has closed the connection before its turn comes is dropped" (docs/reference/http-api.md); W24
 Takes: an ordinary fault: a node stalls for longer than a client waits
 Shows: always
 Trigger: A client on Python's asyncio sends v=1 over TLS to a paused node, gives up and calls `close()`. That sends TLS's `close_notify`, and keeps the

@@ -1,8 +1,8 @@
 """If the nodes outside a cordon lose the store, the cordoned one hands each stream straight back to them, so no write is saved for 25 s.
 
 Kind: outage
-Promise: Z5, "If all the other nodes fail, the cordoned ones work until one is back" (docs/zones.md); W37, a writer that cannot use the store gives its
-    stream to a peer after about 5 s (docs/streams.md); L16, nodes serve within 15 s beside a fault
+Promise: Z5, "If all the other nodes fail, the cordoned ones work until one is back" (docs/operate/zones.md); W37, a writer that cannot use the store gives its
+    stream to a peer after about 5 s (crates/stream/README.md); L16, nodes serve within 15 s beside a fault
 Takes: an ordinary fault during a cordon
 Shows: always
 Trigger: One of three nodes is cordoned. The other two lose their links to the store, and keep those to their peers. The control has no cordon.

@@ -1,8 +1,8 @@
 """A steward that reaches nobody evicts a node that has all the query nodes with it, if a third is cut off too. Five of six nodes then serve nothing.
 
 Kind: outage
-Promise: W9, "A node that is cut off evicts nobody" (docs/testing.md); query nodes count "between sides that have equally many other members"
-    (docs/membership.md)
+Promise: W9, "A node that is cut off evicts nobody" (tools/check/README.md); query nodes count "between sides that have equally many other members"
+    (crates/cluster/README.md)
 Takes: a rare combination: two of three ordinary nodes lose their peers at once, and still reach the store
 Shows: always. In 0.8.0 the side of four stays
 Trigger: Three nodes and three query nodes. The steward and the second node are each cut off from all others. In the control only the steward is.

@@ -1,7 +1,7 @@
 """Where several series share their first time, `first` of a boolean is `true` if any is, and in InfluxDB 1.6 `false` if any is.
 
 Kind: wrong
-Promise: Q19: "Windlass answers InfluxQL as InfluxDB 1.6 does, apart from the differences below" (docs/influxql.md), which lack this one
+Promise: Q19: "Windlass answers InfluxQL as InfluxDB 1.6 does, apart from the differences below" (docs/reference/influxql.md), which lack this one
 Takes: plain use
 Shows: always
 Trigger: Two turbines report at one time, and only one is running. In the control the one that stands reports a second earlier.

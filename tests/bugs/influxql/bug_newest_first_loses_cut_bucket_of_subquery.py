@@ -1,7 +1,7 @@
 """With `ORDER BY time DESC`, buckets over a subquery of wider buckets lack the first of those, if the range begins inside it.
 
 Kind: wrong
-Promise: Q19: "Windlass answers InfluxQL as InfluxDB 1.6 does, apart from the differences below" (docs/influxql.md), which lack this one
+Promise: Q19: "Windlass answers InfluxQL as InfluxDB 1.6 does, apart from the differences below" (docs/reference/influxql.md), which lack this one
 Takes: a rare combination
 Shows: always
 Trigger: Daily peaks are added up in buckets of 6 hours, from 06:00 of the first day, newest first. The control asks for the oldest first.

@@ -6,7 +6,7 @@ Takes: plain use
 Shows: always
 Trigger: devices a, b and c, of which a fails the test of a field; pages of two series are asked for. The control's test lets a pass.
 Expected: as in InfluxDB 1.6, which picks series before it tests fields: b on the first page and c on the second.
-Got: b and c on the first page and nothing on the second, as in release 0.5.0. docs/influxql.md does not list the difference.
+Got: b and c on the first page and nothing on the second, as in release 0.5.0. docs/reference/influxql.md does not list the difference.
 Cause: crates/influxql/src/run/plain.rs:145 and run/calls.rs:165 skip a series without rows before it is numbered.
 """
 

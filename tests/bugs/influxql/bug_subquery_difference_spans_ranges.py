@@ -1,7 +1,7 @@
 """With two ranges of time joined by OR outside a subquery, its `difference` counts all that a counter rose between the ranges.
 
 Kind: wrong
-Promise: Q19 (influxql.md: "Different ranges of time in both arms of an OR: each applies to its arm")
+Promise: Q19 (docs/reference/influxql.md: "Different ranges of time in both arms of an OR: each applies to its arm")
 Takes: plain use
 Shows: always
 Trigger: a counter rises by 1 an hour for 10 days. Its hourly rises are added up for the second and the last day. The control asks for each day alone.

@@ -1,7 +1,7 @@
 """With two ranges of time joined by OR outside a subquery of buckets, the rows of each range's first bucket are lost if it starts inside one.
 
 Kind: wrong
-Promise: Q19 (influxql.md: "Different ranges of time in both arms of an OR: each applies to its arm")
+Promise: Q19 (docs/reference/influxql.md: "Different ranges of time in both arms of an OR: each applies to its arm")
 Takes: plain use
 Shows: always
 Trigger: a meter gives 1 kWh every ten minutes. Hourly sums are added up for two shifts of 90 minutes that start at half past. The control puts the

@@ -1,7 +1,7 @@
 """After a `DELETE` that matched no series, `undelete` brings back the rows of the one before.
 
 Kind: wrong
-Promise: "`undelete` takes back the table's last delete… An InfluxQL `DELETE` counts as one" (docs/past.md)
+Promise: "`undelete` takes back the table's last delete… An InfluxQL `DELETE` counts as one" (docs/use/past.md)
 Takes: plain use
 Trigger: the second statement names a device that does not exist. In the control it does.
 Cause: crates/influxql/src/erase/mod.rs committed nothing for a table in which it found no series.

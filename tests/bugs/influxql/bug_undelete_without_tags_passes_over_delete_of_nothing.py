@@ -1,7 +1,7 @@
 """After a `DELETE` that matched nothing in a table without tags, `undelete` brings back the rows of the one before.
 
 Kind: wrong
-Promise: "`undelete` takes back the table's last delete… An InfluxQL `DELETE` counts as one" (docs/past.md)
+Promise: "`undelete` takes back the table's last delete… An InfluxQL `DELETE` counts as one" (docs/use/past.md)
 Takes: plain use
 Trigger: the second statement names a time that has no row. In the control it has one.
 Cause: The delete that stands for such a statement (crates/influxql/src/erase/mod.rs) needed a tag.

@@ -9,7 +9,7 @@ Trigger: A cluster has a row. All its processes restart from cluster.json on emp
 Expected: The node waits or exits, since nobody asked for a new cluster.
 Got: It is ready, says that the database is not found, and acknowledges the row. After the volumes are back that row is gone.
 Cause: crates/log/src/open.rs:111 founds a cluster in any empty bucket, at any start. Only `--cluster-id` prevents it, which is optional,
-    is a last step by hand in docs/deploying.md, and is not written into cluster.json by `up`.
+    is a last step by hand in docs/operate/deploying.md, and is not written into cluster.json by `up`.
 Siblings: A node with an empty folder also joins whatever other cluster it finds in a mistyped bucket.
 Note: Having `up` write `--cluster-id` into cluster.json passes this script and is worth doing, but it does nothing for pods or for volumes that
     are not mounted, so X13 stays open. A general fix would break the documented "the first one creates the cluster".

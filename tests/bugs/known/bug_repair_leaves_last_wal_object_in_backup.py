@@ -1,7 +1,7 @@
 """`repair --backup` calls a bucket sound that has lost the last objects of a crashed owner's WAL, though the backup has them.
 
 Kind: loss
-Promise: O8; "What has a good copy is mended from it" (docs/damage.md)
+Promise: O8; "What has a good copy is mended from it" (docs/operate/damage.md)
 Takes: a crash at the level of 0.3.0, and lost objects between the backup that precedes a migration and that migration
 Trigger: 0.6.0 acknowledged five rows one by one, and was killed. The bucket is backed up, loses its third and its last WAL object, and is backed up again,
     repaired and migrated. The control loses none.

@@ -1,7 +1,7 @@
 """If only the segment store's clock is wrong, a node that restarts exits, though it can restart while that store is away altogether.
 
 Kind: outage
-Promise: S15, W11, W8, E8 (docs/guarantees.md, "Two runs failed"; commit 3f2cc20)
+Promise: S15, W11, W8, E8 (docs/start/guarantees.md, "Two runs failed"; commit 3f2cc20)
 Takes: ordinary fault
 Shows: always
 Trigger: A cluster has two tiers. The segment store answers every request as S3 does when its clock is over 15 minutes from the caller's:

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: PA5, the copy "outlives the source's compaction, retention and final drop", and PA16, "A segment stays while a restored database, or its past,
-    lists it" (docs/past.md)
+    lists it" (docs/use/past.md)
 Takes: a rare combination: the janitor's pass falls between the drop and the end of a slow restore
 Shows: always
 Trigger: `first` is a copy of `plant`, which has been dropped. `first` is restored as `second`, and is dropped once the graft is committed, while the store

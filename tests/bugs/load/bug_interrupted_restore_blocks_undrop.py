@@ -1,7 +1,7 @@
 """A dropped database cannot be brought back for an hour once a restore under its name was interrupted. If its window ends meanwhile, it is destroyed.
 
 Kind: loss
-Promise: E4, "For 24 hours (`serve --undo-window`), a drop or a shorter retention can be undone" (docs/managing-data.md)
+Promise: E4, "For 24 hours (`serve --undo-window`), a drop or a shorter retention can be undone" (docs/use/managing-data.md)
 Takes: an ordinary fault or slip: the restore's client leaves, or its node fails
 Shows: always
 Trigger: `plant` is dropped by mistake. `restore --db plant --at ... --as plant` is given up by its client while the store is slow. `undrop` is then sent

@@ -1,8 +1,8 @@
 """During an undelete, a query node answers without the rows that an earlier query at another node has shown.
 
 Kind: wrong
-Promise: W6, "What one query has shown, every later query shows" (docs/guarantees.md); H15, a follower answers as freshly as the owner (docs/followers.md);
-    "queries see each shard's as it finishes" (docs/past.md)
+Promise: W6, "What one query has shown, every later query shows" (docs/start/guarantees.md); H15, a follower answers as freshly as the owner (crates/gather/README.md);
+    "queries see each shard's as it finishes" (docs/use/past.md)
 Takes: plain use
 Shows: always. The store holds one put for some seconds, as the rewriting of a large table would take
 Trigger: A query node follows a shard. A delete is taken back. The owner shows the rows again, and the query node is asked after that, before the undelete

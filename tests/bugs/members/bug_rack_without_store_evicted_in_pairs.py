@@ -1,7 +1,7 @@
 """When a rack of nodes loses the store, its nodes are evicted two at a time, 24 s apart, and the cluster saves no write for minutes.
 
 Kind: outage
-Promise: W7, L15 (X40 and membership.md give 24 s as the limit)
+Promise: W7, L15 (X40 and crates/cluster/README.md give 24 s as the limit)
 Takes: ordinary fault
 Shows: always
 Trigger: of 16 nodes, 6 that joined one after another lose their links to the store and keep those to their peers. The stream's writer is the oldest

@@ -1,7 +1,7 @@
 """A node on a restored copy joins the running original for a moment, if that has committed nothing since the backup.
 
 Kind: other
-Promise: W23, "A node on a restored copy never serves in, or ousts a member of, the running original"; docs/membership.md: it "stays out"
+Promise: W23, "A node on a restored copy never serves in, or ousts a member of, the running original"; crates/cluster/README.md: it "stays out"
 Takes: operator's slip
 Shows: always. 0.8.0 has it too
 Trigger: A quiet cluster is backed up, and restored into another store. A node with a new name is started on the copy, with the original's peer secret. Once

@@ -13,7 +13,7 @@ Cause: crates/cluster/src/detector.rs:289. A node that misses two members which 
     (crates/cluster/src/admission.rs:116).
 Siblings: if the zones joined one after the other, 3 or 4 nodes resign in turn before the two are evicted, since the witnesses are the members that
     joined just before (detector.rs:309). With a broken link between two of three zones, parts of both leave.
-Note: membership.md gives the rule by which they resign, and crates/node/tests/membership/failures.rs:60 needs it for one node with several bad links. Compare
+Note: crates/cluster/README.md gives the rule by which they resign, and crates/node/tests/membership/failures.rs:60 needs it for one node with several bad links. Compare
     the counts, and keep the rule.
 """
 

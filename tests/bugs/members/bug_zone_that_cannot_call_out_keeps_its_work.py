@@ -1,7 +1,7 @@
 """A zone that can be called, but cannot call the others, keeps its work for 24 s, and its store process is handed the lead again and again.
 
 Kind: outage
-Promise: "a cluster of three zones serves on when a node, a link or a whole zone fails" (docs/zones.md)
+Promise: "a cluster of three zones serves on when a node, a link or a whole zone fails" (docs/operate/zones.md)
 Takes: ordinary fault
 Shows: always
 Trigger: no connection that a process of one zone opens to another zone passes a packet, as after a wrong egress rule. The control cuts both ways.

@@ -1,7 +1,7 @@
 """`system.audit` records every ordinary delete as `delete rows, describe`, so a search for the action `delete rows` misses it.
 
 Kind: wrong
-Promise: `system.audit` has a row for each administrative change, with its `action` (docs/tokens.md). Nothing was described
+Promise: `system.audit` has a row for each administrative change, with its `action` (docs/operate/securing.md). Nothing was described
 Takes: plain use
 Shows: always. Release 0.8.0 does not have it
 Trigger: Any delete that can be undone. The control gives `--now`.

@@ -1,8 +1,8 @@
 """Rows that are erased with `--now` stay in the store for good if some other table of their database has been restored, though no copy ever had them.
 
 Kind: leak
-Promise: E13, E20 and PA11, "To erase them promptly, pass `--now`" (docs/managing-data.md). The exception for "databases that were restored earlier"
-    (docs/past.md) is for rows that such a database has, and that can be erased there.
+Promise: E13, E20 and PA11, "To erase them promptly, pass `--now`" (docs/use/managing-data.md). The exception for "databases that were restored earlier"
+    (docs/use/past.md) is for rows that such a database has, and that can be erased there.
 Takes: plain use
 Shows: always
 Trigger: `restore --table turbine` makes a copy, which has no table `meter`. A customer is then deleted from the source's `meter` with `--now`, and that table

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: E19 and PA8, "`undelete` takes back the table's last delete that was not final, and run again the one before. An InfluxQL `DELETE` counts as
-    one" (docs/past.md)
+    one" (docs/use/past.md)
 Takes: plain use
 Shows: always
 Trigger: One meter is deleted. `DELETE FROM meter WHERE site = 'north' AND id != '...'` then matches 900 others, whose IDs are UUIDs. That is within the

@@ -1,7 +1,7 @@
 """A drop of over 1,000 fields without `--now` also destroys them in a dropped table of that name, which was promised to come back whole.
 
 Kind: loss
-Promise: a dropped table can be brought back for 24 hours (docs/managing-data.md)
+Promise: a dropped table can be brought back for 24 hours (docs/use/managing-data.md)
 Takes: plain use
 Shows: always. 0.8.0 does not have it
 Trigger: `van` is dropped, and its agents make it anew. Its 1,001 fields `evt_*` are dropped by that pattern. In the control they are 1,000.

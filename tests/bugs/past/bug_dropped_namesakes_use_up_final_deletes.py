@@ -1,8 +1,8 @@
 """After about a hundred final deletes from a table that is often dropped and filled anew, its database refuses all others until the undo window ends.
 
 Kind: outage
-Promise: "A database takes 100,000 final deletes within one undo window" (docs/past.md); E10: "There is no limit on deletions over time"
-    (docs/managing-data.md)
+Promise: "A database takes 100,000 final deletes within one undo window" (docs/use/past.md); E10: "There is no limit on deletions over time"
+    (docs/use/managing-data.md)
 Takes: plain use
 Shows: always. Release 0.8.0 takes them all
 Trigger: A job has dropped and filled `latest` 999 times within the window, as one that runs each minute does. 100 customers are erased from it with

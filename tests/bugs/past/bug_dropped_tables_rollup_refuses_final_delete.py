@@ -1,7 +1,7 @@
 """`delete --now` is refused for a table that has all its raw rows, because of the rollup of a dropped table of that name. 0.8.0 carries it out.
 
 Kind: outage
-Promise: PA11, "`--now`, on a delete ... also reaches the past and the feed" (docs/past.md); P7, a request that one release serves, the next serves too
+Promise: PA11, "`--now`, on a delete ... also reaches the past and the feed" (docs/use/past.md); P7, a request that one release serves, the next serves too
 Takes: plain use
 Shows: always
 Trigger: A table with a period and a rollup is dropped, and its agents make it anew, with neither. A customer's older rows are erased

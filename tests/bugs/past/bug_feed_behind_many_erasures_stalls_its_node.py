@@ -1,7 +1,7 @@
 """One consumer that is behind many final deletes stalls its node, so that another database's writes wait for longer than 5 s or fail.
 
 Kind: outage
-Promise: A slow consumer "holds up no write and no other consumer" (docs/feed.md); P5
+Promise: A slow consumer "holds up no write and no other consumer" (docs/use/feed.md); P5
 Takes: plain use: many devices are erased, within the 100,000 final deletes that a database takes
 Shows: always, in a debug build. A release build was not tried, and will stall for less long
 Trigger: A cursor is taken, and one device writes 10,000 rows. Under `--undo-window 0s`, 90,000 others are then erased, by 90 InfluxQL statements. The consumer

@@ -1,7 +1,7 @@
 """One consumer that is many events behind stalls its node, so that another database's writes wait for longer than 5 s or fail.
 
 Kind: outage
-Promise: A slow consumer "holds up no write and no other consumer" (docs/feed.md); P5
+Promise: A slow consumer "holds up no write and no other consumer" (docs/use/feed.md); P5
 Takes: plain use: a load that makes very many tables, while a consumer follows their database
 Shows: always, in debug builds of this release and of 0.8.0. A release build was not tried, and may need more tables
 Trigger: A cursor is taken, and 150,000 tables are written. The consumer then asks for two pages, beside a client that writes to another database

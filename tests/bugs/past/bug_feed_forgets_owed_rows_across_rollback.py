@@ -1,7 +1,7 @@
 """A consumer never gets the rows that were withheld from it, nor an `undelete`, if a node of release 0.8.0 takes its cursor past their undrop.
 
 Kind: loss
-Promise: the feed delivers every acknowledged row "or it fails. It never skips", and a cursor works "across ... rolls" (docs/feed.md)
+Promise: the feed delivers every acknowledged row "or it fails. It never skips", and a cursor works "across ... rolls" (docs/use/feed.md)
 Takes: a rare combination, and a roll back
 Shows: always; not in 0.8.0, which withholds nothing
 Trigger: That of bug_feed_skips_rows_that_undrop_brings_back.py. The node is rolled back before the undrop, and forward again once the consumer has passed

@@ -1,7 +1,7 @@
 """A consumer never gets a table's withheld rows, if that table is brought back while the consumer is still reading those of another.
 
 Kind: loss
-Promise: the feed "never skips", and a consumer that had passed withheld rows "then gets them" (docs/feed.md)
+Promise: the feed "never skips", and a consumer that had passed withheld rows "then gets them" (docs/use/feed.md)
 Takes: a rare combination, and a consumer that is behind
 Shows: always; not in 0.8.0, which withholds nothing
 Trigger: `meter` has several pages of withheld rows, and is brought back. `valve` has an old row from before that, is dropped after it, and its namesake gets a

@@ -1,7 +1,7 @@
 """The feed says nothing of the rows that it left out while their table or database was dropped, when an undrop brings them back.
 
 Kind: loss
-Promise: The feed "never skips", and an `undelete` event tells a consumer to query the rows that are back (docs/feed.md)
+Promise: The feed "never skips", and an `undelete` event tells a consumer to query the rows that are back (docs/use/feed.md)
 Takes: plain use, and a consumer that is behind
 Shows: always; not in 0.8.0, which delivers those rows
 Trigger: A table, and then a database, is dropped and made anew. The new one gets a day with `--now`, and the old one is brought back. The control sets no

@@ -1,7 +1,7 @@
 """A consumer that last asked during an undelete, and goes on after a rollback to 0.8.0, never gets the event `undelete`.
 
 Kind: loss
-Promise: "A cursor works on any node, across ... rolls", and the rows of an `undelete` "are not delivered again, so query them" (docs/feed.md).
+Promise: "A cursor works on any node, across ... rolls", and the rows of an `undelete` "are not delivered again, so query them" (docs/use/feed.md).
     A copy that follows the feed lacks those rows for good
 Takes: a rare combination: an undelete just before a rollback, or during its first step
 Shows: always

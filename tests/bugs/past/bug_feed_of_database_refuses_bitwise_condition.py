@@ -1,7 +1,7 @@
 """A feed of a whole database refuses a condition that masks one field with another, which a query takes.
 
 Kind: other
-Promise: "`where` takes what a query's `WHERE` does", and "Without `table`, a column that a table lacks is NULL" (docs/feed.md)
+Promise: "`where` takes what a query's `WHERE` does", and "Without `table`, a column that a table lacks is NULL" (docs/use/feed.md)
 Takes: plain use
 Shows: always
 Trigger: The condition is `(status & mask) <> 0`, and the only table has both. The control names that table.

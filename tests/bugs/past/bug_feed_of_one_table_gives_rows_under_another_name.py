@@ -1,7 +1,7 @@
 """The feed of `table=meter` delivers rows whose `table` is another name, with no event that tells of that name.
 
 Kind: wrong
-Promise: `table` means "only the table of this name" (docs/feed.md)
+Promise: `table` means "only the table of this name" (docs/use/feed.md)
 Takes: a rare combination, and a consumer that is behind
 Shows: always; not in 0.8.0
 Trigger: That of bug_feed_skips_rows_that_undrop_brings_back.py, for a consumer of the former name alone. The control has no final retention, and gets the

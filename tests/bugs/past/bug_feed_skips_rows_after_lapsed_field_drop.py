@@ -1,7 +1,7 @@
 """A consumer that is catching up never gets some rows, and is told that it has caught up, if a field's drop becomes final and the coordinator restarts.
 
 Kind: loss
-Promise: P9, "It delivers every acknowledged row at least once ... or it fails. It never skips" (docs/feed.md)
+Promise: P9, "It delivers every acknowledged row at least once ... or it fails. It never skips" (docs/use/feed.md)
 Takes: a rare combination: a short `--undo-window`, a final delete just before the rows, a drop of a field, and a restart
 Shows: always. Release 0.8.0 has it too
 Trigger: A row of another table is deleted with `--now`. Agents then fill some slots with several batches each, and these go into the same reel. An answer is

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: The feed "delivers every acknowledged row at least once ... It never skips", and "Rows of a delete or drop that can still be undone are
-    delivered" (docs/feed.md). docs/past.md keeps them out only "while they are dropped", and no page tells a consumer to query after an undrop
+    delivered" (docs/use/feed.md). docs/use/past.md keeps them out only "while they are dropped", and no page tells a consumer to query after an undrop
 Takes: plain use, and a consumer that is behind
 Shows: always; not in 0.8.0
 Trigger: History is loaded into `meter`, which is dropped and made anew. The new one gets a day with `--now`. A consumer catches up, and the dropped table

@@ -1,7 +1,7 @@
 """The feed gives an event `drop_fields` whose `table` is null, for a drop that was repeated in a dropped table which has since been destroyed.
 
 Kind: wrong
-Promise: `drop_fields` has the key `table` (docs/feed.md). "The feed tells no delete or drop of fields in a dropped table" (CHANGELOG.md)
+Promise: `drop_fields` has the key `table` (docs/use/feed.md). "The feed tells no delete or drop of fields in a dropped table" (CHANGELOG.md)
 Takes: plain use
 Shows: always. Release 0.8.0 does not have it
 Trigger: A table is dropped and written again, and a field of the new one is dropped with `--now`. The first drop's window ends before the consumer gets

@@ -1,7 +1,7 @@
 """The feed tells of a delete from a table that never had one, so a consumer erases rows which the database still has.
 
 Kind: wrong
-Promise: "Tables and fields have the names that they had", and "To copy a table and then keep up, ... apply the feed" (docs/feed.md)
+Promise: "Tables and fields have the names that they had", and "To copy a table and then keep up, ... apply the feed" (docs/use/feed.md)
 Takes: plain use, and a consumer that is behind
 Shows: always; not in 0.8.0
 Trigger: `meter` is dropped and made anew, and a customer is erased from it with `--now`. The operator then moves `archive` to `older`, by a drop and an

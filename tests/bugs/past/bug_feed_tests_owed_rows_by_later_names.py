@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: the feed "never skips", and "tables and fields have the names that they had when the row was written". A consumer that had passed withheld rows "then
-    gets them" (docs/feed.md)
+    gets them" (docs/use/feed.md)
 Takes: a rare combination, and a consumer that is behind
 Shows: always; not in 0.8.0, which withholds nothing
 Trigger: A consumer follows `meter` where `kwh > 0`. An old row is written, `kwh` is renamed or dropped, and the table is dropped. Its new namesake gets a final

@@ -2,7 +2,7 @@
 
 Kind: leak
 Promise: E20 and PA11, "`--now`, on a delete ... also reaches the past and the feed. The rows are hidden there at once, and a restore to an earlier time
-    succeeds without them" (docs/past.md). Its exceptions are backups and earlier copies
+    succeeds without them" (docs/use/past.md). Its exceptions are backups and earlier copies
 Takes: plain use
 Shows: always
 Trigger: `meter` is emptied with `DROP SERIES`, and its agents go on writing. `delete meter --tag customer=c17 --now` says that it is final. The control

@@ -2,7 +2,7 @@
 
 Kind: leak
 Promise: "A final delete ... also reaches the dropped tables and databases of that name", and "a restore to an earlier time succeeds without them"
-    (docs/past.md). A delete "reaches rollups too, or is refused" (docs/managing-data.md)
+    (docs/use/past.md). A delete "reaches rollups too, or is refused" (docs/use/managing-data.md)
 Takes: a rare combination
 Shows: always. Release 0.8.0 has it too, since its deletes reach no namesake
 Trigger: Raw rows expire under a rollup. Their database is dropped, and an agent makes it anew. A customer is then deleted with `--now`, up to a time within

@@ -1,8 +1,8 @@
 """Once one database has had over 20,000 final deletes within the undo window, the past of all databases is given up, and their deletes are final.
 
 Kind: loss
-Promise: E19, PA1 and PA8, "`windlass undelete` takes it back within `--undo-window`" (docs/managing-data.md). docs/past.md shortens the past only for lack
-    of room, and docs/managing-data.md says "There is no limit on deletions over time"
+Promise: E19, PA1 and PA8, "`windlass undelete` takes it back within `--undo-window`" (docs/use/managing-data.md). docs/use/past.md shortens the past only for lack
+    of room, and docs/use/managing-data.md says "There is no limit on deletions over time"
 Takes: a rare combination, with no fault: a job that erases 20,001 customers in a day
 Shows: always
 Trigger: Rows of `plant` are deleted by mistake, with a day to undo that. `crm` then gets 20,001 deletes with `--now`. The node is restarted, only so that the

@@ -1,7 +1,7 @@
 """Fields that `field drop --match --now` has erased show in a restore, in the feed and after an undrop, if their table was dropped earlier and made anew.
 
 Kind: leak
-Promise: "A final delete, or drop of a field, also reaches the dropped tables of that name that can still be brought back" (docs/past.md); E20
+Promise: "A final delete, or drop of a field, also reaches the dropped tables of that name that can still be brought back" (docs/use/past.md); E20
 Takes: plain use
 Shows: always
 Trigger: `van` has `gps_lat` and `gps_home`, and is dropped. Its agents make it anew, but have sent only `gps_lat` so far.

@@ -1,8 +1,8 @@
 """The rows of a database that is dropped with `--now` stay in the store for up to half an hour, in its past.
 
 Kind: leak
-Promise: E13, a dropped database's files go within about a minute (docs/shards.md); E20 and PA11, "`--now`, on a delete, a drop or a shorter retention, also
-    reaches the past" (docs/past.md)
+Promise: E13, a dropped database's files go within about a minute (crates/shard/README.md); E20 and PA11, "`--now`, on a delete, a drop or a shorter retention, also
+    reaches the past" (docs/use/past.md)
 Takes: plain use
 Shows: always. With a flush interval of 2 s, that minute is 2 s
 Trigger: A database whose rows have reached a reel is dropped with `--now`. The control drops its table with `--now`.

@@ -1,7 +1,7 @@
 """A field that is dropped, and then dropped again with `--now`, stays in the past of the table's dropped namesake.
 
 Kind: leak
-Promise: "A final delete, or drop of a field, also reaches the dropped tables and databases of that name that can still be brought back" (docs/past.md)
+Promise: "A final delete, or drop of a field, also reaches the dropped tables and databases of that name that can still be brought back" (docs/use/past.md)
 Takes: plain use
 Shows: always, also in 0.8.0
 Trigger: `meter` is dropped, and agents make it anew. The operator drops `email`, sees that this can be undone, and repeats it with `--now`, which says

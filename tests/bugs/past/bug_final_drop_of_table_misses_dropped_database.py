@@ -1,8 +1,8 @@
 """A table that is dropped with `--now` until none is left shows in a later restore, if its database was dropped earlier that day and made anew.
 
 Kind: leak
-Promise: "`--now`, on a delete, a drop or a shorter retention, also reaches the past" (docs/past.md), and "`drop --now` also destroys what was dropped
-    under that name earlier, if nothing has the name now" (docs/managing-data.md)
+Promise: "`--now`, on a delete, a drop or a shorter retention, also reaches the past" (docs/use/past.md), and "`drop --now` also destroys what was dropped
+    under that name earlier, if nothing has the name now" (docs/use/managing-data.md)
 Takes: plain use
 Shows: always, also in 0.8.0
 Trigger: `plant` is dropped, and its agents go on writing. `table drop --db plant customers --now` is run twice, and a restore names a time before the first

@@ -1,8 +1,8 @@
 """`table retain inherit --now` says that it has removed the older rows for good, but a restore, the feed and a longer period all bring them back.
 
 Kind: leak
-Promise: "A drop, a `delete` or a `retain` with `--now`" is final, and "the command says `this is final`" (docs/managing-data.md). It "also reaches the past and
-    the feed" (docs/past.md)
+Promise: "A drop, a `delete` or a `retain` with `--now`" is final, and "the command says `this is final`" (docs/use/managing-data.md). It "also reaches the past and
+    the feed" (docs/use/past.md)
 Takes: plain use
 Shows: always. Release 0.8.0 has it too
 Trigger: A table is kept for ever. Its database gets 10 days, which can be undone. The table is then set to inherit, with `--now`. The control gives the table

@@ -1,7 +1,7 @@
 """After a final retention on a table that has had a delete, another table of its database can no longer take its history.
 
 Kind: outage
-Promise: a rollup refuses only lines for a time whose raw rows have expired (docs/rollups.md)
+Promise: a rollup refuses only lines for a time whose raw rows have expired (docs/use/rollups.md)
 Takes: plain use
 Shows: always. 0.8.0 does not have it
 Trigger: Under a rollup and a period of 30 days, `logs` loses its old rows by a delete, and gets a day with `--now`. Once they have left the past, `meter` is kept

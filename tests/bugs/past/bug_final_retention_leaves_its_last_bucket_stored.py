@@ -1,7 +1,7 @@
 """The raw rows that `retain --now` erases from a rollup's last bucket stay stored. If the period is then lengthened, that is for good.
 
 Kind: leak
-Promise: "`--now`, on a delete, a drop or a shorter retention, also reaches the past and the feed" (docs/past.md)
+Promise: "`--now`, on a delete, a drop or a shorter retention, also reaches the past and the feed" (docs/use/past.md)
 Takes: plain use. It is up to the widest rollup's width of rows
 Shows: always
 Trigger: The new period ends within a bucket, after three rows of it, and is lifted at once. In the control it ends after the whole bucket.

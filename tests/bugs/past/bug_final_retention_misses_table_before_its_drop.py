@@ -2,7 +2,7 @@
 
 Kind: leak
 Promise: PA11, "`--now`, on a delete, a drop or a shorter retention, also reaches the past and the feed. The rows are hidden there at once, and a
-    restore to an earlier time succeeds without them" (docs/past.md)
+    restore to an earlier time succeeds without them" (docs/use/past.md)
 Takes: plain use
 Shows: always
 Trigger: Two tables are emptied with `DROP SERIES`, and their agents go on writing. One gets `table retain 1d --now`, and the other `field drop --now`.

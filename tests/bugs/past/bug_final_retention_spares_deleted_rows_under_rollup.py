@@ -2,7 +2,7 @@
 
 Kind: leak
 Promise: After `--now` on a shorter retention, "the coordinator then rewrites what the past holds of that database". "Under a rollup those raw rows are
-    rewritten once it has taken over from them" (docs/past.md). These had been rolled up before the delete
+    rewritten once it has taken over from them" (docs/use/past.md). These had been rolled up before the delete
 Takes: plain use
 Shows: always, also in 0.8.0
 Trigger: Old rows are rolled up and deleted. Once that is carried out, the database gets a day with `--now`. The control has no delete.

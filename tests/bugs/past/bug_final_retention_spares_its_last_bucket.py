@@ -2,7 +2,7 @@
 
 Kind: leak
 Promise: "A shorter retention takes the rows of its own tables that were too old at that moment", and "under a rollup those raw rows are rewritten once it has
-    taken over from them" (docs/past.md)
+    taken over from them" (docs/use/past.md)
 Takes: plain use. It is up to the widest rollup's width of rows, so a day or a month of them
 Shows: always, also in 0.8.0
 Trigger: The new period ends within a bucket, after three rows of it. The rest of the bucket then expires, and the rollup takes over. In the control the

@@ -1,7 +1,7 @@
 """Rows that `retain --now` has erased stay in the bucket, and go into backups, if they are under a quarter of their segment.
 
 Kind: leak
-Promise: PA11, the coordinator "rewrites what the past holds of that database, as its owners rewrite the present" (docs/past.md)
+Promise: PA11, the coordinator "rewrites what the past holds of that database, as its owners rewrite the present" (docs/use/past.md)
 Takes: plain use
 Shows: always
 Trigger: One old row shares a segment with 2,000 that are five minutes newer, and the period ends between them. The control erases it with a delete.

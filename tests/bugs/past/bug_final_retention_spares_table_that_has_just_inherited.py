@@ -2,7 +2,7 @@
 
 Kind: leak
 Promise: "The period `inherit` makes a table follow its database again", and "once a period is final, lengthening it does not bring back what has expired"
-    (docs/managing-data.md). `--now` "also reaches the past and the feed" (docs/past.md)
+    (docs/use/managing-data.md). `--now` "also reaches the past and the feed" (docs/use/past.md)
 Takes: plain use
 Shows: always. Release 0.8.0 has it too
 Trigger: A table that was kept for ever is set to inherit its database's 90 days. The database then gets 10 days, with `--now`, and queries of the table

@@ -1,7 +1,7 @@
 """If the past outgrows `--undo-space` after a quiet, the coordinator lists the store and logs `the past has been shortened` in a tight loop, and frees nothing.
 
 Kind: other
-Promise: the past is bounded by `--undo-space`, and "the oldest part goes first" (docs/past.md)
+Promise: the past is bounded by `--undo-space`, and "the oldest part goes first" (docs/use/past.md)
 Takes: plain use: a load or a merge after a quiet
 Shows: always. The loop lasts a fifteenth of the quiet, so by reading 96 minutes for a nightly load. By reading 0.8.0 has it too, but counts only twice an hour
 Trigger: 8 MB are loaded under a bound of 2 MiB, and merged after 40 s of quiet. A new database then brings on a count. In the control there is no quiet.

@@ -2,7 +2,7 @@
 
 Kind: leak
 Promise: E20 and PA11, "`--now`, on a delete, a drop or a shorter retention, also reaches the past ... The coordinator then rewrites what the past holds of
-    that database" (docs/past.md)
+    that database" (docs/use/past.md)
 Takes: plain use
 Shows: always
 Trigger: To be rid of its old rows once, a table is given a day with `--now`, and then `forever` again. The control lengthens only when they have left the store.

@@ -1,8 +1,8 @@
 """A table that is dropped while all clocks are a year behind is destroyed within seconds, and so are the rows of a shorter retention.
 
 Kind: loss
-Promise: "For 24 hours, a drop or a shorter retention can be undone" (docs/managing-data.md), and "A jump of the clocks ends no window until it is
-    confirmed" (docs/past.md)
+Promise: "For 24 hours, a drop or a shorter retention can be undone" (docs/use/managing-data.md), and "A jump of the clocks ends no window until it is
+    confirmed" (docs/use/past.md)
 Takes: a clock that is set back by more than the undo window, on a machine that has both the nodes and the store
 Shows: always, also in 0.8.0
 Trigger: All processes restart 400 days behind. One table is dropped and another gets a day, both without `--now`. They restart with the right time, and

@@ -1,7 +1,7 @@
 """After a job has dropped a table 300 times, the 67th final delete from it is refused until the others are retired.
 
 Kind: outage
-Promise: "A table can have 1,000 that are not yet retired and a database 20,000" (docs/managing-data.md)
+Promise: "A table can have 1,000 that are not yet retired and a database 20,000" (docs/use/managing-data.md)
 Takes: plain use
 Shows: always; not in 0.8.0
 Trigger: `meter` is dropped and made anew 300 times, and 100 customers are erased from it with `--now`. The control drops tables of other names.

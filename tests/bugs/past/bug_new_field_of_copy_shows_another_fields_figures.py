@@ -1,7 +1,7 @@
 """A field that is added to a restored database has the figures of another field, which the source got after the restored time.
 
 Kind: wrong
-Promise: A copy "is an ordinary database" (docs/past.md), and a query gives only what was written. That a cut bucket has "any later write" excuses no
+Promise: A copy "is an ordinary database" (docs/use/past.md), and a query gives only what was written. That a cut bucket has "any later write" excuses no
     value under another name
 Takes: plain use
 Shows: always; not in 0.8.0

@@ -2,7 +2,7 @@
 
 Kind: wrong
 Promise: P8, PA3, "It has every write that was acknowledged a second before that time", and PA6, "What had expired by that time stays out, and nothing
-    else expires until you set one" (docs/past.md)
+    else expires until you set one" (docs/use/past.md)
 Takes: plain use
 Shows: always
 Trigger: After the time that is restored, `table create debug --retention 1h` makes a new table. Rows of `wind` expire afterwards by its own period, and

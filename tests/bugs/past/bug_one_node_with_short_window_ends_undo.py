@@ -1,7 +1,7 @@
 """One node with a shorter `--undo-window` destroys the past while it coordinates, so a delete cannot be undone for as long as its answer said.
 
 Kind: loss
-Promise: E19 and PA8, "The answer has `undo_until`" (docs/past.md); W11, no promise depends on a tuning flag. No page says that all nodes need one window
+Promise: E19 and PA8, "The answer has `undo_until`" (docs/use/past.md); W11, no promise depends on a tuning flag. No page says that all nodes need one window
 Takes: an ordinary fault or slip: one node lacks the others' setting
 Shows: always
 Trigger: Two nodes have a day and 2 s, which stand for a week and the default. The first takes a delete and a drop, and offers a day for both. It is then

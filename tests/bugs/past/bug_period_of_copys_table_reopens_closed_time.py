@@ -1,7 +1,7 @@
 """In a restored database, a table's first period of its own reopens its rollup's closed time. One late line then replaces a whole bucket's figures.
 
 Kind: loss
-Promise: rollups.md, a line for a time whose raw rows have expired gets "the partial-write 400, even after the retention is lengthened, since the rollup
+Promise: docs/use/rollups.md, a line for a time whose raw rows have expired gets "the partial-write 400, even after the retention is lengthened, since the rollup
     cannot tell a new row from one that it has counted"; PA5, the copy is an ordinary database; PA11, a restore lacks what `--now` has erased
 Takes: plain use: a restore to before a mistaken `database retain --now`, `table retain` in the copy, and a line that is sent late or again
 Shows: 3 of 3. It holds on 0.8.0

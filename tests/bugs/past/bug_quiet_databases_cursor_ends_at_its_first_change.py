@@ -1,7 +1,7 @@
 """The cursor of a quiet database is refused a moment after the first change that it has not passed, since other databases have aged it.
 
 Kind: outage
-Promise: A cursor "works for at least five minutes after the first change that it has not passed" (docs/feed.md)
+Promise: A cursor "works for at least five minutes after the first change that it has not passed" (docs/use/feed.md)
 Takes: plain use: a consumer that polls less often than `--undo-window` plus six minutes
 Shows: always, in about seven minutes
 Trigger: Under `--undo-window 10s`, a consumer has caught up with `alarms`. For seven minutes only `meters` is written. One alarm is then saved, and the

@@ -1,7 +1,7 @@
 """A restore gets 409 if an ordinary delete had cut a rollup's bucket just before its time, and `retain --now` has followed. Release 0.8.0 answered it rightly.
 
 Kind: outage
-Promise: a database can be restored to any time within the undo window (docs/past.md)
+Promise: a database can be restored to any time within the undo window (docs/use/past.md)
 Takes: plain use
 Shows: always; not in 0.8.0
 Trigger: That of bug_restore_takes_later_writes_for_plain_delete.py, which accepts the refusal. The control has no delete.

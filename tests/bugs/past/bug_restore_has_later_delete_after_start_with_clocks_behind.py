@@ -2,7 +2,7 @@
 
 Kind: wrong
 Promise: "Where the state at a time is not known, the restore gets 409 and says why", and after a jump back, restore to "the same, once they are mended"
-    (docs/past.md)
+    (docs/use/past.md)
 Takes: a machine with both the nodes and the store that comes up with its clock behind
 Shows: always, also in 0.8.0
 Trigger: All processes stop for 12 s, and start an hour behind. Rows are deleted 5 s after the time that is restored, and the clocks are mended. The

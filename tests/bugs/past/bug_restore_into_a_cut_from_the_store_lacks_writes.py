@@ -1,7 +1,7 @@
 """A restore to a time at which the nodes were cut off from the store lacks the writes that were acknowledged just before that.
 
 Kind: wrong
-Promise: P8, a restore "has every write that was acknowledged a second before that time" (docs/past.md)
+Promise: P8, a restore "has every write that was acknowledged a second before that time" (docs/use/past.md)
 Takes: an outage of the store
 Shows: mostly, also in 0.8.0
 Trigger: Packets to the store are lost for 6 s just after some writes, while the catalog is busy with new tables. The database is restored to within that. The

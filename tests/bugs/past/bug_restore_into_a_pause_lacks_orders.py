@@ -1,7 +1,7 @@
 """A restore to a time at which the coordinator was paused lacks the undelete, or has the deleted rows, of an order that was answered 3 s before.
 
 Kind: wrong
-Promise: P8, a restore "has every write that was acknowledged a second before that time", or gets 409 (docs/past.md)
+Promise: P8, a restore "has every write that was acknowledged a second before that time", or gets 409 (docs/use/past.md)
 Takes: an ordinary fault: a pause of the coordinator that is too short for a failover
 Shows: always, also in 0.8.0
 Trigger: A delete is answered, and the node is paused for 4 s. The database is restored to 3 s into that. Then the same with an undelete. The control has no pause.

@@ -2,7 +2,7 @@
 
 Kind: wrong
 Promise: PA3 and PA11: a restore has every earlier write but those erased, and lacks only "the figures of those that were not rolled up by its time"
-    (docs/past.md)
+    (docs/use/past.md)
 Takes: plain use
 Shows: always
 Trigger: An old hour of five rows is rolled up. After the time that is restored, one of them is erased with `--now`, and then the raw rows get a day with

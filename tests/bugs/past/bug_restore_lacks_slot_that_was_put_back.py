@@ -1,8 +1,8 @@
 """Once a dead writer's lost last slot has been put back, a restore to a time in the outage succeeds without that slot's rows.
 
 Kind: wrong
-Promise: A copy "has every write that was acknowledged a second before that time", or the restore gets 409 (docs/past.md). "To fill the gap, put the slot
-    back under its key" (docs/streams.md)
+Promise: A copy "has every write that was acknowledged a second before that time", or the restore gets 409 (docs/use/past.md). "To fill the gap, put the slot
+    back under its key" (crates/stream/README.md)
 Takes: a rare combination: a writer dies before its next cut, and its last slot is lost and put back after the restart
 Shows: always; 0.8.0 answers 409
 Trigger: A row is acknowledged and flushed, and the node is killed. The time that is restored is 3 s later. In the control the slot is not lost.

@@ -1,7 +1,7 @@
 """After all clocks had been far ahead and were mended, a restore to a later time gives the state from before the jump.
 
 Kind: wrong
-Promise: P8, "It has every write that was acknowledged a second before that time, by the nodes' clocks" (docs/past.md)
+Promise: P8, "It has every write that was acknowledged a second before that time, by the nodes' clocks" (docs/use/past.md)
 Takes: a wrong time server, for a while
 Shows: always
 Trigger: The node and the store run 400 days ahead while rows are written, and are then set right. More rows are written, and the restore is to a time

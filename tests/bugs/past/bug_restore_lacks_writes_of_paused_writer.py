@@ -1,7 +1,7 @@
 """A restore lacks writes that were acknowledged seconds before its time, if their writer was paused just then and not failed over.
 
 Kind: wrong
-Promise: P8, a restore "has every write that was acknowledged a second before that time" (docs/past.md)
+Promise: P8, a restore "has every write that was acknowledged a second before that time" (docs/use/past.md)
 Takes: a pause of a writer that is shorter than the failure timeout
 Shows: always, also in 0.8.0
 Trigger: The node is stopped for 4 s just after 19 writes, and the database is restored to the middle of that. The control has no pause.

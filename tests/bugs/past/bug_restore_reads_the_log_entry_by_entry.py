@@ -1,7 +1,7 @@
 """A restore to a time at which all clocks were behind reads hundreds of entries one after the other before it is refused, and times out on a busy store.
 
 Kind: outage
-Promise: "Where the state at a time is not known, the restore gets 409 and says why" (docs/past.md)
+Promise: "Where the state at a time is not known, the restore gets 409 and says why" (docs/use/past.md)
 Takes: wrong clocks, and a catalog that changes often
 Shows: always. 0.8.0 does not make that search
 Trigger: All processes start an hour behind, and are mended. Each side of that has many entries. The restore's requests to the store are counted. In the control

@@ -2,7 +2,7 @@
 
 Kind: wrong
 Promise: "The new database shows a state that the cluster really had". Only a bucket that "a final delete has cut" is as the source has it now
-    (docs/past.md)
+    (docs/use/past.md)
 Takes: plain use
 Shows: always; not in 0.8.0, which gives the right figures
 Trigger: One of an old hour's five rows is deleted, without `--now`. The time that is restored comes before that delete is retired, which takes about

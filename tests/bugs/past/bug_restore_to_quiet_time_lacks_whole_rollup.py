@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: a restore has every write that was acknowledged a second before its time, and after a final retention it lacks only "the figures of those that were
-    not rolled up by its time" (docs/past.md)
+    not rolled up by its time" (docs/use/past.md)
 Takes: plain use, in a cluster that gets no writes for a while
 Shows: always, also in 0.8.0. The roll-up must outlast the last cut, so 500 rows are too few
 Trigger: History is loaded and gets a rollup, whose figures `system.segments` lists some seconds later. Nothing is written until after the time that is restored.

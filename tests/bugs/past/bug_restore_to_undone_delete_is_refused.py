@@ -2,7 +2,7 @@
 
 Kind: outage
 Promise: "A bucket that a delete has cut is first computed for each of its past states, so a restore or an undelete has what that delete left of it", and
-    after `--now` "a restore to an earlier time succeeds without them" (docs/past.md). That page's table of refusals lacks this one
+    after `--now` "a restore to an earlier time succeeds without them" (docs/use/past.md). That page's table of refusals lacks this one
 Takes: plain use
 Shows: always. Release 0.8.0 answers the restore
 Trigger: An old hour is rolled up. A device is deleted for all time, and that is taken back after the time that is restored. The hour's first minute is then

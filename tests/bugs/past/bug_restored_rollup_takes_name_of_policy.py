@@ -1,7 +1,7 @@
 """A restore gives a rollup the name of a retention policy, which nothing else may. One name then means two sets of rows.
 
 Kind: wrong
-Promise: docs/rollups.md, a rollup and a policy of one database cannot share a name
+Promise: docs/use/rollups.md, a rollup and a policy of one database cannot share a name
 Takes: plain use
 Shows: always
 Trigger: A database with the rollup `hourly` is restored as `copy`, and `copy/hourly` exists. In the control that is `copy/daily`.

@@ -1,7 +1,7 @@
 """Of two undeletes that are sent at once, one gets 503. Sent again as that asks, it takes back the delete before, which was meant.
 
 Kind: wrong
-Promise: "An undelete that is sent again meanwhile only waits for that" (docs/past.md)
+Promise: "An undelete that is sent again meanwhile only waits for that" (docs/use/past.md)
 Takes: plain use, with a client or a proxy that sends a slow request again
 Shows: always
 Trigger: Two rows are deleted one by one, and two undeletes are sent at the same moment. The control sends one.

@@ -1,7 +1,7 @@
 """Under a rollup, rows that have expired for good come back by an undelete, if they had been deleted when their table got a longer period.
 
 Kind: leak
-Promise: "Once a period is final, lengthening it does not bring back what has expired" (docs/managing-data.md), and E2, an expired row stays gone
+Promise: "Once a period is final, lengthening it does not bring back what has expired" (docs/use/managing-data.md), and E2, an expired row stays gone
 Takes: plain use
 Shows: always. Release 0.8.0 has it too
 Trigger: A table is younger than its database's rollup. Its only old row is deleted, and then expires by the database's period. The table gets a longer

@@ -1,7 +1,7 @@
 """An undelete that a ready node has taken gets 504 when that node is restarted in an orderly way, as in a roll.
 
 Kind: outage
-Promise: P7: "A rolling upgrade or a rollback fails no request sent to a node that reports ready" (docs/guarantees.md); U15
+Promise: P7: "A rolling upgrade or a rollback fails no request sent to a node that reports ready" (docs/start/guarantees.md); U15
 Takes: plain use
 Shows: always. Release 0.8.0 answers 200
 Trigger: The shard's owner is sent an undelete of 400,000 rows, and gets SIGTERM once that has begun. In the control another node takes the request.

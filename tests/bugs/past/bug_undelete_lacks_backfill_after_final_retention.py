@@ -1,7 +1,7 @@
 """An undelete succeeds and leaves a rollup's bucket wrong for good, if its rows were loaded after an earlier `retain --now` that never touched them.
 
 Kind: loss
-Promise: "A rollup's buckets whose raw rows have expired since are computed anew, unless a final retention has erased those rows" (docs/past.md)
+Promise: "A rollup's buckets whose raw rows have expired since are computed anew, unless a final retention has erased those rows" (docs/use/past.md)
 Takes: plain use
 Shows: always. Release 0.8.0 has it too, since it computes no such bucket
 Trigger: A trial's rows are cleared with `retain 1h --now`, and the database gets 30 days. History is loaded and gets a rollup. A delete cuts a bucket whose

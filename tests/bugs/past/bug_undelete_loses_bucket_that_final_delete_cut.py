@@ -1,7 +1,7 @@
 """An undelete succeeds without a whole bucket of a rollup, if one of its rows was erased with `--now` and `retain --now` followed.
 
 Kind: loss
-Promise: "`undelete` takes back the table's last delete that was not final" (docs/past.md). That page excuses computing a bucket anew after a final
+Promise: "`undelete` takes back the table's last delete that was not final" (docs/use/past.md). That page excuses computing a bucket anew after a final
     retention, but this one had been computed, comes back in the control, and the answer says nothing of its loss
 Takes: plain use
 Shows: always, also in 0.8.0

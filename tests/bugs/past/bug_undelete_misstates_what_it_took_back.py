@@ -1,7 +1,7 @@
 """`undelete` misstates the range that it took back, so repeating the delete in its words takes other rows.
 
 Kind: wrong
-Promise: "The answer lists what was taken back" (docs/past.md)
+Promise: "The answer lists what was taken back" (docs/use/past.md)
 Takes: plain use
 Shows: always
 Trigger: Readings are a tenth of a second apart. Those from 0.5 s up to 1.5 s are deleted and brought back. The delete is then sent as the undelete's

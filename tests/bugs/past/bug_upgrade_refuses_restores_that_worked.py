@@ -1,7 +1,7 @@
 """After the upgrade, a table's recent raw rows cannot be restored, if under 0.8.0 a delete cut an old bucket of its rollup and `retain --now` followed.
 
 Kind: outage
-Promise: after `--now` "a restore to an earlier time succeeds without them" (docs/past.md). That page's table of refusals lacks this one
+Promise: after `--now` "a restore to an earlier time succeeds without them" (docs/use/past.md). That page's table of refusals lacks this one
 Takes: plain use, within one undo window before the upgrade
 Shows: always. Release 0.8.0 restores the raw rows, and silently lacks the bucket
 Trigger: Under 0.8.0 an old hour is rolled up, its first minute is erased with `--now`, and the raw rows get a day with `--now`. The node is then upgraded,

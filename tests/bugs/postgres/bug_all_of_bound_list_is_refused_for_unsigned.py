@@ -1,7 +1,7 @@
 """`code <> ALL($1)` is refused for an unsigned field or a decimal column. 0.8.0 answered it rightly.
 
 Kind: other
-Promise: "Parameters can have the same types", and one "whose type the driver leaves open has that of the column or value that it meets" (docs/postgres.md)
+Promise: "Parameters can have the same types", and one "whose type the driver leaves open has that of the column or value that it meets" (docs/use/postgres.md)
 Takes: plain use
 Trigger: A list that is sent as text without a type, as node-postgres sends every list. The control writes `NOT (code = ANY($1))`.
 Cause: The items are now read as `numeric` (`untyped` in crates/postgres/src/params/decode.rs), and so are decimals or floats. `<> ALL` of those is planned

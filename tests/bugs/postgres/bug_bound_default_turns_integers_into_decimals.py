@@ -1,7 +1,7 @@
 """With a bound 0, `coalesce(word, $1)` of an unsigned field makes a float field in a new table, halves 7 to 3.5, and is refused by `to_hex`.
 
 Kind: wrong
-Promise: Q7, `/` of two integers drops the remainder; a parameter whose type is open "has that of the column or value that it meets" (docs/postgres.md)
+Promise: Q7, `/` of two integers drops the remainder; a parameter whose type is open "has that of the column or value that it meets" (docs/use/postgres.md)
 Takes: plain use
 Trigger: The default is sent as text without a type, as by node-postgres. The control writes `'0'` in the statement. 0.8.0 had all three right.
 Cause: An unsigned field is `numeric` on this port, and `decimal` (crates/postgres/src/params/decode.rs) keeps a whole number a decimal.

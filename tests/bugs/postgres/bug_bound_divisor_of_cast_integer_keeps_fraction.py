@@ -1,7 +1,7 @@
 """`extract(hour FROM time)::int / $1` keeps its fraction, so a report by shift has 24 groups for 3.
 
 Kind: wrong
-Promise: `/` of two integers drops the remainder (docs/sql.md). An open parameter has the type of the value that it meets (docs/postgres.md).
+Promise: `/` of two integers drops the remainder (docs/use/sql.md). An open parameter has the type of the value that it meets (docs/use/postgres.md).
 Takes: plain use
 Shows: every time. 0.8.0 refused these statements.
 Trigger: asyncpg, or a driver that sends numbers without a type, binds the divisor. The control casts the parameter to `int`.

@@ -1,7 +1,7 @@
 """With asyncpg, a bound 0.5 becomes 0 beside a sum or an hour that comes through a list of names, `s.*`, brackets or an outer query.
 
 Kind: wrong
-Promise: asyncpg works (docs/postgres.md); a query gives the right answer or fails (docs/guarantees.md)
+Promise: asyncpg works (docs/use/postgres.md); a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Shows: every run. 0.8.0 refuses the first, and has the others too. PostgreSQL answers all rightly
 Trigger: the parameter is described as an integer, and asyncpg cuts a float that is given for one. The control casts the parameter.

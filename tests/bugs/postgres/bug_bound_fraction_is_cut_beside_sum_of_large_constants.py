@@ -1,7 +1,7 @@
 """With asyncpg, a bound 0.5 becomes 0 beside a sum of constants that need 64 bits, as `sum(CASE … THEN 10000000000 ELSE 0 END)` is.
 
 Kind: wrong
-Promise: asyncpg works (docs/postgres.md); a query gives the right answer or fails (docs/guarantees.md)
+Promise: asyncpg works (docs/use/postgres.md); a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Shows: every time. 0.8.0 refuses it, and PostgreSQL answers rightly.
 Trigger: the parameter is described as an integer, and asyncpg cuts a float that is given for one. The control casts the parameter.

@@ -1,7 +1,7 @@
 """With asyncpg, 23.5 is cut to 23 beside an hour that a subquery extracts, and text in braces is split when it is appended to an array.
 
 Kind: wrong
-Promise: asyncpg works (docs/postgres.md); a query gives the right answer or fails (docs/guarantees.md)
+Promise: asyncpg works (docs/use/postgres.md); a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Shows: 3 runs of 3. 0.8.0 answers the first and the third rightly, and refuses the second
 Trigger: a bare `$1`. The control casts it.

@@ -1,7 +1,7 @@
 """With asyncpg, `kw::real = $1` misses its row, and 7.5 is cut to 7 beside an hour that a stored view extracts.
 
 Kind: wrong
-Promise: asyncpg works (docs/postgres.md); a query gives the right answer or fails (docs/guarantees.md)
+Promise: asyncpg works (docs/use/postgres.md); a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Trigger: the parameter's type is left to the server. The control casts it. 0.8.0 has these too.
 Cause: A value of 32 bits went to the engine as a float of 64 (crates/postgres/src/params/decode.rs). What has a fraction in PostgreSQL was

@@ -1,7 +1,7 @@
 """Bytes that psycopg2 sends come back as the characters of their hexadecimal form.
 
 Kind: wrong
-Promise: a bound value means what it does in PostgreSQL (docs/postgres.md)
+Promise: a bound value means what it does in PostgreSQL (docs/use/postgres.md)
 Takes: plain use
 Trigger: psycopg2 writes them as a literal that is cast to `bytea`. The control binds them.
 Cause: The engine casts text to its own bytes.

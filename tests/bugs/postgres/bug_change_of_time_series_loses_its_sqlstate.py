@@ -1,7 +1,7 @@
 """A `DELETE` or `UPDATE` of a time series gets 42000, where 0.8.0 gave 0A000. So `except NotSupportedError` no longer fires.
 
 Kind: other
-Promise: `0A000` means "do without what it names" (docs/postgres.md)
+Promise: `0A000` means "do without what it names" (docs/use/postgres.md)
 Takes: plain use
 Shows: 3 of 3. 0.8.0 holds.
 Trigger: Such a statement names a time series. The control sends others that are not supported.

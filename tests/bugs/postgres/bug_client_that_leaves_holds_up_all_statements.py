@@ -1,7 +1,7 @@
 """A client that leaves during its `UPDATE` holds up every changing statement of the cluster for 1.5 s, in other tenants' databases too.
 
 Kind: outage
-Promise: a change "whose client leaves is dropped" (docs/postgres.md); what 0.8.0 answered at once is still answered so
+Promise: a change "whose client leaves is dropped" (docs/use/postgres.md); what 0.8.0 answered at once is still answered so
 Takes: plain use
 Shows: 3 of 3. 0.8.0 holds.
 Trigger: One tenant sends an `UPDATE` and closes its connection some milliseconds later, again and again. Another inserts points into a time series

@@ -1,7 +1,7 @@
 """An array's text that is not cast at once, as in `('{' || $1 || '}')::text[]` or `ids || $2`, is one item, so a DELETE of the others takes those rows too.
 
 Kind: loss
-Promise: a query gives the right answer or fails (docs/guarantees.md). Parameters can be arrays (docs/postgres.md).
+Promise: a query gives the right answer or fails (docs/start/guarantees.md). Parameters can be arrays (docs/use/postgres.md).
 Takes: plain use
 Shows: every time, in 0.8.0 too
 Trigger: psycopg binds a list of texts without a type, or the statement builds the array's text. The control casts each list where it stands.

@@ -1,7 +1,7 @@
 """`extract(day FROM coalesce(b - a, interval '0'))` is 0 for a stop of 55 hours, where it is 2 without the default, so long stops are missed.
 
 Kind: wrong
-Promise: the difference of two times has days, hours below 24 and so on (docs/sql.md)
+Promise: the difference of two times has days, hours below 24 and so on (docs/use/sql.md)
 Takes: plain use
 Shows: every time, in 0.8.0 too
 Trigger: the difference meets an interval, in `coalesce`, `greatest`, `CASE`, a union or a sum. The control takes the difference alone.

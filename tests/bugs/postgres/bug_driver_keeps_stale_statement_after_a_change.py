@@ -1,7 +1,7 @@
 """Once a table has a new field, asyncpg's `SELECT *` fails in every transaction that has made a change. On 0.8.0 it failed once.
 
 Kind: outage
-Promise: a later run "gets PostgreSQL's `cached plan must not change result type`, upon which drivers prepare it again" (docs/postgres.md)
+Promise: a later run "gets PostgreSQL's `cached plan must not change result type`, upon which drivers prepare it again" (docs/use/postgres.md)
 Takes: plain use
 Shows: 3 of 3. 0.8.0 holds.
 Trigger: Each transaction makes an `UPDATE`, and then a `SELECT *` of a time series. A device writes a new field. The control leaves out the `UPDATE`.

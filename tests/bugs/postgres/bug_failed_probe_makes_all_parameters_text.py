@@ -2,7 +2,7 @@
 
 Kind: other
 Promise: A parameter whose type is open "has that of the column or value that it meets"; of one that is used twice, "its first place gives its type"
-    (docs/postgres.md)
+    (docs/use/postgres.md)
 Takes: plain use
 Trigger: `SELECT kw > $1 … GROUP BY kw > $2`, as a builder of queries numbers them, or `time >= $1 AND time < $1 + interval '1 day'`, which 0.8.0 refused
     too. The control casts the parameters.

@@ -1,7 +1,7 @@
 """The first `UPDATE` of a long `executemany` is begun after its client was killed, and overwrites what another client has saved since.
 
 Kind: loss
-Promise: A change "whose client leaves is dropped, unless its commit has begun" (docs/postgres.md)
+Promise: A change "whose client leaves is dropped, unless its commit has begun" (docs/use/postgres.md)
 Takes: a node that stalls, and a client that gives up
 Trigger: asyncpg sends 20,000 `UPDATE`s to a paused node, and is killed. Another client sets the row through a second node, and then the first resumes.
     The control sends 10. 0.8.0 has this too.

@@ -1,7 +1,7 @@
 """`INSERT INTO turbine SELECT time, $1 AS id, kw …` saves the tag `12` as `12.0`, and asyncpg's 1.5 as 1. 0.8.0 saved the tags rightly.
 
 Kind: loss
-Promise: Q49, columns go by name or by a list; Q51, values are cast to the table's types "if nothing is cut off" (docs/sql.md)
+Promise: Q49, columns go by name or by a list; Q51, values are cast to the table's types "if nothing is cut off" (docs/use/sql.md)
 Takes: plain use
 Trigger: An `INSERT … SELECT` into time series without a list of columns, in another order than that of `*`. Any text from psycopg or node-postgres will
     do. The statement succeeds, and `007` and `7` become one series. The control lists the columns.

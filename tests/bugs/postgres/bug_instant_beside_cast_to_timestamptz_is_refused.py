@@ -1,7 +1,7 @@
 """asyncpg cannot bind a time with a zone in `time::timestamptz > $1` or `now() > $1`, which it can with 0.8.0.
 
 Kind: outage
-Promise: an upgrade keeps what worked (docs/upgrading.md)
+Promise: an upgrade keeps what worked (docs/operate/upgrading.md)
 Takes: plain use
 Trigger: an open parameter meets `now()` or a cast to timestamptz. The control casts the parameter.
 Cause: crates/postgres/src/params/infer.rs goes by the engine's type, which has no zone there, so the parameter is described as `timestamp`.

@@ -1,7 +1,7 @@
 """A list that is cast to `numeric[]` gets other digits than were bound, so a query misses rows, and a `DELETE` takes rows that it was told to keep.
 
 Kind: loss
-Promise: "A float becomes a decimal by the digits that it is shown with, so `1.005` is rounded to `1.01`" (docs/sql.md)
+Promise: "A float becomes a decimal by the digits that it is shown with, so `1.005` is rounded to `1.01`" (docs/use/sql.md)
 Takes: plain use
 Trigger: `unnest($1::numeric[])` with 1234567.89, which becomes 1234567.8899999998. The control binds the same numbers as texts. 0.8.0 has this too.
 Cause: A bound decimal of up to 15 digits is a float. `from_float` (crates/sql/src/mend/decimals.rs) mends only the cast of one float, so the items of

@@ -1,7 +1,7 @@
 """`time < 'infinity'` is refused, though the same value can be bound.
 
 Kind: outage
-Promise: "As a bound of times, either is no bound" (docs/postgres.md)
+Promise: "As a bound of times, either is no bound" (docs/use/postgres.md)
 Takes: plain use
 Trigger: the literal, as psycopg2 sends it. The control names the years 1 and 9999.
 Cause: Only the port's decoder knew the word.

@@ -1,7 +1,7 @@
 """Over asyncpg, `price * $1::numeric` rounds a bound float to ten places first, so 1.2345678e-6 counts as 1.2346e-6.
 
 Kind: wrong
-Promise: a cast to a bare `NUMERIC` keeps all places of a decimal or a constant (docs/sql.md)
+Promise: a cast to a bare `NUMERIC` keeps all places of a decimal or a constant (docs/use/sql.md)
 Takes: plain use
 Shows: every time, in 0.8.0 too
 Trigger: asyncpg sends a float for `numeric` with all of its over 38 digits. The control binds the decimal of 8 digits.

@@ -1,7 +1,7 @@
 """A long fraction that is cast to a bare `NUMERIC` is refused beside a number of millions, in a comparison, choice, union or array.
 
 Kind: outage
-Promise: an upgrade keeps what worked (docs/upgrading.md); psycopg works (docs/postgres.md)
+Promise: an upgrade keeps what worked (docs/operate/upgrading.md); psycopg works (docs/use/postgres.md)
 Takes: plain use
 Shows: every run, since the fix of bug_long_bound_numeric_is_cut_to_ten_places.py. 0.8.0 answers all rightly
 Trigger: `Decimal(1) / 3000` has 31 places, which leave 7 of 38 digits for the whole part. It is put into the text, as psycopg2 does,

@@ -1,7 +1,7 @@
 """A long `executemany` goes on after its client was killed, and overwrites what another client has saved since.
 
 Kind: loss
-Promise: a change "whose client leaves is dropped, unless its commit has begun" (docs/postgres.md). W24 and E16 ask less: the node has not seen it go.
+Promise: a change "whose client leaves is dropped, unless its commit has begun" (docs/use/postgres.md). W24 and E16 ask less: the node has not seen it go.
 Takes: plain use, and a client that is killed
 Shows: 3 of 3. 0.8.0 has it too, and with a short pipeline as well.
 Trigger: asyncpg sends 20,000 `UPDATE`s, and is killed after the first few. A second later another client sets the row. The control sends 1,000.

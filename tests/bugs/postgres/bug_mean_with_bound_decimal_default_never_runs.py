@@ -1,7 +1,7 @@
 """With asyncpg, `avg(coalesce(cost, $1))` and `greatest(cost, $1) / 2` fail with "cached statement plan is invalid". 0.8.0 answers them.
 
 Kind: outage
-Promise: asyncpg works (docs/postgres.md); an upgrade keeps what worked (docs/upgrading.md)
+Promise: asyncpg works (docs/use/postgres.md); an upgrade keeps what worked (docs/operate/upgrading.md)
 Takes: plain use
 Trigger: a short decimal with a fraction is bound in a choice with a decimal column, which is then divided. The control casts it to NUMERIC(12, 2).
 Cause: the sample of 16 places in crates/postgres/src/params/mod.rs has the result described as a float, and the real value seems to give a decimal.

@@ -1,7 +1,7 @@
 """A message of several statements gets 40001, which says to send it again, after its UPDATE has committed. So that is made twice.
 
 Kind: wrong
-Promise: PG16: 40001 stands for 503, "Send it again shortly" (docs/postgres.md), and a 503 means that "nothing was saved" (docs/limits.md)
+Promise: PG16: 40001 stands for 503, "Send it again shortly" (docs/use/postgres.md), and a 503 means that "nothing was saved" (docs/reference/limits.md)
 Takes: an ordinary fault: the store stops answering for some seconds
 Shows: 3 of 3
 Trigger: One message has `UPDATE ... SET n = n + 1`, a query whose rows are read late, and one more query. The store is paused once the UPDATE

@@ -1,7 +1,7 @@
 """A minus before an interval negates only its first part: `-interval '1 hour 30 minutes'` is 30 minutes back, and `-$1` does not change the sign.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md). A bound duration means what such a literal does (docs/sql.md).
+Promise: a query gives the right answer or fails (docs/start/guarantees.md). A bound duration means what such a literal does (docs/use/sql.md).
 Takes: plain use
 Shows: every time, in 0.8.0 too
 Trigger: a minus right before an interval of several parts, or before a bound one. The control has brackets after the minus.

@@ -1,7 +1,7 @@
 """An integer column over a bound integer keeps its fraction if any subquery of the statement gives that column's name to a computed number.
 
 Kind: wrong
-Promise: asyncpg works (docs/postgres.md); a query gives the right answer or fails (docs/guarantees.md)
+Promise: asyncpg works (docs/use/postgres.md); a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Shows: every run, since the fix of bug_bound_half_hour_and_braced_text_are_misread.py. 0.8.0 answers both rightly
 Trigger: an hour is extracted in one `WITH` query and cast to an integer in the next, or a rounded mean has the name of a column of another table.

@@ -1,7 +1,7 @@
 """A new field takes the first name of a view over `watched JOIN turbine USING (id)`, if `watched` has only the key.
 
 Kind: wrong
-Promise: a view that goes by the places of a time series' columns is tied to them when it is made (docs/assets.md)
+Promise: a view that goes by the places of a time series' columns is tied to them when it is made (docs/use/assets.md)
 Takes: a rare combination
 Shows: every time, on 0.8.0 too.
 Trigger: `*` shows no column of the first table, and the view relies on one place. The control's new field sorts last.

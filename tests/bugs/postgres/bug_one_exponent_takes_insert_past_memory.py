@@ -1,7 +1,7 @@
 """A large `INSERT … VALUES` of plain rows is refused for memory if one of its numbers is written like `1e-05`, as Python prints a small float.
 
 Kind: other
-Promise: a statement may have 1 MiB and 100,000 tokens (docs/sql.md), and 0.8.1 "only mends bugs" (CHANGELOG.md)
+Promise: a statement may have 1 MiB and 100,000 tokens (docs/use/sql.md), and 0.8.1 "only mends bugs" (CHANGELOG.md)
 Takes: plain use
 Shows: every time. 0.8.0 saves the rows.
 Trigger: one of 9,000 values has an exponent, at a node of 512 MiB. The control writes it as 0.00001.

@@ -1,7 +1,7 @@
 """In `(id, revision) IN (SELECT $1, max(revision) …)`, the text `007` becomes the number 7, so a `DELETE` also takes the row of the key `7`.
 
 Kind: loss
-Promise: A parameter whose type is open "has that of the column or value that it meets" (docs/postgres.md)
+Promise: A parameter whose type is open "has that of the column or value that it meets" (docs/use/postgres.md)
 Takes: plain use
 Trigger: A row that is compared with a subquery which selects a parameter. Where some key is no number, or with asyncpg, it is refused instead.
     The control casts the parameter. 0.8.0 had it right.

@@ -1,7 +1,7 @@
 """With asyncpg, `sum(CASE WHEN kw > $1 THEN $1 END)` is refused: "SUM not supported for Null". 0.8.0 answers it.
 
 Kind: outage
-Promise: of a parameter that is used twice, "Its first place gives its type" (docs/postgres.md)
+Promise: of a parameter that is used twice, "Its first place gives its type" (docs/use/postgres.md)
 Takes: plain use
 Trigger: an open parameter is all that a sum takes, and gets its type in another place. The control adds `ELSE 0`.
 Cause: `probe` in crates/postgres/src/params/infer.rs seems to plan with NULL or text in that place, which `sum` refuses, and then no parameter gets a type.

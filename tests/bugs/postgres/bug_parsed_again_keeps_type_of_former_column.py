@@ -1,7 +1,7 @@
 """asyncpg without its cache saves 2.75 as 2, when a refused INSERT is sent again after its column was made a float.
 
 Kind: wrong
-Promise: an open parameter has the type "of the column or value that it meets" (docs/postgres.md)
+Promise: an open parameter has the type "of the column or value that it meets" (docs/use/postgres.md)
 Takes: plain use
 Trigger: the driver refuses a value after its statement was described. Another connection makes the table anew, and the same text is parsed and described again.
     The control sends another statement between. 0.8.0 refuses the second INSERT.

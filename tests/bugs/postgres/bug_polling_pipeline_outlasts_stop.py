@@ -1,7 +1,7 @@
 """A client that polls inside psycopg's `pipeline()` keeps a node from stopping, and goes on getting answers from it.
 
 Kind: other
-Promise: At a node that stops, "running statements finish, with those that were sent together with them, and then each connection is closed" (docs/postgres.md)
+Promise: At a node that stops, "running statements finish, with those that were sent together with them, and then each connection is closed" (docs/use/postgres.md)
 Takes: a planned stop
 Trigger: Each query is sent after the last was answered, with `Flush` and no `Sync`. The control polls without a pipeline. 0.8.0 has this too.
 Cause: `begin_work` (crates/postgres/src/session/queries.rs) looks for a stop only if not `is_midway`, which only `ReadyForQuery` resets.

@@ -1,7 +1,7 @@
 """A client that has had its portal described, and runs it again on another connection, gets a float as the bytes of a decimal. 0.8.0 sends a float.
 
 Kind: wrong
-Promise: rows have the types that they were described with (docs/postgres.md)
+Promise: rows have the types that they were described with (docs/use/postgres.md)
 Takes: plain use, behind a pooler
 Trigger: `n * $1` with a decimal is described by its portal, as JDBC does. Another connection then runs it for binary rows, undescribed. The control keeps its connection.
 Cause: `execute` in crates/postgres/src/session/extended.rs then goes by the statement's description, which has numeric where the portal's has double precision.

@@ -1,7 +1,7 @@
 """In a roll, a client that had its portal described by an older node is told to prepare again by a newer one.
 
 Kind: other
-Promise: a roll fails no request (docs/guarantees.md)
+Promise: a roll fails no request (docs/start/guarantees.md)
 Takes: plain use, behind a pooler
 Trigger: `n * $1` with a decimal is described at the node of the last release, and run at the other. The control has both connections to the newer.
 Cause: The newer node asked for descriptions below the level at which all nodes answer, and took silence for doubt.

@@ -1,7 +1,7 @@
 """Behind a pooler, asyncpg reads 3.5e-323 for 7, since the row comes in another type than was described on another connection.
 
 Kind: wrong
-Promise: rows have the types that they were described with (docs/postgres.md)
+Promise: rows have the types that they were described with (docs/use/postgres.md)
 Takes: plain use, behind a pooler
 Trigger: A statement is described, and then prepared and run on another connection with a NULL, as asyncpg sends it. The control keeps its connection.
 Cause: crates/postgres/src/session/extended.rs knew a description only on the connection that gave it, and elsewhere went by the values.

@@ -1,7 +1,7 @@
 """Behind a pooler, a client that names its parameters' types and has its statement described gets a float for the decimal that it was told of.
 
 Kind: wrong
-Promise: rows have the types that they were described with (docs/postgres.md)
+Promise: rows have the types that they were described with (docs/use/postgres.md)
 Takes: a rare combination, behind a pooler
 Trigger: `n * $1` with a decimal is described as a statement, and run on another connection for binary rows. The control keeps its connection.
 Cause: A value can give other types than the statement's samples. The other connection cannot tell this client from one that had its portal described.

@@ -1,7 +1,7 @@
 """After a float column has become text, a connection that was open before saves the text `00123` as `123.0`. 0.8.0 saved it rightly.
 
 Kind: loss
-Promise: Q51; a parameter whose type is open "has that of the column or value that it meets" (docs/postgres.md)
+Promise: Q51; a parameter whose type is open "has that of the column or value that it meets" (docs/use/postgres.md)
 Takes: plain use, and a field or a table that is made anew with another type
 Trigger: psycopg prepares an `INSERT` by itself after five runs. Another client then replaces the table. The control prepares nothing.
 Cause: `inferred` (crates/postgres/src/session/extended.rs) is set once for a statement's life, though its client was never told those types.

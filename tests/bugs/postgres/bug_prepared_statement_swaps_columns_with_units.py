@@ -1,7 +1,7 @@
 """After a field is renamed, asyncpg's prepared `SELECT *, …` gives the wind as `Power (kW)`, and the power as `Wind (m/s)`. 0.8.0 had it right.
 
 Kind: wrong
-Promise: A later run with other columns gets "`cached plan must not change result type`, upon which drivers prepare it again" (docs/postgres.md)
+Promise: A later run with other columns gets "`cached plan must not change result type`, upon which drivers prepare it again" (docs/use/postgres.md)
 Takes: plain use, and a rename
 Trigger: Fields with brackets in their names, and two expressions without an alias that differ only by their parameters. The control gives them aliases.
 Cause: Equal samples give the two expressions one name, so `is_renamed` holds in `places_in` (crates/postgres/src/rows.rs). Then any name with a `(`

@@ -1,7 +1,7 @@
 """With asyncpg, `cost / $1::numeric` and `cost * $1::numeric / 100` can fail at every try with "cached statement plan is invalid". 0.8.0 answers them.
 
 Kind: outage
-Promise: asyncpg works, and "A cast such as `$1::timestamptz` settles it" (docs/postgres.md); an upgrade keeps what worked (docs/upgrading.md)
+Promise: asyncpg works, and "A cast such as `$1::timestamptz` settles it" (docs/use/postgres.md); an upgrade keeps what worked (docs/operate/upgrading.md)
 Takes: plain use
 Trigger: a driver that describes its statement binds a decimal that is cast to a bare NUMERIC, in a quotient or a mean. The control casts to NUMERIC(10, 2).
 Cause: the sample that a statement is described with has 16 places (crates/postgres/src/params/mod.rs), so `of_bare_numeric` in crates/sql/src/mend/places.rs

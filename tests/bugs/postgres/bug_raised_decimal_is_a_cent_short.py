@@ -1,7 +1,7 @@
 """`UPDATE tariff SET price = price * 1.15` on a `DECIMAL(10, 2)` saves some prices a cent short, such as 0.11 for 0.10, also with a bound decimal.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md). A decimal is rounded to its places (docs/assets.md).
+Promise: a query gives the right answer or fails (docs/start/guarantees.md). A decimal is rounded to its places (docs/use/assets.md).
 Takes: plain use
 Shows: every time. 0.8.0 has it for about as many prices, but others, and refused the untyped parameter.
 Trigger: a decimal column times a number with a fraction, written or bound as a decimal. The control casts that number to a decimal.

@@ -1,7 +1,7 @@
 """With asyncpg, `row_number() / $1` and `sum(CASE … 1 … 0) / $1` keep their fractions, so rows are not grouped into batches.
 
 Kind: wrong
-Promise: `/` of two integers, signed or not, drops the remainder (docs/sql.md); asyncpg works (docs/postgres.md)
+Promise: `/` of two integers, signed or not, drops the remainder (docs/use/sql.md); asyncpg works (docs/use/postgres.md)
 Takes: plain use
 Shows: every run. 0.8.0 refuses them. PostgreSQL drops the remainder, as this build does for a literal
 Trigger: an integer is bound beside a rank or a sum of small integers. The control casts the parameter.
@@ -34,7 +34,7 @@ async def faults_at(address: str) -> list[str]:
             continue
         if got != expected:
             faults.append(f"{sql}: {got!r} for {expected}")
-    # An unsigned field is described as `numeric`, so only a cast drops the fraction (docs/postgres.md).
+    # An unsigned field is described as `numeric`, so only a cast drops the fraction (docs/use/postgres.md).
     assert [await link.fetchval(f"SELECT max(word / {it}) FROM meter", 4) for it in ("$1", "$1::bigint")] == [2.5, 2]
     await link.close()
     return faults

@@ -1,7 +1,7 @@
 """`round(avg(price / qty) * sum(qty), 2) - avg(price)` on decimal columns gets "Cannot coerce arithmetic expression Decimal256(76, 2) - …".
 
 Kind: other
-Promise: decimals can be computed with (docs/sql.md), and what 0.8.0 answered rightly is still answered
+Promise: decimals can be computed with (docs/use/sql.md), and what 0.8.0 answered rightly is still answered
 Takes: plain use
 Shows: every time. 0.8.0 and PostgreSQL answer all of these.
 Trigger: a product of a mean of quotients meets a decimal that has more places. The control casts that mean to `DECIMAL(18, 10)`.

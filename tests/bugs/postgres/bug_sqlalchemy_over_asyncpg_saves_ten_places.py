@@ -1,7 +1,7 @@
 """SQLAlchemy over asyncpg saves 0.123456789012345678 in a `DECIMAL(38, 18)` as 0.123456789000000000, and a smaller value as 0.
 
 Kind: loss
-Promise: A decimal "is rounded to the places" of its column (docs/assets.md); reflection works (docs/postgres.md)
+Promise: A decimal "is rounded to the places" of its column (docs/use/assets.md); reflection works (docs/use/postgres.md)
 Takes: plain use
 Trigger: An `INSERT` through a reflected table. The control declares the column's digits in the program. 0.8.0 has this too.
 Cause: `format_type` (crates/postgres/src/catalog/mod.rs) shows every decimal as a bare `numeric`, so SQLAlchemy writes `$1::NUMERIC`. In PostgreSQL that

@@ -1,7 +1,7 @@
 """SQLAlchemy's `/` of integers is cut to four places, so `sum(joules / 3_600_000)` gives 0 for 0.1 kWh, and 2 faults in 30,000 are a rate of 0.
 
 Kind: wrong
-Promise: Q1; SQLAlchemy works (docs/postgres.md). docs/sql.md says that only `/` "of two integers" drops anything
+Promise: Q1; SQLAlchemy works (docs/use/postgres.md). docs/use/sql.md says that only `/` "of two integers" drops anything
 Takes: plain use
 Trigger: SQLAlchemy writes each such division as `a / CAST(b AS NUMERIC)`, as people do for PostgreSQL. The control casts to a float. 0.8.0 has this too.
 Cause: Arrow gives a decimal quotient four more places than its dividend, and cuts the rest. crates/sql/src/mend/decimals.rs does not widen it.

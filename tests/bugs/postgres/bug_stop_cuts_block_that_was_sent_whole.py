@@ -1,7 +1,7 @@
 """A planned stop leaves `BEGIN; UPDATE …; UPDATE …; COMMIT` half done, though all of it came in one message before the stop.
 
 Kind: wrong
-Promise: PG14: when a node stops, "running statements finish", and only one "that is sent just then fails" (docs/postgres.md); "the rest of a
+Promise: PG14: when a node stops, "running statements finish", and only one "that is sent just then fails" (docs/use/postgres.md); "the rest of a
     message that has changed something" still runs (journal/bugs/postgres-open_transaction_outlasts_stop.md)
 Takes: plain use, and a planned stop
 Shows: 3 of 3. 0.8.0 holds.

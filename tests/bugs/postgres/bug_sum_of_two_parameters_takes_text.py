@@ -1,7 +1,7 @@
 """asyncpg cannot bind numbers in `kw > $1 AND kw < $1 + $2`, since `$2` is described as text. 0.8.0 answers it.
 
 Kind: outage
-Promise: an open parameter has the type "of the column or value that it meets" (docs/postgres.md)
+Promise: an open parameter has the type "of the column or value that it meets" (docs/use/postgres.md)
 Takes: plain use
 Trigger: a parameter meets only another, whose type an earlier place has settled. The control casts it.
 Cause: `meet` in crates/postgres/src/params/places.rs drops open parameters from the peers, and nothing hands their types on.

@@ -1,7 +1,7 @@
 """`information_schema.views` shows a token the names of columns in a database that it may not read, though the view's author wrote only `*`.
 
 Kind: leak
-Promise: a listing needs the grant to read each database that it reads (docs/tokens.md), and a view gives no rights (docs/assets.md)
+Promise: a listing needs the grant to read each database that it reads (docs/operate/securing.md), and a view gives no rights (docs/use/assets.md)
 Takes: a rare combination
 Shows: every time. 0.8.0 shows only the author's text.
 Trigger: a view goes by the places of `*` in another database's table. The control sorts by a name.

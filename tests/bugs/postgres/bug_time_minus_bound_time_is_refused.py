@@ -1,7 +1,7 @@
 """`time - $1` is refused if the driver leaves the type open and binds a time, as JDBC's `setTimestamp` and asyncpg do.
 
 Kind: outage
-Promise: a parameter whose type the driver leaves open has that of the value that it meets (docs/postgres.md)
+Promise: a parameter whose type the driver leaves open has that of the value that it meets (docs/use/postgres.md)
 Takes: plain use
 Shows: every run. 0.8.0 has it too. PostgreSQL answers it
 Trigger: the seconds since a bound start. The control casts the parameter.

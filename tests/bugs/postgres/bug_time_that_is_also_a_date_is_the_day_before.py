@@ -1,7 +1,7 @@
 """A local midnight that is bound as a time, and is cast to a date further on, picks the day before. A time of day with an offset is refused.
 
 Kind: wrong
-Promise: of a `date`, "a time of day and an offset after it are passed over" (docs/postgres.md)
+Promise: of a `date`, "a time of day and an offset after it are passed over" (docs/use/postgres.md)
 Takes: plain use
 Trigger: those values as text without a type. The control writes them in the query.
 Cause: Its first place made it an instant in UTC. A time of day kept the offset that JDBC adds.

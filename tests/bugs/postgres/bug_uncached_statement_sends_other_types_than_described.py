@@ -1,7 +1,7 @@
 """asyncpg without its cache of statements reads 0 for a sum of 12, and 2.5e-323 for 5, since the rows come in other types than were described.
 
 Kind: wrong
-Promise: Q1; asyncpg is tested with "text and binary values" (docs/postgres.md)
+Promise: Q1; asyncpg is tested with "text and binary values" (docs/use/postgres.md)
 Takes: plain use, with `statement_cache_size=0`, as is usual behind a pooler
 Trigger: A result whose type goes by a parameter's value, such as an optional cap that is NULL. `price * $1` with 1.5 fails in the driver instead, with
     "insufficient data in buffer". The control leaves the cache on. 0.8.0 refused most bound numbers in this mode.

@@ -1,7 +1,7 @@
 """`kw::real = ANY($1)` misses 0.1, and `<> ALL($1)` keeps it, if the list is bound as text without a type.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: plain use
 Shows: every time. 0.8.0 and PostgreSQL answer rightly.
 Trigger: the driver leaves the list's type open, as node-postgres does. The control writes the same text in the statement.

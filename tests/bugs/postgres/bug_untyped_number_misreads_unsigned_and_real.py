@@ -1,7 +1,7 @@
 """With a number that is sent without a type, `pulses / $1` of an unsigned field keeps its fraction, and `kw::real = $1` misses its row.
 
 Kind: wrong
-Promise: `/` of two integers, signed or not, drops the remainder (docs/sql.md). An open parameter has the type of what it meets (docs/postgres.md).
+Promise: `/` of two integers, signed or not, drops the remainder (docs/use/sql.md). An open parameter has the type of what it meets (docs/use/postgres.md).
 Takes: plain use
 Shows: every time. 0.8.0 refused the quotient, and found the row.
 Trigger: the number is bound as text without a type, as node-postgres does. The control casts the parameter.

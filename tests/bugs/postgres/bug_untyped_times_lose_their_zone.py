@@ -1,8 +1,8 @@
 """A bound list of local days matches nothing, and a bound origin with an offset moves wall-clock buckets by an hour. 0.8.0 had both right.
 
 Kind: wrong
-Promise: Q42, text without an offset beside a zoned time is local; Q14, an origin with an offset is that instant (docs/sql.md); "Its offset counts"
-    (docs/postgres.md)
+Promise: Q42, text without an offset beside a zoned time is local; Q14, an origin with an offset is that instant (docs/use/sql.md); "Its offset counts"
+    (docs/use/postgres.md)
 Takes: plain use
 Trigger: Values that are sent as text without a type, as by node-postgres. The control writes the same texts in the query.
 Cause: `untyped` (crates/postgres/src/params/decode.rs) leaves one time beside a zoned one as text, but makes the items of a list instants in UTC.

@@ -1,7 +1,7 @@
 """A bound 9007199254740993 is still rounded into a float column, and `2025-03-01 to 2025-04-01` is saved as one date. As literals both are refused.
 
 Kind: loss
-Promise: "A whole number that no float holds exactly is refused" (docs/assets.md); Q51, values are cast "if nothing is cut off"
+Promise: "A whole number that no float holds exactly is refused" (docs/use/assets.md); Q51, values are cast "if nothing is cut off"
 Takes: plain use
 Trigger: The value is sent as text without a type, as node-postgres sends a BigInt and psycopg any text. The control writes it in the statement.
     0.8.0 refused the date.

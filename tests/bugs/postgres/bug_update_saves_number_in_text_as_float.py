@@ -1,7 +1,7 @@
 """`UPDATE sim SET iccid = 89470000000000000123, firmware = 1.10` saves the texts `8.947e19` and `1.1`, where `INSERT … VALUES` keeps both.
 
 Kind: loss
-Promise: Q51, values are cast to the table's types "if nothing is cut off" (docs/sql.md)
+Promise: Q51, values are cast to the table's types "if nothing is cut off" (docs/use/sql.md)
 Takes: plain use
 Trigger: A number without quotes for a text column, in an `UPDATE` or an `INSERT … SELECT`. psycopg2 writes Python's numbers so. PostgreSQL keeps the
     digits. The control quotes them. 0.8.0 has this too.

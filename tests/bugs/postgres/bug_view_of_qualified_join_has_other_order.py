@@ -1,7 +1,7 @@
 """A view of `SELECT * FROM public.t JOIN u USING (…)` gives its names to other columns, and sorts by others, than its query has there.
 
 Kind: wrong
-Promise: a view goes by the places that its table's columns had when it was made (docs/assets.md)
+Promise: a view goes by the places that its table's columns had when it was made (docs/use/assets.md)
 Takes: plain use
 Shows: every time. 0.8.0 agrees with the query.
 Trigger: a table of the join is named with its schema, and the view has a list of names or a place in `ORDER BY`. The control leaves the

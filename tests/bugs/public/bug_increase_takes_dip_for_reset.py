@@ -9,7 +9,7 @@ Expected: 2, to two decimals. A counter that does begin again, falling from 1,00
 Got: 1,000,003.
 Cause: crates/scan/src/course.rs:47 takes any fall, however small, for a restart.
 Siblings: Rollups store that sum of restarts, so theirs stays wrong after the raw rows have expired.
-Note: docs/sql.md describes today's answer. Whatever tells a dip from a restart must give one answer however the points are cut into stretches.
+Note: docs/use/sql.md describes today's answer. Whatever tells a dip from a restart must give one answer however the points are cut into stretches.
 """
 
 from rigs import rig_of

@@ -1,7 +1,7 @@
 """On a bucket that the `restore` of 0.7.0 has filled, `undelete` succeeds and brings back nothing, and `restore --at` gives an empty copy.
 
 Kind: wrong
-Promise: PA2, a restored database shows a state that the cluster really had; PA15, a lost object of the past is noticed; past.md, "A backup holds the
+Promise: PA2, a restored database shows a state that the cluster really had; PA15, a lost object of the past is noticed; docs/use/past.md, "A backup holds the
     shared segments and no past, so a restored cluster begins a new one"
 Takes: an operator's slip: the machine with the backups still has the earlier release's command, which copies the backup and exits with 0
 Shows: 3 of 3. Nodes of 0.8.0 refuse both requests on such a bucket

@@ -1,7 +1,7 @@
 """A dated backup has rows from after its date, and a second one within the same second takes its place.
 
 Kind: wrong
-Promise: "`--at` takes the last that had finished by that time", and "Each run then also stays as a dated backup" (docs/backup.md)
+Promise: "`--at` takes the last that had finished by that time", and "Each run then also stays as a dated backup" (docs/operate/backup.md)
 Takes: plain use
 Shows: always, unless each backup takes most of a second
 Trigger: Ten backups of a stopped cluster follow each other, with `--keep`. The control takes one, and looks only at the number of dates.

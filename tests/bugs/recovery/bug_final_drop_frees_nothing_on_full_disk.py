@@ -1,7 +1,7 @@
 """Once the bundled store is full, `table drop --now` never frees anything, so the documented remedy fails and every write stays refused.
 
 Kind: outage
-Promise: S9, below `--min-free` "a drop frees space"; store.md, "Drop a table"; PA14, the past "is gone before a write is refused"
+Promise: S9, below `--min-free` "a drop frees space"; docs/operate/store.md, "Drop a table"; PA14, the past "is gone before a write is refused"
 Takes: an ordinary fault: a full disk
 Shows: 3 runs of 3
 Trigger: The disk is 4 MiB below `--min-free`, and a table of 38 MiB is dropped with `--now`. In the control its database is.

@@ -1,7 +1,7 @@
 """On a full store, `table drop --now` frees nothing if another table of the database was written at the same time, so every write stays refused.
 
 Kind: outage
-Promise: S9, below `--min-free` "a drop frees space"; docs/store.md, "Disk trouble": "Drop a table"
+Promise: S9, below `--min-free` "a drop frees space"; docs/operate/store.md, "Disk trouble": "Drop a table"
 Takes: an ordinary fault: a full disk
 Shows: always. 0.8.0 frees nothing either
 Trigger: A table of one row and then one of 38 MiB are written, and flushed together. The disk falls 4 MiB below `--min-free`, and the large one is dropped.

@@ -1,7 +1,7 @@
 """On a full store, one segment that a dropped table shares with another keeps all of its later segments from being freed.
 
 Kind: outage
-Promise: S9, below `--min-free` "a drop frees space"; docs/store.md, "Disk trouble": "Drop a table"
+Promise: S9, below `--min-free` "a drop frees space"; docs/operate/store.md, "Disk trouble": "Drop a table"
 Takes: an ordinary fault: a full disk
 Shows: always. 0.8.0 frees nothing either
 Trigger: A table of one row is flushed with the first tenth of one of 38 MiB. The disk falls 4 MiB below `--min-free`, and the large one is dropped.

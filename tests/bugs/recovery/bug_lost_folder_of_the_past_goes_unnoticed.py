@@ -1,7 +1,7 @@
 """After all of `past/` has been deleted from the bucket, `undelete` succeeds and brings back nothing, and `restore --at` gives an empty copy.
 
 Kind: wrong
-Promise: PA15, a lost object of the past is noticed; damage.md, "What is missing is an error, never an empty answer"
+Promise: PA15, a lost object of the past is noticed; docs/operate/damage.md, "What is missing is an error, never an empty answer"
 Takes: an operator's slip: the folder is deleted to free space, or is left out of a copy of a stopped cluster's bucket
 Shows: 3 of 3. It holds on 0.8.0
 Trigger: Every key under `past/` is deleted. The control deletes none.

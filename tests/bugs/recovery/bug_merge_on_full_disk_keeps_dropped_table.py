@@ -1,7 +1,7 @@
 """Once a merge has begun on a full store, no drop in that shard frees anything, so every write stays refused until its node restarts.
 
 Kind: outage
-Promise: S9, below `--min-free` "a drop frees space"; docs/store.md, "Disk trouble": "Drop a table"
+Promise: S9, below `--min-free` "a drop frees space"; docs/operate/store.md, "Disk trouble": "Drop a table"
 Takes: an ordinary fault: a full disk
 Shows: always. 0.8.0 frees nothing either
 Trigger: The disk falls 4 MiB below `--min-free`. The database's only table, of 38 MiB, is dropped once its idle shard has begun to merge, which is ten flush

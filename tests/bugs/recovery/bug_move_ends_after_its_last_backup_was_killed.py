@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: O7, the documented move loses nothing; O25
-Takes: an ordinary fault, and an operator who gives the two commands of step 3 as docs/backup.md has them, one after the other
+Takes: an ordinary fault, and an operator who gives the two commands of step 3 as docs/operate/backup.md has them, one after the other
 Shows: always. 0.8.0 has it too
 Trigger: A move is prepared, more rows are saved, and the node stops. The last backup is killed once it has begun to write to its place. `restore` follows,
     and if that succeeds the node starts on the new store. In the control the backup ends.

@@ -1,7 +1,7 @@
 """With the default `--undo-window`, the past grows past `--undo-space` unchecked for half an hour at a time.
 
 Kind: other
-Promise: PA14 and docs/past.md: where a store does not tell its room, "bound it with `--undo-space`"
+Promise: PA14 and docs/use/past.md: where a store does not tell its room, "bound it with `--undo-space`"
 Takes: plain use with `--undo-space`
 Shows: always. 0.8.0 has it too
 Trigger: 60 MB are written under `--undo-space 10MiB`, and flushed. In the control the window is a minute, so that passes are frequent.

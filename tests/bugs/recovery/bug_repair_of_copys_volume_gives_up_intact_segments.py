@@ -1,7 +1,7 @@
 """For a lost volume of a restored copy, `repair` gives up all the segments that it listed, though they are intact in the bucket, and calls the bucket sound.
 
 Kind: loss
-Promise: O12, with `--accept-loss` "it keeps intact parts"; O9, "Damage costs only what it holds"; damage.md, a volume is "replaced by the segments that it
+Promise: O12, with `--accept-loss` "it keeps intact parts"; O9, "Damage costs only what it holds"; docs/operate/damage.md, a volume is "replaced by the segments that it
     may have listed"
 Takes: damage to the store: one lost object, which holds no rows
 Shows: 3 runs of 3
@@ -10,7 +10,7 @@ Trigger: A database with a volume is restored, and the source is dropped. The vo
 Cause: `contents` (crates/shard/src/audit/rebuild.rs:265) has `find_parts` look only in the folders of the copy's own shards, and the segments lie in the
     source's. So nothing takes the volume's place. The only doubt that is printed is the control's too, about segments that were lost together with it.
 Siblings: By reading, a volume that the copy has bound itself from shared segments, as after any delete in it, and which is newer than the backup. Once the
-    copy's past has let go of those segments, the janitor deletes them. past.md makes an exception only for a copy's manifest.
+    copy's past has let go of those segments, the janitor deletes them. docs/use/past.md makes an exception only for a copy's manifest.
 """
 
 import time

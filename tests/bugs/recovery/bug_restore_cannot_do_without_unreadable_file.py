@@ -1,7 +1,7 @@
 """If the disk cannot read one slot of a backup, `restore --accept-loss` never opens the bucket.
 
 Kind: outage
-Promise: docs/backup.md: with `--accept-loss` a restore does without the objects that it cannot copy
+Promise: docs/operate/backup.md: with `--accept-loss` a restore does without the objects that it cannot copy
 Takes: an ordinary fault: a bad sector under a backup
 Shows: always. 0.8.0 does not have it
 Trigger: Reading the backup's last slot gives an I/O error. In the control it can be read, and has a byte too many.

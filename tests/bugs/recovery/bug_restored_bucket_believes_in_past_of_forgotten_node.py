@@ -1,7 +1,7 @@
 """On the restored bucket of a cluster that had retired its newest node, `undelete` succeeds and brings back nothing, and `restore --at` gives an empty copy.
 
 Kind: wrong
-Promise: PA2, a restored database shows a state that the cluster really had; PA15, a lost object of the past is noticed; past.md, "A backup holds the
+Promise: PA2, a restored database shows a state that the cluster really had; PA15, a lost object of the past is noticed; docs/use/past.md, "A backup holds the
     shared segments and no past, so a restored cluster begins a new one"
 Takes: plain use: a cordon, the retirement of a node, and a restore or a move to another store
 Shows: 3 of 3. It holds on 0.8.0

@@ -1,7 +1,7 @@
 """On a full store, the drop of a large table frees nothing if a small one was dropped first, so every write stays refused.
 
 Kind: outage
-Promise: S9, below `--min-free` "a drop frees space"; docs/store.md, "Disk trouble": "Drop a table"
+Promise: S9, below `--min-free` "a drop frees space"; docs/operate/store.md, "Disk trouble": "Drop a table"
 Takes: an ordinary fault: a full disk
 Shows: always. 0.8.0 frees nothing either
 Trigger: Two small tables share a segment, and one of 38 MiB has its own. The disk falls 4 MiB below `--min-free`. One of the small tables is dropped,

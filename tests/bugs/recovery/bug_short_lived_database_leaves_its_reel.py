@@ -1,7 +1,7 @@
 """The rows of a database that is dropped for good within seconds of its making stay in the bucket for half an hour.
 
 Kind: leak
-Promise: `drop --now` is final, and "a final erasure also reaches the past" (docs/guarantees.md)
+Promise: `drop --now` is final, and "a final erasure also reaches the past" (docs/start/guarantees.md)
 Takes: plain use
 Shows: always
 Trigger: Several databases are each written and dropped with `--now`, one after the other, and their slots are trimmed. In the control each lasts for six seconds.

@@ -1,7 +1,7 @@
 """After `restore --db` of a very wide table, `undelete` brings rows into it that nobody wrote.
 
 Kind: wrong
-Promise: B1; the copy "gets the tables, columns, rows" of the backup (docs/backup.md)
+Promise: B1; the copy "gets the tables, columns, rows" of the backup (docs/operate/backup.md)
 Takes: a table whose columns' names take over 900 KiB, and one `undelete` too many
 Shows: always
 Trigger: The table is backed up and restored under another name, and `undelete` is run on the copy. In the control it has fewer fields.

@@ -1,7 +1,7 @@
 """No backup finishes while the store cannot read `cluster/time`, which a backup does not need.
 
 Kind: outage
-Promise: O1; docs/backup.md: a backup copies all that is intact
+Promise: O1; docs/operate/backup.md: a backup copies all that is intact
 Takes: an ordinary fault: one bit rots on MinIO's disk
 Shows: always. 0.8.0 does not have it
 Trigger: The node stops, and a backup is taken. That object then rots, so that MinIO refuses to give it. In the control it is given with a wrong bit.

@@ -1,7 +1,7 @@
 """`verify` calls a sound bucket damaged once the oldest part of the past has been deleted, and names reels that the cluster itself let go.
 
 Kind: wrong
-Promise: docs/damage.md: `verify` "exits with 1 if anything is" wrong, and is to be run on a schedule
+Promise: docs/operate/damage.md: `verify` "exits with 1 if anything is" wrong, and is to be run on a schedule
 Takes: plain use, with a past that is shortened for room
 Shows: always. 0.8.0 does not have it
 Trigger: A node takes 4 MB a second under `--undo-space 40MiB`. `verify` runs every second, and must fail twice in a row. In the control the past has room.

@@ -1,7 +1,7 @@
 """A delete, drop or statement whose client has closed its connection is begun all the same, and takes what was acknowledged after that.
 
 Kind: loss
-Promise: E16 and W24: a change whose client left applies "before any write or change that is sent afterwards" (docs/guarantees.md)
+Promise: E16 and W24: a change whose client left applies "before any write or change that is sent afterwards" (docs/start/guarantees.md)
 Takes: an ordinary fault: a node stalls, and a packet from a client that has given up is lost, or takes longer than a commit
 Shows: 3 of 3
 Trigger: A paused node is sent a delete, a final drop, an INSERT and an UPDATE, and each client closes its connection. Other rows and values are

@@ -1,7 +1,7 @@
 """`write --key` saves a spreadsheet's row of totals as an asset, which doubles every sum.
 
 Kind: wrong
-Promise: a file of assets is checked whole before it is sent (docs/assets.md)
+Promise: a file of assets is checked whole before it is sent (docs/use/assets.md)
 Takes: plain use
 Trigger: the last row is `Total,11`. In the control that is an owner's name, and its number is no sum.
 Cause: No time tells such a row from the others.

@@ -1,7 +1,7 @@
 """`write --key` saves `15.06.65` in 2065, and an evening with its offset as the next day.
 
 Kind: loss
-Promise: a file is saved as it reads, or refused (docs/loading-files.md)
+Promise: a file is saved as it reads, or refused (docs/use/loading-files.md)
 Takes: plain use
 Trigger: those cells in a column of dates. The control has ISO dates.
 Cause: The years 50 to 68 were this century's. An instant got its date in UTC. No year was below 1000.

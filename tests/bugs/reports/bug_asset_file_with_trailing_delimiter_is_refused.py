@@ -1,7 +1,7 @@
 """`write --key` refuses a file whose lines end with a delimiter.
 
 Kind: outage
-Promise: files of assets are read as other files are (docs/assets.md)
+Promise: files of assets are read as other files are (docs/use/assets.md)
 Takes: plain use
 Trigger: the header, the rows or both end with a comma. In the control none does.
 Cause: Each row had to have a cell for each cell of the header.

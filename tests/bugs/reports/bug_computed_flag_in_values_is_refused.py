@@ -1,7 +1,7 @@
 """`INSERT … VALUES` refuses cells that 0.8.0 saved exactly: a computed 1 for a boolean, and a NULL of another type.
 
 Kind: other
-Promise: "Values are cast to the types that the table has, if nothing is cut off" (docs/sql.md)
+Promise: "Values are cast to the types that the table has, if nothing is cut off" (docs/use/sql.md)
 Takes: plain use
 Trigger: the cell is no plain literal, as where a client writes a cast round each value. The control has the same values as literals.
 Cause: such cells no longer pass through text, and `convert` (crates/assets/src/convert.rs) goes by their types alone.

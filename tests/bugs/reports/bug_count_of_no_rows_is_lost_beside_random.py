@@ -1,7 +1,7 @@
 """A correlated count loses the devices that have no rows, if its `HAVING` calls `random()`.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md)
+Promise: a query gives the right answer or fails (docs/start/guarantees.md)
 Takes: a rare combination
 Trigger: that call. The control has a constant. A further correlated subquery there must be right or refused.
 Cause: crates/sql/src/mend/one_row.rs left such a subquery to DataFusion, whose join has no row where nothing matches.

@@ -1,7 +1,7 @@
 """A state or a step that is joined to the hours 0 to 4 counts all 24, if its device sends no point in the others.
 
 Kind: wrong
-Promise: a condition on the calendar "leaves those times out exactly", and "periods from a join" get 400 (docs/historian.md)
+Promise: a condition on the calendar "leaves those times out exactly", and "periods from a join" get 400 (docs/use/historian.md)
 Takes: plain use
 Trigger: `JOIN shift USING (hour)` with a table of some hours, and a device that reports only changes. The control writes `WHERE hour < 5`. 0.8.0 has this too.
 Cause: crates/sql/src/courses/covered.rs checks that each point finds a period, but not the time between the points or after the last.

@@ -1,7 +1,7 @@
 """`increase` by a label on the branches of a UNION gets 400 if each branch is one device with its own plausibility limit. 0.8.0 answers it rightly.
 
 Kind: outage
-Promise: only a label "that a field picks" counts as a field (docs/historian.md); an upgrade keeps what worked (docs/upgrading.md)
+Promise: only a label "that a field picks" counts as a field (docs/use/historian.md); an upgrade keeps what worked (docs/operate/upgrading.md)
 Takes: plain use
 Trigger: the branches have `id = 'a' AND kwh < 1000` and `id = 'b' AND kwh < 5000`. The control has one limit in both.
 Cause: `labels_by_field` in crates/sql/src/courses/branches.rs does not look whether tags already keep the branches apart.

@@ -1,7 +1,7 @@
 """`gross / (1 + vat / 100)` of decimal columns gets 400, and so does a view of it that 0.8.0 stored and answered.
 
 Kind: outage
-Promise: Q1; an upgrade keeps what worked (docs/upgrading.md); "A quotient has four more places than its dividend, and at least 14" (docs/sql.md)
+Promise: Q1; an upgrade keeps what worked (docs/operate/upgrading.md); "A quotient has four more places than its dividend, and at least 14" (docs/use/sql.md)
 Takes: plain use
 Trigger: a decimal or an integer is divided by a decimal of over ten places, which every quotient now is. The control writes `gross * 100 / (100 + vat)`. 0.8.0 answers both.
 Cause: `of_quotient` in crates/sql/src/mend/places.rs casts the dividend to Decimal256(76, 10) and leaves the divisor narrow. Their common type would need over 76 digits.

@@ -1,7 +1,7 @@
 """Over ADBC, a statement that is given an empty batch runs its previous values again if that call reaches another node.
 
 Kind: loss
-Promise: AV10: "A statement takes effect whole and once" (docs/assets.md); C3, a prepared statement from one node works on any other
+Promise: AV10: "A statement takes effect whole and once" (docs/use/assets.md); C3, a prepared statement from one node works on any other
 Takes: a balancer that spreads calls, or a reconnection
 Shows: always
 Trigger: The driver's calls are made one by one: a binding and its run, and then that run again, as for an empty batch. The control sends it to the same node.

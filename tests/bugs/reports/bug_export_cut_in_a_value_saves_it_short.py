@@ -1,7 +1,7 @@
 """An export as `lp` that was cut within a value loads, and saves the first digits as a reading of now.
 
 Kind: loss
-Promise: "An export that ends in the middle of a line stops the load" (docs/cli.md)
+Promise: "An export that ends in the middle of a line stops the load" (docs/reference/commands.md)
 Takes: an ordinary fault
 Trigger: the export has no heading, and lacks its last 24 bytes. The control is whole.
 Cause: Only a heading made the loader look at the end of the last line.

@@ -1,7 +1,7 @@
 """From a date to 24 hours after it, a time in New York passes for 19 hours, and one in Tokyo for 33. In 0.8.0 both pass for 24.
 
 Kind: wrong
-Promise: Q1; "a date that is compared with a time in a zone is that zone's midnight" (docs/sql.md)
+Promise: Q1; "a date that is compared with a time in a zone is that zone's midnight" (docs/use/sql.md)
 Takes: plain use
 Trigger: `tz(time, zone) >= day AND tz(time, zone) < day + interval '24 hours'`. The control adds `interval '1 day'`.
 Cause: `meet_locally` in crates/sql/src/mend/zones.rs moves only a bare date. With hours added it is a time without a zone, which stays in UTC.

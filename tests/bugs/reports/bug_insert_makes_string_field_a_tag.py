@@ -1,7 +1,7 @@
 """`INSERT ... SELECT` makes a string field a tag for good if a NULL or a subquery is on its way, so a second run after a correction doubles the row.
 
 Kind: wrong
-Promise: Q50: "A new column of text is a tag, unless its values come from string fields alone and it is no key of a `GROUP BY`" (docs/sql.md)
+Promise: Q50: "A new column of text is a tag, unless its values come from string fields alone and it is no key of a `GROUP BY`" (docs/use/sql.md)
 Takes: plain use
 Shows: 3 of 3
 Trigger: The field is selected by `CASE ... ELSE NULL`, beside a NULL in a union, by a `LIMIT 1` subquery, or with an alias under `DISTINCT ON`. Its

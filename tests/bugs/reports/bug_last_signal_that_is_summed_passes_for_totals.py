@@ -1,7 +1,7 @@
 """A list of signals whose last one has `sum` as its way of aggregating is refused as ending in totals. 0.8.0 loads it.
 
 Kind: outage
-Promise: only "A last row that is labelled `Total`, `Sum` or the like" is bad (docs/assets.md)
+Promise: only "A last row that is labelled `Total`, `Sum` or the like" is bad (docs/use/assets.md)
 Takes: plain use
 Trigger: the last row has its own key, `sum` in a later column, and a flag or a row number that equals the sum of those above. The control has `mean` there.
 Cause: src/client/write/table/totals.rs looks for the label in every cell, also where earlier rows have the same word, and one column's sum suffices.

@@ -1,7 +1,7 @@
 """An export as `lp` that leaves out a tag has rows that overwrite each other when they are loaded.
 
 Kind: loss
-Promise: `lp` refuses rows whose "lines would overwrite each other" (docs/sql.md)
+Promise: `lp` refuses rows whose "lines would overwrite each other" (docs/use/sql.md)
 Takes: plain use
 Trigger: two devices report at one time, and the query omits their tag. In the control their times differ.
 Cause: Points were remembered only if the result had a column that the table lacks.

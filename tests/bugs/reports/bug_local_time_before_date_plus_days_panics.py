@@ -1,7 +1,7 @@
 """`integral` and gap filling get 500 from a panic under `tz(time, zone) < day + 1`, or `>= current_date - 1`. 0.8.0 answers them.
 
 Kind: outage
-Promise: "a date that is compared with a time in a zone is that zone's midnight" (docs/sql.md); an upgrade keeps what worked (docs/upgrading.md)
+Promise: "a date that is compared with a time in a zone is that zone's midnight" (docs/use/sql.md); an upgrade keeps what worked (docs/operate/upgrading.md)
 Takes: plain use
 Trigger: a bound of a time in a zone is a date plus or minus a number. The control adds `interval '1 day'`.
 Cause: the kernel `local_midnight` in crates/sql/src/mend/zones.rs takes its operand for dates, and gets another type when that bound is worked out during planning.

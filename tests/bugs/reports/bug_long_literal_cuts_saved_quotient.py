@@ -1,7 +1,7 @@
 """A statement that sets a decimal column computes otherwise than its query: 1000 / 7.5 is saved as 133.30, and a float keeps four places.
 
 Kind: wrong
-Promise: a `DOUBLE` has "always 64 bits", and a decimal "is rounded to the places" (docs/assets.md). A statement saves what its query answers.
+Promise: a `DOUBLE` has "always 64 bits", and a decimal "is rounded to the places" (docs/use/assets.md). A statement saves what its query answers.
 Takes: plain use
 Trigger: an `UPDATE … FROM` or `INSERT … SELECT` names a decimal column, and a subquery has a literal with more digits than a float shows,
     such as pi to 20 places, a rate printed by `%.17g`, or a time in nanoseconds. The control has short literals. 0.8.0 saves what the query answers.

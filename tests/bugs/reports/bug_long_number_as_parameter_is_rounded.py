@@ -1,7 +1,7 @@
 """A parameter of over 64 bits, such as a SIM card's number, is rounded: two keys become one, and a DELETE of one row takes its neighbours.
 
 Kind: loss
-Promise: Q32: a number of over 64 bits "is exact where it is cast to a decimal, or added to or compared with a decimal" (docs/sql.md). AV9: decimals
+Promise: Q32: a number of over 64 bits "is exact where it is cast to a decimal, or added to or compared with a decimal" (docs/use/sql.md). AV9: decimals
     have up to 38 digits.
 Takes: plain use
 Shows: 3 of 3

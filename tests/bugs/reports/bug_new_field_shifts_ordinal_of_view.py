@@ -1,7 +1,7 @@
 """A view that sorts `*` by a column's number picks other rows once a device sends a new field.
 
 Kind: wrong
-Promise: a view "cannot go by the places of the columns under a time series' `*`, which a new field would shift" (docs/assets.md)
+Promise: a view "cannot go by the places of the columns under a time series' `*`, which a new field would shift" (docs/use/assets.md)
 Takes: plain use
 Trigger: `SELECT * FROM t ORDER BY 2 DESC LIMIT 1`, and then a field whose name sorts before the second column. The control sorts by name.
     0.8.0 has this too.

@@ -1,7 +1,7 @@
 """A view with `|> ORDER BY 2` is sorted by another column once its table has a new field.
 
 Kind: wrong
-Promise: where a view goes by places, "the stored text lists the columns that the table has at first" (docs/assets.md)
+Promise: where a view goes by places, "the stored text lists the columns that the table has at first" (docs/use/assets.md)
 Takes: a rare combination
 Trigger: the new field's name sorts before that column's. In the control it sorts last.
 Cause: crates/sql/src/general/places.rs passed over the steps of a pipe.

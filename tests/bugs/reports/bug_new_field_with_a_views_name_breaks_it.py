@@ -1,7 +1,7 @@
 """A view `(device, power) AS SELECT * FROM t` gets 400 for every query once a line brings a field called `power`.
 
 Kind: outage
-Promise: in a view with a list of names, "New columns follow those, unless they would shift others" (docs/assets.md)
+Promise: in a view with a list of names, "New columns follow those, unless they would shift others" (docs/use/assets.md)
 Takes: plain use
 Trigger: a new field has a name from the view's list. The control's has another.
 Cause: `* EXCLUDE` in crates/sql/src/general/ties.rs leaves out only the table's own names, so the view has two columns of one name.

@@ -1,7 +1,7 @@
 """After an upgrade from 0.8.0, a view `SELECT *, kw * 2 FROM t ORDER BY 1` gets 400, though its table has never changed.
 
 Kind: outage
-Promise: a view that 0.8.0 stored is answered if "the order in which its table's columns were made shows that those places have not moved" (docs/assets.md)
+Promise: a view that 0.8.0 stored is answered if "the order in which its table's columns were made shows that those places have not moved" (docs/use/assets.md)
 Takes: plain use
 Trigger: the view has `ORDER BY 1` and one more column after its `*`, or begins with an asset table's key. The control sorts by the name.
 Cause: `Growth::mixed` in crates/sql/src/general/places.rs forgets `is_plain` and `fixed` for any second part, even one that cannot grow.

@@ -1,7 +1,7 @@
 """An export of a table without time loads again without its rows of only a blank key, and not at all with an infinity.
 
 Kind: loss
-Promise: a file of assets is saved whole, or refused (docs/assets.md)
+Promise: a file of assets is saved whole, or refused (docs/use/assets.md)
 Takes: a rare combination
 Trigger: such rows. The control has plain ones.
 Cause: A line of blank cells was an empty line, whatever its quotes. `inf` was no number.

@@ -1,7 +1,7 @@
 """`wh / 1000 * price * fx * vat` of decimal columns gets 400, and so do other products after a quotient that 0.8.0 answers.
 
 Kind: outage
-Promise: Q1; an upgrade keeps what worked (docs/upgrading.md)
+Promise: Q1; an upgrade keeps what worked (docs/operate/upgrading.md)
 Takes: plain use
 Trigger: a quotient is multiplied by several decimals. The control computes in floats.
 Cause: `of_product` in crates/sql/src/mend/places.rs widens only the left factor. Coercion then gives both the places of the longer one, so they double with

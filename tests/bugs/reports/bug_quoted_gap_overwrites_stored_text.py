@@ -1,7 +1,7 @@
 """In one file, `""` is an empty text in the first rows and no value in the later ones. The first kind overwrites a stored text.
 
 Kind: wrong
-Promise: `""` is no value in a file with "quotes that it does not need" (docs/loading-files.md), and a missing value leaves a field as it was.
+Promise: `""` is no value in a file with "quotes that it does not need" (docs/use/loading-files.md), and a missing value leaves a field as it was.
 Takes: plain use
 Trigger: a logger writes a bare header, bare times and numbers, and every text in quotes. Its first row has no text. In the control a row
     with a text comes first. 0.8.0 takes every `""` for no value.

@@ -1,7 +1,7 @@
 """A SQL `SELECT *` that runs in parts shows a line that was written meanwhile without its new field.
 
 Kind: wrong
-Promise: during a write, a query "may see some of its lines and not others" (docs/guarantees.md), which is not part of a line
+Promise: during a write, a query "may see some of its lines and not others" (docs/start/guarantees.md), which is not part of a line
 Takes: plain use
 Trigger: after the first rows of a window query over 2 million rows, lines with an old field and a new one are written. In the control that field is not new.
 Cause: `scan_alike` (crates/sql/src/session.rs) leaves out the series of a new tag, and does not look for rows with a new field.

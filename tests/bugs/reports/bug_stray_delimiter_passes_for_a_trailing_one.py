@@ -1,7 +1,7 @@
 """An asset file's `WT1,2,3,` under `id,mw,note` saves 2 MW and the note 3, and `P1,Smith, John,` moves John to the next column. 0.8.0 refuses both.
 
 Kind: wrong
-Promise: "A bad row … refuses the whole file before any of it is sent" (docs/assets.md)
+Promise: "A bad row … refuses the whole file before any of it is sent" (docs/use/assets.md)
 Takes: plain use
 Trigger: each row has one delimiter too many, as a decimal comma, and its last column is empty. The header ends without a delimiter. The control has quotes.
 Cause: src/client/write/table/register.rs takes the least width of the first rows for proof that a delimiter ends each, even in a file of one row.

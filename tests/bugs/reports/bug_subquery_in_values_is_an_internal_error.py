@@ -1,7 +1,7 @@
 """A subquery in `VALUES` gives an internal error.
 
 Kind: outage
-Promise: `INSERT` takes a query or `VALUES` (docs/sql.md)
+Promise: `INSERT` takes a query or `VALUES` (docs/use/sql.md)
 Takes: plain use
 Trigger: `VALUES ((SELECT max(id) + 1 FROM a), …)`. The control has constants.
 Cause: DataFusion computes the cells while it plans.

@@ -1,7 +1,7 @@
 """Once the raw rows are gone, a subquery of a rollup silently lacks the days that its range cuts, so the peak of the range is another day's.
 
 Kind: wrong
-Promise: Q77: "No bucket is left out under a subquery, a window, a join, `cumulative_sum` or InfluxQL's `integral`: those get 400" (docs/rollups.md)
+Promise: Q77: "No bucket is left out under a subquery, a window, a join, `cumulative_sum` or InfluxQL's `integral`: those get 400" (docs/use/rollups.md)
 Takes: plain use
 Shows: 3 of 3
 Trigger: Three days have expired under a rollup of ten minutes, with the peak at noon on the first. A query picks the highest of the daily peaks

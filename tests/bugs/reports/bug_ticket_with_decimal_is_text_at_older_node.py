@@ -1,7 +1,7 @@
 """During a roll from 0.6.0, a decimal that is bound at a new node is text at an old one, which gives a count that neither release gives by itself.
 
 Kind: wrong
-Promise: C3: "a ticket or a prepared statement from one node works on any other" (docs/clients.md). Q45: a bound value keeps its type.
+Promise: C3: "a ticket or a prepared statement from one node works on any other" (docs/use/clients.md). Q45: a bound value keeps its type.
 Takes: a rare combination: a roll from 0.6.0, a balancer that spreads Flight's calls, and a whole or long decimal as a parameter
 Shows: 3 of 3
 Trigger: ADBC binds the decimal 10 at a node of this release, and fetches the ticket from one of 0.6.0. The control binds the integer 10.

@@ -1,7 +1,7 @@
 """A view `SELECT * FROM sites JOIN t USING (id) ORDER BY 1` gets 400 once a field that it never named is dropped. In 0.8.0 it goes on.
 
 Kind: outage
-Promise: the stored text lists columns only "where a view goes by their places" under a time series' `*` (docs/assets.md)
+Promise: the stored text lists columns only "where a view goes by their places" under a time series' `*` (docs/use/assets.md)
 Takes: plain use
 Trigger: place 1 is the asset table's key, which cannot move, and the last field of `t` is dropped. The control sorts by the name.
 Cause: `Growth::mixed` in crates/sql/src/general/places.rs fixes no place of a join, so ties.rs lists every column of `t`.

@@ -1,7 +1,7 @@
 """A view `(device, signal)` of `latest('t')` by field has times as its `signal`, and one with `ORDER BY 1, 2` is refused. Both are right in 0.8.0.
 
 Kind: wrong
-Promise: "A query that names a column `field` … Its columns are the tags, `field`, `value`, `text`, and the `time`" (docs/historian.md); views (docs/assets.md)
+Promise: "A query that names a column `field` … Its columns are the tags, `field`, `value`, `text`, and the `time`" (docs/use/historian.md); views (docs/use/assets.md)
 Takes: plain use
 Trigger: a view goes by the places under `SELECT * FROM latest('t')` and names `field`. The control lists the columns.
 Cause: `tied` in crates/sql/src/general/ties.rs lists the columns of a bare `SELECT * FROM latest('t')`, which names no `field` and so has the table's.

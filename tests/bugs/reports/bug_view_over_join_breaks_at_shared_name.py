@@ -1,7 +1,7 @@
 """A view with a list of names over a join gets 400 for every query once one table gains a field whose name the other has.
 
 Kind: outage
-Promise: where a view goes by places, "the stored text lists the columns that the table has at first" (docs/assets.md)
+Promise: where a view goes by places, "the stored text lists the columns that the table has at first" (docs/use/assets.md)
 Takes: plain use
 Shows: 3 runs of 3. 0.8.0 has it too. It had been fixed, until such lists were left open in joins
 Trigger: a device begins to send `rated`, which is a column of the joined register. In the control the new field has another name.

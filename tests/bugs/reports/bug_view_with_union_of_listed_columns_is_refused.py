@@ -1,7 +1,7 @@
 """After the upgrade from 0.8.0, a stored view gets 400 for a `UNION` whose columns are listed, and which no new field can shift.
 
 Kind: other
-Promise: a `UNION` of `*` is refused only "once its branches have different columns at one place" (docs/assets.md)
+Promise: a `UNION` of `*` is refused only "once its branches have different columns at one place" (docs/use/assets.md)
 Takes: plain use
 Trigger: the view has a sound `UNION` of `*`, and elsewhere a `UNION` of listed columns with different names. The control gives those one name.
 Cause: once any set operation has such a `*`, `check_unions` (crates/sql/src/general/places.rs) tests every union of the plan.

@@ -1,7 +1,7 @@
 """`coalesce(sum(price * kwh) / sum(kwh), 0.0)` of decimal columns gets 400, which 0.8.0 answers.
 
 Kind: outage
-Promise: Q1; an upgrade keeps what worked (docs/upgrading.md)
+Promise: Q1; an upgrade keeps what worked (docs/operate/upgrading.md)
 Takes: plain use
 Trigger: a quotient whose dividend's type has over 28 whole digits, as a sum of products has, meets a float constant in a choice, or a decimal of over 14 places.
     The control casts the dividend to DECIMAL(30, 5).

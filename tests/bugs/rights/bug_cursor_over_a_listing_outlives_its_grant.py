@@ -1,7 +1,7 @@
 """A token that has lost its grant goes on fetching that database's name and usage from a cursor.
 
 Kind: leak
-Promise: "A statement goes on only while it has every grant that it has used, and so do its cursor…" (docs/tokens.md)
+Promise: "A statement goes on only while it has every grant that it has used, and so do its cursor…" (docs/operate/securing.md)
 Takes: a rare combination
 Trigger: A reader holds cursors over `system.usage` and `pg_database`, and one of its databases is dropped with `--now`. The control drops another's.
 Cause: A listing asked which databases the token may read, and noted none of them in its permit (crates/sql/src/source/permit.rs).

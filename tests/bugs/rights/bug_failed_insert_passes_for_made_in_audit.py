@@ -1,7 +1,7 @@
 """The audit trail tells of an `INSERT` whose write has failed as of any other.
 
 Kind: wrong
-Promise: "a request that was refused has none" (docs/tokens.md)
+Promise: "a request that was refused has none" (docs/operate/securing.md)
 Takes: an ordinary fault: a write that fails after its statement was checked
 Shows: always
 Trigger: The store is 4 MiB short of `--min-free`, and so takes entries but no rows. In the control it has 4 MiB to spare.

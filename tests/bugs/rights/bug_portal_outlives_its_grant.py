@@ -1,7 +1,7 @@
 """A token that has lost its grant goes on fetching that database's rows from a suspended portal.
 
 Kind: leak
-Promise: "Losing a grant has the same effects on that database" (docs/tokens.md)
+Promise: "Losing a grant has the same effects on that database" (docs/operate/securing.md)
 Takes: plain use
 Shows: always
 Trigger: A reader opens two of asyncpg's cursors, which are portals, and fetches a row of each. The operator drops the database of one with `--now`.

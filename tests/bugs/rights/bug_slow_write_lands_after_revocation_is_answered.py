@@ -1,7 +1,7 @@
 """A row of a revoked token appears after the revocation was answered, if the store takes over 3 s to save it.
 
 Kind: leak
-Promise: "A request that is under way makes no further change" (docs/tokens.md)
+Promise: "A request that is under way makes no further change" (docs/operate/securing.md)
 Takes: an ordinary fault: the store is slow for five seconds
 Trigger: The put that saves an `INSERT`'s row is slow, and its token is revoked meanwhile. In the control the statement ends first.
 Cause: The revocation waited for the slots in flight for 3 s, and then got 200 all the same (crates/server/src/routes/configure/tokens.rs).

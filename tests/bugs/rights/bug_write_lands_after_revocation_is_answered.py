@@ -1,7 +1,7 @@
 """A row of a revoked token appears after the revocation was answered.
 
 Kind: leak
-Promise: "A request that is under way makes no further change" (docs/tokens.md)
+Promise: "A request that is under way makes no further change" (docs/operate/securing.md)
 Takes: an ordinary fault: the store is slow for a second
 Trigger: The put that saves an `INSERT`'s row is slow, and its token is revoked meanwhile. In the control the statement ends first.
 Cause: The revocation was answered at its commit, without a wait for the slots in flight (crates/server/src/routes/configure/tokens.rs).

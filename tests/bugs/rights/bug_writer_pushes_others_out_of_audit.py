@@ -1,7 +1,7 @@
 """A token that may only write pushes every other row out of `system.audit` within seconds.
 
 Kind: other
-Promise: the audit trail tells who made each change (docs/tokens.md)
+Promise: the audit trail tells who made each change (docs/operate/securing.md)
 Takes: plain use
 Shows: always
 Trigger: The operator drops a database, and the writer then sends 1,100 of `INSERT`. The control sends 100.

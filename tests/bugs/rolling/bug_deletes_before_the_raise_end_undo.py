@@ -1,7 +1,7 @@
 """After a raise from 0.7.0, one `delete --now` can end the undo of every database, since the plain deletes from before the raise are counted as final.
 
 Kind: loss
-Promise: E19, PA1 and PA8, "`windlass undelete` takes it back within `--undo-window`" (docs/managing-data.md). 0.8.0 keeps it
+Promise: E19, PA1 and PA8, "`windlass undelete` takes it back within `--undo-window`" (docs/use/managing-data.md). 0.8.0 keeps it
 Takes: plain use: a clean-up of 20,000 series in the last 4,096 entries before the raise
 Shows: in each round whose horizon stays at its first cut
 Trigger: At level 67, 21 InfluxQL statements delete 990 series each from `crm`. The cluster is migrated. Rows of `plant` are deleted by mistake,

@@ -1,7 +1,7 @@
 """During a roll from 0.8.0, a consumer behind a load balancer gets the first rows of one large write again and again, and nothing later.
 
 Kind: outage
-Promise: "A cursor works on any node, across ... rolls" (docs/feed.md)
+Promise: "A cursor works on any node, across ... rolls" (docs/use/feed.md)
 Takes: plain use, for as long as both releases serve, as while a canary waits
 Shows: always
 Trigger: One node runs 0.8.0 and one this build. A write of 100,000 rows fills several answers, and the consumer asks the nodes in turn. In the control both

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: "A cursor works on any node, across ... rolls", and "`undelete` comes once its rows are back. They are not delivered again, so query them"
-    (docs/feed.md). A copy that follows the feed lacks those rows for good
+    (docs/use/feed.md). A copy that follows the feed lacks those rows for good
 Takes: plain use, during a roll or its way back
 Shows: always
 Trigger: One node runs 0.8.0 and one this build. A consumer asks the new node once between the two entries of an undelete, and then the old node.

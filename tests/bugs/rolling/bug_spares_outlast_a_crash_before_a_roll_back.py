@@ -1,7 +1,7 @@
 """A node that crashes just after a write, and is next started with 0.8.1, keeps its last rows in its folder after their final drop.
 
 Kind: leak
-Promise: `--now` erases for good; a node's folder keeps erased rows for 30 minutes at most (docs/followers.md)
+Promise: `--now` erases for good; a node's folder keeps erased rows for 30 minutes at most (crates/gather/README.md)
 Takes: a crash within 0.75 s of a write, which the operator answers with a roll back
 Shows: always
 Trigger: The node is killed just after a write. In the control the kill is 3 s later, when the slot's spare has gone.

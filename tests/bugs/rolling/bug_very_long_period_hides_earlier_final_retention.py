@@ -1,7 +1,7 @@
 """After a roll from 0.8.0, a restore shows rows that `retain --now` erased there, if another table was then given a period such as `999y`.
 
 Kind: leak
-Promise: PA11, "The rows are hidden there at once, and a restore to an earlier time succeeds without them" (docs/past.md). 0.8.0 keeps it
+Promise: PA11, "The rows are hidden there at once, and a restore to an earlier time succeeds without them" (docs/use/past.md). 0.8.0 keeps it
 Takes: a rare combination, with no fault
 Shows: always
 Trigger: On 0.8.0, `meter` gets a day with `--now` and then `forever`, and a table is created with a period of 999 years. The node is upgraded, and the

@@ -1,7 +1,7 @@
 """`rejoin` neither merges nor reports stranded rows that the new primary has deleted or dropped, and then brought back.
 
 Kind: loss
-Promise: "`rejoin` hands over the rows that only it has"; rows that are not placed are kept in `-unplaced.lp` (docs/standby.md)
+Promise: "`rejoin` hands over the rows that only it has"; rows that are not placed are kept in `-unplaced.lp` (docs/operate/standby.md)
 Takes: a promotion, and a mistake that is undone
 Shows: always
 Trigger: After its promotion the primary runs delete and undelete, table drop and undrop, field drop and undrop. The control does none.

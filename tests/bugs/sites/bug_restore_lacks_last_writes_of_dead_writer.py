@@ -1,7 +1,7 @@
 """A restore to a time after a stream's writer died lacks the writes that it acknowledged last, however long before that was.
 
 Kind: wrong
-Promise: "It has every write that was acknowledged a second before that time" (docs/past.md)
+Promise: "It has every write that was acknowledged a second before that time" (docs/use/past.md)
 Takes: a crash
 Shows: nearly always
 Trigger: The nodes are killed just after a write, and started 10 s later. The restore is to 8 s after the write. The control kills none.

@@ -1,7 +1,7 @@
 """Two databases that are restored to the same time, just ahead of the node's clock, show a write without an earlier one.
 
 Kind: wrong
-Promise: P8; "That holds across databases that are restored to the same time" (docs/past.md)
+Promise: P8; "That holds across databases that are restored to the same time" (docs/use/past.md)
 Takes: plain use, with a client whose clock is under a second ahead
 Shows: mostly at the first try
 Trigger: `at` is 0.9 s ahead when the first restore is sent. In the control both are sent 3 s later.

@@ -1,7 +1,7 @@
 """A cursor that is under two minutes old gets 410 after a planned switch.
 
 Kind: outage
-Promise: "A cursor works on any node, across ... a switch of sites", "for at least five minutes" (docs/feed.md)
+Promise: "A cursor works on any node, across ... a switch of sites", "for at least five minutes" (docs/use/feed.md)
 Takes: plain use
 Shows: always
 Trigger: Its stream is trimmed more than eight times, and the sites are switched. The control does not switch.

@@ -1,7 +1,7 @@
 """Grouped by a field, each group gets the energy of the whole range, also a value that never occurs in it.
 
 Kind: wrong
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: `increase` by `state`, in a range whose points all have one state. The control groups by the device.

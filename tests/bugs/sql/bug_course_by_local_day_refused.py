@@ -1,7 +1,7 @@
 """`increase` refuses `date_trunc` of a time that is converted with AT TIME ZONE, which 0.6.0 answered and the changelog allows.
 
 Kind: other
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: PostgreSQL's way to write a local day. The control uses `tz`.

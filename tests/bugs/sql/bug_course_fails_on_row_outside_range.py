@@ -1,7 +1,7 @@
 """`integral` of an expression fails on a row outside the range, however far away, though that row cannot affect the answer.
 
 Kind: other
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: an integer division whose divisor was 0 once, two hours before the range. The control divides floats.

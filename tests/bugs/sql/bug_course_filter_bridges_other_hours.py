@@ -1,7 +1,7 @@
 """`increase(kwh) FILTER (WHERE date_part('hour', time) < 8)` also counts the other hours, so the night's and the day's energy come to more than the whole.
 
 Kind: wrong
-Promise: docs/historian.md: a condition "on the calendar, such as `date_part('hour', time) < 8`, leaves those times out exactly, and so do ranges joined by `OR`."
+Promise: docs/use/historian.md: a condition "on the calendar, such as `date_part('hour', time) < 8`, leaves those times out exactly, and so do ranges joined by `OR`."
 Takes: plain use
 Shows: always
 Trigger: the condition on time is in the call's `FILTER`. The control has it in `WHERE`.

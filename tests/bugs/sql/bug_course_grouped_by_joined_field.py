@@ -1,7 +1,7 @@
 """Energy by operating mode counts stretches twice, if the mode comes from an `ASOF JOIN`, a window or an aggregate.
 
 Kind: wrong
-Promise: docs/historian.md: "Any other key names a device, so a field can be one only without a range, buckets or steps."
+Promise: docs/use/historian.md: "Any other key names a device, so a field can be one only without a range, buckets or steps."
 Takes: plain use
 Shows: always
 Trigger: a key that changes with the time and is no plain column of the table. The control sums the steps between points.

@@ -1,7 +1,7 @@
 """A range or a bucket that reaches the rows through a join, a DISTINCT or a cast is not seen, so states and energy come out short.
 
 Kind: wrong
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: the range is in a subquery on the right of a LEFT JOIN, under DISTINCT, in ON, or on the other side's equal time; or the bucket is of

@@ -1,7 +1,7 @@
 """A range that reaches the rows through a window, a LIMIT or a shifted time is not seen, so energy comes out short.
 
 Kind: wrong
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: the range is in a subquery that has a window, a LIMIT or a shifted time. The controls put it in the aggregate's own WHERE.

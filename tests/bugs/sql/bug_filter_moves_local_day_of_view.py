@@ -1,7 +1,7 @@
 """A condition on a view of one local day moves that view to UTC's day, so it gives rows that the view does not have.
 
 Kind: wrong
-Promise: a query gives the right answer or fails (docs/guarantees.md). A date beside a time in a zone is that zone's midnight (docs/sql.md).
+Promise: a query gives the right answer or fails (docs/start/guarantees.md). A date beside a time in a zone is that zone's midnight (docs/use/sql.md).
 Takes: plain use
 Shows: every time. 0.8.0 read every date in UTC, so its view had the same rows for all readers.
 Trigger: another step of the query compares a time in a zone with a date plus some hours, or with `date_trunc` of a date. The control

@@ -11,7 +11,7 @@ Got: 48 rows, or 49, each with a count of 1.
 Cause: crates/sql/src/parse/names.rs:83 replaces only bare names at the top of GROUP BY, and :101 knows a fixed list of forms.
     Everything else silently means the table's column.
 Siblings: `HAVING time > …` and `OVER (ORDER BY time)` beside such a bucket are refused.
-Note: PostgreSQL and DuckDB take the table's column for every alias, and sql.md departs from that only for buckets. So do not let every alias win.
+Note: PostgreSQL and DuckDB take the table's column for every alias, and docs/use/sql.md departs from that only for buckets. So do not let every alias win.
 """
 
 from rig import HOUR, START, Case, judge, kept

@@ -1,7 +1,7 @@
 """`increase` and `integral` count the times between ranges that are joined by OR, if an end is written with BETWEEN or `<=`.
 
 Kind: wrong
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: the hour from 01:00 is left out by BETWEEN, NOT BETWEEN, `<=` or the time of day. The control writes `<` and `>=`.

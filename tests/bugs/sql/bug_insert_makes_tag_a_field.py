@@ -1,7 +1,7 @@
 """`INSERT … SELECT` makes a tag or an asset's text a field if any table that it reads has a string field of that name, so rows overwrite each other.
 
 Kind: loss
-Promise: docs/sql.md: "A new column of text is a tag, unless it is a string field of a table that the query reads."
+Promise: docs/use/sql.md: "A new column of text is a tag, unless it is a string field of a table that the query reads."
 Takes: plain use
 Shows: always
 Trigger: the selected text shares its name with a string field that is not selected. The control gives that field another name.

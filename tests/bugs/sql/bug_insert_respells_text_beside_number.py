@@ -1,7 +1,7 @@
 """`INSERT … VALUES` gives the cells of a column one type before it casts them to the table's, so a key or tag is respelled and a number is rounded.
 
 Kind: loss
-Promise: docs/sql.md: "Values are cast to the types that the table has, if nothing is cut off."
+Promise: docs/use/sql.md: "Values are cast to the types that the table has, if nothing is cut off."
 Takes: plain use
 Shows: always
 Trigger: one row has a text or an integer where another has a number with a fraction, or a text where another has a number. The control sends each row by itself.

@@ -1,7 +1,7 @@
 """Beside a sum of integers, moving sums of floats, percentiles and extremes come out wrong.
 
 Kind: wrong
-Promise: docs/sql.md
+Promise: docs/use/sql.md
 Takes: plain use
 Shows: always, as in 0.6.0
 Trigger: the same SELECT or window also sums integers. The controls sum them as floats.

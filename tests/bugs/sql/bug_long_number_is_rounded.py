@@ -9,7 +9,7 @@ Expected: exact integer arithmetic, or 400.
 Got: `CAST(12345678901234567890123 AS DECIMAL(38))` is 12345678901234567741440. A sum less the number that is one below it is 0.
 Cause: DataFusion's parser reads a number that fits no 64-bit type as a float, and crates/sql/src/parse/rewrite.rs:60 leaves it so.
 Siblings: a decimal with over 15 digits, such as `CAST(1234567890123456.789 AS DECIMAL(38, 3))`, which ends in .768.
-Note: DataFusion's `parse_float_as_decimal` is no fix. It makes a decimal of every number with a point, and sql.md says that `0.0 / 0.0` is NaN.
+Note: DataFusion's `parse_float_as_decimal` is no fix. It makes a decimal of every number with a point, and docs/use/sql.md says that `0.0 / 0.0` is NaN.
 """
 
 from rig import START, Case, judge, kept

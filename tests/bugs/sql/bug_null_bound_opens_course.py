@@ -1,7 +1,7 @@
 """A bound on time that is NULL selects no row, yet `increase` answers as if that bound were absent.
 
 Kind: wrong
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: `time >= (SELECT max(time) …)` of no rows, beside two constant bounds. The control has `time >= NULL`.

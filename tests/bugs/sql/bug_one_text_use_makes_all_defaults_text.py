@@ -5,7 +5,7 @@ Promise: Q1
 Takes: plain use
 Shows: always
 Trigger: selects `max(ifnull(v, '0'))` beside `max(upper(ifnull(n, '0')))`. The control casts the second default's value to text itself.
-Expected: 10, as without the second column: docs/sql.md keeps a quoted number text only if the query would be refused otherwise.
+Expected: 10, as without the second column: docs/use/sql.md keeps a quoted number text only if the query would be refused otherwise.
 Got: 7. Release 0.5.0 gives 7 with or without the second column.
 Cause: crates/sql/src/mend/mod.rs:91 plans the whole query again with every quoted number as text, and not only the one that was refused.
 """

@@ -1,7 +1,7 @@
 """`SELECT id, sum(kw) / 1000 … GROUP BY id ORDER BY 2` gets 400, as does any place in `ORDER BY` of an unnamed expression over aggregates.
 
 Kind: other
-Promise: SQL has `GROUP BY` and `ORDER BY` (docs/sql.md). PostgreSQL answers these.
+Promise: SQL has `GROUP BY` and `ORDER BY` (docs/use/sql.md). PostgreSQL answers these.
 Takes: plain use
 Shows: every time, on 0.8.0 too.
 Trigger: the sorted column is computed from aggregates and has no alias. The control gives it one.

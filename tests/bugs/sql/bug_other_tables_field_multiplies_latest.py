@@ -1,7 +1,7 @@
 """`latest` gives a row for each field if the query names a column `field` of any other table, so counts and sums are multiplied.
 
 Kind: wrong
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: `latest('m')` is joined to a table of assets with a tag `field`, as an oil field has. The control names its tag `area`.

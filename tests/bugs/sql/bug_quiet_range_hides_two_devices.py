@@ -1,7 +1,7 @@
 """A group of two devices gets one device's figure in a range without points, where any range with points gets the error that says so.
 
 Kind: wrong
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: two meters that report at the same times are not grouped by `id`, and the range lies between two reports. The control sums the devices.

@@ -1,7 +1,7 @@
 """A state or a step does not hold to the end of a period that is picked by the calendar or by ranges joined with OR.
 
 Kind: wrong
-Promise: docs/historian.md
+Promise: docs/use/historian.md
 Takes: plain use
 Shows: always
 Trigger: `duration_in` with `time::date = …`, `date_trunc('day', time) = …` or two ranges, after a device's last point. The controls compare `time`.

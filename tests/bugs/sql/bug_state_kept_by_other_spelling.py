@@ -1,7 +1,7 @@
 """`duration_in` gives the whole range if a view, or another spelling of the condition, keeps only its own state.
 
 Kind: wrong
-Promise: docs/historian.md: "`duration_in` refuses a condition that keeps only its own state."
+Promise: docs/use/historian.md: "`duration_in` refuses a condition that keeps only its own state."
 Takes: plain use
 Shows: always
 Trigger: the condition is in a subquery or a view, or is not spelled `field = value`. The control has none.

@@ -1,7 +1,7 @@
 """`/` keeps the fraction over integers that came through `VALUES` or `unnest`, if one is unsigned and another signed.
 
 Kind: wrong
-Promise: docs/sql.md
+Promise: docs/use/sql.md
 Takes: plain use
 Shows: always
 Trigger: the integers meet in `VALUES` or in a list that is unnested. The controls have a union.

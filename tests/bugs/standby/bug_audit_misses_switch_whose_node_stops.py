@@ -1,7 +1,7 @@
 """`system.audit` has no word of a switch if the node that took the order stops before the others have carried it out.
 
 Kind: wrong
-Promise: docs/tokens.md: each administrative change is in `system.audit`, with who asked for it
+Promise: docs/operate/securing.md: each administrative change is in `system.audit`, with who asked for it
 Takes: an ordinary fault: a node is killed
 Shows: always
 Trigger: The primary is paused, a switch is ordered at one of the standby's two nodes, and that node is killed. In the control it lives.

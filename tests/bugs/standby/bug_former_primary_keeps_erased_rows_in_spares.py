@@ -1,7 +1,7 @@
 """A node that crashed at a primary, and comes back at a standby, keeps its last rows among its spares for good, also after their final drop.
 
 Kind: leak
-Promise: `--now` erases for good; a node's folder keeps erased rows for 30 minutes at most (docs/followers.md)
+Promise: `--now` erases for good; a node's folder keeps erased rows for 30 minutes at most (crates/gather/README.md)
 Takes: the loss of a site within 0.75 s of a write, and the documented promotion and rejoin
 Shows: always
 Trigger: The primary's nodes are killed just after a write, and its writer returns only after the rejoin.

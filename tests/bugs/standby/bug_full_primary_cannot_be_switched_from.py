@@ -1,7 +1,7 @@
 """One write to a primary whose store is full stops all cuts, so the standby's lag grows with no `problem`, and `switch` is refused.
 
 Kind: outage
-Promise: docs/standby.md: `status` gives "the `problem` if the standby is not following", and `switch` exchanges the roles. Its limits name only a full
+Promise: docs/operate/standby.md: `status` gives "the `problem` if the standby is not following", and `switch` exchanges the roles. Its limits name only a full
     standby
 Takes: an ordinary fault: the primary's disk falls below `--min-free`
 Shows: always. 0.8.0 has it too

@@ -1,8 +1,8 @@
 """A full standby deletes its only copy of rows that the primary still has in a restored database. A promotion then loses them, however old they are.
 
 Kind: loss
-Promise: "The standby has every write that was acknowledged more than `lag_seconds` ago", and `promote` "takes over as of the last cut" (docs/standby.md);
-    a final drop "does not reach … databases that were restored earlier" (docs/past.md)
+Promise: "The standby has every write that was acknowledged more than `lag_seconds` ago", and `promote` "takes over as of the last cut" (docs/operate/standby.md);
+    a final drop "does not reach … databases that were restored earlier" (docs/use/past.md)
 Takes: a rare combination: the standby's disk is full, a database is replaced by a restored copy, and the primary is lost
 Shows: always. Release 0.8.0 keeps the rows
 Trigger: While the standby is full, the primary runs `restore --db bulk --as mended` and `database drop bulk --now`. The primary is lost, and the standby gets

@@ -1,7 +1,7 @@
 """A standby whose disk is full shows the tables, fields and times that the primary has erased for good, and still does once it is promoted.
 
 Kind: leak
-Promise: "What was dropped, deleted or revoked stays gone on every node" (docs/guarantees.md)
+Promise: "What was dropped, deleted or revoked stays gone on every node" (docs/start/guarantees.md)
 Takes: an ordinary fault: the standby's disk falls below `--min-free`
 Shows: always
 Trigger: The disk is 4 MiB short. The primary makes a new database, and then every kind of final erasure, a revocation and a delete that can be undone.

@@ -1,7 +1,7 @@
 """An InfluxQL statement over two databases reads two cuts at a standby, if a cut comes between any two of its reads of the head.
 
 Kind: wrong
-Promise: "A query at the standby reads one cut" (docs/standby.md)
+Promise: "A query at the standby reads one cut" (docs/operate/standby.md)
 Takes: plain use
 Shows: always, on 0.8.0
 Trigger: While one node is paused, the standby's other node brings over cuts with a further row in each of two databases. The store then gives the first node

@@ -1,10 +1,10 @@
 """A primary that has moved to another store never learns that its standby was promoted meanwhile, so both sites take writes for good.
 
 Kind: wrong
-Promise: docs/standby.md: a primary "asks its standby twice a second and at each start", and is then superseded; docs/losing-a-site.md, step 5
+Promise: docs/operate/standby.md: a primary "asks its standby twice a second and at each start", and is then superseded; docs/operate/losing-a-site.md, step 5
 Takes: the documented move, and a promotion while the primary's nodes are stopped for it
 Shows: always. 0.8.0 has it too
-Trigger: The steps of docs/backup.md, "Moving to another store". The standby is promoted after step 2. In the control the nodes return on their old store.
+Trigger: The steps of docs/operate/backup.md, "Moving to another store". The standby is promoted after step 2. In the control the nodes return on their old store.
 Cause: `Primary::start` in crates/standby/src/primary/mod.rs makes every restored bucket forget its standbys, as a copy must. A move's is no copy, and
     a promoted site never enrols again.
 Siblings: its rows reach the new primary only if somebody runs `rejoin` within the undo window. By reading, a superseded site that moves takes writes again.

@@ -1,7 +1,7 @@
 """A `promote` that failed is carried out over two minutes later by a node that was paused meanwhile, and supersedes a sound primary.
 
 Kind: outage
-Promise: "A `switch` or `promote` that has not begun its last step lapses after two minutes"; "Nothing promotes a standby by itself" (docs/standby.md)
+Promise: "A `switch` or `promote` that has not begun its last step lapses after two minutes"; "Nothing promotes a standby by itself" (docs/operate/standby.md)
 Takes: a rare combination: one of the standby's nodes is paused, and the one that takes the order is killed
 Shows: always, on 0.8.0 too. It waits for the two minutes
 Trigger: The leader is paused. The other node stores the order and is killed, so the command fails. The leader goes on 125 s later. The control gives no order.

@@ -1,7 +1,7 @@
 """While a standby is rolled from 0.8.0, a new node runs a prepared statement of `flightsql-dbapi` with its previous values.
 
 Kind: wrong
-Promise: C3; docs/clients.md, "each run collects them from all nodes", which asks to keep the calls on one node only beside releases before 0.7.0
+Promise: C3; docs/use/clients.md, "each run collects them from all nodes", which asks to keep the calls on one node only beside releases before 0.7.0
 Takes: a rare combination: a roll, a balancer that spreads calls, a run that is lost, and a node that stops between a binding and its run
 Shows: always, on 0.8.0 too
 Trigger: Values are bound on the new node and never run. The next are bound on the node of 0.8.0, which gets SIGTERM. In the control both nodes are new.

@@ -1,7 +1,7 @@
 """A superseded site that has once rejoined takes writes again if it loses `site/head`.
 
 Kind: loss
-Promise: SB10, once it has heard of the promotion, "writes get 503" (docs/standby.md)
+Promise: SB10, once it has heard of the promotion, "writes get 503" (docs/operate/standby.md)
 Takes: a rare combination: a lost object, and a restart
 Shows: always
 Trigger: A site rejoins, is switched back, and is superseded again. It then loses the object and restarts. The control loses nothing.

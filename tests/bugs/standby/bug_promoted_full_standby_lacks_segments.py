@@ -1,7 +1,7 @@
 """A full standby that is promoted after a final drop has a database without segments. Its backups fail, and the old site empties itself and never rejoins.
 
 Kind: outage
-Promise: `promote` "takes over as of the last cut", and `rejoin` makes the superseded site a standby (docs/standby.md)
+Promise: `promote` "takes over as of the last cut", and `rejoin` makes the superseded site a standby (docs/operate/standby.md)
 Takes: two ordinary faults: the standby's disk is full, a final drop frees too little of it, and the primary is lost
 Shows: always. In 0.8.0 the database is whole, and both commands succeed
 Trigger: While the standby is full, the primary runs `database drop bulk --now` and is killed. The standby gets room and is promoted. The old site starts again

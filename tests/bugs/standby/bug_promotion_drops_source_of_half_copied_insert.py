@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: "The standby has every write that was acknowledged more than `lag_seconds` ago"; a final drop is not carried out if something "came first that may
-    have moved its rows" (docs/standby.md)
+    have moved its rows" (docs/operate/standby.md)
 Takes: a rare combination: a table is moved, the copy fills the standby's disk, and the primary is lost
 Shows: always. Release 0.8.1 keeps the rows
 Trigger: The standby has room for a third of the copy. The primary, whose store takes half a second for a write, runs

@@ -2,7 +2,7 @@
 
 Kind: loss
 Promise: "The standby has every write that was acknowledged more than `lag_seconds` ago"; a final drop is not carried out if something "came first that may
-    have moved its rows" (docs/standby.md)
+    have moved its rows" (docs/operate/standby.md)
 Takes: a rare combination: the standby is behind, a database is renamed in InfluxDB's way, and the primary is lost
 Shows: always. Release 0.8.1 keeps the rows
 Trigger: While the standby is full, the primary runs `SELECT * INTO renamed..:MEASUREMENT FROM /.*/ GROUP BY *` and `database drop plant --now`. The primary

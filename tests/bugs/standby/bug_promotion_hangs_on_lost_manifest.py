@@ -1,7 +1,7 @@
 """`promote` never ends if the standby has lost one manifest and the primary is gone, so no database takes writes.
 
 Kind: outage
-Promise: a promotion "takes over as of the last cut, without the primary" (docs/standby.md)
+Promise: a promotion "takes over as of the last cut, without the primary" (docs/operate/standby.md)
 Takes: a rare combination: a lost object, and a lost site
 Shows: always
 Trigger: The primary is killed, and the standby loses the manifest of one of two databases. The control loses nothing.

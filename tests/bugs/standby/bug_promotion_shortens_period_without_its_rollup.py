@@ -1,9 +1,9 @@
 """A promotion carries out a shorter period without the rollup that was made for it, so the old rows are lost with their figures.
 
 Kind: loss
-Promise: "The standby has every write that was acknowledged more than `lag_seconds` ago" (docs/standby.md); "A final retention erases raw rows, and no
-    figures" (docs/past.md)
-Takes: a rare combination: the standby is behind while the first two commands of docs/rollups.md are given with `--now`, and the primary is lost
+Promise: "The standby has every write that was acknowledged more than `lag_seconds` ago" (docs/operate/standby.md); "A final retention erases raw rows, and no
+    figures" (docs/use/past.md)
+Takes: a rare combination: the standby is behind while the first two commands of docs/use/rollups.md are given with `--now`, and the primary is lost
 Shows: always. Release 0.8.1 keeps the rows
 Trigger: While the standby is full, the primary makes a rollup and shortens the raw rows' period for good. It is lost, and the standby gets room and is
     promoted. In the control the standby has the rollup before it is full.

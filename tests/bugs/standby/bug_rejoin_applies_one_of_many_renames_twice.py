@@ -1,7 +1,7 @@
 """If the old site has made many renames, `rejoin` gives a stranded point to another field when the primary has repeated one of them.
 
 Kind: wrong
-Promise: docs/standby.md, "Stranded rows": "A rename that both sites have made counts once"
+Promise: docs/operate/standby.md, "Stranded rows": "A rename that both sites have made counts once"
 Takes: an ordinary fault during a rename in many tables, which the operator makes again after the promotion
 Shows: always. 0.8.0 has it with any number of renames
 Trigger: The cut-off primary renames a field in each of 40 tables, takes 3 MB, and saves a row with both names. The promoted standby repeats the rename in that

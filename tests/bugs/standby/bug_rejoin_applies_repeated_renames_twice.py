@@ -1,7 +1,7 @@
 """`rejoin` drops a stranded point unsaid, and puts another field's value in its place, if the primary has renamed a field to a name that the row has too.
 
 Kind: loss
-Promise: docs/standby.md, "Stranded rows": a point is merged, or else kept in `stranded-TIME-unplaced.lp`, unless the primary has written or erased it
+Promise: docs/operate/standby.md, "Stranded rows": a point is merged, or else kept in `stranded-TIME-unplaced.lp`, unless the primary has written or erased it
 Takes: an ordinary fault, and a rename that the operator makes again after the promotion
 Shows: always. 0.8.0 has it too
 Trigger: The cut-off primary renames `temp` to `oil`, and saves `oil=80,temp=20`, the latter from a new sensor. The standby is promoted, and the operator

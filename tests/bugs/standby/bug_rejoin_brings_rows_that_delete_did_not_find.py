@@ -1,7 +1,7 @@
 """`rejoin` merges stranded points that the new primary has deleted with InfluxQL since, if the statement found no row there.
 
 Kind: leak
-Promise: SB12, a point "that the primary has written, deleted or dropped since stays as the primary has it" (docs/standby.md)
+Promise: SB12, a point "that the primary has written, deleted or dropped since stays as the primary has it" (docs/operate/standby.md)
 Takes: an ordinary fault: the rows that are to go came within the lag, or to a cut-off primary
 Shows: 3 of 3, on 0.8.0 too
 Trigger: The cut-off site gets a point of a device. The new primary acknowledges `DELETE FROM t WHERE device = 'b'`. In the control the device has an older

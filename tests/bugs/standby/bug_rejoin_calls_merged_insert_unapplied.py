@@ -1,7 +1,7 @@
 """`rejoin` merges the row of a stranded `INSERT`, and says that the statement was not applied.
 
 Kind: wrong
-Promise: what is printed "is not applied" (docs/standby.md)
+Promise: what is printed "is not applied" (docs/operate/standby.md)
 Takes: an ordinary fault: a promotion
 Shows: always
 Trigger: The cut-off site runs an `INSERT` into a time series. The control writes a line.

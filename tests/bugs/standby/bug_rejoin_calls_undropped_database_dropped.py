@@ -1,7 +1,7 @@
 """`rejoin` merges no stranded point of a database that the primary has brought back with `undrop --as`, and says that it is dropped.
 
 Kind: other
-Promise: SB12, standby.md: "A delete or drop that was taken back before the `rejoin` does not count, and after `undrop --as` the point gets the new name"
+Promise: SB12, docs/operate/standby.md: "A delete or drop that was taken back before the `rejoin` does not count, and after `undrop --as` the point gets the new name"
 Takes: an ordinary fault: a promotion, and a mistaken drop that is undone with `--as`, as it must be once a sender has used the name again
 Shows: 3 of 3
 Trigger: The database returns under another name. The control brings it back under its own.

@@ -1,7 +1,7 @@
 """`rejoin` merges a stranded row that the primary has deleted twice, if one of those deletes was taken back at the second try during a roll.
 
 Kind: leak
-Promise: docs/standby.md, "Stranded rows": a point that the primary has deleted since "stays as the primary has it"
+Promise: docs/operate/standby.md, "Stranded rows": a point that the primary has deleted since "stays as the primary has it"
 Takes: a promotion, a node of 0.8.0, and an object of the past that is lost for a while
 Shows: always
 Trigger: The promoted standby deletes a stranded row's time, takes a row, and deletes that time again. The undelete fails for a lost segment, and succeeds once

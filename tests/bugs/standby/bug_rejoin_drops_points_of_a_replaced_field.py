@@ -1,7 +1,7 @@
 """`rejoin` drops a live field's stranded points unsaid, if both sites have dropped another field and given this one its name.
 
 Kind: loss
-Promise: docs/standby.md, "Stranded rows": a point is merged or set aside unless the primary has erased it, and "a rename that both sites have made counts once"
+Promise: docs/operate/standby.md, "Stranded rows": a point is merged or set aside unless the primary has erased it, and "a rename that both sites have made counts once"
 Takes: an ordinary fault, and a drop and a rename that the operator makes again after the promotion
 Shows: always. 0.8.0 has it too
 Trigger: The cut-off primary drops `oil`, renames `temp` to `oil`, and saves `oil=80`. The standby is promoted, and the operator repeats both changes. After

@@ -1,7 +1,7 @@
 """`rejoin` does not merge the stranded rows that followed a final erasure, if the promotion has carried that erasure out.
 
 Kind: loss
-Promise: A stranded point "replaces what was there at the promotion", and "stranded rows that followed them are still merged" (docs/standby.md)
+Promise: A stranded point "replaces what was there at the promotion", and "stranded rows that followed them are still merged" (docs/operate/standby.md)
 Takes: ordinary faults: the standby is behind, and is promoted
 Shows: always. Release 0.8.1 merges them, and keeps the erased rows too
 Trigger: While the standby is full, the primary writes rows, erases rows, a table and a field for good, and writes to those names again. The link is cut, the

@@ -1,7 +1,7 @@
 """`rejoin` merges a row with two of its fields exchanged, and reports nothing, if both sites have swapped their names and begun to swap them back.
 
 Kind: wrong
-Promise: docs/standby.md: rows are merged "by their names", "a rename that both sites have made counts once", and what cannot be placed is kept in a file
+Promise: docs/operate/standby.md: rows are merged "by their names", "a rename that both sites have made counts once", and what cannot be placed is kept in a file
 Takes: the same five renames at both sites while they are apart
 Shows: always. 0.8.0 loses one of the two points instead, also unsaid
 Trigger: Both sites swap `a` and `b` by way of `c`, and then rename `a` to `c` and `b` to `a`. The old site saves a row. The control stops after the swap.

@@ -1,7 +1,7 @@
 """A site that has renamed a field in some hundred tables while it was cut off can neither save its stranded rows nor rejoin.
 
 Kind: outage
-Promise: docs/standby.md: `rejoin` saves the stranded rows, merges them, and makes the site a standby
+Promise: docs/operate/standby.md: `rejoin` saves the stranded rows, merges them, and makes the site a standby
 Takes: an ordinary fault during a rename in many tables
 Shows: always. 0.8.0 does not have it
 Trigger: The cut-off primary renames one field in each of 700 tables, and takes 12 MB. The standby is promoted. In the control it renames 10.

@@ -1,7 +1,7 @@
 """`rejoin` applies a rename that both sites have made once more to the rows of a table that the old site has dropped and made anew, so they overwrite another field.
 
 Kind: wrong
-Promise: docs/standby.md: rows are merged "by their names", and "a rename that both sites have made counts once"
+Promise: docs/operate/standby.md: rows are merged "by their names", and "a rename that both sites have made counts once"
 Takes: the same rename at both sites while they are apart, then a drop at the old site, and a write of the field's former name
 Shows: always. 0.8.0 has it too
 Trigger: Both sites rename `a` to `c`. The old one drops the table, and then saves `a=7` at the time of the shared row. In the control it drops nothing.

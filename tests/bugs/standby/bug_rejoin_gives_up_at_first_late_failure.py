@@ -1,7 +1,7 @@
 """`rejoin` ends at the first failure of a request that has been under way for a minute, though the primary is back at once.
 
 Kind: other
-Promise: docs/standby.md: `rejoin` "merges the rows into the primary", and makes the site a standby
+Promise: docs/operate/standby.md: `rejoin` "merges the rows into the primary", and makes the site a standby
 Takes: an ordinary fault: a node that hangs and is restarted
 Shows: always, after 70 s. 0.8.0 does not have it
 Trigger: The primary's node stands still for 65 s while the stranded rows are on their way, and is then restarted. In the control it does for 5 s.

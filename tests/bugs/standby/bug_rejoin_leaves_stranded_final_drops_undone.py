@@ -1,7 +1,7 @@
 """After `rejoin`, the tables and fields that the old site had dropped for good show at both sites.
 
 Kind: leak
-Promise: "What was dropped, deleted or revoked stays gone on every node" (docs/guarantees.md)
+Promise: "What was dropped, deleted or revoked stays gone on every node" (docs/start/guarantees.md)
 Takes: an ordinary fault: the link between the sites is cut, and the standby is promoted
 Shows: always
 Trigger: While the link is cut, the primary makes every kind of final erasure, and writes to those names again. It also erases a table whose ID the promoted

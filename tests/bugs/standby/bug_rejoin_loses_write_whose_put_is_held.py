@@ -1,7 +1,7 @@
 """`rejoin` loses for good a write whose slot the old site's store holds up until the stranded rows have been read.
 
 Kind: loss
-Promise: "`rejoin` first saves all that only this site acknowledged" (docs/standby.md); P1
+Promise: "`rejoin` first saves all that only this site acknowledged" (docs/operate/standby.md); P1
 Takes: an ordinary fault: a promotion, and one put that takes seconds
 Shows: 3 of 3
 Trigger: The put of one write's slot is held while `rejoin` runs: for 3 s, or until the site is told to give up its rows. That order then waits for the

@@ -1,7 +1,7 @@
 """`rejoin` makes a database that only the old site has restored anew at the primary, with just the rows that were written to it afterwards.
 
 Kind: wrong
-Promise: docs/standby.md, "Stranded rows": a row is merged or kept, and any other change "is printed, and not applied"
+Promise: docs/operate/standby.md, "Stranded rows": a row is merged or kept, and any other change "is printed, and not applied"
 Takes: a restore to an earlier time at a primary that is cut off
 Shows: always. 0.8.0 has it too
 Trigger: The cut-off primary restores `plant` as `copy`, and saves a row there. The standby is promoted. In the control that row makes `copy`.

@@ -1,7 +1,7 @@
 """`rejoin` gives one tenant's rows to another, if each was given the same new name at a different site.
 
 Kind: leak
-Promise: a token reads only what it was granted (docs/tokens.md)
+Promise: a token reads only what it was granted (docs/operate/securing.md)
 Takes: a rare combination: a promotion, and one name that both sites give out
 Shows: always
 Trigger: Each site makes a token for the new database `depot`, which writes to it. In the control one token from before writes at both.

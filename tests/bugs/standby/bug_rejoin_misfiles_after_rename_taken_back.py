@@ -1,7 +1,7 @@
 """`rejoin` puts stranded points into a new field if the old site had made a rename and taken it back, and the primary has made that rename.
 
 Kind: wrong
-Promise: docs/standby.md, "Stranded rows": a point follows the primary's renames
+Promise: docs/operate/standby.md, "Stranded rows": a point follows the primary's renames
 Takes: an ordinary fault, and a rename that is taken back at the old site and made again after the promotion
 Shows: always. 0.8.0 does not have it
 Trigger: The cut-off primary renames `temp` to `oil` and back, and saves `temp=80`. The standby is promoted, and renames `temp` to `oil`. After `rejoin`,

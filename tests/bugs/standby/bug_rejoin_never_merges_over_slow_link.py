@@ -1,7 +1,7 @@
 """Over a link of 1 Mbit/s, `rejoin` merges none of 15 MB of stranded rows, and asks to be run again, which sends the same request.
 
 Kind: outage
-Promise: docs/standby.md: `rejoin` "merges the rows into the primary", and makes the site a standby
+Promise: docs/operate/standby.md: `rejoin` "merges the rows into the primary", and makes the site a standby
 Takes: an ordinary fault, and under 1.5 Mbit/s between the command and the primary
 Shows: always, after three minutes. 0.8.0 has it too
 Trigger: The cut-off primary takes 15 MB, and the standby is promoted. The link carries that in two minutes. In the control it takes 1 MB.

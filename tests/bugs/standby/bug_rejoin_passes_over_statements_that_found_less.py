@@ -1,7 +1,7 @@
 """`rejoin` merges stranded points that a statement at the new primary covers, if that found only others, or nothing.
 
 Kind: leak
-Promise: SB12, a point "that the primary has written, deleted or dropped since stays as the primary has it", unless that was taken back (docs/standby.md)
+Promise: SB12, a point "that the primary has written, deleted or dropped since stays as the primary has it", unless that was taken back (docs/operate/standby.md)
 Takes: an ordinary fault: a promotion
 Shows: always
 Trigger: Each database gets the same stranded points and another statement. In the control the points come before the promotion.

@@ -2,7 +2,7 @@
 
 Kind: wrong
 Promise: `rejoin` "merges the rows into the primary by their names", and sets aside those of a young database only "under a name that the primary has dropped
-    since, or has for a database from before" (docs/standby.md). 0.8.0 merges them
+    since, or has for a database from before" (docs/operate/standby.md). 0.8.0 merges them
 Takes: an ordinary fault, and a final drop at the new primary of a database whose names, with those of its policies, are over 256 bytes together
 Shows: 3 of 3
 Trigger: The cut-off site gets a point in a new database. The new primary drops another one, which has six policies, with `--now`. In the control it has two.

@@ -1,7 +1,7 @@
 """`rejoin` does not merge the rows of a new retention policy of an old database, if the primary has since made the first token for that database.
 
 Kind: other
-Promise: stranded points are merged, and set aside only "in a database whose name both sites gave out after the promotion" (docs/standby.md)
+Promise: stranded points are merged, and set aside only "in a database whose name both sites gave out after the promotion" (docs/operate/standby.md)
 Takes: an ordinary fault: a promotion
 Shows: always. Release 0.8.0 merges them
 Trigger: `plant` is from before the promotion. The old site makes its policy `week` and takes a row. The primary makes a token that reads `plant`. In the

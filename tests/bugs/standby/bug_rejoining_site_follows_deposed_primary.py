@@ -1,7 +1,7 @@
 """A standby that is copying anew follows the deposed primary of its `--standby-of` if the new one is silent.
 
 Kind: wrong
-Promise: `--standby-of` "counts only for an empty bucket", and a query reads "a state that the primary really had" (docs/standby.md)
+Promise: `--standby-of` "counts only for an empty bucket", and a query reads "a state that the primary really had" (docs/operate/standby.md)
 Takes: a rare combination: two standbys, a primary that has not heard of the promotion, and a fault during a rejoin
 Shows: always
 Trigger: The second standby rejoins the promoted one, whose node is then paused for a while. In the control it is not.

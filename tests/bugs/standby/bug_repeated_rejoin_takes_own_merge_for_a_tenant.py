@@ -1,7 +1,7 @@
 """A `rejoin` that is run again after an interruption merges no more of a new database, since it takes what its first run made for another tenant's.
 
 Kind: other
-Promise: "Run it again if it was interrupted"; points are set aside "in a database whose name both sites gave out after the promotion" (docs/standby.md)
+Promise: "Run it again if it was interrupted"; points are set aside "in a database whose name both sites gave out after the promotion" (docs/operate/standby.md)
 Takes: two ordinary faults: a promotion, and an interrupted command
 Shows: always. Release 0.8.0 merges them all
 Trigger: Only the old site makes the database `depot` and a token for it. `rejoin` is killed once the primary has that database, and is run again. In the

@@ -1,7 +1,7 @@
 """`restore --db` cannot read the backup that `rejoin` tells an operator to take of a superseded site, and says that the sound primary is superseded.
 
 Kind: other
-Promise: O6, `restore PLACE --db` brings a database into a running cluster; standby.md, "back it up, and pass `--accept-loss`"
+Promise: O6, `restore PLACE --db` brings a database into a running cluster; docs/operate/standby.md, "back it up, and pass `--accept-loss`"
 Takes: an ordinary fault: a promotion
 Shows: 3 of 3
 Trigger: The old site is backed up after it has heard of the promotion. In the control, just before.

@@ -1,7 +1,7 @@
 """An old primary that was restored from its backup cannot `rejoin`, and at its next start it forgets that it is superseded and takes writes again.
 
 Kind: wrong
-Promise: docs/standby.md: once a site hears of the promotion "writes get 503", and `rejoin` "hands over a superseded site's stranded rows, and makes it
+Promise: docs/operate/standby.md: once a site hears of the promotion "writes get 503", and `rejoin` "hands over a superseded site's stranded rows, and makes it
     a standby"
 Takes: an ordinary fault: the primary's store is lost, and its last backup has rows that the standby lacks
 Shows: always. 0.8.0 has it too

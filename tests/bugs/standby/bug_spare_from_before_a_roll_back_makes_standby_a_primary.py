@@ -1,7 +1,7 @@
 """A site that became a standby under 0.8.0, and lost its head, takes a spare from its time as the primary for true.
 
 Kind: wrong
-Promise: "Writes and all other changes get 503" at a standby, and a query there reads "a state that the primary really had" (docs/standby.md)
+Promise: "Writes and all other changes get 503" at a standby, and a query there reads "a state that the primary really had" (docs/operate/standby.md)
 Takes: a roll back, a switch, and one lost object before the next upgrade
 Trigger: The primary goes back to 0.8.0, and hands over. Its node is killed, `site/head` is lost, and this release starts there. In the control
     the site never runs 0.8.0.

@@ -1,7 +1,7 @@
 """A standby that has run only 0.8.0 for a time, and lost its head, goes back to the cut from before that time.
 
 Kind: wrong
-Promise: "No later query there reads an earlier one" (docs/standby.md)
+Promise: "No later query there reads an earlier one" (docs/operate/standby.md)
 Takes: a roll back, and one lost object before the next upgrade
 Trigger: The standby goes back to 0.8.0, and gets a second row. The primary is lost, and so is `site/head`. This release then starts there. In the control the
     site never runs 0.8.0.

@@ -1,7 +1,7 @@
 """While a node of 0.8.0 leads a standby, a new one puts a lost head back from a spare of any age. Queries go back to that cut, and a promotion drops the rest.
 
 Kind: wrong
-Promise: "No later query there reads an earlier one"; its role is in `site/head`, "which it puts back from `site/spare`" (docs/standby.md)
+Promise: "No later query there reads an earlier one"; its role is in `site/head`, "which it puts back from `site/spare`" (docs/operate/standby.md)
 Takes: a rare combination: a roll, one lost object, and the primary out of reach
 Shows: always. Release 0.8.0 alone refuses the query
 Trigger: The leader runs 0.8.0 and the other node this build. A row comes over and is read. The primary is killed, and `site/head` is lost. In the control both nodes

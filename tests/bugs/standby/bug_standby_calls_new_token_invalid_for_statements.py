@@ -1,7 +1,7 @@
 """A standby answers a new token's `INSERT`, load of rows or InfluxQL change with 401, so the client does not go on to the primary.
 
 Kind: wrong
-Promise: "Writes and all other changes get 503 there, also those that name nothing which it has" (docs/standby.md)
+Promise: "Writes and all other changes get 503 there, also those that name nothing which it has" (docs/operate/standby.md)
 Takes: an ordinary fault: a token that is younger than the standby's cut
 Shows: 3 of 3, on 0.8.0 too
 Trigger: A token is made while the link is cut, and used at the standby. In the control it is made before.

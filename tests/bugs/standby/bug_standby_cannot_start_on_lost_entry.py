@@ -1,7 +1,7 @@
 """A standby that has lost a recent entry which none of its nodes has in memory never follows again, though the primary has it.
 
 Kind: outage
-Promise: SB5, a standby "fetches again what its store loses" (docs/standby.md)
+Promise: SB5, a standby "fetches again what its store loses" (docs/operate/standby.md)
 Takes: a rare combination: a lost object, just after its cut or before a restart
 Shows: always
 Trigger: The standby is killed, loses its last entry but one, and starts again. The control loses nothing.

@@ -1,7 +1,7 @@
 """A standby that is catching up after a cut goes on saying that the primary "does not answer", with a growing lag, while it copies from that very node.
 
 Kind: wrong
-Promise: docs/standby.md, the `problem` of `status`. Step 3 of docs/losing-a-site.md decides on a promotion by that command
+Promise: docs/operate/standby.md, the `problem` of `status`. Step 3 of docs/operate/losing-a-site.md decides on a promotion by that command
 Takes: an ordinary fault, and a backlog that takes the link a while
 Shows: always. 0.8.0 has it too
 Trigger: The link is cut while the primary takes 10 MB, and comes back with 2 Mbit/s. The status is read once 3 MB have crossed. In the control the link is

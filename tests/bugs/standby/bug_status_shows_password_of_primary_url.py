@@ -1,7 +1,7 @@
 """Any token can read a password that is part of the URL by which a standby was told of its primary.
 
 Kind: leak
-Promise: a token gets only what it was granted (docs/tokens.md)
+Promise: a token gets only what it was granted (docs/operate/securing.md)
 Takes: a URL with a password, as for a proxy
 Shows: always
 Trigger: A standby gets such a URL by `rejoin`, as it would by `--standby-of`, and is asked before its next cut. The URL of the control has no password.

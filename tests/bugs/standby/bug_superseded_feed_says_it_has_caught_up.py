@@ -1,7 +1,7 @@
 """The feed of a superseded site goes on saying that its consumer has caught up, so that never turns to the primary.
 
 Kind: wrong
-Promise: a consumer that has caught up has every acknowledged row (docs/feed.md)
+Promise: a consumer that has caught up has every acknowledged row (docs/use/feed.md)
 Takes: an ordinary fault: a promotion
 Shows: always
 Trigger: A consumer stays at the old site, and the new primary saves a row. In the control there is no promotion.

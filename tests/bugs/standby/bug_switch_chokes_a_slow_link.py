@@ -1,7 +1,7 @@
 """`switch` fills a slow link with its own copy of the feeds, so a standby that kept up falls back by over a minute, and the switch is refused.
 
 Kind: outage
-Promise: docs/standby.md: "A switch first copies the feeds' last six minutes, newest first, for up to 45 s", after which only older cursors are given up
+Promise: docs/operate/standby.md: "A switch first copies the feeds' last six minutes, newest first, for up to 45 s", after which only older cursors are given up
 Takes: plain use, on a link that cannot carry six minutes' rows in about a minute
 Shows: always, after the command's 70 s. 0.8.0 has it too
 Trigger: The primary has taken 30 MB, and the standby has all of it. The link carries 2 Mbit/s, the primary takes ten short rows a second, and the lag is

@@ -1,7 +1,7 @@
 """A standby never fetches again a lost entry from before its checkpoint. A switch takes its bucket for whole, and the new primary cannot be backed up.
 
 Kind: other
-Promise: a standby "fetches again what its store loses", and in a switch it "first checks that its bucket is whole" (docs/standby.md)
+Promise: a standby "fetches again what its store loses", and in a switch it "first checks that its bucket is whole" (docs/operate/standby.md)
 Takes: a rare fault: the standby's store loses an object
 Shows: 3 of 3, on 0.8.0 too
 Trigger: Tokens are made until the standby has a checkpoint. Its store loses entry 50, which the primary has. A sweep and a switch follow. The control loses

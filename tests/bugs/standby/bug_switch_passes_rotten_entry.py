@@ -1,7 +1,7 @@
 """A switch passes an entry of the catalog that has rotted at the standby. The new primary's nodes then exit, and no site takes writes.
 
 Kind: outage
-Promise: A standby "fetches again what its store loses, and what rots there", and a switch "reads it for up to 20 s to mend what has rotted" (docs/standby.md)
+Promise: A standby "fetches again what its store loses, and what rots there", and a switch "reads it for up to 20 s to mend what has rotted" (docs/operate/standby.md)
 Takes: a bit that flips in the standby's bucket, and a planned switch
 Shows: always, on 0.8.1 too
 Trigger: A bit flips in an entry that the standby's node has long applied, and a switch follows. In the control the entry is deleted.

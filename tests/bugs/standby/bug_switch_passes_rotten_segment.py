@@ -1,7 +1,7 @@
 """A switch goes through although a segment has rotted at the standby, so queries that the old primary answered fail at the new one.
 
 Kind: outage
-Promise: docs/standby.md: a switch "loses nothing. The standby first checks that its bucket is whole"
+Promise: docs/operate/standby.md: a switch "loses nothing. The standby first checks that its bucket is whole"
 Takes: one object that rots in a store which does not check it
 Shows: always. 0.8.0 has it too
 Trigger: A bit of a segment is changed in the standby's bucket, and the standby's node is restarted. After two sweeps the sites switch. In the control the

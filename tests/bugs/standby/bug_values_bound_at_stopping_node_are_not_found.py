@@ -1,7 +1,7 @@
 """At a standby, values that `flightsql-dbapi` binds at a node in its `--grace` are not found by a run at another, which fails as the client's own mistake.
 
 Kind: other
-Promise: C3, "a prepared statement from one node works on any other", or else the run gets `UNAVAILABLE` (docs/clients.md)
+Promise: C3, "a prepared statement from one node works on any other", or else the run gets `UNAVAILABLE` (docs/use/clients.md)
 Takes: a planned restart, and a balancer that spreads calls
 Shows: always, on 0.8.0 too
 Trigger: A node gets SIGTERM and acknowledges a binding a second later. The run goes to the other while the first still serves. The control is at the primary.

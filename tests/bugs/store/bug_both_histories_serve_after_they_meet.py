@@ -1,7 +1,7 @@
 """When two histories meet, both go on serving if two of the processes that accepted the loss had been retired.
 
 Kind: wrong
-Promise: S1, store.md ("A side that hears two or more processes of the other answers 503")
+Promise: S1, docs/operate/store.md ("A side that hears two or more processes of the other answers 503")
 Takes: rare faults
 Shows: always
 Trigger: Processes 0 and 1 are retired into a second ring. That is paused, and the first ring accepts a loss on a copy from before the growth. The second

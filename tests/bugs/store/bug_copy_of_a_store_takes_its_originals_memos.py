@@ -1,7 +1,7 @@
 """A copy of a store that runs on its original's machine takes that one's memos, so a crash beside one peer stops the original.
 
 Kind: outage
-Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/store.md).
+Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/operate/store.md).
 Takes: rare faults
 Shows: always
 Trigger: Copies of all three disks start at other addresses, and are restarted once. In the original, process 2 dies and process 0 crashes. The control starts no copy.

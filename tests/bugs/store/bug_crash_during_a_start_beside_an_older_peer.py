@@ -1,7 +1,7 @@
 """Beside a peer of 0.8.0, a process that crashes again just as it starts then waits for the other peer.
 
 Kind: outage
-Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/store.md).
+Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/operate/store.md).
 Takes: rare faults
 Shows: always. 0.8.0 has it too.
 Trigger: Process 1 runs 0.8.0, and process 2 is down. Process 0 is killed and started, and is killed again within milliseconds of using a memo.

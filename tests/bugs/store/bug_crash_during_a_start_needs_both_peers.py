@@ -1,7 +1,7 @@
 """A process that crashes again just as it starts beside one peer then waits for the other.
 
 Kind: outage
-Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/store.md).
+Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/operate/store.md).
 Takes: rare faults
 Shows: always
 Trigger: Process 2 is down. Process 0 is killed and started, and is killed again within milliseconds of using a memo. The control lets it get ready first.

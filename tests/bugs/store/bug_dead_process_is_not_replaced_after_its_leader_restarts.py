@@ -1,7 +1,7 @@
 """In a store of one or two zones, a dead process is never replaced once the root group's leader has restarted.
 
 Kind: outage
-Promise: "the others take over the groups of a process that has been down for `--replace-after`" (docs/store.md).
+Promise: "the others take over the groups of a process that has been down for `--replace-after`" (docs/operate/store.md).
 Takes: ordinary fault
 Shows: always
 Trigger: Five processes are in one zone. One dies, and the root group's leader is restarted within --replace-after, as in a roll. The control leaves that restart out.

@@ -1,7 +1,7 @@
 """At store level 1, a disk that was given up with --accept-loss comes back by itself, and is robbed of what only it held.
 
 Kind: loss
-Promise: S6, store.md (a replaced disk comes back only "if the root group has accepted no loss since ... Otherwise it exits")
+Promise: S6, docs/operate/store.md (a replaced disk comes back only "if the root group has accepted no loss since ... Otherwise it exits")
 Takes: an accepted loss, and a volume that turns up again
 Shows: always. Release 0.5.0 holds
 Trigger: A store that 0.3.0 founded is upgraded, and not raised. 20 objects are put while process 2 is down. Processes 0 and 1 come back on empty folders

@@ -1,8 +1,8 @@
 """After a second --accept-loss, from a snapshot older than the first, a given-up disk whose rosters are deleted undoes every put and delete since.
 
 Kind: loss
-Promise: S1, S3, S6, store.md ("A disk that was given up and is used again later is filled anew from the others")
-Takes: two accepted losses, and a volume that is used again as store.md advises
+Promise: S1, S3, S6, docs/operate/store.md ("A disk that was given up and is used again later is filled anew from the others")
+Takes: two accepted losses, and a volume that is used again as docs/operate/store.md advises
 Shows: always, at store level 2 and with no older binary
 Trigger: Process 2's disk is copied. Processes 1 and 2 lose their groups' folders and get --accept-loss, and restarts then raise the terms. Later the store goes on from
     the copy and two empty folders, with --accept-loss again. 40 objects are put, and one is deleted. Then process 0 starts on its first disk, from which `roster`

@@ -1,7 +1,7 @@
 """An empty replacement that first hears a process of a history that was given up takes that side, and never joins.
 
 Kind: outage
-Promise: "To replace it, start a process with the same `--index` on an empty folder" (docs/store.md).
+Promise: "To replace it, start a process with the same `--index` on an empty folder" (docs/operate/store.md).
 Takes: rare faults
 Shows: always
 Trigger: A first ring has accepted a loss without the second, and serves beside one process of that. Its process 2 is replaced by an empty one, which

@@ -1,7 +1,7 @@
 """In a grown store, the first three processes found a new, empty store if all start on new machines with their old --peers, while the others are silent.
 
 Kind: wrong
-Promise: With two or three empty disks "the group waits" (docs/store-design.md).
+Promise: With two or three empty disks "the group waits" (crates/store/README.md).
 Takes: rare faults
 Shows: always
 Trigger: Three processes are grown to six, and the first three keep their --peers. They start in other folders, without their files in /var/tmp and /dev/shm,

@@ -1,7 +1,7 @@
 """A ring that was away during --accept-loss is mixed with the other history, if the other side has changed more seats since than it had.
 
 Kind: loss
-Promise: "When the two sides meet, they take nothing from each other ... Nothing is freed" (docs/store.md).
+Promise: "When the two sides meet, they take nothing from each other ... Nothing is freed" (docs/operate/store.md).
 Takes: rare faults
 Shows: always
 Trigger: Processes 0 and 1 are retired into a second ring. That is stopped, and the first accepts a loss on a copy from before the growth. It grows by

@@ -1,7 +1,7 @@
 """A ring that was away during --accept-loss is mixed with the other history, if that has changed more seats and then accepted a second loss.
 
 Kind: loss
-Promise: "When the two sides meet, they take nothing from each other ... Nothing is freed" (docs/store.md).
+Promise: "When the two sides meet, they take nothing from each other ... Nothing is freed" (docs/operate/store.md).
 Takes: rare faults
 Shows: always
 Trigger: Processes 0 and 1 of six are retired into a second ring. That is stopped, and the first accepts a loss on copies from before the growth. It

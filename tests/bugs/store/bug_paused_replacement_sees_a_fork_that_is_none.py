@@ -1,7 +1,7 @@
 """A replacement that was paused while the store moved to a new ring takes that ring for another history, and tells the operator to give one side up.
 
 Kind: outage
-Promise: "A process that returns, or its replacement, is given groups again" (docs/store.md).
+Promise: "A process that returns, or its replacement, is given groups again" (docs/operate/store.md).
 Takes: rare faults
 Shows: always. 0.8.0 does not have it.
 Trigger: A store has once accepted a loss, and has been restarted since. Process 2 is replaced by an empty one, and is paused. The store grows, and retires

@@ -1,7 +1,7 @@
 """An empty replacement in a copy of a store, on its original's machine, takes that one's memos, so a crash beside one peer stops the original.
 
 Kind: outage
-Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/store.md).
+Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/operate/store.md).
 Takes: rare faults
 Shows: always
 Trigger: Copies of all three disks start at other addresses, and their process 0 is replaced by an empty one. In the original, process 2 dies and

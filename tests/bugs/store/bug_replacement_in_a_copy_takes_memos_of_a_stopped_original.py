@@ -1,7 +1,7 @@
 """An empty replacement in a copy of a store takes the memos of its original if that is down, so the original then needs both peers.
 
 Kind: outage
-Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/store.md).
+Promise: "Crashed or was killed: by itself, if `/dev/shm` has lasted" (docs/operate/store.md).
 Takes: rare faults
 Shows: always
 Trigger: As in bug_replacement_in_a_copy_takes_its_originals_memos.py, but the original has crashed before the replacement joins.

@@ -1,7 +1,7 @@
 """A process on a replaced disk that is let back in while it drains starts again, and so never stops.
 
 Kind: other
-Promise: store.md ("On SIGTERM a process hands its groups to the others, finishes its requests and exits 0")
+Promise: docs/operate/store.md ("On SIGTERM a process hands its groups to the others, finishes its requests and exits 0")
 Takes: a stop in the moment of a return
 Shows: always. Release 0.5.0 holds, since the disk exits there
 Trigger: Process 2 is replaced at its address, and then started on its first disk while process 1 is paused. It gets SIGTERM, and process 1 is resumed

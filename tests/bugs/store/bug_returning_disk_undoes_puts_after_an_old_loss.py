@@ -1,7 +1,7 @@
 """A disk that was given up with --accept-loss of 0.5.0 comes back by itself after the upgrade, and undoes every put and delete since.
 
 Kind: loss
-Promise: S1, S3, S6, store.md (a replaced disk comes back only "if the root group has accepted no loss since ... Otherwise it exits")
+Promise: S1, S3, S6, docs/operate/store.md (a replaced disk comes back only "if the root group has accepted no loss since ... Otherwise it exits")
 Takes: a loss that 0.5.0 accepted, and a volume that turns up again
 Shows: always. Release 0.5.0 holds, since the disk exits there
 Trigger: On 0.5.0, process 2's disk is copied, and restarts then raise the terms. The store goes on from that copy and two empty folders, with --accept-loss,

@@ -1,7 +1,7 @@
 """After a second --accept-loss, from a snapshot older than the first, the disk that was given up comes back by itself and undoes every put and delete since.
 
 Kind: loss
-Promise: S1, S3, S6, store.md ("A disk that was given up and is used again later is filled anew from the others")
+Promise: S1, S3, S6, docs/operate/store.md ("A disk that was given up and is used again later is filled anew from the others")
 Takes: two accepted losses, and a volume that turns up again
 Shows: always, at store level 2 and with no older binary. Release 0.5.0 holds, since the disk exits there
 Trigger: Process 2's disk is copied. Processes 1 and 2 lose their groups' folders and get --accept-loss, and restarts then raise the terms. Later the store goes on from

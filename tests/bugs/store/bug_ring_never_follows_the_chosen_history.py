@@ -1,7 +1,7 @@
 """After two histories, the runbook's way to keep what was put since the loss leaves the other ring unready.
 
 Kind: outage
-Promise: S29, store.md ("Two histories")
+Promise: S29, docs/operate/store.md ("Two histories")
 Takes: rare faults
 Shows: always
 Trigger: Processes 0 and 1 are retired into a second ring. That stops, and the first ring accepts a loss on a copy from before the growth. The sides meet.

@@ -1,7 +1,7 @@
 """A ring that returns just after --accept-loss, before the others are ready, is mixed with their history.
 
 Kind: loss
-Promise: "When the two sides meet, they take nothing from each other ... Nothing is freed" (docs/store.md).
+Promise: "When the two sides meet, they take nothing from each other ... Nothing is freed" (docs/operate/store.md).
 Takes: rare faults
 Shows: mostly
 Trigger: Processes 0 and 1 are retired into a second ring. That is paused, and the first accepts a loss on a copy from before the growth. The ring wakes

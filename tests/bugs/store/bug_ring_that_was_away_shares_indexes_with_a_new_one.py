@@ -1,7 +1,7 @@
 """A ring that was away during --accept-loss serves beside the ring that has since been given its indexes, and acknowledged puts are lost.
 
 Kind: loss
-Promise: S1. "When the two sides meet, they take nothing from each other" (docs/store.md).
+Promise: S1. "When the two sides meet, they take nothing from each other" (docs/operate/store.md).
 Takes: rare faults
 Shows: always. 0.8.0 has it too.
 Trigger: A second ring is stopped, and the first accepts a loss on a copy from before the growth. It grows by three other machines. The ring that was away

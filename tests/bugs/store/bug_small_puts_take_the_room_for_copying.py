@@ -1,7 +1,7 @@
 """A full store that has gone on taking small puts never frees the small objects that are then deleted, and stays full.
 
 Kind: outage
-Promise: S9, S11, store.md (smaller pieces "come back when the live part is copied out of the file")
+Promise: S9, S11, docs/operate/store.md (smaller pieces "come back when the live part is copied out of the file")
 Takes: a full store
 Shows: always. Release 0.5.0 holds
 Trigger: with --min-free 64MiB, objects of 100 KiB are put until 507, and then more under a vital prefix until those get 507 too. Two of every three are

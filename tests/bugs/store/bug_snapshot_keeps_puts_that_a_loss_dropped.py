@@ -1,7 +1,7 @@
 """A snapshot of a disk keeps a put that an accepted loss has dropped, and the key's value then depends on who leads.
 
 Kind: wrong
-Promise: "Each key is linearizable" (docs/store.md).
+Promise: "Each key is linearizable" (docs/operate/store.md).
 Takes: rare faults
 Shows: always. 0.8.0 has it too.
 Trigger: A key is replaced, and the disk of process 1 is copied. The put's record is damaged on all three disks, and the loss is accepted. Process 1

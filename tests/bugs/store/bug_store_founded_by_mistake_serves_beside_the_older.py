@@ -1,7 +1,7 @@
 """A store that a first ring has founded by mistake goes on answering after the other rings of the true one have come back.
 
 Kind: wrong
-Promise: With two or three empty disks "the group waits" (docs/store-design.md).
+Promise: With two or three empty disks "the group waits" (crates/store/README.md).
 Takes: rare faults
 Shows: always
 Trigger: Three processes are grown to six, and all stop. The first three start on new machines with their old --peers, and found a store. Then the others

@@ -1,7 +1,7 @@
 """If the clocks at a second --accept-loss are behind those at the first, a given-up disk whose rosters are deleted undoes every put and delete since.
 
 Kind: loss
-Promise: S1, S3, S6, store.md ("A disk that was given up and is used again later is filled anew from the others")
+Promise: S1, S3, S6, docs/operate/store.md ("A disk that was given up and is used again later is filled anew from the others")
 Takes: two accepted losses, a clock that is wrong by more than the time between them, and a volume that is used again
 Shows: always
 Trigger: As in the sibling, with clocks that are 10 minutes fast while the first loss is accepted. The control has true clocks.

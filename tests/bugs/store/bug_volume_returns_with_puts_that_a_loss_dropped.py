@@ -1,7 +1,7 @@
 """A volume takes its index back though an accepted loss has dropped a put that it holds, and the key's value then depends on who leads.
 
 Kind: wrong
-Promise: S1. The disk returns only if "no accepted loss has dropped anything that it holds. Otherwise it exits" (docs/store.md).
+Promise: S1. The disk returns only if "no accepted loss has dropped anything that it holds. Otherwise it exits" (docs/operate/store.md).
 Takes: rare faults
 Shows: always. Under 0.8.0 the volume exits.
 Trigger: A key is replaced. Process 1 restarts without its volume. All are killed, the put's record is damaged in the three folders in use, and the loss

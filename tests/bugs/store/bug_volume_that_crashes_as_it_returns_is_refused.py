@@ -1,7 +1,7 @@
 """A volume whose process is killed just as it takes its --index back exits at every later start.
 
 Kind: other
-Promise: "that disk takes the index back if its neighbours are running and have caught up" (docs/store.md).
+Promise: "that disk takes the index back if its neighbours are running and have caught up" (docs/operate/store.md).
 Takes: rare faults
 Shows: mostly
 Trigger: Process 2 has run on an empty folder. Its volume is put back, and it is killed once it has changed a mark. The control lets it get ready first.

@@ -1,7 +1,7 @@
 """`increase` or `last_value` of very many groups gets 400 for memory if several tags are among the keys.
 
 Kind: other
-Promise: An "aggregate whose keys include a tag ... runs on a few of that key's values at a time" (docs/sql.md). This is part of R68
+Promise: An "aggregate whose keys include a tag ... runs on a few of that key's values at a time" (docs/use/sql.md). This is part of R68
 Takes: plain use
 Shows: 3 runs of 3
 Trigger: 2,000 devices at two sites have 100 channels each, with readings in three hours. They are grouped by all of these, on a node of 512 MiB.

@@ -1,7 +1,7 @@
 """A later branch of `UNION ALL` with very many groups gets 400 for memory.
 
 Kind: other
-Promise: An aggregate by a tag "runs on a few of that key's values at a time, so its memory does not grow with the table" (docs/sql.md). This is part of R68
+Promise: An aggregate by a tag "runs on a few of that key's values at a time, so its memory does not grow with the table" (docs/use/sql.md). This is part of R68
 Takes: plain use
 Shows: 3 runs of 3
 Trigger: A node of 320 MiB has a million devices. The control has 10,000.

@@ -1,7 +1,7 @@
 """The latest reading of each of millions of devices gets 400 for memory, and so does a subquery of as many plain groups.
 
 Kind: other
-Promise: An aggregate by a tag "runs on a few of that key's values at a time, so its memory does not grow with the table" (docs/sql.md). This is part of R68
+Promise: An aggregate by a tag "runs on a few of that key's values at a time, so its memory does not grow with the table" (docs/use/sql.md). This is part of R68
 Takes: plain use
 Shows: 3 runs of 3
 Trigger: A node of 320 MiB has a million devices, and a tenth of them have a later reading. At the default `--memory` it takes about ten million.

@@ -1,7 +1,7 @@
 """Six clients that make tables with long names, each in its own database, soon get only 503, and can take a node of 320 MiB past its memory.
 
 Kind: outage
-Promise: L5, "A node stays within `--memory`"; "the coordinator takes no more than nodes with its own `--memory` can hold" (docs/limits.md)
+Promise: L5, "A node stays within `--memory`"; "the coordinator takes no more than nodes with its own `--memory` can hold" (docs/reference/limits.md)
 Takes: a rare combination
 Shows: the stall in every run, and 0.8.0 has it too. The peak varies, from 250 to 565 MiB
 Trigger: Each client sends bodies of 1,000 new tables with names of 1,000 bytes, one at a time. All stall at about 3 MB of names in each database,

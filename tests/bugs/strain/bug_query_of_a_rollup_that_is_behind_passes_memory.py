@@ -1,7 +1,7 @@
 """A query of a rollup that is behind holds the keys of all its series, and so does the step that catches up.
 
 Kind: outage
-Promise: L5, "A node stays within `--memory`"; "a rollup equals them at every moment" (docs/rollups.md)
+Promise: L5, "A node stays within `--memory`"; "a rollup equals them at every moment" (docs/use/rollups.md)
 Takes: plain use
 Shows: 3 runs of 3
 Trigger: A node of 320 MiB has 80,000 series with keys of 5 KB. A rollup is created, and queried until its segments answer. The control's keys are short.

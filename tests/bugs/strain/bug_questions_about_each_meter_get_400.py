@@ -1,7 +1,7 @@
 """A join of readings to their assets, `increase` by meter, and last values beside other aggregates get 400 for memory.
 
 Kind: other
-Promise: "A join holds its smaller side, whichever way it is written"; groups and courses "go on in files" (docs/sql.md)
+Promise: "A join holds its smaller side, whichever way it is written"; groups and courses "go on in files" (docs/use/sql.md)
 Takes: plain use
 Shows: always
 Trigger: A node of 320 MiB has 400,000 meters. The control has 4,000.

@@ -1,7 +1,7 @@
 """A large `INSERT` into a table without time, whose keys come in no order, stores the table many times over for five minutes.
 
 Kind: other
-Promise: None in so many words. The waste grows with the square of the rows, so a statement within the limits of docs/assets.md can fill the store
+Promise: None in so many words. The waste grows with the square of the rows, so a statement within the limits of docs/use/assets.md can fill the store
 Takes: plain use
 Shows: 3 runs of 3
 Trigger: A node of 320 MiB inserts 1.5 million shuffled rows. The control's keys rise.

@@ -1,7 +1,7 @@
 """A few consumers of the feed that do not read a very large row keep all others at that node from it.
 
 Kind: outage
-Promise: "a slow one holds up no write and no other consumer" (docs/feed.md)
+Promise: "a slow one holds up no write and no other consumer" (docs/use/feed.md)
 Takes: a rare combination
 Shows: every run, since the fix of bug_slow_consumers_of_a_large_row_pass_memory.py. In 0.8.0 they took the node past its memory instead
 Trigger: One line of 7 MB is written. Six consumers ask a node of 320 MiB for it and read nothing. Another then asks for 20 s. In the control the six

@@ -5,7 +5,7 @@ Promise: L5, L10 (exception X35)
 Takes: plain use
 Shows: always
 Trigger: Over 20,000 readings, `lag(s, 100000, <500 KB>)` and `first_value(<100 KB>) OVER ()`. The control's constants have 10 bytes.
-Expected: The answer, or a 400 for memory. docs/limits.md says that such a function "needs room for a copy of the widest in each row".
+Expected: The answer, or a 400 for memory. docs/reference/limits.md says that such a function "needs room for a copy of the widest in each row".
 Got: Each takes a node of 1 GiB past 2,500 MiB in 2 s, and the watchdog kills it.
 Cause: crates/sql/src/guard/windows.rs:36 exempts `lag` and `lead`, whose default can fill every row. crates/sql/src/guard/needs.rs:81 and 138
     count only the columns that a repeating function names, and drop its literals.

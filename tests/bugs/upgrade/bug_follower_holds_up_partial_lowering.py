@@ -1,7 +1,7 @@
 """A lowering to a level that still has followers never ends while one is in use.
 
 Kind: outage
-Promise: going-back.md, "Each member ... lets the queries end that it began earlier"; `upgrade lower --to`, "That release, or its level"
+Promise: docs/operate/going-back.md, "Each member ... lets the queries end that it began earlier"; `upgrade lower --to`, "That release, or its level"
 Takes: no fault
 Shows: always
 Trigger: A dashboard asks a query node twice a second, and the level is lowered by one. In the control it asks another node.

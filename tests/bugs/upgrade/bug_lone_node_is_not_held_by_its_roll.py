@@ -6,7 +6,7 @@ Takes: ordinary fault
 Shows: always
 Trigger: A lone node of 0.4.0 is rolled, and the command gets Ctrl-C while the node is away. The node comes back on the new release, and its soak passes.
     The control is interrupted once the node is back.
-Expected: The roll's hold lasts until a roll passes, as it does with the command of 0.5.0. docs/upgrading.md: "The level cannot rise before that".
+Expected: The roll's hold lasts until a roll passes, as it does with the command of 0.5.0. docs/operate/upgrading.md: "The level cannot rise before that".
 Got: The level rises, so there is no way back. The command had only said to run it again with --resume.
 Cause: src/upgrade/ledger.rs:45. Nothing is saved while no member knows rolls, and `hold_for_older_releases` sets the unnamed hold only
     for a mixture of 0.3.0 and 0.4.0. That relies on other nodes to keep the level down, and a lone node has none.

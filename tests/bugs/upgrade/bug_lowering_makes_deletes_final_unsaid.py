@@ -1,7 +1,7 @@
 """A lowering destroys rows that `undelete` was promised to bring back, and says nothing of it.
 
 Kind: loss
-Promise: going-back.md, "Nothing is dropped for you. The command refuses, changes nothing, and names each of these with its step"; the answer of
+Promise: docs/operate/going-back.md, "Nothing is dropped for you. The command refuses, changes nothing, and names each of these with its step"; the answer of
     `delete`, "until ..., `windlass undelete` undoes that"
 Takes: no fault
 Shows: always

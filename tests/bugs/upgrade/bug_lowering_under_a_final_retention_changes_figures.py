@@ -1,7 +1,7 @@
 """A guard: release 0.8.1 has a rollup's figures, and restores none wrongly, after a lowering from a level that keeps more for them.
 
 Kind: wrong
-Promise: P7 and P8. `upgrade lower` undoes every newer format (docs/going-back.md)
+Promise: P7 and P8. `upgrade lower` undoes every newer format (docs/operate/going-back.md)
 Takes: a lowering
 Shows: never so far
 Trigger: Large readings that hardly differ are rolled up, so that their buckets have remainders. A final retention ends within a bucket, and is settled. The level

@@ -1,7 +1,7 @@
 """A client that keeps asking for a feature of the new level has a roll reject a sound release, so the level that it waits for never comes.
 
 Kind: wrong
-Promise: docs/upgrading.md: in step 1 new features are "refused, with a message", and a verdict is about the release's own faults; U14
+Promise: docs/operate/upgrading.md: in step 1 new features are "refused, with a message", and a verdict is about the release's own faults; U14
 Takes: plain use
 Shows: always. 0.8.0 has it too
 Trigger: Before and during a roll from 0.7.0, one query in ten at each node is a `CREATE VIEW`, as from a set-up job that retries until the upgrade is

@@ -6,7 +6,7 @@ Takes: plain use
 Shows: always
 Trigger: While the last node restarts, the field that the test queries ask about is renamed, and one more reading comes under the old name.
     In the control none comes.
-Expected: The roll passes. docs/upgrading.md: "A query is given up if its table or field is dropped or renamed."
+Expected: The roll passes. docs/operate/upgrading.md: "A query is given up if its table or field is dropped or renamed."
 Got: "the answer was ... before the roll and is now {"n":0}", and all nodes are turned back.
 Cause: src/upgrade/observer.rs, `find_outdated`, looks only at questions that were refused, and `questions::is_outdated` goes by names.
     The next write makes a new field of the old name, so the question is answered, from a column that has no old rows.

@@ -1,8 +1,8 @@
 """After a way back, the `repair` of 0.7.0 calls a sound backup from the higher level damaged, and gives up rows that it holds.
 
 Kind: loss
-Promise: "What has a good copy is mended from it", and "Only what is known to be gone or damaged is given up" (docs/damage.md)
-Takes: a lost segment, and an operator's slip: docs/going-back.md says that such a backup needs the newer binary
+Promise: "What has a good copy is mended from it", and "Only what is known to be gone or damaged is given up" (docs/operate/damage.md)
+Takes: a lost segment, and an operator's slip: docs/operate/going-back.md says that such a backup needs the newer binary
 Shows: always
 Trigger: a backup at level 83 has 100 rows in a segment and 100 in slots. The level is lowered, 0.7.0 takes over, and the segments are lost. That release runs
     `repair --backup --accept-loss`, and this build then runs it again. In the control only this build runs it.

@@ -1,4 +1,4 @@
-"""Random expressions of local time mean what they mean in PostgreSQL, or are refused as docs/times.md says.
+"""Random expressions of local time mean what they mean in PostgreSQL, or are refused as docs/reference/times.md says.
 
 PostgreSQL's session is in the zone that Windlass is given by `tz`. Where they differ, a fragment is written «Windlass¦PostgreSQL».
 """
@@ -15,7 +15,7 @@ from addresses import uri
 from local_cluster import Cluster
 from real_postgres import started_postgres
 
-PAGE = (Path(__file__).parents[3] / "docs/times.md").read_text()
+PAGE = (Path(__file__).parents[3] / "docs/reference/times.md").read_text()
 REFUSALS = re.findall(
     r"^\| `(.*?)` \|", PAGE.split("## What gets 400")[1], re.MULTILINE
 )

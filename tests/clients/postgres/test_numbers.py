@@ -1,4 +1,4 @@
-"""Random arithmetic and aggregates of decimals give what PostgreSQL gives, by the rules of docs/numbers.md."""
+"""Random arithmetic and aggregates of decimals give what PostgreSQL gives, by the rules of docs/reference/numbers.md."""
 
 import random
 import re

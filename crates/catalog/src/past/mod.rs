@@ -1,4 +1,4 @@
-//! Cuts, and what the catalog knows of the past that they name. `docs/past.md` has the design.
+//! Cuts, and what the catalog knows of the past that they name. `crates/past/README.md` has the design.
 
 mod copy;
 mod echo;

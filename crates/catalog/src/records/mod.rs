@@ -2,7 +2,7 @@
 //!
 //! A binary's level is the highest ID below, and nothing gated is written until the cluster's committed
 //! level has reached its ID. A released row never changes, nor do its type's bytes or effect: new meaning
-//! gets a new row. `docs/adding-a-record.md` shows how.
+//! gets a new row. `crates/catalog/README.md` shows how.
 
 mod copies;
 mod databases;

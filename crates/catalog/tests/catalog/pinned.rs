@@ -2,7 +2,7 @@
 //!
 //! `released/VERSION.txt` has a line for each row of the registry, each entry of that release's history
 //! with the digest and the parts it led to, a checkpoint, and each change and refusal. If this fails, the
-//! code is wrong, not the file: see `docs/adding-a-record.md`.
+//! code is wrong, not the file: see `crates/catalog/README.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;

@@ -1,4 +1,4 @@
-//! The layout of a segment, which `docs/storage-format.md` gives byte by byte.
+//! The layout of a segment, which `crates/segment/README.md` gives byte by byte.
 //!
 //! ```text
 //! segment   table | table | ... | root

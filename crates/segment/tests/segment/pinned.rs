@@ -115,7 +115,7 @@ async fn a_rollup_of_its_first_release_is_read_and_follows_drops() {
     }
 }
 
-/// The example in `docs/storage-format.md`.
+/// The example in `crates/segment/README.md`.
 #[tokio::test]
 async fn a_small_segment_has_these_bytes() {
     let (mut shard, mut builder) = (Shard::new(1), RowsBuilder::default());

@@ -1,4 +1,4 @@
-//! The one pass that gives decimals the types of `docs/numbers.md`. It goes by the types of operands alone.
+//! The one pass that gives decimals the types of `docs/reference/numbers.md`. It goes by the types of operands alone.
 //!
 //! A quotient or a mean of decimals, and a cast to a bare `NUMERIC`, has the type [`NUMERIC`], and so has all arithmetic on one.
 //! Other arithmetic of decimals is Arrow's, which is exact or fails. [`decimals`] says what happens where values meet.

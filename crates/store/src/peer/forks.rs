@@ -111,7 +111,7 @@ impl Peers {
         (!rivals.is_empty()).then(|| {
             format!(
                 "this disk and those of processes {} have different histories, since a loss was accepted without one side; \
-                 stop the side that is to be given up, and see \"Two histories\" in docs/store.md",
+                 stop the side that is to be given up, and see \"Two histories\" in docs/operate/store.md",
                 rivals.join(", ")
             )
         })

@@ -1,4 +1,4 @@
-//! The columns of a rollup's segments, which `docs/storage-format.md` lists too.
+//! The columns of a rollup's segments, which `crates/segment/README.md` lists too.
 //!
 //! Such a segment has the table IDs and series keys of the raw rows, and one row at the start of each bucket. When a
 //! bucket is rolled up again, its new row overwrites the old one column by column. So which columns a field gets

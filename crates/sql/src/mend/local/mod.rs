@@ -1,4 +1,4 @@
-//! The rules of `docs/times.md`, applied to each step of a plan once, from the leaves up.
+//! The rules of `docs/reference/times.md`, applied to each step of a plan once, from the leaves up.
 //!
 //! A value is read by the time that it is compared with, and by how it came about, which [`origins`] follows. [`dates`]
 //! puts it on a zone's clock, and [`ranges`] keeps both ends of a range on one.
