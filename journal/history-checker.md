@@ -103,7 +103,7 @@ In the hour, one `split` partition left no node serving for 31.5 s. The checker 
 
 Two runs failed. With `all-clocks-wrong`, the one on two tiers ended after 3 minutes: that fault cannot move MinIO's clock, so the nodes were
 refused and exited. They now start, and the fault runs there again. And `--nodes 10 --s3-like --quick --seed 1009` on 2e09a89 found a needless eviction, since fixed, and
-ended when `windlass backup` gave up: with S3's latency, the checker's constant splits left it [no quiet moment](../docs/operate/backup.md#backups). That limit remains.
+ended when `windlass backup` gave up: with S3's latency, the checker's constant splits left it [no quiet moment](../crates/backup/README.md#backups). That limit remains.
 
 The checker does fail on release 0.3.0: two minutes of random faults gave 172 queries that showed a value again after it had been
 replaced.

@@ -1,6 +1,6 @@
 # Revocations and final erasures cross between sites by themselves
 
-[standby.md](../docs/operate/standby.md#what-goes-ahead-of-the-cuts) says what users see.
+[standby.md](../crates/standby/README.md#what-goes-ahead-of-the-cuts) says what users see.
 
 ## The problem
 
