@@ -115,7 +115,7 @@ The profile's names match the release build's, which has 2.5 MB of hot code. Its
 
 ## At level 94
 
-[Three more runs](../docs/performance.md#figures) had cuts, reels and liveness on. **No change for speed was tried between the two comparisons,** and the build's profile was not renewed.
+[Three more runs](figures-0.8.0.md) had cuts, reels and liveness on. **No change for speed was tried between the two comparisons,** and the build's profile was not renewed.
 So the calm utility mix's gap fell from 70% to 10% for a reason that is not known. Its neighbours on the machine differed, and 0.6.0 itself was dearer this time.
 
 `perf` sampled that scene's 16 cores at 49 Hz for 10 s, so 490 samples are one core.

@@ -94,3 +94,20 @@ Most ran on 8 cores of a busy host. Each link has the full command, the other fi
 
 Older still are a rollback under load and storms with S3's latency, of [0.4.0](figures-0.4.0.md), and other databases beside Windlass, cold starts, replay,
 export formats, power cuts and bulk scaling, of [0.3.0](figures-0.3.0.md).
+
+## Runs of the simulation
+
+No seed of these runs failed. They were debug builds, at about 0.3 s of CPU for an ordinary seed.
+
+| Seeds | Commit | Writes | Answered queries | Simulated hours |
+|---|---|---|---|---|
+| `--count 2000` | 2ac41e9 | 309,419 | 152,001 | 23 |
+| `--seed 1000000000 --count 4000` | 227a50f | 669,235 | 328,276 | 84 |
+
+A run of that size does not rule out a rarer race. One of the [bugs that it has found](simulation.md#bugs-found)
+showed once in 400,000 seeds.
+
+## The store's soak
+
+On commit 34562f4e, `soak.sh` ran for an hour from seed 2001 and passed all 304 seeds. It checked 2.1 million operations and spoiled 4,021 disks.
+That was a debug build on a shared AMD EPYC machine with 32 cores.

@@ -78,9 +78,9 @@ def prose(text: str) -> str:
 def row(entry: Entry) -> str:
     variable = re.compile(r" ?\[env: (\w+)=?\]")
     names = [entry.name, *variable.findall(entry.text)]
-    text = variable.sub("", entry.text).replace(" Possible values:", "")
+    text = prose(variable.sub("", entry.text).replace(" Possible values:", ""))
     text = re.sub(r" - (\w+): ", r"<br>`\1`: ", text)
-    cells = ["<br>".join(f"`{it}`" for it in names), prose(text)]
+    cells = ["<br>".join(f"`{it}`" for it in names), text]
     return "| " + " | ".join(it.replace("|", r"\|") for it in cells) + " |"
 
 
