@@ -40,7 +40,7 @@ enum Command {
     Store(Box<daemon::Args<windlass_store::Args>>),
     /// Show the blob store's processes, retire one, or raise the store's level
     Stores(stores::Args),
-    /// Load line protocol from files or standard input
+    /// Load line protocol, CSV or Parquet from files or standard input
     Write(client::write::Args),
     /// Run SQL, given or at a prompt
     Query(client::query::Args),
@@ -52,7 +52,7 @@ enum Command {
     Table(admin::Args<admin::table::Command>),
     /// Drop and rename fields
     Field(admin::Args<admin::field::Command>),
-    /// Create, list and drop rollups, which keep figures for longer than the raw rows
+    /// Create, list and drop rollups, which keep statistics for longer than the raw rows
     Rollup(admin::Args<admin::rollup::Command>),
     /// Delete rows by time and tags
     Delete(admin::rows::Args),
@@ -74,7 +74,7 @@ enum Command {
     Catalog(catalog::Args),
     /// Copy what is new in the bucket to a folder or to s3://, while the cluster runs
     Backup(backup::TakeArgs),
-    /// Fill an empty bucket from a backup
+    /// Restore a cluster or a database from a backup, or copy a database as it was at an earlier time
     Restore(backup::RestoreArgs),
     /// Check every object that the cluster needs, in its bucket or in a backup, while it runs
     Verify(verify::Args),

@@ -10,7 +10,7 @@ use crate::client::Client;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Keep figures for each series and bucket of time, which outlive the raw rows. Read them from NAME.TABLE
+    /// Keep statistics for each series and interval, which outlive the raw rows. Read them from NAME.TABLE
     Create {
         #[command(flatten)]
         target: Named,
@@ -20,7 +20,7 @@ pub enum Command {
         /// Cover only this table, which can be given several times [default: all, present and future]
         #[arg(long = "table", value_name = "TABLE")]
         tables: Vec<String>,
-        /// How long to keep the figures, such as 5y [default: forever]
+        /// How long to keep the statistics, such as 5y [default: forever]
         #[arg(long, value_name = "PERIOD")]
         retention: Option<String>,
     },
@@ -30,7 +30,7 @@ pub enum Command {
         #[arg(long, short, env = "WINDLASS_DB")]
         db: String,
     },
-    /// Delete a rollup, with its figures of the rows that have expired
+    /// Delete a rollup, with its statistics of the rows that have expired
     Drop {
         #[command(flatten)]
         target: Named,

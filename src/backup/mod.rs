@@ -73,10 +73,10 @@ pub struct RestoreArgs {
     /// The name of the new database [default: the one it had]
     #[arg(long = "as", value_name = "NAME", requires = "db")]
     new_name: Option<String>,
-    /// A time such as 2025-03-01T12:00:00Z: in the cluster's own past, or with a backup the last one that it keeps up to then
+    /// A time such as 2025-03-01T12:00:00Z: within the undo window, or with a backup the last one that it keeps up to then
     #[arg(long, value_name = "TIME", value_parser = DateTime::parse_from_rfc3339)]
     at: Option<DateTime<FixedOffset>>,
-    /// From the cluster's own past: only this table
+    /// Without a backup: only this table
     #[arg(long, requires = "at", conflicts_with = "place")]
     table: Option<String>,
     #[command(flatten)]

@@ -51,7 +51,7 @@ pub struct Args {
     #[arg(long, env = "WINDLASS_GRACE", default_value = "3s", value_parser = parse_duration)]
     pub grace: Duration,
 
-    /// Raise a stopped cluster that is below level 94 or store level 3. Releases before 0.8.0 cannot open it afterwards
+    /// Open a stopped cluster of a release before 0.8.0, which cannot open it afterwards
     #[arg(long, env = "WINDLASS_MIGRATE")]
     pub migrate: bool,
 
@@ -84,7 +84,7 @@ pub enum Role {
     /// It may log writes, own shards and coordinate
     #[default]
     Node,
-    /// It does none of those, and runs its queries' scans itself. Needs feature level 72
+    /// It does none of those, and runs its queries' scans itself
     Query,
 }
 
@@ -148,7 +148,7 @@ pub struct Tls {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Tuning (no promise depends on these)")]
 pub struct Tuning {
-    /// How long all nodes must have run a new feature level before it is committed [default: 1h]
+    /// How long all nodes must have run a new release before its upgrade is finalized [default: 1h]
     #[arg(long, env = "WINDLASS_SOAK", value_parser = parse_duration)]
     soak: Option<Duration>,
 
@@ -156,7 +156,7 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_UNDO_WINDOW", value_parser = parse_duration)]
     undo_window: Option<Duration>,
 
-    /// The most that the past may take in the store. Set it where the store does not tell its room, as MinIO does not
+    /// The most that the undo history may take in the store. Set it where the store does not tell its room, as MinIO does not
     #[arg(long, env = "WINDLASS_UNDO_SPACE", value_name = "BYTES")]
     undo_space: Option<ByteSize>,
 
@@ -184,7 +184,7 @@ pub struct Tuning {
     #[arg(long, env = "WINDLASS_SPLIT_ABOVE", value_name = "POINTS")]
     split_above: Option<u64>,
 
-    /// A shard that takes this many points a second has a standing heir in another zone [default: 20000]
+    /// A shard that takes this many points a second has a node in another zone standing by to take it over [default: 20000]
     #[arg(long, env = "WINDLASS_HEIR_ABOVE", value_name = "POINTS")]
     heir_above: Option<u64>,
 

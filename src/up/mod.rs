@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_STORES as i64))]
     store_nodes: Option<u16>,
 
-    /// Query nodes to start as well. They need feature level 72
+    /// Query nodes to start as well
     #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u16).range(..MAX_NODES as i64))]
     query_nodes: u16,
 
@@ -53,7 +53,7 @@ pub struct Args {
     #[arg(long, value_name = "PUT_MS,GET_MS")]
     store_latency: Option<String>,
 
-    /// Start a standby site of the cluster that `up` runs in this folder. It needs feature level 94
+    /// Start a standby site of the cluster that `up` runs in this folder
     #[arg(long, value_name = "DIR", conflicts_with = "demo")]
     standby_of: Option<PathBuf>,
 

@@ -53,7 +53,7 @@ enum Command {
     Rehearse(Box<rehearse::Args>),
     /// Restart the nodes in widening steps, judge the release as it spreads, and turn a bad one back
     Roll(Box<roll::Args>),
-    /// Keep the feature level from rising by itself, so that a rollback stays possible
+    /// Keep an upgrade from being finalized by itself, so that a rollback needs only a roll
     Hold {
         /// Gives the hold a name. Only `resume NAME` ends it, and until then `finalize` is refused too
         name: Option<String>,
@@ -63,7 +63,7 @@ enum Command {
     },
     /// End the hold that has this name, or the one that has none
     Resume { name: Option<String> },
-    /// Raise the feature level now. Older releases can never join again
+    /// Finish the upgrade now, by raising the feature level. The older release can join again only after `lower`
     Finalize {
         /// Raise it only as far as this release reads, or to this level. Hold it first, or it rises the rest by itself
         #[arg(long, value_name = "VERSION")]

@@ -10,6 +10,13 @@ const RATE_MS = 10_000;
 /** The last answers, as `{at, usage, source}`. */
 let samples = [];
 
+/** A node counts a query's time once it has ended, so this adds that of the running ones. */
+function withRunning(usage, queries) {
+  const running = Map.groupBy(queries, ({ database }) => database);
+  const seconds = (name, ended) => (running.get(name) ?? []).reduce((sum, query) => sum + query.seconds, ended);
+  return Object.fromEntries(Object.entries(usage).map(([name, each]) => [name, { ...each, query_seconds: seconds(name, each.query_seconds) }]));
+}
+
 /** Adds the rates since the oldest recent answer by the same processes. The nodes' own means take minutes to follow a change. */
 function withRates(usage, source) {
   const at = performance.now();
@@ -40,6 +47,7 @@ function databaseRow([name, usage]) {
     numberCell(format.count(Number(usage.queryRate.toFixed(2)))),
     numberCell(format.count(usage.refused_queries)),
     numberCell(format.number(usage.running_queries)),
+    numberCell(format.number(Number(usage.work.toFixed(2)))),
     numberCell(format.bytes(usage.query_memory_bytes)));
 }
 
@@ -86,7 +94,7 @@ export const show = oneAtATime(async ({ nodes }) => {
   showSenders();
   const { usage = {}, queries = [], silent_nodes: silent = {}, error } = await get('api/console/activity').catch((failure) => ({ error: failure }));
   const source = !error && nodes.filter(({ name }) => !Object.hasOwn(silent, name)).map((node) => node.incarnation).join();
-  const databases = busiestFirst(withRates(usage, source));
+  const databases = busiestFirst(withRates(withRunning(usage, queries), source));
   const missing = Object.keys(silent).length ? `; without ${Object.keys(silent).join(', ')}` : '';
   const note = (count, noun) => (error ? error.message : `${count > MAX_ROWS ? `${MAX_ROWS} of ` : ''}${noun}${missing}`);
   $('usage').replaceChildren(...databases.slice(0, MAX_ROWS).map(databaseRow));

@@ -6,6 +6,7 @@ import * as clusterPage from './cluster.js';
 import { $ } from './dom.js';
 import { plural } from './format.js';
 import * as schema from './schema.js';
+import * as standby from './standby.js';
 import * as store from './store.js';
 import * as traffic from './traffic.js';
 
@@ -65,6 +66,9 @@ function pulse(text, tone) {
   Object.assign($('pulse'), { textContent: text, className: `badge ${tone}` });
 }
 
+/** Whether the site as a whole is not doing its job, however well its nodes are. */
+let isSiteUnwell = false;
+
 function showHealth({ nodes, absent, stale }) {
   const all = nodes.length + absent.length;
   const active = nodes.filter((node) => node.state === 'active' && !node.off_duty && !traffic.hasFallenSilent(node.name)).length;
@@ -74,20 +78,23 @@ function showHealth({ nodes, absent, stale }) {
   const resting = [...Map.groupBy(nodes.filter((node) => node.off_duty), (node) => (node.off_duty === 'cordoned' ? 'cordoned' : 'sidelined'))];
   const why = resting.map(([reason, some]) => `, ${some.length} ${reason}`).join('');
   if (stale) pulse('The store is not answering', 'bad');
-  else pulse(`${counted} active${why}${through}${stores}`, active < all || stores ? 'warn' : '');
+  else pulse(`${counted} active${why}${through}${stores}`, active < all || stores || isSiteUnwell ? 'warn' : '');
 }
 
 /** A cluster without a standby shows nothing. */
 function showSite({ role, lag_seconds: lag, standbys, problem }) {
   const behind = lag === null ? 'has reported no lag' : `is ${lag.toFixed(1)} s behind`;
   const texts = { primary: `The standby ${behind}`, standby: `This standby ${behind}`, superseded: 'This site is superseded' };
-  const tone = role === 'superseded' ? 'bad' : lag === null || lag > USUAL_LAG_SECONDS ? 'warn' : '';
+  const tone = role === 'superseded' ? 'bad' : problem || lag === null || lag > USUAL_LAG_SECONDS ? 'warn' : '';
   const hidden = role === 'primary' && !standbys.length;
-  Object.assign($('site'), { textContent: texts[role], className: `badge ${tone}`, title: problem ?? '', hidden });
+  Object.assign($('site'), { textContent: texts[role], className: `badge ${tone}`, hidden });
+  Object.assign($('site-problem'), { textContent: problem ?? '', hidden: hidden || !problem });
+  isSiteUnwell = role !== 'primary' && tone !== '';
 }
 
 function doubtSite() {
-  Object.assign($('site'), { textContent: "This site's state is unknown", className: 'badge warn', title: '' });
+  Object.assign($('site'), { textContent: "This site's state is unknown", className: 'badge warn' });
+  $('site-problem').hidden = true;
 }
 
 let refreshing = false;
@@ -108,7 +115,7 @@ async function refresh() {
   refreshing = true;
   get('api/standby', {}, TIMEOUT_MS).then(showSite, doubtSite);
   try {
-    known = await view();
+    known = await standby.withStops(await view());
     clusterPage.follow(known);
     store.show();
     await traffic.refresh(known.nodes);

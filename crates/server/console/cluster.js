@@ -43,7 +43,7 @@ function showFigures(cluster, now) {
   $('figure-write').textContent = format.millis(traffic.percentile(minute.writes, 0.99));
   $('figure-queries').textContent = rate(traffic.requests(recent.queries) / RATE_SECONDS);
   $('figure-query-note').textContent = `a second; p99 ${format.millis(traffic.percentile(minute.queries, 0.99))}`;
-  $('figure-tables').textContent = format.plural(cluster.tables, 'table');
+  $('figure-tables').textContent = format.plural(cluster.tables + (cluster.other_tables ?? 0), 'table');
   $('figure-catalog-note').textContent = `in ${format.plural(cluster.databases, 'database')}; log entry ${format.number(cluster.sequence)}`;
 }
 
@@ -86,8 +86,11 @@ function showNodes(cluster, now) {
     const doubt = traffic.hasFallenSilent(node.name) ? 'down' : cluster.stale && !live && 'unknown';
     const state = (node.state === 'active' && (doubt || node.off_duty)) || node.state;
     const tone = { active: '', draining: 'warn', cordoned: 'warn', left: 'warn' }[state] ?? 'bad';
+    const role = node.name === cluster.coordinator ? 'coordinator' : node.role === 'query' && 'query node';
+    // A node joins anew when its site changes its role, and a standby's nodes never join.
+    const since = live ? reports.process : !cluster.standby && Date.parse(node.joined_at);
     return html('tr', {},
-      html('td', { title: node.url }, node.name, node.name === cluster.coordinator && html('span', { class: 'badge plain' }, 'coordinator')),
+      html('td', { title: node.url }, node.name, role && html('span', { class: 'badge plain' }, role)),
       html('td', {}, html('span', { class: `badge ${tone}` }, state)),
       html('td', {}, node.version),
       cell(node.level),
@@ -95,8 +98,7 @@ function showNodes(cluster, now) {
       cell(format.count(live ? over(RATE_SECONDS).points / RATE_SECONDS : NaN)),
       cell(format.millis(live ? traffic.percentile(over(MINUTE).writes, 0.99) : NaN)),
       cell(format.bytes(live ? reports.memory : NaN)),
-      // A standby's nodes never join.
-      cell(format.duration(now - (cluster.standby ? reports?.process : Date.parse(node.joined_at)) / 1000)));
+      cell(format.duration(since ? now - since / 1000 : NaN)));
   };
   const all = [...cluster.nodes, ...cluster.absent].sort(byName);
   const zones = [...new Set(all.map(zoneOf))].sort();
@@ -116,9 +118,11 @@ function showNodes(cluster, now) {
 const roll = { stopped: new Set(), back: new Set(), incarnations: new Map(), at: -Infinity };
 
 /** Only `upgrade roll` leaves a record of itself, so this follows the members. It must see every view, on any page. */
-export function follow({ nodes, absent }) {
+export function follow({ nodes, absent, standby }) {
   if (performance.now() - roll.at > ROLL_PAUSE_MS) [roll.stopped, roll.back] = [new Set(), new Set()];
-  const hasRestarted = ({ name, incarnation }) => roll.stopped.has(name) && incarnation > roll.incarnations.get(name);
+  // A standby's incarnations are in no order.
+  const isLater = (now, before) => now !== undefined && (standby ? now !== before : now > before);
+  const hasRestarted = ({ name, incarnation }) => roll.stopped.has(name) && isLater(incarnation, roll.incarnations.get(name));
   for (const node of [...nodes, ...absent].filter((each) => isAway(each) || hasRestarted(each))) {
     (isAway(node) ? roll.stopped : roll.back).add(node.name);
     roll.at = performance.now();
@@ -130,14 +134,14 @@ export function follow({ nodes, absent }) {
 const isAway = ({ state }) => state === 'draining' || state === 'left';
 
 /** Nothing says whether a node that stops will be started again. */
-function progress({ nodes, absent, upgrade }) {
+function progress({ nodes, absent, upgrade, standby }) {
   const all = [...nodes, ...absent];
   const inState = (word, wanted) => {
     const names = all.filter(({ state }) => state === wanted).map(({ name }) => name);
     return names.length && `${word}: ${names.join(', ')}.`;
   };
   const lines = [roll.back.size && `Restarted ${roll.back.size} of ${all.length}.`, inState('Stopping', 'draining'), inState('Stopped', 'left')].filter(Boolean);
-  return lines.length && upgrade.outlook === 'current' ? lines : [...lines, upgrade.summary];
+  return lines.length && upgrade.outlook === 'current' ? lines : [...lines, `${standby ? 'At the primary: ' : ''}${upgrade.summary}`];
 }
 
 const PHASES = {
@@ -150,7 +154,7 @@ const PHASES = {
 
 const isUnderWay = (record) => record?.phase === 'rolling';
 
-/** What `upgrade roll` has recorded. A node of release 0.4.0 or earlier gives none. */
+/** What `upgrade roll` has recorded. */
 function recordedRoll({ phase, summary, restarted, nodes, restarting, evidence }, title) {
   const [word, tone] = PHASES[phase] ?? [phase, 'plain'];
   const now = restarting.length ? `Restarting ${restarting.join(', ')}.` : 'Comparing the restarted nodes with the others.';
@@ -162,11 +166,12 @@ function recordedRoll({ phase, summary, restarted, nodes, restarting, evidence }
 }
 
 function showUpgrade(cluster) {
-  const { nodes, committed_level: committed, held, upgrade } = cluster;
+  const { nodes, committed_level: committed, lowered_from: former, held, upgrade } = cluster;
   const newestFirst = nodes.toSorted((a, b) => b.level - a.level || b.version.localeCompare(a.version, 'en', { numeric: true }));
   const versions = [...Map.groupBy(newestFirst, (node) => node.version)];
   const fact = (name, value) => [html('dt', {}, name), html('dd', {}, value)];
   const [pending, holds] = [upgrade.newest_level > committed && !upgrade.lowering, upgrade.holds ?? []];
+  const isLowered = former > committed && held && !upgrade.lowering;
   const next = upgrade.lowering?.to_level ?? (pending && upgrade.newest_level);
   $('upgrade').replaceChildren(
     html('h2', {}, 'Upgrade'),
@@ -175,11 +180,11 @@ function showUpgrade(cluster) {
     html('div', { class: 'legend' }, versions.map(([version, members], index) =>
       html('span', {}, swatch(index), `${version} on ${format.plural(members.length, 'node')}`))),
     html('dl', {},
-      fact('Feature level', next ? `${committed} → ${next}` : committed),
+      fact('Feature level', isLowered ? `${committed}, lowered from ${former}` : next ? `${committed} → ${next}` : committed),
       !upgrade.lowering && fact('Rises', held || holds.length ? 'on hold' : 'automatically'),
       holds.length > 0 && fact('Held by', holds.map(({ name }) => name).join(', ')),
-      pending && fact('Rollback', 'still possible'),
-      pending && fact('Unlocks', upgrade.unlocks.join(', ') || 'nothing named')),
+      (pending || isLowered) && fact('Rollback', isLowered ? 'possible again' : 'still possible'),
+      pending && !isLowered && fact('Unlocks', upgrade.unlocks.join(', ') || 'nothing named')),
     ...(isUnderWay(upgrade.roll) ? [] : progress(cluster)).map((line) => html('p', { class: 'note' }, line)),
     ...holds.filter(({ reason }) => reason).map(({ name, reason }) => html('p', { class: 'note' }, `Hold ${name}: ${reason}`)),
     ...(upgrade.roll ? [recordedRoll(upgrade.roll, cluster.standby ? "The primary's roll" : 'Roll')] : []),

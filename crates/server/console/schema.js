@@ -140,7 +140,7 @@ function draw() {
 function element(row, index) {
   const { database, table, column } = row;
   const [kind, name, note, open] = column ? ['column', column.name, column.unit ?? column.type, undefined]
-    : table ? ['table', table.name, '', Boolean(table.open)]
+    : table ? ['table', table.name, table.kind ?? '', Boolean(table.open)]
     : ['database', database.name, database.count.toLocaleString('en'), row.open];
   const { description, type, retention_period: kept } = column ?? table ?? database;
   const title = [name, type, description, kept && `Kept for ${kept}`].filter(Boolean).join('\n');

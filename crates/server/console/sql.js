@@ -7,8 +7,9 @@ import * as format from './format.js';
 
 const MAX_TABLE_CELLS = 10_000;
 const MAX_SERIES = 200;
+const MAX_INTEGER_LABELS = 4;
 const MAX_HISTORY = 50;
-const NUMERIC_TYPES = ['float64', 'int64', 'uint64'];
+const NUMERIC_TYPE = /^(float|u?int|decimal)\d/i;
 const KEY = 'windlass-sql';
 
 const chart = new Chart($('result-chart'), { choosable: true });
@@ -59,10 +60,12 @@ export function suggest(database, table, column) {
   const from = `FROM ${quoted(table.name)}`;
   const name = column && quoted(column.name);
   $('database').value = database;
+  // A view of readings is shown as they would be.
+  const hasTime = !table.kind || table.columns.some((each) => each.name === 'time' && each.type.startsWith('Timestamp'));
   $('sql').value = (
-    table.kind ? [`SELECT ${name ?? '*'}`, from, 'LIMIT 100']
+    !hasTime ? [`SELECT ${name ?? '*'}`, from, 'LIMIT 100']
     : !column ? ['SELECT *', from, 'ORDER BY time DESC', 'LIMIT 100']
-    : NUMERIC_TYPES.includes(column.type) ? [
+    : NUMERIC_TYPE.test(column.type) ? [
       `SELECT date_bin(interval '1 minute', time) AS time, avg(${name}) AS ${name}`,
       from, "WHERE time > now() - interval '1 hour'", 'GROUP BY 1', 'ORDER BY 1']
     : [`SELECT ${name}, count(*) AS points, max(time) AS latest`, from, 'GROUP BY 1', 'ORDER BY 2 DESC', 'LIMIT 100']
@@ -72,6 +75,7 @@ export function suggest(database, table, column) {
 
 async function run() {
   running?.abort();
+  if (!$('database').value) return present({}, [], kept.db ? `The database ${kept.db} is gone: choose another.` : 'There is no database to ask.');
   remember();
   const [mine, started, db, text] = [running = new AbortController(), performance.now(), $('database').value, $('sql').value];
   $('run').textContent = 'Cancel';
@@ -116,14 +120,20 @@ function toTable(rows, columns) {
 /** One series for each numeric column and each combination of the labels, if there is a time column. */
 function toSeries(rows, columns) {
   const of = (wanted) => [...columns.keys()].filter((index) => columns[index].kind === wanted);
-  const [times, values, texts, others] = ['time', 'number', 'text', 'other'].map(of);
+  const [times, numbers, texts, others] = ['time', 'number', 'text', 'other'].map(of);
   const time = times.find((index) => columns[index].name === 'time') ?? times[0];
   const instant = (text) => Date.parse(/(Z|[+-]\d\d:\d\d)$/.test(text) ? text : `${text}Z`);
   const timed = rows.filter((row) => Number.isFinite(instant(row[time])));
   const byLabels = (labels) => Map.groupBy(timed, (row) => JSON.stringify(labels.map((label) => row[label])));
-  // A text field or a boolean is a label only where it tells apart rows of one time, as when they are grouped by it.
-  const byTags = byLabels(texts.filter((index) => !columns[index].is_field));
-  const groups = [...byTags.values()].every((group) => new Set(group.map((row) => row[time])).size === group.length) ? byTags : byLabels([...texts, ...others]);
+  const isTelling = (labels) => [...byLabels(labels).values()].every((group) => new Set(group.map((row) => row[time])).size === group.length);
+  // Any column but a tag is a label only where it tells apart rows of one time, as when they are grouped by it.
+  const [tags, words] = [texts.filter((index) => !columns[index].is_field), [...texts, ...others]];
+  const integers = numbers.filter((index) => timed.every((row) => /^-?\d*$/.test(row[index] ?? ''))).slice(0, MAX_INTEGER_LABELS);
+  // An integer that differs in nearly every row is a reading, and one column must be left to draw.
+  const keys = [...integers.map((index) => [index]), ...integers.map((_, last) => integers.slice(0, last + 1))]
+    .filter((some) => some.length < numbers.length).map((some) => [...words, ...some]);
+  const labels = [tags, words].find(isTelling) ?? keys.find((some) => isTelling(some) && 2 * byLabels(some).size <= timed.length) ?? words;
+  const [groups, values] = [byLabels(labels), numbers.filter((index) => !labels.includes(index))];
   if (![...groups.values()].some((group) => group.length > 1)) return { series: [], count: 0 };
   const ordered = [...groups].sort(([a], [b]) => a.localeCompare(b, 'en', { numeric: true }));
   const all = values.flatMap((value) => ordered.filter(([, group]) => group.some((row) => row[value] !== null)).map((group) => [value, group]));

@@ -36,8 +36,7 @@ async function refreshNode(member) {
   const node = nodes.get(member.name);
   const answer = await get('api/traffic', { since: node.next }, TIMEOUT_MS, member).catch(() => undefined);
   node.reachable = Boolean(answer);
-  // Release 0.3.0 does not say when it started.
-  const process = answer?.started ?? member.incarnation;
+  const process = answer?.started;
   if (node.next && (!answer || process !== node.process)) openGap(node);
   if (!answer) return;
   // The same process has kept the seconds that were missed.

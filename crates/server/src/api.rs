@@ -27,6 +27,8 @@ pub struct ClusterView {
     pub held: bool,
     /// The entry that last lowered the level, if any has.
     pub lowered_at: Option<u64>,
+    /// The highest level before that entry.
+    pub lowered_from: Option<u16>,
     pub coordinator: Option<String>,
     /// The members that write streams, by stream.
     #[serde(default)]
@@ -35,6 +37,8 @@ pub struct ClusterView {
     pub cordons: Vec<String>,
     pub databases: usize,
     pub tables: u64,
+    /// Views, and tables without time.
+    pub other_tables: usize,
     /// The current members.
     pub nodes: Vec<NodeView>,
     /// Former members that are expected back.

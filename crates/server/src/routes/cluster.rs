@@ -10,6 +10,7 @@ use windlass_catalog::{Catalog, Departure};
 use windlass_door::{Caller, timestamp};
 use windlass_node::Session;
 
+use super::configure::tables::other_tables;
 use super::{Shared, upgrade};
 use crate::Server;
 use crate::api::{AbsentView, ClusterView, NodeView};
@@ -92,6 +93,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
         standby: is_standby,
         committed_level: catalog.committed_level().0,
         lowered_at: catalog.lowering().map(|it| it.at.0),
+        lowered_from: catalog.lowering().map(|it| it.highest.0),
         held: catalog.held(),
         coordinator: catalog
             .coordinator()
@@ -105,6 +107,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
         cordons: catalog.cordons().filter(|_| !is_standby).map(String::from).collect(),
         databases: catalog.listed_databases().count(),
         tables: catalog.listed_databases().map(|database| u64::from(database.table_count)).sum(),
+        other_tables: catalog.listed_databases().map(|database| other_tables(database).count()).sum(),
         nodes,
         absent,
         inherited: inherited.map(|node| node.name.clone()).collect(),

@@ -55,7 +55,7 @@ macro_rules! files {
 pub(super) fn routes() -> Router<Arc<Server>> {
     let files = files!(
         "logo.svg" "style.css" "activity.js" "api.js" "app.js" "chart.js" "cluster.js" "dom.js" "format.js" "schema.js"
-        "sql.js" "store.js" "traffic.js"
+        "sql.js" "standby.js" "store.js" "traffic.js"
     );
     let page = ("/", include_str!("../../console/index.html"));
     files.into_iter().chain([page]).fold(Router::new(), |router, (path, text)| {

@@ -107,7 +107,8 @@ pub(super) async fn traffic(
 ) -> Json<Value> {
     let (now, started) = (server.door.traffic.now(), server.door.traffic.started);
     let seconds = server.door.traffic.seconds(since..now);
+    let (draining, resident) = (server.door.is_draining(), process::resident_bytes());
     Json(
-        json!({"now": now, "started": started, "resident_bytes": process::resident_bytes(), "seconds": seconds}),
+        json!({"now": now, "started": started, "draining": draining, "resident_bytes": resident, "seconds": seconds}),
     )
 }

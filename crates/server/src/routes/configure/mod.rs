@@ -11,7 +11,7 @@ mod past;
 pub(super) mod retention;
 mod rollups;
 mod rows;
-mod tables;
+pub(super) mod tables;
 mod tokens;
 mod undo;
 

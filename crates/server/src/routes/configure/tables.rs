@@ -71,7 +71,7 @@ struct Listed {
 }
 
 /// The names of what a query can read besides the tables of series, each with its kind.
-pub(super) fn other_tables(database: &Database) -> impl Iterator<Item = (Arc<str>, &'static str)> {
+pub(crate) fn other_tables(database: &Database) -> impl Iterator<Item = (Arc<str>, &'static str)> {
     let views = database.view_names().map(|name| (name.into(), "view"));
     database.asset_tables().map(|table| (table.name[..].into(), "table without time")).chain(views)
 }
