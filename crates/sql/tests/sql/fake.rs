@@ -62,6 +62,8 @@ pub struct State {
     pub is_mixed: AtomicBool,
     /// Whether the level is below `PUSHED_SCANS`.
     pub lacks_pushed_scans: AtomicBool,
+    /// A table whose scans start late.
+    pub slow_table: Mutex<Option<TableId>>,
     /// What each scan so far has asked for.
     pub asked: Mutex<Vec<(Output, Vec<Formula>)>>,
 }
@@ -230,6 +232,9 @@ impl View for FakeView {
 
     async fn scan(&self, scan: &Scan) -> Result<Option<Frames>> {
         scan.validate().unwrap();
+        if *self.0.slow_table.lock() == Some(scan.table) {
+            tokio::time::sleep(std::time::Duration::from_millis(30)).await;
+        }
         self.0.asked.lock().push((scan.output.clone(), scan.formulas.clone()));
         if let Some(lines) = self.0.overtaking.lock().take() {
             self.0.write(&lines);

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use windlass_base::TableId;
 use windlass_sql::{Limits, Route};
 
 use crate::fake::Database;
@@ -124,6 +125,24 @@ async fn parts_together_give_the_whole_answer() {
 }
 
 #[tokio::test]
+async fn the_plan_of_a_join_is_the_same_whichever_side_answers_first() {
+    let groups = "(SELECT id, max(v) AS top FROM t1 GROUP BY id)";
+    for values_for_parts in [1, Limits::default().values_for_parts] {
+        let database =
+            Database::with_limits(&lines(16, 40), Limits { values_for_parts, ..Limits::default() });
+        for sides in [&format!("t0 JOIN {groups}"), &format!("{groups} JOIN t0"), "t0 JOIN t1"] {
+            let mut plans = Vec::new();
+            for table in [0, 1] {
+                *database.state.slow_table.lock() = Some(TableId(table));
+                plans.push(database.rows(&format!("EXPLAIN SELECT t0.n FROM {sides} USING (id)")).await);
+            }
+            assert!(plans[0].concat().contains("Found") || values_for_parts == 1, "{sides}");
+            assert_eq!(plans[0], plans[1], "{sides}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_field_that_arrives_meanwhile_does_not_fail_a_query_in_parts() {
     let database = Database::with_limits(&lines(30, 12), Limits { values_for_parts: 1, ..Limits::default() });
     let sql = "SELECT id, median(v) FROM t0 GROUP BY id";
@@ -149,6 +168,18 @@ async fn sorts_and_groups_larger_than_memory_go_on_in_files() {
     database.engine.spill_to(&folder.path().join("spill")).unwrap();
     assert_eq!(database.rows(&sort).await, ["3,1"]);
     assert_eq!(database.rows(&groups).await, ["2000000,1"]);
+}
+
+#[test]
+fn only_spares_outlast_a_process_in_the_folder_for_spills() {
+    let folder = tempfile::tempdir().unwrap();
+    let left = ["spares/slot", "any/rows", "rows"].map(|name| folder.path().join(name));
+    for file in &left {
+        std::fs::create_dir_all(file.parent().unwrap()).unwrap();
+        std::fs::write(file, "x").unwrap();
+    }
+    Database::new("").engine.spill_to(folder.path()).unwrap();
+    assert_eq!(left.map(|file| file.exists()), [true, false, false]);
 }
 
 #[tokio::test]

@@ -153,13 +153,14 @@ async fn count(
     Ok(Some(counts))
 }
 
+pub(super) fn is_of_tags(filter: &Predicate) -> bool {
+    let mut so_far = true;
+    filter.for_each_column(&mut |column| so_far &= column.kind == ColumnKind::Tag);
+    so_far
+}
+
 /// Conditions on fields are left out, since owners would have to read the rows for them. A dividing tag comes before the `further` ones.
 fn counting(fetch: &Fetch, key: Key, further: &[ColumnId]) -> Scan {
-    let is_of_tags = |filter: &&Predicate| {
-        let mut so_far = true;
-        filter.for_each_column(&mut |column| so_far &= column.kind == ColumnKind::Tag);
-        so_far
-    };
     let output = Output::Aggregate {
         group_by: match key {
             Key::Tag(tag) => {
@@ -170,7 +171,7 @@ fn counting(fetch: &Fetch, key: Key, further: &[ColumnId]) -> Scan {
         bucket: None,
         aggregates: vec![Aggregate::CountRows, Aggregate::MinTime, Aggregate::MaxTime],
     };
-    let filters = fetch.scan.filters.iter().filter(is_of_tags).cloned().collect();
+    let filters = fetch.scan.filters.iter().filter(|it| is_of_tags(it)).cloned().collect();
     Scan {
         table: fetch.scan.table,
         time: fetch.scan.time,

@@ -20,17 +20,20 @@ use datafusion::common::{JoinType, NullEquality};
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::BoxFuture;
-use futures::stream::FuturesUnordered;
+use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, stream};
-use windlass_scan::{Output, TimeRange};
+use windlass_base::ColumnKind;
+use windlass_gather::named_values;
+use windlass_scan::{Output, Scan, TimeRange};
 
 use super::keys::{Key, any_node, has_subquery, keeping_together, may_read_much, reads_rows, scan_of};
 use super::leaf::Leaf;
 use super::node::{as_planned, restricted};
-use super::sizes::Share;
+use super::sizes::{Share, is_of_tags};
 use crate::Result;
 use crate::general::Physical;
 use crate::general::physical::execute;
+use crate::general::scans::ScanNode;
 use crate::guard::bytes;
 use crate::operator::Operator;
 use crate::session::Session;
@@ -102,8 +105,16 @@ async fn with_small_side(mut join: Join, session: &Arc<Session>) -> Result<Join>
                 false => narrows && !may_read_much(other),
             }
     };
-    let run = |side: usize| Found::of(&sides[side], session).map(move |found| (side, found));
-    let mut runs: FuturesUnordered<_> = (0..2).filter(may_gain).map(run).collect();
+    let run = |side: usize| {
+        // Rows that are worth dividing do better to stream past the other side's groups, on many threads.
+        let would_stream = reads_rows(&sides[side]) && !reads_rows(&sides[1 - side]);
+        let most = if would_stream { session.engine.limits.values_for_parts as usize } else { usize::MAX };
+        Found::of(&sides[side], most.min(MAX_ROWS), session).map(move |found| (side, found))
+    };
+    // They run side by side, but which ends first must not decide the plan.
+    let mut order: Vec<_> = (0..2).filter(may_gain).collect();
+    order.sort_by_key(|&side| Effort::of(&sides[side]));
+    let mut runs: FuturesOrdered<_> = order.into_iter().map(run).collect();
     let (side, found) = loop {
         match runs.next().await {
             Some((side, Some(found))) => break (side, found),
@@ -128,6 +139,33 @@ async fn with_small_side(mut join: Join, session: &Arc<Session>) -> Result<Join>
     Ok(join)
 }
 
+/// What it takes to learn whether a side has few rows. The least comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Effort {
+    NoSeries,
+    NamedSeries,
+    /// The scan is given up once it has sent many.
+    FirstRows,
+    FilteredRows,
+    Groups,
+}
+
+impl Effort {
+    fn of(plan: &LogicalPlan) -> Self {
+        let Some(ScanNode { fetch, .. }) = scan_of(plan) else {
+            return plan.inputs().into_iter().map(Self::of).max().unwrap_or(Self::NoSeries);
+        };
+        let Scan { filters, output, .. } = &fetch.scan;
+        let mut tags = fetch.table.columns().filter(|column| column.kind == ColumnKind::Tag);
+        match output {
+            _ if tags.any(|tag| named_values(filters, tag.id).is_some()) => Self::NamedSeries,
+            Output::Rows(_) if filters.iter().all(is_of_tags) => Self::FirstRows,
+            Output::Rows(_) => Self::FilteredRows,
+            _ => Self::Groups,
+        }
+    }
+}
+
 /// Whether it is cheap to find out that `plan` has many rows.
 fn is_one_read(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{Aggregate, Filter, Limit, Projection, Sort, SubqueryAlias, TableScan, Values};
@@ -144,8 +182,8 @@ fn is_one_read(plan: &LogicalPlan) -> bool {
 }
 
 impl Found {
-    /// `None` if the rows are many. So too after an error, which the query may never come to.
-    async fn of(plan: &LogicalPlan, session: &Arc<Session>) -> Option<Self> {
+    /// `None` if the rows are more than `most`. So too after an error, which the query may never come to.
+    async fn of(plan: &LogicalPlan, most: usize, session: &Arc<Session>) -> Option<Self> {
         let physical = Physical::new(plan, Arc::default(), session).await.ok()?;
         let (mut batches, mut rows) = (execute(physical.plan, session).ok()?, Vec::new());
         let (mut count, mut size) = (0, 0);
@@ -159,7 +197,7 @@ impl Found {
             let batch = as_planned(batch.ok()?, plan.schema().inner()).ok()?;
             count += batch.num_rows();
             size += batch.columns().iter().map(|column| bytes(column)).sum::<usize>();
-            (count <= MAX_ROWS && size <= MAX_BYTES).then(|| rows.push(batch))?;
+            (count <= most && size <= MAX_BYTES).then(|| rows.push(batch))?;
         }
     }
 
