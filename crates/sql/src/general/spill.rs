@@ -26,6 +26,8 @@ const FILES_AT_ONCE: usize = 12;
 /// Unless they are given a bound, a node's queries together write no more than this, nor more than the disk's free space over the second.
 const MAX_DISK_BYTES: u64 = 32 << 30;
 const FREE_DISK_SHARE: u64 = 4;
+/// The node keeps its newest slots in this part of the folder.
+const SPARES: &str = "spares";
 
 /// A node's folder for that, if it has one.
 #[derive(Clone)]
@@ -39,13 +41,14 @@ impl Default for Spills {
 }
 
 impl Spills {
-    /// Deletes what the queries of an earlier process left in `folder`.
+    /// Deletes all that an earlier process left in `folder`, but for [`SPARES`].
     pub fn in_folder(folder: &Path) -> Result<Self> {
         std::fs::create_dir_all(folder)?;
         std::fs::set_permissions(folder, std::os::unix::fs::PermissionsExt::from_mode(0o700))?;
-        for left in std::fs::read_dir(folder)?.flatten() {
-            if left.file_name().to_string_lossy().starts_with("datafusion-") {
-                std::fs::remove_dir_all(left.path())?;
+        for left in std::fs::read_dir(folder)?.flatten().filter(|it| it.file_name() != SPARES) {
+            match left.file_type()?.is_dir() {
+                true => std::fs::remove_dir_all(left.path())?,
+                false => std::fs::remove_file(left.path())?,
             }
         }
         let disk = rustix::fs::statvfs(folder).map_err(std::io::Error::from)?;
