@@ -4,6 +4,7 @@ mod assets;
 mod family;
 mod lines;
 mod moving;
+pub mod notices;
 mod one_database;
 mod pin;
 mod sandbox;
@@ -149,7 +150,9 @@ pub async fn backup(TakeArgs { keep, list, reopen, give_up_move, ends }: TakeArg
     if let Ok(place) = ends.place_alone() {
         windlass_backup::note_attempt(&place).await;
     }
-    windlass_backup::backup(&BackupArgs { keep, ..ends.resolve()? }).await.map(report)
+    let (bucket, place) = (ends.bucket.main.connect()?, ends.place.clone().unwrap_or_default());
+    let args = BackupArgs { keep, ..ends.resolve()? };
+    notices::around(&bucket, &place.to_string_lossy(), windlass_backup::backup(&args)).await.map(report)
 }
 
 /// The records that say nothing of what has been flushed, purged or rolled up, of new shards and generations, or of

@@ -9,6 +9,7 @@ use bytesize::ByteSize;
 use humantime::parse_duration;
 use windlass_base::ClusterId;
 use windlass_blob::s3::{S3Args, SegmentStoreArgs};
+use windlass_door::{IpNet, Proxies};
 use windlass_node::NodeConfig;
 use windlass_shard::PutBudget;
 
@@ -76,6 +77,9 @@ pub struct Args {
     pub tls: Tls,
 
     #[command(flatten)]
+    pub clients: Clients,
+
+    #[command(flatten)]
     pub tuning: Tuning,
 }
 
@@ -118,6 +122,18 @@ pub struct Addresses {
     /// Where other nodes reach this one [default: from --host and --peer-listen]
     #[arg(long, env = "WINDLASS_PEER_ADVERTISE", value_name = "HOST:PORT")]
     pub peer_advertise: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Knowing the clients")]
+pub struct Clients {
+    /// Add a JSON line to this file for each refusal, change, read and backup, and for each minute's writes by token
+    #[arg(long, env = "WINDLASS_AUDIT_LOG", value_name = "FILE")]
+    pub audit_log: Option<PathBuf>,
+
+    /// Addresses or networks of proxies that are believed on who their client is. Each must send a PROXY header, or add to X-Forwarded-For
+    #[arg(long, env = "WINDLASS_TRUSTED_PROXY", value_name = "NETWORK,...", value_delimiter = ',', value_parser = Proxies::parse)]
+    pub trusted_proxy: Vec<IpNet>,
 }
 
 #[derive(clap::Args)]

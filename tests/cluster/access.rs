@@ -1,4 +1,4 @@
-//! Every way in, with each kind of identity, has its outcome. A route that has no row here fails the test.
+//! Every way in, with each kind of identity, has its outcome and its line in the access log. A route that has no row here fails the test.
 //!
 //! An order's row is one that is refused once it is let in, or changes nothing, so the rows do not depend on each other.
 
@@ -10,7 +10,7 @@ use arrow_flight::error::FlightError;
 use arrow_flight::{Action, Criteria, FlightClient, FlightData, FlightDescriptor, Ticket};
 use futures::{TryStreamExt, stream};
 use reqwest::Method;
-use serde_json::json;
+use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::Code;
@@ -18,6 +18,7 @@ use tonic::transport::Endpoint;
 
 use self::Way::{Flight, Http, Postgres};
 use self::Who::{Anybody, Members, Operators, Readers, Tokens, Writers};
+use crate::access_log::Logged;
 use crate::support::{Fixture, send};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -34,6 +35,29 @@ enum Identity {
     Writer,
     NamedOperator,
     Operator,
+}
+
+impl Identity {
+    /// As the access log has it.
+    fn name(self) -> &'static str {
+        match self {
+            Self::Nobody | Self::Wrong | Self::Forged | Self::Revoked => "",
+            Self::Expired => "expired",
+            Self::Stranger => "stranger",
+            Self::Reader => "reader",
+            Self::Writer => "writer",
+            Self::NamedOperator => "named",
+            Self::Operator => "(operator)",
+        }
+    }
+}
+
+/// It comes through a proxy, which says where it is `from`.
+#[derive(Clone, Copy)]
+struct Client<'a> {
+    cluster: &'a Fixture,
+    token: Option<&'a str>,
+    from: &'a str,
 }
 
 /// Those who are let in. Other holders of a valid token get 403, and the rest 401.
@@ -199,23 +223,69 @@ async fn identities(cluster: &Fixture) -> [(Identity, Option<String>); 10] {
 
 #[tokio::test]
 async fn every_way_in_has_its_outcome_for_each_identity() {
-    let cluster = Fixture::start(1, &[]).await;
+    let Logged { cluster, log } = Logged::start(1, &["--trusted-proxy=127.0.0.1"]).await;
     cluster.write(0, "db", LINE).await.expect(204);
-    let mut wrong = Vec::new();
-    for (identity, token) in identities(&cluster).await {
-        for &(way, who, if_let_in) in ROWS {
+    let (mut wrong, mut asked, identities) = (Vec::new(), Vec::new(), identities(&cluster).await);
+    for (&(identity, ref token), block) in identities.iter().zip(0..) {
+        for (&(way, who, if_let_in), number) in ROWS.iter().zip(0..) {
+            // By this its lines are known. It is on loopback, where PostgreSQL's clients need no TLS.
+            let from = format!("127.1.{block}.{number}");
+            let client = Client { cluster: &cluster, token: token.as_deref(), from: &from };
             let (status, words) = match way {
-                Http(request, body) => http(&cluster, token.as_deref(), request, body).await,
-                Flight(method, sql) => flight(&cluster, token.as_deref(), method, sql).await,
-                Postgres(sql) => postgres(&cluster, token.as_deref(), sql).await,
+                Http(request, body) => http(client, request, body).await,
+                Flight(method, sql) => flight(client, method, sql).await,
+                Postgres(sql) => postgres(client, sql).await,
             };
             let expected = expected(identity, who, if_let_in);
             if status != expected {
                 wrong.push(format!("{way:?} by {identity:?}: {status}, not {expected}: {words:.120}"));
             }
+            asked.push((way, who, identity, expected, from));
         }
     }
+    cluster.drain("node1").await.unwrap();
+    let lines = log.lines();
+    for (way, who, identity, status, from) in asked {
+        let own = Vec::from_iter(lines.iter().filter(|it| it["address"] == from));
+        if !is_logged(way, who, identity, status, &own) {
+            wrong.push(format!("{way:?} by {identity:?}, with {status}, is logged as {own:?}"));
+        }
+    }
+    for (identity, writes) in [(Identity::Writer, 3), (Identity::NamedOperator, 3), (Identity::Operator, 4)] {
+        let own = lines.iter().filter(|it| it["who"] == identity.name() && it["database"] == "db");
+        assert_eq!(own.filter_map(|it| it["writes"].as_u64()).sum::<u64>(), writes, "{identity:?}");
+    }
+    let text = log.text();
+    assert!(identities.iter().filter_map(|it| it.1.as_ref()).all(|token| !text.contains(token)));
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
+/// Whether `lines` are what the log should say of one request.
+fn is_logged(way: Way, who: Who, identity: Identity, status: u16, lines: &[&Value]) -> bool {
+    let lines = Vec::from_iter(lines.iter().filter(|it| it["writes"].is_null()));
+    let (protocol, is_about_db) = match way {
+        Http(request, body) => ("http", request.contains("=db") || body == QUERY && status == 200),
+        Flight(_, sql) => ("flight", !sql.is_empty() && who != Tokens && status != 401),
+        Postgres(_) => ("postgres", true),
+    };
+    let outcome = match status {
+        // It is added up with the minute's others.
+        204 => return lines.is_empty(),
+        401 | 403 => "refused",
+        _ if who == Anybody => return lines.is_empty(),
+        ..400 => "ok",
+        _ => "failed",
+    };
+    let name = if who == Anybody { "" } else { identity.name() };
+    let is_right = |line: &Value| {
+        (line["who"] == name && line["outcome"] == outcome && line["protocol"] == protocol)
+            && (line["database"] == "db" || !is_about_db)
+            && ["time", "action"].iter().all(|&key| line[key].as_str().is_some_and(|it| !it.is_empty()))
+    };
+    // PostgreSQL's clients sign in first.
+    let most = if let Postgres(_) = way { 2 } else { 1 };
+    lines.len() <= most
+        && lines.last().is_some_and(|it| is_right(it) && (status != 200 || it["kind"] != "sign-in"))
 }
 
 /// The paths come from the server's source, and each one's methods from a running node.
@@ -240,7 +310,12 @@ async fn every_route_has_a_row() {
         for method in
             ["GET", "POST", "PUT", "PATCH", "DELETE"].into_iter().filter(|it| !listed.contains(&(*it, path)))
         {
-            let (_, words) = http(&cluster, Some(cluster.token()), &format!("{method} {path}"), "").await;
+            let (_, words) = http(
+                Client { cluster: &cluster, token: Some(cluster.token()), from: "::1" },
+                &format!("{method} {path}"),
+                "",
+            )
+            .await;
             if !words.contains("has no endpoint") && !words.contains("Flux is not supported") {
                 lacking.push(format!("{method} {path}"));
             }
@@ -263,21 +338,29 @@ fn paths_in(folder: &Path, paths: &mut BTreeSet<String>) {
     }
 }
 
-async fn http(cluster: &Fixture, token: Option<&str>, request: &str, body: &'static str) -> (u16, String) {
+async fn http(
+    Client { cluster, token, from }: Client<'_>,
+    request: &str,
+    body: &'static str,
+) -> (u16, String) {
     let (method, target) = request.split_once(' ').unwrap();
-    let request = cluster.anonymous(0, method.parse::<Method>().unwrap(), target).body(body);
+    let request = cluster
+        .anonymous(0, method.parse::<Method>().unwrap(), target)
+        .header("x-forwarded-for", from)
+        .body(body);
     let answer = send(token.into_iter().fold(request, |request, token| request.bearer_auth(token))).await;
     // InfluxDB 1's clients look for a statement's error in the body.
     let is_denied = target.starts_with("/query") && answer.text.contains("may not");
     (if is_denied { 403 } else { answer.status }, answer.text)
 }
 
-async fn flight(cluster: &Fixture, token: Option<&str>, method: &str, sql: &str) -> (u16, String) {
+async fn flight(Client { cluster, token, from }: Client<'_>, method: &str, sql: &str) -> (u16, String) {
     use arrow_flight::sql::{CommandStatementQuery, CommandStatementUpdate, ProstMessageExt};
 
     let endpoint = Endpoint::from_shared(cluster.urls()[0].clone()).unwrap();
     let mut client = FlightClient::new(endpoint.connect().await.unwrap());
     client.add_header("database", "db").unwrap();
+    client.add_header("x-forwarded-for", from).unwrap();
     token.inspect(|token| client.add_header("authorization", &format!("Bearer {token}")).unwrap());
     let command = |it: arrow_flight::sql::Any| FlightDescriptor::new_cmd(prost::Message::encode_to_vec(&it));
     let query = command(CommandStatementQuery { query: sql.into(), transaction_id: None }.as_any());
@@ -312,9 +395,10 @@ async fn flight(cluster: &Fixture, token: Option<&str>, method: &str, sql: &str)
 }
 
 /// Signs in with the token as the password, and sends one simple query.
-async fn postgres(cluster: &Fixture, token: Option<&str>, sql: &str) -> (u16, String) {
+async fn postgres(Client { cluster, token, from }: Client<'_>, sql: &str) -> (u16, String) {
     let address = cluster.processes().into_iter().find_map(|it| it.pg_address).unwrap();
     let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(format!("PROXY TCP4 {from} 127.0.0.1 1 2\r\n").as_bytes()).await.unwrap();
     let framed = |kind: &[u8], body: &[u8]| [kind, &(body.len() as u32 + 4).to_be_bytes(), body].concat();
     socket.write_all(&framed(b"", b"\0\x03\0\0user\0u\0database\0db\0\0")).await.unwrap();
     let mut has_asked = false;

@@ -3,6 +3,7 @@
 //! With `WINDLASS_MINIO` set to a MinIO binary, the clusters keep their data there.
 
 mod access;
+mod access_log;
 mod across;
 mod assets;
 mod backups;

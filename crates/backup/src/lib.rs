@@ -194,6 +194,9 @@ fn connect(args: &S3Args) -> Result<Bucket, StoreError> {
     Ok(Bucket::new(&Env::system(), Arc::new(S3::new(args)?)))
 }
 
+/// Where a backup tells the nodes' access log of itself.
+pub const NOTICES: &str = "cluster/backup-notices";
+
 /// Keys that a backup does not hold.
 fn is_left_out(key: &str) -> bool {
     ["site/", source::PAST].iter().any(|start| key.starts_with(start)) || counts_for_nothing(key)
@@ -202,7 +205,9 @@ fn is_left_out(key: &str) -> bool {
 /// Keys that are about a bucket or a backup, and that no cluster would take for its own. A starting node leaves trials even in
 /// an emptied bucket that it then refuses, which must still count as empty. Consoles make keys for folders.
 fn counts_for_nothing(key: &str) -> bool {
-    ["cluster/trial-", LANDMARKS, SHARD_LANDMARKS, OUTDATED].iter().any(|start| key.starts_with(start))
+    ["cluster/trial-", NOTICES, LANDMARKS, SHARD_LANDMARKS, OUTDATED]
+        .iter()
+        .any(|start| key.starts_with(start))
         || key.ends_with('/')
         || pairing::is_own(key)
         || [pairing::MARK, RESTORE_MARKER, RESTORED_KEY, INHERITED_KEY, rest::STILL_RUNNING].contains(&key)

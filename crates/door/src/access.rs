@@ -18,11 +18,11 @@ use tokio::time::Instant;
 use windlass_catalog::{Catalog, Token, TokenHash};
 use windlass_ingest::{Author, Presence};
 use windlass_node::{SUPERSEDED, Session};
-use windlass_sql::Permit;
+use windlass_sql::{Origin, Permit};
 
 use crate::error::{Error, Result};
 use crate::tokens::readings;
-use crate::{Door, patiently};
+use crate::{Door, note, patiently};
 
 /// Begins every scoped token, so that other wrong tokens are refused without a read of the store.
 const SCOPED_PREFIX: &str = "wl_";
@@ -57,6 +57,11 @@ pub fn mint() -> (String, TokenHash) {
     (token, hash)
 }
 
+fn scoped_hash(presented: &[u8]) -> Option<TokenHash> {
+    let scoped = readings(presented).filter(|token| token.starts_with(SCOPED_PREFIX.as_bytes())).last();
+    scoped.map(|it| Sha256::digest(it).into())
+}
+
 impl Door {
     /// Whose token was `presented`.
     pub async fn identify(&self, presented: Option<&[u8]>, confirm: Confirm) -> Result<Caller> {
@@ -67,10 +72,10 @@ impl Door {
         let presented = presented
             .ok_or_else(|| refuse("no token was sent: add the header `Authorization: Bearer TOKEN`"))?;
         if self.tokens.contains(presented) {
+            note(|entry| entry.who = Origin::OPERATOR.into());
             return Ok(Caller::Operator);
         }
-        let scoped = readings(presented).filter(|token| token.starts_with(SCOPED_PREFIX.as_bytes())).last();
-        let hash = Sha256::digest(scoped.ok_or_else(|| refuse(NOT_VALID))?).into();
+        let hash = scoped_hash(presented).ok_or_else(|| refuse(NOT_VALID))?;
         let session =
             if confirm == Confirm::ForChange { self.open_session().await } else { self.session().await };
         let token = match session?.log.current().token(&hash) {
@@ -78,10 +83,19 @@ impl Door {
             _ => self.look_up(&hash).await?,
         };
         let token = token.ok_or_else(|| refuse(NOT_VALID))?;
+        note(|entry| entry.who = token.name.clone());
         if token.terms.expires_at.is_some() && token.has_expired(token_time(&*self.session().await?).await) {
             return Err(refuse(EXPIRED));
         }
         Ok(Caller::Scoped(Permit::new(token)))
+    }
+
+    /// The name of the token that was `presented`, if this node knows it. Never let a request in by this.
+    pub fn name_of(&self, presented: &[u8]) -> Option<String> {
+        if self.tokens.contains(presented) {
+            return Some(Origin::OPERATOR.into());
+        }
+        Some(self.node.session()?.log.current().token(&scoped_hash(presented)?)?.name)
     }
 
     /// `None` only if the primary has no such token. Another site may lack a new one, and its 401 would not send the client on.
@@ -112,6 +126,10 @@ impl Door {
 }
 
 impl Caller {
+    pub fn name(&self) -> &str {
+        if let Self::Scoped(token) = self { &token.name } else { Origin::OPERATOR }
+    }
+
     /// What `catalog` allows it, unless it is revoked there or has expired by now.
     pub fn confirm<'a>(&self, session: &Session, catalog: &'a Catalog) -> Result<Rights<'a>> {
         match self {

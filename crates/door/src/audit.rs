@@ -16,14 +16,21 @@ use windlass_log::Log;
 
 use crate::access::Caller;
 use crate::times::{Period, timestamp};
-use crate::{CATALOG_PATIENCE, Door};
+use crate::{AccessLog, Activity, CATALOG_PATIENCE, Door, Entry, StatusCode, Visit};
 
 /// Every node holds the latest deeds, so each text in one is cut to about this.
 const MAX_TEXT_BYTES: usize = 256;
 
 tokio::task_local! {
-    /// With a deed that has only its author filled in.
-    static AUTHOR: (Caller, Deed);
+    static AUTHOR: Author;
+}
+
+struct Author {
+    caller: Caller,
+    address: Option<SocketAddr>,
+    /// It has only its author filled in.
+    deed: Deed,
+    log: AccessLog,
 }
 
 /// Runs `work`, and puts down to `caller` the changes that it commits.
@@ -34,15 +41,46 @@ pub async fn on_behalf_of<T>(
     work: impl Future<Output = T>,
 ) -> T {
     let token = if let Caller::Scoped(token) = caller { token.name.clone() } else { String::new() };
-    let address = address.map(|address| address.to_string()).unwrap_or_default();
-    let deed = Deed { time: door.env.wall_nanos(), token, address, ..Deed::default() };
-    AUTHOR.scope((caller.clone(), deed), work).await
+    let from = address.map(|address| address.to_string()).unwrap_or_default();
+    let deed = Deed { time: door.env.wall_nanos(), token, address: from, ..Deed::default() };
+    AUTHOR.scope(Author { caller: caller.clone(), address, deed, log: door.log.clone() }, work).await
+}
+
+/// The access log's entry for some changes that are about to be committed, if they have a deed.
+pub(crate) fn entry_of(changes: &[Change], catalog: &Catalog) -> Visit {
+    let Some(deed) =
+        changes.iter().find_map(|it| if let Change::Record(deed) = it { Some(deed) } else { None })
+    else {
+        return Visit::default();
+    };
+    let token = |change: &Change| match change {
+        Change::CreateToken(token) | Change::CreateTokenWithTerms { token, .. } => Some(token.name.clone()),
+        Change::RevokeToken { hash } => Some(catalog.token_as_listed(hash)?.name),
+        Change::Attach(record) if record.id == TOKEN_LIMIT => {
+            Some(catalog.token_as_listed(&TokenLimit::set_by(record)?.0)?.name)
+        }
+        _ => None,
+    };
+    let step = |author: &Author| {
+        author.log.step(|request| Entry {
+            who: author.caller.name().into(),
+            address: author.address.map(|it| it.ip().to_canonical()),
+            database: Entry::text(&deed.database),
+            table: Entry::text(&deed.table),
+            token: Entry::text(&changes.iter().find_map(token).unwrap_or_default()),
+            detail: deed.detail.clone(),
+            query: request.query,
+            request: request.request,
+            ..Entry::new(Activity::Change, &deed.action, request.protocol)
+        })
+    };
+    AUTHOR.try_with(step).unwrap_or_default()
 }
 
 /// Who asks, if its token could lapse. That is checked before each commit, since a request's body or its earlier
 /// statements may have outlasted the token.
 pub(crate) fn lapsing_author() -> Option<Caller> {
-    AUTHOR.try_with(|(caller, _)| caller.clone()).ok().filter(|caller| matches!(caller, Caller::Scoped(_)))
+    AUTHOR.try_with(|it| it.caller.clone()).ok().filter(|caller| matches!(caller, Caller::Scoped(_)))
 }
 
 /// Notes an order that is carried out by other means than [`crate::commit`], once it has taken effect.
@@ -52,12 +90,13 @@ pub async fn note_deed(log: &Log, action: &str, database: &str, detail: String) 
 
 /// One of the request's author.
 pub fn new_deed(action: &str) -> Deed {
-    let author = AUTHOR.try_with(|(_, deed)| deed.clone()).unwrap_or_default();
+    let author = AUTHOR.try_with(|it| it.deed.clone()).unwrap_or_default();
     Deed { nonce: rand::random(), action: action.into(), ..author }
 }
 
 /// As [`note_deed`]. It adds nothing if the catalog has that deed.
 pub async fn commit_deed(log: &Log, deed: Deed) {
+    entry_of(&[Change::Record(deed.clone())], &log.current()).end(StatusCode::OK);
     if !matches!(timeout(CATALOG_PATIENCE, log.commit(Change::Record(deed.clone()))).await, Ok(Ok(_))) {
         tracing::warn!(?deed, "an order may be missing from the audit trail");
     }
@@ -65,7 +104,7 @@ pub async fn commit_deed(log: &Log, deed: Deed) {
 
 /// Adds its deed to an intent, and says what the intent does.
 pub(crate) async fn sign(log: &Log, mut intent: Intent) -> (Intent, String) {
-    let (catalog, author) = (log.current(), AUTHOR.try_with(|(_, deed)| deed.clone()).ok());
+    let (catalog, author) = (log.current(), AUTHOR.try_with(|it| it.deed.clone()).ok());
     let mut deed = author.clone().unwrap_or_default();
     let is_offer = |change: &Change| matches!(change, Change::Attach(note) if note.id == UNDO_OFFER);
     for change in intent.changes.iter().filter(|change| !change.is_bookkeeping() && !is_offer(change)) {

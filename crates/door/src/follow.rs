@@ -11,7 +11,7 @@ use windlass_node::{SUPERSEDED, Session};
 use windlass_scan::Frame;
 use windlass_sql::{Condition, Source};
 
-use crate::{Error, Reading, Result, StatusCode};
+use crate::{Entry, Error, Reading, Result, StatusCode, note};
 
 /// A longer wait is cut to this, which leaves a cursor most of its five minutes if the answer is lost.
 const MAX_WAIT: Duration = Duration::from_secs(60);
@@ -49,6 +49,12 @@ fn given(text: &Option<String>) -> Option<&str> {
 
 impl Reading {
     pub async fn follow(&self, follow: &Follow) -> Result<Page> {
+        note(|entry| {
+            let [table, condition] =
+                [&follow.table, &follow.condition].map(|it| Entry::text(given(it).unwrap_or("")));
+            (entry.database, entry.table, entry.query) = (Entry::text(&follow.db), table, condition);
+            entry.action = "follow".into();
+        });
         let (session, database) = (self.door.session().await?, follow.db.as_str());
         let request = Request {
             database,

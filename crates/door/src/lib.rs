@@ -5,6 +5,7 @@
 //! | make room for a connection | [`slots::Slots`] |
 //! | have a sender connect anew | [`spread::Spread`] |
 //! | learn who is asking | [`Door::identify`] |
+//! | give a request its line in the access log | [`AccessLog::visit`] |
 //! | query | [`Reading::respond`], or the [`Engine`] with a [`Reading`] as its source |
 //! | change something with SQL | [`Reading::execute`] |
 //! | follow a database's changes | [`Reading::follow`] |
@@ -15,6 +16,7 @@
 //! An adapter decodes requests and words the answers. It decides nothing about rights, turns or limits.
 
 mod access;
+mod access_log;
 mod admission;
 mod audit;
 pub mod body;
@@ -23,6 +25,7 @@ mod follow;
 mod load;
 mod meter;
 mod order;
+mod proxies;
 mod reading;
 mod referral;
 mod revocation;
@@ -48,6 +51,7 @@ use windlass_sql::Engine;
 use windlass_statements::Statements;
 
 pub use crate::access::{Caller, Confirm, Rights, mint, token_time};
+pub use crate::access_log::{AccessLog, Activity, Entry, Outcome, Visit, note};
 use crate::admission::Admission;
 pub use crate::audit::{commit_deed, new_deed, note_deed, on_behalf_of};
 pub use crate::error::{Error, Result, StatusCode};
@@ -55,6 +59,7 @@ pub use crate::follow::Follow;
 pub use crate::load::{Client, Load, Loaded};
 pub use crate::meter::Meter;
 pub use crate::order::{MAX_PATIENCE, commit, commit_unsigned, uncommitted, with_patience};
+pub use crate::proxies::{IpNet, Proxies};
 pub use crate::reading::Reading;
 use crate::referral::Referrals;
 pub use crate::revocation::end_revoked_queries;
@@ -76,6 +81,13 @@ const REJOIN_PATIENCE: Duration = Duration::from_millis(400);
 /// How long a request waits for the catalog log.
 pub const CATALOG_PATIENCE: Duration = Duration::from_secs(4);
 
+/// The settings by which a node knows its clients, and records them.
+pub struct Reception {
+    pub tokens: Tokens,
+    pub proxies: Proxies,
+    pub log: AccessLog,
+}
+
 /// A node as its clients see it.
 pub struct Door {
     pub env: Env,
@@ -86,6 +98,8 @@ pub struct Door {
     pub slots: Slots,
     pub spread: Spread,
     pub traffic: Traffic,
+    pub proxies: Proxies,
+    pub log: AccessLog,
     conditions: windlass_sql::Conditions,
     tokens: Tokens,
     admission: Admission,
@@ -100,7 +114,7 @@ impl Door {
         node: Node,
         network: Arc<dyn Network>,
         engine: Engine,
-        tokens: Tokens,
+        Reception { tokens, proxies, log }: Reception,
         request_memory_bytes: usize,
     ) -> Arc<Self> {
         // The largest body must fit an idle node, or its sender would be told to retry for ever.
@@ -115,6 +129,8 @@ impl Door {
             slots: Slots::new(request_memory_bytes),
             spread: Spread::default(),
             traffic: Traffic::new(env),
+            proxies,
+            log,
             tokens,
             admission: Admission::new(env, request_memory_bytes),
             referrals: Referrals::new(env, network),

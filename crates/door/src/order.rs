@@ -37,6 +37,11 @@ pub async fn commit_unsigned(session: &Session, intent: impl Into<Intent>) -> Re
 }
 
 pub(crate) async fn give(session: &Session, intent: Intent, what: String) -> Result<Arc<Catalog>> {
+    let entry = audit::entry_of(&intent.changes, &session.log.current());
+    entry.around(order(session, intent, what), |it| (it.status, &it.message)).await
+}
+
+async fn order(session: &Session, intent: Intent, what: String) -> Result<Arc<Catalog>> {
     crate::check_open(session)?;
     let (patience, clock) = (PATIENCE.try_get().unwrap_or(CATALOG_PATIENCE), session.shards.clock());
     let catalog = session.log.current();

@@ -9,11 +9,11 @@ use futures::{FutureExt, future};
 use http::StatusCode;
 use windlass_catalog::{Catalog, Database};
 use windlass_node::Session;
-use windlass_sql::{Attempt, Begun, Body, Error, Format, Origin, Request, Source, View};
+use windlass_sql::{Attempt, Begun, Body, Error, Format, Origin, Request, Source, View, is_change};
 
 use crate::access::Caller;
 use crate::error::Result;
-use crate::{Door, referral};
+use crate::{Activity, Door, Entry, note, referral};
 
 /// How old a read of the log's tail may be and still vouch for a request that is under way.
 const CONFIRMED_FOR: Duration = Duration::from_millis(250);
@@ -46,6 +46,7 @@ impl Reading {
 
     /// Answers a query in the format of that name, here or at the node that can do so at the least cost.
     pub async fn respond(&self, request: Request, format_name: &str) -> Result<Body> {
+        self.note(&request);
         let format: Format = format_name.parse()?;
         match referral::ask(self, &request, format_name).await {
             Some(answer) => Ok(Body::Whole(answer)),
@@ -83,6 +84,16 @@ impl Source for Reading {
     fn origin(&self) -> Origin {
         let token = if let Caller::Scoped(token) = &self.caller { Some(token.clone()) } else { None };
         Origin { token, address: self.address }
+    }
+
+    fn note(&self, request: &Request) {
+        note(|entry| {
+            if entry.query.is_empty() {
+                (entry.database, entry.query) = (Entry::text(&request.database), Entry::text(&request.sql));
+                entry.action = "query".into();
+                entry.kind = if is_change(&request.sql) { Activity::Change } else { entry.kind };
+            }
+        });
     }
 
     fn tenant(&self, name: &str) -> Option<Arc<Database>> {

@@ -21,6 +21,10 @@ impl Tokens {
         Ok(Self(tokens))
     }
 
+    pub(crate) fn secrets(&self) -> &[String] {
+        &self.0
+    }
+
     pub fn contains(&self, presented: &[u8]) -> bool {
         readings(presented).any(|reading| self.0.iter().any(|token| token.as_bytes().ct_eq(reading).into()))
     }

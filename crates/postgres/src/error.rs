@@ -83,6 +83,10 @@ impl Error {
         self
     }
 
+    pub fn for_log(&self) -> (StatusCode, &str) {
+        (self.status, &self.message)
+    }
+
     /// Whether it ends the connection.
     pub fn is_fatal(&self) -> bool {
         ["08", "28", "57P"].iter().any(|class| self.state.starts_with(class))

@@ -36,6 +36,8 @@ use crate::described::Described;
 use crate::presence::{Presence, Register};
 use crate::room::Rooms;
 
+/// As the access log names it.
+const PROTOCOL: &str = "postgres";
 /// Connections keep their statements for as long as they like, so they have this part of the memory for requests apart.
 const MEMORY_SHARE: usize = 4;
 

@@ -10,7 +10,7 @@ use pgwire::messages::startup::{
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use windlass_door::slots::Wait;
-use windlass_door::{Caller, Confirm, Door, Reading};
+use windlass_door::{Activity, Caller, Confirm, Door, Entry, Reading, StatusCode};
 use windlass_sql::Source;
 
 use crate::Postgres;
@@ -36,7 +36,8 @@ pub(crate) async fn converse(
     let waiting = presence.waits(Wait::Silent);
     let (mut inbox, mut outbox, is_secure) = unless_ended(presence, secure(service, stream)).await?;
     let is_private = is_secure || client.ip().to_canonical().is_loopback();
-    let greeted = unless_ended(presence, greet(service, presence, &mut inbox, &mut outbox, is_private)).await;
+    let greeted =
+        unless_ended(presence, greet(service, presence, (&mut inbox, &mut outbox), client, is_private)).await;
     drop(waiting);
     let served = async {
         let Some((caller, settings)) = greeted? else { return Ok(()) };
@@ -93,8 +94,8 @@ async fn secure(service: &Postgres, mut stream: TcpStream) -> Result<(Inbox, Out
 async fn greet(
     service: &Postgres,
     presence: &Presence,
-    inbox: &mut Inbox,
-    outbox: &mut Outbox,
+    (inbox, outbox): (&mut Inbox, &mut Outbox),
+    client: SocketAddr,
     is_private: bool,
 ) -> Result<Option<(Caller, Settings)>> {
     let room = service.rooms.of(None);
@@ -107,11 +108,12 @@ async fn greet(
         }
         _ => return Err(Error::violation("the first message must begin a session")),
     };
+    let visit =
+        service.door.log.visit(Some(client), || Entry::new(Activity::SignIn, "sign in", crate::PROTOCOL));
     if !is_private {
-        return Err(Error::new(
-            "28000",
-            "a token may cross a network only in TLS: connect with sslmode=verify-full",
-        ));
+        let message = "a token may cross a network only in TLS: connect with sslmode=verify-full";
+        visit.note(|entry| entry.fail(StatusCode::UNAUTHORIZED, message));
+        return Err(Error::new("28000", message));
     }
     let extensions: Vec<_> =
         parameters.extract_if(.., |name, _| name.starts_with("_pq_.")).map(|it| it.0).collect();
@@ -127,9 +129,13 @@ async fn greet(
     else {
         return Err(Error::violation("send a token as the password"));
     };
-    let caller =
-        service.door.identify(Some(password.into_password()?.password.as_bytes()), Confirm::Now).await?;
-    check_database(&service.door, &caller, &settings.database).await?;
+    let let_in = async {
+        let caller =
+            service.door.identify(Some(password.into_password()?.password.as_bytes()), Confirm::Now).await?;
+        check_database(&service.door, &caller, &settings.database).await.map(|()| caller)
+    };
+    visit.note(|entry| entry.database = Entry::text(&settings.database));
+    let caller = visit.around(let_in, Error::for_log).await?;
     Ok(Some((caller, settings)))
 }
 

@@ -67,6 +67,7 @@ impl ApiError {
     }
 
     fn respond(&self, mut body: Value) -> Response {
+        windlass_door::note(|entry| entry.fail(self.status, &self.message));
         for (key, value) in &self.details {
             body[key] = value.clone();
         }

@@ -97,7 +97,7 @@ impl Server {
             tokio::join!(server.hand_over(), tokio::time::sleep(grace));
         };
         tokio::select! {
-            never = listener.accept(&server.door.env, &server.door.slots, Routes::new(server.clone())) => match never {},
+            never = listener.accept(&server.door, Routes::new(server.clone())) => match never {},
             Some(never) = async { Some(postgres?.accept_postgres(&server.door).await) } => match never {},
             never = server.door.slots.sweep() => match never {},
             never = server.door.spread.watch(&server.door.env, &server.door.node) => match never {},

@@ -18,7 +18,7 @@ pub use windlass_gather::message::SegmentInfo;
 use windlass_scan::{Frame, Scan};
 
 pub use self::permit::Permit;
-use crate::{Begun, Error, Result};
+use crate::{Begun, Error, Request, Result};
 
 /// Starts a query. By the time it returns, it has asked the view for all that its answer depends on.
 pub type Attempt<'a> = dyn Fn(Box<dyn View>) -> BoxFuture<'a, Result<Begun>> + Sync + 'a;
@@ -69,6 +69,9 @@ pub trait Source: Send + Sync {
     fn origin(&self) -> Origin {
         Origin::default()
     }
+
+    /// Is told of each query or statement as it begins.
+    fn note(&self, _request: &Request) {}
 
     /// The database whose share of the node a query on `name` takes: the one that is known by that name without asking
     /// anybody, if the sender may read it.

@@ -20,8 +20,8 @@ use self::overwrites::Overwrites;
 use self::reader::Reader;
 use crate::body::{Limits, Share, Unread};
 use crate::{
-    Caller, Content, Door, Error, Meter, Policy, Refused, Result, Sender, StatusCode, Write, patiently,
-    write_target,
+    Activity, Caller, Content, Door, Entry, Error, Meter, Policy, Refused, Result, Sender, StatusCode, Write,
+    note, patiently, write_target,
 };
 
 /// About the size of a frame, if memory allows. It is as much as one write has in flight.
@@ -84,6 +84,10 @@ impl Door {
         database: &str,
         table: &str,
     ) -> Result<Option<HashMap<String, ColumnKind>>> {
+        note(|entry| {
+            (entry.kind, entry.action) = (Activity::Write, "load".into());
+            (entry.database, entry.table) = (Entry::text(database), Entry::text(table));
+        });
         let (name, _) = write_target(self, caller, database, Policy::InName).await?;
         let (session, catalog) = self.fresh().await?;
         caller.confirm(&session, &catalog)?.check_write(&name)?;
@@ -109,6 +113,7 @@ impl Door {
         if let Err(error) = ended.await {
             loaded.fail(error);
         }
+        note(|entry| _ = entry.figures.insert("rows", loaded.saved().into()));
         loaded
     }
 
@@ -123,6 +128,7 @@ impl Door {
         let _aside = step_aside().await;
         let write = Write {
             caller,
+            address: None,
             database,
             policy: Policy::InName,
             options: WriteOptions { precision: naming.precision, accept_partial },

@@ -3,6 +3,7 @@
 mod tab;
 mod target;
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,6 +17,7 @@ use windlass_sql::WriteUsage;
 use self::tab::Tab;
 pub use self::target::{Policy, write_target};
 use crate::access::WritePermit;
+use crate::access_log::Written;
 use crate::body::{LARGE_BYTES, Limits, Received, Share, Unread};
 use crate::{CATALOG_PATIENCE, Caller, Door, Error, Meter, Reading, Result, StatusCode};
 
@@ -27,6 +29,8 @@ const FLOOD_BYTES: usize = 96 << 10;
 pub struct Write<'a> {
     /// It has just passed [`crate::Confirm::ForChange`].
     pub caller: &'a Caller,
+    /// `None` for a part of a request that has its own line in the access log.
+    pub address: Option<SocketAddr>,
     pub database: &'a str,
     pub policy: Policy<'a>,
     pub options: WriteOptions,
@@ -85,7 +89,11 @@ impl Door {
         let (mut usage, permit) = (WriteUsage::default(), WritePermit::just_confirmed(caller));
         let tab = Tab::open(self, caller);
         let saved = self.save(write, target, (&permit, &tab), sender, &mut usage).await;
-        tab.close(usage.bytes, &saved);
+        let points = tab.close(usage.bytes, &saved);
+        if let Some(address) = write.address {
+            let (who, bytes, is_saved) = (caller.name(), usage.bytes, matches!(saved, Ok(None)));
+            self.log.wrote(Written { who, address, database: &database, points, bytes, is_saved });
+        }
         if permit.was_refused() {
             // Unless only the default policy has changed, and the write can be sent again, this is a 401 or a 403.
             if saved.as_ref().is_err_and(|refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE) {

@@ -84,9 +84,9 @@ impl<'a> Tab<'a> {
         }
     }
 
-    /// Lines that were refused cost as much as any. A write that is to be sent again costs nothing.
-    pub fn close(self, bytes: u64, saved: &Result<Option<Refused>>) {
-        let Some(limits) = &self.limits else { return };
+    /// Lines that were refused cost as much as any. A write that is to be sent again costs nothing. Gives the points.
+    pub fn close(self, bytes: u64, saved: &Result<Option<Refused>>) -> u64 {
+        let Some(limits) = &self.limits else { return 0 };
         let (spent, parsed) = (self.spent.load(Relaxed), self.parsed.load(Relaxed));
         let points = match saved {
             Ok(None) if parsed > 0 => parsed,
@@ -96,5 +96,6 @@ impl<'a> Tab<'a> {
         self.token().inspect(|token| limits.settle(token, spent, points));
         let (is_refused, is_limited) = (!matches!(saved, Ok(None)), self.is_limited.load(Relaxed));
         limits.note_write(self.token(), WriteCost { bytes, points, is_refused, is_limited });
+        points
     }
 }

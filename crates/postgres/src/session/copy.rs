@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use pgwire::messages::copy::{CopyDone, CopyInResponse, CopyOutResponse};
 use tokio::sync::{mpsc, oneshot};
 use windlass_door::slots::Wait;
-use windlass_door::{Kind, Load, Loaded, StatusCode};
+use windlass_door::{Activity, Kind, Load, Loaded, StatusCode};
 use windlass_frame::copy::{self, BINARY_HEADER, BINARY_TRAILER, Format, Header};
 use windlass_frame::{Naming, Precision};
 
@@ -58,7 +58,10 @@ impl Session<'_> {
             Way::Out(query) => self.copy_out(query, format, *header).await?,
             Way::In { database, table, columns } => {
                 let database = database.as_ref().unwrap_or(&self.settings.database).clone();
-                self.copy_in(&database, table, columns.clone(), format, *header).await?
+                let visit = self.visit(Activity::Write, "");
+                visit
+                    .around(self.copy_in(&database, table, columns.clone(), format, *header), Error::for_log)
+                    .await?
             }
         };
         self.complete(format!("COPY {rows}"))

@@ -218,7 +218,11 @@ impl<'a> Session<'a> {
             Some(Command::Declare { query, .. }) => query.as_str().into(),
             _ => statement.sql.clone(),
         };
-        Box::pin(infer(&self.reading, &self.settings, &sql, declared, is_told)).await
+        let visit = self.visit(windlass_door::Activity::Read, &sql);
+        visit.only_if_amiss();
+        visit
+            .around(Box::pin(infer(&self.reading, &self.settings, &sql, declared, is_told)), Error::for_log)
+            .await
     }
 
     async fn types_to_tell(

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use windlass_door::{Kind, StatusCode};
+use windlass_door::{Activity, Entry, Kind, StatusCode, Visit};
 use windlass_sql::Param;
 
 use super::Session;
@@ -21,6 +21,16 @@ use crate::types::{Formats, Type};
 const GRACE_AFTER_CHANGE: Duration = Duration::from_secs(10);
 
 impl Session<'_> {
+    /// The access log's entry for a statement.
+    pub(super) fn visit(&self, kind: Activity, sql: &str) -> Visit {
+        self.reading.door.log.visit(self.reading.address, || Entry {
+            who: self.reading.caller.name().into(),
+            database: Entry::text(&self.settings.database),
+            query: Entry::text(sql),
+            ..Entry::new(kind, "query", crate::PROTOCOL)
+        })
+    }
+
     /// Comes before each query and change. Gives the time.
     fn begin_work(&mut self) -> Result<Instant> {
         let open = self.transaction();
@@ -46,7 +56,9 @@ impl Session<'_> {
     pub(super) async fn change(&mut self, bound: Bound) -> Result {
         let began = self.begin_change().await?;
         self.presence.is_changing.store(true, Relaxed);
-        let done = ask(&self.reading, &self.settings, bound, |request| self.reading.execute(request)).await;
+        let visit = self.visit(Activity::Change, &bound.sql);
+        let done = ask(&self.reading, &self.settings, bound, |request| self.reading.execute(request));
+        let done = visit.around(done, Error::for_log).await;
         self.presence.is_changing.store(false, Relaxed);
         let may_be_done = done.as_ref().err().is_none_or(|it| it.status == StatusCode::GATEWAY_TIMEOUT);
         self.transaction().changes += usize::from(may_be_done);
@@ -65,7 +77,11 @@ impl Session<'_> {
         let engine = reading.door.engine.for_drivers();
         let describe = |request| async { engine.describe(reading, request).await?.schema };
         let plan = |text| ask(reading, settings, Bound::with_samples(sql, types, &text), describe);
-        let schema = if types.is_empty() { plan(Param::Null).await } else { with_some_text(plan).await }?;
+        let schema =
+            async { if types.is_empty() { plan(Param::Null).await } else { with_some_text(plan).await } };
+        let visit = self.visit(Activity::Read, sql);
+        visit.only_if_amiss();
+        let schema = visit.around(schema, Error::for_log).await?;
         Columns::of(&schema)
     }
 
@@ -84,9 +100,12 @@ impl Session<'_> {
         let (began, sql, has_parameters) = (self.begin_work()?, bound.sql.clone(), !bound.values.is_empty());
         let (reading, door) = (&self.reading.for_statement(), &self.reading.door);
         let engine = door.engine.for_drivers();
-        let mut answer =
-            ask(reading, &self.settings, bound, |request| engine.query(reading, request)).await?;
-        answer.hold_back().await?;
+        let answer = async {
+            let mut answer =
+                ask(reading, &self.settings, bound, |request| engine.query(reading, request)).await?;
+            Ok(answer.hold_back().await.map(|()| answer)?)
+        };
+        let answer = self.visit(Activity::Read, &sql).around(answer, Error::for_log).await?;
         let (mut columns, mut places) = (Columns::of(&answer.schema)?, None);
         if let Some(expected) = expected {
             columns = expected.settle(columns, &answer.schema, formats)?;

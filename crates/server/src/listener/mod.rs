@@ -16,7 +16,8 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use futures::FutureExt;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
@@ -27,8 +28,8 @@ use tokio::task::yield_now;
 use tokio::time::sleep;
 use tokio_rustls::TlsAcceptor;
 use windlass_base::Env;
-use windlass_door::Door;
-use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Occupant, Order, Slots};
+use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Occupant, Order};
+use windlass_door::{Door, Proxies};
 use windlass_postgres::Postgres;
 
 use self::buffers::{PLAIN_BYTES, SECURE_BYTES};
@@ -41,6 +42,8 @@ const BACKLOG: u32 = 4096;
 /// About what a new connection and its first request cost. A thousand clients that connect at once take equal turns
 /// with the node's other work. Turns of a fixed number would leave them in the kernel for seconds when that is busy.
 const ACCEPT_TAKES: Duration = Duration::from_micros(300);
+/// So many connections of named proxies may have yet to say whose they are.
+const MAX_UNNAMED: usize = 256;
 const ACCEPT_FAILURE_PAUSE: Duration = Duration::from_millis(100);
 
 type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -70,7 +73,8 @@ impl Listener {
     }
 
     /// Takes connections for as long as it is polled. Dropping it closes the port, and none of them.
-    pub(crate) async fn accept(self, env: &Env, slots: &Slots, routes: Routes) -> Infallible {
+    pub(crate) async fn accept(self, door: &Door, routes: Routes) -> Infallible {
+        let Door { env, slots, .. } = door;
         let mut http = Builder::new(Tasks(env.clone()));
         // `Connection::hung_up` tells a client that has gone from one that has only finished sending.
         // The buffer's size is also the limit on a request's headers.
@@ -85,13 +89,13 @@ impl Listener {
             let (port, connection) = (port.clone(), Connection::new(env, slots, stream, client));
             (connection.clone() as _, async move { port.converse(&connection).await })
         };
-        Self::take_each(self.socket, env, slots, bytes, converse).await
+        Self::take_each(self.socket, door, bytes, converse).await
     }
 
     /// As [`Self::accept`].
     pub(crate) async fn accept_postgres(self, door: &Arc<Door>) -> Infallible {
         let postgres = Postgres::new(door.clone(), self.tls);
-        Self::take_each(self.socket, &door.env, &door.slots, CONNECTION_BUFFER_BYTES, |stream, client| {
+        Self::take_each(self.socket, door, CONNECTION_BUFFER_BYTES, |stream, client| {
             postgres.clone().converse(stream, client)
         })
         .await
@@ -100,15 +104,25 @@ impl Listener {
     /// Each connection is charged `bytes` from the start.
     async fn take_each<E: std::fmt::Display, F: Future<Output = Result<(), E>> + Send + 'static>(
         socket: TcpListener,
-        env: &Env,
-        slots: &Slots,
+        Door { env, slots, proxies, .. }: &Door,
         bytes: usize,
         converse: impl Fn(TcpStream, SocketAddr) -> (Arc<dyn Occupant>, F),
     ) -> Infallible {
-        let mut turn_left = Duration::ZERO;
+        let (mut turn_left, mut unnamed) = (Duration::ZERO, FuturesUnordered::new());
         loop {
             slots.make_room().await;
-            match socket.accept().await {
+            let accepted = tokio::select! {
+                biased;
+                Some(named) = unnamed.next() => if let Ok(named) = named { Ok(named) } else { continue },
+                accepted = socket.accept(), if unnamed.len() < MAX_UNNAMED => match accepted {
+                    Ok((stream, peer)) if proxies.include(peer) => {
+                        unnamed.push(Proxies::read_header(stream, peer));
+                        continue;
+                    }
+                    direct => direct,
+                },
+            };
+            match accepted {
                 Ok((stream, client)) => {
                     let (connection, conversation) = converse(stream, client);
                     let slot = slots.take(connection, bytes);

@@ -7,7 +7,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::json;
-use windlass_door::{Caller, Reading};
+use windlass_door::{Activity, Caller, Reading};
 use windlass_statements::type_name;
 
 use super::Shared;
@@ -46,6 +46,7 @@ pub(super) async fn load(
     request: Request,
 ) -> ApiResult {
     let ((head, body), door) = (request.into_parts(), &server.door);
+    windlass_door::note(|entry| (entry.kind, entry.action) = (Activity::Write, "load".into()));
     caller.rights(&door.open_session().await?.log.current())?.check_write(&db)?;
     let rows = door.bodies.read(is_gzipped(&head.headers)?, body).await?;
     let reading = Reading { door: door.clone(), caller, address: head.extensions.get().copied() };

@@ -24,6 +24,8 @@ use super::input::Document;
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
 
+pub(super) const QUERY_PATH: &str = "/api/console/query";
+
 /// Nothing inline and nothing from elsewhere may run. Other nodes are only asked for data.
 const POLICY: &str =
     "default-src 'self'; connect-src *; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";

@@ -13,20 +13,29 @@ use futures::{StreamExt, TryStreamExt};
 use tonic::{Code, Status};
 use tower::ServiceExt;
 use windlass_door::body::Limits;
-use windlass_door::{Confirm, Error, Kind, Load, Reading};
+use windlass_door::{Confirm, Error, Kind, Load, Reading, note};
 use windlass_flight::{Ingest, Loader};
 use windlass_frame::{Ipc, Naming, Precision};
 
 use super::Shared;
 use crate::auth::identify;
 
+pub(super) const PATH: &str = "/arrow.flight.protocol.FlightService/{method}";
+
 /// All the messages of one call. It has room for the longest query, escaped as JSON.
 const MAX_BODY_BYTES: usize = 4 << 20;
+
+pub(super) fn is_for(path: &str) -> bool {
+    path.starts_with(PATH.trim_end_matches("{method}"))
+}
 
 /// Checks the token, and counts each `DoGet` as a query.
 pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     let (started, (head, body)) = (Instant::now(), request.into_parts());
-    let caller = match identify(&server.door, &head, Confirm::Now).await {
+    let caller = match identify(&server.door, &head, Confirm::Now)
+        .await
+        .inspect_err(|it| note(|entry| entry.fail(it.status, &it.message)))
+    {
         Ok(caller) => caller,
         Err(refusal) if refusal.status.is_server_error() => {
             return Status::unavailable(refusal.message).into_http();
@@ -47,19 +56,21 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     );
     let service = service.max_decoding_message_size(server.door.bodies.max_bytes.max(MAX_BODY_BYTES));
     let Ok(response) = service.oneshot(Request::from_parts(head, body)).await;
+    let told = Status::from_header_map(response.headers());
+    let status = match told.as_ref().map(Status::code) {
+        None | Some(Code::Ok) => StatusCode::OK,
+        Some(Code::Unauthenticated) => StatusCode::UNAUTHORIZED,
+        Some(Code::PermissionDenied) => StatusCode::FORBIDDEN,
+        Some(Code::NotFound) => StatusCode::NOT_FOUND,
+        Some(Code::Unavailable) => StatusCode::SERVICE_UNAVAILABLE,
+        Some(Code::DeadlineExceeded) => StatusCode::GATEWAY_TIMEOUT,
+        Some(Code::Internal) => StatusCode::INTERNAL_SERVER_ERROR,
+        Some(_) => StatusCode::BAD_REQUEST,
+    };
+    let message = told.as_ref().map_or("", Status::message);
+    note(|entry| entry.fail(status, message));
     if is_query {
-        let told = Status::from_header_map(response.headers());
-        let status = match told.as_ref().map(Status::code) {
-            None | Some(Code::Ok) => StatusCode::OK,
-            Some(Code::Unauthenticated) => StatusCode::UNAUTHORIZED,
-            Some(Code::PermissionDenied) => StatusCode::FORBIDDEN,
-            Some(Code::NotFound) => StatusCode::NOT_FOUND,
-            Some(Code::Unavailable) => StatusCode::SERVICE_UNAVAILABLE,
-            Some(Code::DeadlineExceeded) => StatusCode::GATEWAY_TIMEOUT,
-            Some(Code::Internal) => StatusCode::INTERNAL_SERVER_ERROR,
-            Some(_) => StatusCode::BAD_REQUEST,
-        };
-        server.door.traffic.note_failure(status, told.as_ref().map_or("", Status::message));
+        server.door.traffic.note_failure(status, message);
         server.door.traffic.answered(Kind::Query, status, started.elapsed());
     }
     response.map(Body::new)

@@ -10,11 +10,11 @@ use axum::http::{HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::Response;
 use hyper::body::{Frame, Incoming};
 use tower::ServiceExt;
-use windlass_door::Meter;
 use windlass_door::slots::{Occupant, Order};
+use windlass_door::{Meter, Visit};
 
 use super::write::Api;
-use super::{legacy, query, write, write_table};
+use super::{legacy, query, visits, write, write_table};
 use crate::Server;
 use crate::body::Sent;
 use crate::listener::Exchange;
@@ -49,12 +49,17 @@ impl Routes {
             let (server, router) = &*routes;
             let meter = Meter::default();
             let api = Api::of(&head);
+            let client = server.door.proxies.client_of(exchange.connection.client, &head.headers);
+            let visit =
+                if api.is_some() { Visit::default() } else { visits::begin(&server.door, &head, client) };
             let mut response = if let Some(api) = api {
-                meter.run(pin!(write::respond(&server.door, api, &head, body, &exchange, &meter))).await
+                meter
+                    .run(pin!(write::respond(&server.door, api, (&head, client), body, &exchange, &meter)))
+                    .await
             } else if write_table::is_for(&head) {
-                Box::pin(write_table::respond(&server.door, &head, body, &exchange)).await
+                Box::pin(visit.during(write_table::respond(&server.door, &head, body, &exchange))).await
             } else {
-                head.extensions.insert(exchange.connection.client);
+                head.extensions.insert(client);
                 let is_sql =
                     head.uri.path() == query::PATH && matches!(head.method, Method::GET | Method::POST);
                 if head.uri.path() == legacy::PATH {
@@ -62,12 +67,20 @@ impl Routes {
                 }
                 let request = Request::from_parts(head, Body::new(body));
                 if is_sql {
-                    meter.run(Box::pin(query::sql(server.clone(), request, &exchange.connection))).await
+                    meter
+                        .run(Box::pin(visit.during(query::sql(
+                            server.clone(),
+                            request,
+                            &exchange.connection,
+                        ))))
+                        .await
                 } else {
-                    let Ok(response) = meter.run(Box::pin(router.clone().oneshot(request))).await;
+                    let Ok(response) =
+                        meter.run(Box::pin(visit.during(router.clone().oneshot(request)))).await;
                     response
                 }
             };
+            visit.end(response.status());
             // A browser would keep answers on its disk after their reader has signed out.
             if response.status() != StatusCode::NO_CONTENT {
                 response

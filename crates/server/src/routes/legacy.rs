@@ -15,7 +15,9 @@ use tokio::time::timeout;
 use windlass_base::DatabaseId;
 use windlass_catalog::records::CUTS;
 use windlass_catalog::{Catalog, Change, Sought, SoughtRows};
-use windlass_door::{CATALOG_PATIENCE, Caller, Kind, Policy, Reading, on_behalf_of, write_target};
+use windlass_door::{
+    Activity, CATALOG_PATIENCE, Caller, Entry, Kind, Policy, Reading, on_behalf_of, write_target,
+};
 use windlass_influxql::{Failure, Host, InfluxQl, Outcome, Parameters, RefusedRows, WriteTarget};
 use windlass_ingest::Target;
 use windlass_node::Session;
@@ -190,6 +192,14 @@ impl Host for Managing {
         let policy = Policy::of(policy);
         let (name, id) =
             write_target(&self.server.door, &self.reading.caller, database, policy).await.map_err(failure)?;
+        let Reading { door, caller, address } = &self.reading;
+        // It may run while the answer is already going out, so it has a line of its own.
+        let entry = || Entry {
+            who: caller.name().into(),
+            database: name.clone(),
+            ..Entry::new(Activity::Write, "begin select into", "http")
+        };
+        door.log.visit(*address, entry).end(StatusCode::OK);
         Ok(WriteTarget { is_default: matches!(policy, Policy::Default) && name != database, name, id })
     }
 

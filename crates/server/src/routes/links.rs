@@ -18,6 +18,8 @@ use super::Shared;
 use crate::auth;
 use crate::error::{ApiError, ApiResult};
 
+pub(super) const SIGN_IN_PATH: &str = "/api/console/sign-in";
+
 /// Past this many, the oldest is forgotten.
 const MAX_UNUSED: usize = 16;
 /// Anybody may send a sign-in, so its body is small, soon over, and takes none of the memory that writes share.
@@ -52,7 +54,12 @@ pub(super) async fn sign_in(State(server): Shared, request: Request) -> ApiResul
     let mut unused = server.links.0.lock();
     let place = unused.iter().position(|(code, _)| code.as_bytes().ct_eq(link.code.as_bytes()).into());
     match place.and_then(|place| unused.remove(place)) {
-        Some((_, token)) => Ok(Json(json!({"token": token}))),
+        Some((_, token)) => {
+            windlass_door::note(|entry| {
+                entry.who = server.door.name_of(token.as_bytes()).unwrap_or_default()
+            });
+            Ok(Json(json!({"token": token})))
+        }
         None => {
             Err(ApiError::new(StatusCode::UNAUTHORIZED, "the link has been used, or its node has restarted"))
         }

@@ -21,6 +21,7 @@ mod rejoin;
 mod senders;
 mod standby;
 mod upgrade;
+mod visits;
 mod write;
 mod write_table;
 
@@ -58,7 +59,7 @@ fn router(server: Arc<Server>) -> Router {
         .route("/api/v3/query_influxql", get(query::influxql).post(query::influxql))
         .route("/query", get(legacy::query).post(legacy::query))
         .route("/api/v3/rows", get(assets::columns).post(assets::load))
-        .route("/api/console/query", post(console::query))
+        .route(console::QUERY_PATH, post(console::query))
         .route("/api/traffic", get(observe::traffic))
         .route("/api/cluster", get(cluster::view))
         .route("/api/standby", get(standby::view))
@@ -85,11 +86,11 @@ fn router(server: Arc<Server>) -> Router {
         .route("/ready", get(observe::ready))
         .route("/ping", get(observe::ping).post(observe::ping))
         .route("/api/standby/contact", get(standby::contact))
-        .route("/api/console/sign-in", post(links::sign_in))
+        .route(links::SIGN_IN_PATH, post(links::sign_in))
         // It checks the token itself, on the read of the log that it makes anyway.
         .route("/api/feed", get(feed::follow))
         // It checks the token itself, because it must word the refusal for gRPC.
-        .route("/arrow.flight.protocol.FlightService/{method}", post(flight::call))
+        .route(flight::PATH, post(flight::call))
         .merge(for_any_token.route_layer(guard(Need::AnyToken)))
         .merge(for_the_operator.route_layer(guard(Need::Operator)))
         .merge(changes.route_layer(guard(Need::OperatorToChange)))

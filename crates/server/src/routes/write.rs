@@ -1,5 +1,7 @@
 //! The three write endpoints. They differ only in their parameters, a few escapes, and how they word a refusal.
 
+use std::net::SocketAddr;
+
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -51,7 +53,7 @@ struct Parameters {
 pub(super) async fn respond(
     door: &Door,
     api: Api,
-    head: &Parts,
+    (head, client): (&Parts, SocketAddr),
     body: Sent,
     exchange: &Exchange,
     meter: &Meter,
@@ -62,6 +64,7 @@ pub(super) async fn respond(
         let (database, options) = target(api, head, &given)?;
         let write = Write {
             caller: &caller,
+            address: Some(client),
             database,
             policy: if api == Api::V1 { Policy::of(given.rp.as_deref()) } else { Policy::InName },
             options,
@@ -79,7 +82,10 @@ pub(super) async fn respond(
     };
     let response = match written.await {
         Ok(()) => StatusCode::NO_CONTENT.into_response(),
-        Err(refusal) => word(api, refusal),
+        Err(refusal) => {
+            super::visits::note_failed_write(door, head, client, &refusal);
+            word(api, refusal)
+        }
     };
     door.traffic.answered(Kind::Write, response.status(), exchange.arrived.elapsed());
     response

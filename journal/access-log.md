@@ -1,0 +1,49 @@
+# The access log
+
+## The problem
+
+A read, an overwrite, four bad sign-ins and two forbidden requests left no row in `system.audit` and no line in a log. `system.audit` cannot take them: each of its rows is a commit to the catalog.
+
+## Where the lines go
+
+Only the last was built.
+
+| Option | Against |
+|---|---|
+| A system database | A flood of bad sign-ins would compete with the devices' writes, and the log would be away whenever the store is |
+| The process's own log | Its one queue drops lines by arrival, so a flood would hide a change |
+| **A file, behind a queue of its own** | A crash loses what is queued: up to 50 ms of reads, and the present minute's writes |
+
+## One entry for each request
+
+A task-local *visit* is begun by the protocol's adapter, and filled in by whatever the request passes: the token's name in `identify`, the text in the engine, and the outcome at the end.
+Its line is written when it is dropped, so a request whose client has gone has one too, with the outcome `unknown`. No handler has to remember the log, and a new route is logged without a word.
+
+A deed has a line of its own, written where it is committed. The first design gave one line to a request. But InfluxQL runs its later statements while the answer is already going out, after that line, so `SELECT …; DROP MEASUREMENT …` would have hidden the drop.
+
+## Writes
+
+A write makes no entry. Each thread adds it to a map of its own, by a keyed hash of the token's name and the database. The figures of `system.tokens` would have cost nothing more, but have neither the database nor an address.
+
+## What gives way
+
+| Entries | Bound |
+|---|---|
+| Refusals | 100 a second, with 10,000 saved up. Anybody can cause them, and at the node's full rate they would write 20 MB a second |
+| Reads and refusals | 16 MiB of the queue |
+| Changes, writes and backups | 24 MiB |
+
+## Backups
+
+The command reaches only the bucket, so no node sees it.
+
+| Option | Against |
+|---|---|
+| A deed in the catalog | A backup of a stopped cluster would add an entry, and a move and a migration both rely on there being none |
+| Logging pins | The bundled store's backups take a snapshot, and no pin |
+| **A small object that the command adds to and nodes empty** | Two requests a second to the store for the whole cluster. A backup with keys that can only read leaves no line, and says so |
+
+## Proxies
+
+The HAProxy that ships passes connections on whole, so it cannot add a header of HTTP, and PostgreSQL's protocol has none. So one flag covers both `X-Forwarded-For` and the PROXY header.
+The header is optional, so that nodes and proxy can be changed one after the other. In return, a named proxy that sends neither lets its clients claim any address.
