@@ -34,6 +34,14 @@ Points are known only after parsing, which another node may do. So an estimate i
 | **40 bits of each series at the keeper, from a scan** | Chosen. The scan is that of `SHOW SERIES`, so it knows of deletes, expiry and undeletes |
 
 A new keeper lets series in while it scans, after a wait of 2 s. To refuse instead would fail good writes in a roll, since a node that has just started remembers no series.
+That let a flood through at each failover and each roll, so there are now two keepers. The others were only reasoned about:
+
+| While the keeper is silent | Against |
+|---|---|
+| Wait for its successor's census | With 32 million series, most writes of meters fail for as long as that takes |
+| Each node spends a share of the last known room | A node cannot tell an old series that it has not met from a new one, so meters use the share up |
+| Admit up to the limit's number of distinct series | The limit is passed by up to twice |
+| **The successor has a book already** | Chosen. Twice the memory and censuses |
 
 **Growth** is a small sketch of a 64th of each table's series, with a copy from some minutes ago. A counter of series that a node had not seen would be simpler, but behind a balancer each node meets each meter at another time, and the sum would never settle.
 
@@ -53,6 +61,7 @@ To measure it, run `windlass-load mix --utility` with a named operator's token, 
 
 ## What is left
 
-- While the keeper of a database with room is silent, or a large one is being counted, a flood passes the limit.
+- While both keepers of a large database are counting it, as after a cold start, a flood passes the limit.
+- The two keepers tell each other after they have answered. So what one admits just before it falls silent, or while they cannot reach each other, can be admitted twice over.
 - A line that adds a column is judged before it asks for that, and taken whatever the count has become by then. So the limit can be passed by the lines that are adding columns at that moment.
 - The figures name the busiest token and the table that grows, but not which token makes which series.

@@ -1,8 +1,11 @@
 //! Finding one sender that harms the others, and stopping it.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use arrow::array::{ArrayRef, Float64Array, RecordBatch, StringArray, TimestampNanosecondArray};
+use arrow::ipc::writer::StreamWriter;
 use futures::future::join_all;
 use reqwest::Method;
 use serde_json::{Value, json};
@@ -99,6 +102,74 @@ async fn a_database_takes_its_limit_of_series_and_refuses_only_new_ones() {
     assert_eq!(refused_lines(cluster.write(0, "db", junk(0..1)).await), [1]);
     cluster.typed("database limit db --series none").await.ok();
     cluster.write(1, "db", junk(0..10)).await.expect(204);
+}
+
+/// Each node in turn stands still, so one of them is the keeper.
+#[tokio::test]
+async fn no_series_passes_the_limit_while_a_node_is_silent() {
+    let cluster = Fixture::start(3, &[]).await;
+    for (silent, name) in ["node1", "node2", "node3"].into_iter().enumerate() {
+        let (first, limit) = (silent as u32 * 10_000, 1000 * (silent as u64 + 1));
+        cluster.write(0, "db", "t,id=d0,msg=m v=1 1").await.expect(204);
+        cluster.typed(&format!("database limit db --series {limit}")).await.ok();
+        cluster.pause(name).unwrap();
+        let flood = async |node, batch: u32| {
+            let lines = junk(first + batch * 400..first + (batch + 1) * 400);
+            while cluster.write(node, "db", lines.clone()).await.status >= 500 {}
+        };
+        for batch in 0..5 {
+            flood(silent + 1, batch).await;
+        }
+        cluster.resume(name).unwrap();
+        cluster.wait_ready(name).await.unwrap();
+        let stored = cluster.count(silent + 1, "db", "t").await;
+        assert!((limit - 100..=limit + 100).contains(&stored), "{stored} of {limit}, without {name}");
+    }
+}
+
+fn frame(rows: impl Iterator<Item = (u32, i64)> + Clone) -> Vec<u8> {
+    let columns: [(_, ArrayRef); 3] = [
+        ("id", Arc::new(StringArray::from_iter_values(rows.clone().map(|it| format!("d{}", it.0))))),
+        ("v", Arc::new(Float64Array::from_iter_values(rows.clone().map(|_| 1.0)))),
+        ("time", Arc::new(TimestampNanosecondArray::from_iter_values(rows.map(|it| it.1)))),
+    ];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test]
+async fn a_load_of_columns_is_held_to_every_limit() {
+    const PATH: &str = "/api/v3/write_table?db=db&table=t&tags=id";
+    let cluster = Fixture::start(2, &[]).await;
+    cluster.write(0, "db", devices(0..2)).await.expect(204);
+    cluster.typed("database limit db --series 4 --future 1h").await.ok();
+    let rows = [(0, 2), (2, 2), (1, YEAR_2200), (3, 2), (4, 2), (2, 3), (5, 2)];
+    assert_eq!(refused_lines(cluster.post(1, PATH, frame(rows.into_iter())).await), [3, 5, 7]);
+    assert_eq!(cluster.count(0, "db", "t").await, 6);
+    let whole =
+        cluster.post(0, &format!("{PATH}&accept_partial=false"), frame([(0, 9), (9, 9)].into_iter())).await;
+    assert!(whole.expect(400).text.contains("row 2"));
+    assert_eq!(cluster.count(0, "db", "t").await, 6);
+
+    // The first overdraws it for a quarter of an hour.
+    let slow = token(&cluster, "slow --write db --points-per-second 10").await;
+    let load = async |node, times: Range<i64>| {
+        send(
+            cluster
+                .anonymous(node, Method::POST, PATH)
+                .bearer_auth(&slow)
+                .body(frame(times.map(|it| (0, it)))),
+        )
+        .await
+    };
+    load(0, 10..10_010).await.expect(204);
+    for node in 0..2 {
+        let refused = load(node, 20_000..20_100).await.expect(503);
+        assert!(refused.headers.contains_key("retry-after") && refused.text.contains("points a second"));
+    }
+    assert_eq!(cluster.count(0, "db", "t").await, 10_006);
 }
 
 #[tokio::test]

@@ -40,10 +40,17 @@ impl Limits {
     /// It goes by names, so a node that restarts changes only its own share. A query node comes last, like one that is
     /// leaving or set aside.
     pub(crate) fn keeper_of(&self, key: u64) -> Option<Arc<Member>> {
+        self.keepers_of(key).next()
+    }
+
+    /// The keeper, and then the node that would succeed it.
+    pub(crate) fn keepers_of(&self, key: u64) -> impl Iterator<Item = Arc<Member>> + use<> {
         let catalog = self.0.reader.log().current();
         let is_fit = |it: &Member| catalog.is_on_duty(it) && !catalog.is_query_node(it);
         let rank = |it: &Arc<Member>| (is_fit(it), xxh3_64_with_seed(it.name.as_bytes(), key));
-        self.0.reader.nodes().into_iter().max_by_key(rank)
+        let mut nodes = self.0.reader.nodes();
+        let mut best = || Some(nodes.swap_remove((0..nodes.len()).max_by_key(|&at| rank(&nodes[at]))?));
+        [best(), best()].into_iter().flatten()
     }
 
     pub(crate) fn me(&self) -> Incarnation {

@@ -68,12 +68,15 @@ impl Book {
         page.find(print).is_some_and(|at| page.prints[at] == print)
     }
 
-    pub fn add(&mut self, hash: SeriesHash) {
-        if !self.has(hash) {
+    /// Whether it was new.
+    pub fn add(&mut self, hash: SeriesHash) -> bool {
+        let is_new = !self.has(hash);
+        if is_new {
             let (page, print) = split(hash);
             self.pages[page].insert(print);
             self.count += 1;
         }
+        is_new
     }
 
     /// The places of those that it does not have.
@@ -115,7 +118,7 @@ mod tests {
     #[test]
     fn it_has_each_series_that_was_added_and_no_other() {
         let mut book = Book::new();
-        hashes(0..100_000).into_iter().chain(hashes(0..10)).for_each(|it| book.add(it));
+        hashes(0..100_000).into_iter().chain(hashes(0..10)).for_each(|it| _ = book.add(it));
         assert_eq!(book.count(), 100_000);
         assert_eq!(book.lacking(&hashes(0..150_000)), Vec::from_iter(100_000..150_000));
     }
@@ -123,7 +126,7 @@ mod tests {
     #[test]
     fn at_its_limit_it_refuses_only_new_series_and_counts_a_repeat_once() {
         let mut book = Book::new();
-        hashes(0..8).into_iter().for_each(|it| book.add(it));
+        hashes(0..8).into_iter().for_each(|it| _ = book.add(it));
         let asked = [8, 8, 0, 9, 10, 9, 1, 10].map(|it| hashes(it..it + 1)[0]);
         let (reply, admitted) = book.judge(&asked, &book.lacking(&asked), 10);
         assert_eq!((reply, admitted.len()), (SeriesReply { refused: vec![4, 7], room: 0 }, 2));

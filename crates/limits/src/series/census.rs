@@ -57,7 +57,7 @@ pub(super) async fn take(reader: &Reader, database: DatabaseId) -> Result<Book, 
                 let mut found = Vec::with_capacity(frame.len());
                 for_each_series(&table, &tags, &frame, |hash| found.push(hash));
                 let book = &mut *book.lock();
-                book.lacking(&found).into_iter().for_each(|at| book.add(found[at as usize]));
+                book.lacking(&found).into_iter().for_each(|at| _ = book.add(found[at as usize]));
             }
             return Ok(());
         }

@@ -2,6 +2,8 @@
 //!
 //! A book gains what its keeper admits. Only a census shows what has been deleted or has expired, and what was written
 //! without asking. So one is taken before a refusal that may be out of date, and now and then.
+//!
+//! Each of a database's two keepers tells the other of the series that are new to its own book.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,14 +11,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use windlass_base::{DatabaseId, Sequence, step_aside};
 use windlass_catalog::WriteLimit;
 
 use super::book::Book;
-use super::{COUNT_PATIENCE, SeriesHash, census};
+use super::{COUNT_PATIENCE, PATIENCE, SeriesHash, census};
 use crate::Limits;
-use crate::message::{SeriesAsk, SeriesReply};
+use crate::message::{Ask, SeriesAsk, SeriesReply};
 
 /// Writes wait for a census until it has run this long.
 const AWAITED_FOR: Duration = Duration::from_secs(2);
@@ -27,13 +29,16 @@ const RESTS: [u32; 2] = [50, 4];
 /// A series that was admitted this long before a census began has been saved by then, or never will be.
 const UNDER_WAY_FOR: Duration = Duration::from_secs(6);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// How soon a node frees a book that it no longer keeps.
+/// How soon a node frees a book that it no longer keeps, and has a new fellow keeper take a census.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
+const TOLD_AT_ONCE: usize = 1 << 16;
+const TELL_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub(super) struct Kept {
     state: Mutex<State>,
     counted: Notify,
+    has_news: Notify,
 }
 
 #[derive(Default)]
@@ -45,6 +50,8 @@ struct State {
     admitted: VecDeque<(Instant, Sequence, Vec<SeriesHash>)>,
     /// Whether series have passed unseen since the last census began.
     has_gaps: bool,
+    /// What the other keeper has yet to hear of, with the last entry that had taken anything out of the database then.
+    news: (Sequence, Vec<SeriesHash>),
 }
 
 #[derive(Clone, Copy)]
@@ -74,8 +81,13 @@ impl State {
     fn admit(&mut self, hashes: Vec<SeriesHash>, invalidated: Sequence) {
         let oldest = self.counting_since.unwrap_or_else(Instant::now);
         while self.admitted.pop_front_if(|it| it.0 + UNDER_WAY_FOR < oldest).is_some() {}
-        if let Some((book, _)) = self.book.as_mut().filter(|_| !hashes.is_empty()) {
-            hashes.iter().for_each(|&it| book.add(it));
+        if self.news.0 < invalidated {
+            self.news = (invalidated, Vec::new());
+        }
+        if let Some((book, _)) = &mut self.book {
+            self.news.1.extend(hashes.iter().filter(|&&it| book.add(it)));
+        }
+        if !hashes.is_empty() {
             self.admitted.push_back((Instant::now(), invalidated, hashes));
         }
     }
@@ -83,7 +95,7 @@ impl State {
     /// A write that was admitted before a deletion is deleted, or resolved and admitted again.
     fn replace_book(&mut self, mut book: Book, census: Census) -> Option<(Book, Census)> {
         self.admitted.retain(|it| it.0 + UNDER_WAY_FOR >= census.began && it.1 >= census.invalidated);
-        self.admitted.iter().flat_map(|it| &it.2).for_each(|&it| book.add(it));
+        self.admitted.iter().flat_map(|it| &it.2).for_each(|&it| _ = book.add(it));
         self.counting_since = None;
         self.book.replace((book, census))
     }
@@ -103,7 +115,12 @@ impl Limits {
         loop {
             let counted = kept.counted.notified();
             match self.judge(&kept, &ask, &hashes, terms, deadline) {
-                Step::Answer(reply) => return reply,
+                Step::Answer(reply) => {
+                    if !kept.state.lock().news.1.is_empty() {
+                        kept.has_news.notify_one();
+                    }
+                    return reply;
+                }
                 Step::WaitUntil(time) => _ = timeout_at(time, counted).await,
             }
         }
@@ -127,6 +144,10 @@ impl Limits {
         let census = verdict.as_ref().map(|it| it.1);
         if census.is_none_or(|it| it.is_due(invalidated, refuses || state.has_gaps)) {
             self.begin_census(ask.database, kept, state);
+        }
+        if hashes.is_empty() && ask.unnamed == 0 {
+            state.admit(forced.clone(), invalidated);
+            return Step::Answer(Some(SeriesReply { refused: Vec::new(), room: 0 }));
         }
         let needs_census = census.is_none_or(|it| refuses && it.invalidated < invalidated);
         let awaited = state.counting_since.map(|since| deadline.min(since + AWAITED_FOR));
@@ -162,18 +183,55 @@ impl Limits {
 
     fn kept(&self, database: DatabaseId) -> Arc<Kept> {
         let keep = || {
-            let limits = self.clone();
-            self.0.env.spawn(async move {
-                loop {
-                    limits.0.env.doze(LOOK_EVERY).await;
-                    if !limits.keeps(database) {
-                        return drop(limits.0.series.kept.lock().remove(&database));
-                    }
-                }
-            });
-            Arc::default()
+            let kept = Arc::<Kept>::default();
+            self.0.env.spawn(self.clone().keep(database, kept.clone()));
+            kept
         };
         self.0.series.kept.lock().entry(database).or_insert_with(keep).clone()
+    }
+
+    async fn keep(self, database: DatabaseId, kept: Arc<Kept>) {
+        loop {
+            match self.tell_fellow(database, &kept).await {
+                true => _ = timeout(LOOK_EVERY, kept.has_news.notified()).await,
+                false => sleep(TELL_AGAIN_AFTER).await,
+            }
+            if !self.keeps(database) {
+                return drop(self.0.series.kept.lock().remove(&database));
+            }
+        }
+    }
+
+    /// Whether it has now heard all. It is called even without news, upon which it takes a census that is due.
+    async fn tell_fellow(&self, database: DatabaseId, kept: &Kept) -> bool {
+        let catalog = self.0.reader.log().current();
+        let (since, news) = {
+            let (since, news) = &mut kept.state.lock().news;
+            if catalog.database(database).is_none_or(|it| *since < it.invalidated) {
+                news.clear();
+            }
+            (*since, news.split_off(news.len().saturating_sub(TOLD_AT_ONCE)))
+        };
+        let forced = Vec::from_iter(news.iter().flat_map(|it| it.0.to_le_bytes()));
+        let seen = catalog.sequence();
+        let ask = Ask::Series(SeriesAsk {
+            database,
+            seen,
+            forced: &forced,
+            hashes: &[],
+            unnamed: 0,
+            is_whole: false,
+        });
+        let has_heard = match self.keepers_of(database.0.into()).find(|it| it.incarnation != self.me()) {
+            Some(fellow) => self.ask::<Option<SeriesReply>>(&fellow, &ask, PATIENCE).await.is_some(),
+            None => true,
+        };
+        let (now_since, left) = &mut kept.state.lock().news;
+        if !has_heard && *now_since == since {
+            left.extend(news);
+        }
+        left.shrink_to(TOLD_AT_ONCE);
+        left.is_empty()
     }
 
     fn keeps(&self, database: DatabaseId) -> bool {
@@ -184,7 +242,7 @@ impl Limits {
             .current()
             .database(database)
             .and_then(|it| it.write_limit(WriteLimit::Series));
-        limit.is_some() && self.keeper_of(database.0.into()).is_some_and(|it| it.incarnation == self.me())
+        limit.is_some() && self.keepers_of(database.0.into()).any(|it| it.incarnation == self.me())
     }
 
     /// Unless one is under way.

@@ -2,6 +2,8 @@
 //!
 //! Its keeper has a fingerprint of each, so at the limit it refuses new series and no others. It gets them by a *census*, which
 //! is a scan, and adds those that it admits. Each node remembers the series that were admitted, and asks only about the rest.
+//!
+//! A census of a large database takes long, so the keeper's successor has the fingerprints too, and answers when it does not.
 
 mod book;
 pub(crate) mod census;
@@ -11,11 +13,12 @@ mod known;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use windlass_base::metrics::Counter;
-use windlass_base::{DatabaseId, Env, HashMap, HashSet, TableId};
+use windlass_base::{DatabaseId, Env, HashMap, TableId};
 use windlass_batch::series_hash;
-use windlass_catalog::{Catalog, Database};
+use windlass_catalog::{Catalog, Database, Member};
 
 use self::known::Known;
 use crate::Limits;
@@ -46,14 +49,12 @@ pub struct Admission {
     pub room: u64,
 }
 
-/// The database was full, and its keeper does not say which of some series are new. Ask again.
+/// No keeper says which of some series are new. Ask again.
 #[derive(Debug)]
 pub struct KeeperSilent;
 
 pub(crate) struct Series {
     known: OnceLock<Known>,
-    /// The databases that were full at their keepers' last word.
-    full: Mutex<HashSet<DatabaseId>>,
     kept: Mutex<HashMap<DatabaseId, Arc<keeping::Kept>>>,
     refused: Counter,
 }
@@ -62,7 +63,7 @@ impl Series {
     pub fn new(env: &Env) -> Self {
         let refused =
             env.metrics().counter("refused_series", "Lines that this node refused as a keeper of series");
-        Self { known: OnceLock::new(), full: Mutex::default(), kept: Mutex::default(), refused }
+        Self { known: OnceLock::new(), kept: Mutex::default(), refused }
     }
 }
 
@@ -70,7 +71,7 @@ impl Limits {
     /// Admits the series of some lines to a database that has a limit, as far as it has room. Those at the places `forced`
     /// are admitted in any case, and with `is_whole` none is unless all are. `unnamed` further ones have no hash yet.
     ///
-    /// Writes go on while a large database is being counted, and while the keeper of one that had room is silent.
+    /// Writes go on while both keepers of a large database are still counting it.
     pub async fn admit_series(
         &self,
         (catalog, database): (&Catalog, &Database),
@@ -91,17 +92,7 @@ impl Limits {
         let (forced_bytes, asked) = (sure.as_flattened(), asked.as_flattened());
         let ask =
             SeriesAsk { database: database.id, seen, forced: forced_bytes, hashes: asked, unnamed, is_whole };
-        let reply =
-            async { self.ask(&*self.keeper_of(database.id.0.into())?, &Ask::Series(ask), PATIENCE).await };
-        let SeriesReply { refused, room } = match reply.await {
-            Some(Some(reply)) => reply,
-            None if series.full.lock().contains(&database.id) => return Err(KeeperSilent),
-            Some(None) | None => return Ok(all),
-        };
-        match room {
-            0 => series.full.lock().insert(database.id),
-            _ => series.full.lock().remove(&database.id),
-        };
+        let Some(SeriesReply { refused, room }) = self.ask_keepers(ask).await? else { return Ok(all) };
         let refused = Vec::from_iter(refused.iter().filter_map(|&at| unknown.get(at as usize).copied()));
         if !is_whole || refused.is_empty() && room >= unnamed {
             let admitted = unknown.iter().filter(|at| refused.binary_search(at).is_err());
@@ -110,9 +101,24 @@ impl Limits {
         Ok(Admission { refused, room })
     }
 
-    /// Has the keeper count the series of a database that has just been given a limit. `None` if that takes long.
+    /// The word of the first that has counted. `None` if each says that it has not.
+    async fn ask_keepers(&self, ask: SeriesAsk<'_>) -> Result<Option<SeriesReply>, KeeperSilent> {
+        let (keepers, ask, mut outcome) =
+            (self.keepers_of(ask.database.0.into()), Ask::Series(ask), Ok(None));
+        for keeper in keepers {
+            match self.ask(&keeper, &ask, PATIENCE).await {
+                Some(Some(reply)) => return Ok(Some(reply)),
+                Some(None) => {}
+                None => outcome = Err(KeeperSilent),
+            }
+        }
+        outcome
+    }
+
+    /// Has the keepers count the series of a database that has just been given a limit. `None` if that takes long.
     pub async fn count_series(&self, catalog: &Catalog, database: DatabaseId) -> Option<u64> {
         let ask = Ask::Count { database, seen: catalog.sequence() };
-        self.ask(&*self.keeper_of(database.0.into())?, &ask, COUNT_PATIENCE * 5 / 4).await?
+        let count = async |keeper: Arc<Member>| self.ask(&keeper, &ask, COUNT_PATIENCE * 5 / 4).await?;
+        join_all(self.keepers_of(database.0.into()).map(count)).await.into_iter().find_map(|it| it)
     }
 }
