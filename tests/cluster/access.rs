@@ -164,6 +164,7 @@ const ROWS: &[(Way, Who, u16)] = &[
     (Http("POST /api/console/link", ""), Operators, 200),
     (Http("GET /api/console/store", ""), Operators, 200),
     (Http("GET /api/queries", ""), Operators, 200),
+    (Http("GET /api/queries/sample", ""), Operators, 200),
     (Http("DELETE /api/queries/1", ""), Operators, 404),
     (Http("POST /api/clock/confirm", ""), Operators, 200),
     (Http("POST /api/node/flush", ""), Operators, 200),
@@ -273,7 +274,7 @@ fn is_logged(way: Way, who: Who, identity: Identity, status: u16, lines: &[&Valu
         204 => return lines.is_empty(),
         401 | 403 => "refused",
         _ if who == Anybody => return lines.is_empty(),
-        ..400 => "ok",
+        ..=399 => "ok",
         _ => "failed",
     };
     let name = if who == Anybody { "" } else { identity.name() };
@@ -305,7 +306,7 @@ async fn every_route_has_a_row() {
             .iter()
             .map(|it| it.1)
             .filter(fits)
-            .max_by_key(|it| it.ends_with("resume"))
+            .max_by_key(|it| it.ends_with("resume") || it.ends_with('1'))
             .unwrap_or(&path);
         for method in
             ["GET", "POST", "PUT", "PATCH", "DELETE"].into_iter().filter(|it| !listed.contains(&(*it, path)))

@@ -125,6 +125,34 @@ async fn what_could_not_be_compared_does_not_pass() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_is_out_of_time_with_both_releases_does_not_pass() {
+    let (cluster, endless) =
+        (cluster_of(BINARY).await, "SELECT sum(value) FROM generate_series(1, 1000000000000)");
+    let (status, report) =
+        rehearse(&cluster, BINARY, &[("plant", endless)], &["--", "--query-timeout=1s"]).await;
+    assert!(status != 0 && names(&report, "not_compared").contains(&"q0"), "{report:#}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_clients_recent_queries_are_asked_without_a_list() {
+    let cluster = cluster_of(BINARY).await;
+    cluster.write(0, "gone", "t v=1 1").await.expect(204);
+    cluster.sql(0, "gone", "SELECT v FROM t").await.expect(200);
+    cluster.typed("database drop gone").await.ok();
+    cluster.sql(0, "plant", "SELECT nothing").await.expect(400);
+    for turn in 0..6 {
+        let query = json!({"db": "plant", "q": "SELECT random() * count(*) AS n FROM turbine WHERE id = $id", "params": {"id": format!("t{turn}")}});
+        cluster.post(turn, "/api/v3/query_sql", query.to_string()).await.expect(200);
+    }
+    let sample = cluster.get(1, "/api/queries/sample").await.expect(200).json()["sample"].take();
+    assert_eq!(Vec::from_iter(sample.as_array().unwrap().iter().map(|it| &it["count"])), [6, 1], "{sample}");
+    let (status, report) = rehearse(&cluster, BINARY, &[], &[]).await;
+    let asked = report["varying"].as_array().unwrap().iter().find(|it| it["kind"] == "recent query");
+    assert!(status == 0 && asked.is_some_and(|it| it["q"] == sample[0]["q"]), "{report:#}");
+    assert_eq!(names(&report, "refused_by_both"), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn another_digest_and_a_node_that_does_not_start_are_changes() {
     let cluster = cluster_of(BINARY).await;
     let new = altered(&cluster, "catalog*) echo 'digest 0123'; exit;; serve*) echo 'no such luck'; exit 1;;");

@@ -222,7 +222,9 @@ impl Engine {
             }
         };
         let wanted = Wanted(admitted.memory.clone());
-        Ok(match admitted.within_limits(work).await? {
+        let begun = admitted.within_limits(work).await?;
+        admitted.is_answered.store(true, std::sync::atomic::Ordering::Relaxed);
+        Ok(match begun {
             Begun::Rows(mut answer) => {
                 // A slow download does not keep its turn.
                 let mut batches = answer.batches;

@@ -13,7 +13,7 @@ use windlass_catalog::{Catalog, Database, Token};
 use windlass_gather::NodeReply;
 
 use crate::bindings::Departures;
-use crate::{Descriptions, Engine, Error, Permit, Usage};
+use crate::{Descriptions, Engine, Error, Permit, SampledQuery, Usage};
 
 /// What one node asks of all.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -50,6 +50,8 @@ pub enum Ask {
     Descriptions {
         statement: u64,
     },
+    /// Its recent queries, by shape. Nor do they answer this.
+    Sample,
 }
 
 /// One node's answer, or all of them together.
@@ -82,6 +84,8 @@ pub struct Report {
     pub(crate) had_run: bool,
     #[serde(skip_serializing_if = "Descriptions::is_empty")]
     pub(crate) descriptions: Descriptions,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sample: Vec<SampledQuery>,
     /// Why each of these nodes is left out.
     pub silent_nodes: BTreeMap<String, String>,
 }
@@ -125,8 +129,10 @@ impl Report {
                     forgotten_ago,
                     had_run,
                     descriptions,
+                    sample,
                     ..
                 }) => {
+                    all.sample.extend(sample);
                     all.descriptions.extend(descriptions);
                     all.had_run |= had_run;
                     all.bound_ago = all.bound_ago.max(bound_ago);
@@ -144,6 +150,7 @@ impl Report {
                 Err(why) => drop(all.silent_nodes.insert(node, why)),
             }
         }
+        all.sample = SampledQuery::merge(all.sample);
         all.queries.sort_by(|one, other| other.seconds.total_cmp(&one.seconds));
         all
     }
@@ -197,6 +204,10 @@ impl Engine {
             Ask::Descriptions { statement } => {
                 entries.clear();
                 report.descriptions = self.shared.described.of(statement);
+            }
+            Ask::Sample => {
+                entries.clear();
+                report.sample = self.shared.running.sample.list();
             }
             Ask::Unbind { run } => {
                 entries.clear();

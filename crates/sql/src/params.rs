@@ -117,6 +117,10 @@ impl Params {
         self.values.is_empty() && self.dialect.is_none()
     }
 
+    pub(crate) fn iter(&self) -> impl Iterator<Item = (&String, &Param)> {
+        self.values.iter()
+    }
+
     pub fn get(&self, name: &str) -> Result<&Param> {
         match self.values.get(name) {
             None => Err(Error::Invalid(format!("no value was given for the parameter ${name}"))),

@@ -1,7 +1,7 @@
 //! The queries that this node is running.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use windlass_catalog::{Catalog, Database};
 use windlass_quota::{Quota, call_outside};
 
 use crate::home::databases_mentioned;
+use crate::sample::Sample;
 use crate::seat::{Claim, Usher};
 use crate::tenants::{Account, Tenant, Tenants};
 use crate::{Error, Limits, Origin, Permit, Request, Result};
@@ -64,6 +65,8 @@ pub(crate) struct Entry {
     /// Why it was ended from outside.
     ended: OnceLock<Error>,
     ending: Notify,
+    /// Whether it is a query of SQL that has begun to answer.
+    pub is_answered: AtomicBool,
 }
 
 impl Entry {
@@ -154,6 +157,7 @@ pub(crate) struct Running {
     entries: Mutex<BTreeMap<u64, Arc<Entry>>>,
     pub doubt: watch::Sender<bool>,
     pub usher: Usher,
+    pub sample: Sample,
     count: Gauge,
     seconds: Histogram,
 }
@@ -175,6 +179,7 @@ impl Running {
             entries: Mutex::default(),
             doubt: watch::Sender::new(false),
             usher: Usher::default(),
+            sample: Sample::default(),
             count: env.metrics().gauge("sql_queries_running", "SQL queries that this node is running"),
             seconds: env.metrics().seconds("sql_query_seconds", "Time that SQL queries ran for"),
         }
@@ -233,6 +238,7 @@ impl Running {
             seat,
             ended,
             ending,
+            is_answered: false.into(),
         };
         let entry = entries.entry(id).or_insert(Arc::new(entry)).clone();
         self.count.inc();
@@ -258,6 +264,9 @@ impl Drop for Ticket {
                 usage.running_queries -= 1;
                 usage.query_seconds += if entry.is_counted { took.as_secs_f64() } else { 0.0 };
             });
+        }
+        if entry.is_answered.load(Relaxed) && entry.ended.get().is_none() {
+            call_outside(|| running.sample.note(&entry.request, entry.origin.token_name(), took));
         }
         if took >= running.limits.slow {
             // A late query may be refused memory at any moment, and the log is shared.

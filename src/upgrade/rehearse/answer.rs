@@ -11,6 +11,7 @@ use reqwest::{Method, Response};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
+use super::probes::Probe;
 use crate::client::{Client, reason};
 
 /// Of an answer's text. A longer one is held only as its digest.
@@ -40,6 +41,8 @@ pub struct Rows {
     pub kept: Option<Vec<Row>>,
     /// Of the rows in any order: with their floats, and without.
     pub digests: [u64; 2],
+    /// Of each column's values, in their order.
+    pub sequences: BTreeMap<String, u64>,
     pub took: Duration,
 }
 
@@ -58,13 +61,23 @@ impl Rows {
             }
             *digest = digest.wrapping_add(hasher.finish());
         }
+        for (name, value) in &row {
+            let mut hasher = DefaultHasher::new();
+            (self.count, value).hash(&mut hasher);
+            let sequence = self.sequences.entry(name.clone()).or_default();
+            *sequence = sequence.wrapping_add(hasher.finish());
+        }
         self.count += 1;
         self.kept.iter_mut().for_each(|kept| kept.push(row.clone()));
     }
 }
 
-async fn send(client: &Client, database: &str, sql: &str, format: &str) -> Result<Response, Answer> {
-    let (body, began) = (json!({"db": database, "q": sql, "format": format}), Instant::now());
+/// A database, a text and its parameters.
+type Query<'a> = (&'a str, &'a str, &'a Value);
+
+async fn send(client: &Client, (database, sql, params): Query<'_>, format: &str) -> Result<Response, Answer> {
+    let (body, began) =
+        (json!({"db": database, "q": sql, "params": params, "format": format}), Instant::now());
     loop {
         let request = client.request(Method::POST, "/api/v3/query_sql").json(&body).timeout(PATIENCE);
         let response = request
@@ -103,9 +116,9 @@ async fn read(mut response: Response) -> Result<Rows> {
     Ok(rows)
 }
 
-async fn ask_for_rows(client: &Client, database: &str, sql: &str) -> Result<Rows, Answer> {
+async fn ask_for_rows(client: &Client, query: Query<'_>) -> Result<Rows, Answer> {
     let began = Instant::now();
-    let rows = read(send(client, database, sql, "jsonl").await?).await;
+    let rows = read(send(client, query, "jsonl").await?).await;
     Ok(Rows {
         took: began.elapsed(),
         ..rows.map_err(|why| Answer::Failed(format!("the answer broke off: {why:#}")))?
@@ -113,10 +126,13 @@ async fn ask_for_rows(client: &Client, database: &str, sql: &str) -> Result<Rows
 }
 
 /// Rows do not show their types, nor a column that is always NULL.
-async fn columns(client: &Client, database: &str, sql: &str) -> Result<Vec<(String, String)>, Answer> {
+async fn columns(
+    client: &Client,
+    (database, sql, params): Query<'_>,
+) -> Result<Vec<(String, String)>, Answer> {
     let empty = format!("SELECT * FROM ({}\n) LIMIT 0", sql.trim_end().trim_end_matches(';'));
     let body = async |format| {
-        send(client, database, &empty, format)
+        send(client, (database, &empty, params), format)
             .await?
             .bytes()
             .await
@@ -151,17 +167,18 @@ fn type_name(kind: &DataType) -> String {
     }
 }
 
-pub async fn ask(client: &Client, database: &str, sql: &str) -> Answer {
+pub async fn ask(client: &Client, probe: &Probe) -> Answer {
+    let query = (&*probe.database, &*probe.sql, &probe.params);
     let whole = async {
-        let rows = ask_for_rows(client, database, sql).await?;
-        Ok(Answer::Rows(Rows { columns: columns(client, database, sql).await?, ..rows }))
+        let rows = ask_for_rows(client, query).await?;
+        Ok(Answer::Rows(Rows { columns: columns(client, query).await?, ..rows }))
     };
     whole.await.unwrap_or_else(|other| other)
 }
 
 /// For finding out what to compare.
 pub async fn look_up(client: &Client, database: &str, sql: &str) -> Result<Vec<Row>> {
-    match ask_for_rows(client, database, sql).await {
+    match ask_for_rows(client, (database, sql, &Value::Null)).await {
         Ok(Rows { kept: Some(rows), .. }) => Ok(rows),
         Err(Answer::Refused(_, why) | Answer::Failed(why)) => bail!("{why}"),
         _ => bail!("the list is too long"),

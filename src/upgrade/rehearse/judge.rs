@@ -49,8 +49,7 @@ pub type Pair<'a> = [&'a Client; 2];
 
 /// `None` if one answer of each does not settle it.
 pub async fn at_a_glance([old, new]: Pair<'_>, probe: &Probe) -> Option<Outcome> {
-    let (old, new) =
-        tokio::join!(ask(old, &probe.database, &probe.sql), ask(new, &probe.database, &probe.sql));
+    let (old, new) = tokio::join!(ask(old, probe), ask(new, probe));
     Some(judge(probe, &[old], &[new])).filter(|it| matches!(it, Outcome::Same { .. } | Outcome::Refused(_)))
 }
 
@@ -79,15 +78,14 @@ pub async fn in_turns(pair: Pair<'_>, probe: &Probe) -> Outcome {
     }
 }
 
-async fn turns([old, new]: Pair<'_>, Probe { database, sql, .. }: &Probe) -> [Vec<Answer>; 2] {
-    let (mut answers, began) =
-        ([vec![ask(old, database, sql).await], Vec::new()], tokio::time::Instant::now());
+async fn turns([old, new]: Pair<'_>, probe: &Probe) -> [Vec<Answer>; 2] {
+    let (mut answers, began) = ([vec![ask(old, probe).await], Vec::new()], tokio::time::Instant::now());
     for turn in 0..TURNS[0] {
         if turn >= TURNS[1] && began.elapsed() > SLOW * turn as u32 {
             break;
         }
-        answers[1].push(ask(new, database, sql).await);
-        answers[0].push(ask(old, database, sql).await);
+        answers[1].push(ask(new, probe).await);
+        answers[0].push(ask(old, probe).await);
     }
     answers
 }
@@ -111,7 +109,8 @@ fn refusal(answers: &[Answer]) -> Option<(u16, &str)> {
 }
 
 fn judge(probe: &Probe, old: &[Answer], new: &[Answer]) -> Outcome {
-    let is_about_text = |why: &str| !["memory", "time limit", "timeout"].iter().any(|it| why.contains(it));
+    let is_about_text =
+        |why: &str| !["of memory", "ran for longer than", "disk"].iter().any(|it| why.contains(it));
     // The source may have deleted an object since the present release read it.
     let is_own_failure = |it: &Answer| matches!(it, Answer::Failed(why) if !why.contains("missing") && !why.contains("fork's source"));
     let trouble = || {
@@ -192,14 +191,12 @@ fn order_or_speed(probe: &Probe, old: &[&Rows], new: &[&Rows]) -> Outcome {
     times.sort();
     let (usual, least) =
         (times[times.len().saturating_sub(2)], new.iter().map(|it| it.took).min().unwrap_or_default());
-    if !order.is_empty() && old[0].kept.is_none() {
-        Outcome::Unknown(format!(
-            "it has the same {} rows, which are too many to compare their order",
-            old[0].count
-        ))
-    } else if !order.is_empty()
-        && !keys(old[0]).iter().zip(&keys(new[0])).all(|(one, other)| probe.floats.is_same(one, other))
-    {
+    let is_in_order = match old[0].kept.is_some() && new[0].kept.is_some() {
+        true => keys(old[0]).iter().zip(&keys(new[0])).all(|(one, other)| probe.floats.is_same(one, other)),
+        // These agree only if each float is equal.
+        false => order.iter().all(|it| old[0].sequences.get(it) == new[0].sequences.get(it)),
+    };
+    if !is_in_order {
         changed("its rows come in another order")
     } else if least > usual * SLOWER.0 + SLOWER.1 {
         changed(format!("it takes {least:.2?}, and took {usual:.2?}"))
@@ -281,7 +278,8 @@ mod tests {
             (&refused(400, "no such function"), &fine, "changed"),
             (&fine, &failed, "changed"),
             (&refused(400, "no such table"), &refused(400, "it is not there"), "refused"),
-            (&refused(400, "it needs more memory"), &refused(400, "it needs more memory"), "unknown"),
+            (&refused(400, "its 9 MiB of memory"), &refused(400, "its 9 MiB of memory"), "unknown"),
+            (&refused(400, "no field memory"), &refused(400, "no field memory"), "refused"),
             (&refused(404, "no such database"), &refused(404, "no such database"), "unknown"),
             (&fine, &gone, "unknown"),
             (&failed, &fine, "unknown"),
@@ -310,6 +308,13 @@ mod tests {
         let words =
             ["", "ORDER BY a", "ORDER BY a, b"].map(|it| word(&format!("SELECT * FROM t {it}"), &old, &new));
         assert_eq!(words, ["same", "same", "changed"]);
+        let [old, new] = [old, new].map(|[it]| match it {
+            Answer::Rows(rows) => [Answer::Rows(Rows { kept: None, ..rows })],
+            other => [other],
+        });
+        let unkept =
+            ["", "ORDER BY a", "ORDER BY a, b"].map(|it| word(&format!("SELECT * FROM t {it}"), &old, &new));
+        assert_eq!(unkept, words);
         let taking = |all: &[u64]| {
             Vec::from_iter(
                 all.iter().map(|&it| Answer::Rows(Rows { took: Duration::from_millis(it), ..Rows::of([]) })),

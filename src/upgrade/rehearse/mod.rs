@@ -3,6 +3,7 @@
 mod answer;
 mod judge;
 mod probes;
+mod recent;
 mod report;
 mod rows;
 mod samples;
@@ -24,6 +25,7 @@ use windlass_local::{Layout, PORTS, Role, is_taken};
 
 use self::judge::{Outcome, changed};
 use self::probes::{Probe, Survey};
+use self::recent::Recent;
 use self::report::Report;
 use self::samples::Samples;
 use self::twin::{Release, Twin};
@@ -104,7 +106,7 @@ pub async fn run(args: Args, connection: &Connection) -> i32 {
 
 async fn rehearse(args: &Args, connection: &Connection) -> Result<Report> {
     check_flags(&args.serve_flags)?;
-    let (given, source) =
+    let (mut given, source) =
         (args.queries.as_deref().map_or(Ok(Vec::new()), probes::from_file)?, args.source.for_fork()?);
     if let Some((url, local)) = connection.url().zip(source.local.as_ref()) {
         ensure!(
@@ -124,6 +126,8 @@ async fn rehearse(args: &Args, connection: &Connection) -> Result<Report> {
     let (old, new) =
         (Release::of(&running_binary(args, &source, folder.path())?)?, Release::of(&args.binary)?);
     let began = Instant::now();
+    // Before the fork, so that it has every table which these read.
+    let recent = Recent::of(&source, connection).await;
     eprintln!("Forking the cluster twice, in {}.", folder.path().display());
     let taken = tokio::select! { taken = source.take(folder.path()) => taken?, why = interrupted() => return Err(why) };
     let (seed, level) = (&taken.seed, taken.seed.level().0);
@@ -145,6 +149,13 @@ async fn rehearse(args: &Args, connection: &Connection) -> Result<Report> {
     let mut report = Report::default();
     (report.old, report.new) = (old.version.clone(), new.version.clone());
     report.as_of = humantime::format_rfc3339_seconds(seed.as_of).to_string();
+    match recent {
+        Ok(Recent { probes, note }) => {
+            given.extend(probes);
+            report.notes.push(note);
+        }
+        Err(why) => report.add_step(BEFORE, "recent queries", Outcome::Unknown(format!("{why:#}"))),
+    }
     let mut rehearsal = Rehearsal {
         control,
         trial,
@@ -288,11 +299,16 @@ impl Rehearsal {
 
     async fn survey(&mut self, most_tables: usize) -> Result<()> {
         self.tell("looking for views, rollups and tables");
-        let Survey { probes, tables: [asked, all], failures } =
+        let Survey { probes, databases, tables: [asked, all], failures } =
             probes::survey(&self.control.client, most_tables).await?;
         failures
             .into_iter()
             .for_each(|(name, why)| self.report.add_step(BEFORE, &name, Outcome::Unknown(why)));
+        // Its database may have been dropped since.
+        self.probes.retain(|it| {
+            it.kind != "recent query"
+                || databases.iter().any(|name| windlass_catalog::goes_with(&it.database, name))
+        });
         self.probes.extend(probes.into_iter().chain(self.samples.probes()));
         for (kind, plural) in
             [("view", "views"), ("rollup", "rollups"), ("query", "queries"), ("table", "tables")]

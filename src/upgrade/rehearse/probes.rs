@@ -32,6 +32,7 @@ pub struct Probe {
     pub name: String,
     pub database: String,
     pub sql: String,
+    pub params: Value,
     /// The text of the view that it reads whole.
     pub definition: Option<String>,
     pub floats: Floats,
@@ -44,6 +45,7 @@ impl Probe {
             name: name.into(),
             database: database.into(),
             sql,
+            params: Value::Null,
             definition: None,
             floats: Floats::Computed,
         }
@@ -53,7 +55,7 @@ impl Probe {
     pub fn is_about_the_cluster(&self) -> bool {
         let text = self.definition.as_ref().unwrap_or(&self.sql).to_lowercase().replace('"', "");
         let mut words = text.split(|it: char| !it.is_alphanumeric() && !"_.(".contains(it));
-        ["view", "query"].contains(&self.kind)
+        ["view", "query", "recent query"].contains(&self.kind)
             && (text.trim_start().starts_with("explain")
                 || words.any(|it| it.starts_with("system.") || it.starts_with("version(")))
     }
@@ -66,24 +68,34 @@ pub fn from_file(path: &Path) -> Result<Vec<Probe>> {
         name: String,
         db: String,
         q: String,
+        #[serde(default)]
+        params: Value,
     }
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     let probe = |(at, line): (usize, &str)| {
         let place = || format!("line {} of {}", at + 1, path.display());
-        let Line { name, db, q } =
+        let Line { name, db, q, params } =
             serde_json::from_str(line).with_context(|| format!("{} needs a name, a db and a q", place()))?;
-        let first = q.split_whitespace().next().unwrap_or_default().to_lowercase();
-        let changes = ["insert", "update", "delete", "create", "drop", "truncate"].contains(&&*first);
-        ensure!(!changes, "{} changes something, and only queries can be compared", place());
-        Ok(Probe::new("query", &name, &db, q))
+        ensure!(
+            !windlass_sql::is_change(&q),
+            "{} changes something, and only queries can be compared",
+            place()
+        );
+        Ok(Probe { params, ..Probe::new("query", &name, &db, q) })
     };
-    text.lines().enumerate().filter(|it| !it.1.trim().is_empty()).map(probe).collect()
+    text.trim_start_matches('\u{feff}')
+        .lines()
+        .enumerate()
+        .filter(|it| !it.1.trim().is_empty())
+        .map(probe)
+        .collect()
 }
 
 /// What a fork holds.
 #[derive(Default)]
 pub struct Survey {
     pub probes: Vec<Probe>,
+    pub databases: Vec<String>,
     /// Those that the probes are about, and all.
     pub tables: [u64; 2],
     /// Each database or table that could not be looked at, and why.
@@ -102,7 +114,7 @@ fn shuffled<T>(mut all: Vec<T>) -> Vec<T> {
 /// Takes every view and rollup, and up to `most_tables` tables at random, from as many databases as can be.
 pub async fn survey(client: &Client, most_tables: usize) -> Result<Survey> {
     let listed: Vec<Row> = shuffled(client.get("/api/v3/configure/database?format=json").await?);
-    let mut survey = Survey::default();
+    let mut survey = Survey { databases: texts(&listed, "iox::database"), ..Survey::default() };
     let count =
         |row: &Row| ["tables", "other_tables"].iter().filter_map(|it| row.get(*it)?.as_u64()).sum::<u64>();
     let listed = Vec::from_iter(listed.into_iter().filter(|it| count(it) > 0));
@@ -354,8 +366,8 @@ fn a_file_of_queries_is_refused_by_its_line() {
         from_file(file.path()).map(|it| it.len()).map_err(|it| it.to_string())
     };
     let good = r#"{"name": "n", "db": "d", "q": "SELECT 1"}"#;
-    assert_eq!(read(&format!("{good}\n\n{good}")), Ok(2));
-    for bad in ["SELECT 1", r#"{"name": "n"}"#, &good.replace("SELECT 1", " drop table t")] {
+    assert_eq!(read(&format!("\u{feff}{good}\r\n\n{good}")), Ok(2));
+    for bad in ["SELECT 1", r#"{"name": "n"}"#, &good.replace("SELECT 1", "/* old */ drop table t")] {
         assert!(read(&format!("{good}\n{bad}")).unwrap_err().starts_with("line 2 of"), "{bad}");
     }
 }

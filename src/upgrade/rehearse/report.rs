@@ -18,6 +18,8 @@ pub struct Finding {
     db: String,
     #[serde(skip_serializing_if = "String::is_empty")]
     q: String,
+    #[serde(skip_serializing_if = "Value::is_null")]
+    params: Value,
     /// The first stage in which it was seen.
     stage: &'static str,
     what: String,
@@ -61,8 +63,8 @@ impl Report {
             Outcome::Refused(what) => (&mut self.refused_by_both, Change { what, ..Change::default() }),
         };
         if !list.iter().any(|it| it.is_of(probe)) {
-            let Probe { name, kind, database: db, sql: q, .. } = probe.clone();
-            list.push(Finding { name, kind, db, q, stage, what, old_rows, new_rows });
+            let Probe { name, kind, database: db, sql: q, params, .. } = probe.clone();
+            list.push(Finding { name, kind, db, q, params, stage, what, old_rows, new_rows });
         }
     }
 
@@ -120,15 +122,15 @@ impl fmt::Display for Report {
             ("Changed", &self.changes),
         ] {
             list.first().map_or(Ok(()), |_| writeln!(f, "\n{heading}:"))?;
-            for Finding { name, kind, db, q, stage, what, old_rows, new_rows } in list {
+            for Finding { name, kind, db, q, stage, what, old_rows, new_rows, .. } in list {
                 let title = if ["step", "sample"].contains(kind) {
                     name.clone()
                 } else {
                     format!("{kind} {name} of {db}")
                 };
                 writeln!(f, "  {title}, {stage}: {}", what.replace('\n', "\n      "))?;
-                if ["table", "rollup", "sample", "schema"].contains(kind) {
-                    writeln!(f, "      {q}")?;
+                if ["table", "rollup", "sample", "schema", "recent query"].contains(kind) {
+                    writeln!(f, "      {}", q.replace(char::is_control, " "))?;
                 }
                 old_rows.iter().try_for_each(|row| writeln!(f, "    - {}", quote(row)))?;
                 new_rows.iter().try_for_each(|row| writeln!(f, "    + {}", quote(row)))?;

@@ -77,6 +77,7 @@ fn router(server: Arc<Server>) -> Router {
         .route("/api/console/link", post(links::make))
         .route("/api/console/store", get(console::store))
         .route("/api/queries", get(queries::list))
+        .route("/api/queries/sample", get(queries::sample))
         .route("/api/queries/{id}", axum::routing::delete(queries::kill))
         .route("/api/clock/confirm", post(cluster::confirm_clock))
         .route("/api/node/flush", post(cluster::flush))

@@ -1,7 +1,8 @@
-//! `/api/queries`: the whole cluster's running queries.
+//! `/api/queries`: the whole cluster's running queries, and the sample of its recent ones.
 
 use axum::Json;
 use axum::extract::{Path, State};
+use serde_json::{Value, json};
 use windlass_sql::{Ask, Report};
 
 use super::Shared;
@@ -14,6 +15,11 @@ pub(super) async fn ask(server: &Server, ask: Ask) -> ApiResult<Report> {
 
 pub(super) async fn list(State(server): Shared) -> ApiResult<Json<Report>> {
     ask(&server, Ask::Queries).await.map(Json)
+}
+
+pub(super) async fn sample(State(server): Shared) -> ApiResult<Json<Value>> {
+    let Report { sample, silent_nodes, .. } = ask(&server, Ask::Sample).await?;
+    Ok(Json(json!({"sample": sample, "silent_nodes": silent_nodes})))
 }
 
 pub(super) async fn kill(State(server): Shared, Path(id): Path<String>) -> ApiResult<Json<Report>> {
