@@ -113,6 +113,20 @@ impl Door {
         }
     }
 
+    /// Counts a refused write in its database's usage, if this site takes none and so has refused it before looking at either.
+    pub fn count_turned_away(&self, presented: &[u8], database: &str) {
+        let Some(session) = self.node.session().filter(|it| it.why_closed().is_some()) else { return };
+        let catalog = &session.log.current();
+        let token = scoped_hash(presented).and_then(|hash| catalog.token(&hash));
+        if (token.is_some() || self.tokens.contains(presented))
+            && (Rights { catalog, token }).check_write(database).is_ok()
+            && let Some(written) = catalog.database_meant(database)
+        {
+            let usage = windlass_sql::WriteUsage { refused: true, ..Default::default() };
+            self.engine.usage().wrote(written, usage);
+        }
+    }
+
     /// [`Caller::confirm`], by a read of the log's tail that began at most `age` ago.
     pub async fn confirm(&self, caller: &Caller, age: Duration) -> Result<()> {
         let Caller::Scoped(token) = caller else { return Ok(()) };

@@ -12,7 +12,7 @@ use windlass_door::{Confirm, Content, Door, Kind, Meter, Policy, Refused, Sender
 use windlass_ingest::{Precision, Presence, RefusedLine, WriteOptions};
 
 use super::input::parameters;
-use crate::auth::identify;
+use crate::auth::{identify, presented};
 use crate::body::{Sent, is_gzipped};
 use crate::error::{ApiError, ApiResult};
 use crate::listener::{Connection, Exchange};
@@ -84,6 +84,11 @@ pub(super) async fn respond(
         Ok(()) => StatusCode::NO_CONTENT.into_response(),
         Err(refusal) => {
             super::visits::note_failed_write(door, head, client, &refusal);
+            if let (Some(token), Ok(given)) = (presented(&head.headers, &head.uri), parameters(&head.uri))
+                && let Ok((database, _)) = target(api, head, &given)
+            {
+                door.count_turned_away(&token, database);
+            }
             word(api, refusal)
         }
     };
