@@ -231,15 +231,34 @@ impl Columns {
         }
         let is_dense = self.fields.iter().any(|field| field.0.is_none());
         let state = |row: usize| match doubts[row] || text_bytes[row] > MAX_TAG_BYTES {
-            _ if !is_dense && !self.fields.iter().any(|field| has(&field.0, row)) => State::LeftOut,
+            _ if !is_dense && !self.has_field(row) => {
+                self.guessed_tag(row).map_or(State::LeftOut, |_| State::Faulty)
+            }
             true if self.fault(row).is_some() => State::Faulty,
             _ => State::Sound,
         };
         (0..rows).map(state).collect()
     }
 
+    fn has_field(&self, row: usize) -> bool {
+        self.fields.iter().any(|field| has(&field.0, row))
+    }
+
+    /// The name of one that the row has. It may be the row's reading, so the row cannot be passed over as empty.
+    fn guessed_tag(&self, row: usize) -> Option<&str> {
+        let mut tags = self.plan.columns.iter().zip(&self.tags);
+        tags.find(|(column, values)| column.is_guessed_tag && !text(values, row).is_empty())
+            .map(|it| &*it.0.name)
+    }
+
     /// What would have the same row refused as a line.
     fn fault(&self, row: usize) -> Option<String> {
+        if let Some(name) = self.guessed_tag(row).filter(|_| !self.has_field(row)) {
+            return Some(format!(
+                "it has no field, since the new text in '{name}' is taken for a tag: name the tags, create the table \
+                 first, or leave out the rows without a reading"
+            ));
+        }
         if self.times.is_null(row) {
             return Some("its time is NULL".into());
         }

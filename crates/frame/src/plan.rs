@@ -38,6 +38,8 @@ pub(crate) struct Plan {
 pub(crate) struct Planned {
     pub name: String,
     pub kind: ColumnKind,
+    /// Nothing but its being text makes it a tag.
+    pub is_guessed_tag: bool,
     source: usize,
 }
 
@@ -87,7 +89,7 @@ fn check_name(name: &str, spell: fn(&str, &mut Vec<u8>) -> Result<(), spell::Uns
 
 impl Naming {
     /// `None` for a column that has nothing but NULL by its type.
-    fn kind_for(&self, field: &Field) -> Result<Option<ColumnKind>> {
+    fn plan(&self, field: &Field, source: usize) -> Result<Option<Planned>> {
         let (name, values) = (field.name(), field.data_type());
         let is_listed = self.tags.as_ref().map(|tags| tags.contains(name));
         let label = field.metadata().get(LABEL).map(|label| label.ends_with("::tag"));
@@ -109,7 +111,9 @@ impl Naming {
                 _ => given,
             },
         };
-        Ok(Some(kind))
+        let is_guessed_tag =
+            kind == ColumnKind::Tag && !self.known.contains_key(name) && is_listed.or(label).is_none();
+        Ok(Some(Planned { name: name.clone(), kind, is_guessed_tag, source }))
     }
 }
 
@@ -139,7 +143,7 @@ impl Plan {
                 return invalid(SyntaxError::ReservedName.to_string());
             }
             check_name(name, spell::name)?;
-            columns.extend(naming.kind_for(field)?.map(|kind| Planned { name: name.clone(), kind, source }));
+            columns.extend(naming.plan(field, source)?);
         }
         columns.sort_by_key(|column| column.kind != ColumnKind::Tag);
         let tags = columns.partition_point(|column| column.kind == ColumnKind::Tag);

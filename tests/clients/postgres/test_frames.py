@@ -288,8 +288,10 @@ def test_what_copy_gives_it_takes_back(cluster: Cluster, db: str, format: str) -
     ):
         with source.cursor().copy(f"COPY t TO STDOUT (FORMAT {format})") as out:
             data = b"".join(out)
+        names = ", ".join(f'"{it}"' for it in sorted(frame.column_names))
+        listed = "" if "HEADER" in format else f"({names})"
         with target.cursor().copy(
-            f"COPY public.t FROM STDIN (FORMAT {format})"
+            f"COPY public.t {listed} FROM STDIN (FORMAT {format})"
         ) as pipe:
             pipe.write(data)
     assert export(cluster, f"{db}_copy") == export(cluster, db)
@@ -380,7 +382,7 @@ def test_bad_rows_are_listed_and_the_others_are_saved(
         id=["a", "b", "c", "d", "e\n", "f"],
         kw=[1, 1, 1, float("nan"), 1, None],
     )
-    answer = json.loads(post(cluster, db, stream(frame)).body)
+    answer = json.loads(post(cluster, db, stream(frame), tags="id").body)
     causes = {it["line_number"]: it["error_message"] for it in answer["data"]}
     assert (list(causes), answer["refused_lines"], count(cluster, db)) == (
         [2, 3, 4, 5],
@@ -529,16 +531,44 @@ def test_integers_are_not_saved_as_the_bits_of_floats(
         {"kw": [0, 1, 2, 3]},
         {"kw": [0, -1, 2, 3]},
         {"n": [1.0, 2.0, 3.5, -4.0]},
+        {"n": pa.array([1500, 3, 0, -4], pa.float32())},
+        {"kw": pa.array([5_000_000, 7, 0, 1], pa.int32())},
+        {"kw": ["12.5", "1500", "-1e3", "0.25"]},
+        {"kw": ["good", "tripping", "good", "good"]},
+        {"id": [7, 8, 7, 8]},
+        {"time": [1_740_787_200 + it for it in range(4)]},
+        {"time": [1_740_787_200_000 + 1000 * it for it in range(4)]},
     ]
     for columns in unfit:
         with pytest.raises(
-            adbc_driver_postgresql.dbapi.Error, match="another type|NaN"
+            adbc_driver_postgresql.dbapi.Error, match="another type|NaN|zero byte"
         ):
             ingest(
                 adbc_driver_postgresql.dbapi.connect(uri(cluster, db)),
                 readings(**columns),
             )
     assert count(cluster, db) == 1
+
+
+def test_a_copy_must_say_which_columns_it_has(cluster: Cluster, db: str) -> None:
+    cluster.write(db, "t volts=230,torque=5 1")
+    with (
+        psycopg.connect(uri(cluster, db), autocommit=True) as link,
+        pytest.raises(psycopg.Error, match="which are time, torque, volts"),
+        link.cursor().copy("COPY t FROM STDIN CSV") as pipe,
+    ):
+        pipe.write("2025-03-01,230,5\n")
+
+
+def test_a_row_whose_only_value_is_new_text_is_not_passed_over(
+    cluster: Cluster, db: str
+) -> None:
+    events = stream(readings(2, id=None, message=["trip", "ok"], kw=[None, 1.0]))
+    refused = post(cluster, db, events, accept_partial="false")
+    assert (refused.status, b"taken for a tag" in refused.body) == (400, True)
+    events = stream(readings(2, message=["trip", "ok"], kw=[None, 1.0]))
+    saved(post(cluster, db, events, tags="id"))
+    assert count(cluster, db) == 2
 
 
 def test_a_failed_copy_leaves_its_connection_usable(cluster: Cluster, db: str) -> None:
@@ -582,7 +612,9 @@ def test_psql_and_asyncpg_copy(cluster: Cluster, db: str, tmp_path: Path) -> Non
 
     async def by_asyncpg() -> Any:
         link = await asyncpg.connect(uri(cluster, db))
-        done = await link.copy_records_to_table("t", records=[("c", 3.5, START)])
+        done = await link.copy_records_to_table(
+            "t", records=[("c", 3.5, START)], columns=["id", "kw", "time"]
+        )
         await link.close()
         return done
 

@@ -1,5 +1,6 @@
 //! The binary format. Its values carry no types, only lengths.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -83,24 +84,49 @@ fn all_are(cells: &BinaryArray, odd: impl Fn(&[u8]) -> bool) -> bool {
     given.peek().is_some() && given.all(odd)
 }
 
+/// As a float, an integer up to 500 million in four bytes or 4e15 in eight is all but zero.
+fn is_like_an_integer(bytes: &[u8]) -> bool {
+    let least = if bytes.len() == 4 { 1e-20 } else { f64::MIN_POSITIVE };
+    float(bytes).is_some_and(|it| it.is_sign_positive() && it < least)
+}
+
+fn is_like_a_float(bytes: &[u8]) -> bool {
+    float(bytes).is_some_and(|it| (1e-9..1e15).contains(&it.abs()))
+}
+
+fn is_like_a_numeral(bytes: &[u8]) -> bool {
+    str::from_utf8(bytes).is_ok_and(|text| text.len() > 2 && text.parse::<f64>().is_ok())
+}
+
+/// Seconds or milliseconds since 1970 would be odd fractions of a second in the first weeks of the year 2000.
+fn is_like_a_count(bytes: &[u8]) -> bool {
+    const SECONDS: Range<i64> = 631_152_000..4_102_444_800;
+    let is_likely = |count: i64| SECONDS.contains(&count) || SECONDS.contains(&(count / 1000));
+    integer(bytes).is_some_and(is_likely)
+}
+
 /// For no `kind`, those of the time. The error names the type that they should have had.
 ///
-/// An integer and a float have one length. PostgreSQL would save the one's bits as the other, and drivers do send a frame's
-/// integers so. That shows in the values.
+/// An integer, a float and a time have one length. PostgreSQL would save the one's bits as the other, and drivers do send a
+/// frame's columns so, whatever the table's types are. That mostly shows in the values.
 pub(super) fn values(cells: &BinaryArray, kind: Option<ColumnKind>) -> Result<ArrayRef, String> {
-    let is_like_an_integer = |bytes: &[u8]| float(bytes).is_some() && bytes[0] == 0 && bytes[1] < 0x10;
-    let is_like_a_float =
-        |bytes: &[u8]| bytes.len() == 8 && float(bytes).is_some_and(|it| (1e-9..1e15).contains(&it.abs()));
+    let mut widths = cells.iter().flatten().map(<[u8]>::len);
+    let is_text =
+        widths.next().is_some_and(|first| widths.any(|it| it != first)) || all_are(cells, is_like_a_numeral);
+    let are_whole_seconds = || all_are(cells, |bytes| integer(bytes).is_some_and(|it| it % 1_000_000 == 0));
     let (name, values): (_, Option<ArrayRef>) = match kind {
+        None if all_are(cells, is_like_a_count) && !are_whole_seconds() => ("timestamp", None),
         None => {
             let micros = |bytes: &[u8]| i64::from_be_bytes(bytes.try_into().ok()?).checked_add(EPOCH_MICROS);
             ("timestamp", each::<_, TimestampMicrosecondArray>(cells, micros).map(|it| Arc::new(it) as _))
         }
-        Some(ColumnKind::Float) if all_are(cells, is_like_an_integer) => ("double precision", None),
+        Some(ColumnKind::Float) if is_text || all_are(cells, is_like_an_integer) => {
+            ("double precision", None)
+        }
         Some(ColumnKind::Float) => {
             ("double precision", each::<_, Float64Array>(cells, float).map(|it| Arc::new(it) as _))
         }
-        Some(ColumnKind::Integer) if all_are(cells, is_like_a_float) => ("bigint", None),
+        Some(ColumnKind::Integer) if is_text || all_are(cells, is_like_a_float) => ("bigint", None),
         Some(ColumnKind::Integer) => {
             ("bigint", each::<_, Int64Array>(cells, integer).map(|it| Arc::new(it) as _))
         }

@@ -164,6 +164,12 @@ impl Copy {
             return binary::values(&cells, kind)
                 .map_err(|why| Error::Invalid(format!("column '{name}' is {why}")));
         }
+        // PostgreSQL refuses it too. In the binary format it is the sign of a number.
+        if cells.values().contains(&0) {
+            return invalid(format!(
+                "column '{name}' has a zero byte, which no text has. If it is a number, cast it first"
+            ));
+        }
         let texts = cast(&(Arc::new(cells) as ArrayRef), &DataType::Utf8, name)?;
         if wanted.is_string() { Ok(texts) } else { exactly(&texts, &wanted, name) }
     }

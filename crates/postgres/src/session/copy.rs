@@ -120,6 +120,12 @@ impl Session<'_> {
             names.sort_unstable();
             // The table's order is by name, which a file is unlikely to have.
             header = if header == Header::PassedOver { Header::Names } else { header };
+            if header == Header::None {
+                let advice = "list the data's columns after the table, or send a HEADER";
+                let columns =
+                    format!("a table keeps no order of its columns, which are {:.500}", names.join(", "));
+                return Err(Error::new("42601", format!("{advice}: {columns}")));
+            }
         }
         let (code, width) = (i16::from(*format == Format::Binary), names.len().min(i16::MAX as usize));
         let load = Load {
