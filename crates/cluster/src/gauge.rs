@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use windlass_base::Env;
+use windlass_stream::Streams;
 
 use crate::strain::Running;
 
@@ -32,11 +33,18 @@ pub(crate) struct Gauge {
     demands: Mutex<Reading>,
     /// The oldest first.
     times: Mutex<VecDeque<Reading>>,
+    /// The mean time of its slots between those readings.
+    slot_times: Mutex<[Option<Duration>; READINGS - 1]>,
 }
 
 impl Gauge {
     pub fn new(env: &Env) -> Self {
-        Self { env: env.clone(), demands: Mutex::new(demands(env)), times: Mutex::default() }
+        Self {
+            env: env.clone(),
+            demands: Mutex::new(demands(env)),
+            times: Mutex::default(),
+            slot_times: Mutex::default(),
+        }
     }
 
     /// The shares of their time that the cores and the event loop have run or waited to, since the last call.
@@ -52,14 +60,22 @@ impl Gauge {
         Running { tasks, event_loop }
     }
 
+    /// What its slots have taken in the best of the last seconds, so that one stall does not count. `None` unless it has put
+    /// some in each.
+    pub fn slot_millis(&self) -> Option<u64> {
+        self.slot_times.lock().iter().min()?.map(|time| time.as_millis() as u64)
+    }
+
     /// Takes readings until the member becomes full, having not been.
-    pub async fn fills(&self) {
+    pub async fn fills(&self, streams: &Streams) {
         loop {
             let was_full = self.running().is_full();
             self.env.doze(READ_EVERY).await;
             let reading = (Instant::now(), [self.env.task_time(), self.env.loop_time()]);
             {
-                let mut times = self.times.lock();
+                let (mut times, mut slot_times) = (self.times.lock(), self.slot_times.lock());
+                slot_times.rotate_right(1);
+                slot_times[0] = streams.take_slot_time();
                 times.push_back(reading);
                 if times.len() > READINGS {
                     times.pop_front();

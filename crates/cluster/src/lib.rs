@@ -4,6 +4,7 @@
 //! data safe, so a wrong decision here costs time and nothing else.
 
 mod admission;
+mod choke;
 mod config;
 mod detour;
 mod gauge;

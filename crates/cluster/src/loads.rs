@@ -13,6 +13,7 @@ use windlass_base::{Epoch, HashMap, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Database, Member, Shard};
 use windlass_shard::{POINTS_PER_SCAN, Profile, Samples};
 
+use crate::choke::Usual;
 use crate::strain::{FULL, Running, Strain};
 
 /// What an idle shard weighs, in points a second, so that quiet shards are spread by their number.
@@ -47,6 +48,8 @@ pub(crate) struct Report {
     pub loop_pressure: Option<u64>,
     /// `None` from release 0.8.1.
     pub running: Option<Running>,
+    /// What its slots have lately taken. `None` if it logs little or nothing, or is of release 0.8.1.
+    pub slot_millis: Option<u64>,
 }
 
 /// The members that were asked at one time, with what they said in time.
@@ -246,9 +249,9 @@ impl Loads {
                 (known.owner, known.epoch, known.rounds) = (shard.owner, shard.epoch, 0);
             }
         }
-        let mut answered = Vec::new();
+        let (mut answered, usual) = (Vec::new(), Usual::of(answers.iter().filter_map(|it| it.1.as_ref())));
         for (member, report) in answers {
-            self.strains.entry(member).or_default().note(report.as_ref(), is_round);
+            self.strains.entry(member).or_default().note(report.as_ref(), usual, is_round);
             answered.extend(report.is_some().then_some(member));
             for (id, load) in report.into_iter().flat_map(|it| it.shards) {
                 if let Some(shard) = catalog.shard(id).filter(|shard| shard.owner == Some(member)) {

@@ -2,11 +2,13 @@
 //!
 //! Time on a core is load, and is believed within seconds. Waiting for a core is not: it comes with every stall, and moving
 //! shards then only deepens that. It counts only once it has lasted, and only as far as it leaves the event loop no rest.
+//! A member can also be full with idle cores, if its link is (`choke`).
 
 use std::collections::VecDeque;
 
 use windlass_catalog::wire_struct;
 
+use crate::choke::{Choke, Usual};
 use crate::loads::Report;
 
 /// A member is full when its requests take this share of its cores. Flushes and merges need the rest.
@@ -75,11 +77,13 @@ pub(crate) struct Strain {
     running: Option<Running>,
     /// The newest first.
     rounds: VecDeque<Round>,
+    choke: Choke,
 }
 
 impl Strain {
     /// `None` is no answer in time.
-    pub fn note(&mut self, report: Option<&Report>, is_round: bool) {
+    pub fn note(&mut self, report: Option<&Report>, usual: Usual, is_round: bool) {
+        report.inspect(|report| self.choke.note(report, usual, is_round));
         if is_round || report.is_some() {
             self.running = report.and_then(|it| it.running);
         }
@@ -99,6 +103,7 @@ impl Strain {
         self.running
             .map_or(0.0, Running::strain)
             .max(LOOP_WEIGHT * self.kept(LASTING_ROUNDS, |it| it.crowded))
+            .max((FULL * self.choke.share()).min(1.0))
     }
 
     pub fn is_full(&self) -> bool {

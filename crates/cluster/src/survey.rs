@@ -71,6 +71,7 @@ impl Answerer {
                     shards,
                     loop_pressure,
                     running: Some(running),
+                    slot_millis: self.gauge.slot_millis(),
                 }));
             }
             STAND_BY => self.shards.stand_by(&reader.list(Reader::varint)?),
@@ -119,7 +120,7 @@ pub(crate) async fn tell_of_surges(
     };
     let fillings = async {
         loop {
-            gauge.fills().await;
+            gauge.fills(shards.streams()).await;
             tell().await;
         }
     };
@@ -203,6 +204,7 @@ fn encode_report(report: &Report) -> Vec<u8> {
     }
     if report.running.is_some() {
         report.running.put(&mut out);
+        report.slot_millis.inspect(|&millis| out.put_varint(millis));
     }
     out
 }
@@ -225,7 +227,14 @@ fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
         Ok((shard, load))
     })?;
     let loop_pressure = Wire::take(reader).unwrap_or_default();
-    Ok(Report { pressure, shards, loop_pressure, running: Wire::take(reader).unwrap_or_default() })
+    let running = Wire::take(reader).unwrap_or_default();
+    Ok(Report {
+        pressure,
+        shards,
+        loop_pressure,
+        running,
+        slot_millis: reader.varint::<u32>().ok().map(u64::from),
+    })
 }
 
 #[cfg(test)]
@@ -259,7 +268,10 @@ mod tests {
         assert_eq!(decode_report(&encode_report(&longer)), Ok(longer));
         let running = Report { running: Some(Running { tasks: 8, event_loop: 3 }), ..report.clone() };
         assert_eq!(encode_report(&running), [&bytes[..], &[0, 1, 8, 3]].concat());
+        let logging = Report { slot_millis: Some(40), ..running.clone() };
         assert_eq!(decode_report(&encode_report(&running)), Ok(running));
+        assert_eq!(encode_report(&logging), [&bytes[..], &[0, 1, 8, 3, 40]].concat());
+        assert_eq!(decode_report(&encode_report(&logging)), Ok(logging));
         let mut growing = report.clone();
         growing.shards[0].1.series_per_second = 6;
         assert_eq!(encode_report(&growing), [&[1, 99, 1, 19], &bytes[4..], &[0, 6]].concat());

@@ -229,6 +229,7 @@ impl<'a> WritePermit<'a> {
         Author {
             token: if let Caller::Scoped(token) = self.caller { Some(token.hash) } else { None },
             presence,
+            is_backlog: false,
         }
     }
 

@@ -190,7 +190,7 @@ pub(crate) async fn send(
     is_allowed: Allowed<'_>,
     progress: &Progress,
 ) -> (Verdict, Sequence) {
-    let turn = shared.streams.turn(stream, batch.database, batch.bytes()).await;
+    let turn = shared.streams.turn(stream, batch.database, batch.bytes(), progress.author.is_backlog).await;
     if progress.is_too_late(LAST_CALL) {
         drop(turn);
         return std::future::pending().await;

@@ -17,8 +17,11 @@ pub struct Permit<'a> {
 }
 
 /// For a write of the cluster's own.
-pub const ANYWHERE: Permit<'static> =
-    Permit { grant: &|_, _| true, author: &Author { token: None, presence: None }, points: None };
+pub const ANYWHERE: Permit<'static> = Permit {
+    grant: &|_, _| true,
+    author: &Author { token: None, presence: None, is_backlog: false },
+    points: None,
+};
 
 impl Permit<'_> {
     /// A name can pass to another tenant during a write, so this is asked in every catalog by which the name is resolved.

@@ -18,6 +18,8 @@ pub struct Author {
     /// The writer refuses the batch once this is revoked.
     pub token: Option<TokenHash>,
     pub presence: Option<Presence>,
+    /// Whether it sends old rows, which give way to live ones.
+    pub is_backlog: bool,
 }
 
 impl Author {

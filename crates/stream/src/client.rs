@@ -106,13 +106,8 @@ impl Streams {
     }
 
     /// Waits until a batch of about `bytes` may be sent.
-    pub async fn turn(&self, stream: StreamId, database: DatabaseId, bytes: usize) -> Turn {
-        self.0.links.window(stream).turn(database, bytes).await
-    }
-
-    /// Whether a home has since reported a queue to one of a database's batches, or has held that database back.
-    pub fn have_held_up(&self, database: DatabaseId, since: Instant) -> bool {
-        self.0.links.have_held_up(database, since)
+    pub async fn turn(&self, stream: StreamId, database: DatabaseId, bytes: usize, is_backlog: bool) -> Turn {
+        self.0.links.window(stream).turn(database, bytes, is_backlog).await
     }
 
     /// Sends a batch to the generation that is open in `catalog`, until it has a verdict. Also returns a catalog
@@ -132,7 +127,8 @@ impl Streams {
             return (Verdict::Refused(Cause::Moved), catalog.sequence());
         };
         let settled = node.links.settled(stream).max(first.trimmed_to()).max(first.current().first_slot);
-        let (in_doubt_since, Author { token, presence }) = (sender.author.in_doubt_since(), sender.author);
+        let (in_doubt_since, Author { token, presence, .. }) =
+            (sender.author.in_doubt_since(), sender.author);
         let known = match (&sender.premise, in_doubt_since) {
             (Some(Premise { sequence, places }), _) => {
                 let place = places.iter().find(|it| it.stream == stream);
@@ -201,6 +197,9 @@ impl Streams {
                         Verdict::Refused(Cause::Overloaded | Cause::Damaged) => Sign::HeldBack,
                         _ => Sign::Clear,
                     };
+                    if !matches!(sign, Sign::Clear) {
+                        node.metrics.held_up.inc();
+                    }
                     sender.turn.end(batch.database, sign);
                     return (verdict, sequence);
                 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use windlass_base::{DatabaseId, HashMap, Incarnation, Sequence, StreamId};
+use windlass_base::{HashMap, Incarnation, Sequence, StreamId};
 use windlass_catalog::{Catalog, Stream};
 use windlass_peer::{Address, CallError, Service};
 
@@ -56,10 +56,6 @@ impl Links {
 
     pub fn window(&self, stream: StreamId) -> Window {
         self.with(stream, |link| link.window.clone())
-    }
-
-    pub fn have_held_up(&self, database: DatabaseId, since: Instant) -> bool {
-        self.0.lock().values().any(|link| link.window.has_held_up(database, since))
     }
 
     pub fn forget_closed(&self, catalog: &Catalog) {

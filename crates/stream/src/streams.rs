@@ -50,6 +50,8 @@ pub(crate) struct Node {
     /// Lock a writer's feed before this.
     pub cached: Mutex<SlotCache>,
     pub sealing: Sealing,
+    /// See [`Streams::take_slot_time`].
+    slot_times: Mutex<(Duration, u32)>,
     backlogs: Mutex<BTreeMap<StreamId, u64>>,
     writers: OnceLock<Weak<Writers>>,
 }
@@ -58,8 +60,9 @@ pub(crate) struct Metrics {
     pub puts: Counter,
     pub put_bytes: Counter,
     pub reel_bytes: Counter,
-    pub put_seconds: Histogram,
+    put_seconds: Histogram,
     pub refused: Counter,
+    pub held_up: Counter,
     pub takeovers: Counter,
     pub fetches: Counter,
     pub pushes: Counter,
@@ -107,6 +110,7 @@ impl Streams {
             queued: Budget::new(config.queue_bytes),
             cached: Mutex::new(SlotCache::new(config.cache_bytes)),
             sealing: Default::default(),
+            slot_times: Mutex::default(),
             backlogs: Mutex::default(),
             writers: OnceLock::new(),
             network: network.clone(),
@@ -137,6 +141,12 @@ impl Streams {
         self.0.store_works(StreamId(0)).await
     }
 
+    /// The mean time of the slots that this node has put since the last call, if it has put any.
+    pub fn take_slot_time(&self) -> Option<Duration> {
+        let (time, count) = std::mem::take(&mut *self.0.slot_times.lock());
+        time.checked_div(count)
+    }
+
     /// For how long the oldest slot that this node is writing has failed to settle.
     pub fn stuck_for(&self) -> Duration {
         let Some(writers) = self.0.writers.get().and_then(Weak::upgrade) else { return Duration::ZERO };
@@ -150,6 +160,12 @@ impl Streams {
 }
 
 impl Node {
+    pub fn note_slot_time(&self, took: Duration) {
+        self.metrics.put_seconds.observe(took.as_secs_f64());
+        let (time, count) = &mut *self.slot_times.lock();
+        (*time, *count) = (*time + took, count.saturating_add(1));
+    }
+
     /// See [`Streams::ask_for_cut`].
     pub fn ask_for_cut(&self, after: Sequence) {
         self.written.send_if_modified(|newest| std::mem::replace(newest, after.max(*newest)) < after);
@@ -299,6 +315,10 @@ impl Metrics {
             put_seconds: metrics.seconds("wal_seconds", "Time to put a WAL object and read the catalog tail"),
             refused: metrics
                 .counter("stream_refused_batches", "Batches that this node refused as a stream's writer"),
+            held_up: metrics.counter(
+                "stream_held_up_batches",
+                "Batches from this node to which a writer reported a queue",
+            ),
             takeovers: metrics
                 .counter("stream_takeovers", "Times that this node sealed a stream and became its writer"),
             pushes: metrics.counter("stream_pushes", "Scans with which this writer sent the owner its rows"),

@@ -99,6 +99,42 @@ fn a_slow_machine_is_left_what_it_can_carry() {
 }
 
 #[test]
+fn a_home_whose_link_is_full_sheds_load_and_is_seldom_given_it_back() {
+    let uneven = [11.0, 4.0, 4.0, 3.0, 3.0, 2.0].map(|it| Traffic { cost: 0.2, ..steady(it * MILLION) });
+    for (load, link) in [(&uneven[..], 4.0), (&[steady(0.4 * MILLION); 60], 2.0)] {
+        let mut world = World::new(6, 8.0, load.len());
+        world.run(90, load);
+        let owner = world.owner(0);
+        world.nodes[owner].link = link * MILLION;
+        let mut choked_seconds =
+            |seconds| (0..seconds).filter(|_| (world.run(1, load), world.nodes[owner].is_choked).1).count();
+        let (at_first, later) = (choked_seconds(60), choked_seconds(1800));
+        assert!((5..=25).contains(&at_first) && later <= 60, "{link}: {at_first}, {later}");
+        assert!(world.shards(0) <= 12, "{link}: {}", world.shards(0));
+    }
+}
+
+#[test]
+fn slots_that_are_slow_everywhere_or_for_a_moment_move_nothing() {
+    let (mut world, load) = (World::new(6, 8.0, 60), [steady(0.4 * MILLION); 60]);
+    world.run(90, &load);
+    for (nodes, seconds) in [(6, 120), (1, 5), (2, 5)] {
+        world.nodes[..nodes].iter_mut().for_each(|it| it.slot_millis = 300);
+        let during = world.run(seconds, &load);
+        world.nodes.iter_mut().for_each(|it| it.slot_millis = 30);
+        assert_eq!((during, world.run(10, &load)), (0, 0));
+    }
+}
+
+#[test]
+fn a_home_that_is_far_from_the_store_comes_to_rest() {
+    let (mut world, load) = (World::new(6, 8.0, 60), [steady(0.4 * MILLION); 60]);
+    world.nodes[2].slot_millis = 300;
+    world.run(300, &load);
+    assert_eq!(world.run(1800, &load), 0);
+}
+
+#[test]
 fn an_owner_that_is_full_of_other_work_has_its_shards_cut_only_so_far() {
     let (mut world, load) = (World::new(6, 8.0, 1), [steady(5.0 * MILLION)]);
     let owner = world.owner(0);

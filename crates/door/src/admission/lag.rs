@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
+use windlass_base::metrics::Histogram;
 use windlass_base::{Env, step_aside};
 
 /// A probe sleeps so long. A timer may fire up to one tick late on an idle machine.
@@ -16,63 +17,77 @@ const PROBE_SLEEPS: Duration = Duration::from_millis(10);
 const TIMER_TICK: Duration = Duration::from_millis(1);
 /// The lag is the median of so many probes, so one stall is not taken for a lack of cores.
 const PROBES: usize = 5;
-/// Probes go on for so long after the last question. Writes end in bursts, and the moments between those count too.
+/// Cores keep up while tasks wake no later than this. A write waits for a core some twenty times, here and in other processes.
+/// At twice the lag they are said to after every fourth probe, and so on: other programs may cause it, whatever this node does.
+const MOST_LAG: Duration = Duration::from_millis(4);
+/// Probes go on for so long after they were last needed. Writes come in bursts, and the moments between those count too.
 const PROBING_LASTS: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Default)]
-pub(super) struct Lag(Arc<Mutex<State>>);
-
-#[derive(Default)]
-struct State {
-    /// How late each woke. The oldest is first.
-    probes: VecDeque<Duration>,
-    /// While probes run: when the lag was last asked for, and whether for a large body.
-    asked: Option<(Instant, bool)>,
+#[derive(Clone)]
+pub(super) struct Lag {
+    /// While probes run: when they were last needed, and whether for a large body.
+    needed: Arc<Mutex<Option<(Instant, bool)>>>,
+    tell: Arc<dyn Fn(bool) -> bool + Send + Sync>,
+    lags: Histogram,
 }
 
 impl Lag {
-    /// `None` at first, since no probe runs while nobody asks. They take the way of large bodies if this `is_large`.
-    pub fn get(&self, env: &Env, is_large: bool) -> Option<Duration> {
-        let mut state = self.0.lock();
-        if state.asked.replace((Instant::now(), is_large)).is_none() {
+    /// `tell` is told after each probe whether the cores have kept up, and says whether more are needed.
+    pub fn new(env: &Env, tell: impl Fn(bool) -> bool + Send + Sync + 'static) -> Self {
+        let lags = env
+            .metrics()
+            .seconds("write_lag_seconds", "How late tasks wake, while the window of writes is in full use");
+        Self { needed: Arc::default(), tell: Arc::new(tell), lags }
+    }
+
+    /// No probe runs until this is called. They take the way of large bodies if this `is_large`.
+    pub fn watch(&self, env: &Env, is_large: bool) {
+        if self.needed.lock().replace((Instant::now(), is_large)).is_none() {
             env.detach(self.clone().probe());
         }
-        let mut lags: [Duration; PROBES] = state.probes.make_contiguous().try_into().ok()?;
-        lags.sort_unstable();
-        Some(lags[PROBES / 2])
     }
 
     async fn probe(self) {
+        let (mut probes, mut progress) = (VecDeque::new(), 0.0);
         loop {
             let is_large = {
-                let mut state = self.0.lock();
-                match state.asked {
-                    Some((at, is_large)) if at.elapsed() < PROBING_LASTS => is_large,
-                    _ => return *state = State::default(),
-                }
+                let mut needed = self.needed.lock();
+                needed.take_if(|(at, _)| at.elapsed() >= PROBING_LASTS);
+                let Some((_, is_large)) = *needed else { return };
+                is_large
             };
             let due = Instant::now() + PROBE_SLEEPS;
             sleep_until(due).await;
             let _aside = if is_large { Some(step_aside().await) } else { None };
-            let probes = &mut self.0.lock().probes;
-            if probes.len() == PROBES {
-                probes.pop_front();
+            probes.truncate(PROBES - 1);
+            probes.push_front(due.elapsed().saturating_sub(TIMER_TICK));
+            let mut lags = Vec::from(probes.clone());
+            lags.sort_unstable();
+            let lag = lags[lags.len() / 2];
+            self.lags.observe(lag.as_secs_f64());
+            progress += MOST_LAG.div_duration_f64(lag.max(MOST_LAG)).powi(2);
+            let have_kept_up = progress >= 1.0;
+            progress %= 1.0;
+            if (self.tell)(have_kept_up) {
+                self.needed.lock().iter_mut().for_each(|(at, _)| *at = Instant::now());
             }
-            probes.push_back(due.elapsed().saturating_sub(TIMER_TICK));
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_lasting_lag_counts_and_probes_end_when_nobody_asks() {
-    let (env, lag) = (Env::seeded(0), Lag::default());
-    let mut seen = Vec::new();
-    for late in [0, 300, 0, 0, 0, 0, 0, 21, 21, 21, 0, 0, 0, 600] {
-        lag.get(&env, false);
+async fn only_a_lasting_lag_counts_and_probes_end_when_nobody_needs_them() {
+    let (env, seen) = (Env::seeded(0), Arc::new(Mutex::new(String::new())));
+    let noted = seen.clone();
+    let lag = Lag::new(&env, move |have_kept_up| {
+        noted.lock().push(if have_kept_up { '+' } else { '-' });
+        noted.lock().len() < 18
+    });
+    lag.watch(&env, false);
+    for late in [0, 0, 300, 0, 0, 0, 0, 9, 9, 9, 9, 9, 9, 9, 9, 0, 0, 0, 600, 0, 0] {
         tokio::task::yield_now().await;
         tokio::time::advance(PROBE_SLEEPS + Duration::from_millis(late)).await;
         tokio::task::yield_now().await;
-        seen.push(lag.get(&env, false).map_or(-1, |it| it.as_millis() as i64));
     }
-    assert_eq!(seen, [-1, -1, -1, -1, 0, 0, 0, 0, 0, 20, 20, 20, 0, -1]);
+    assert_eq!(*seen.lock(), "+++++++++---+---+++");
 }

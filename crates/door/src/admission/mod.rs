@@ -4,12 +4,13 @@
 //! in the `lobby` until its turn is near, and its body is then read, as it was sent. Then it waits (`queue`) for room
 //! in the `window`, and only then is it inflated and parsed. So a write that is refused has cost one copy, and one
 //! that is let in is saved long before its client gives up.
-//! The window is as wide as the credit that this node's cores (`lag`) and the homes give it. Old rows (`age`) get what
-//! live ones leave of it.
-//! `journal/admission.md` has the measurements.
+//! The window stands for this node's cores (`lag`). A database whose homes are slow is held to what they save (`lane`), and
+//! each home has a window of its own (`windlass_stream::Window`). Old rows (`age`) get what live ones leave.
+//! `journal/admission.md` and `journal/a-window-for-each-home.md` have the measurements.
 
 mod age;
 mod lag;
+mod lane;
 mod lobby;
 mod queue;
 mod room;
@@ -19,6 +20,7 @@ mod window;
 
 use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -27,12 +29,13 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 use windlass_base::metrics::{Counter, Histogram, Metrics};
 use windlass_base::{Budget, Env};
-use windlass_stream::Way;
 
+use self::age::Class;
 use self::lag::Lag;
-use self::queue::{Entry, Key, LaneKey, Queue, Waiter};
+use self::lane::Waiter;
+use self::queue::{Entry, Key, LaneKey, Queue};
 use self::room::Room;
-use self::window::Window;
+use self::window::{Charge, Era, Window};
 use crate::body::{LARGE_BYTES, Share};
 use crate::error::{Error, Result};
 
@@ -42,13 +45,11 @@ const LONGEST_WAIT: Duration = Duration::from_secs(3);
 const PROMPT_READ: Duration = Duration::from_millis(10);
 /// A request costs about as much CPU as this much text.
 const REQUEST_COST_BYTES: usize = 4 << 10;
-/// Cores are short if tasks wake later than this. A write waits for a core some twenty times, here and in other processes.
-const MOST_LAG: Duration = Duration::from_millis(4);
 
 pub(crate) struct Admission {
     env: Env,
     keys: RandomState,
-    queue: Mutex<Queue>,
+    queue: Arc<Mutex<Queue>>,
     lag: Lag,
     room: Mutex<Room>,
     /// For bodies as they were sent. The rest of the memory for requests is kept for inflating those that run.
@@ -60,15 +61,19 @@ pub(crate) struct Admission {
 impl Admission {
     pub fn new(env: &Env, request_memory_bytes: usize) -> Self {
         let (metrics, now) = (env.metrics(), Instant::now());
+        let window = Window::new(request_memory_bytes / 4, env.parallelism(), now);
+        let queue = Arc::new(Mutex::new(Queue::new(window, 2 * request_memory_bytes, now)));
         Self {
             env: env.clone(),
             keys: RandomState::new(),
-            queue: Mutex::new(Queue::new(
-                Window::new(request_memory_bytes / 4, env.parallelism(), now),
-                2 * request_memory_bytes,
-                now,
-            )),
-            lag: Lag::default(),
+            queue: queue.clone(),
+            lag: Lag::new(env, move |have_kept_up| {
+                let mut queue = queue.lock();
+                if have_kept_up {
+                    queue.forget_running(Instant::now());
+                }
+                queue.needs_forgetting()
+            }),
             room: Mutex::new(Room::new(env)),
             sent_bodies: Budget::new(request_memory_bytes / 8 * 5),
             shed: metrics.counter("writes_shed", "Writes refused because the cluster could not keep up"),
@@ -87,10 +92,9 @@ impl Admission {
             if queue.window.is_shared(now) && queue.is_backed_up() && self.env.parallelism() > 2 {
                 self.env.give_way();
             }
-            let is_widening = queue.window.is_widening(now);
             let tenant = queue.arrive(key, now);
             tenant.requests += 1;
-            let (is_overloaded, own) = (!is_widening && tenant.is_overloaded(now), tenant.memory.clone());
+            let (is_overloaded, own) = (tenant.is_overloaded(now), tenant.memory.clone());
             match bytes {
                 _ if is_overloaded => (own, (0, Entry::Refuse)),
                 Some(bytes) => (own, queue.enter_lobby(key, bytes, now)),
@@ -152,13 +156,15 @@ pub(crate) struct Ticket<'a> {
 
 struct Turn {
     lane: LaneKey,
-    cost: usize,
-    charge: usize,
-    /// Its number in the queue, if it had to wait.
-    number: Option<u64>,
-    /// The bytes in progress when it came, with its own.
-    beside: usize,
+    charge: Charge,
+    stage: Stage,
     began: Instant,
+}
+
+enum Stage {
+    /// It has this number in the queue, and may have been started since.
+    Waiting(u64, oneshot::Receiver<Era>),
+    Running(Era),
 }
 
 impl Ticket<'_> {
@@ -178,56 +184,40 @@ impl Ticket<'_> {
     /// The third step: waits until a body may be worked on that inflates to `bytes`, with rows of this `age`.
     pub async fn wait(&mut self, bytes: usize, age: Duration) -> Result<()> {
         let (cost, began) = (bytes + REQUEST_COST_BYTES, Instant::now());
-        let woken = {
+        {
             let mut queue = self.admission.queue.lock();
-            let lane = (self.key, queue.tenant(self.key).judge(age, began));
-            let charge = queue.window.charge(cost, began);
-            let beside = queue.running_bytes() + charge;
-            let mut turn = Turn { lane, cost, charge, number: None, beside, began };
-            let woken = (!queue.try_start(lane, charge)).then(|| {
+            let lane = (self.key, queue.tenant(self.key).judge(age, cost, began));
+            let charge = queue.charge(lane, cost, began);
+            let stage = queue.try_start(lane, charge, began).map(Stage::Running).or_else(|| {
                 let (wake, woken) = oneshot::channel();
-                turn.number = queue.push(lane, Waiter { cost, charge, wake }, began);
-                woken
+                Some(Stage::Waiting(queue.push(lane, Waiter { charge, wake }, began)?, woken))
             });
-            self.turn = (woken.is_none() || turn.number.is_some()).then_some(turn);
+            self.turn = stage.map(|stage| Turn { lane, charge, stage, began });
             if let Some((number, bytes)) = self.in_lobby.take() {
                 queue.leave_lobby(self.key, number, bytes);
             }
-            woken
-        };
-        let Some(woken) = woken else { return Ok(()) };
-        if self.turn.is_none() {
-            return Err(self.shed());
         }
-        // The window may have to widen as soon as a write ends, so the lag should be known by then.
-        self.admission.lag.get(&self.admission.env, cost >= LARGE_BYTES);
-        let is_late = timeout_at(began + LONGEST_WAIT.saturating_sub(self.waited), woken).await.is_err();
+        let Some(turn) = &mut self.turn else { return Err(self.shed()) };
+        let Stage::Waiting(_, woken) = &mut turn.stage else { return Ok(()) };
+        self.admission.lag.watch(&self.admission.env, cost >= LARGE_BYTES);
+        let started = timeout_at(began + LONGEST_WAIT.saturating_sub(self.waited), woken).await;
         self.waited += began.elapsed();
         self.admission.waits.observe(self.waited.as_secs_f64());
-        self.turn.iter_mut().for_each(|turn| turn.began = Instant::now());
-        if is_late { Err(self.shed()) } else { Ok(()) }
+        let Ok(Ok(era)) = started else { return Err(self.shed()) };
+        (turn.stage, turn.began) = (Stage::Running(era), Instant::now());
+        Ok(())
     }
 
-    /// Only writes that were dealt with widen the window. `was_held_up` tells whether a home has reported a queue to this
-    /// database since a moment.
-    pub fn saved(self, was_held_up: impl FnOnce(Instant) -> bool) {
-        let Some(Turn { lane, cost, charge, beside, began, .. }) = self.turn else { return };
-        let Admission { env, queue, lag, .. } = self.admission;
-        let (mut queue, now) = (queue.lock(), Instant::now());
-        let (took, used) = (now - began, beside.max(queue.running_bytes()));
-        if queue.window.goes_by(took, used)
-            && let Some(lag) = lag.get(env, cost >= LARGE_BYTES)
-        {
-            let way = if lag > MOST_LAG || was_held_up(began) { Way::Congested } else { Way::Clear };
-            queue.window.note_way(way, charge, used, took, now);
-        }
-        queue.note_saved(lane, cost, took, now);
+    pub fn is_backlog(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| turn.lane.1 == Class::Backlog)
     }
 
-    /// For a write with bad lines. It may never have reached the store, so its speed says nothing.
-    pub fn partly_saved(self) {
-        if let Some(Turn { lane, cost, .. }) = self.turn {
-            self.admission.queue.lock().note_saved(lane, cost, Duration::MAX, Instant::now());
+    /// Only writes that were dealt with make room for more. One that is not saved `whole` has bad lines. It may never have
+    /// reached the store, so its speed says nothing.
+    pub fn saved(self, whole: bool) {
+        if let Some(Turn { lane, charge, began, .. }) = self.turn {
+            let now = Instant::now();
+            self.admission.queue.lock().note_saved(lane, charge.cost, whole.then(|| now - began), now);
         }
     }
 
@@ -247,10 +237,15 @@ impl Drop for Ticket<'_> {
         if let Some((number, bytes)) = self.in_lobby {
             queue.leave_lobby(self.key, number, bytes);
         }
-        if let Some(Turn { lane, charge, number, .. }) = self.turn
-            && number.and_then(|number| queue.withdraw(lane, number)).is_none()
-        {
-            queue.end(lane, charge);
+        if let Some(Turn { lane, charge, stage, .. }) = self.turn.take() {
+            let era = match stage {
+                Stage::Running(era) => Some(era),
+                Stage::Waiting(number, mut woken) => {
+                    queue.withdraw(lane, number);
+                    woken.try_recv().ok()
+                }
+            };
+            era.inspect(|&era| queue.end(lane, charge, era, Instant::now()));
         }
         queue.tenant(self.key).requests -= 1;
     }

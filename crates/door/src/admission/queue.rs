@@ -1,15 +1,16 @@
 //! Whose write goes next: live rows before backlog, and then start-time fair queueing among databases, by bytes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use windlass_base::{Budget, HashMap};
 
-use super::age::{Class, Freshest};
+use super::age::{Ages, Class};
+use super::lane::{Lane, Waiter};
 use super::lobby::Lobby;
-use super::window::{Fading, Window};
+use super::window::{Charge, Era, Fading, Window};
 
 /// Once a queue has stood for so long, it takes no more than so many seconds of its database's writes. One that
 /// empties sooner was a burst or a failover. The first row refuses only what would have waited in vain, and counts
@@ -33,24 +34,6 @@ pub(super) type Key = u64;
 /// One database's writes of one class.
 pub(super) type LaneKey = (Key, Class);
 
-pub(super) struct Waiter {
-    /// The bytes that it stands for, and those that it takes of the window.
-    pub cost: usize,
-    pub charge: usize,
-    pub wake: oneshot::Sender<()>,
-}
-
-/// Writes whose bodies have been read.
-#[derive(Default)]
-struct Lane {
-    /// By their order of arrival.
-    waiters: BTreeMap<u64, Waiter>,
-    waiting_bytes: usize,
-    running_bytes: usize,
-    /// Its place in line: the clock when it came, and every byte that it has been served since.
-    place: u64,
-}
-
 /// One database's writes at this node.
 pub(super) struct Tenant {
     /// How many there are, in any state.
@@ -58,7 +41,7 @@ pub(super) struct Tenant {
     pub memory: Budget,
     lobby: Lobby,
     lanes: [Lane; 2],
-    freshest: Freshest,
+    ages: Ages,
     /// The class whose queue keeps further bodies in the lobby, and has them refused. It is backlog only if the database
     /// sends nothing else, since a body's class is not known until it is read.
     foremost: Class,
@@ -91,9 +74,9 @@ impl Tenant {
         self.lanes[self.foremost as usize].waiters.len() + self.lobby.len()
     }
 
-    pub fn judge(&mut self, age: Duration, now: Instant) -> Class {
-        let class = self.freshest.judge(age, now);
-        self.foremost = if self.freshest.is_live(now) { Class::Live } else { Class::Backlog };
+    pub fn judge(&mut self, age: Duration, bytes: usize, now: Instant) -> Class {
+        let class = self.ages.judge(age, bytes, now);
+        self.foremost = if self.ages.is_live(now) { Class::Live } else { Class::Backlog };
         class
     }
 
@@ -109,14 +92,19 @@ pub(super) struct Queue {
     pub window: Window,
     tenants: HashMap<Key, Tenant>,
     forgotten: Instant,
-    /// The lanes that have waiters, by their classes and places.
+    /// The lanes that have waiters and room for another write, by their classes and places.
     line: BTreeSet<(Class, u64, Key)>,
     /// For each class, the place of the lane that was last at the front.
     clocks: [u64; 2],
     arrivals: u64,
-    /// Of each class.
-    running_bytes: [usize; 2],
+    era: Era,
+    /// What the writes of each class take of the window, and the part of that which it never forgets.
+    taken: [usize; 2],
+    kept: [usize; 2],
+    /// Of all writes in progress.
+    running_bytes: usize,
     running_lanes: usize,
+    waiting_lanes: usize,
     waiting_backlog_bytes: usize,
     /// In all lobbies, and the most that may be: the kernel holds them.
     unread_bytes: usize,
@@ -140,8 +128,12 @@ impl Queue {
             line,
             clocks: [0; 2],
             arrivals: 0,
-            running_bytes: [0; 2],
+            era: 0,
+            taken: [0; 2],
+            kept: [0; 2],
+            running_bytes: 0,
             running_lanes: 0,
+            waiting_lanes: 0,
             waiting_backlog_bytes: 0,
             unread_bytes: 0,
             most_unread_bytes,
@@ -150,14 +142,14 @@ impl Queue {
 
     pub fn arrive(&mut self, key: Key, now: Instant) -> &mut Tenant {
         if now - self.forgotten >= FORGET_INTERVAL {
-            self.tenants.retain(|_, tenant| tenant.requests > 0 || tenant.freshest.is_live(now));
+            self.tenants.retain(|_, tenant| tenant.requests > 0 || tenant.ages.is_live(now));
             self.forgotten = now;
         }
         self.tenants.entry(key).or_insert_with(|| Tenant {
             requests: 0,
             memory: Budget::new(usize::MAX),
-            lanes: Default::default(),
-            freshest: Freshest::default(),
+            lanes: [now; 2].map(Lane::new),
+            ages: Ages::default(),
             foremost: Class::Live,
             is_small: true,
             waiting_since: now,
@@ -185,7 +177,7 @@ impl Queue {
     }
 
     pub fn running_bytes(&self) -> usize {
-        self.running_bytes.iter().sum()
+        self.running_bytes
     }
 
     pub fn unread_bytes(&self) -> usize {
@@ -193,7 +185,7 @@ impl Queue {
     }
 
     pub fn is_backed_up(&self) -> bool {
-        !self.line.is_empty() || self.unread_bytes > 0
+        self.waiting_lanes > 0 || self.unread_bytes > 0
     }
 
     /// Gives a body of `bytes` its number. Unless it is refused, [`Self::leave_lobby`] must follow.
@@ -232,74 +224,87 @@ impl Queue {
         self.unread_bytes -= before - after;
     }
 
-    /// The lanes in line have one window of bodies ready between them.
+    /// The lanes that wait have one window of bodies ready between them.
     fn room_to_read(&self, key: Key) -> usize {
         let tenant = &self.tenants[&key];
         let waiting_bytes = tenant.lanes[tenant.foremost as usize].waiting_bytes;
-        (self.window.bytes() / self.line.len().max(1)).saturating_sub(waiting_bytes)
+        (self.window.bytes() / self.waiting_lanes.max(1)).saturating_sub(waiting_bytes)
+    }
+
+    pub fn charge(&mut self, lane: LaneKey, cost: usize, now: Instant) -> Charge {
+        let is_far = self.lane(lane).is_far();
+        self.window.charge(cost, is_far, now)
     }
 
     /// Starts a write if none waits ahead of it and there is room, as there nearly always is.
-    pub fn try_start(&mut self, lane: LaneKey, charge: usize) -> bool {
-        let is_first = self.line.first().is_none_or(|&(class, ..)| lane.1 < class);
-        let has_room = is_first && self.share(lane.1) == usize::MAX;
-        if has_room {
-            self.start(lane, charge);
-        }
-        has_room
+    pub fn try_start(&mut self, key: LaneKey, charge: Charge, now: Instant) -> Option<Era> {
+        let is_first = self.line.first().is_none_or(|&(class, ..)| key.1 < class);
+        let lane = &self.tenants[&key.0].lanes[key.1 as usize];
+        let has_room = lane.waiters.is_empty() && lane.has_room(&self.window, self.running_lanes, now);
+        (is_first && has_room && self.share(key.1) == usize::MAX).then(|| self.start(key, charge))
     }
 
     /// Returns the waiter's number. It may have been woken already. `None` if it is backlog that the lobby could not hold
     /// back, and as much of that is waiting as may be.
     pub fn push(&mut self, (key, class): LaneKey, waiter: Waiter, now: Instant) -> Option<u64> {
         self.arrivals += 1;
-        let (number, clock) = (self.arrivals, self.clocks[class as usize]);
+        let (number, cost) = (self.arrivals, waiter.charge.cost);
         let is_full = self.waiting_backlog_bytes >= self.window.widest();
         let tenant = self.tenant(key);
         if tenant.waiting() == 0 {
             tenant.waiting_since = now;
         }
         let lane = &mut tenant.lanes[class as usize];
-        if lane.waiters.is_empty() {
-            lane.place = lane.place.max(clock);
-        } else if class != tenant.foremost && is_full {
+        let is_only = lane.waiters.is_empty();
+        if !is_only && class != tenant.foremost && is_full {
             return None;
         }
-        let (place, cost) = (lane.place, waiter.cost);
         lane.waiting_bytes += cost;
         lane.waiters.insert(number, waiter);
+        self.waiting_lanes += usize::from(is_only);
         self.waiting_backlog_bytes += if class == Class::Backlog { cost } else { 0 };
-        self.line.insert((class, place, key));
-        self.start_waiters();
+        self.line_up((key, class), now);
+        self.start_waiters(now);
         Some(number)
+    }
+
+    /// Puts a lane in line if it belongs there. One that has no room has a write in progress, whose end brings it here again.
+    fn line_up(&mut self, (key, class): LaneKey, now: Instant) {
+        let lane = &mut self.tenants.get_mut(&key).expect("it has a request").lanes[class as usize];
+        let is_due = !lane.waiters.is_empty() && lane.has_room(&self.window, self.running_lanes, now);
+        if is_due && !self.line.contains(&(class, lane.place, key)) {
+            lane.place = lane.place.max(self.clocks[class as usize]);
+            self.line.insert((class, lane.place, key));
+        }
     }
 
     /// Takes a waiter out of the line, unless it has been started.
     pub fn withdraw(&mut self, (key, class): LaneKey, number: u64) -> Option<Waiter> {
         let lane = self.lane((key, class));
         let waiter = lane.waiters.remove(&number)?;
-        lane.waiting_bytes -= waiter.cost;
+        lane.waiting_bytes -= waiter.charge.cost;
         if lane.waiters.is_empty() {
             let place = lane.place;
             self.line.remove(&(class, place, key));
+            self.waiting_lanes -= 1;
         }
-        self.waiting_backlog_bytes -= if class == Class::Backlog { waiter.cost } else { 0 };
+        self.waiting_backlog_bytes -= if class == Class::Backlog { waiter.charge.cost } else { 0 };
         self.change_lobby(key, |_| ());
         Some(waiter)
     }
 
-    pub fn note_saved(&mut self, (key, class): LaneKey, cost: usize, took: Duration, now: Instant) {
+    /// `took` is `None` if the write's speed says nothing.
+    pub fn note_saved(&mut self, (key, class): LaneKey, cost: usize, took: Option<Duration>, now: Instant) {
         self.window.note_saved(cost, took, now);
         let (is_backed_up, rate) = (self.is_backed_up(), self.window.rate(now));
-        let is_beside_backlog = class == Class::Live && self.running_bytes[Class::Backlog as usize] > 0;
-        let tenant = self.tenant(key);
+        let is_beside_backlog = class == Class::Live && self.taken[Class::Backlog as usize] > 0;
+        let tenant = self.tenants.get_mut(&key).expect("it has a request");
         let is_light = tenant.waiting() == 0 && cost <= SMALL_WRITE_BYTES;
-        let is_small = tenant.served_bytes.rate(now) < SMALL_SHARE * rate;
-        if is_beside_backlog || is_light && (!is_backed_up || is_small) {
+        tenant.is_small = tenant.served_bytes.rate(now) < SMALL_SHARE * rate;
+        if is_beside_backlog || is_light && (!is_backed_up || tenant.is_small) {
             self.window.note_small_tenant(now);
         }
-        let tenant = self.tenant(key);
-        tenant.is_small = is_small;
+        tenant.lanes[class as usize].note_saved(cost, took, &self.window, now);
         tenant.served_bytes.add(cost, now);
         tenant.served.add(1, now);
         if now - std::mem::replace(&mut tenant.last_saved, now) >= STALLED_AFTER {
@@ -307,36 +312,54 @@ impl Queue {
         }
     }
 
-    pub fn end(&mut self, key: LaneKey, charge: usize) {
-        self.running_bytes[key.1 as usize] -= charge;
+    /// Frees the window of the writes in progress, as far as the memory for them allows.
+    pub fn forget_running(&mut self, now: Instant) {
+        if self.running_bytes < self.window.widest() {
+            (self.era, self.taken) = (self.era + 1, self.kept);
+            self.start_waiters(now);
+        }
+    }
+
+    /// Whether the window alone would be too narrow for what is sent.
+    pub fn needs_forgetting(&self) -> bool {
+        !self.line.is_empty() || self.running_bytes > self.window.bytes()
+    }
+
+    /// For a write that began in `era`.
+    pub fn end(&mut self, key: LaneKey, charge: Charge, era: Era, now: Instant) {
+        self.taken[key.1 as usize] -= if charge.is_kept || era == self.era { charge.bytes } else { 0 };
+        self.kept[key.1 as usize] -= if charge.is_kept { charge.bytes } else { 0 };
+        self.running_bytes -= charge.cost;
         let lane = self.lane(key);
-        lane.running_bytes -= charge;
+        lane.running_bytes -= charge.cost;
         self.running_lanes -= usize::from(lane.running_bytes == 0);
-        self.start_waiters();
+        if self.waiting_lanes > 0 {
+            self.line_up(key, now);
+            self.start_waiters(now);
+        }
     }
 
-    fn start(&mut self, key: LaneKey, charge: usize) {
-        self.running_bytes[key.1 as usize] += charge;
+    fn start(&mut self, key: LaneKey, charge: Charge) -> Era {
+        self.taken[key.1 as usize] += charge.bytes;
+        self.kept[key.1 as usize] += if charge.is_kept { charge.bytes } else { 0 };
+        self.running_bytes += charge.cost;
         let lane = self.lane(key);
-        lane.running_bytes += charge;
-        self.running_lanes += usize::from(lane.running_bytes == charge);
+        lane.running_bytes += charge.cost;
+        self.running_lanes += usize::from(lane.running_bytes == charge.cost);
+        self.era
     }
 
-    fn start_waiters(&mut self) {
+    fn start_waiters(&mut self, now: Instant) {
         while let Some((class, place, key)) = self.next() {
             let clock = self.in_line(class).next().map_or(place, |(_, first, _)| first);
             self.clocks[class as usize] = clock;
             let number = *self.lane((key, class)).waiters.keys().next().expect("a lane in line has a waiter");
             self.line.remove(&(class, place, key));
-            let Waiter { cost, charge, wake } =
-                self.withdraw((key, class), number).expect("it was just found");
-            self.start((key, class), charge);
-            let lane = self.lane((key, class));
-            lane.place += cost as u64;
-            if !lane.waiters.is_empty() {
-                self.line.insert((class, place + cost as u64, key));
-            }
-            let _ = wake.send(());
+            let Waiter { charge, wake } = self.withdraw((key, class), number).expect("it was just found");
+            let era = self.start((key, class), charge);
+            self.lane((key, class)).place += charge.cost as u64;
+            self.line_up((key, class), now);
+            let _ = wake.send(era);
         }
     }
 
@@ -368,10 +391,9 @@ impl Queue {
     /// wait neither for a flood nor for writes that are stuck behind one shard. Live writes do not count the backlog that
     /// is running.
     fn share(&self, class: Class) -> usize {
-        let (window, all) = (self.window.bytes(), self.running_bytes());
-        let running = if class == Class::Live { self.running_bytes[class as usize] } else { all };
-        match running / window {
-            _ if all >= 2 * self.window.widest() => 0,
+        let window = self.window.bytes();
+        match self.taken[..=class as usize].iter().sum::<usize>() / window {
+            _ if self.running_bytes >= 2 * self.window.widest() => 0,
             0 => usize::MAX,
             1 => window / (self.running_lanes + 1),
             _ => 0,

@@ -5,11 +5,13 @@ use std::ops::Range;
 use futures::future::join_all;
 use tokio::sync::Notify;
 use tokio::time::sleep;
-use windlass_base::HashMap;
+use windlass_base::DatabaseId;
+use windlass_stream::Sign;
 
 use super::*;
 
 const MEGABYTE: usize = 1_000_000;
+const SLOW_RATE: usize = 30 * MEGABYTE;
 const SECOND: Duration = Duration::from_secs(1);
 const MS: Duration = Duration::from_millis(1);
 
@@ -19,7 +21,10 @@ struct Cluster {
     rate: usize,
     latency: Duration,
     free_at: Mutex<Instant>,
-    held_up: Mutex<HashMap<String, Instant>>,
+    way: windlass_stream::Window,
+    /// A second home, for the databases whose names begin with `slow`. Its link is its limit, so it knows of no queue.
+    slow_free_at: Mutex<Instant>,
+    slow_way: windlass_stream::Window,
     /// Every write but those of `small` takes longer, by a random time in this range.
     detour: Range<Duration>,
     /// What the node's one core does for each request, and for each megabyte that is let in.
@@ -34,9 +39,9 @@ type Answer = (Duration, Duration, Option<Error>);
 impl Cluster {
     fn new(rate: usize, latency: Duration) -> Self {
         let admission = Admission::new(&Env::seeded(0), 256 << 20);
-        let (held_up, detour, work, jobs, has_jobs) = Default::default();
-        let free_at = Mutex::new(Instant::now());
-        Self { admission, rate, latency, free_at, held_up, detour, work, jobs, has_jobs }
+        let (way, slow_way, detour, work, jobs, has_jobs) = Default::default();
+        let [free_at, slow_free_at] = [Instant::now(); 2].map(Mutex::new);
+        Self { admission, rate, latency, free_at, way, slow_free_at, slow_way, detour, work, jobs, has_jobs }
     }
 
     async fn compute(&self, work: Duration) {
@@ -78,20 +83,28 @@ impl Cluster {
             sleep(4 * SECOND).await;
             return Err(Error::unavailable("its shard does not answer"));
         }
+        let is_slow = database.starts_with("slow");
+        let (way, free_at, rate) = match is_slow {
+            true => (&self.slow_way, &self.slow_free_at, SLOW_RATE),
+            false => (&self.way, &self.free_at, self.rate),
+        };
+        let id = DatabaseId(database.bytes().fold(0, |id, byte| id % 1_000_003 * 256 + u32::from(byte)));
+        let turn = way.turn(id, bytes, ticket.is_backlog()).await;
         let (queued, done) = {
-            let mut free_at = self.free_at.lock();
+            let mut free_at = free_at.lock();
             let queued = free_at.saturating_duration_since(Instant::now());
-            *free_at = Instant::now() + queued + SECOND.mul_f64(bytes as f64 / self.rate as f64);
+            *free_at = Instant::now() + queued + SECOND.mul_f64(bytes as f64 / rate as f64);
             (queued, *free_at)
         };
         let (Range { start, end }, draw) = (self.detour.clone(), self.admission.env.random() % 1000);
         let detour =
             if database == "small" { Duration::ZERO } else { start + (end - start) * draw as u32 / 1000 };
         tokio::time::sleep_until(done + self.latency + detour).await;
-        if queued > 30 * MS || database == "held back" {
-            self.held_up.lock().insert(database.into(), Instant::now());
+        turn.end(id, if queued > 30 * MS && !is_slow { Sign::Congested } else { Sign::Clear });
+        if database == "held back" {
+            way.turn(id, bytes, false).await.end(id, Sign::HeldBack);
         }
-        ticket.saved(|since| self.held_up.lock().get(database).is_some_and(|&at| at >= since));
+        ticket.saved(true);
         Ok(())
     }
 
@@ -353,4 +366,68 @@ async fn a_flood_of_live_rows_shuts_out_neither_a_loader_nor_late_rows() {
     );
     assert_eq!((saved(&late), saved(&loaded)), (late.len(), loaded.len()));
     cluster.assert_idle();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_home_is_kept_busy_and_delays_no_write_to_another() {
+    for (databases, bytes) in [(1, MEGABYTE / 10), (1, MEGABYTE), (50, MEGABYTE / 10)] {
+        let cluster = Cluster { detour: 30 * MS..50 * MS, ..Cluster::new(1000 * MEGABYTE, MS) };
+        let names = Vec::from_iter((0..databases).map(|number| format!("slow {number}")));
+        let each_second = (2 * SLOW_RATE / bytes / databases) as u32;
+        let (slow, others, _) = tokio::join!(
+            join_all(names.iter().map(|name| cluster.offer(name, bytes, each_second))),
+            cluster.offer("a", MEGABYTE / 10, 800),
+            cluster.offer("small", 1000, 50)
+        );
+        let (slow, longest) = (Vec::from_iter(slow.into_iter().flatten()), slowest(&others[1600..]));
+        assert!(saved(&others) == others.len() && longest < 70 * MS, "{databases} {bytes}: {longest:?}");
+        assert!(saved(&slow) * bytes >= 20 * SLOW_RATE, "{databases} {bytes}: {}", saved(&slow));
+        assert!(slowest(&slow) < 4 * SECOND, "{databases} {bytes}: {:?}", slowest(&slow));
+        cluster.assert_idle();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_home_that_is_silent_delays_no_write_to_another() {
+    let cluster = Cluster { detour: 30 * MS..50 * MS, ..Cluster::new(1000 * MEGABYTE, MS) };
+    let stall = async {
+        sleep(5 * SECOND).await;
+        *cluster.slow_free_at.lock() = Instant::now() + 2 * SECOND;
+    };
+    let (_, others, ..) = tokio::join!(
+        cluster.offer("slow", MEGABYTE / 10, 200),
+        cluster.offer("a", MEGABYTE / 10, 800),
+        cluster.offer("small", 1000, 50),
+        stall
+    );
+    assert!(slowest(&others[1600..]) < 70 * MS, "{:?}", slowest(&others[1600..]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_distant_store_that_is_the_limit_is_kept_at_it() {
+    let cluster = Cluster { detour: 70 * MS..390 * MS, ..Cluster::new(80 * MEGABYTE, MS) };
+    let (one, other, small) = tokio::join!(
+        cluster.offer("a", MEGABYTE / 10, 600),
+        cluster.offer("b", MEGABYTE / 10, 400),
+        cluster.offer("small", 1000, 50)
+    );
+    assert!(saved(&one) + saved(&other) >= 20 * 800, "{} {}", saved(&one), saved(&other));
+    assert_eq!(saved(&small), small.len());
+    cluster.assert_idle();
+}
+
+#[tokio::test(start_paused = true)]
+async fn senders_whose_clocks_lag_are_not_starved_by_another_databases_flood() {
+    for work in [Duration::ZERO, 25 * MS] {
+        let cluster = Cluster { work: (Duration::ZERO, work), ..Cluster::new(40 * MEGABYTE, 5 * MS) };
+        let load = async {
+            tokio::join!(
+                cluster.offer("flood", MEGABYTE / 5, 600),
+                cluster.offer("grid", MEGABYTE / 20, 300),
+                cluster.offer_aged("grid", MEGABYTE / 20, 30, 300 * SECOND)
+            )
+        };
+        let (_, punctual, lagging) = cluster.on_one_core(load).await;
+        assert_eq!((saved(&punctual), saved(&lagging[30..])), (punctual.len(), lagging.len() - 30));
+    }
 }

@@ -1,13 +1,12 @@
-//! How many bytes of writes a node works on at once.
+//! How many bytes of writes a node's own cores work on at once.
 //!
-//! It widens for as long as it is used and nothing is short (`windlass_stream::Way`), however long writes take. A lack of
-//! cores here, or a queue at a home, narrows it again, down to what was lately saved in one target time. By Little's law
-//! that holds a write to about that time, whichever resource is short.
+//! It is what was lately saved in one target time, which by Little's law holds a write to about that time. But a write also
+//! takes time where it needs none of this node's cores: on the way, at its home, in the store. So whenever those cores are
+//! found to keep up (`lag`), the window forgets the writes in progress, and has room for as many again.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_stream::Way;
 
 use crate::body::LARGE_BYTES;
 
@@ -18,6 +17,8 @@ const LEAST_RATE: f64 = 200e6;
 const TARGET_OVER_QUICKEST: f64 = 4.0;
 const LONGEST_TARGET_SECONDS: f64 = 0.6;
 const SHORTEST_TARGET_SECONDS: f64 = 0.1;
+/// No way is longer than the longest target, or than this many times the quickest write. The rest is a queue or a stall.
+const LONGEST_OVER_QUICKEST: f64 = 2.0;
 /// Queues further on keep every resource busy, but a small tenant's writes wait in them too. So for a while after one
 /// has written, the target is shorter, and a loader's large bodies go two at a time for each so many cores.
 const SHORTEST_SHARED_TARGET_SECONDS: f64 = 0.03;
@@ -28,13 +29,6 @@ const QUICKEST_FADES_IN: Duration = Duration::from_secs(600);
 const RATE_SPAN: Duration = Duration::from_millis(250);
 /// The window narrows more slowly than it widens, so that it is still open after a failover.
 const NARROWS_IN: Duration = Duration::from_secs(3);
-/// For a while after a queue, credit grows this many times slower. The next is only seen a round trip after it has begun.
-const CAREFUL: (Duration, usize) = (Duration::from_secs(3), 4);
-/// A loader fills any window. So beside a small tenant its large bodies earn credit only once none has been quick for this
-/// long, which shows that it is the way that is long.
-const SLOW_RUN: Duration = Duration::from_millis(400);
-/// Only writes that take this long can need credit. No way is longer, so one that takes more has met a queue or a stall.
-const LONG_WAY_SECONDS: std::ops::Range<f64> = SHORTEST_SHARED_TARGET_SECONDS..LONGEST_TARGET_SECONDS;
 
 /// A value that falls by a factor of e in each `span`.
 #[derive(Clone, Copy)]
@@ -67,13 +61,24 @@ impl Fading {
     }
 }
 
+/// How often the window has forgotten its writes.
+pub(super) type Era = u64;
+
+/// What a write takes.
+#[derive(Clone, Copy)]
+pub(super) struct Charge {
+    /// The bytes that it stands for.
+    pub cost: usize,
+    /// Those that it takes of the window.
+    pub bytes: usize,
+    /// Whether it does so to its end, however idle the cores are.
+    pub is_kept: bool,
+}
+
 pub(super) struct Window {
     widest: usize,
     narrowest_shared: f64,
     bytes: usize,
-    /// What the ways of recent writes have granted.
-    credit: Fading,
-    careful_until: Instant,
     saved: Fading,
     /// The highest recent rate of that.
     peak_rate: Fading,
@@ -83,8 +88,6 @@ pub(super) struct Window {
     ordinary: Fading,
     peak_ordinary_rate: Fading,
     shared_until: Instant,
-    /// When the first and the last of an unbroken run of slow large bodies were saved.
-    slow_run: Option<(Instant, Instant)>,
 }
 
 impl Window {
@@ -95,15 +98,12 @@ impl Window {
             widest,
             narrowest_shared: NARROWEST * cores.div_ceil(CORES_PER_NARROWEST) as f64,
             bytes: widest.min(NARROWEST as usize),
-            credit: peak_rate,
-            careful_until: now,
             saved,
             peak_rate,
             speed,
             ordinary: saved,
             peak_ordinary_rate: peak_rate,
             shared_until: now,
-            slow_run: None,
         }
     }
 
@@ -115,10 +115,11 @@ impl Window {
         self.widest
     }
 
-    /// What a write takes of it. However large that is, it leaves room for another.
-    pub fn charge(&self, cost: usize, now: Instant) -> usize {
-        let least = if cost >= LARGE_BYTES && self.is_shared(now) { NARROWEST as usize / 2 } else { 0 };
-        cost.max(least).min(self.bytes / 2)
+    /// However large a write is, it leaves room for another. A loader that `is_far` from its homes needs more than two.
+    pub fn charge(&self, cost: usize, is_far: bool, now: Instant) -> Charge {
+        let is_beside_small = cost >= LARGE_BYTES && self.is_shared(now);
+        let least = if is_beside_small { NARROWEST as usize / 2 } else { 0 };
+        Charge { cost, bytes: cost.max(least).min(self.bytes / 2), is_kept: is_beside_small && !is_far }
     }
 
     /// Bytes saved a second, lately.
@@ -126,31 +127,11 @@ impl Window {
         self.saved.rate(now)
     }
 
-    /// Whether the way of a write says anything, if `used` bytes were in progress beside it.
-    pub fn goes_by(&self, took: Duration, used: usize) -> bool {
-        took.as_secs_f64() >= LONG_WAY_SECONDS.start && 2 * used > self.bytes
-    }
-
-    /// Whether it is still finding out how much there is room for.
-    pub fn is_widening(&self, now: Instant) -> bool {
-        let is_recent = (now - self.credit.at).as_secs_f64() < LONG_WAY_SECONDS.end;
-        self.credit.value > 0.0 && is_recent && now >= self.careful_until && self.bytes < self.widest
-    }
-
-    /// Call [`Self::note_saved`] next.
-    pub fn note_way(&mut self, way: Way, bytes: usize, used: usize, took: Duration, now: Instant) {
-        let is_far = self.slow_run.is_some_and(|(first, last)| last - first >= SLOW_RUN);
-        let bytes = match way {
-            Way::Congested => {
-                self.careful_until = now + CAREFUL.0;
-                bytes
-            }
-            Way::Clear if !LONG_WAY_SECONDS.contains(&took.as_secs_f64()) => return,
-            Way::Clear if bytes >= LARGE_BYTES && self.is_shared(now) && !is_far => return,
-            Way::Clear if now < self.careful_until => bytes / CAREFUL.1,
-            Way::Clear => bytes,
-        };
-        (self.credit.value, self.credit.at) = (way.adjust(self.bytes, bytes, used) as f64, now);
+    /// The longest that a write should take.
+    pub fn longest_write(&self) -> Duration {
+        Duration::from_secs_f64(
+            (LONGEST_OVER_QUICKEST / self.speed.value.max(1.0)).max(LONGEST_TARGET_SECONDS),
+        )
     }
 
     fn quickest(&self) -> f64 {
@@ -165,17 +146,13 @@ impl Window {
         now < self.shared_until
     }
 
-    pub fn note_saved(&mut self, bytes: usize, took: Duration, now: Instant) {
-        if bytes >= LARGE_BYTES {
-            let first =
-                self.slow_run.filter(|&(_, last)| now - last < SHARED_FOR).map_or(now, |(first, _)| first);
-            self.slow_run = (took.as_secs_f64() >= LONG_WAY_SECONDS.start).then_some((first, now));
-        }
+    /// `took` is `None` if the write's speed says nothing.
+    pub fn note_saved(&mut self, bytes: usize, took: Option<Duration>, now: Instant) {
         self.saved.add(bytes, now);
         self.peak_rate.raise(self.saved.rate(now), now);
         self.ordinary.add(if bytes < LARGE_BYTES { bytes } else { 0 }, now);
         self.peak_ordinary_rate.raise(self.ordinary.rate(now), now);
-        self.speed.raise(1.0 / took.as_secs_f64().max(1e-3), now);
+        self.speed.raise(took.map_or(0.0, |took| 1.0 / took.as_secs_f64().max(1e-3)), now);
         let quickest = self.quickest();
         let (rate, shortest, narrowest) = match self.is_shared(now) {
             true => (self.peak_ordinary_rate.value, SHORTEST_SHARED_TARGET_SECONDS, self.narrowest_shared),
@@ -183,6 +160,6 @@ impl Window {
         };
         let target = (TARGET_OVER_QUICKEST * quickest).max(shortest);
         let least = (rate * target).max(LEAST_RATE * quickest).max(narrowest);
-        self.bytes = self.widest.min(least.max(self.credit.get(now)) as usize);
+        self.bytes = self.widest.min(least as usize);
     }
 }

@@ -12,6 +12,7 @@ use windlass_catalog::Catalog;
 use windlass_frame::Frame;
 use windlass_ingest::{Outcome, Permit, Precision, Presence, RefusedLine, Target, WriteOptions};
 use windlass_sql::WriteUsage;
+use windlass_stream::Author;
 
 use self::tab::Tab;
 pub use self::target::{Policy, write_target};
@@ -152,8 +153,8 @@ impl Door {
         let session = self.open_session().await?;
         session.shards.clock().check_wall().await;
         let grant = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
-        let permit =
-            Permit { grant, author: &permit.author(Some(sender.presence())), points: Some(&tab.parsed) };
+        let author = &Author { is_backlog: ticket.is_backlog(), ..permit.author(Some(sender.presence())) };
+        let permit = Permit { grant, author, points: Some(&tab.parsed) };
         // Its client may since have written a newer value through another node, which this one would replace.
         if sender.is_abandoned(true).await {
             return Err(abandoned());
@@ -180,14 +181,7 @@ impl Door {
             }
         };
         let refused = verdict(outcome)?;
-        if refused.is_some() {
-            ticket.partly_saved()
-        } else {
-            ticket.saved(|since| {
-                let database = session.log.current().database_named(target.name()).map(|it| it.id);
-                database.is_some_and(|database| session.shards.streams().have_held_up(database, since))
-            })
-        }
+        ticket.saved(refused.is_none());
         Ok(refused)
     }
 }

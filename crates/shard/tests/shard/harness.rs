@@ -302,7 +302,7 @@ impl Cluster {
         let (shards, Batch { id, rows, shard, catalog }) = (self.client.shards.clone(), batch.clone());
         self.env.spawn(async move {
             let (stream, database) = (catalog.route(&shard).unwrap().stream, shard.database);
-            let turn = shards.streams().turn(stream, database, 0).await;
+            let turn = shards.streams().turn(stream, database, 0, false).await;
             let sender = windlass_stream::Sender {
                 turn,
                 id,

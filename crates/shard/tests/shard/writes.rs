@@ -107,14 +107,13 @@ async fn a_writer_reports_a_queue_when_its_store_stalls_and_not_when_it_is_far()
     let table = cluster.table("db", &a).await;
     for (millis, is_queue) in [(250, false), (1500, true)] {
         *a.link.put_latency.lock() = Duration::from_millis(millis);
-        let began = Instant::now();
         let write = async |number: u64| {
             tokio::time::sleep(Duration::from_millis(2 * number)).await;
             cluster.append(table, &[(1, (millis * 1000 + number) as i64, 1)]).await.unwrap()
         };
         let verdicts = join_all((0..1000).map(write)).await;
         assert!(is_queue || verdicts.iter().all(|&it| it == Verdict::Saved));
-        assert_eq!(cluster.client.shards.streams().have_held_up(table.database, began), is_queue);
+        assert_eq!(cluster.client.env.metrics().counter("stream_held_up_batches", "").get() > 0, is_queue);
     }
 }
 

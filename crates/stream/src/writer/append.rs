@@ -304,7 +304,7 @@ impl Writer {
                     }
                     let (began, _) = in_flight.pop_front().expect("its put was in flight");
                     let took = began.elapsed().as_secs_f64();
-                    node.metrics.put_seconds.observe(took);
+                    node.note_slot_time(began.elapsed());
                     quickest_put = Some(quickest_put.map_or(took, |it| took.min(it * QUICKEST_PUT_FADES)));
                     let alone = in_flight.is_empty() && self.intake.lock().queue.backlog().is_none();
                     pace.settled(slot.judges.len(), alone && !slot.judges.is_empty());

@@ -530,7 +530,7 @@ fn a_batch_that_arrives_after_its_token_was_revoked_is_refused_at_the_level_that
                 terms: Terms { operator: true, ..Terms::default() },
             };
             it.commit(RECEIVER, token.creation()).await.unwrap();
-            let author = Author { token: Some(hash), presence: None };
+            let author = Author { token: Some(hash), ..Author::default() };
             assert_eq!(Some(it.write_as(author.clone(), "late kw=1 1").await), SAVED);
             let held = it.world.trap(RECEIVER, Before, STREAM, "");
             let revoke = async {
@@ -556,8 +556,10 @@ fn a_write_whose_client_may_have_gone_is_saved_only_where_nothing_newer_is() {
                 let database = it.catalog().database_named(TABLE.database).unwrap().id;
                 let log = it.instance(ADMIN).node.session().unwrap().log.clone();
                 let (presence, sent_at) = (Presence::default(), Instant::now());
-                let write =
-                    it.write_as(Author { token: None, presence: Some(presence.clone()) }, "late kw=2 2");
+                let write = it.write_as(
+                    Author { presence: Some(presence.clone()), ..Author::default() },
+                    "late kw=2 2",
+                );
                 let meanwhile = async {
                     settle().await;
                     if let Some(line) = newer {

@@ -54,6 +54,11 @@ pub struct Node {
     pub is_silent: bool,
     /// Whether it reports as release 0.8.1 does.
     pub is_old: bool,
+    /// The points a second that its link carries.
+    pub link: f64,
+    /// What its slots take while that has room.
+    pub slot_millis: u64,
+    pub is_choked: bool,
     fullness: f64,
 }
 
@@ -83,7 +88,10 @@ impl World {
         };
         let mut world = Self {
             policy: Policy { config: ClusterConfig::default(), cores, is_store_billed: false },
-            nodes: vec![Node { slowness: 1.0, ..Node::default() }; nodes],
+            nodes: vec![
+                Node { slowness: 1.0, link: f64::INFINITY, slot_millis: 30, ..Node::default() };
+                nodes
+            ],
             cuts: 0,
             moves: 0,
             whole: WholeCatalog::empty(CLUSTER),
@@ -168,6 +176,13 @@ impl World {
         let node = &mut self.nodes[number];
         node.fullness = node.other_work + work * node.slowness / POINTS_PER_CORE / self.policy.cores.min(5.0);
 
+        let points = shards.iter().map(|(_, load)| load.points_per_second as f64).sum::<f64>();
+        node.is_choked = points > node.link;
+        for (_, load) in shards.iter_mut().filter(|_| node.is_choked) {
+            load.points_per_second = (load.points_per_second as f64 * node.link / points) as u64;
+        }
+        let slot_millis = if node.is_choked { 200 } else { node.slot_millis };
+
         let thousandths = |share: f64| (share.min(1.0) * 1e3) as u64;
         let on_loop = (node.fullness * ON_LOOP).min(1.0 - node.waits);
         let running = Running { tasks: thousandths(node.fullness), event_loop: thousandths(on_loop) };
@@ -187,6 +202,7 @@ impl World {
             shards: shards.into_iter().map(|(shard, load)| (shard.id, load)).collect(),
             loop_pressure: is_round.then(|| thousandths(on_loop + node.waits)),
             running,
+            slot_millis: Some(slot_millis).filter(|_| points > 0.0 && !node.is_old),
         };
         (!node.is_silent).then_some(report)
     }
