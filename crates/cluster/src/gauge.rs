@@ -60,10 +60,12 @@ impl Gauge {
         Running { tasks, event_loop }
     }
 
-    /// What its slots have taken in the best of the last seconds, so that one stall does not count. `None` unless it has put
-    /// some in each.
+    /// What its slots have taken in the best of the last seconds, so that one stall does not count. `None` if it has put
+    /// none in several of them.
     pub fn slot_millis(&self) -> Option<u64> {
-        self.slot_times.lock().iter().min()?.map(|time| time.as_millis() as u64)
+        let times =
+            Vec::from_iter(self.slot_times.lock().iter().flatten().map(|time| time.as_millis() as u64));
+        times.iter().copied().min().filter(|_| times.len() >= READINGS - 2)
     }
 
     /// Takes readings until the member becomes full, having not been.

@@ -26,6 +26,7 @@ use crate::homes::Demand;
 use crate::loads::{Loads, SETTLING_ROUNDS, Survey};
 use crate::placement::{Planner, Policy, Scope, Step, Urgency};
 use crate::probe::large_ping;
+use crate::strain::Strain;
 use crate::tags::Schemas;
 use crate::upgrade::raise_after_soak;
 use crate::waves::waves;
@@ -38,6 +39,11 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const ABSENCE_INTERVALS: u32 = 12;
 /// Surges are looked into at most this often.
 const BETWEEN_SURGES: Duration = Duration::from_millis(250);
+
+/// The pieces of a shard replay what has come since its flush began, and queries wait for that. So a piece with many new series
+/// is cut again only after a flush as short as this, or after so many longer ones. Each try is planned anew, since a load may end.
+const PROMPT_FLUSH: Duration = Duration::from_secs(2);
+const MAX_PUT_OFF: u32 = 3;
 
 /// The most members asked for their loads at once. A larger cluster takes turns.
 const MAX_SURVEYED: usize = 256;
@@ -54,6 +60,8 @@ pub(crate) struct Steward {
 /// The cuts that are under way, at most one for each shard. Each waits for its own flush, and holds up no other.
 struct Cuts {
     shards: Mutex<HashSet<ShardId>>,
+    /// How often the cut of a shard has been put off.
+    put_off: Mutex<BTreeMap<ShardId, u32>>,
     sender: mpsc::UnboundedSender<(Change, Urgency)>,
 }
 
@@ -89,7 +97,7 @@ impl Steward {
 
     async fn act(&self, succeeds_another: bool, surges: &Notify) {
         let (sender, planned) = mpsc::unbounded();
-        let cuts = Cuts { shards: Mutex::default(), sender };
+        let cuts = Cuts { shards: Mutex::default(), put_off: Mutex::default(), sender };
         futures::join!(
             self.make_cuts(planned, &cuts),
             self.beat(),
@@ -191,7 +199,10 @@ impl Steward {
                     true => Scope::Free,
                     false => Scope::Expecting,
                 };
-                look_due = self.take_step(scope, cuts).await.map(|pause| Instant::now() + pause);
+                // A member that is choked does not know it, and has sent no samples to cut by. It is asked for them now.
+                let is_choked = |it: &Incarnation| self.loads.lock().finds(*it, Strain::is_choked);
+                let at_once = (is_round && members.iter().any(is_choked)).then_some(BETWEEN_SURGES);
+                look_due = self.take_step(scope, cuts).await.or(at_once).map(|pause| Instant::now() + pause);
             }
             if self.choose_homes(absences_are_lasting).await {
                 look_due = Some(looked_at + BETWEEN_SURGES.min(interval));
@@ -297,7 +308,16 @@ impl Steward {
     /// Without a flush, each piece would read every slot since the last one from the store.
     async fn cut(&self, cut: Change, urgency: Urgency, cuts: &Cuts) {
         let (shards, cut) = (taken(&cut), vec![cut]);
-        if self.flush(&self.log.current(), &cut).await || urgency == Urgency::Relief {
+        let (catalog, began) = (self.log.current(), Instant::now());
+        let is_piece = |id| catalog.shard(id).is_some_and(|it| !it.range.is_whole());
+        let growing = shards.iter().copied().find(|&id| is_piece(id) && self.has_many_series(&catalog, id));
+        let is_flushed = self.flush(&catalog, &cut).await;
+        let is_put_off = growing.filter(|_| began.elapsed() > PROMPT_FLUSH).is_some_and(|id| {
+            let mut put_off = cuts.put_off.lock();
+            put_off.retain(|&id, _| catalog.shard(id).is_some());
+            *put_off.entry(id).and_modify(|times| *times += 1).or_insert(1) <= MAX_PUT_OFF
+        });
+        if !is_put_off && (is_flushed || urgency == Urgency::Relief) {
             self.commit(cut, "splitting a hot shard, or giving a new database its tag").await;
             self.loads.lock().inherit(&self.log.current(), Instant::now());
         }
@@ -365,18 +385,20 @@ impl Steward {
             }
         }
         let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));
-        let has_many_series = |id: &ShardId| {
-            catalog
-                .shard(*id)
-                .is_some_and(|it| self.loads.lock().of(it).is_some_and(|it| it.series_per_second > 0))
-        };
         let flushes = owners.map(|(owner, shards)| {
             // A drain cannot wait.
-            let is_large = catalog.is_on_duty(owner) && shards.iter().any(has_many_series);
+            let is_large =
+                catalog.is_on_duty(owner) && shards.iter().any(|&id| self.has_many_series(catalog, id));
             survey::flush(&*self.node.network, owner, shards, is_large)
         });
         let flushes = Vec::from_iter(flushes);
         !join_all(flushes).await.contains(&false)
+    }
+
+    fn has_many_series(&self, catalog: &Catalog, id: ShardId) -> bool {
+        catalog
+            .shard(id)
+            .is_some_and(|it| self.loads.lock().of(it).is_some_and(|it| it.series_per_second > 0))
     }
 
     /// Whether there is nothing left to do about `changes`.

@@ -110,6 +110,10 @@ impl Strain {
         self.level() >= FULL
     }
 
+    pub fn is_choked(&self) -> bool {
+        self.choke.share() >= 1.0
+    }
+
     /// Whether it is known to be able to take twice its load.
     pub fn has_headroom(&self) -> bool {
         self.running.is_some() && self.level() < FULL / 2.0

@@ -5,7 +5,8 @@
 //! fail cleanly, and where databases take turns.
 //!
 //! The time that a batch takes does not tell a long way from a queue, so it plays no part. Each verdict says whether batches
-//! are queueing. The window doubles in each round trip in which it is used and none does, and halves in each in which they do.
+//! are queueing. The window doubles in each round trip in which it is used and none does, and loses a quarter
+//! in each in which they do.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,7 +18,7 @@ use tokio::time::{Instant, sleep_until};
 use windlass_base::{DatabaseId, HashMap};
 
 const FIRST_BYTES: usize = 1 << 20;
-const MAX_BYTES: usize = 32 << 20;
+const MAX_BYTES: usize = 64 << 20;
 const SMALL_BYTES: usize = 16 << 10;
 /// In the line, a byte of backlog counts for so many.
 const BACKLOG_WEIGHT: u64 = 16;
@@ -151,7 +152,7 @@ impl Turn {
                 state.limit = widest.min(limit + self.bytes.div_ceil(slowness));
             }
             Sign::Congested => {
-                state.limit = limit.min(used).saturating_sub(self.bytes / 2).max(1);
+                state.limit = limit.min(used).saturating_sub(self.bytes / 4).max(1);
                 state.careful_until = Instant::now() + CAREFUL.0;
             }
             Sign::HeldBack => {
@@ -219,15 +220,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_round_trip_doubles_or_halves_the_window_and_after_a_queue_it_grows_slowly() {
+    async fn a_round_trip_doubles_the_window_or_takes_a_quarter_and_after_a_queue_it_grows_slowly() {
         let (window, mut counts) = (Window::default(), Vec::new());
+        let more = || std::iter::from_fn(|| window.turn(ONE, LARGE, false).now_or_never());
+        let mut turns = Vec::from_iter(more());
         for sign in [Sign::Clear, Sign::Clear, Sign::Congested, Sign::Clear, Sign::Clear] {
-            let turns = std::iter::from_fn(|| window.turn(ONE, LARGE, false).now_or_never());
-            let turns = Vec::from_iter(turns);
             counts.push(turns.len());
-            turns.into_iter().rev().for_each(|turn| turn.end(ONE, sign));
+            for turn in std::mem::take(&mut turns) {
+                turn.end(ONE, sign);
+                turns.extend(more());
+            }
         }
-        assert_eq!(counts, [16, 32, 64, 32, 40]);
+        assert_eq!(counts, [16, 32, 64, 48, 60]);
     }
 
     #[tokio::test(start_paused = true)]

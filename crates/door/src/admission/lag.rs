@@ -20,6 +20,8 @@ const PROBES: usize = 5;
 /// Cores keep up while tasks wake no later than this. A write waits for a core some twenty times, here and in other processes.
 /// At twice the lag they are said to after every fourth probe, and so on: other programs may cause it, whatever this node does.
 const MOST_LAG: Duration = Duration::from_millis(4);
+/// From this lag on they never do.
+const HOPELESS_LAG: Duration = Duration::from_millis(20);
 /// Probes go on for so long after they were last needed. Writes come in bursts, and the moments between those count too.
 const PROBING_LASTS: Duration = Duration::from_millis(500);
 
@@ -65,7 +67,9 @@ impl Lag {
             lags.sort_unstable();
             let lag = lags[lags.len() / 2];
             self.lags.observe(lag.as_secs_f64());
-            progress += MOST_LAG.div_duration_f64(lag.max(MOST_LAG)).powi(2);
+            if lag < HOPELESS_LAG {
+                progress += MOST_LAG.div_duration_f64(lag.max(MOST_LAG)).powi(2);
+            }
             let have_kept_up = progress >= 1.0;
             progress %= 1.0;
             if (self.tell)(have_kept_up) {

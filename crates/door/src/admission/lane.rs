@@ -17,6 +17,8 @@ use crate::body::LARGE_BYTES;
 const RATE_SPAN: Duration = Duration::from_millis(500);
 /// A lane is slow if its last write took this share of the longest time.
 const SLOW: f64 = 0.75;
+/// One that is not may have this many times as much in progress, so that it follows a step in a few round trips.
+const QUICK_TIMES: usize = 2;
 /// A loader fills any room. It is taken to be far from its homes only once none of its bodies has been saved within the first
 /// of these for as long as the second, and with no pause as long as the third.
 const FAR: [Duration; 3] = [Duration::from_millis(30), Duration::from_millis(400), Duration::from_secs(2)];
@@ -35,7 +37,7 @@ pub(super) struct Lane {
     /// Its place in line: the clock when it came, and every byte that it has been served since.
     pub place: u64,
     saved: Fading,
-    is_slow: bool,
+    pub is_slow: bool,
     /// When the first and the last of an unbroken run of slow large bodies were saved.
     slow_run: Option<(Instant, Instant)>,
 }
@@ -47,11 +49,20 @@ impl Lane {
         Self { waiters, waiting_bytes, running_bytes, place, saved, is_slow, slow_run }
     }
 
-    /// Whether it may start another write, as one of so many `lanes` that have some in progress.
-    pub fn has_room(&self, window: &Window, lanes: usize, now: Instant) -> bool {
-        let least = (window.bytes() / if self.is_slow { lanes.max(1) } else { 1 }).max(1);
-        let most = || least + (self.saved.rate(now) * window.longest_write().as_secs_f64()) as usize;
-        self.running_bytes < least || self.running_bytes < most().min(window.widest())
+    /// Whether it may start another write, while so many `lanes` have `all_bytes` in progress.
+    pub fn has_room(&self, window: &Window, (lanes, all_bytes): (usize, usize), now: Instant) -> bool {
+        // A lane is only known to be slow once a write has ended. Until then many together must not take all the memory.
+        let (least, times) = match self.is_slow || all_bytes > window.widest() / 2 {
+            true => (window.bytes().div_ceil(lanes.max(1)), 1),
+            false => (window.bytes(), QUICK_TIMES),
+        };
+        let most = || least + times * (self.saved.rate(now) * window.longest_write().as_secs_f64()) as usize;
+        self.running_bytes < least || self.running_bytes < most().min(window.widest() / 4 * 3)
+    }
+
+    /// Whether its rate may still be doubling with each round trip. It is not if this node's cores are what is short.
+    pub fn may_be_growing(&self, window_bytes: usize) -> bool {
+        self.running_bytes > 2 * window_bytes || self.is_far()
     }
 
     pub fn is_far(&self) -> bool {
@@ -60,9 +71,11 @@ impl Lane {
 
     /// `took` is `None` if the write's speed says nothing.
     pub fn note_saved(&mut self, bytes: usize, took: Option<Duration>, window: &Window, now: Instant) {
-        self.saved.add(bytes, now);
+        // Writes that began together end together, and look like a high rate however long they took.
+        let share = took.unwrap_or_default().div_duration_f64(window.longest_write());
+        self.saved.add((bytes as f64 / share.max(1.0)) as usize, now);
         let Some(took) = took else { return };
-        self.is_slow = took.as_secs_f64() > SLOW * window.longest_write().as_secs_f64();
+        self.is_slow = share > SLOW;
         if bytes >= LARGE_BYTES {
             let first = self.slow_run.filter(|&(_, last)| now - last < FAR[2]).map_or(now, |run| run.0);
             self.slow_run = (took >= FAR[0]).then_some((first, now));

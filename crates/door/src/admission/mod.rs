@@ -41,6 +41,8 @@ use crate::error::{Error, Result};
 
 /// It outlasts a failover, and leaves a second of the four that a write may take.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// A database whose writes are slow needs so much more of them.
+const SLOW_WRITE: Duration = Duration::from_millis(600);
 /// A body that takes longer than this to arrive no longer keeps others in the lobby.
 const PROMPT_READ: Duration = Duration::from_millis(10);
 /// A request costs about as much CPU as this much text.
@@ -92,9 +94,10 @@ impl Admission {
             if queue.window.is_shared(now) && queue.is_backed_up() && self.env.parallelism() > 2 {
                 self.env.give_way();
             }
+            let window_bytes = queue.window.bytes();
             let tenant = queue.arrive(key, now);
             tenant.requests += 1;
-            let (is_overloaded, own) = (tenant.is_overloaded(now), tenant.memory.clone());
+            let (is_overloaded, own) = (tenant.is_overloaded(window_bytes, now), tenant.memory.clone());
             match bytes {
                 _ if is_overloaded => (own, (0, Entry::Refuse)),
                 Some(bytes) => (own, queue.enter_lobby(key, bytes, now)),
@@ -184,7 +187,7 @@ impl Ticket<'_> {
     /// The third step: waits until a body may be worked on that inflates to `bytes`, with rows of this `age`.
     pub async fn wait(&mut self, bytes: usize, age: Duration) -> Result<()> {
         let (cost, began) = (bytes + REQUEST_COST_BYTES, Instant::now());
-        {
+        let patience = {
             let mut queue = self.admission.queue.lock();
             let lane = (self.key, queue.tenant(self.key).judge(age, cost, began));
             let charge = queue.charge(lane, cost, began);
@@ -196,11 +199,12 @@ impl Ticket<'_> {
             if let Some((number, bytes)) = self.in_lobby.take() {
                 queue.leave_lobby(self.key, number, bytes);
             }
-        }
+            if queue.lane(lane).is_slow { LONGEST_WAIT - SLOW_WRITE } else { LONGEST_WAIT }
+        };
         let Some(turn) = &mut self.turn else { return Err(self.shed()) };
         let Stage::Waiting(_, woken) = &mut turn.stage else { return Ok(()) };
         self.admission.lag.watch(&self.admission.env, cost >= LARGE_BYTES);
-        let started = timeout_at(began + LONGEST_WAIT.saturating_sub(self.waited), woken).await;
+        let started = timeout_at(began + patience.saturating_sub(self.waited), woken).await;
         self.waited += began.elapsed();
         self.admission.waits.observe(self.waited.as_secs_f64());
         let Ok(Ok(era)) = started else { return Err(self.shed()) };

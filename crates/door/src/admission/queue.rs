@@ -58,15 +58,17 @@ pub(super) struct Tenant {
 
 impl Tenant {
     /// Whether another write would only wait until it was refused.
-    pub fn is_overloaded(&self, now: Instant) -> bool {
+    pub fn is_overloaded(&self, window_bytes: usize, now: Instant) -> bool {
         let exceeds = |since: Instant, (after, seconds): (Duration, f64)| {
             // The rate has had only so long to rise.
             let risen = 1.0 - (-(now - since).div_duration_f64(RATE_SPAN)).exp();
             now - since >= after && self.waiting() as f64 * risen > self.served.rate(now) * seconds
         };
+        let is_growing = || self.lanes[self.foremost as usize].may_be_growing(window_bytes);
         self.waiting() > 0
             && (exceeds(self.waiting_since, STANDING)
-                || now - self.last_saved < STALLED_AFTER
+                || !is_growing()
+                    && now - self.last_saved < STALLED_AFTER
                     && exceeds(self.waiting_since.max(self.moving_since), MOVING))
     }
 
@@ -166,7 +168,7 @@ impl Queue {
         self.tenants.get_mut(&key).expect("a tenant with a request is kept")
     }
 
-    fn lane(&mut self, (key, class): LaneKey) -> &mut Lane {
+    pub fn lane(&mut self, (key, class): LaneKey) -> &mut Lane {
         &mut self.tenant(key).lanes[class as usize]
     }
 
@@ -240,7 +242,8 @@ impl Queue {
     pub fn try_start(&mut self, key: LaneKey, charge: Charge, now: Instant) -> Option<Era> {
         let is_first = self.line.first().is_none_or(|&(class, ..)| key.1 < class);
         let lane = &self.tenants[&key.0].lanes[key.1 as usize];
-        let has_room = lane.waiters.is_empty() && lane.has_room(&self.window, self.running_lanes, now);
+        let has_room = lane.waiters.is_empty()
+            && lane.has_room(&self.window, (self.running_lanes, self.running_bytes), now);
         (is_first && has_room && self.share(key.1) == usize::MAX).then(|| self.start(key, charge))
     }
 
@@ -271,7 +274,8 @@ impl Queue {
     /// Puts a lane in line if it belongs there. One that has no room has a write in progress, whose end brings it here again.
     fn line_up(&mut self, (key, class): LaneKey, now: Instant) {
         let lane = &mut self.tenants.get_mut(&key).expect("it has a request").lanes[class as usize];
-        let is_due = !lane.waiters.is_empty() && lane.has_room(&self.window, self.running_lanes, now);
+        let is_due = !lane.waiters.is_empty()
+            && lane.has_room(&self.window, (self.running_lanes, self.running_bytes), now);
         if is_due && !self.line.contains(&(class, lane.place, key)) {
             lane.place = lane.place.max(self.clocks[class as usize]);
             self.line.insert((class, lane.place, key));
