@@ -21,6 +21,8 @@ pub struct Frame(pub(crate) Arc<Columns>, Arc<[State]>);
 
 pub(crate) struct Columns {
     pub plan: Arc<Plan>,
+    /// The others are views of these.
+    pub arrays: Vec<ArrayRef>,
     pub times: Int64Array,
     pub tags: Vec<StringViewArray>,
     pub fields: Vec<(Option<NullBuffer>, Values)>,
@@ -81,6 +83,7 @@ impl Frame {
         };
         let kinds = plan.columns.iter().map(|column| column.kind);
         let columns = Columns {
+            arrays: columns.into(),
             times: columns[0].as_primitive().clone(),
             tags: columns[1..][..plan.tags].iter().map(|it| it.as_string_view().clone()).collect(),
             fields: columns[1..].iter().zip(kinds).skip(plan.tags).map(field).collect(),

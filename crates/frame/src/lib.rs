@@ -13,6 +13,7 @@ mod cutter;
 mod encoder;
 mod frame;
 mod ipc;
+mod parked;
 mod parquet;
 mod plan;
 
@@ -24,6 +25,7 @@ pub use crate::cutter::{Cutter, row_bytes};
 pub use crate::encoder::Encoder;
 pub use crate::frame::{Frame, Point};
 pub use crate::ipc::{Ipc, IpcOrParquet};
+pub use crate::parked::Parked;
 pub use crate::plan::{Naming, kind_of, takes};
 
 /// Why a load cannot go on.

@@ -61,6 +61,7 @@ pub use condition::{Condition, Conditions};
 pub use encode::{Collisions, Encoder, Format, Lines};
 pub use engine::{Description, Engine, Request};
 pub use error::{Error, Result};
+pub use general::ScratchFile;
 pub use guard::check_match;
 pub use job::Job;
 pub use limits::Limits;

@@ -5,6 +5,7 @@
 
 mod overwrites;
 mod reader;
+mod waiting;
 
 use std::pin::pin;
 use std::time::{Duration, Instant};

@@ -42,23 +42,36 @@ impl<'a, B: Stream<Item = Result<Bytes>> + Unpin> Reader<'a, B> {
 
     /// `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Frame>> {
-        yield_now().await;
-        let frame = loop {
+        loop {
+            yield_now().await;
+            if let Some(mut overwrites) = self.overwrites.take_if(|it| it.has_cleared()) {
+                let take = move || overwrites.take_cleared().map(|frame| (frame, overwrites));
+                let (frame, overwrites) = self.door.env.compute(take).await?;
+                self.overwrites = Some(overwrites);
+                return Ok(frame);
+            }
+            let frame = self.cut().await?;
+            let Some(mut overwrites) = self.overwrites.take() else { return Ok(frame) };
+            let (has_ended, is_last) = (frame.is_none(), frame.is_none() || self.cutter.is_done());
+            let check = move || overwrites.check(frame, is_last).map(|frame| (frame, overwrites));
+            let (frame, overwrites) = self.door.env.compute(check).await?;
+            if !self.overwrites.insert(overwrites).has_cleared() && (frame.is_some() || has_ended) {
+                return Ok(frame);
+            }
+        }
+    }
+
+    async fn cut(&mut self) -> Result<Option<Frame>> {
+        loop {
             match self.step(Cutter::next_frame)? {
                 None if !self.cutter.has_ended() => {}
-                frame => break frame,
+                frame => return Ok(frame),
             }
             let late =
                 |_| Error::unavailable(format!("no more of the body has arrived for {READ_TIMEOUT:?}"));
             let bytes = timeout(READ_TIMEOUT, self.body.next()).await.map_err(late)?.transpose()?;
             self.step(|cutter| cutter.push(bytes.as_deref()))?;
-        };
-        if let Some(mut overwrites) = self.overwrites.take() {
-            let (frame, is_last) = (frame.clone(), self.cutter.is_done());
-            let check = move || overwrites.check(frame.as_ref(), is_last).map(|()| overwrites);
-            self.overwrites = Some(self.door.env.compute(check).await?);
         }
-        Ok(frame)
     }
 
     fn step<T>(&mut self, work: impl FnOnce(&mut Cutter) -> windlass_frame::Result<T>) -> Result<T> {

@@ -54,6 +54,11 @@ impl Collisions {
         self.points.capacity() * size_of::<Stored>()
     }
 
+    /// What [`Self::check_all`] has to read. While that is nothing, each collision has been found at once.
+    pub fn bytes_in_files(&self) -> u64 {
+        self.runs.iter().sum()
+    }
+
     fn on(disk: Arc<DiskManager>, advice: String, run_points: usize) -> Self {
         Self { advice, points: HashMap::default(), run_points, disk, file: None, runs: Vec::new() }
     }

@@ -86,7 +86,7 @@ impl Spills {
 }
 
 /// A file in that folder, which is written at its end and read anywhere. Dropping it deletes it.
-pub(crate) struct ScratchFile {
+pub struct ScratchFile {
     file: Arc<dyn SpillFile>,
     writer: Box<dyn SpillWriter>,
     pub reader: Arc<File>,
@@ -97,6 +97,15 @@ impl ScratchFile {
         let file = disk.create_tmp_file(purpose)?;
         let path = file.path().ok_or_else(|| internal_datafusion_err!("a file has no path"))?;
         Ok(Self { reader: Arc::new(File::open(path)?), writer: file.open_writer()?, file })
+    }
+
+    /// For work that no query does.
+    pub fn on_node(engine: &crate::Engine, purpose: &str) -> crate::Result<Self> {
+        Ok(Self::new(&engine.shared.spills.lock().disk(), purpose)?)
+    }
+
+    pub fn read(&self, bytes: &mut [u8], start: u64) -> Result<()> {
+        Ok(std::os::unix::fs::FileExt::read_exact_at(&*self.reader, bytes, start)?)
     }
 
     /// Gives where `bytes` begin.
