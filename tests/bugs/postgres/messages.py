@@ -13,13 +13,13 @@ def message(kind: bytes, body: bytes) -> bytes:
     return kind + struct.pack("!i", len(body) + 4) + body
 
 
-def exchange(link: socket.socket, sent: bytes, last: bytes = b"Z") -> dict[bytes, bytes]:
+def exchange(link: socket.socket, sent: bytes, last: bytes = b"Z", may_fail: bool = False) -> dict[bytes, bytes]:
     link.sendall(sent)
     answers: dict[bytes, bytes] = {}
     while last not in answers:
         kind, size = struct.unpack("!ci", link.recv(5, socket.MSG_WAITALL))
         answers[kind] = link.recv(size - 4, socket.MSG_WAITALL) if size > 4 else b""
-    assert b"E" not in answers, answers
+    assert may_fail or b"E" not in answers, answers
     return answers
 
 
@@ -31,6 +31,11 @@ def prepared(cluster: Cluster, sql: str, *types: int, node: int = 0) -> socket.s
     exchange(link, message(b"p", cluster.token.encode() + b"\0"))
     exchange(link, message(b"P", f"s\0{sql}\0".encode() + struct.pack(f"!h{len(types)}i", len(types), *types)) + message(b"S", b""))
     return link
+
+
+def bound(value: str) -> bytes:
+    """Binds `s` to one value, for binary rows."""
+    return message(b"B", b"\0s\0" + struct.pack(f"!hhi{len(value)}shh", 0, 1, len(value), value.encode(), 1, 1))
 
 
 RUN = message(b"E", bytes(5)) + message(b"S", b"")

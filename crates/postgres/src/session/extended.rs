@@ -53,7 +53,23 @@ pub(super) struct Told {
     pub columns: Arc<Columns>,
     /// It has not run since.
     pub is_fresh: bool,
-    pub _kept: Kept,
+    /// The columns that it has been described with other types of. A pooler lets clients share it, and any may be the next.
+    pub disputed: Vec<usize>,
+    _kept: Kept,
+}
+
+impl Told {
+    pub fn after(earlier: Option<&Self>, columns: Arc<Columns>, is_fresh: bool, _kept: Kept) -> Self {
+        let (oids, mut disputed) = (columns.oids(), Vec::new());
+        if let Some((earlier, former)) =
+            earlier.map(|it| (it, it.columns.oids())).filter(|it| it.1.len() == oids.len())
+        {
+            disputed.extend(
+                (0..oids.len()).filter(|at| oids[*at] != former[*at] || earlier.disputed.contains(at)),
+            );
+        }
+        Self { columns, is_fresh, disputed, _kept }
+    }
 }
 
 pub(super) struct Portal {
@@ -318,8 +334,8 @@ impl<'a> Session<'a> {
 
     async fn settle_columns(&mut self, statement: &Prepared, types: &[Type]) -> Result<Arc<Columns>> {
         let columns = self.plan(&statement.sql, types).await?;
-        let told = Told { _kept: self.keep(columns.bytes())?, columns: columns.clone(), is_fresh: true };
-        *statement.told.lock() = Some(told);
+        let (kept, mut told) = (self.keep(columns.bytes())?, statement.told.lock());
+        *told = Some(Told::after(told.as_ref(), columns.clone(), true, kept));
         Ok(columns)
     }
 

@@ -93,6 +93,10 @@ impl Session<'_> {
         }
         if let Some(mut told) = told.map(Mutex::lock) {
             let was_fresh = told.as_mut().is_some_and(|it| std::mem::take(&mut it.is_fresh));
+            let may_be_misread = |it: &Told| it.disputed.iter().any(|&at| formats.is_binary(at));
+            if has_parameters && !is_described && !was_fresh && told.as_ref().is_some_and(may_be_misread) {
+                return Err(Error::changed_result());
+            }
             match told.as_ref().map(|it| it.columns.clone()) {
                 Some(earlier) if earlier == columns => {}
                 Some(earlier) if was_fresh || !is_described || formats.0.len() > 1 => {
@@ -101,11 +105,8 @@ impl Session<'_> {
                     (columns, places) = (earlier, Some(found.ok_or_else(Error::changed_result)?));
                 }
                 _ => {
-                    *told = Some(Told {
-                        _kept: self.keep(columns.bytes())?,
-                        columns: columns.clone(),
-                        is_fresh: false,
-                    })
+                    *told =
+                        Some(Told::after(told.as_ref(), columns.clone(), false, self.keep(columns.bytes())?))
                 }
             }
         }
