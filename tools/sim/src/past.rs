@@ -29,8 +29,8 @@ const SEEN_WITHIN: i64 = 100_000_000;
 pub(crate) struct Restores {
     /// When each entry of the catalog was stored.
     entries: Vec<Span>,
-    /// The true times by which the cuts among them were.
-    cuts: Vec<i64>,
+    /// The cuts among them, each with the true time by which it was.
+    cuts: Vec<(Cut, i64)>,
     /// The restored databases, with their cuts.
     copies: Vec<(&'static str, Sequence)>,
 }
@@ -82,7 +82,10 @@ async fn watch(sim: Sim, mut stopped: oneshot::Receiver<()>) -> Restores {
             world.store.objects.get(&format!("catalog/log/{:020}", entries.len() + 1), None).await
         {
             cuts.extend(
-                Entry::decode(it.body).ok().and_then(|it| Cut::in_entry(&it)).map(|_| world.true_time()),
+                Entry::decode(it.body)
+                    .ok()
+                    .and_then(|it| Cut::in_entry(&it))
+                    .map(|it| (it, world.true_time())),
             );
             entries.push(Span { start, end });
         }
@@ -100,16 +103,22 @@ async fn restore(
     sim: Sim,
     name: &'static str,
     time: i64,
-    cuts: Vec<i64>,
+    cuts: Vec<(Cut, i64)>,
 ) -> Result<(&'static str, Sequence), String> {
-    // Only a fault keeps a change out of every cut for a second.
+    // Only a fault keeps a change out of every cut for a second, or a cut on its way until a second after `time`.
     let was_held_up = move |before: i64| {
         let owed = before - 1_000_000_000 + SEEN_WITHIN..time - SEEN_WITHIN;
-        !cuts.iter().any(|cut| owed.contains(cut))
+        let was_on_its_way =
+            |&(cut, stored): &(Cut, i64)| cut.time - 1 == before && stored > time + 1_000_000_000;
+        !cuts.iter().any(|it| owed.contains(&it.1)) || cuts.iter().any(was_on_its_way)
     };
     let ask = async move |session: Arc<Session>| {
         let prepare = |time| session.shards.past().prepare_restore(TABLES[0].database, None, time, name);
-        let prepared = match prepare(time).await {
+        let first = prepare(time).await;
+        if let Err(Unrestored::Uncut(offered)) = &first {
+            tracing::info!(target: "sim", "restore of {name} to {time} is offered {offered:?}");
+        }
+        let prepared = match first {
             // The time that such a refusal offers must be granted.
             Err(Unrestored::Uncut([before, after]))
                 if before < time && time < after && was_held_up(before) =>
