@@ -6,10 +6,10 @@ A reader who had written none of them compared the tests of 911dee82 with those 
 |---|---|---|
 | upgrade/one_older_node_turns_judge_off | The bad release could not join beside a node labelled 0.8.0, so the script held with the judge off | Mended: the nodes begin on a copy labelled 0.8.9, and the roll must name the cause |
 | `stored.py`, `releases.rs` | Every archive was migrated with consent to a loss | Mended: only those from before streams. Node's `migration.rs` still gives it to all, and all are of level 32 |
-| The stories `lower` and `lower-amid-faults`, backup/no_way_back_from_partitions | That there was anything to undo | The script now waits for a landmark. **Left:** the stories should demand a signed batch, a settlement and a landmark before the lowering |
-| upgrade/refusals_for_the_level_turn_sound_release_back | No request is refused for the level at 94, so it is hollow | **Left:** a unit test of that exemption in `door/src/traffic.rs` |
+| The stories `lower` and `lower-amid-faults`, backup/no_way_back_from_partitions | That there was anything to undo | Mended: the script and the stories wait for a landmark, and the stories for bodies that are passed on, which are signed. A settlement would give up the past that the stories restore, so upgrade/lowering_under_a_final_retention_changes_figures has that |
+| upgrade/refusals_for_the_level_turn_sound_release_back | No request is refused for the level at 94, so it is hollow | Mended: a unit test of that exemption in `door/src/traffic.rs` |
 | rolling/verify_calls_bucket_damaged_after_a_raise | It verified before the new owners had swept | Mended: it verifies throughout the next 70 s |
-| upgrade/roll_passes_release_that_changes_stored_views | A true change of meaning, where it now has a proxy's | **Left:** a view of a decimal quotient that 0.8.1 made |
+| upgrade/roll_passes_release_that_changes_stored_views | A true change of meaning, where it now has a proxy's | Mended: upgrade/roll_passes_release_that_changes_a_quotient has a view that 0.8.1 made |
 | backup/no_way_back_after_raise | That a release which is too old refuses every command, and changes nothing | Mended: backup/previous_release_changes_bucket_above_its_level |
 | past/upgrade_refuses_restores_that_worked | The bucket of the row that has not expired | Mended |
 

@@ -144,3 +144,22 @@ impl Traffic {
         self.recent.lock().iter().filter(|kept| range.contains(&kept.second)).cloned().collect()
     }
 }
+
+#[test]
+fn only_a_refusal_for_the_level_is_kept_out_of_a_roll_s_failures() {
+    use windlass_base::Level;
+    let traffic = Traffic::new(&Env::system());
+    let gate = Gate {
+        feature: "a view".into(),
+        required: Level(96),
+        committed: Level(94),
+        blockers: Vec::new(),
+        held: false,
+    };
+    let refusal = format!("Error during planning: {gate}");
+    traffic.note_failure(StatusCode::BAD_REQUEST, &refusal);
+    traffic.note_failure(StatusCode::SERVICE_UNAVAILABLE, "the catalog is unavailable");
+    assert_eq!(traffic.gated_queries.get(), 0);
+    traffic.note_failure(StatusCode::SERVICE_UNAVAILABLE, &refusal);
+    assert_eq!(traffic.gated_queries.get(), 1);
+}

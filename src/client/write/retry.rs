@@ -132,12 +132,7 @@ impl Link {
         &self,
         Batch { database, table, rows, tags, numbers, .. }: Batch,
     ) -> Result<Sent> {
-        // One with a comma was not named by the flag, so the table has it.
-        let tags = rows.schema_ref().fields()[1..][..tags]
-            .iter()
-            .map(|it| it.name().as_str())
-            .filter(|it| !it.contains(','));
-        let (tags, mut start, mut bytes, mut refusals) = (Vec::from_iter(tags).join(","), 0, 0, Vec::new());
+        let (tags, mut start, mut bytes, mut refusals) = (names_of(&rows, tags), 0, 0, Vec::new());
         while start < rows.num_rows() {
             let (mut piece, mut last) = (rows.slice(start, rows.num_rows() - start), None);
             let request = || {
@@ -163,7 +158,13 @@ impl Link {
     }
 }
 
-fn stream_of(rows: &RecordBatch) -> Result<Bytes> {
+/// The request's parameter `tags`. One with a comma was not named by the flag, so the table has it.
+pub(super) fn names_of(rows: &RecordBatch, tags: usize) -> String {
+    let names = rows.schema_ref().fields()[1..][..tags].iter().map(|it| it.name().as_str());
+    Vec::from_iter(names.filter(|it| !it.contains(','))).join(",")
+}
+
+pub(super) fn stream_of(rows: &RecordBatch) -> Result<Bytes> {
     let mut stream = StreamWriter::try_new(Vec::with_capacity(CHUNK_BYTES), rows.schema_ref())?;
     stream.write(rows)?;
     Ok(stream.into_inner()?.into())

@@ -1,10 +1,13 @@
 use arrow::array::{Array, AsArray};
-use arrow::datatypes::{DataType, Float64Type, TimestampNanosecondType};
+use arrow::datatypes::{DataType, Float64Type};
+use arrow::ipc::reader::StreamReader;
 use arrow::util::display::array_value_to_string;
 use clap::Parser;
-use windlass_line::spell;
+use windlass_frame::{Cutter, Frame, Ipc, Naming, Precision};
+use windlass_line::{Line, spell};
 
 use super::*;
+use crate::client::write::retry::{names_of, stream_of};
 use crate::client::write::{Batch, Step};
 
 #[derive(Parser)]
@@ -29,16 +32,35 @@ fn read_steps(file: impl AsRef<[u8]>, flags: &[&str], steps: Steps) -> Result<()
     )
 }
 
+/// What a node makes of a request.
+fn as_frame(table: &str, tags: &str, body: &[u8]) -> Result<Frame> {
+    let tags = Some(tags.split(',').filter(|it| !it.is_empty()).map(Into::into).collect());
+    let (time, known) = ("time".into(), Default::default());
+    let naming = Naming { table: table.into(), time, precision: Precision::Auto, tags, known };
+    let mut cutter = Cutter::new(Box::<Ipc>::default(), naming, usize::MAX / 2);
+    for bytes in [Some(body), None] {
+        cutter.push(bytes)?;
+        if let Some(frame) = cutter.next_frame()? {
+            return Ok(frame);
+        }
+    }
+    anyhow::bail!("a request has no rows")
+}
+
+/// Values are read from the bytes that are sent. The node's own decoder tells each row's table, tags and time.
 fn as_lines(Batch { table, rows, tags, .. }: &Batch) -> Result<String> {
-    let mut text = Vec::new();
-    for (row, time) in rows.column(0).as_primitive::<TimestampNanosecondType>().values().iter().enumerate() {
-        let (columns, mut separator) =
-            (rows.schema_ref().fields().iter().zip(rows.columns()).enumerate(), b' ');
-        spell::table(table, &mut text)?;
-        for (at, (field, values)) in columns.skip(1).filter(|(_, (_, values))| values.is_valid(row)) {
+    let (body, mut text) = (stream_of(rows)?, Vec::new());
+    let frame = as_frame(table, &names_of(rows, *tags), &body)?;
+    let rows = StreamReader::try_new(&body[..], None)?.next().expect("it has a batch")?;
+    assert_eq!(frame.len(), rows.num_rows());
+    for row in 0..frame.len() {
+        let Line { table, time, .. } = frame.line(row).map_err(anyhow::Error::msg)?;
+        let (columns, mut separator) = (rows.schema_ref().fields().iter().zip(rows.columns()), b' ');
+        spell::table(&table, &mut text)?;
+        for (field, values) in columns.skip(1).filter(|it| it.1.is_valid(row)) {
             let shown = array_value_to_string(values, row)?;
-            if at <= *tags {
-                spell::tag(field.name(), &shown, &mut text)?;
+            if let Some((name, value)) = frame.tags(row).find(|it| it.0 == field.name()) {
+                spell::tag(name, value, &mut text)?;
                 continue;
             }
             text.push(std::mem::replace(&mut separator, b','));

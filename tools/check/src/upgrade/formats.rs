@@ -60,7 +60,18 @@ pub(super) async fn use_all(driver: &Driver) -> Result<()> {
     use_unasked(driver).await?;
 
     expect_logged(driver).await?;
+    expect_landmark(driver).await?;
     driver.workload.history.note("every format is in use");
+    Ok(())
+}
+
+/// Only this release keeps one of a shard, so a lowering has that to undo. The bodies that are passed on are signed too.
+async fn expect_landmark(driver: &Driver) -> Result<()> {
+    let (store, deadline) = (driver.bucket()?, Instant::now() + PATIENCE);
+    while store.list("cluster/shards/", None).await?.is_empty() {
+        ensure!(Instant::now() < deadline, "no shard ever has a landmark");
+        sleep(POLL).await;
+    }
     Ok(())
 }
 
