@@ -8,7 +8,14 @@ Script: `tests/bugs/answers/bug_course_of_two_devices_jumps_between_them.py`. Fo
 `tests/clients/test_historian.py` has such a device, `moved`, and demands its answer under `GROUP BY id`. Rename the script's tags from `site, id` to `id, port`, and its lines
 are one device that changes its port at each point. The stored rows and the query are then the same but for names, and the right answers differ. No rule on the rows can give both.
 
-**Not tried.** Refusing a group whose points change series at most steps would catch the script, but not two meters that report at different rates, and would refuse a tag that flaps.
-It needs each point's series on both routes, which `courses/pieces.rs` does not have. An exact fix needs the table to say which tags name a device.
+**Attempts.** Two rules were built for scans that are pushed down, in [`experiments/overlapping-series`](../../experiments/overlapping-series/README.md).
+
+| Refuse a group if | The script | `test_historian.py` |
+|---|---|---|
+| Nothing, as today | Both queries are wrong | 5 pass |
+| Two of its series overlap in time | Holds | 2 fail: `moved` is refused |
+| They overlap, and the later begins over a tenth outside all that the earlier rose through. Only for `increase` | `integral` stays wrong | The same 2 fail, on `increase` of a set point and of a power |
+
+The second would also pass two meters whose readings are within a tenth of each other. An exact fix needs the table to say which tags name a device.
 
 **Way round.** Group by the tags that name a device, and sum in an outer query.
