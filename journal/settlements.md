@@ -52,5 +52,5 @@ undo window after each final retention was weighed, and seemed worse in an emerg
 
 ## What is left
 
-- In the source, the erased rows of the last bucket stay stored, and hidden, until all of that bucket has expired. If the period is lengthened first, that is for good. [That is open](open/past-final_retention_leaves_its_last_bucket_stored.md).
+- In the source, the erased rows of the last bucket stayed stored until all of that bucket had expired. [Seams](seams.md) have ended that.
 - A copy that is restored before the settlement has the rows, hidden, until its own rollup has taken over.

@@ -10,8 +10,8 @@
 //! Raw rows are destroyed in two steps. *Closing* a time refuses every change before it that would need them.
 //! Once each shard has rolled up what it accepted until then, the time is *sealed*, and the rows may go.
 //!
-//! A copy may be born sealed beyond what is closed. A final retention has then erased a part of a bucket, which is final,
-//! while the rest of its raw rows can still be read.
+//! A final retention divides the bucket in which it ends with a [seam](Rollup::seams). Where it could not, a copy may be born
+//! sealed beyond what is closed: that bucket is final, while the rest of its raw rows can still be read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,6 +19,7 @@ use std::time::Duration;
 use windlass_base::{RollupId, Sequence, TableId};
 
 use crate::database::kept_from;
+use crate::past::Seams;
 use crate::{Catalog, Change, Database, Hint, Intent, RowFilter, expiry_step, wire_enum, wire_struct};
 
 /// The most rollups of one database, counting the dropped ones that can be brought back.
@@ -62,6 +63,7 @@ pub struct Rollup {
     pub(crate) sealed: Horizon,
     /// The entry that last moved `sealed`.
     pub(crate) sealed_at: Sequence,
+    pub(crate) seams: Seams,
 }
 
 /// A time for each table.
@@ -116,7 +118,8 @@ wire_struct!(Rollup {
     closed_at,
     newer_tables,
     sealed,
-    sealed_at
+    sealed_at,
+    seams
 });
 wire_enum!(RollupChange {
     1 => Create { terms, now },
@@ -187,14 +190,21 @@ impl Rollup {
         time.saturating_sub(time.rem_euclid(self.width()))
     }
 
+    /// The start of the next one.
+    pub fn bucket_end(&self, time: i64) -> i64 {
+        time.saturating_add(self.width() - time.rem_euclid(self.width()))
+    }
+
     /// The earliest time whose raw rows it counts.
     pub fn counts_from(&self, table: TableId) -> i64 {
         self.from.of(table)
     }
 
-    /// The start of the first bucket that follows its raw rows. Earlier ones are final.
+    /// The start of the first [span](Self::span) that follows its raw rows. Earlier ones are final.
     pub fn follows_from(&self, table: TableId) -> i64 {
-        self.bucket_start(self.sealed.of(table))
+        let sealed = self.sealed.of(table);
+        let seams = self.seams_of(table).filter(|it| it.before <= sealed && self.has_sealed(it));
+        seams.map(|it| it.before).fold(self.bucket_start(sealed), Ord::max)
     }
 
     /// The start of the earliest bucket that it keeps at the wall time `now`. A bucket goes when all of it has expired.
@@ -207,9 +217,15 @@ impl Rollup {
         self.closed.latest()
     }
 
+    /// The last entry that made any of its buckets final.
+    pub fn last_sealing(&self) -> Sequence {
+        self.sealed_at
+    }
+
     /// Whether some time is closed and not yet sealed.
     pub fn awaits_seal(&self) -> bool {
         self.closed.passes(&self.sealed)
+            || self.seams().iter().any(|it| !self.has_sealed(it) && it.before <= self.closed.latest())
     }
 
     /// Whether a bucket is final of which raw rows can be read.
@@ -226,9 +242,10 @@ impl Rollup {
     /// The start of a closed bucket of which `rows` are only a part, if there is one.
     pub(crate) fn closed_bucket_cut_by(&self, table: TableId, rows: &RowFilter) -> Option<i64> {
         let edges = [Some(rows.first).filter(|&first| first > i64::MIN), rows.last.checked_add(1)];
-        let cut = edges.into_iter().flatten().filter(|edge| edge % self.width() != 0);
-        let closed = self.bucket_start(self.from.of(table))..self.bucket_start(self.frozen_before(table));
-        cut.map(|edge| self.bucket_start(edge)).find(|start| closed.contains(start))
+        let mut cut = edges.into_iter().flatten().filter(|edge| edge % self.width() != 0);
+        let closed =
+            self.bucket_start(self.from.of(table))..self.span(table, self.frozen_before(table)).start;
+        cut.find(|edge| closed.contains(edge)).map(|edge| self.bucket_start(edge))
     }
 
     /// Whether closing at `now` would free enough to be worth a round of all shards.
@@ -313,7 +330,7 @@ impl Database {
 
     /// Whether a [`RollupChange::Close`] is due at `now`.
     pub fn rollups_lag(&self, now: i64) -> bool {
-        self.rollups.iter().any(|rollup| rollup.lags(self, now))
+        self.rollups.iter().any(|rollup| rollup.lags(self, now)) || self.awaits_closing_to_a_seam(now)
     }
 
     /// Closes what some tables have lost by `now`. The others can then still take their history.

@@ -29,6 +29,10 @@ impl Closer {
             .retain(|&id, &mut (seen, again_at)| changed_at(id) == Some(seen) && Instant::now() < again_at);
         let mut closings = Vec::new();
         for database in query.catalog().databases().filter(|it| it.rollups_lag(now)) {
+            if let Some(closing) = database.closing_of_divided_buckets(now) {
+                closings.push(closing);
+                continue;
+            }
             let period = database.shortest_retention().filter(|_| !self.had_none.contains_key(&database.id));
             let Some(period) = period else { continue };
             // A shard that does not answer could not be purged either.

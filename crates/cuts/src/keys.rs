@@ -62,11 +62,15 @@ pub fn database_of(folder: &str) -> Option<DatabaseId> {
 }
 
 pub(crate) fn versions(database: DatabaseId, shard: ShardId) -> String {
-    format!("{ROOT}{database}/version/{shard}/")
+    format!("{}{shard}/", all_versions(database))
 }
 
 pub fn markers(database: DatabaseId) -> String {
     format!("{ROOT}{database}/replaced/")
+}
+
+pub fn all_versions(database: DatabaseId) -> String {
+    format!("{ROOT}{database}/version/")
 }
 
 pub fn lists(database: DatabaseId) -> String {

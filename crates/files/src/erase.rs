@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use windlass_base::{DatabaseId, Sequence};
+use windlass_base::{DatabaseId, Sequence, TableId};
 use windlass_catalog::records::EXACT_MEANS;
 use windlass_catalog::{Catalog, Rollup, RowDelete};
 use windlass_scan::TimeRange;
-use windlass_segment::{Delete, Erase, Erasures, RollupRules};
+use windlass_segment::{Delete, Erase, Erasures, RollupRules, Seam};
 
 pub fn delete(RowDelete { sequence, rows, .. }: &RowDelete) -> Delete {
     Delete {
@@ -15,6 +15,10 @@ pub fn delete(RowDelete { sequence, rows, .. }: &RowDelete) -> Delete {
         time: TimeRange { min: rows.first, max: rows.last },
         tags: rows.tags.clone(),
     }
+}
+
+pub fn seams(rollup: &Rollup, table: TableId) -> Vec<Seam> {
+    rollup.seams_of(table).map(|it| Seam { sequence: it.sequence, time: it.before }).collect()
 }
 
 /// The erasures of one database at the time `now`. The catalog must be at least as new as the data.
@@ -40,6 +44,7 @@ pub fn erasures(catalog: &Catalog, database: DatabaseId, now: i64) -> Erase {
             follows_from: rollup.follows_from(table),
             kept_from: rollup.kept_from(now),
             has_remainders,
+            seams: seams(rollup, table),
         };
         Erasures {
             keep_from: database.stored_from(table, freeing),

@@ -139,8 +139,9 @@ impl Manifest {
         Some(all)
     }
 
-    /// Narrows every part and log to the manifest's range, which is about to widen.
-    fn confined(mut self) -> Self {
+    /// Narrows every part and log to the manifest's range, as before that widens.
+    #[must_use]
+    pub fn confined(mut self) -> Self {
         let region = Region::new(&self.order, self.range.unwrap_or(ShardRange::ALL));
         let part = |part: Part| Some(Part { visible: part.visible.intersect(&region)?, ..part });
         let log = |log: Unflushed| Some(Unflushed { visible: log.visible.intersect(&region)?, ..log });

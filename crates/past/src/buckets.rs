@@ -4,11 +4,11 @@
 //! before the scrub frees those, it computes such buckets for each version of a manifest, and keeps the results as
 //! *extracts*. An extract is a list of parts, whose ID is a hash of what it was computed from.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use windlass_base::{HashMap, Sequence, TableId};
+use windlass_base::{DatabaseId, HashMap, Sequence, TableId};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Database, PastDeletes, Places, RowDelete};
 use windlass_cuts::PastError;
@@ -103,18 +103,7 @@ impl<'a> CutBuckets<'a> {
             return Ok(Vec::new());
         }
         let (stored, mut all) = (erasures(catalog, database.id, i64::MIN).of_table, Vec::new());
-        // Those that have been taken back are off the record, but each has left a list under its entry.
-        let (mut undone, entries) = (Vec::new(), BTreeSet::from_iter(kept.stamps.values().copied()));
-        for entry in entries {
-            let mut made = PastDeletes::default();
-            made.take(&keeper.past().entry(entry).await?)?;
-            undone.extend_from_slice(made.standing(database.id));
-        }
-        for table in Vec::from_iter(database.tables_with_rules().map(|it| it.0)) {
-            let Some(schema) = keeper.log.table_by_id(database.id, table).await? else { continue };
-            let mut deletes = database.rules(table).deletes.clone();
-            deletes.extend(schema.undoable_deletes().filter(|it| it.sequence <= catalog.sequence()));
-            deletes.extend(undone.iter().filter(|it| it.0 == table).map(|it| it.1.clone()));
+        for (table, deletes) in known_deletes(keeper, catalog, database, kept).await? {
             for rules in stored(table).rollups {
                 let sealed = i64::MIN..rules.follows_from;
                 all.push(Self::new(keeper, (catalog, database), (table, rules), &deletes, sealed));
@@ -198,7 +187,7 @@ impl<'a> CutBuckets<'a> {
         let erasures = Erasures {
             keep_from: i64::MIN,
             deletes: deletes.map(delete).collect(),
-            rollups: vec![RollupRules { follows_from: i64::MIN, ..self.rules }],
+            rollups: vec![RollupRules { follows_from: i64::MIN, ..self.rules.clone() }],
             ..of_table(self.table)
         };
         let erase = Erase { sequence, of_table: Arc::new(move |_| erasures.clone()) };
@@ -220,10 +209,7 @@ impl<'a> CutBuckets<'a> {
         deletes.iter().find(|it| rolled < it.0.sequence && !times(&it.0).covers(time))?;
         let last = deletes.iter().rfind(|it| !it.1).map(|it| it.0.sequence);
         let mut inputs = ((self.rules.id, self.table), (start, last)).encode();
-        for part in &raw {
-            inputs.extend(StandIns::name(self.database.id, part).to_le_bytes());
-            Vec::from_iter(part.visible.ranges().iter().map(|it| it.1)).put(&mut inputs);
-        }
+        inputs.extend(name_of_parts(self.database.id, &raw));
         let (id, deletes) =
             (xxhash_rust::xxh3::xxh3_64(&inputs), deletes.iter().map(|it| it.0.clone()).collect());
         Some((Bucket { id, time, raw, deletes }, last))
@@ -305,6 +291,40 @@ impl<'a> CutBuckets<'a> {
         all.reverse();
         Ok(all)
     }
+}
+
+/// For each table, the deletions that a past state may have been subject to, but for the final ones that have been retired.
+pub(super) async fn known_deletes(
+    keeper: &Keeper,
+    catalog: &Catalog,
+    database: &Database,
+    kept: &Extracts,
+) -> Result<BTreeMap<TableId, Vec<RowDelete>>, Error> {
+    // Those that have been taken back are off the record, but each has left a list under its entry.
+    let (mut undone, mut all) = (Vec::new(), BTreeMap::new());
+    for entry in BTreeSet::from_iter(kept.stamps.values().copied()) {
+        let mut made = PastDeletes::default();
+        made.take(&keeper.past().entry(entry).await?)?;
+        undone.extend_from_slice(made.standing(database.id));
+    }
+    for table in Vec::from_iter(database.tables_with_rules().map(|it| it.0)) {
+        let Some(schema) = keeper.log.table_by_id(database.id, table).await? else { continue };
+        let mut deletes = database.rules(table).deletes.clone();
+        deletes.extend(schema.undoable_deletes().filter(|it| it.sequence <= catalog.sequence()));
+        deletes.extend(undone.iter().filter(|it| it.0 == table).map(|it| it.1.clone()));
+        all.insert(table, deletes);
+    }
+    Ok(all)
+}
+
+/// Tells apart the rows that lists of parts show, for an extract's ID.
+pub(super) fn name_of_parts(database: DatabaseId, parts: &[Part]) -> Vec<u8> {
+    let mut name = Vec::new();
+    for part in parts {
+        name.extend(StandIns::name(database, part).to_le_bytes());
+        Vec::from_iter(part.visible.ranges().iter().map(|it| it.1)).put(&mut name);
+    }
+    name
 }
 
 fn times(delete: &RowDelete) -> TimeRange {

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use windlass_base::metrics::{Counter, Gauge};
 use windlass_base::{DatabaseId, Sequence, StreamId, obeys};
 use windlass_blob::Listed;
-use windlass_catalog::records::{CUTS, SETTLEMENT};
+use windlass_catalog::records::{CUTS, SEAM, SETTLEMENT};
 use windlass_catalog::{Borrower, Catalog, Cut, Graft, Intent, PastChange};
 use windlass_cuts::Past;
 use windlass_cuts::keys::{self, Kept};
@@ -112,6 +112,11 @@ async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
             && let Err(error) = Box::pin(settle::unsettle(keeper)).await
         {
             tracing::warn!(%error, "cannot give up the figures of final retentions yet");
+        }
+        if catalog.is_undoing(SEAM)
+            && let Err(error) = Box::pin(settle::unseam(keeper)).await
+        {
+            tracing::warn!(%error, "cannot give up the seams of final retentions yet");
         }
         if let Err(error) = Box::pin(any_value::tend_marks(keeper)).await {
             tracing::warn!(%error, "cannot note yet that the deletes by any value of a tag have passed");
@@ -615,6 +620,7 @@ impl Terms {
             expiries.chain(now.settlements().filter(|it| it.entry < oldest).map(|it| it.forget(id)));
         let veils = now.veils().filter(|it| it.sequence < oldest).map(|it| it.lift(id));
         let fringes = now.fringes().filter(|it| it.delete.sequence < oldest).map(|it| it.forget_fringe(id));
+        let seams = Some(self.catalog.spent_seams(id, floors)).filter(|it| !it.is_empty());
         let intents: Vec<Intent> = retired
             .map(|it| it.forget(id))
             .chain(echoes.map(|it| it.forget(id)))
@@ -622,6 +628,7 @@ impl Terms {
             .chain(veils)
             .chain(fringes)
             .map(Intent::from)
+            .chain(seams.map(Intent::from))
             .collect();
         if !intents.is_empty() {
             keeper.log.commit_all(intents).await?;

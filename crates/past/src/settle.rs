@@ -6,15 +6,17 @@
 //! | Module | Extracts of |
 //! |---|---|
 //! | `states` | The buckets that a past state had not rolled up yet |
+//! | `seams` | The buckets that it had rolled up whole, and that a seam has divided since |
 //! | `undeletes` | The buckets of a deletion, as they will be if it is taken back |
 
+pub(crate) mod seams;
 pub(crate) mod states;
 pub(crate) mod undeletes;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use windlass_base::{DatabaseId, HashMap, RollupId, TableId};
+use windlass_base::{DatabaseId, HashMap, RollupId, Sequence, TableId};
 use windlass_batch::Row;
 use windlass_catalog::records::SETTLEMENT;
 use windlass_catalog::{Catalog, Cut, Database, PastChange, Settlement, Writes};
@@ -24,7 +26,8 @@ use windlass_files::Error;
 use windlass_files::cache::StoredSegment;
 use windlass_files::merging::explain;
 use windlass_manifest::{Part, Rank};
-use windlass_segment::RollUp;
+use windlass_scan::TimeRange;
+use windlass_segment::{Delete, Erasures, RollUp};
 
 use crate::lists::{self, List, StandIns};
 use crate::logged::{Logged, streams_between};
@@ -67,6 +70,7 @@ pub(crate) async fn settle(
         settling.settlement.writes =
             unless_lost(settling.writes(horizon).await)?.unwrap_or_else(Writes::unknown);
         unless_lost(Box::pin(settling.keep_states(horizon)).await)?;
+        unless_lost(Box::pin(settling.keep_seams(horizon)).await)?;
         Box::pin(settling.keep_undeletes()).await?;
         *made = Some(settling.settlement);
     }
@@ -87,6 +91,23 @@ pub(crate) async fn unsettle(keeper: &Keeper) -> Result<(), Error> {
         return if changes.is_empty() { Ok(()) } else { Ok(keeper.log.commit(changes).await.map(drop)?) };
     };
     give_up::through(keeper, &catalog, last, "the last final retention under a rollup").await
+}
+
+/// The same for seams, whose buckets are all final by then. The past from before that is given up.
+pub(crate) async fn unseam(keeper: &Keeper) -> Result<(), Error> {
+    let seen = keeper.log.fresh().await?;
+    let rollups = seen.databases().flat_map(|it| it.rollups());
+    let last = rollups.filter(|it| !it.seams().is_empty()).map(|it| it.last_sealing()).max();
+    if let Some(last) = last.filter(|&it| seen.keeps(it)) {
+        give_up::through(keeper, &seen, last, "the end of a bucket that a final retention has divided")
+            .await?;
+    }
+    let now = keeper.log.current();
+    let spent = Vec::from_iter(now.databases().flat_map(|it| now.spent_seams(it.id, &seen)));
+    if !spent.is_empty() && last.is_none_or(|it| !now.keeps(it)) && now.grafts().next().is_none() {
+        keeper.log.commit(spent).await?;
+    }
+    Ok(())
 }
 
 /// An erasure does not wait for what is lost. Whoever needs the extract is told.
@@ -119,6 +140,22 @@ fn buckets(
     let whole = now.rollup(rollup).map_or(i64::MAX, |it| now.whole_from(it, table));
     let open = then.and_then(|it| it.rollup(rollup)).map_or(i64::MIN, |it| it.follows_from(table));
     whole.max(open)..settlement.whole_from(now, rollup, table)
+}
+
+/// Leaves `erasures` one rollup, which sees only some `buckets`, and takes a seam for news only if `is_new` holds of its entry.
+fn roll_only(
+    erasures: &mut Erasures,
+    rollup: RollupId,
+    buckets: Range<i64>,
+    is_new: impl Fn(Sequence) -> bool,
+) {
+    let later = TimeRange { min: buckets.end, max: i64::MAX };
+    erasures.deletes.push(Delete { sequence: Sequence(u64::MAX), time: later, tags: Vec::new() });
+    erasures.rollups.retain(|it| it.id == rollup && !buckets.is_empty());
+    for rules in &mut erasures.rollups {
+        rules.follows_from = buckets.start;
+        rules.seams.iter_mut().filter(|it| !is_new(it.sequence)).for_each(|it| it.sequence = Sequence(0));
+    }
 }
 
 impl Settling<'_> {

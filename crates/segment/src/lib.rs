@@ -46,7 +46,7 @@ pub use flush::Flush;
 pub use inspect::{inspect, inspect_tables};
 pub use memtable::{Memtable, Snapshot, WriteOrder};
 pub use renumber::{Renumbering, Renumberings};
-pub use scan::{Execution, Progress, RollUp, Rolled, RollupRules, SCAN_BYTES, Size};
+pub use scan::{Execution, Progress, RollUp, Rolled, RollupRules, SCAN_BYTES, Seam, Size};
 pub use source::{RangeReader, Segment, SegmentError};
 pub use summary::{Built, SegmentFormat, SegmentId, Summary};
 pub use volume::{Binding, VolumePlan, listing_of, plan_volume};

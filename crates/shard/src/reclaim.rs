@@ -232,9 +232,11 @@ async fn has_finally_expired_rows(
     segment: &Arc<StoredSegment>,
 ) -> Result<bool, SegmentError> {
     let (now, catalog) = (owner.clock.for_destroying(), owner.log.current());
-    let shortenings = Vec::from_iter(
-        catalog.database(tenure.shard.database).into_iter().flat_map(|it| it.final_expiries()),
-    );
+    // A copy knows of its source's only by their seams.
+    let shortenings =
+        Vec::from_iter(catalog.database(tenure.shard.database).into_iter().flat_map(|it| {
+            it.final_expiries().chain(it.rollups().iter().flat_map(|it| it.seams()).cloned())
+        }));
     if segment.part.summary.rollup.is_some() || shortenings.is_empty() {
         return Ok(false);
     }

@@ -53,7 +53,7 @@ pub(crate) async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<
     let (last_change, pending) = (last_change(database), |part: &Part| part.pending(newest.since));
     let reached = reach(raw.iter().map(|it| (&it.part, pending(&it.part))), wanted);
     // A bucket is computed whole, so no two steps should share one.
-    let bucket_ends = database.rollups().iter().map(|it| it.bucket_start(reached).saturating_add(it.width()));
+    let bucket_ends = database.rollups().iter().map(|it| it.bucket_end(reached));
     let before = bucket_ends.fold(reached, Ord::max).min(wanted);
     let mark = |part: &Part| {
         let is_due =
@@ -105,10 +105,11 @@ pub(crate) async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<
     }
 }
 
-/// The last entry that created a rollup or deleted rows.
+/// The last entry that created a rollup, divided a bucket or deleted rows.
 fn last_change(database: &Database) -> Sequence {
     let deletes = database.tables_with_rules().filter_map(|(_, rules)| Some(rules.deletes.last()?.sequence));
-    deletes.chain(database.rollups().iter().map(|rollup| rollup.since)).max().unwrap_or_default()
+    let changed = |rollup: &Arc<Rollup>| rollup.seams().last().map_or(rollup.since, |it| it.sequence);
+    deletes.chain(database.rollups().iter().map(changed)).max().unwrap_or_default()
 }
 
 /// The time, up to `wanted`, before which one step's worth of the pending rows lie. Each part comes with its own.

@@ -5,7 +5,7 @@ Promise: "`--now`, on a delete, a drop or a shorter retention, also reaches the 
 Takes: plain use. It is up to the widest rollup's width of rows
 Shows: always
 Trigger: The new period ends within a bucket, after three rows of it, and is lifted at once. In the control it ends after the whole bucket.
-Cause: The rest of that bucket takes lines, and a bucket is always computed whole. So `Database::stored_from` (crates/catalog/src/rollup.rs) keeps all its rows.
+Cause: The rest of that bucket takes lines, and a bucket is always computed whole. So `Database::stored_from` (crates/catalog/src/rollup.rs) kept all its rows.
 """
 
 import time

@@ -1,11 +1,13 @@
 //! What the catalog shows of the rows that a lowering gives up.
 
+use std::sync::Arc;
+
 use windlass_base::{HashMap, Level};
 
 use super::{Descent, Left};
 use crate::asset::name_defined_by;
 use crate::records::{self, RecordType, TYPES, UNDOING, Undo};
-use crate::{Attachments, Catalog, PinKind, RecordId, Token};
+use crate::{Attachments, Catalog, PinKind, RecordId, Rollup, Token};
 
 impl Catalog {
     /// What an operator must clear before the level can fall to `to`, each with the step that does so.
@@ -24,6 +26,7 @@ impl Catalog {
     fn obstacles_of(&self, &RecordType { id, feature, .. }: &RecordType, undo: Undo) -> Vec<String> {
         match (id, undo) {
             (records::SETTLEMENT, _) => self.rollups_sealed_early().collect(),
+            (records::SEAM, _) => self.divided_buckets().collect(),
             (records::TOKEN_LIMIT, Undo::Clearing(step)) => {
                 let obstacle =
                     |it: Token| format!("the token '{}' has a limit, which {step} clears", it.name);
@@ -64,6 +67,20 @@ impl Catalog {
                 format!(
                     "the restored database '{}' has a bucket of the rollup '{}' that `retain --now` has erased in part, \
                      which `windlass rollup drop --now` clears, as does a retention that the whole bucket has passed",
+                    database.name, rollup.terms.name
+                )
+            })
+        })
+    }
+
+    /// Older releases would compute them from the raw rows that are left.
+    fn divided_buckets(&self) -> impl Iterator<Item = String> {
+        self.databases().flat_map(move |database| {
+            let is_open = move |it: &&Arc<Rollup>| it.seams().iter().any(|seam| !self.is_past_seam(database, it, seam));
+            database.rollups().iter().filter(is_open).map(|rollup| {
+                format!(
+                    "'{}' has a bucket of the rollup '{}' that `retain --now` has erased in part, which clears by itself \
+                     once a retention has passed the whole bucket, or with `windlass rollup drop --now`",
                     database.name, rollup.terms.name
                 )
             })

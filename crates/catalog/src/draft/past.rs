@@ -216,6 +216,7 @@ impl Draft<'_> {
             let awaits_rollups =
                 !erased.is_empty() && !old.rollups().is_empty() && self.catalog.level() >= SETTLEMENT.level();
             self.put_all(old.hold(self.catalog.sequence).filter(|_| awaits_rollups).as_slice())?;
+            self.divide_buckets(database, &erased)?;
             erased.first().map_or(Ok(()), |it| self.veil_namesakes(database, table, it.before))?;
         } else {
             make(self)?;

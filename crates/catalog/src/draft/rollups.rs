@@ -9,11 +9,11 @@ use super::{Draft, Step, within};
 use crate::database::kept_from;
 use crate::dropped::DroppedTables;
 use crate::names::check_length;
-use crate::records::{DropRollup, PutRollup, VOLUMES};
+use crate::records::{DropRollup, PutRollup, SEAM, VOLUMES};
 use crate::rollup::Horizon;
 use crate::{
-    AUTOGEN, Database, MAX_ROLLUPS, ROLLUP_WIDTHS, Refusal, Rollup, RollupChange, RollupTerms, RowFilter,
-    Scope, family_of, policy_database,
+    AUTOGEN, Database, FinalExpiry, MAX_ROLLUPS, ROLLUP_WIDTHS, Refusal, Rollup, RollupChange, RollupTerms,
+    RowFilter, Scope, family_of, policy_database,
 };
 
 /// What SQL and InfluxQL already mean by a schema or a retention policy.
@@ -102,6 +102,7 @@ impl Draft<'_> {
             sealed: from.clone(),
             sealed_at: Sequence(0),
             from,
+            seams: Default::default(),
         };
         self.write(Scope::Database(database.id), &PutRollup { rollup });
         Ok(())
@@ -166,6 +167,23 @@ impl Draft<'_> {
             });
         } else if lengthens {
             self.close_table(&database, table, now);
+        }
+        Ok(())
+    }
+
+    /// Puts a seam in each bucket of which this entry has `erased` a part for good.
+    pub(super) fn divide_buckets(&mut self, database: DatabaseId, erased: &[FinalExpiry]) -> Step {
+        if self.catalog.level() < SEAM.level() {
+            return Ok(());
+        }
+        for held in self.database(database)?.rollups() {
+            let seams = held.divide(database, erased);
+            if !seams.is_empty() {
+                // No purge from before the seam may seal it.
+                let rollup = Rollup { closed_at: self.catalog.sequence, ..Rollup::clone(held) };
+                self.write(Scope::Database(database), &PutRollup { rollup });
+                self.put_all(&seams)?;
+            }
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use windlass_base::{DatabaseId, Sequence, TableId};
 
-use super::{Echo, Final, FinalExpiry, PastChange, setting};
+use super::{Echo, Final, FinalExpiry, PastChange, seam, setting};
 use crate::records::{BORROWER, DESCRIPTION, UNIT};
 use crate::rollup::Horizon;
 use crate::rules::Expiry;
@@ -105,7 +105,33 @@ impl Original {
             database: copy.id,
             copy: self.copy_database(source, first_table, [&own, &shared]),
         };
-        tables.chain([whole.into()]).collect()
+        let seams = self.seams(source, copy.id, first_table).into_iter().map(Intent::from);
+        tables.chain(seams).chain([whole.into()]).collect()
+    }
+
+    /// The copy's rollups get all that the source's have by now.
+    fn seams(&self, source: &Database, copy: DatabaseId, first: TableId) -> Vec<Change> {
+        let (mut all, newer) = (Vec::new(), TableId(first.0 + self.tables.len() as u32));
+        for rollup in self.database.listed_rollups().filter_map(|it| source.rollup(it.id)) {
+            let runs =
+                rollup.seams().chunk_by(|a, b| a.sequence == b.sequence && !a.is_of_one() && !b.is_of_one());
+            for run in runs {
+                let FinalExpiry { sequence, before, .. } = run[0];
+                let is_divided = |it: &(&Arc<TableSchema>, _)| run.iter().any(|seam| seam.covers(it.0.id));
+                let (divided, whole): (Vec<_>, Vec<_>) = self.renumbered(first).partition(is_divided);
+                let seams = match divided[..] {
+                    [] => Vec::new(),
+                    [(_, table)] => vec![FinalExpiry::of_one(sequence, before, table)],
+                    _ => FinalExpiry::of_all_but(
+                        (sequence, newer),
+                        before,
+                        whole.iter().map(|it| it.1).collect(),
+                    ),
+                };
+                all.extend(seams.iter().map(|it| Change::Attach(seam::record(copy, rollup.id, it))));
+            }
+        }
+        all
     }
 
     /// The changes that tell every release's repair of the deletions which the copy is born with.
@@ -274,7 +300,18 @@ impl Original {
 
     /// Makes the buckets of a copy's rollup final whose raw rows a settlement has freed.
     fn seal_settled(&self, source: &Database, first: TableId, rollup: &mut Rollup) {
-        let settled = |schema: &TableSchema| source.unsettled_from(rollup.id, schema.id);
+        let (id, newest) =
+            (rollup.id, source.rollup(rollup.id).and_then(|it| it.seams().last().map(|it| it.sequence)));
+        let then = self.database.rollup(id).filter(|it| Some(it.sealed_at) < newest);
+        // From here on each seam holds as soon as the time before it is sealed, which only a settlement or a purge may do.
+        if let Some((then, newest)) = then.zip(newest) {
+            let Horizon { shared, own } = &mut rollup.sealed;
+            own.iter_mut().map(|own| &mut own.1).chain([shared]).for_each(|it| *it = then.bucket_start(*it));
+            rollup.sealed_at = newest;
+        }
+        let settled = |schema: &TableSchema| {
+            source.unsettled_from(id, schema.id).max(then.map_or(i64::MIN, |it| it.follows_from(schema.id)))
+        };
         let inherits = |(schema, table): &(&Arc<TableSchema>, TableId)| {
             self.database.rules(schema.id).retention.is_none()
                 && rollup.covers(*table)

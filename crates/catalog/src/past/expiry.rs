@@ -133,7 +133,7 @@ impl FinalExpiry {
     /// Whether a rollup cannot take over from some of a table's rows until more of its time is closed.
     pub fn awaits_closing(&self, database: &Database, table: TableId) -> bool {
         self.covers(table)
-            && database.rollups_of(table).any(|it| it.closed.of(table) < it.bucket_start(self.before))
+            && database.rollups_of(table).any(|it| it.closed.of(table) < it.span(table, self.before).start)
     }
 
     /// It changes whenever [`Self::frees_before`] has moved on.
@@ -153,7 +153,7 @@ impl FinalExpiry {
     }
 
     fn taken_over_by(&self, rollup: &Rollup, table: TableId) -> i64 {
-        let whole = rollup.follows_from(table).min(rollup.bucket_start(self.before));
+        let whole = rollup.follows_from(table).min(rollup.span(table, self.before).start);
         whole.max(rollup.counts_from(table))
     }
 

@@ -7,6 +7,7 @@ mod failed;
 mod last_write;
 mod late_cut;
 mod offers;
+mod seam;
 mod settlement;
 mod writes;
 
@@ -19,6 +20,7 @@ pub(crate) use self::echo::Echo;
 pub use self::expiry::FinalExpiry;
 pub(crate) use self::failed::fallen_short;
 pub use self::last_write::LastWrite;
+pub(crate) use self::seam::Seams;
 pub use self::settlement::Settlement;
 pub use self::writes::Writes;
 use crate::records::{CUTS, GRAFT, UNDOABLE_DELETE};

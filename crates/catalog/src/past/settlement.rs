@@ -52,8 +52,7 @@ impl Settlement {
     pub fn end(&self, database: &Database) -> i64 {
         let erased =
             database.final_expiries().filter(|it| it.sequence <= self.entry).map(|it| it.before).max();
-        let end =
-            |it: &Rollup| Some(it.bucket_start(erased?).saturating_add(it.width()).min(it.sealed.latest()));
+        let end = |it: &Rollup| Some(it.bucket_end(erased?).min(it.sealed.latest()));
         self.rollups.iter().filter_map(end).max().unwrap_or(i64::MIN)
     }
 
@@ -73,7 +72,7 @@ impl Rollup {
     /// The start of the first bucket that has all its raw rows, once those before some times are gone.
     fn whole_from(&self, table: TableId, freed: impl Iterator<Item = i64>) -> i64 {
         let freed = freed.max().filter(|&it| it > self.counts_from(table));
-        freed.map_or(i64::MIN, |it| self.bucket_start(it - 1).saturating_add(self.width()))
+        freed.map_or(i64::MIN, |it| self.span(table, it - 1).end)
     }
 }
 
@@ -103,7 +102,12 @@ impl Database {
     /// Oldest first.
     pub fn settlements(&self) -> impl Iterator<Item = Settlement> {
         let records = self.attachments.of_type(SETTLEMENT).filter(|it| it.key != HOLD);
-        records.filter_map(|it| Settlement::decode(&it.body).ok())
+        records.filter_map(|it| Settlement::decode(&it.body).ok()).map(|mut settlement| {
+            for rollup in &mut settlement.rollups {
+                rollup.seams = self.rollup(rollup.id).map(|it| it.seams.clone()).unwrap_or_default();
+            }
+            settlement
+        })
     }
 
     /// The start of a rollup's first bucket from which no settlement has freed a raw row.

@@ -18,11 +18,12 @@ wire_struct!(PutRollup { rollup });
 
 impl Event for PutRollup {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
-        let rollups = &mut invalidated(scope, catalog)?.rollups;
-        match rollups.iter_mut().find(|held| held.id == self.rollup.id) {
+        let database = invalidated(scope, catalog)?;
+        match database.rollups.iter_mut().find(|held| held.id == self.rollup.id) {
             Some(held) => *held = Arc::new(self.rollup),
-            None => rollups.push(Arc::new(self.rollup)),
+            None => database.rollups.push(Arc::new(self.rollup)),
         }
+        database.deal_seams();
         Ok(())
     }
 }
@@ -70,7 +71,9 @@ wire_struct!(RollupsState { rollups });
 impl Event for RollupsState {
     fn apply(self, scope: Scope, catalog: &mut Catalog) -> Effect {
         let Scope::Database(id) = scope else { return Err(WRONG_SCOPE) };
-        catalog.database_mut(id)?.rollups = self.rollups.into_iter().map(Arc::new).collect();
+        let database = catalog.database_mut(id)?;
+        database.rollups = self.rollups.into_iter().map(Arc::new).collect();
+        database.deal_seams();
         Ok(())
     }
 }

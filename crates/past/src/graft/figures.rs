@@ -59,14 +59,14 @@ impl Undelete<'_> {
             let _turn = keeper.turns.wait().await;
             keeper.past().catalog_at(Sequence(below.0 - 1), None).await?.0
         };
-        let rollups = Vec::from_iter(self.erased.rollups.iter().map(|&it| self.as_of(&then, it)));
+        let rollups = Vec::from_iter(self.erased.rollups.iter().map(|it| self.as_of(&then, it)));
         // If some of those are lacking, the others are computed all the same.
         let cut = Box::pin(self.write_cut_buckets(&then, &rollups, beneath)).await;
         let cut = match (Box::pin(self.write_settled(&then, graft, above)).await, cut) {
             (Err(passing), _) | (_, Err(passing)) if !passing.is_lasting() => return Err(passing),
             (settled, cut) => settled.and(cut),
         };
-        let buckets = Vec::from_iter(rollups.iter().map(|&it| self.closed_buckets(it)));
+        let buckets = Vec::from_iter(rollups.iter().map(|it| self.closed_buckets(it)));
         past.retain(|part| part.summary.rollup.is_none());
         let mut raw = self.holding(past, &buckets.concat()).await?;
         if raw.is_empty() {
@@ -123,10 +123,11 @@ impl Undelete<'_> {
     ) -> Result<(), Error> {
         let (&Self { keeper, catalog, database, table, .. }, below) = (self, then.sequence().next());
         let (former, mut lack) = (then.database(database.id).ok_or(PastError::Gone)?, None);
-        for (&rules, anew) in self.erased.rollups.iter().zip(rollups) {
+        for (rules, anew) in self.erased.rollups.iter().zip(rollups) {
             let Some(first) = former.rollup(rules.id).map(|it| it.follows_from(table)) else { continue };
             let sealed = first..anew.follows_from.min(rules.follows_from);
-            let buckets = CutBuckets::new(keeper, (catalog, database), (table, rules), self.others, sealed);
+            let buckets =
+                CutBuckets::new(keeper, (catalog, database), (table, rules.clone()), self.others, sealed);
             if buckets.is_empty() {
                 continue;
             }
@@ -145,7 +146,7 @@ impl Undelete<'_> {
     }
 
     /// A rollup that follows the raw rows from where the past has them all.
-    fn as_of(&self, then: &Catalog, rules: RollupRules) -> RollupRules {
+    fn as_of(&self, then: &Catalog, rules: &RollupRules) -> RollupRules {
         let rollup = then.database(self.database.id).and_then(|it| it.rollup(rules.id));
         let erased = self
             .database
@@ -156,11 +157,11 @@ impl Undelete<'_> {
             .map(|last| last.saturating_add(1))
             .chain([self.database.unsettled_from(rules.id, self.table)])
             .chain(rollup.map(|it| it.follows_from(self.table)));
-        RollupRules { follows_from: firsts.max().unwrap_or(i64::MIN), ..rules }
+        RollupRules { follows_from: firsts.max().unwrap_or(i64::MIN), ..rules.clone() }
     }
 
     /// Names all rows of the buckets that a rollup follows, that the deletions reach into and that no line can enter any more.
-    fn closed_buckets(&self, rules: RollupRules) -> Vec<Delete> {
+    fn closed_buckets(&self, rules: &RollupRules) -> Vec<Delete> {
         let open = rules.bucket_of(self.database.takes_lines_from(Some(self.table))).min;
         let closed =
             open.checked_sub(1).map_or(TimeRange::EMPTY, |max| TimeRange { min: rules.follows_from, max });
@@ -170,7 +171,7 @@ impl Undelete<'_> {
     /// If the shard has nothing in these buckets, no row has been written there since, which spares reading all that was.
     async fn may_have_rows_in(&self, buckets: &[Delete]) -> bool {
         // Only a seal tells that no such row is unflushed.
-        let are_sealed = self.erased.rollups.iter().all(|&it| self.closed_buckets(it).is_empty());
+        let are_sealed = self.erased.rollups.iter().all(|it| self.closed_buckets(it).is_empty());
         let present = self.stock.parts();
         !are_sealed || !self.holding(present, buckets).await.is_ok_and(|it| it.is_empty())
     }
@@ -192,7 +193,7 @@ impl Undelete<'_> {
 }
 
 /// Names all rows of the buckets `within` some times that some deletions reach into.
-pub(crate) fn whole_buckets(rules: RollupRules, deletes: &[Delete], within: TimeRange) -> Vec<Delete> {
+pub(crate) fn whole_buckets(rules: &RollupRules, deletes: &[Delete], within: TimeRange) -> Vec<Delete> {
     let widened = |it: &Delete| Delete {
         sequence: Sequence(u64::MAX),
         time: rules.outward(it.time).intersect(within),

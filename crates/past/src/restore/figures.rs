@@ -40,7 +40,8 @@ pub(super) async fn add_cut_buckets(
                 continue;
             };
             let deletes = &then.rules(table).deletes;
-            let buckets = CutBuckets::new(keeper, (&catalog, database), (table, rules), deletes, open);
+            let buckets =
+                CutBuckets::new(keeper, (&catalog, database), (table, rules.clone()), deletes, open);
             for shard in if buckets.is_empty() { &[] } else { then.shards_of_table(table) } {
                 let listed = keeper.files().manifest_below(cut, shard, state.below).await?.parts;
                 let (shard, engine) = (shard.clone(), buckets.engine());
@@ -73,8 +74,10 @@ pub(super) async fn add_settled(
     parts: &mut Vec<Part>,
 ) -> Result<BTreeSet<Arc<str>>, Error> {
     let Some(database) = now.database(state.database) else { return Ok(BTreeSet::new()) };
-    let (kept, lacking) = settle::states::figures(state, tables, database).await?;
-    if !kept.is_empty() {
+    let (divided, mut lacking) = settle::seams::figures(state, tables, database).await?;
+    let (lagging, unknown) = settle::states::figures(state, tables, database).await?;
+    lacking.extend(unknown);
+    for kept in [divided, lagging].into_iter().filter(|it| !it.is_empty()) {
         let rank = parts.iter().map(|it| it.rank).fold(Rank::NONE, Rank::max).next(Epoch(0));
         let (keeper, id) = (state.keeper, database.id);
         let clean = scrub::for_a_copy(keeper, now, id, tables, kept).await?;

@@ -165,7 +165,9 @@ fn scrubber(
     let erased = Erased::new(catalog, database, stamp);
     let erased = if part.summary.rollup.is_none() { erased.of_raw_rows() } else { erased };
     let of_table = move |table| {
-        let gone = erased.in_store(table, stamp);
+        let (gone, mut stored) = (erased.in_store(table, stamp), stored(table));
+        // A figure from before a seam stays whole, since a restore that is under way may not know of that.
+        stored.rollups.iter_mut().for_each(|it| it.seams.retain(|seam| seam.sequence <= stamp));
         Erasures {
             keep_from: gone.before.max(carried(table)),
             deletes: gone
@@ -174,7 +176,7 @@ fn scrubber(
                 .filter(|_| spared.binary_search(&table).is_err())
                 .map(delete)
                 .collect(),
-            ..stored(table)
+            ..stored
         }
     };
     let engine = keeper.engine.erasing(Erase { sequence: stamp, of_table: Arc::new(of_table) });

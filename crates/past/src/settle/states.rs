@@ -12,13 +12,13 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Cut, Database, Places, Rollup, Settlement};
 use windlass_cuts::keys::Kept;
 use windlass_files::cache::StoredSegment;
-use windlass_files::erase::{delete, erasures};
+use windlass_files::erase::{delete, erasures, seams};
 use windlass_files::{Error, segment_format};
 use windlass_manifest::Part;
 use windlass_scan::TimeRange;
-use windlass_segment::{Delete, Erase, Keep};
+use windlass_segment::{Erase, Keep};
 
-use super::{Settling, buckets, extract, read, unless_lost};
+use super::{Settling, buckets, extract, read, roll_only, unless_lost};
 use crate::state::State;
 
 /// While freed rows were written every second, an extract for each would be larger than they are, and give them away. So
@@ -150,18 +150,13 @@ impl Settling<'_> {
         let of_table = move |table| {
             let (mut erasures, buckets) =
                 (stored(table), buckets(&now, former.as_deref(), &settlement, rollup, table));
-            let later = Delete {
-                sequence: Sequence(u64::MAX),
-                time: TimeRange { min: buckets.end, max: i64::MAX },
-                tags: Vec::new(),
-            };
-            erasures.deletes.extend(now.finals_of(table).iter().map(delete).chain([later]));
+            erasures.deletes.extend(now.finals_of(table).iter().map(delete));
             erasures.dropped_columns.clone_from(&now.rules(table).dropped_fields);
-            erasures.rollups.retain(|it| it.id == rollup && !buckets.is_empty());
-            erasures
-                .rollups
-                .iter_mut()
-                .for_each(|it| (it.follows_from, it.has_remainders) = (buckets.start, has_remainders));
+            for rules in &mut erasures.rollups {
+                rules.has_remainders = has_remainders;
+                rules.seams = now.rollup(rules.id).map(|it| seams(it, table)).unwrap_or_default();
+            }
+            roll_only(&mut erasures, rollup, buckets, |_| false);
             erasures
         };
         Erase { sequence: self.catalog.sequence(), of_table: Arc::new(of_table) }

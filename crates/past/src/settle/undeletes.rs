@@ -15,7 +15,7 @@ use windlass_files::erase::delete;
 use windlass_files::{Error, segment_format};
 use windlass_manifest::Part;
 use windlass_scan::TimeRange;
-use windlass_segment::{Delete, Erase, Erasures, Keep, RollupRules};
+use windlass_segment::{Delete, Erase, Erasures, Keep};
 
 use super::{Settling, buckets, extract, read, states, unless_lost};
 use crate::graft::figures::whole_buckets;
@@ -49,8 +49,13 @@ pub(crate) async fn figures(
             };
             let cuts =
                 |edge: i64| edge > i64::MIN && rollup.bucket_start(edge) != edge && settled.contains(&edge);
+            let former = then.and_then(|it| it.rollup(rollup.id));
+            let is_void = rollup.seams_of(table).any(|seam| former.is_none_or(|it| !it.has_sealed(seam)));
             let differs = |it: &RowDelete| {
-                open.is_none() || cuts(it.rows.first) || it.rows.last.checked_add(1).is_some_and(cuts)
+                open.is_none()
+                    || is_void
+                    || cuts(it.rows.first)
+                    || it.rows.last.checked_add(1).is_some_and(cuts)
             };
             reached.extend(deletes.iter().filter(is_reached).map(differs));
         }
@@ -113,10 +118,10 @@ impl Settling<'_> {
         for rules in &mut erased.rollups {
             let settled = buckets(database, former.map(|it| &**it), settlement, rules.id, table);
             let time = TimeRange { min: settled.start, max: settled.end.saturating_sub(1) };
-            *rules = RollupRules { follows_from: settled.start, ..*rules };
+            rules.follows_from = settled.start;
             named.push((
                 rules.id,
-                if settled.is_empty() { Vec::new() } else { whole_buckets(*rules, &taken, time) },
+                if settled.is_empty() { Vec::new() } else { whole_buckets(rules, &taken, time) },
             ));
         }
         let (all, below): (Vec<Delete>, _) =

@@ -41,7 +41,7 @@ use self::plan::{Bands, Planner, Round};
 pub use self::progress::Progress;
 use self::query::Query;
 use self::rollup::{Planned, RolledScan};
-pub use self::rollup::{RollUp, Rolled, RollupRules};
+pub use self::rollup::{RollUp, Rolled, RollupRules, Seam};
 use self::slice::Slice;
 use self::source::Source;
 use self::walk::Walked;

@@ -83,7 +83,7 @@ impl Query {
 
     /// The latest time up to `time` at which a round or a slice may begin.
     pub fn seam_before(&self, time: i64) -> i64 {
-        if let Role::Tally { rules, .. } = self.role { rules.bucket_of(time).min } else { time }
+        if let Role::Tally { rules, .. } = &self.role { rules.bucket_of(time).min } else { time }
     }
 
     /// The times of a series that are read, if not all are.

@@ -69,8 +69,8 @@ pub fn run(
     match &query.role {
         Role::Answer => {}
         Role::AnswerFromFigures(figures) => return walk.run(FiguresSink::new(query, figures)),
-        Role::FindStale { rules, time, found } => return walk.run(StaleSink::new(*rules, *time, found)),
-        Role::Tally { rules, out } => return walk.run(TallySink::new(query, *rules, out)),
+        Role::FindStale { rules, time, found } => return walk.run(StaleSink::new(rules, *time, found)),
+        Role::Tally { rules, out } => return walk.run(TallySink::new(query, rules, out)),
     }
     match &query.output {
         Output::Top(top) if top.limit as usize * top.columns.len() <= query.frame_values => {

@@ -104,7 +104,7 @@ async fn a_rollup_of_its_first_release_is_read_and_follows_drops() {
     for dropped in [&[][..], &[1, 2, 3, 4, 5, 8, 9, 10]] {
         let dropped_columns = dropped.iter().map(|&id| (ColumnId(id), Sequence(1))).collect();
         let erasures = Erasures { dropped_columns, ..Erasures::default() };
-        let rollups = vec![RollupRules { follows_from: 1_900_000_200 * SECOND, ..rules }];
+        let rollups = vec![RollupRules { follows_from: 1_900_000_200 * SECOND, ..rules.clone() }];
         shard.erase_in_every_table(Erasures { rollups, ..erasures.clone() });
         for table in [TableId(3), TableId(9)] {
             model.erase(table, &erasures);

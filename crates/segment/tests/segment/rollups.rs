@@ -48,7 +48,7 @@ impl History {
 
     fn publish(&mut self) {
         let erasures =
-            Erasures { keep_from: self.closed, rollups: vec![self.rules], ..self.erasures.clone() };
+            Erasures { keep_from: self.closed, rollups: vec![self.rules.clone()], ..self.erasures.clone() };
         let of_table =
             Arc::new(move |table| if table == TABLE { erasures.clone() } else { Erasures::default() });
         self.shard.engine =

@@ -58,6 +58,7 @@ pub fn open_rollup(id: RollupId, width: i64) -> RollupRules {
         follows_from: open,
         kept_from: open,
         has_remainders: true,
+        seams: Vec::new(),
     }
 }
 

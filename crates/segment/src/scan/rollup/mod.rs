@@ -26,7 +26,7 @@ use windlass_scan::{Aggregate, Column, Output, Predicate, Scan, TimeRange};
 use self::read::Figures;
 pub(super) use self::read::FiguresSink;
 pub use self::roll::RollUp;
-pub use self::rules::{Rolled, RollupRules};
+pub use self::rules::{Rolled, RollupRules, Seam};
 use self::stale::Passes;
 pub(super) use self::stale::StaleSink;
 use self::windows::Gathering;
@@ -144,7 +144,7 @@ impl RolledScan {
         // one only where the raw rows may be gone.
         let has_moments = matches!(&scan.output, Output::Aggregate { aggregates, .. }
             if aggregates.iter().any(|it| matches!(it, Aggregate::Moments(..))));
-        let with = |rules: RollupRules, keep_from: i64, buckets_from: i64| {
+        let with = |rules: &RollupRules, keep_from: i64, buckets_from: i64| {
             let stored = of(Some(rules.id)).fold(TimeRange::EMPTY, |time, it| time.union(it.time));
             let mut wanted =
                 TimeRange { min: scan.time.min.max(buckets_from).max(rules.kept_from), ..scan.time };
@@ -156,7 +156,7 @@ impl RolledScan {
                 table: scan.table,
                 places: places.clone(),
                 filters: scan.filters.clone(),
-                rules,
+                rules: rules.clone(),
                 erasures: Erasures { keep_from, ..erasures.clone() },
             };
             Self {
@@ -172,14 +172,14 @@ impl RolledScan {
             let rules = fitting.find(|rules| rules.id == id).filter(|it| scan.time.is_empty() || can_cut(it));
             let rules =
                 rules.ok_or_else(|| SegmentError::Unavailable("the rollup cannot answer that".into()))?;
-            return Ok(Some(with(*rules, rules.reads_from(), i64::MIN)));
+            return Ok(Some(with(rules, rules.reads_from(), i64::MIN)));
         }
         if has_moments || Settled::new(&scan.output).is_some() {
             return Ok(None);
         }
         let points = |rollup| of(rollup).map(|it| it.points).sum::<u64>();
         let smaller = fitting.filter(|rules| (1..=points(None)).contains(&points(Some(rules.id))));
-        let each = smaller.map(|&it| with(it, erasures.keep_from, erasures.keep_from.max(it.counts_from)));
+        let each = smaller.map(|it| with(it, erasures.keep_from, erasures.keep_from.max(it.counts_from)));
         Ok(each.filter(|it| !it.buckets.is_empty()).max_by_key(|it| it.reader.rules.width))
     }
 

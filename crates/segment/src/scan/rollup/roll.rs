@@ -136,7 +136,7 @@ impl Order {
     fn reader(&self, table: TableId) -> Option<TableReader> {
         let places = (self.keep)(table)?;
         let mut erasures = Erasures::of(self.engine.erase.as_ref(), table, TimeRange::ALL, Sequence(0));
-        let rules = *erasures.rollups.iter().find(|rules| rules.id == self.rollup)?;
+        let rules = erasures.rollups.iter().find(|rules| rules.id == self.rollup)?.clone();
         erasures.keep_from = rules.reads_from();
         Some(TableReader { engine: self.engine.clone(), table, places, filters: Vec::new(), rules, erasures })
     }
@@ -157,6 +157,7 @@ impl Order {
                             erasures.deletes.iter().filter(is_new).flat_map(|it| rules.cut_by(it.time));
                         Rolled::pending(mark, entry.time, rules.since).overlaps(self.rows)
                             || cuts.any(|bucket| bucket.overlaps(entry.time))
+                            || rules.divided().any(|it| is_new(&&it) && it.time.overlaps(entry.time))
                     };
                     if !tables.contains(&entry.table) && self.reader(entry.table).is_some_and(is_stale) {
                         tables.insert(entry.table);
@@ -202,7 +203,7 @@ impl Order {
         let live = columns.into_iter().filter(|column| !reader.erasures.is_dropped(column.0));
         let scan =
             reader.scan(TimeRange::ALL, Output::Rows(live.map(|(id, kind)| Column { id, kind }).collect()));
-        let role = Role::Tally { rules: reader.rules, out: self.out.clone() };
+        let role = Role::Tally { rules: reader.rules.clone(), out: self.out.clone() };
         let mut execution =
             Execution::of(reader.planner_within(scan, Arc::new(stale), (raw, Vec::new()), role));
         execution.share_with(SHARE);

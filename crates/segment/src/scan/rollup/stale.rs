@@ -1,7 +1,7 @@
 //! Finding the buckets of each series that a rollup's segments are behind on.
 //!
 //! A bucket is *stale* if it has a row in a memtable or a row that its segment's mark calls pending. It is stale too if
-//! a delete has cut it since the mark of a segment that has rows in it. Only times are read to find that out.
+//! a delete has cut it, or a seam divided it, since the mark of a segment that has rows in it. Only times are read to find that out.
 //!
 //! The stale buckets of a whole table may not fit in memory. So its series are taken in [`Passes`], a run of places each.
 
@@ -56,8 +56,10 @@ impl TableReader {
             let cut = self.rules.cut_by(delete.time).filter(|bucket| buckets.covers(*bucket));
             cut.map(|bucket| Search::after_delete(delete, bucket, raw))
         });
+        let divided = self.rules.divided().filter(|it| it.time.overlaps(buckets));
+        let divided = divided.map(|it| Search::after_delete(&it, it.time.intersect(buckets), raw));
         let in_memory = Search { segments: Vec::new(), memtables, time: rows, filters: Vec::new() };
-        self.passes(sets.chain(cuts).chain([in_memory]))
+        self.passes(sets.chain(cuts).chain(divided).chain([in_memory]))
     }
 
     /// The buckets with any of the rows that `deletes` name, whatever the marks say.
@@ -85,7 +87,7 @@ impl TableReader {
             // A row that has only dropped fields may come back.
             let mut erasures = self.erasures.clone();
             erasures.dropped_columns.clear();
-            let role = Role::FindStale { rules: self.rules, time: scan.time, found: found.clone() };
+            let role = Role::FindStale { rules: self.rules.clone(), time: scan.time, found: found.clone() };
             let mut planner =
                 self.planner(scan, erasures, (search.segments, search.memtables), |it| it.role = role);
             planner.room /= searches.len().min(at_once);
@@ -158,14 +160,14 @@ impl Search {
 
 /// Notes the bucket of each row in `time`.
 pub struct StaleSink<'a> {
-    rules: RollupRules,
+    rules: &'a RollupRules,
     time: TimeRange,
     out: &'a Mutex<Gathering>,
     found: Vec<(Box<[u8]>, Vec<TimeRange>)>,
 }
 
 impl<'a> StaleSink<'a> {
-    pub fn new(rules: RollupRules, time: TimeRange, out: &'a Mutex<Gathering>) -> Self {
+    pub fn new(rules: &'a RollupRules, time: TimeRange, out: &'a Mutex<Gathering>) -> Self {
         Self { rules, time, out, found: Vec::new() }
     }
 

@@ -29,7 +29,7 @@ pub struct Tallies {
 /// The query's columns are fields, by rising ID. No slice ends within a bucket.
 pub struct TallySink<'a> {
     query: &'a Query,
-    rules: RollupRules,
+    rules: &'a RollupRules,
     out: &'a Tallies,
     rows: RowsBuilder,
     /// The series and bucket being rolled up. The bucket is empty if there is none.
@@ -44,7 +44,7 @@ pub struct TallySink<'a> {
 }
 
 impl<'a> TallySink<'a> {
-    pub fn new(query: &'a Query, rules: RollupRules, out: &'a Tallies) -> Self {
+    pub fn new(query: &'a Query, rules: &'a RollupRules, out: &'a Tallies) -> Self {
         Self {
             query,
             rules,

@@ -1,10 +1,12 @@
 //! Restores, undeletes, rollups and final erasures at once, against a reference that keeps every reading.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use futures::TryStreamExt;
 use windlass_base::{ColumnKind, RollupId};
 use windlass_batch::{Cause, Places, RowsBuilder, Value, Verdict};
+use windlass_catalog::records::SEAM;
 use windlass_catalog::{Database, Manifested, Rollup, RollupChange, RollupTerms, SUPPORTED_LEVEL, Scope};
 use windlass_scan::{Aggregate, Column, Datum, Function, Merger, Output, Scan, TimeBucket};
 use windlass_segment::{Built, Engine};
@@ -56,12 +58,16 @@ struct World {
 
 impl World {
     async fn new(seed: u64) -> Self {
-        let binding = [Binding::default(), Binding { settled_bytes: 1, segments: 2, volumes: 2 }];
-        let undo_window = Duration::from_secs(24 * WINDOW);
-        let config = Config { binding: binding[seed as usize % 2], undo_window, ..config() };
         // At level 94 a final retention keeps what release 0.8.1 did, and the story fails.
         let level =
             std::env::var("WINDLASS_TEST_LEVEL").map_or(SUPPORTED_LEVEL, |it| Level(it.parse().unwrap()));
+        Self::at_level(level, seed).await
+    }
+
+    async fn at_level(level: Level, seed: u64) -> Self {
+        let binding = [Binding::default(), Binding { settled_bytes: 1, segments: 2, volumes: 2 }];
+        let undo_window = Duration::from_secs(24 * WINDOW);
+        let config = Config { binding: binding[seed as usize % 2], undo_window, ..config() };
         let (cluster, nodes, table) = scene_in(Cluster::at(level, config).await).await;
         let columns = vec![("secret".into(), ColumnKind::Integer)];
         cluster.commit(Change::EnsureTable { database: "db".into(), table: "t".into(), columns }).await;
@@ -281,7 +287,17 @@ impl World {
         let places = BTreeSet::from_iter(found.keys().chain(expected.keys()));
         let wrong = places.into_iter().filter(|at| found.get(at) != expected.get(at));
         let wrong = Vec::from_iter(wrong.map(|at| (at.0, self.at(at.1), found.get(at), expected.get(at))));
-        assert_eq!(wrong, [], "{}: {} of {what}", self.label, rollup.terms.name);
+        let in_doubt =
+            |it: &&Point| wrong.iter().any(|at| (at.0, at.1) == (it.0, self.at(rollup.bucket_start(it.1))));
+        let rows =
+            Vec::from_iter(listed(readings).iter().filter(in_doubt).map(|it| (it.0, self.at(it.1), it.2)));
+        assert_eq!(
+            wrong,
+            [],
+            "{}: {} of {what}, whose rows there are {rows:?}",
+            self.label,
+            rollup.terms.name
+        );
     }
 
     async fn figures(&self, table: Table, rollup: &Rollup) -> Figures {
@@ -316,8 +332,8 @@ impl World {
         for rollup in self.database(self.table).rollups() {
             // A final bucket cannot be divided, so its series loses all of it.
             let is_void = |(device, time): (u32, i64)| {
-                let start = rollup.bucket_start(time);
-                let nearest = rows.first.clamp(start, start + rollup.width() - 1);
+                let Range { start, end } = rollup.span(self.table.id, time);
+                let nearest = rows.first.clamp(start, end - 1);
                 start < rollup.follows_from(self.table.id) && names(&rows, (device, nearest))
             };
             let mut readings = self.now.readings.clone();
@@ -441,13 +457,12 @@ async fn story(seed: u64) {
         Box::pin(world.step(step >= 20)).await;
     }
     world.retain_for_good().await;
-    // A bucket's raw rows stay until all of it has expired.
-    let now = world.cluster.env.wall_nanos();
-    let period = (now - world.erased_before) / SECOND + 1;
-    world.period = Some(period);
-    world.cluster.commit(retain(world.table, Some(period as u64), now)).await;
-    pass(200).await;
     world.lengthen().await;
+    pass([0, 600][world.pick(2) as usize]).await;
+    // The rest of the last bucket still takes lines and deletions, in the present and in every copy.
+    for _ in 0..10 {
+        Box::pin(world.step(false)).await;
+    }
     pass(600).await;
     for moment in 0..world.moments.len() {
         Box::pin(world.restore(moment)).await;
@@ -457,6 +472,9 @@ async fn story(seed: u64) {
         world.check(world.table, &world.now, "an undelete").await;
     }
     pass(400).await;
+    if seed % 3 == 2 {
+        Box::pin(world.lower_past_the_seams()).await;
+    }
     world.erase_as_a_namesake().await;
     pass(900).await;
     world.check_store().await;
@@ -483,6 +501,26 @@ impl World {
         pass(100).await;
         self.lengthen().await;
         pass(400).await;
+    }
+
+    /// Lets the divided buckets expire, which the lowering waits for, and takes it as far as the seams' end.
+    async fn lower_past_the_seams(&mut self) {
+        let (log, to) = (self.cluster.client.log.clone(), Level(94));
+        if !log.current().obstacles(to).is_empty() {
+            let now = self.cluster.env.wall_nanos();
+            self.period = Some((now - self.erased_before) / SECOND + 1);
+            self.cluster.commit(retain(self.table, self.period.map(|it| it as u64), now)).await;
+            pass(300).await;
+        }
+        assert_eq!(log.current().obstacles(to), [""; 0], "{}", self.label);
+        log.commit(DescentStep::Begin { to }).await.unwrap();
+        // A final deletion within such a bucket must leave the record first, at one of the janitor's passes.
+        pass(4000).await;
+        let is_divided = self.database(self.table).rollups().iter().any(|it| !it.seams().is_empty());
+        assert!(!is_divided, "{}: {:?}", self.label, log.current().left_to_undo());
+        log.commit(DescentStep::Abandon { since: log.current().descent().unwrap().since }).await.unwrap();
+        self.expire(self.cluster.env.wall_nanos());
+        self.check(self.table, &self.now, "the table after the lowering").await;
     }
 
     async fn write_and_wait(&mut self) {
@@ -516,7 +554,8 @@ async fn beyond_the_figures_that_are_kept_a_restore_says_so_if_its_rollup_lagged
 
 #[tokio::test(start_paused = true)]
 async fn a_lowering_names_a_copy_with_a_final_bucket_and_gives_up_the_settled_past_but_no_undelete() {
-    let mut world = World::new(0).await;
+    // With a seam, no bucket is final before its time.
+    let mut world = World::at_level(Level(SEAM.level().0 - 1), 0).await;
     world.add_rollup().await;
     for _ in 0..10 {
         world.write_and_wait().await;
@@ -544,4 +583,28 @@ async fn a_lowering_names_a_copy_with_a_final_bucket_and_gives_up_the_settled_pa
     assert!(!is_left());
     world.check(world.table, &world.now, "the table").await;
     assert!(matches!(world.cluster.begin_restore("db", None, at, "old").await, Err(Unrestored::TooEarly(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lowering_names_each_database_whose_divided_bucket_can_still_change() {
+    let mut world = World::new(0).await;
+    world.add_rollup().await;
+    for _ in 0..10 {
+        world.write_and_wait().await;
+    }
+    let (now, width) = (world.cluster.env.wall_nanos(), WIDTHS[0] as i64 * SECOND);
+    let period = (now - (world.first / width + 3) * width - 2 * STEP - STEP / 2) / SECOND;
+    world.cluster.commit(retain(world.table, Some(period as u64), now)).await;
+    world.lengthen().await;
+    pass(600).await;
+    let copy = world.cluster.restore("db", None, world.moments[9].0, "copy").await;
+    let obstacles = world.cluster.client.log.current().obstacles(Level(94));
+    assert!(matches!(&obstacles[..], [a, b] if a.contains("'db'") && b.contains("'copy'")), "{obstacles:?}");
+    for table in [world.table, copy] {
+        let (database, erased) = (world.database(table), now - period * SECOND);
+        assert!(database.takes_lines_from(Some(table.id)) < erased + STEP / 2);
+        let from = |first| RowFilter { first, last: i64::MAX, tags: Vec::new() };
+        assert!(!world.send_delete(table, &from(erased - STEP), false).await);
+        assert!(world.send_delete(table, &from(erased + STEP), false).await);
+    }
 }
