@@ -12,4 +12,4 @@
   - `latest` took another table's column `field` for its own.
 - **Fix:** in `crates/sql/src/courses`, `general/ends.rs` and `general/mod.rs`. The points beside a range are now fetched for each series, not for each group.
 - **Tests:** in `tests/bugs/sql`: `state_by_calendar_day_ends_at_last_point`, `increase_bridges_excluded_times`, `null_bound_opens_course`, `quiet_range_hides_two_devices`,
-  `other_tables_field_multiplies_latest`, and the four `course_…` scripts.
+  `other_tables_field_multiplies_latest`, `course_by_field_takes_whole_range`, `course_by_local_day_refused`, `course_fails_on_row_outside_range` and `course_misses_range_through_join`.

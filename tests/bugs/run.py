@@ -43,11 +43,14 @@ def listed(file: str) -> set[str]:
 
 
 def check_lists(scripts: list[Path]) -> None:
-    """The known issues link to the script of each open bug, and to no other. The README has the worst kinds."""
+    """The known issues link to the script of each open bug, and to no other. The README has the worst kinds. The journal names every script."""
     if unknown := (listed("open.txt") | listed("heavy.txt") | listed("slow.txt")) - set(map(name_of, scripts)):
         sys.exit(f"there is no script for {sorted(unknown)}")
     if odd := [name_of(it) for it in scripts if kind_of(it) not in KINDS]:
         sys.exit(f"these are of no known kind: {odd}")
+    journal = "".join(f"{it.name}\n{it.read_text()}" for it in (HERE.parents[1] / "journal").rglob("*.md"))
+    if untold := [name_of(it) for it in scripts if it.stem.removeprefix("bug_") not in journal]:
+        sys.exit(f"the journal has no story of {untold}")
     worst = {name_of(it) for it in scripts if kind_of(it) in WORST_KINDS}
     for page, expected in (("README.md", listed("open.txt") & worst), ("docs/known-issues.md", listed("open.txt") - worst)):
         links = re.findall(r"tests/bugs/(\w+/bug_\w+\.py)\)", (HERE.parents[1] / page).read_text())
