@@ -16,7 +16,7 @@ from rig import SECOND, START, await_retirement, count, flush, folder, let_the_w
 
 OLD, NEW = previous(), product()
 with folder() as place, up("--nodes", "1", "--store-nodes", "1", "--", "--grace=0s", "--flush-interval=2s", "--undo-window=0s", binary=OLD) as cluster:
-    bucket, lines = main_bucket(cluster), (f"t,id=a{f',msg=m{n}' * (n % 2)} kw=1i {START + n * SECOND}" for n in range(100))
+    bucket, lines = main_bucket(cluster), (f"t,id=d{n}{f',msg=m{n}' * (n % 2)} kw=1i {START + n * SECOND}" for n in range(100))
     save(cluster, cluster.nodes[0], "plant", "\n".join(lines))
     flush(cluster)
     let_the_wal_go(cluster)

@@ -7,8 +7,6 @@ Trigger: `n * $1` is described for 2, and then for 1.25. The first client runs i
 Cause: A value can give a result another type, and a connection kept only the last description of a statement.
 """
 
-import struct
-
 from finding import CONTROL
 from messages import NUMERIC, RUN, bound, exchange, message, prepared
 from rig import DB, plant, report
