@@ -37,7 +37,7 @@ fn unpack(packed: &Packed) -> Rows {
 
 fn sample(seed: u64) -> Bytes {
     let rows = small_batch(&mut Generator::new(seed));
-    let form = [Form::Sorted, Form::Numbered].get(seed as usize % 3);
+    let form = [Form::Sorted, Form::Numbered, Form::Dense].get(seed as usize % 4);
     form.map_or_else(|| Packed::from(&rows), |&form| Packed::in_form(form, &rows)).as_bytes().clone()
 }
 

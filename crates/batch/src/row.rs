@@ -30,6 +30,13 @@ impl Rows {
         Ok(Self { bytes, count })
     }
 
+    /// Each part must be whole rows that are well formed.
+    pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a [u8]>) -> Self {
+        let bytes = Vec::from_iter(parts).concat();
+        let count = std::iter::successors(Row::split(&bytes), |&(_, rest)| Row::split(rest)).count();
+        Self { bytes: bytes.into(), count }
+    }
+
     pub fn as_bytes(&self) -> &Bytes {
         &self.bytes
     }

@@ -120,6 +120,9 @@ impl Change {
             Self::Past(change) if matches!(**change, crate::PastChange::Settle { .. }) => {
                 Some(crate::records::SETTLEMENT)
             }
+            Self::Past(change) if **change == crate::PastChange::ForgoRows => {
+                Some(crate::records::FORGONE_ROWS)
+            }
             Self::Past(_) => Some(CUTS),
             Self::Split { .. } => Some(SPLIT),
             Self::Site(_) => Some(CLOSURE),

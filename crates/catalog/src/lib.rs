@@ -88,8 +88,8 @@ pub use note::Note;
 pub use order::{Group, Order, OrderId};
 pub use part::{Directory, Part, PartState};
 pub use past::{
-    Borrower, Cut, DatabaseCopy, Final, FinalExpiry, Graft, GraftKind, LastWrite, Original, PastChange,
-    Settlement, Writes,
+    Borrower, CURSOR_ENTRIES, Cut, DatabaseCopy, Final, FinalExpiry, Graft, GraftKind, LastWrite, Original,
+    PastChange, Settlement, Writes,
 };
 pub use past_deletes::PastDeletes;
 pub use pin::{Pin, PinId, PinKind};

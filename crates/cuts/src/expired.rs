@@ -9,15 +9,13 @@ use futures::{StreamExt, stream};
 use windlass_base::{DatabaseId, Sequence, StreamId};
 use windlass_blob::StoreError;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, wire_struct};
+use windlass_catalog::{CURSOR_ENTRIES, Catalog, wire_struct};
 
 use crate::keys::{self, Table};
 use crate::{Past, PastError, seal};
 
 const MAGIC: &[u8; 4] = b"WLRX";
 const READS_AT_ONCE: usize = 16;
-/// A feed's cursor lasts for no more entries of the catalog than this.
-pub const CURSOR_ENTRIES: u64 = 1 << 17;
 
 /// Consecutive slots.
 struct Span {

@@ -69,6 +69,10 @@ pub fn markers(database: DatabaseId) -> String {
     format!("{ROOT}{database}/replaced/")
 }
 
+pub fn reels(database: DatabaseId) -> String {
+    format!("{ROOT}{database}/rows/")
+}
+
 pub fn lists(database: DatabaseId) -> String {
     format!("{ROOT}{database}/parts/")
 }
@@ -135,7 +139,7 @@ impl Kept {
                 format!("{}{segment}.{until}.{bytes}", markers(database))
             }
             Self::Reel(ReelId { stream, first, end, stamp }) => {
-                format!("{ROOT}{database}/rows/{stream}/{end:020}-{first}-{stamp}")
+                format!("{}{stream}/{end:020}-{first}-{stamp}", reels(database))
             }
             Self::Parts { until, id } => format!("{}{until}-{id}", lists(database)),
             Self::Instead { name, until } => format!("{}{name:032x}.{until}", stand_ins(database)),

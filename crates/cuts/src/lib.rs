@@ -27,7 +27,6 @@ use std::collections::BTreeSet;
 
 pub use cutter::{CUT_EVERY, keep_cutting, make, note_late_cuts};
 pub use erased::{Erased, Gone};
-pub use expired::CURSOR_ENTRIES;
 pub use gap::{Gap, GapId};
 pub use reel::{Piece, Reel, ReelId, Rows};
 pub use search::Lull;

@@ -14,9 +14,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use windlass_base::{ClusterId, DatabaseId, DecodeError, Reader, Sequence, StreamId, Writer};
-use windlass_batch::Packed;
+use windlass_base::{ClusterId, DatabaseId, DecodeError, Level, Reader, Seal, Sequence, StreamId, Writer};
+use windlass_batch::{Form, Packed};
 use windlass_blob::StoreError;
+use windlass_catalog::records::{CUTS, DENSE_ROWS};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, ShardRange, wire_struct};
 
@@ -93,7 +94,19 @@ impl Reel {
         Kept::Reel(self.id).key(self.database)
     }
 
-    pub fn encode(&self, cluster: ClusterId) -> Bytes {
+    /// That which a reader of its rows needs.
+    pub fn level(&self) -> Level {
+        let is_dense = |piece: &Piece| Form::newest_in(piece.rows.as_bytes()) == Form::Dense;
+        if self.pieces.iter().any(is_dense) { DENSE_ROWS.level() } else { CUTS.level() }
+    }
+
+    /// For a cluster at `level`. The rows keep their order, by which cursors know them.
+    pub fn encode(mut self, cluster: ClusterId, level: Level) -> Bytes {
+        if level < DENSE_ROWS.level() {
+            self.pieces
+                .iter_mut()
+                .for_each(|piece| piece.rows = piece.rows.no_newer_than(Form::Numbered).into_owned());
+        }
         let mut plain = Vec::with_capacity(self.pieces.iter().map(|it| it.rows.as_bytes().len() + 32).sum());
         let mut last = (self.id.first, self.id.stamp);
         for piece in &self.pieces {
@@ -101,7 +114,7 @@ impl Reel {
             plain.put_bytes(piece.rows.as_bytes());
             last = (piece.slot, piece.stamp);
         }
-        let object = seal(REEL, cluster).wrap(|out| {
+        let object = Seal { level: self.level(), ..seal(REEL, cluster) }.wrap(|out| {
             ((self.database, self.id), plain.len() as u64).put(out);
             out.put_raw(&lz4_flex::block::compress(&plain));
         });
@@ -114,7 +127,8 @@ impl Reel {
         id: ReelId,
         object: &[u8],
     ) -> Result<Self, FormatError> {
-        let input = &mut Reader::new(seal(REEL, cluster).open(object)?.1);
+        let input =
+            &mut Reader::new(Seal { level: DENSE_ROWS.level(), ..seal(REEL, cluster) }.open(object)?.1);
         let (named, size): ((DatabaseId, ReelId), u64) = Wire::take(input)?;
         if named != (database, id) || size > (input.rest().len() * MOST_GAIN) as u64 {
             return Err(DecodeError("a reel is filed under another's key").into());

@@ -3,7 +3,7 @@
 use windlass_base::{ClusterId, ColumnId, DatabaseId, Env, Sequence, ShardId, StreamId, TableId};
 use windlass_batch::{RowsBuilder, SeriesKey, Value};
 use windlass_blob::Bucket;
-use windlass_catalog::ShardRange;
+use windlass_catalog::{SUPPORTED_LEVEL, ShardRange};
 use windlass_cuts::keys::{Kept, marked_segment};
 use windlass_cuts::{Past, PastError, Piece, Reel, seal};
 
@@ -51,7 +51,7 @@ fn a_pinned_reel_is_read_and_no_mutation_of_it_panics() {
     let pinned = "574c52455a0007000000000000000000000000000000532f962b0203080a305410000100a1242400000001000000640f00b3\
         000004000100000274310118006f5200000001012a000f60000052000000";
     let pinned = hex::decode(pinned).unwrap();
-    for object in [&pinned[..], &reel.encode(CLUSTER)] {
+    for object in [&pinned[..], &reel.clone().encode(CLUSTER, SUPPORTED_LEVEL)] {
         assert_eq!(Reel::decode(CLUSTER, DATABASE, reel.id, object).as_ref(), Ok(&reel));
         assert!(Reel::decode(CLUSTER, DatabaseId(9), reel.id, object).is_err());
     }
@@ -79,7 +79,7 @@ async fn rows_pass_over_quiet_runs_and_never_over_a_gap_or_a_loss() {
     for (slots, with_rows) in runs {
         let reels = Vec::from_iter(with_rows.first().map(|_| reel(with_rows)));
         for reel in &reels {
-            past.put_reel(&reel.key(), reel.encode(CLUSTER)).await.unwrap();
+            past.put_reel(&reel.key(), reel.clone().encode(CLUSTER, SUPPORTED_LEVEL)).await.unwrap();
         }
         let ids = reels.iter().map(|it| (DATABASE, it.id)).collect();
         past.put_contents(STREAM, slots, Sequence(99), ids).await.unwrap();

@@ -17,7 +17,7 @@ use windlass_log::stored::{entry_key, read_entries};
 use crate::Error;
 
 /// A cursor that is more entries behind is too old. The fastest log takes 20 minutes for these.
-const MAX_ENTRIES: u64 = windlass_cuts::CURSOR_ENTRIES;
+const MAX_ENTRIES: u64 = windlass_catalog::CURSOR_ENTRIES;
 /// The entries of one read. A history that has fallen further behind than this starts anew.
 const STRIDE: u64 = 1024;
 const GETS_AT_ONCE: usize = 32;

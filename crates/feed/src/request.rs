@@ -40,6 +40,12 @@ pub(crate) async fn answer<C: Consumer>(
             Error::Unavailable("this site is a standby, and only the primary has a feed".into()).into()
         );
     }
+    if let Some(note) = catalog.note_feed() {
+        // From this entry on, no writer trims rows without keeping them.
+        let commit =
+            async { node.log.commit(note).await.map_err(|error| Error::Unavailable(error.to_string())) };
+        patiently(Box::pin(commit)).await?;
+    }
     let mut cursor = match request.cursor {
         Some(text) => resume(text, &catalog)?,
         None => {

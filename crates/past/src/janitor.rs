@@ -64,13 +64,14 @@ pub(super) async fn run(keeper: Arc<Keeper>) {
             () = async { drop(topology.wait_for(|catalog| !is_ours(catalog)).await) } => {}
             () = Box::pin(janitor.work(&scrubbed)) => {}
             () = Box::pin(keep_scrubbing(&keeper, &scrubbed)) => {}
+            () = Box::pin(super::reels::tend(&keeper)) => {}
         }
         [janitor.metrics.bytes, janitor.metrics.seconds].iter().for_each(|gauge| _ = gauge.set(0));
     }
 }
 
 /// How far back the past is to reach.
-fn window(keeper: &Keeper, catalog: &Catalog) -> Duration {
+pub(super) fn window(keeper: &Keeper, catalog: &Catalog) -> Duration {
     catalog.undo_window(keeper.config.undo_window, keeper.clock.for_undoing())
 }
 

@@ -10,6 +10,7 @@
 //! | `scrub` | It takes final erasures out of what is kept |
 //! | `buckets`, `settle` | It first keeps the figures that could not be computed without those rows |
 //! | `any_value`, `give_up` | For a lowering, it gives up what an older release would misread |
+//! | `reels` | It says whether rows need keeping, and rewrites them for a lowering |
 //! | `loans` | It finds out which segments the copies still need |
 
 mod any_value;
@@ -20,6 +21,7 @@ mod janitor;
 mod lists;
 mod loans;
 mod logged;
+mod reels;
 mod restore;
 mod scrub;
 mod settle;

@@ -192,8 +192,9 @@ impl Scrub {
             Ok(None) | Err(PastError::Lost { .. }) => return Ok(false),
             Err(error) => return Err(error.into()),
         };
-        let (catalog, key) = (catalog.clone(), reel.key());
-        let scrub = move || Erased::scrub(&catalog, &mut reel).then(|| reel.encode(catalog.cluster()));
+        let _underway = keeper.log.underway();
+        let (catalog, key, level) = (catalog.clone(), reel.key(), keeper.log.current().level());
+        let scrub = move || Erased::scrub(&catalog, &mut reel).then(|| reel.encode(catalog.cluster(), level));
         let Some(object) = keeper.env.compute(scrub).await else { return Ok(false) };
         keeper.bucket.segments().put(&key, object).await?;
         self.busy_at = Instant::now();

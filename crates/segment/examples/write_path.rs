@@ -97,7 +97,7 @@ async fn main() {
     println!("{:10} ns a line: {STAGES:?} and all; bytes a line", "");
     for (shape, lines) in SHAPES {
         if names.is_empty() || names.iter().any(|it| it.eq_ignore_ascii_case(&format!("{shape:?}"))) {
-            measure(shape, lines, if flags.is_empty() { Form::Numbered } else { Form::Sorted }).await;
+            measure(shape, lines, if flags.is_empty() { Form::Dense } else { Form::Sorted }).await;
         }
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::time::{Instant, timeout};
 use windlass_base::{Backoff, DatabaseId, Sequence, ShardId, StreamId};
-use windlass_batch::{BatchId, Cause, Form, Packed, Premise, Rows, Verdict};
-use windlass_catalog::records::{NUMBERED_ROWS, SIGNED_BATCHES};
+use windlass_batch::{BatchId, Cause, Packed, Premise, Rows, Verdict};
+use windlass_catalog::records::SIGNED_BATCHES;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Member, ShardRange, Stream};
 use windlass_peer::CallError;
@@ -81,7 +81,7 @@ pub(crate) fn pack<'a>(
     catalog: &Catalog,
     parts: impl IntoIterator<Item = (ShardRange, &'a Rows)>,
 ) -> Vec<(ShardRange, Packed)> {
-    let form = if catalog.level() >= NUMBERED_ROWS.level() { Form::Numbered } else { Form::Sorted };
+    let form = catalog.form_of_rows();
     parts.into_iter().map(|(range, rows)| (range, Packed::in_form(form, rows))).collect()
 }
 

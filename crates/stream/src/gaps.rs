@@ -67,8 +67,8 @@ pub(crate) async fn put_reels(
     for (database, pieces) in by_database {
         let mut reel = Reel::of(database, stream, pieces).expect("it has a piece");
         Erased::scrub(catalog, &mut reel);
-        past.put_reel(&reel.key(), reel.encode(past.cluster)).await?;
         reels.push((database, reel.id));
+        past.put_reel(&reel.key(), reel.encode(past.cluster, catalog.level())).await?;
     }
     Ok(reels)
 }

@@ -25,7 +25,7 @@ use windlass_base::{ClusterId, DatabaseId, DecodeError, Incarnation, Reader, SEA
 use windlass_base::{Level, SealError, Sequence, StreamId, Writer};
 use windlass_batch::{Form, Packed};
 use windlass_blob::{Bucket, StoreError};
-use windlass_catalog::records::{NUMBERED_ROWS, SLOT_V2, STREAM_V1};
+use windlass_catalog::records::{DENSE_ROWS, NUMBERED_ROWS, SLOT_V2, STREAM_V1};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{ShardRange, Stream, wire_struct};
 
@@ -214,10 +214,11 @@ impl Head {
         self.own.put(&mut head);
         self.trail.iter().for_each(|trail| trail.put(&mut head));
         let rows = Vec::from_iter(rows);
-        let form = match self.trail {
-            Some(_) if rows.iter().any(|rows| Form::Numbered.is_in(rows)) => NUMBERED_ROWS,
-            Some(_) => SLOT_V2,
-            None => STREAM_V1,
+        let form = match (&self.trail, rows.iter().map(|rows| Form::newest_in(rows)).max()) {
+            (None, _) => STREAM_V1,
+            (_, None | Some(Form::Sorted)) => SLOT_V2,
+            (_, Some(Form::Numbered)) => NUMBERED_ROWS,
+            (_, Some(Form::Dense)) => DENSE_ROWS,
         };
         let mut object = header(b"WLSL", form.level(), cluster).wrap(|out| {
             out.put_u32(head.len() as u32);
@@ -232,7 +233,7 @@ impl Head {
     pub fn decode(cluster: ClusterId, id: SlotId, start: &[u8]) -> Result<Self, Damage> {
         let length = head_length(start)?;
         let (level, body) =
-            header(b"WLSL", NUMBERED_ROWS.level(), cluster).open(Reader::new(start).raw(length)?)?;
+            header(b"WLSL", DENSE_ROWS.level(), cluster).open(Reader::new(start).raw(length)?)?;
         let mut input = Reader::new(&body[size_of::<u32>()..]);
         let (((stream, generation), salvaged), (earlier, own)) = Wire::take(&mut input)?;
         let trail = (level > STREAM_V1.level()).then(|| Trail::take(&mut input)).transpose()?;

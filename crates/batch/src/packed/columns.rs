@@ -1,25 +1,55 @@
-//! The cells of a frame of the second form, which lie together after its rows.
+//! The cells of a frame of the second or third form, which lie together after its rows.
 //!
 //! Packing a row's one or two cells by themselves costs more than all else that is done to it. Here they are only
 //! appended to a list, and each list is packed and unpacked in one loop.
+//!
+//! The second form has a list of whole cells and one of steps. The third keeps the steps from another series apart, since
+//! they are larger, and has two more lists for the steps of tails.
 
 use std::ops::Range;
 
-use windlass_base::{DecodeError, Reader};
+use windlass_base::{DecodeError, Reader, TableId};
 
 use super::CUT_SHORT;
-use super::words::{self, Coding, QUAD_BYTES, Quad, TakenSteps, WholeCells};
+use super::frame::Form;
+use super::grids::{GridReader, GridWriter, Stretch};
+use super::words::{self, QUAD_WORDS, SmallWords, TakenSteps, WholeCells, Word};
 use crate::Cell;
 
-type Word = [u8; 4];
-const QUAD_WORDS: usize = QUAD_BYTES / size_of::<Word>();
+/// In the order in which they are stored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum List {
+    Wholes,
+    Steps,
+    FirstSteps,
+    Tails,
+    FirstTails,
+}
 
-/// The length of the rows, and the numbers of whole cells and of steps.
-pub(super) const SIZES_BYTES: usize = 3 * size_of::<u32>();
+const LISTS: usize = 5;
 
+impl List {
+    /// For the steps of a row that `is_first` of its series, or not.
+    #[inline(always)]
+    pub fn of_steps(form: Form, is_first: bool) -> Self {
+        if is_first && form == Form::Dense { Self::FirstSteps } else { Self::Steps }
+    }
+
+    #[inline(always)]
+    pub fn of_tails(is_first: bool) -> Self {
+        if is_first { Self::FirstTails } else { Self::Tails }
+    }
+}
+
+/// The length of the rows, and in the second form the numbers of whole cells and of steps.
+pub(super) fn sizes_bytes(form: Form) -> usize {
+    size_of::<u32>() * if form == Form::Dense { 1 } else { 3 }
+}
+
+#[derive(Default)]
 pub(super) struct ColumnWriter {
-    wholes: Vec<Word>,
-    steps: Vec<Word>,
+    lists: [(Vec<Word>, Vec<Stretch>); LISTS],
+    grids: GridWriter,
 }
 
 /// About the bytes that the steps from `old` to `new` take.
@@ -34,86 +64,121 @@ pub(super) fn step_bytes(old: &[Word], new: &[Word]) -> usize {
 
 impl ColumnWriter {
     pub fn with_capacity(bytes: usize) -> Self {
-        let [wholes, steps] = [(); 2].map(|()| Vec::with_capacity(bytes / size_of::<Word>()));
-        Self { wholes, steps }
+        let mut writer = Self::default();
+        for list in [List::Wholes, List::Steps] {
+            writer.lists[list as usize].0.reserve(bytes / size_of::<Word>());
+        }
+        writer
+    }
+
+    /// The list, to which the caller adds a row of `width` words.
+    #[inline(always)]
+    fn for_row(&mut self, list: List, table: TableId, width: usize) -> &mut Vec<Word> {
+        let (words, stretches) = &mut self.lists[list as usize];
+        match stretches.last_mut() {
+            Some(last) if (last.table, last.width) == (table, width) => last.rows += 1,
+            _ => stretches.push(Stretch { table, width, rows: 1 }),
+        }
+        words
     }
 
     #[inline(always)]
-    pub fn put_whole(&mut self, cells: &[Word]) {
+    pub fn put_whole(&mut self, table: TableId, cells: &[Word]) {
+        let wholes = self.for_row(List::Wholes, table, cells.len());
         match *cells {
-            [only] => self.wholes.push(only),
-            [first, second] => self.wholes.extend([first, second]),
-            _ => self.wholes.extend_from_slice(cells),
+            [only] => wholes.push(only),
+            [first, second] => wholes.extend([first, second]),
+            _ => wholes.extend_from_slice(cells),
         }
     }
 
     #[inline(always)]
-    pub fn put_steps(&mut self, old: &[Word], new: &[Word]) {
+    pub fn put_steps(&mut self, list: List, table: TableId, old: &[Word], new: &[Word]) {
         let step = |(&old, &new)| u32::from_le_bytes(new).wrapping_sub(u32::from_le_bytes(old)).to_le_bytes();
-        self.steps.extend(old.iter().zip(new).map(step));
+        self.for_row(list, table, new.len()).extend(old.iter().zip(new).map(step));
     }
 
-    /// Appends both lists to the rows that end `out`, and fills in the sizes, which lie at `start` before those.
-    pub fn finish(&mut self, out: &mut Vec<u8>, start: usize) {
-        let sizes = [out.len() - start - SIZES_BYTES, self.wholes.len(), self.steps.len()];
-        out[start..][..SIZES_BYTES].copy_from_slice(sizes.map(|it| (it as u32).to_le_bytes()).as_flattened());
-        put_list::<WholeCells>(&mut self.wholes, out);
-        put_list::<TakenSteps>(&mut self.steps, out);
+    /// Appends the lists to the rows that end `out`, and fills in the sizes, which lie at `start` before those.
+    #[inline(always)]
+    pub fn finish(&mut self, form: Form, out: &mut Vec<u8>, start: usize) {
+        let Self { lists: [wholes, steps, first_steps, tails, first_tails], grids } = self;
+        let sizes = [out.len() - start - sizes_bytes(form), wholes.0.len(), steps.0.len()];
+        let sizes = sizes.map(|it| (it as u32).to_le_bytes());
+        out[start..][..sizes_bytes(form)].copy_from_slice(&sizes.as_flattened()[..sizes_bytes(form)]);
+        if form == Form::Dense {
+            grids.put::<WholeCells>(&wholes.0, &wholes.1, out);
+            for (words, stretches) in [steps, first_steps] {
+                grids.put::<TakenSteps>(words, stretches, out);
+            }
+            for (words, stretches) in [tails, first_tails] {
+                grids.put::<SmallWords>(words, stretches, out);
+            }
+        } else {
+            words::put_list::<WholeCells>(&mut wholes.0, out);
+            words::put_list::<TakenSteps>(&mut steps.0, out);
+        }
+        for (words, stretches) in &mut self.lists {
+            words.clear();
+            stretches.clear();
+        }
     }
 }
 
-fn put_list<C: Coding>(list: &mut Vec<Word>, out: &mut Vec<u8>) {
-    list.resize(list.len().next_multiple_of(QUAD_WORDS), [0; 4]);
-    let (quads, start) = (list.as_flattened().as_chunks().0, out.len());
-    out.resize(start + words::room(quads.len()), 0);
-    let size = words::pack::<C>(quads, quads, &mut out[start..]);
-    out.truncate(start + size);
-    list.clear();
-}
-
-/// What is left of each list, as positions among the frame's unpacked words.
+#[derive(Default)]
 pub(super) struct ColumnReader {
-    wholes: Range<usize>,
-    steps: Range<usize>,
+    /// All of the frame's lists, unpacked.
+    pub words: Vec<Word>,
+    /// What is left of each.
+    left: [Range<usize>; LISTS],
+    grids: GridReader,
 }
 
 impl ColumnReader {
-    /// Reads the sizes, and unpacks both lists into `quads`. Also returns how many bytes follow the rows.
-    pub fn open(input: &mut Reader<'_>, quads: &mut Vec<Quad>) -> Result<(Self, usize), DecodeError> {
-        let [row_bytes, wholes, steps] = [input.u32()?, input.u32()?, input.u32()?].map(|size| size as usize);
-        let lists = input.rest().get(row_bytes..).ok_or(CUT_SHORT)?;
-        let [whole_quads, step_quads] = [wholes, steps].map(|count| count.div_ceil(QUAD_WORDS));
-        // Each quad has a control byte, so nothing is allocated out of proportion to the input.
-        if whole_quads + step_quads > lists.len() {
-            return Err(CUT_SHORT);
+    /// Reads the sizes, and unpacks the lists. Returns how many bytes follow the rows.
+    #[inline(always)]
+    pub fn open(&mut self, form: Form, input: &mut Reader<'_>) -> Result<usize, DecodeError> {
+        let (Self { words, left, grids }, row_bytes) = (self, input.u32()? as usize);
+        let counts = if form == Form::Dense { None } else { Some([input.u32()?, input.u32()?]) };
+        let lists = &mut Reader::new(input.rest().get(row_bytes..).ok_or(CUT_SHORT)?);
+        let after_rows = lists.rest().len();
+        words.clear();
+        for (number, left) in left.iter_mut().enumerate() {
+            let start = words.len();
+            match (counts, number) {
+                (Some([count, _]), 0) => words::take_list::<WholeCells>(lists, count as usize, words)?,
+                (Some([_, count]), 1) => words::take_list::<TakenSteps>(lists, count as usize, words)?,
+                (Some(_), _) => {}
+                (None, 0) => grids.take::<WholeCells>(lists, words)?,
+                (None, 1 | 2) => grids.take::<TakenSteps>(lists, words)?,
+                (None, _) => grids.take::<SmallWords>(lists, words)?,
+            }
+            *left = start..words.len();
         }
-        quads.resize(whole_quads + step_quads, [0; QUAD_BYTES]);
-        let first = words::unpack::<WholeCells>(lists, &mut quads[..whole_quads]).ok_or(CUT_SHORT)?;
-        words::unpack::<TakenSteps>(&lists[first..], &mut quads[whole_quads..]).ok_or(CUT_SHORT)?;
-        let first_step = whole_quads * QUAD_WORDS;
-        Ok((Self { wholes: 0..wholes, steps: first_step..first_step + steps }, lists.len()))
+        Ok(after_rows)
     }
 
-    /// Where the `count` cells of the next row are. Steps are added, in place, to the cells at `before`.
+    /// Where the next `count` words of a list are.
     #[inline(always)]
-    pub fn take(
-        &mut self,
-        quads: &mut [Quad],
-        count: usize,
-        before: Option<usize>,
-    ) -> Result<usize, DecodeError> {
-        let list = if before.is_some() { &mut self.steps } else { &mut self.wholes };
-        let start = list.start;
-        list.start += count;
-        if list.start > list.end {
-            return Err(CUT_SHORT);
-        }
-        if let Some(before) = before {
-            let (earlier, later) = quads.as_flattened_mut().as_chunks_mut().0.split_at_mut(start);
-            for (new, &old) in later[..count].iter_mut().zip(&earlier[before..]) {
-                *new = u32::from_le_bytes(*new).wrapping_add(u32::from_le_bytes(old)).to_le_bytes();
-            }
-        }
-        Ok(start)
+    pub fn take(&mut self, list: List, count: usize) -> Result<Range<usize>, DecodeError> {
+        let left = &mut self.left[list as usize];
+        let start = left.start;
+        left.start += count;
+        if left.start > left.end { Err(CUT_SHORT) } else { Ok(start..left.start) }
+    }
+
+    /// The same for steps, which are added in place to the cells at `before`.
+    #[inline(always)]
+    pub fn take_steps(&mut self, list: List, before: Range<usize>) -> Result<Range<usize>, DecodeError> {
+        let place = self.take(list, before.len())?;
+        let [old, new] = self.words.get_disjoint_mut([before, place.clone()]).map_err(|_| CUT_SHORT)?;
+        add(new, old);
+        Ok(place)
+    }
+}
+
+#[inline(always)]
+pub(super) fn add(sums: &mut [Word], more: &[Word]) {
+    for (sum, &more) in sums.iter_mut().zip(more) {
+        *sum = u32::from_le_bytes(*sum).wrapping_add(u32::from_le_bytes(more)).to_le_bytes();
     }
 }

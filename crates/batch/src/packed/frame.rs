@@ -9,25 +9,31 @@ pub(super) const HEAD_BYTES: usize = 32;
 const SUMMED_FROM: usize = 12;
 
 /// The forms of frame, by the number that each starts with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Form {
     /// Series in the order of their hashes.
+    #[default]
     Sorted = 1,
     /// Series in the order in which they came, and cells in lists of their own. Only from level 77.
     Numbered = 2,
+    /// The same, with each column in as few bits as it needs. Only from the level of `DENSE_ROWS`.
+    Dense = 3,
 }
 
 impl Form {
-    /// Whether a frame of this form is among some frames and plain rows.
-    pub fn is_in(self, mut bytes: &[u8]) -> bool {
-        let mut items = std::iter::from_fn(|| Item::take(&mut bytes).ok());
-        items.any(|item| matches!(item, Item::Frame(frame) if frame.form == self))
+    /// The newest among some frames and plain rows. Whoever reads it reads them all.
+    pub fn newest_in(mut bytes: &[u8]) -> Self {
+        let items = std::iter::from_fn(|| Item::take(&mut bytes).ok());
+        items.fold(Self::Sorted, |newest, item| match item {
+            Item::Frame(frame) => newest.max(frame.form),
+            Item::Row(_) => newest,
+        })
     }
 
     #[inline(always)]
     pub(super) fn of(bytes: &[u8]) -> Option<Self> {
         let number = u32::from_le_bytes(*bytes.first_chunk()?);
-        [Self::Sorted, Self::Numbered].into_iter().find(|&form| form as u32 == number)
+        [Self::Sorted, Self::Numbered, Self::Dense].into_iter().find(|&form| form as u32 == number)
     }
 
     /// It differs between the forms, so that damage to a frame's first byte does not go unnoticed.

@@ -24,12 +24,19 @@
 //! frame   head | length of the rows u32 | whole cells u32 | steps u32 | rows | words | words | 16 zeros
 //! ```
 //!
+//! In the third, tails have left the rows too, and each list is in [grids]. The checksum has its second bit turned.
+//!
+//! ```text
+//! frame   head | length of the rows u32 | rows | five lists | 16 zeros
+//! ```
+//!
 //! A plain row starts with its length, which is at least 20. So the lower numbers are free for forms of frame.
 //! Numbers with no stated width are varints. `journal/packed-rows.md` and `journal/series-numbers.md` have the measurements.
 
 mod columns;
 mod dictionary;
 mod frame;
+mod grids;
 mod number;
 mod patch;
 mod read;
@@ -116,6 +123,37 @@ impl Packed {
         } else {
             rows.into()
         }
+    }
+
+    /// The same rows for a slot of this `form`, with each run of plain ones in frames. A batch of one row is too small to
+    /// be packed, but has much in common with its neighbours.
+    pub fn join<'a>(form: Form, batches: &[&'a Self]) -> Vec<Cow<'a, Self>> {
+        let runs = batches.chunk_by(|a, b| a.is_plain() && b.is_plain());
+        Vec::from_iter(runs.map(|run| match run {
+            &[only] => only.no_newer_than(form),
+            _ => Cow::Owned(Self::in_form(form, &Rows::join(run.iter().map(|it| &it.bytes[..])))),
+        }))
+    }
+
+    fn is_plain(&self) -> bool {
+        let mut rest = &self.bytes[..];
+        std::iter::from_fn(|| Item::take(&mut rest).ok()).all(|item| matches!(item, Item::Row(_)))
+    }
+
+    /// The same rows in the same order. Frames of the third form become ones of the second, unless that is the `form`.
+    pub fn no_newer_than(&self, form: Form) -> Cow<'_, Self> {
+        if form == Form::Dense || Form::newest_in(&self.bytes) < Form::Dense {
+            return Cow::Borrowed(self);
+        }
+        let (mut rest, mut bytes) = (&self.bytes[..], Vec::new());
+        while !rest.is_empty() {
+            let before = rest;
+            match Item::take(&mut rest).expect(CHECKED) {
+                Item::Frame(frame) if frame.form == Form::Dense => bytes = write_again(frame, bytes),
+                _ => bytes.extend_from_slice(&before[..before.len() - rest.len()]),
+            }
+        }
+        Cow::Owned(Self { bytes: bytes.into(), plain_bytes: self.plain_bytes, fingerprints: Vec::new() })
     }
 
     /// Checks `bytes` completely, without copying them.
@@ -269,7 +307,7 @@ fn write(form: Form, rows: &Rows, out: Vec<u8>) -> (Vec<u8>, Vec<u64>) {
             let mut frames = FrameWriter::new(form, out, rows);
             let fingerprints = match form {
                 Form::Sorted => write_sorted(rows, &mut frames),
-                Form::Numbered => write_numbered(rows, &mut frames),
+                Form::Numbered | Form::Dense => write_numbered(rows, &mut frames),
             };
             (frames.finish(), fingerprints)
         },
@@ -314,6 +352,21 @@ fn write_some(frame: Frame<'_>, holds: impl Fn(Row<'_>) -> bool, out: &mut Vec<u
     let kept = kept.finish();
     (*out, _) = write(frame.form, &kept, std::mem::take(out));
     kept.as_bytes().len()
+}
+
+/// Appends a frame's rows in the second form, in their order.
+fn write_again(frame: Frame<'_>, out: Vec<u8>) -> Vec<u8> {
+    let (mut cursor, mut rows) = (Cursor::new(frame.bytes), RowsBuilder::default());
+    while let Some((row, _)) = cursor.next_row() {
+        rows.push_row(row);
+    }
+    let rows = rows.finish();
+    let (mut frames, mut before) = (FrameWriter::new(Form::Numbered, out, &rows), None::<Row<'_>>);
+    for row in rows.iter() {
+        frames.push_numbered(row, before, !before.is_some_and(|it| it.has_series_of(row)));
+        before = Some(row);
+    }
+    frames.finish()
 }
 
 /// Foresees the time of the next row, alike for the writer of a frame and its readers.

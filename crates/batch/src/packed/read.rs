@@ -5,10 +5,10 @@ use std::ops::Range;
 use windlass_base::cpu::vectorised;
 use windlass_base::{ColumnId, DecodeError, Reader, TableId};
 
-use super::columns::ColumnReader;
+use super::columns::{self, ColumnReader, List};
 use super::frame::{Form, Frame};
 use super::patch::Patches;
-use super::words::{self, CellSteps, Coding, QUAD_BYTES, Quad, TailSteps, WholeCells};
+use super::words::{self, CellSteps, Coding, QUAD_BYTES, QUAD_WORDS, Quad, TailSteps, WholeCells, Word};
 use super::{
     CHECKED, CUT_SHORT, END_OF_KEY, Item, KEY, NEW_TAG, PATCH, RUNS, SAME_PLACE, TABLE, TAIL, TIME, Times,
     WHOLE, fingerprint,
@@ -45,12 +45,13 @@ pub struct Cursor<'a> {
 /// What is left of a frame, and the row that was read last.
 #[derive(Default)]
 struct State<'a> {
+    form: Form,
     whole: &'a [u8],
     rest: &'a [u8],
     /// How much of it follows the last row.
     after_rows: usize,
-    /// In a frame of the second form.
-    columns: Option<ColumnReader>,
+    /// In a frame of the later forms.
+    columns: ColumnReader,
     patches: Patches,
     /// The dictionary: each tag's column, and its place in `whole`.
     tags: Vec<(ColumnId, Range<u32>)>,
@@ -60,11 +61,9 @@ struct State<'a> {
     key_bytes: usize,
     runs: Vec<[u8; 8]>,
     times: Times,
-    /// Those of the row, or in the second form of the whole frame.
-    cells: Vec<Quad>,
-    first_cell: usize,
-    cell_count: usize,
-    tail: Vec<Quad>,
+    /// Where the row's cells are among the words of `columns`. In the first form it has no others.
+    cells: Range<usize>,
+    tail: Vec<Word>,
     tail_bytes: usize,
 }
 
@@ -117,12 +116,17 @@ impl<'a> State<'a> {
     #[inline(never)]
     fn begin(&mut self, frame: Frame<'a>) -> Result<(), DecodeError> {
         let mut input = Reader::new(frame.rows());
-        (self.columns, self.after_rows) = match frame.form {
+        self.form = frame.form;
+        self.after_rows = match frame.form {
             Form::Sorted => {
-                self.cells.clear();
-                (None, QUAD_BYTES)
+                self.columns.words.clear();
+                QUAD_BYTES
             }
-            Form::Numbered => ColumnReader::open(&mut input, &mut self.cells).map(|it| (Some(it.0), it.1))?,
+            Form::Numbered | Form::Dense => vectorised(
+                frame.plain_bytes,
+                #[inline(always)]
+                || self.columns.open(frame.form, &mut input),
+            )?,
         };
         let rows = input.rest();
         (self.whole, self.rest, self.table, self.times) = (rows, rows, TableId(0), Times::default());
@@ -130,7 +134,7 @@ impl<'a> State<'a> {
         self.tags.reserve(rows.len().saturating_sub(self.after_rows) / 16);
         self.runs.clear();
         self.tail.clear();
-        (self.patches, self.key_bytes, self.first_cell, self.cell_count) = Default::default();
+        (self.patches, self.key_bytes, self.cells) = Default::default();
         let is_whole = self.has_rows() && rows[0] & KEY != 0 && rows.ends_with(&[0; QUAD_BYTES]);
         if is_whole { Ok(()) } else { Err(DecodeError("a frame has no first series, or no end")) }
     }
@@ -147,7 +151,7 @@ impl<'a> State<'a> {
             time: self.times.last,
             key: &self.key[..self.key_bytes],
             runs: &self.runs,
-            cells: &self.cells.as_flattened().as_chunks().0[self.first_cell..][..self.cell_count],
+            cells: &self.columns.words[self.cells.clone()],
             tail: &self.tail.as_flattened()[..self.tail_bytes],
         }
     }
@@ -158,7 +162,7 @@ impl<'a> State<'a> {
         let mut input = Reader::new(self.rest);
         let flags = input.u8()?;
         let has = |flag: u8| flags & flag != 0;
-        if !VALID_FLAGS[usize::from(flags)] || has(PATCH) && self.columns.is_none() {
+        if !VALID_FLAGS[usize::from(flags)] || has(PATCH) && self.form == Form::Sorted {
             return Err(DecodeError("a packed row has unknown flags"));
         }
         if has(TABLE) {
@@ -175,22 +179,34 @@ impl<'a> State<'a> {
         }
         let error = if has(TIME) { input.signed()? } else { 0 };
         self.times.note(self.times.expected(has(KEY)).wrapping_add(error), has(KEY));
-        if let Some(columns) = &mut self.columns {
-            let before = (!has(WHOLE)).then_some(self.first_cell);
-            self.first_cell = columns.take(&mut self.cells, self.cell_count, before)?;
-        } else if has(WHOLE) {
-            unpack::<WholeCells>(&mut input, &mut self.cells)?;
-        } else {
-            unpack::<CellSteps>(&mut input, &mut self.cells)?;
+        match (self.form, has(WHOLE)) {
+            (Form::Sorted, true) => unpack::<WholeCells>(&mut input, quads(&mut self.columns.words))?,
+            (Form::Sorted, false) => unpack::<CellSteps>(&mut input, quads(&mut self.columns.words))?,
+            (_, true) => self.cells = self.columns.take(List::Wholes, self.cells.len())?,
+            (form, false) => {
+                self.cells = self.columns.take_steps(List::of_steps(form, has(KEY)), self.cells.clone())?;
+            }
         }
         self.tail_bytes = 0;
         if has(TAIL) {
             self.tail_bytes = short_varint(&mut input)?;
-            make_room(&mut self.tail, self.tail_bytes, &input)?;
-            unpack::<TailSteps>(&mut input, &mut self.tail)?;
+            self.read_tail(&mut input, has(KEY))?;
         }
         self.rest = input.rest();
         Ok(has(KEY))
+    }
+
+    #[inline(always)]
+    fn read_tail(&mut self, input: &mut Reader<'a>, is_first: bool) -> Result<(), DecodeError> {
+        let count = self.tail_bytes.div_ceil(size_of::<Word>());
+        if self.form != Form::Dense {
+            make_room(&mut self.tail, count, input)?;
+            return unpack::<TailSteps>(input, quads(&mut self.tail));
+        }
+        let steps = self.columns.take(List::of_tails(is_first), count)?;
+        self.tail.resize(count, [0; 4]);
+        columns::add(&mut self.tail, &self.columns.words[steps]);
+        Ok(())
     }
 
     #[inline(always)]
@@ -248,9 +264,9 @@ impl<'a> State<'a> {
             cells += count as usize;
             self.runs.push((u64::from(first) | u64::from(count) << 32).to_le_bytes());
         }
-        self.cell_count = cells;
-        if self.columns.is_none() {
-            make_room(&mut self.cells, cells * 4, &input)?;
+        self.cells = 0..cells;
+        if self.form == Form::Sorted {
+            make_room(&mut self.columns.words, cells, &input)?;
         }
         Ok(input)
     }
@@ -276,9 +292,14 @@ fn short_varint(input: &mut Reader<'_>) -> Result<usize, DecodeError> {
 
 /// Each quad has a control byte, so nothing is allocated out of proportion to the input.
 #[inline(always)]
-fn make_room(quads: &mut Vec<Quad>, bytes: usize, input: &Reader<'_>) -> Result<(), DecodeError> {
-    let count = bytes.div_ceil(QUAD_BYTES);
-    (count <= input.rest().len()).then(|| quads.resize(count, [0; QUAD_BYTES])).ok_or(CUT_SHORT)
+fn make_room(words: &mut Vec<Word>, count: usize, input: &Reader<'_>) -> Result<(), DecodeError> {
+    let quads = count.div_ceil(QUAD_WORDS);
+    (quads <= input.rest().len()).then(|| words.resize(quads * QUAD_WORDS, [0; 4])).ok_or(CUT_SHORT)
+}
+
+#[inline(always)]
+fn quads(words: &mut [Word]) -> &mut [Quad] {
+    words.as_flattened_mut().as_chunks_mut().0
 }
 
 #[inline(always)]

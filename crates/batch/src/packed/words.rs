@@ -7,9 +7,15 @@
 //! Two bits give a word's size, so four are packed or unpacked by one shuffle, with no branch. A list is padded with
 //! zeros to a multiple of four.
 
+use windlass_base::{DecodeError, Reader};
+
+use super::CUT_SHORT;
+
+pub(super) type Word = [u8; 4];
 /// Four words, little-endian.
 pub(super) type Quad = [u8; QUAD_BYTES];
 pub(super) const QUAD_BYTES: usize = 16;
+pub(super) const QUAD_WORDS: usize = QUAD_BYTES / size_of::<Word>();
 
 /// How words are made small. Each is zigzagged last.
 pub(super) trait Coding {
@@ -26,6 +32,8 @@ pub(super) enum CellSteps {}
 pub(super) enum TakenSteps {}
 pub(super) enum WholeCells {}
 pub(super) enum TailSteps {}
+/// Any words that are often near zero.
+pub(super) enum SmallWords {}
 
 const STEP_TABLES: &Tables = &Tables::new([0, 1, 2, 4]);
 
@@ -53,7 +61,15 @@ impl Coding for TailSteps {
     const TABLES: &'static Tables = STEP_TABLES;
 }
 
+impl Coding for SmallWords {
+    const IS_STEP: bool = false;
+    const LOW_BITS: i32 = 0;
+    const TABLES: &'static Tables = STEP_TABLES;
+}
+
 pub(super) struct Tables {
+    /// The bytes that a word may take.
+    widths: [u8; 4],
     /// Half a control byte, by which of eight bytes are zero.
     controls: [u8; 256],
     /// These three are by control byte. In a shuffle, a place with its top bit set gives zero.
@@ -65,7 +81,8 @@ pub(super) struct Tables {
 impl Tables {
     const fn new(widths: [u8; 4]) -> Self {
         let shuffles = [[0x80; QUAD_BYTES]; 256];
-        let mut tables = Self { controls: [0; 256], sizes: [0; 256], packs: shuffles, unpacks: shuffles };
+        let mut tables =
+            Self { widths, controls: [0; 256], sizes: [0; 256], packs: shuffles, unpacks: shuffles };
         let mut index = 0;
         while index < 256 {
             let low = Self::code(widths, !index as u8 & 15);
@@ -108,6 +125,47 @@ pub(super) fn load(quads: &mut Vec<Quad>, bytes: &[u8]) {
         *last = [0; QUAD_BYTES];
     }
     quads.as_flattened_mut()[..bytes.len()].copy_from_slice(bytes);
+}
+
+#[inline(always)]
+fn make_small<C: Coding>(word: u32) -> u32 {
+    let zigzag = (word >> C::LOW_BITS << 1) ^ (word as i32 >> 31) as u32;
+    zigzag & u32::MAX >> C::LOW_BITS | word.unbounded_shl(32 - C::LOW_BITS as u32)
+}
+
+/// The bytes that a word takes, besides its share of a control byte.
+#[inline(always)]
+pub(super) fn size<C: Coding>(word: u32) -> u32 {
+    let (small, [none, short, long, all]) = (make_small::<C>(word), C::TABLES.widths.map(u32::from));
+    let beyond = |width: u32, next: u32| if small >> (8 * width) == 0 { 0 } else { next - width };
+    beyond(none, short) + beyond(short, long) + beyond(long, all)
+}
+
+/// Moves a list to the end of `out`.
+pub(super) fn put_list<C: Coding>(list: &mut Vec<Word>, out: &mut Vec<u8>) {
+    list.resize(list.len().next_multiple_of(QUAD_WORDS), [0; 4]);
+    let (quads, start) = (list.as_flattened().as_chunks().0, out.len());
+    out.resize(start + room(quads.len()), 0);
+    let size = pack::<C>(quads, quads, &mut out[start..]);
+    out.truncate(start + size);
+    list.clear();
+}
+
+/// Appends a list of `count` words to `out`.
+pub(super) fn take_list<C: Coding>(
+    input: &mut Reader<'_>,
+    count: usize,
+    out: &mut Vec<Word>,
+) -> Result<(), DecodeError> {
+    let (start, quads) = (out.len(), count.div_ceil(QUAD_WORDS));
+    // Each quad has a control byte, so nothing is allocated out of proportion to the input.
+    if quads > input.rest().len() {
+        return Err(CUT_SHORT);
+    }
+    out.resize(start + quads * QUAD_WORDS, [0; 4]);
+    let size = unpack::<C>(input.rest(), out[start..].as_flattened_mut().as_chunks_mut().0);
+    out.truncate(start + count);
+    input.raw(size.ok_or(CUT_SHORT)?).map(drop)
 }
 
 /// The most that [`pack`] writes.
@@ -170,7 +228,7 @@ fn unpack_by<C: Coding>(
 }
 
 mod portable {
-    use super::{Coding, QUAD_BYTES, Quad};
+    use super::{Coding, QUAD_BYTES, Quad, make_small};
 
     fn combine(a: &Quad, b: &Quad, each: impl Fn(u32, u32) -> u32) -> Quad {
         let word = |quad: &Quad, lane: usize| u32::from_le_bytes(quad.as_chunks().0[lane]);
@@ -184,9 +242,7 @@ mod portable {
 
     pub fn pack<C: Coding>(old: &Quad, new: &Quad) -> (usize, Quad) {
         let small = combine(old, new, |old, new| {
-            let word = if C::IS_STEP { new.wrapping_sub(old) } else { new };
-            let zigzag = (word >> C::LOW_BITS << 1) ^ (word as i32 >> 31) as u32;
-            zigzag & u32::MAX >> C::LOW_BITS | word.unbounded_shl(32 - C::LOW_BITS as u32)
+            make_small::<C>(if C::IS_STEP { new.wrapping_sub(old) } else { new })
         });
         let zeros = (0..QUAD_BYTES).fold(0, |zeros, byte| zeros | u16::from(small[byte] == 0) << byte);
         let control = C::TABLES.control(zeros);

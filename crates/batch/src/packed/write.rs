@@ -1,12 +1,13 @@
 //! Writing frames.
 
+use windlass_base::cpu::vectorised;
 use windlass_base::{TableId, Writer};
 
-use super::columns::{ColumnWriter, SIZES_BYTES, step_bytes};
+use super::columns::{ColumnWriter, List, sizes_bytes, step_bytes};
 use super::dictionary::Dictionary;
 use super::frame::{Form, Frame, HEAD_BYTES, Place};
 use super::patch::Patches;
-use super::words::{self, CellSteps, Coding, QUAD_BYTES, Quad, TailSteps, WholeCells};
+use super::words::{self, CellSteps, Coding, QUAD_BYTES, Quad, TailSteps, WholeCells, Word};
 use super::{END_OF_KEY, FRAME_BYTES, KEY, NEW_TAG, RUNS, TABLE, TAIL, TIME, Times, WHOLE};
 use crate::key::take_tag;
 use crate::{Row, Rows, run_columns};
@@ -14,7 +15,7 @@ use crate::{Row, Rows, run_columns};
 /// Once the steps from one series to the next have been too large, they are not tried for this many series.
 const UNTRIED_SERIES: u8 = 15;
 
-/// A frame of the second form ends with the row that takes it past this size in plain form. Its cells are unpacked
+/// A frame of the later forms ends with the row that takes it past this size in plain form. Its cells are unpacked
 /// all at once, and should stay in the processor's cache.
 const NUMBERED_FRAME_BYTES: usize = 256 << 10;
 
@@ -36,7 +37,7 @@ pub(super) struct FrameWriter {
     new: Vec<Quad>,
     packed: Vec<u8>,
     untried: u8,
-    /// Of the second form.
+    /// Of the later forms.
     patches: Patches,
     columns: ColumnWriter,
 }
@@ -45,7 +46,7 @@ impl FrameWriter {
     /// For appending `rows` to `out`.
     pub fn new(form: Form, out: Vec<u8>, rows: &Rows) -> Self {
         let cell_bytes =
-            if form == Form::Numbered { rows.as_bytes().len().min(NUMBERED_FRAME_BYTES) } else { 0 };
+            if form == Form::Sorted { 0 } else { rows.as_bytes().len().min(NUMBERED_FRAME_BYTES) };
         Self {
             form,
             out,
@@ -90,13 +91,13 @@ impl FrameWriter {
         self.end_row(row, start, flags);
     }
 
-    /// Adds a row to a frame of the second form. `before` was added last, and has the same series unless this `is_first`.
+    /// Adds a row to a frame of the later forms. `before` was added last, and has the same series unless this `is_first`.
     #[inline(always)]
     pub fn push_numbered(&mut self, row: Row<'_>, mut before: Option<Row<'_>>, mut is_first: bool) {
         let [low, high] = Place::all_of(row.table());
         if !(1..NUMBERED_FRAME_BYTES).contains(&self.plain_bytes) {
             self.begin_frame([low, high]);
-            self.out.put_raw(&[0; SIZES_BYTES]);
+            self.out.resize(self.out.len() + sizes_bytes(self.form), 0);
             (before, is_first) = (None, true);
         }
         let (start, mut flags) = self.begin_row(row);
@@ -117,10 +118,10 @@ impl FrameWriter {
         let old = before.map_or(&[][..], |before| before.cells);
         if self.may_step(flags) && (!is_first || self.steps_pay(step_bytes(old, row.cells), row.cell_bytes()))
         {
-            self.columns.put_steps(old, row.cells);
+            self.columns.put_steps(List::of_steps(self.form, is_first), row.table, old, row.cells);
         } else {
             flags |= WHOLE;
-            self.columns.put_whole(row.cells);
+            self.columns.put_whole(row.table, row.cells);
         }
         self.end_row(row, start, flags);
     }
@@ -159,7 +160,7 @@ impl FrameWriter {
     fn end_row(&mut self, row: Row<'_>, start: usize, mut flags: u8) {
         if !row.tail().is_empty() {
             flags |= TAIL;
-            self.put_tail(row.tail());
+            self.put_tail(row.tail(), flags & KEY != 0);
         }
         self.out[start] = flags;
     }
@@ -183,8 +184,12 @@ impl FrameWriter {
 
     fn end_frame(&mut self) {
         if self.plain_bytes > 0 {
-            if self.form == Form::Numbered {
-                self.columns.finish(&mut self.out, self.start + HEAD_BYTES);
+            if self.form != Form::Sorted {
+                vectorised(
+                    self.plain_bytes,
+                    #[inline(always)]
+                    || self.columns.finish(self.form, &mut self.out, self.start + HEAD_BYTES),
+                );
             }
             self.out.put_raw(&[0; QUAD_BYTES]);
             Frame::close(
@@ -255,12 +260,18 @@ impl FrameWriter {
     }
 
     #[inline(always)]
-    fn put_tail(&mut self, tail: &[u8]) {
+    fn put_tail(&mut self, tail: &[u8], is_first: bool) {
         self.out.put_count(tail.len());
         words::load(&mut self.new, tail);
         self.tail.resize(self.new.len(), [0; QUAD_BYTES]);
-        let size = pack::<TailSteps>(&self.tail, &self.new, &mut self.packed);
-        self.out.put_raw(&self.packed[..size]);
+        if self.form == Form::Dense {
+            let [old, new] = [&self.tail, &self.new].map(|quads| quads.as_flattened().as_chunks().0);
+            let count = tail.len().div_ceil(size_of::<Word>());
+            self.columns.put_steps(List::of_tails(is_first), self.table, old, &new[..count]);
+        } else {
+            let size = pack::<TailSteps>(&self.tail, &self.new, &mut self.packed);
+            self.out.put_raw(&self.packed[..size]);
+        }
         std::mem::swap(&mut self.new, &mut self.tail);
     }
 }

@@ -12,7 +12,7 @@ use crate::random_value;
 /// The plain bytes of each series' rows, in their order.
 type BySeries = BTreeMap<(TableId, Vec<u8>), Vec<u8>>;
 
-const FORMS: [Form; 2] = [Form::Sorted, Form::Numbered];
+const FORMS: [Form; 3] = [Form::Sorted, Form::Numbered, Form::Dense];
 
 fn add(series: &mut BySeries, row: Row<'_>) {
     let mut one = RowsBuilder::default();
@@ -96,7 +96,7 @@ fn frames_and_plain_rows_in_a_row_keep_each_series_whole_and_in_order() {
         for _ in 0..rng.random_range(1..4) {
             let rows = random_rows(&mut rng);
             let packed = if rng.random_bool(0.7) {
-                Packed::in_form(FORMS[rng.random_range(0..2)], &rows)
+                Packed::in_form(FORMS[rng.random_range(0..3)], &rows)
             } else {
                 Packed::from(&rows)
             };

@@ -20,6 +20,13 @@ impl Catalog {
         Left::total(self.left_by_reports().into_iter().chain([self.left_of_streams(&descent)]).chain(of_rows))
     }
 
+    /// Whether every member has finished what it began before the lowering, and the slots from then are trimmed.
+    pub fn have_members_descended(&self) -> bool {
+        let left =
+            |descent| Left::total(self.left_by_reports().into_iter().chain([self.left_of_streams(descent)]));
+        self.descent().as_ref().is_some_and(|descent| left(descent).is_empty())
+    }
+
     /// A row whose state is no setting of its own gets an arm here.
     fn obstacles_of(&self, &RecordType { id, feature, .. }: &RecordType, undo: Undo) -> Vec<String> {
         match (id, undo) {
@@ -48,6 +55,9 @@ impl Catalog {
             (records::PARTITION, _) => {
                 let keyed = self.databases().filter(|database| !database.order().groups().is_empty());
                 vec![Left::counted("databases that are cut by a tag", keyed.count())]
+            }
+            (records::DENSE_ROWS, _) => {
+                vec![Left::counted("passes over the past's rows", usize::from(self.has_reels_to_lower()))]
             }
             (_, Undo::Waiting | Undo::Rewriting) => {
                 let settings = self.settings().flat_map(|settings| settings.of_type(row));

@@ -6,8 +6,12 @@ use super::{Draft, Step};
 use crate::duty::mark;
 use crate::member::{is_outdated_release, query_role};
 use crate::names::check_length;
-use crate::records::{Assign, Child, Depart, Drain, Forget, Join, Raise, Reshard, SetHold, Split};
-use crate::{Change, Departure, Intent, Member, MemberState, NodeInfo, Position, Refusal, Scope, Shard};
+use crate::records::{
+    Assign, Child, Depart, Drain, FORGONE_ROWS, Forget, Join, Raise, Reshard, SetHold, Split,
+};
+use crate::{
+    Change, Departure, Intent, Member, MemberState, NodeInfo, Position, RecordId, Refusal, Scope, Shard,
+};
 
 impl Draft<'_> {
     pub(super) fn member(&self, incarnation: Incarnation) -> Step<&Member> {
@@ -179,8 +183,11 @@ impl Draft<'_> {
         if !blockers.is_empty() || self.catalog.members.is_empty() {
             return Err(Refusal::RaiseBlocked { level, blockers }.into());
         }
+        let passes = |row: RecordId| self.catalog.level < row.level() && row.level() <= level;
+        // Below that level, feeds gave out cursors without a note.
+        let may_have_cursors = passes(FORGONE_ROWS) && self.catalog.databases().next().is_some();
         self.write(Scope::Cluster, &Raise { level });
-        Ok(())
+        self.put_all(may_have_cursors.then(|| self.catalog.feed_note()).as_slice())
     }
 
     pub(super) fn set_hold(&mut self, held: bool) -> Step {

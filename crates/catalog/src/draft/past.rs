@@ -59,6 +59,13 @@ impl Draft<'_> {
             PastChange::EndGrafts { database, through } => self.end_grafts(database, through),
             PastChange::NoUndoSince { entry } => self.check_no_undo_since(entry),
             PastChange::Settle { database, ref settlement } => self.settle(database, settlement),
+            PastChange::ForgoRows => {
+                match self.catalog.last_cut().filter(|_| self.catalog.may_forgo_rows()) {
+                    // A writer's clock is not known to be right, and no restore asks for this cut by its date.
+                    Some(last) => self.cut(last.time.saturating_add(1), true),
+                    None => Err(Refusal::Invalid("the rows may still be read".into()).into()),
+                }
+            }
         }
     }
 

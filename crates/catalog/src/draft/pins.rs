@@ -39,6 +39,7 @@ pub(super) fn relies_on_a_flush(change: &Change) -> bool {
             | PastChange::CopyDatabase { .. }
             | PastChange::NoUndoSince { .. }
             | PastChange::Settle { .. }
+            | PastChange::ForgoRows
             | PastChange::Graft { .. } => false,
         },
         EnsureDatabase { .. }

@@ -7,6 +7,7 @@ mod failed;
 mod last_write;
 mod late_cut;
 mod offers;
+mod reels;
 mod settlement;
 mod writes;
 
@@ -19,6 +20,7 @@ pub(crate) use self::echo::Echo;
 pub use self::expiry::FinalExpiry;
 pub(crate) use self::failed::fallen_short;
 pub use self::last_write::LastWrite;
+pub use self::reels::CURSOR_ENTRIES;
 pub use self::settlement::Settlement;
 pub use self::writes::Writes;
 use crate::records::{CUTS, GRAFT, UNDOABLE_DELETE};
@@ -139,6 +141,9 @@ pub enum PastChange {
         database: DatabaseId,
         settlement: Settlement,
     },
+    /// Goes with the trimming of rows that no reel has. It makes a cut and gives up all before it, so that the past stays
+    /// whole from its horizon on. Refused unless [nothing can read them](Catalog::may_forgo_rows).
+    ForgoRows,
 }
 
 wire_struct!(Cut { sequence, time });
@@ -157,6 +162,7 @@ wire_enum!(PastChange {
     9 => EndGrafts { database, through },
     10 => NoUndoSince { entry },
     11 => Settle { database, settlement },
+    12 => ForgoRows,
 });
 
 impl From<PastChange> for Change {
@@ -191,6 +197,7 @@ impl PastChange {
                 | Self::CopyDatabase { .. }
                 | Self::Graft { .. }
                 | Self::Settle { .. }
+                | Self::ForgoRows
         )
     }
 }

@@ -195,6 +195,9 @@ registry! {
     102 TOKEN_LIMIT    Setting                 "a limit on a token" => Undo::Clearing("`windlass token limit`");
     103 WRITE_LIMIT    Setting                 "a limit on series or future times" => Undo::Clearing("`windlass database limit`");
     104 HOME_REMARKS   Format                  "a home's remark on a write that it does not save" => Undo::Waiting;
+    105 SEAM           Setting                 "a rollup's bucket that a final retention divides" => Undo::Waiting;
+    106 DENSE_ROWS     Format                  "rows whose columns are packed by the bit" => Undo::Rewriting;
+    107 FORGONE_ROWS   Format                  "trimming rows without keeping them" => Undo::Nothing;
 }
 
 /// The ID of a named hold on the level.
@@ -245,6 +248,8 @@ pub const SOUGHT: RecordId = RecordId(32_820);
 pub const HELD_UP_CUT: RecordId = RecordId(32_845);
 /// The ID of the word that a statement has written rows which it read from a database.
 pub const COPIED: RecordId = RecordId(32_860);
+/// The ID of what decides whether trimmed rows are kept, and in which form.
+pub const REELS: RecordId = RecordId(32_877);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -347,13 +352,14 @@ pub const NOTES: &[RecordType] = &[
         class: Class::Note,
         feature: "rows that a statement has copied",
     },
+    RecordType { id: REELS, name: "REELS", class: Class::Note, feature: "who reads trimmed rows" },
 ];
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = HOME_REMARKS.level();
+const FINISHED_LEVEL: Level = FORGONE_ROWS.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {

@@ -415,6 +415,9 @@ fn release_0_9_0() -> History {
     let landing = model.catalog.note_landing(model.catalog.horizon().unwrap().sequence, 9).unwrap();
     commit(&mut model, landing);
     stop_a_sender(&mut model, &mut commit);
+    let note = model.catalog.note_undo_window(true).unwrap();
+    commit(&mut model, note);
+    changes.push(PastChange::ForgoRows.into());
     History { release: "0.9.0", level, model, changes, refusals: Vec::new() }
 }
 

@@ -123,7 +123,8 @@ async fn a_growing_fleet_of_narrow_series_is_read_back_in_whatever_order_it_repo
             }
             let rows = readings(&mut rng, &meters, round, [1, 2, 6][seed as usize % 3]);
             let pinned = (round % 25 == 3).then(|| (shard.snapshots(), model.clone()));
-            let packed = Packed::in_form([Form::Sorted, Form::Numbered][seed as usize % 2], &rows);
+            let packed =
+                Packed::in_form([Form::Sorted, Form::Numbered, Form::Dense][seed as usize % 3], &rows);
             shard.memtables[0].append_packed(WriteOrder::default(), Sequence(1), &packed, |_| {});
             model.write(&rows);
             let Some((pinned, before)) = pinned else { continue };

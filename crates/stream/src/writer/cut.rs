@@ -80,6 +80,9 @@ impl Cutter {
                 ranges.entry((batch.database, range.start, range.end)).or_default().push(rows);
             }
         }
+        let form = catalog.form_of_rows();
+        let ranges =
+            BTreeMap::from_iter(ranges.into_iter().map(|(range, rows)| (range, Packed::join(form, &rows))));
         let parts = ranges.iter().map(|(&(database, start, end), rows)| {
             let mut checksum = crc32fast::Hasher::new();
             rows.iter().for_each(|rows| checksum.update(rows.as_bytes()));
@@ -103,8 +106,7 @@ impl Cutter {
         let mut head = Head { stream, generation, salvaged: false, earlier, own, trail };
         let plain_bytes =
             ranges.values().map(|rows| rows.iter().map(|it| it.plain_bytes() as u32).sum()).collect();
-        let object =
-            head.encode(catalog.cluster(), ranges.into_values().flatten().map(|it| &it.as_bytes()[..]));
+        let object = head.encode(catalog.cluster(), ranges.values().flatten().map(|it| &it.as_bytes()[..]));
         self.recent.push(head.own.clone());
         let (judges, _memory) = passed.into_iter().map(|batch| (batch.judge, batch.memory)).unzip();
         Slot { index: head.own, object, plain_bytes, judges, _memory }

@@ -33,6 +33,10 @@ pub(super) struct Feed {
     pub floor: u64,
     /// What owners have reported: every row of the shard before that place is in a segment.
     pub flushed: HashMap<ShardId, StreamPosition>,
+    /// The shards that keep more of the stream than they may, each with its first slot. The trimmer waits on `relieved`
+    /// for one of them to be flushed.
+    pub holding_too_much: HashMap<ShardId, u64>,
+    pub relieved: Arc<Notify>,
     pub owners: HashMap<Incarnation, Owner>,
     /// The shards that their owners have set aside.
     pub halted: Vec<Arc<Shard>>,
@@ -52,8 +56,9 @@ pub(super) struct Owner {
 
 impl Feed {
     pub fn new(floor: u64) -> Self {
-        let (receipts, flushed, owners, halted, watched) = Default::default();
-        Self { index: Index::default(), receipts, floor, flushed, owners, halted, watched }
+        let (index, receipts, flushed, holding_too_much, relieved, owners, halted, watched) =
+            Default::default();
+        Self { index, receipts, floor, flushed, holding_too_much, relieved, owners, halted, watched }
     }
 }
 
@@ -238,6 +243,11 @@ impl Writer {
             for (shard, position) in report.flushed {
                 let known = feed.flushed.entry(shard).or_default();
                 *known = position.max(*known);
+                let held = |&slot| StreamPosition { stream: self.stream.id, slot };
+                if feed.holding_too_much.get(&shard).map(held).is_some_and(|held| held < position) {
+                    feed.holding_too_much.remove(&shard);
+                    feed.relieved.notify_one();
+                }
             }
             // An earlier question may still be waiting, with nobody to hear its answer.
             std::mem::take(&mut feed.owners.entry(owner).or_default().stirred);

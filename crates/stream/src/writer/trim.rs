@@ -14,9 +14,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout};
 use windlass_base::{HashSet, Reservation, obeys};
-use windlass_catalog::{Catalog, Change, Stream};
+use windlass_catalog::{Catalog, Change, PastChange, Stream};
 
 use self::lost::Lost;
 use self::pack::Packer;
@@ -41,8 +41,6 @@ struct Needed {
     from: u64,
     /// Those of stuck shards.
     stuck: BTreeSet<u64>,
-    /// An owner was told to flush a shard that keeps more of the stream than it may.
-    is_too_much: bool,
 }
 
 impl Writer {
@@ -51,11 +49,9 @@ impl Writer {
         // The last writer may have failed between raising the floor and deleting.
         let (mut deleted, mut patrol_due) = (self.stream.clone(), Instant::now());
         let (mut checked, mut lost_before, mut noted) = (self.generation.first_slot, 0, Noted::default());
-        let (mut packer, mut pinned, mut keeps_too_much) = (Packer::default(), None, false);
+        let (mut packer, mut pinned, relieved) = (Packer::default(), None, self.feed.lock().relieved.clone());
         loop {
-            // One round asks for a flush and the next frees its slots, so that one is never late.
-            let pause = self.env.jitter(node.config.trim_interval);
-            sleep(if keeps_too_much { pause.min(node.config.trim_interval) } else { pause }).await;
+            _ = timeout(self.env.jitter(node.config.trim_interval), relieved.notified()).await;
             let Some(holes) = self.inherited().await else { return };
             self.forget_finished();
             if let Some(lost) = self.last_lost(&mut checked).await.filter(|lost| lost.slot >= lost_before) {
@@ -63,15 +59,18 @@ impl Writer {
                 lost_before = lost.slot + 1;
             }
             let (needed, catalog) = self.needed(&holes, lost_before);
-            keeps_too_much = needed.is_too_much;
             let Some(known) = catalog.stream(stream) else { return };
             self.bound_pins(known, &catalog, &mut pinned).await;
-            if obeys("Slots are packed before they are trimmed")
-                && !packer.pack(self, known, needed.reach(known)).await
+            let (floor, runs, until) = (needed.floor(), needed.runs_to_free(known), needed.reach(known));
+            // Freed slots must have reels, since the horizon may stay put while the floor passes them.
+            let forgoes = catalog.may_forgo_rows() && runs.is_empty() && known.freed.is_empty();
+            if forgoes {
+                packer.forgo();
+            } else if obeys("Slots are packed before they are trimmed")
+                && !packer.pack(self, known, until).await
             {
                 continue;
             }
-            let (floor, runs, until) = (needed.floor(), needed.runs_to_free(known), needed.reach(known));
             let raise = (floor > known.floor).then_some(Change::RaiseFloor { stream, generation, floor });
             let free = (!runs.is_empty()).then_some(Change::FreeSlots { stream, generation, runs });
             let (notes, then_noted) = self.progress_to_note(&noted).await;
@@ -79,6 +78,7 @@ impl Writer {
             if !changes.is_empty() {
                 let receipts = self.feed.lock().receipts.note(until);
                 changes.extend(receipts.changes(&catalog, stream));
+                changes.extend(forgoes.then(|| PastChange::ForgoRows.into()));
             }
             changes.extend(notes);
             if !changes.is_empty()
@@ -157,10 +157,11 @@ impl Writer {
         let feed = &mut *self.feed.lock();
         // Taken under the lock, so that it knows every shard that a settled slot has rows for.
         let (catalog, stream) = (self.node.log.current(), self.stream.id);
-        let mut needed = Needed { from: *self.settled.borrow(), stuck: BTreeSet::new(), is_too_much: false };
+        let mut needed = Needed { from: *self.settled.borrow(), stuck: BTreeSet::new() };
         let [overdue_before, stuck_before] =
             [1, STUCK_AT].map(|times| feed.index.newest(self.node.config.kept_bytes * times).unwrap_or(0));
         let newer_before = catalog.descent().and_then(|it| it.end_of_newer_slots(&self.stream)).unwrap_or(0);
+        feed.holding_too_much.clear();
         for shard in catalog.shards().filter(|_| obeys("The floor waits for flushes")) {
             let from = match feed.flushed.get(&shard.id) {
                 Some(flushed) if flushed.stream > stream => continue,
@@ -176,13 +177,15 @@ impl Writer {
                 true => needed.stuck.extend(slots().flatten()),
                 false => needed.from = needed.from.min(held),
             }
+            if held < overdue_before {
+                feed.holding_too_much.insert(shard.id, held);
+            }
             if let Some(owner) = shard
                 .owner
                 .filter(|_| held < overdue_before.max(lost_before).max(newer_before))
                 .and_then(|it| feed.owners.get_mut(&it))
                 && !owner.overdue.contains(&shard.id)
             {
-                needed.is_too_much |= held < overdue_before;
                 owner.overdue.push(shard.id);
                 owner.stirred.notify_one();
             }

@@ -52,6 +52,7 @@ struct Run {
 impl Packer {
     /// Returns whether the slots before `until` may be trimmed.
     pub async fn pack(&mut self, writer: &Writer, stream: &Stream, until: u64) -> bool {
+        let _underway = writer.node.log.underway();
         let (node, floor, catalog) = (&*writer.node, stream.trimmed_to(), writer.node.log.current());
         if !is_wanted(&catalog) {
             *self = Self::default();
@@ -84,6 +85,11 @@ impl Packer {
             Err(_) => tracing::warn!(stream = %stream.id, "keeping slots for the past takes long"),
         }
         self.lost.is_known() && self.next.is_some_and(|next| until <= next)
+    }
+
+    /// For a round that is to trim without packing. The next that packs looks anew how far that has come.
+    pub fn forgo(&mut self) {
+        *self = Self::default();
     }
 
     /// Says that a stream which is about to be closed has no slot from `end` on.
@@ -156,8 +162,8 @@ impl Run {
         let (past, node) = (writer.past(), &*writer.node);
         self.reels.extend(self.full.iter().map(|reel| (reel.database, reel.id)));
         let put = async |reel: Reel| {
-            let (key, cluster) = (reel.key(), past.cluster);
-            let object = node.env.compute(move || reel.encode(cluster)).await;
+            let (key, cluster, level) = (reel.key(), past.cluster, node.log.current().level());
+            let object = node.env.compute(move || reel.encode(cluster, level)).await;
             node.metrics.reel_bytes.inc_by(object.len() as u64);
             past.put_reel(&key, object).await
         };
