@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use windlass_feed::{Error, Everything, Line, Page, Request};
@@ -40,10 +42,11 @@ pub(crate) struct Consumers(Arc<AtomicBool>, JoinSet<()>);
 
 impl Consumers {
     /// Each database that is never dropped gets one that keeps up, and one that is mostly behind the floor.
-    pub fn start(sim: &Sim) -> Self {
+    pub fn start(sim: &Sim, after: Option<Duration>) -> Self {
         let (is_done, mut tasks) = (Arc::new(AtomicBool::new(false)), JoinSet::new());
         for (database, think) in [("grid", 20), ("grid", 20_000), ("lab", 500), ("lab", 20_000)] {
-            tasks.spawn(consume(sim.clone(), database, think, is_done.clone()));
+            let consume = consume(sim.clone(), database, think, is_done.clone());
+            tasks.spawn(OptionFuture::from(after.map(sleep)).then(|_| consume));
         }
         Self(is_done, tasks)
     }

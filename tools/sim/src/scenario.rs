@@ -74,6 +74,9 @@ pub const FIRST_COMBINED_SEED: u64 = 94_000_000_000;
 /// From this seed on, the level of such a cluster is lowered too.
 pub const FIRST_COMBINED_LOWERED_SEED: u64 = 95_000_000_000;
 
+/// From this seed on there is no undo window, so rows are kept only once a consumer has come. Half of the runs are lowered.
+pub const FIRST_WINDOWLESS_SEED: u64 = 107_000_000_000;
+
 /// Runs the scenario that `seed` selects.
 pub(crate) async fn play(sim: Sim, seed: u64) {
     choose_settings(&sim);
@@ -89,14 +92,20 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
         sim.use_zones();
         sim.config.lock().cluster.heir_above = world.pick(&[0, 0, u64::MAX]);
     }
-    let is_lowered = is_from(FIRST_LOWERED_SEED) || is_from(FIRST_COMBINED_LOWERED_SEED);
+    let is_windowless = is_from(FIRST_WINDOWLESS_SEED);
+    if is_windowless {
+        sim.config.lock().cluster.undo_window = Duration::ZERO;
+    }
+    let is_lowered = is_from(FIRST_LOWERED_SEED)
+        || is_from(FIRST_COMBINED_LOWERED_SEED)
+        || is_windowless && seed % 16 >= 8;
     let is_homed = is_zoned || is_lowered || is_from(FIRST_HOMED_SEED);
     if is_homed {
         sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);
     }
     let is_rewound = is_combined || is_from(FIRST_REWOUND_SEED);
     let restorer = is_rewound.then(|| crate::past::Restorer::start(sim.clone()));
-    let is_fed = is_combined || is_from(FIRST_FED_SEED);
+    let is_fed = is_combined || is_windowless || is_from(FIRST_FED_SEED);
     let has_theme = is_followed || is_homed || is_rewound || is_fed;
     let is_partitioned = PARTITIONED_SEEDS.contains(&seed) || has_theme && seed % 8 == 7;
     let is_dense = seed >= FIRST_DENSE_SEED && !is_partitioned && !has_theme;
@@ -110,7 +119,7 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     };
     tracing::info!(target: "sim", "{shape:?}");
     let columns = shape.packs.then(|| Columns::start(sim.clone()));
-    let consumers = is_fed.then(|| Consumers::start(&sim));
+    let consumers = is_fed.then(|| Consumers::start(&sim, is_windowless.then(|| world.millis(0..=30_000))));
     match seed % 8 {
         0 | 2 | 4 | 6 if is_lowered => lowering::there_and_back(&sim, shape).await,
         _ if is_lowered => lowering::amid_a_storm(&sim, shape).await,

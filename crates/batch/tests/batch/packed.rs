@@ -1,5 +1,6 @@
 //! Packed rows: round trips, sizes, frozen bytes and damaged input.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use rand::rngs::SmallRng;
@@ -213,7 +214,12 @@ fn a_frame_is_frozen() {
 fn a_damaged_frame_is_refused_or_gives_rows_that_are_well_formed() {
     let mut rng = SmallRng::seed_from_u64(4);
     for form in FORMS.repeat(200) {
-        let intact = Packed::in_form(form, &random_rows(&mut rng)).as_bytes().clone();
+        let rows = if rng.random_bool(0.3) {
+            regular_rows(&mut rng).take_front(4 << 10)
+        } else {
+            random_rows(&mut rng)
+        };
+        let intact = Packed::in_form(form, &rows).as_bytes().clone();
         for _ in 0..100.min(intact.len()) {
             let mut bytes = intact.to_vec();
             for _ in 0..rng.random_range(1..3) {
@@ -230,4 +236,101 @@ fn a_damaged_frame_is_refused_or_gives_rows_that_are_well_formed() {
             }
         }
     }
+}
+
+/// Many rows of few shapes. Each column has its own kind of value, and some have outliers.
+fn regular_rows(rng: &mut SmallRng) -> Rows {
+    let (series, samples) = ([1, 2, 40, 700][rng.random_range(0..4)], [1, 2, 9, 50][rng.random_range(0..4)]);
+    let mut builder = RowsBuilder::default();
+    for table in 0..rng.random_range(1..3) {
+        let width = [1, 3, 17, 300][rng.random_range(0..4)].min(30_000 / (series * samples) + 1);
+        let column = |_| (rng.random_range(0..5), rng.random_range(0..29), rng.random_bool(0.2));
+        let columns = Vec::from_iter((0..width).map(column));
+        for (device, time) in (0..series).flat_map(|device| (0..samples).map(move |time| (device, time))) {
+            let fields = columns.iter().zip(1..).map(|(&(kind, bits, has_outliers), id)| {
+                let number = rng.random_range(-(1 << bits)..1 << bits) / 2 + id as i32;
+                let value = match kind {
+                    _ if has_outliers && rng.random_bool(0.05) => random_value(rng),
+                    0 => Value::Integer(number.into()),
+                    1 => Value::Decimal { mantissa: number, scale: bits % 8 },
+                    2 => Value::Float(f64::from(number as f32 / 7.0)),
+                    3 => Value::Unsigned(u64::from(number as u32) << bits),
+                    _ => Value::Boolean(bits > 9 && number > 0),
+                };
+                (ColumnId(id), value)
+            });
+            let (fields, device) = (Vec::from_iter(fields), device.to_string());
+            builder.push(TableId(table), &SeriesKey::encode([(ColumnId(0), &*device)]), time.into(), fields);
+        }
+    }
+    builder.finish()
+}
+
+fn in_order(packed: &Packed) -> Rows {
+    let (mut cursor, mut rows) = (packed.cursor(), RowsBuilder::default());
+    while let Some((row, _)) = cursor.next_row() {
+        rows.push_row(row);
+    }
+    rows.finish()
+}
+
+#[test]
+fn dense_frames_have_the_rows_of_the_second_form_in_no_more_bytes_and_turn_into_it() {
+    let mut rng = SmallRng::seed_from_u64(5);
+    for _ in 0..150 {
+        let rows = regular_rows(&mut rng);
+        let [old, dense] = [Form::Numbered, Form::Dense]
+            .map(|form| Packed::decode(Packed::in_form(form, &rows).as_bytes().clone()).unwrap());
+        let lowered = Packed::decode(dense.no_newer_than(Form::Numbered).as_bytes().clone()).unwrap();
+        assert!(Form::newest_in(lowered.as_bytes()) < Form::Dense);
+        assert!(in_order(&dense) == in_order(&lowered) && unpacked(&dense) == unpacked(&old));
+        // Five lists have more counts and padding than two.
+        assert!(
+            dense.as_bytes().len() <= old.as_bytes().len() + 8 * (1 + rows.as_bytes().len() / (256 << 10))
+        );
+    }
+}
+
+#[test]
+fn single_wide_rows_that_are_joined_take_the_bits_of_their_values_and_keep_their_turn() {
+    let mut rng = SmallRng::seed_from_u64(6);
+    let mut rack = |rack: i64| {
+        let (mut builder, key) = (RowsBuilder::default(), SeriesKey::encode([(ColumnId(0), "rack")]));
+        let cell = |id| (ColumnId(id), Value::Decimal { mantissa: rng.random_range(3_000..3_512), scale: 3 });
+        builder.push(TableId(1), &key, rack, (1..=1000).map(cell));
+        Packed::in_form(Form::Dense, &builder.finish())
+    };
+    let mut batches = Vec::from_iter((0..40).map(&mut rack));
+    let size = |joined: &[Cow<'_, Packed>]| joined.iter().map(|it| it.as_bytes().len()).sum::<usize>();
+    assert!(size(&Packed::join(Form::Dense, &Vec::from_iter(&batches))) < 40 * 1000 * 3 / 2);
+
+    batches.insert(9, Packed::in_form(Form::Dense, &hosts(5, 5)));
+    let all = |parts: Vec<&Packed>| {
+        Packed::decode(Vec::from_iter(parts.iter().map(|it| &it.as_bytes()[..])).concat().into()).unwrap()
+    };
+    for form in FORMS {
+        let joined = Packed::join(form, &Vec::from_iter(&batches));
+        let joined = all(joined.iter().map(|it| &**it).collect());
+        assert!(Form::newest_in(joined.as_bytes()) <= form.max(Form::Numbered));
+        assert!(in_order(&joined) == in_order(&all(batches.iter().collect())));
+    }
+}
+
+#[test]
+fn a_dense_frame_is_frozen() {
+    let mut builder = RowsBuilder::default();
+    for (host, time) in (0..6).flat_map(|host| (0..3).map(move |time| (host, time))) {
+        let values = [
+            Value::Decimal { mantissa: 90_000 * host + time * (host - 3), scale: 1 },
+            Value::Integer(if (host, time) == (4, 1) { 1 << 20 } else { 7 }),
+            Value::Float(f64::from((host + time) as f32 / 3.0)),
+            Value::Boolean(true),
+        ];
+        let key = SeriesKey::encode([(ColumnId(0), &*format!("host-0{host}"))]);
+        builder.push(TableId(6), &key, time.into(), (1..).map(ColumnId).zip(values));
+    }
+    let pinned = "PINNED";
+    let packed = Packed::in_form(Form::Dense, &builder.finish());
+    assert_eq!(hex::encode(packed.as_bytes()), pinned);
+    assert_eq!(Packed::decode(hex::decode(pinned).unwrap().into()), Ok(packed));
 }

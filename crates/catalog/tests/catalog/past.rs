@@ -1,8 +1,13 @@
 //! The bytes of the past's settings.
 
+use std::time::Duration;
+
 use windlass_base::{ColumnKind, DatabaseId, Level, Sequence, TableId};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Borrower, Change, Cut, Final, Graft, GraftKind, PastChange, RowDelete, RowFilter};
+use windlass_catalog::{
+    Borrower, CURSOR_ENTRIES, Change, Cut, Final, Graft, GraftKind, PastChange, RowDelete, RowFilter,
+    SUPPORTED_LEVEL,
+};
 
 use crate::model::{Model, ensure};
 
@@ -45,4 +50,33 @@ fn an_undelete_that_has_ended_still_shows_to_a_search_that_began_before_it() {
     model.commit(PastChange::Graft { database, graft }).unwrap();
     model.commit(PastChange::EndGrafts { database, through: model.catalog.sequence() }).unwrap();
     assert!(is_noticed(&model, table) && !is_noticed(&model, TableId(2)));
+}
+
+#[test]
+fn rows_are_forgone_only_while_no_cursor_and_no_undo_can_need_them() {
+    let mut model = Model::new(SUPPORTED_LEVEL, &[("a", SUPPORTED_LEVEL)]);
+    model.commit(PastChange::Cut { time: 5, after: Sequence(0) }).unwrap();
+    assert!(model.commit(PastChange::ForgoRows).is_err());
+    model.commit(model.catalog.note_undo_window(true).unwrap()).unwrap();
+    model.commit(PastChange::ForgoRows).unwrap();
+    assert_eq!(model.catalog.horizon(), Some(Cut { sequence: model.catalog.sequence(), time: 6 }));
+
+    // The coordinator's word is void if an offer has come since it looked.
+    let stale = Model::new(SUPPORTED_LEVEL, &[]).catalog.note_undo_window(true).unwrap();
+    model.commit(Change::offer_undo(Duration::from_secs(9), 9)).unwrap();
+    assert!(model.commit(PastChange::ForgoRows).is_err());
+    model.commit(stale).unwrap();
+    assert!(model.commit(PastChange::ForgoRows).is_err());
+    model.commit(model.catalog.note_undo_window(true).unwrap()).unwrap();
+    model.commit(PastChange::ForgoRows).unwrap();
+
+    // The last cursor that is given out without a new note lasts for all its entries.
+    model.commit(model.catalog.note_feed().unwrap()).unwrap();
+    let mut last_cursor = model.catalog.sequence();
+    while model.commit(PastChange::ForgoRows).is_err() {
+        let after = model.catalog.sequence();
+        last_cursor = if model.catalog.note_feed().is_none() { after } else { last_cursor };
+        model.commit(PastChange::Cut { time: 5, after }).unwrap();
+    }
+    assert!((CURSOR_ENTRIES..2 * CURSOR_ENTRIES).contains(&(model.catalog.sequence().0 - last_cursor.0)));
 }

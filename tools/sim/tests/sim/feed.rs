@@ -19,7 +19,7 @@ async fn scene(sim: Sim) -> (Stage, String) {
     (stage, cursor)
 }
 
-async fn times_after(stage: &Stage, cursor: &str) -> Result<Vec<i64>, Error> {
+pub async fn times_after(stage: &Stage, cursor: &str) -> Result<Vec<i64>, Error> {
     let (mut times, mut cursor) = (Vec::new(), cursor.to_owned());
     loop {
         let page = stage.follow(A, TABLE.database, Some(cursor), Duration::ZERO).await?;

@@ -13,6 +13,7 @@ mod packing;
 mod past;
 mod queries;
 mod raise;
+mod reels;
 mod referrals;
 mod seeds;
 mod stage;

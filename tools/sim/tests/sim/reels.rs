@@ -1,0 +1,103 @@
+//! When trimmed rows are kept as reels, and in which form.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use windlass_base::{Level, Seal};
+use windlass_blob::Backend;
+use windlass_catalog::Change;
+use windlass_catalog::records::{CUTS, DENSE_ROWS};
+use windlass_sim::history::Place;
+use windlass_sim::{FIRST_WINDOWLESS_SEED, NEW_LEVEL, OLD_LEVEL, Sim, run_seed};
+
+use crate::feed::times_after;
+use crate::{A, ADMIN, B, RECEIVER, SAVED, Stage, TABLE, play};
+
+async fn without_a_window(sim: Sim, level: Level) -> Stage {
+    sim.config.lock().cluster.undo_window = Duration::ZERO;
+    let stage = Stage::new(sim, level).await;
+    sleep(Duration::from_secs(3)).await;
+    stage
+}
+
+/// The level that each reel states.
+async fn reels(stage: &Stage) -> Vec<Level> {
+    let (store, mut levels) = (&stage.world.store, Vec::new());
+    for key in store.keys("past/").await.into_iter().filter(|key| key.contains("/rows/")) {
+        let object = store.objects.get(&key, None).await.unwrap().body;
+        levels.push(Seal::inspect(*b"WLRE", &object).unwrap().0.level);
+    }
+    levels
+}
+
+async fn new_cursor(stage: &Stage) -> String {
+    stage.follow(B, TABLE.database, None, Duration::ZERO).await.unwrap().cursor().into()
+}
+
+#[test]
+fn random_runs_without_an_undo_window_keep_every_promise() {
+    for seed in (FIRST_WINDOWLESS_SEED..).take(16) {
+        assert_eq!(run_seed(seed).violations, [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
+fn without_an_undo_window_rows_are_kept_only_from_the_first_cursor_on() {
+    play(async |sim| {
+        let stage = without_a_window(sim, NEW_LEVEL).await;
+        stage.save(RECEIVER, 1).await;
+        stage.trim(A).await;
+        assert_eq!(reels(&stage).await, []);
+
+        let cursor = new_cursor(&stage).await;
+        stage.save(RECEIVER, 2).await;
+        stage.trim(A).await;
+        assert_eq!(times_after(&stage, &cursor).await, Ok(vec![2]));
+    });
+}
+
+#[test]
+fn a_cursor_from_before_the_level_rose_keeps_the_rows_too() {
+    play(async |sim| {
+        let stage = without_a_window(sim, OLD_LEVEL).await;
+        let cursor = new_cursor(&stage).await;
+        stage.nodes().into_iter().for_each(|node| stage.kill(node));
+        stage.start_cluster(stage.nodes().len(), NEW_LEVEL).await;
+        stage.commit(ADMIN, Change::Raise { level: NEW_LEVEL, despite_hold: true }).await.unwrap();
+        stage.save(RECEIVER, 1).await;
+        sleep(Duration::from_mins(4)).await;
+        assert_eq!(stage.slots().await, []);
+        assert_eq!(times_after(&stage, &cursor).await, Ok(vec![1]));
+    });
+}
+
+#[test]
+fn an_offer_to_undo_has_the_rows_kept_whatever_the_coordinator_s_window() {
+    play(async |sim| {
+        let stage = without_a_window(sim, NEW_LEVEL).await;
+        assert!(stage.catalog().may_forgo_rows());
+        let (window, now) = (Duration::from_hours(1), stage.world.true_time());
+        stage.commit(B, Change::offer_undo(window, now + window.as_nanos() as i64)).await.unwrap();
+        stage.save(RECEIVER, 1).await;
+        stage.trim(A).await;
+        assert_eq!(reels(&stage).await.len(), 1);
+    });
+}
+
+#[test]
+fn a_lowering_writes_dense_reels_again_and_their_rows_keep_their_order() {
+    play(async |sim| {
+        let stage = Stage::new(sim, NEW_LEVEL).await;
+        let cursor = new_cursor(&stage).await;
+        let line = |time| stage.line(TABLE, Place { series: time as u32 % 7, time }, &["kw"]);
+        assert_eq!(stage.write(RECEIVER, (1..50).map(line).collect(), true).await, SAVED);
+        stage.trim(A).await;
+        let times = times_after(&stage, &cursor).await.unwrap();
+        assert_eq!((times.len(), reels(&stage).await.into_iter().max()), (49, Some(DENSE_ROWS.level())));
+
+        stage.lower(ADMIN).await;
+        assert_eq!(reels(&stage).await.into_iter().max(), Some(CUTS.level()));
+        stage.start_cluster(stage.nodes().len(), OLD_LEVEL).await;
+        assert_eq!(times_after(&stage, &cursor).await, Ok(times));
+    });
+}
