@@ -55,13 +55,15 @@ impl Tables {
     }
 }
 
-/// The least of some runs, in nanoseconds.
-fn timed<R>(mut work: impl FnMut() -> R) -> (R, f64) {
-    let run = |_| {
+/// The results, and the sum of each one's quickest run in nanoseconds. That leaves out most of a busy machine's noise.
+fn timed<T, R>(inputs: &[T], work: impl Fn(&T) -> R) -> (Vec<R>, f64) {
+    let mut least = vec![f64::MAX; inputs.len()];
+    for (at, input) in (0..15).flat_map(|_| inputs.iter().enumerate()) {
         let start = Instant::now();
-        (black_box(work()), start.elapsed().as_nanos() as f64)
-    };
-    (0..7).map(run).min_by(|a, b| a.1.total_cmp(&b.1)).unwrap()
+        black_box(work(input));
+        least[at] = least[at].min(start.elapsed().as_nanos() as f64);
+    }
+    (inputs.iter().map(work).collect(), least.iter().sum())
 }
 
 fn measure(name: &str, mut write: impl FnMut(usize, &mut Vec<u8>)) {
@@ -79,22 +81,28 @@ fn measure(name: &str, mut write: impl FnMut(usize, &mut Vec<u8>)) {
     let size = |all: &[Packed]| all.iter().map(|it| it.as_bytes().len()).sum::<usize>() as f64 / points;
     print!("{name:24}| {:5.2} ", size(&Vec::from_iter(batches.iter().map(Packed::from))));
     for form in [Form::Numbered, Form::Dense] {
-        let (packed, pack) = timed(|| Vec::from_iter(batches.iter().map(|it| Packed::in_form(form, it))));
-        let (_, read) = timed(|| packed.iter().any(|it| it.any(|row| black_box(row).time() == -1)));
+        let (packed, pack) = timed(&batches, |it| Packed::in_form(form, it));
+        let (_, read) = timed(&packed, |it| it.any(|row| black_box(row).time() == -1));
         print!("| {:5.2} {:5.1} {:5.1} ", size(&packed), pack / points, read / points);
         let all = Vec::from_iter(packed.iter().map(|it| &it.as_bytes()[..])).concat();
-        let (lz4, took) = timed(|| lz4_flex::block::compress(&all).len());
-        print!("| {:5.2} {:4.1} ", lz4 as f64 / points, took / points);
+        let squeeze = |compress: fn(&[u8]) -> Vec<u8>| {
+            let (sizes, took) = timed(&Vec::from_iter(all.chunks(256 << 10)), |it| compress(it).len());
+            print!("| {:5.2} {:4.1} ", sizes.iter().sum::<usize>() as f64 / points, took / points);
+        };
+        squeeze(lz4_flex::block::compress);
         if form == Form::Numbered {
-            let (zstd, took) = timed(|| zstd::bulk::compress(&all, 1).unwrap().len());
-            print!("| {:5.2} {:4.1} ", zstd as f64 / points, took / points);
+            squeeze(|it| zstd::bulk::compress(it, 1).unwrap());
         }
     }
     println!();
 }
 
 /// Lines of `devices` with 30 fields, each with `samples` in a request.
-fn invented(name: &str, (devices, samples): (usize, usize), value: impl Fn(&mut Rng, f64, usize) -> Option<String>) {
+fn invented(
+    name: &str,
+    (devices, samples): (usize, usize),
+    value: impl Fn(&mut Rng, f64, usize) -> Option<String>,
+) {
     let mut rng = Rng::new(1, 1);
     let mut levels = Vec::from_iter((0..devices * 30).map(|at| (at % 30 * 37) as f64 + rng.unit() * 20.0));
     measure(name, |request, out| {
@@ -132,14 +140,17 @@ fn main() {
     });
     for (shape, size) in [("1 x 4", (1, 4)), ("20 x 10", (20, 10)), ("500 x 1", (500, 1))] {
         let case = |name| format!("{name} {shape}");
-        invented(&case("Zeros dropped"), size, |_, level, _| Some(((level * 100.0).round() / 100.0).to_string()));
+        invented(&case("Zeros dropped"), size, |_, level, _| {
+            Some(((level * 100.0).round() / 100.0).to_string())
+        });
         invented(&case("32-bit floats"), size, |_, level, _| Some(f64::from(level as f32).to_string()));
         invented(&case("Half missing"), size, |rng, level, _| rng.chance(0.5).then(|| format!("{level:.1}")));
         invented(&case("Outliers"), size, |rng, level, _| {
             Some(format!("{}i", if rng.chance(0.05) { -99_999 } else { level as i64 }))
         });
         invented(&case("Text"), size, |rng, level, field| {
-            (field < 3).then(|| format!("\"pump {} is {}\"", level as i64, rng.pick(&["on", "off", "tripped"])))
+            (field < 3)
+                .then(|| format!("\"pump {} is {}\"", level as i64, rng.pick(&["on", "off", "tripped"])))
         });
     }
 }

@@ -20,6 +20,9 @@ const CONSTANT: u8 = 0xfe;
 const LOOSE: u8 = 0xff;
 /// About what a grid takes besides its columns.
 const GRID_BITS: u32 = 32;
+/// A smaller stretch would gain too little to be worth measuring.
+const MIN_ROWS: usize = 3;
+const MIN_WORDS: usize = 32;
 /// A narrower grid is measured so many rows at a time, which fills the vectors.
 const LANES: usize = 16;
 /// A constant takes no room, so only this bounds what reading a list allocates.
@@ -150,7 +153,7 @@ impl GridWriter {
         for &Stretch { width, rows, .. } in stretches {
             let (start, grid) = (at, &list[at..at + width * rows]);
             at += grid.len();
-            if rows > 1 && (1..=room).contains(&grid.len()) && self.plan::<C>(grid, width) {
+            if rows >= MIN_ROWS && (MIN_WORDS..=room).contains(&grid.len()) && self.plan::<C>(grid, width) {
                 self.shapes.push([start - loose_from, width, rows]);
                 self.loose.extend_from_slice(&list[loose_from..start]);
                 (loose_from, room, bit) = (at, room - grid.len(), self.put_bits(grid, width, bit));

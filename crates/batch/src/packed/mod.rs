@@ -24,7 +24,8 @@
 //! frame   head | length of the rows u32 | whole cells u32 | steps u32 | rows | words | words | 16 zeros
 //! ```
 //!
-//! In the third, tails have left the rows too, and each list is in [grids]. The checksum has its second bit turned.
+//! In the third, a patch may be of [digits], tails have left the rows too, and each list is in [grids].
+//! The checksum has its second bit turned.
 //!
 //! ```text
 //! frame   head | length of the rows u32 | rows | five lists | 16 zeros
@@ -35,6 +36,7 @@
 
 mod columns;
 mod dictionary;
+mod digits;
 mod frame;
 mod grids;
 mod number;
@@ -64,6 +66,8 @@ const CUT_SHORT: DecodeError = DecodeError("a row is cut short");
 const FRAME_BYTES: usize = 64 << 10;
 /// Fewer rows than this have too little in common.
 const MIN_ROWS: usize = 4;
+/// Those that find no company in their slot are packed all the same if they are this large, since their cells are seldom full.
+const WIDE_BYTES: usize = 1 << 10;
 
 /// The row begins a series, and a key follows.
 const KEY: u8 = 1;
@@ -113,9 +117,10 @@ impl Packed {
 
     /// Frames, if they are smaller.
     pub fn in_form(form: Form, rows: &Rows) -> Self {
-        if rows.len() < MIN_ROWS {
-            return rows.into();
-        }
+        if rows.len() < MIN_ROWS { rows.into() } else { Self::pack(form, rows) }
+    }
+
+    fn pack(form: Form, rows: &Rows) -> Self {
         let plain_bytes = rows.as_bytes().len();
         let (bytes, fingerprints) = write(form, rows, Vec::with_capacity(plain_bytes / 2));
         if bytes.len() < plain_bytes {
@@ -130,8 +135,12 @@ impl Packed {
     pub fn join<'a>(form: Form, batches: &[&'a Self]) -> Vec<Cow<'a, Self>> {
         let runs = batches.chunk_by(|a, b| a.is_plain() && b.is_plain());
         Vec::from_iter(runs.map(|run| match run {
-            &[only] => only.no_newer_than(form),
-            _ => Cow::Owned(Self::in_form(form, &Rows::join(run.iter().map(|it| &it.bytes[..])))),
+            &[only] if !only.is_plain() || only.bytes.len() < WIDE_BYTES => only.no_newer_than(form),
+            _ => {
+                let rows = Rows::join(run.iter().map(|it| &it.bytes[..]));
+                let is_wide = rows.as_bytes().len() >= WIDE_BYTES;
+                Cow::Owned(if is_wide { Self::pack(form, &rows) } else { Self::in_form(form, &rows) })
+            }
         }))
     }
 

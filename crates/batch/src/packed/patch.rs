@@ -10,6 +10,7 @@ use std::ops::Range;
 
 use windlass_base::{DecodeError, Reader, Writer};
 
+use super::digits::Digits;
 use super::{PATCH, SAME_PLACE};
 use crate::key::take_tag;
 
@@ -23,12 +24,19 @@ pub(super) struct Patches {
     last: Range<usize>,
     /// The value that holds it.
     value: Range<usize>,
+    /// Those of the last, if it was of digits.
+    digits: Option<Digits>,
 }
 
 impl Patches {
     /// Writes the patch that turns `old` into `new`, if there is one, and returns its flags.
     #[inline(always)]
     pub fn put(&mut self, old: &[u8], new: &[u8], out: &mut Vec<u8>) -> Option<u8> {
+        if self.digits.as_ref().is_some_and(|digits| digits.put(old, new, out)) {
+            return Some(PATCH | SAME_PLACE);
+        } else if self.digits.take().is_some() {
+            self.last = 0..0;
+        }
         let mut place = difference(old, new)?;
         if old[place.start] == new[place.start] && !self.last.is_empty() {
             place = self.last.clone();
@@ -44,6 +52,14 @@ impl Patches {
         Some(flags)
     }
 
+    /// The same for a patch of digits in a new place.
+    pub fn put_digits(&mut self, old: &[u8], new: &[u8], out: &mut Vec<u8>) -> Option<u8> {
+        let first = old.iter().zip(new).position(|(old, new)| old != new)?;
+        self.move_to(first..first + 1, old)?;
+        self.digits = Some(Digits::put_new(self.value.clone(), old, new, out)?);
+        Some(PATCH)
+    }
+
     /// Patches the first `length` bytes of `key`, which has a word to spare after them.
     #[inline(always)]
     pub fn apply(
@@ -55,7 +71,16 @@ impl Patches {
     ) -> Result<(), DecodeError> {
         if flags & SAME_PLACE == 0 {
             let code = input.varint::<u32>()? as usize;
-            self.move_to(code / WORD..code / WORD + code % WORD + 1, &key[..length]).ok_or(BAD_PATCH)?;
+            self.digits = if Digits::is_code(code) {
+                let is_in_value = |place| self.move_to(place, &key[..length]).is_some();
+                Some(Digits::take_place(code, input, key, is_in_value).ok_or(BAD_PATCH)?)
+            } else {
+                self.move_to(code / WORD..code / WORD + code % WORD + 1, &key[..length]).ok_or(BAD_PATCH)?;
+                None
+            };
+        }
+        if let Some(digits) = &self.digits {
+            return digits.apply(input, key).ok_or(BAD_PATCH);
         }
         let (Some(place), Some(&new), 1..) =
             (key[self.last.start..].first_chunk_mut(), input.rest().first_chunk(), self.last.len())

@@ -8,7 +8,7 @@ use super::dictionary::Dictionary;
 use super::frame::{Form, Frame, HEAD_BYTES, Place};
 use super::patch::Patches;
 use super::words::{self, CellSteps, Coding, QUAD_BYTES, Quad, TailSteps, WholeCells, Word};
-use super::{END_OF_KEY, FRAME_BYTES, KEY, NEW_TAG, RUNS, TABLE, TAIL, TIME, Times, WHOLE};
+use super::{END_OF_KEY, FRAME_BYTES, KEY, NEW_TAG, RUNS, SAME_PLACE, TABLE, TAIL, TIME, Times, WHOLE};
 use crate::key::take_tag;
 use crate::{Row, Rows, run_columns};
 
@@ -39,6 +39,8 @@ pub(super) struct FrameWriter {
     untried: u8,
     /// Of the later forms.
     patches: Patches,
+    /// The keys that were as long as the one before, since the last that was a patch in a known place.
+    unpatched: u32,
     columns: ColumnWriter,
 }
 
@@ -63,6 +65,7 @@ impl FrameWriter {
             packed: Vec::new(),
             untried: 0,
             patches: Patches::default(),
+            unpatched: 0,
             columns: ColumnWriter::with_capacity(cell_bytes),
         }
     }
@@ -106,8 +109,12 @@ impl FrameWriter {
         }
         if is_first {
             flags |= KEY;
-            match self.patches.put(before.map_or(&[], |before| before.key), row.key, &mut self.out) {
-                Some(patched) => flags |= patched,
+            let old = before.map_or(&[][..], |before| before.key);
+            match self.patches.put(old, row.key, &mut self.out).or_else(|| self.put_digits(old, row.key)) {
+                Some(patched) => {
+                    flags |= patched;
+                    self.unpatched *= u32::from(patched & SAME_PLACE == 0);
+                }
                 None => {
                     self.patches = Patches::default();
                     self.put_key(row.key);
@@ -124,6 +131,17 @@ impl FrameWriter {
             self.columns.put_whole(row.table, row.cells);
         }
         self.end_row(row, start, flags);
+    }
+
+    /// It is tried ever less often while it does not last, since finding the digits takes a while.
+    #[inline(always)]
+    fn put_digits(&mut self, old: &[u8], new: &[u8]) -> Option<u8> {
+        if self.form != Form::Dense || old.len() != new.len() {
+            return None;
+        }
+        self.unpatched += 1;
+        let is_due = self.unpatched.is_power_of_two() || self.unpatched.is_multiple_of(256);
+        is_due.then(|| self.patches.put_digits(old, new, &mut self.out))?
     }
 
     /// Writes the table. Returns where the flags go, and those so far.
@@ -177,6 +195,7 @@ impl FrameWriter {
             (self.out.len(), span, TableId(0), Times::default());
         self.out.put_raw(&[0; HEAD_BYTES]);
         self.dictionary.begin_frame();
+        (self.patches, self.unpatched) = Default::default();
         self.runs.clear();
         self.cells.clear();
         self.tail.clear();

@@ -243,6 +243,7 @@ fn regular_rows(rng: &mut SmallRng) -> Rows {
     let (series, samples) = ([1, 2, 40, 700][rng.random_range(0..4)], [1, 2, 9, 50][rng.random_range(0..4)]);
     let mut builder = RowsBuilder::default();
     for table in 0..rng.random_range(1..3) {
+        let naming = rng.random::<u64>();
         let width = [1, 3, 17, 300][rng.random_range(0..4)].min(30_000 / (series * samples) + 1);
         let column = |_| (rng.random_range(0..5), rng.random_range(0..29), rng.random_bool(0.2));
         let columns = Vec::from_iter((0..width).map(column));
@@ -259,7 +260,14 @@ fn regular_rows(rng: &mut SmallRng) -> Rows {
                 };
                 (ColumnId(id), value)
             });
-            let (fields, device) = (Vec::from_iter(fields), device.to_string());
+            let (fields, random) = (Vec::from_iter(fields), series_hash(&i32::to_le_bytes(device)));
+            let device = match if random % 50 == 0 { random >> 8 } else { naming } % 5 {
+                0 => device.to_string(),
+                1 => format!("{random:016x}"),
+                2 => format!("é{:08X}-{:07X}", random >> 32, random >> 4 & 0xfff_ffff),
+                3 => format!("meter-{:013}", random % 10_000_000_000_000),
+                _ => format!("{:08x}{:08X}", random >> 32, random as u32),
+            };
             builder.push(TableId(table), &SeriesKey::encode([(ColumnId(0), &*device)]), time.into(), fields);
         }
     }
@@ -319,17 +327,25 @@ fn single_wide_rows_that_are_joined_take_the_bits_of_their_values_and_keep_their
 #[test]
 fn a_dense_frame_is_frozen() {
     let mut builder = RowsBuilder::default();
-    for (host, time) in (0..6).flat_map(|host| (0..3).map(move |time| (host, time))) {
+    for (host, time) in (0..9).flat_map(|host| (0..3).map(move |time| (host, time))) {
         let values = [
             Value::Decimal { mantissa: 90_000 * host + time * (host - 3), scale: 1 },
             Value::Integer(if (host, time) == (4, 1) { 1 << 20 } else { 7 }),
             Value::Float(f64::from((host + time) as f32 / 3.0)),
             Value::Boolean(true),
         ];
-        let key = SeriesKey::encode([(ColumnId(0), &*format!("host-0{host}"))]);
+        let key = SeriesKey::encode([(ColumnId(0), &*format!("{0:05x}-{0:05x}", host * 77_777))]);
         builder.push(TableId(6), &key, time.into(), (1..).map(ColumnId).zip(values));
     }
-    let pinned = "PINNED";
+    let pinned = "\
+        030000005f0100000952d362db0600000000000006000000ffffffff0600000075000000370601000b30303030302d303030\
+        3030000101040828020820086100020b21df11f21d0820082008e152af22f52a0820082008e1837f33f8370820082008e1b4\
+        4f44fb440820082008e1e51f55fe510820082008e117ee76e16e0820082008e148be87e47b0820082008e1798e98e7880820\
+        0820080400551200e40008002200120100041223fffefe015f00112233445566778800000f0000f2ff1f00f1ff1f00000100\
+        040823fefefe0300f12b00ce8a46020001000212e31d0006a06a4664a6caacaa5555d53f00000400000001acaa2a00abaa0a\
+        4055550150555500545515005555058055550160555500a8aa0a00aaaa02c0aaaa00b0aa2a00acaa0a00abaa0280aaaa0000\
+        1200c0ffffff0fffff1f00000000c055551500ffffffbfa9aa0a00ffffff7fa9aa0a00ffffffbfabaa0a00000000c0535505\
+        000000008055550500000000c05555050000000000000000000000000000000000";
     let packed = Packed::in_form(Form::Dense, &builder.finish());
     assert_eq!(hex::encode(packed.as_bytes()), pinned);
     assert_eq!(Packed::decode(hex::decode(pinned).unwrap().into()), Ok(packed));
