@@ -56,8 +56,10 @@ impl Catalog {
                 let keyed = self.databases().filter(|database| !database.order().groups().is_empty());
                 vec![Left::counted("databases that are cut by a tag", keyed.count())]
             }
+            // That pass begins only when nothing of the members' is left.
             (records::DENSE_ROWS, _) => {
-                vec![Left::counted("passes over the past's rows", usize::from(self.has_reels_to_lower()))]
+                let is_due = self.has_reels_to_lower() && self.have_members_descended();
+                vec![Left::counted("passes over the past's rows", usize::from(is_due))]
             }
             (_, Undo::Waiting | Undo::Rewriting) => {
                 let settings = self.settings().flat_map(|settings| settings.of_type(row));

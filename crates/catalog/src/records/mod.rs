@@ -195,7 +195,7 @@ registry! {
     102 TOKEN_LIMIT    Setting                 "a limit on a token" => Undo::Clearing("`windlass token limit`");
     103 WRITE_LIMIT    Setting                 "a limit on series or future times" => Undo::Clearing("`windlass database limit`");
     104 HOME_REMARKS   Format                  "a home's remark on a write that it does not save" => Undo::Waiting;
-    105 SEAM           Setting                 "a rollup's bucket that a final retention divides" => Undo::Waiting;
+    105 SEAM           Format                  "a rollup's bucket that a final retention divides" => Undo::Nothing;
     106 DENSE_ROWS     Format                  "rows whose columns are packed by the bit" => Undo::Rewriting;
     107 FORGONE_ROWS   Format                  "trimming rows without keeping them" => Undo::Nothing;
 }

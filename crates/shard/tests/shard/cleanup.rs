@@ -196,9 +196,9 @@ async fn a_merge_that_falls_due_with_a_move_is_left_to_the_shards_home() {
 
 #[tokio::test(start_paused = true)]
 async fn a_quiet_shard_does_not_keep_a_bulk_loads_wal_alive() {
-    load_beside_a_quiet_shard(100_000).await;
+    load_beside_a_quiet_shard(50_000).await;
     // Under a quarter of what is written.
-    let (kept, written) = load_beside_a_quiet_shard(40_000).await;
+    let (kept, written) = load_beside_a_quiet_shard(20_000).await;
     assert!(kept < written / 4, "{kept} of {written}");
 }
 

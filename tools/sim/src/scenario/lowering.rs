@@ -78,6 +78,7 @@ impl Sim {
             {
                 return;
             }
+            tracing::debug!(target: "sim", "the lowering waits for {:?}", self.catalog().left_to_undo());
             sleep(Duration::from_millis(100)).await;
         }
     }
