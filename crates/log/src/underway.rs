@@ -30,6 +30,11 @@ impl Log {
         earlier.push(Arc::downgrade(&so_far.0));
     }
 
+    /// Whether a lowering waits for this work, or did. It may have been taken after the catalog showed that.
+    pub fn is_set_apart(&self, work: &Underway) -> bool {
+        !Arc::ptr_eq(&work.0, &self.0.work.present.lock().0)
+    }
+
     /// How much of what was [set apart](Self::set_work_apart) is still under way.
     pub fn earlier_work(&self) -> usize {
         self.0.work.earlier.lock().iter().map(Weak::strong_count).sum()

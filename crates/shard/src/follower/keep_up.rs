@@ -41,7 +41,7 @@ pub(super) async fn run(owner: Arc<Owner>, follower: Arc<Follower>) {
 }
 
 async fn follow(owner: &Arc<Owner>, follower: &Follower) -> Result<Infallible, Declined> {
-    let (began, _underway) = (owner.log.current().sequence(), owner.log.underway());
+    let underway = owner.log.underway();
     owner.log.commit(follower.pin.change()).await.map_err(failed)?;
     let keep_up = async {
         let mut requests = follower.requests.subscribe();
@@ -58,18 +58,18 @@ async fn follow(owner: &Arc<Owner>, follower: &Follower) -> Result<Infallible, D
     };
     tokio::select! {
         biased;
-        why = unwanted(owner, follower, began) => Err(why),
+        why = unwanted(owner, follower, &underway) => Err(why),
         failure = keep_up => failure,
     }
 }
 
-async fn unwanted(owner: &Owner, follower: &Follower, began: windlass_base::Sequence) -> Declined {
+async fn unwanted(owner: &Owner, follower: &Follower, underway: &windlass_log::Underway) -> Declined {
     let (mut used, memory) = (None, &owner.followers.memory);
     let mut named = None;
     loop {
         owner.env.doze(FETCH_EVERY).await;
         // A lowering waits for all that began before it, also if the level will still have followers.
-        if owner.log.current().descent().is_some_and(|descent| descent.since > began) {
+        if owner.log.is_set_apart(underway) {
             return Declined::Lowered;
         }
         if follower.is_used.swap(false, Relaxed) {
