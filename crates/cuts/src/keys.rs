@@ -62,7 +62,7 @@ pub fn database_of(folder: &str) -> Option<DatabaseId> {
 }
 
 pub(crate) fn versions(database: DatabaseId, shard: ShardId) -> String {
-    format!("{ROOT}{database}/version/{shard}/")
+    format!("{}{shard}/", all_versions(database))
 }
 
 pub fn markers(database: DatabaseId) -> String {
@@ -71,6 +71,10 @@ pub fn markers(database: DatabaseId) -> String {
 
 pub fn reels(database: DatabaseId) -> String {
     format!("{ROOT}{database}/rows/")
+}
+
+pub fn all_versions(database: DatabaseId) -> String {
+    format!("{ROOT}{database}/version/")
 }
 
 pub fn lists(database: DatabaseId) -> String {

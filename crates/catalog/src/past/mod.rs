@@ -8,6 +8,7 @@ mod last_write;
 mod late_cut;
 mod offers;
 mod reels;
+mod seam;
 mod settlement;
 mod writes;
 
@@ -21,6 +22,7 @@ pub use self::expiry::FinalExpiry;
 pub(crate) use self::failed::fallen_short;
 pub use self::last_write::LastWrite;
 pub use self::reels::CURSOR_ENTRIES;
+pub(crate) use self::seam::Seams;
 pub use self::settlement::Settlement;
 pub use self::writes::Writes;
 use crate::records::{CUTS, GRAFT, UNDOABLE_DELETE};
