@@ -96,9 +96,8 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     if is_windowless {
         sim.config.lock().cluster.undo_window = Duration::ZERO;
     }
-    let is_lowered = is_from(FIRST_LOWERED_SEED)
-        || is_from(FIRST_COMBINED_LOWERED_SEED)
-        || is_windowless && seed % 4 == 1;
+    let is_lowered =
+        is_from(FIRST_LOWERED_SEED) || is_from(FIRST_COMBINED_LOWERED_SEED) || is_windowless && seed % 4 == 1;
     let is_homed = is_zoned || is_lowered || is_from(FIRST_HOMED_SEED);
     if is_homed {
         sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);
