@@ -31,7 +31,6 @@ One run, on a virtual machine of 32 EPYC cores whose host took about 15% of them
 | Points saved a second | 11.8 million, with 384,000 refused attempts | 29 million |
 | A write in the burst: typical; slowest 1%; last | 44 s; 60 s; 78 s | 2 ms |
 | A device's latest row: the same | 25 s; 34 s; 35 s | 0.3 ms |
-| The same inside a node, mean | About 70 ms. The rest was spent in the load tool, whose places for queries were taken by stuck ones | |
 
 | Where, in seconds a second | Least node | Middle | Busiest node | Each store process |
 |---|---|---|---|---|
@@ -39,6 +38,7 @@ One run, on a virtual machine of 32 EPYC cores whose host took about 15% of them
 | Ready, but waiting for a core | 2.2 | 2.7 | 4.0 | 0.9 to 1.2 |
 | Writes open | 949 | 1,100 | 1,249 | |
 | Of those, in the queue for admission | 810 | 955 | 1,124 | |
+| Queries open. Most of their time was spent in the load tool, waiting for a place | 43 | 46 | 60 | |
 | Slots on their way to the store | 4.0 | 4.9 | 5.7 | |
 
 The disk wrote 0.45 GB/s and was busy for 80% of the time. Of the CPU, 15% sent and received over TCP, 14% flushed and merged, 12% answered queries and 6% wrote the store's log.

@@ -4,6 +4,7 @@ mod assets;
 mod family;
 mod lines;
 mod moving;
+pub mod notices;
 mod one_database;
 mod pin;
 mod sandbox;
@@ -73,10 +74,10 @@ pub struct RestoreArgs {
     /// The name of the new database [default: the one it had]
     #[arg(long = "as", value_name = "NAME", requires = "db")]
     new_name: Option<String>,
-    /// A time such as 2025-03-01T12:00:00Z: in the cluster's own past, or with a backup the last one that it keeps up to then
+    /// A time such as 2025-03-01T12:00:00Z: within the undo window, or with a backup the last one that it keeps up to then
     #[arg(long, value_name = "TIME", value_parser = DateTime::parse_from_rfc3339)]
     at: Option<DateTime<FixedOffset>>,
-    /// From the cluster's own past: only this table
+    /// Without a backup: only this table
     #[arg(long, requires = "at", conflicts_with = "place")]
     table: Option<String>,
     #[command(flatten)]
@@ -149,7 +150,9 @@ pub async fn backup(TakeArgs { keep, list, reopen, give_up_move, ends }: TakeArg
     if let Ok(place) = ends.place_alone() {
         windlass_backup::note_attempt(&place).await;
     }
-    windlass_backup::backup(&BackupArgs { keep, ..ends.resolve()? }).await.map(report)
+    let (bucket, place) = (ends.bucket.main.connect()?, ends.place.clone().unwrap_or_default());
+    let args = BackupArgs { keep, ..ends.resolve()? };
+    notices::around(&bucket, &place.to_string_lossy(), windlass_backup::backup(&args)).await.map(report)
 }
 
 /// The records that say nothing of what has been flushed, purged or rolled up, of new shards and generations, or of

@@ -36,7 +36,9 @@ def timers(url: str, token: str) -> Counter[str]:
     )
     text = OPENER.open(request).read().decode()
     sums = Counter[str]()
-    for name, value in re.findall(r"^windlass_(\w+)_seconds_sum\S* (\S+)", text, re.M):
+    for name, value in re.findall(
+        r"^windlass_(\w+)_seconds_sum\S* (\S+)", text, re.MULTILINE
+    ):
         sums[name] += int(float(value) * 1e9)
     return sums
 

@@ -1,11 +1,13 @@
 //! What the catalog shows of the rows that a lowering gives up.
 
+use std::sync::Arc;
+
 use windlass_base::{HashMap, Level};
 
 use super::{Descent, Left};
 use crate::asset::name_defined_by;
 use crate::records::{self, RecordType, TYPES, UNDOING, Undo};
-use crate::{Attachments, Catalog, PinKind, RecordId, Token};
+use crate::{Attachments, Catalog, PinKind, RecordId, Rollup, Token};
 
 impl Catalog {
     /// What an operator must clear before the level can fall to `to`, each with the step that does so.
@@ -20,10 +22,18 @@ impl Catalog {
         Left::total(self.left_by_reports().into_iter().chain([self.left_of_streams(&descent)]).chain(of_rows))
     }
 
+    /// Whether every member has finished what it began before the lowering, and the slots from then are trimmed.
+    pub fn have_members_descended(&self) -> bool {
+        let left =
+            |descent| Left::total(self.left_by_reports().into_iter().chain([self.left_of_streams(descent)]));
+        self.descent().as_ref().is_some_and(|descent| left(descent).is_empty())
+    }
+
     /// A row whose state is no setting of its own gets an arm here.
     fn obstacles_of(&self, &RecordType { id, feature, .. }: &RecordType, undo: Undo) -> Vec<String> {
         match (id, undo) {
             (records::SETTLEMENT, _) => self.rollups_sealed_early().collect(),
+            (records::SEAM, _) => self.divided_buckets().collect(),
             (records::TOKEN_LIMIT, Undo::Clearing(step)) => {
                 let obstacle =
                     |it: Token| format!("the token '{}' has a limit, which {step} clears", it.name);
@@ -49,6 +59,11 @@ impl Catalog {
                 let keyed = self.databases().filter(|database| !database.order().groups().is_empty());
                 vec![Left::counted("databases that are cut by a tag", keyed.count())]
             }
+            // That pass begins only when nothing of the members' is left.
+            (records::DENSE_ROWS, _) => {
+                let is_due = self.has_reels_to_lower() && self.have_members_descended();
+                vec![Left::counted("passes over the past's rows", usize::from(is_due))]
+            }
             (_, Undo::Waiting | Undo::Rewriting) => {
                 let settings = self.settings().flat_map(|settings| settings.of_type(row));
                 vec![Left::of(row, settings.count() as u64, 0)]
@@ -64,6 +79,20 @@ impl Catalog {
                 format!(
                     "the restored database '{}' has a bucket of the rollup '{}' that `retain --now` has erased in part, \
                      which `windlass rollup drop --now` clears, as does a retention that the whole bucket has passed",
+                    database.name, rollup.terms.name
+                )
+            })
+        })
+    }
+
+    /// Older releases would compute them from the raw rows that are left.
+    fn divided_buckets(&self) -> impl Iterator<Item = String> {
+        self.databases().flat_map(move |database| {
+            let is_open = move |it: &&Arc<Rollup>| it.seams().iter().any(|seam| !self.is_past_seam(database, it, seam));
+            database.rollups().iter().filter(is_open).map(|rollup| {
+                format!(
+                    "'{}' has a bucket of the rollup '{}' that `retain --now` has erased in part, which clears by itself \
+                     once a retention has passed the whole bucket, or with `windlass rollup drop --now`",
                     database.name, rollup.terms.name
                 )
             })

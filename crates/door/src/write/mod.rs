@@ -3,6 +3,7 @@
 mod tab;
 mod target;
 
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -12,10 +13,12 @@ use windlass_catalog::Catalog;
 use windlass_frame::Frame;
 use windlass_ingest::{Outcome, Permit, Precision, Presence, RefusedLine, Target, WriteOptions};
 use windlass_sql::WriteUsage;
+use windlass_stream::Author;
 
 use self::tab::Tab;
 pub use self::target::{Policy, write_target};
 use crate::access::WritePermit;
+use crate::access_log::Written;
 use crate::body::{LARGE_BYTES, Limits, Received, Share, Unread};
 use crate::{CATALOG_PATIENCE, Caller, Door, Error, Meter, Reading, Result, StatusCode};
 
@@ -27,6 +30,8 @@ const FLOOD_BYTES: usize = 96 << 10;
 pub struct Write<'a> {
     /// It has just passed [`crate::Confirm::ForChange`].
     pub caller: &'a Caller,
+    /// `None` for a part of a request that has its own line in the access log.
+    pub address: Option<SocketAddr>,
     pub database: &'a str,
     pub policy: Policy<'a>,
     pub options: WriteOptions,
@@ -85,7 +90,11 @@ impl Door {
         let (mut usage, permit) = (WriteUsage::default(), WritePermit::just_confirmed(caller));
         let tab = Tab::open(self, caller);
         let saved = self.save(write, target, (&permit, &tab), sender, &mut usage).await;
-        tab.close(usage.bytes, &saved);
+        let points = tab.close(usage.bytes, &saved);
+        if let Some(address) = write.address {
+            let (who, bytes, is_saved) = (caller.name(), usage.bytes, matches!(saved, Ok(None)));
+            self.log.wrote(Written { who, address, database: &database, points, bytes, is_saved });
+        }
         if permit.was_refused() {
             // Unless only the default policy has changed, and the write can be sent again, this is a 401 or a 403.
             if saved.as_ref().is_err_and(|refusal| refusal.status == StatusCode::SERVICE_UNAVAILABLE) {
@@ -152,8 +161,8 @@ impl Door {
         let session = self.open_session().await?;
         session.shards.clock().check_wall().await;
         let grant = &in_time(waited + read.elapsed(), permit.in_session(&session)).await?;
-        let permit =
-            Permit { grant, author: &permit.author(Some(sender.presence())), points: Some(&tab.parsed) };
+        let author = &Author { is_backlog: ticket.is_backlog(), ..permit.author(Some(sender.presence())) };
+        let permit = Permit { grant, author, points: Some(&tab.parsed) };
         // Its client may since have written a newer value through another node, which this one would replace.
         if sender.is_abandoned(true).await {
             return Err(abandoned());
@@ -180,14 +189,7 @@ impl Door {
             }
         };
         let refused = verdict(outcome)?;
-        if refused.is_some() {
-            ticket.partly_saved()
-        } else {
-            ticket.saved(|since| {
-                let database = session.log.current().database_named(target.name()).map(|it| it.id);
-                database.is_some_and(|database| session.shards.streams().have_held_up(database, since))
-            })
-        }
+        ticket.saved(refused.is_none());
         Ok(refused)
     }
 }

@@ -24,6 +24,8 @@ use super::input::Document;
 use crate::Server;
 use crate::error::{ApiError, ApiResult};
 
+pub(super) const QUERY_PATH: &str = "/api/console/query";
+
 /// Nothing inline and nothing from elsewhere may run. Other nodes are only asked for data.
 const POLICY: &str =
     "default-src 'self'; connect-src *; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -55,7 +57,7 @@ macro_rules! files {
 pub(super) fn routes() -> Router<Arc<Server>> {
     let files = files!(
         "logo.svg" "style.css" "activity.js" "api.js" "app.js" "chart.js" "cluster.js" "dom.js" "format.js" "schema.js"
-        "sql.js" "store.js" "traffic.js"
+        "sql.js" "standby.js" "store.js" "traffic.js"
     );
     let page = ("/", include_str!("../../console/index.html"));
     files.into_iter().chain([page]).fold(Router::new(), |router, (path, text)| {

@@ -1,5 +1,7 @@
 //! The three write endpoints. They differ only in their parameters, a few escapes, and how they word a refusal.
 
+use std::net::SocketAddr;
+
 use axum::http::request::Parts;
 use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -10,7 +12,7 @@ use windlass_door::{Confirm, Content, Door, Kind, Meter, Policy, Refused, Sender
 use windlass_ingest::{Precision, Presence, RefusedLine, WriteOptions};
 
 use super::input::parameters;
-use crate::auth::identify;
+use crate::auth::{identify, presented};
 use crate::body::{Sent, is_gzipped};
 use crate::error::{ApiError, ApiResult};
 use crate::listener::{Connection, Exchange};
@@ -51,7 +53,7 @@ struct Parameters {
 pub(super) async fn respond(
     door: &Door,
     api: Api,
-    head: &Parts,
+    (head, client): (&Parts, SocketAddr),
     body: Sent,
     exchange: &Exchange,
     meter: &Meter,
@@ -62,6 +64,7 @@ pub(super) async fn respond(
         let (database, options) = target(api, head, &given)?;
         let write = Write {
             caller: &caller,
+            address: Some(client),
             database,
             policy: if api == Api::V1 { Policy::of(given.rp.as_deref()) } else { Policy::InName },
             options,
@@ -79,7 +82,15 @@ pub(super) async fn respond(
     };
     let response = match written.await {
         Ok(()) => StatusCode::NO_CONTENT.into_response(),
-        Err(refusal) => word(api, refusal),
+        Err(refusal) => {
+            super::visits::note_failed_write(door, head, client, &refusal);
+            if let (Some(token), Ok(given)) = (presented(&head.headers, &head.uri), parameters(&head.uri))
+                && let Ok((database, _)) = target(api, head, &given)
+            {
+                door.count_turned_away(&token, database);
+            }
+            word(api, refusal)
+        }
     };
     door.traffic.answered(Kind::Write, response.status(), exchange.arrived.elapsed());
     response
