@@ -184,7 +184,7 @@ function showUpgrade(cluster) {
       !upgrade.lowering && fact('Rises', held || holds.length ? 'on hold' : 'automatically'),
       holds.length > 0 && fact('Held by', holds.map(({ name }) => name).join(', ')),
       (pending || isLowered) && fact('Rollback', isLowered ? 'possible again' : 'still possible'),
-      pending && !isLowered && fact('Unlocks', upgrade.unlocks.join(', ') || 'nothing named')),
+      pending && !isLowered && fact('Unlocks', html('span', { title: upgrade.unlocks.join('\n') }, format.plural(upgrade.unlocks.length, 'feature')))),
     ...(isUnderWay(upgrade.roll) ? [] : progress(cluster)).map((line) => html('p', { class: 'note' }, line)),
     ...holds.filter(({ reason }) => reason).map(({ name, reason }) => html('p', { class: 'note' }, `Hold ${name}: ${reason}`)),
     ...(upgrade.roll ? [recordedRoll(upgrade.roll, cluster.standby ? "The primary's roll" : 'Roll')] : []),
