@@ -40,6 +40,7 @@ impl<Own: clap::Args> Args<Own> {
         if let Err(error) = make_room_for_files() {
             tracing::warn!(%error, "cannot raise the limit on open files");
         }
+        // Log rotation and `systemctl reload` send SIGHUP by habit, and there is nothing to read again.
         ignore_hangups();
         // Never released, so that the lock lasts until the process is gone.
         let claimed = self.pid_file.as_deref().map(PidFile::claim).transpose().map(std::mem::forget);
@@ -53,8 +54,9 @@ impl<Own: clap::Args> Args<Own> {
     }
 }
 
-/// Log rotation and `systemctl reload` send SIGHUP by habit, and there is nothing to read again.
-fn ignore_hangups() {
+/// Whether they were ignored already.
+pub fn ignore_hangups() -> bool {
     // SAFETY: no handler runs for a signal that is ignored.
-    unsafe { signal(Signal::SIGHUP, SigHandler::SigIgn) }.expect("SIGHUP can be ignored");
+    unsafe { signal(Signal::SIGHUP, SigHandler::SigIgn) }
+        .is_ok_and(|before| matches!(before, SigHandler::SigIgn))
 }

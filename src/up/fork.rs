@@ -52,6 +52,11 @@ impl Source {
     }
 
     pub async fn take(&self, within: &Path) -> Result<Taken> {
+        let stores = Vec::from_iter(self.local.iter().flat_map(|it| it.with_role(Role::Store)));
+        ensure!(
+            stores.is_empty() || stores.iter().any(|it| it.running_pid().is_some()),
+            "the source's store is not running: start that cluster with `windlass up` first"
+        );
         let objects = TempDir::with_prefix_in(SEED, within)?;
         let args =
             crate::backup::args(Place::Folder(objects.path().into()), &self.store, &self.segment_store);

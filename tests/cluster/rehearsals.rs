@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tokio::process::Command;
 use windlass_harness::Options;
 
-use crate::support::{BINARY, Fixture, last_release};
+use crate::support::{BINARY, Fixture, last_release, run};
 
 const VIEWS: [(&str, &str); 5] = [
     ("totals", "SELECT id, sum(kw) AS kw, avg(kw) AS mean FROM turbine GROUP BY id"),
@@ -150,6 +150,21 @@ async fn the_clients_recent_queries_are_asked_without_a_list() {
     let asked = report["varying"].as_array().unwrap().iter().find(|it| it["kind"] == "recent query");
     assert!(status == 0 && asked.is_some_and(|it| it["q"] == sample[0]["q"]), "{report:#}");
     assert_eq!(names(&report, "refused_by_both"), [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_terminal_leaves_no_fork_behind() {
+    let (cluster, ports) = (cluster_of(BINARY).await, windlass_harness::Ports::reserve(2).unwrap());
+    let (new, folder) =
+        (altered(&cluster, "catalog*) kill -HUP $PPID; exec sleep 60;;"), tempfile::tempdir().unwrap());
+    let mut command = Command::new("env");
+    command.args(["--default-signal=HUP", BINARY, "upgrade", "rehearse", "--dir", ".", "--binary", &new]);
+    command
+        .args(["--port", &ports.first.to_string()])
+        .current_dir(cluster.dir())
+        .env("TMPDIR", folder.path());
+    assert!(run(&mut command, b"").await.failed().contains("interrupted"));
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

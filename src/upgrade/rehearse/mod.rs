@@ -115,8 +115,11 @@ async fn rehearse(args: &Args, connection: &Connection) -> Result<Report> {
         );
     }
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // Its folder has the source's keys and data, so a lost terminal must not leave that behind. Under `nohup` it goes on.
+    let mut hangup = (!crate::daemon::ignore_hangups()).then(|| signal(SignalKind::hangup())).transpose()?;
     let mut interrupted = async || {
-        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
+        let hangup = async { hangup.as_mut()?.recv().await };
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {}, Some(()) = hangup => {} };
         anyhow!("the rehearsal was interrupted")
     };
     let folder = tempfile::Builder::new()
