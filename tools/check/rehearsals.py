@@ -52,8 +52,8 @@ FAULTS = {
     ),
     "flush": Fault(
         "crates/segment/src/codec/integers.rs",
-        "return out.put_signed(first);",
-        "return out.put_signed(if ON && first == 50 { 51 } else { first });",
+        "out.put_signed(value as i64);",
+        "out.put_signed(if ON && value == 50 { 51 } else { value as i64 });",
         "sample readings",
         "after a flush",
     ),
