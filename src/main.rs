@@ -62,6 +62,8 @@ enum Command {
     Queries(admin::Args<admin::queries::Command>),
     /// Make and revoke tokens that are good for some databases only
     Token(admin::Args<admin::token::Command>),
+    /// Give grants to those who sign on with an OpenID issuer's token
+    Group(admin::Args<admin::group::Command>),
     /// Watch and steer a rolling upgrade
     Upgrade(upgrade::Args),
     /// Take all work off a zone or a node, for maintenance
@@ -111,6 +113,7 @@ fn main() -> ExitCode {
         Command::Delete(args) => on_this_thread(admin::rows::run(args)),
         Command::Undelete(args) => on_this_thread(admin::past::undelete(args)),
         Command::Queries(args) => on_this_thread(args.run(admin::queries::run)),
+        Command::Group(args) => on_this_thread(args.run(admin::group::run)),
         Command::Token(args) => on_this_thread(args.run(admin::token::run)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
         Command::Cordon(args) => on_this_thread(cordon::cordon(args)),

@@ -1,7 +1,8 @@
-//! The commands that change the catalog: `database`, `table`, `field`, `delete` and `token`.
+//! The commands that change the catalog: `database`, `table`, `field`, `delete`, `token` and `group`.
 
 pub mod database;
 pub mod field;
+pub mod group;
 pub mod past;
 pub mod queries;
 pub mod rollup;

@@ -69,7 +69,7 @@ struct Listed {
 }
 
 #[derive(Deserialize)]
-struct Permission {
+pub(super) struct Permission {
     resource_names: Vec<String>,
     actions: Vec<String>,
 }
@@ -79,15 +79,21 @@ struct Created {
     token: String,
 }
 
+pub(super) fn permissions(read: Vec<String>, write: Vec<String>) -> [Value; 2] {
+    [("read", read), ("write", write)]
+        .map(|(action, names)| json!({"resource_names": names, "actions": [action]}))
+}
+
+pub(super) fn in_words(permissions: &[Permission]) -> String {
+    let grant = |each: &Permission| format!("{} {}", each.actions.join("+"), each.resource_names.join(","));
+    Vec::from_iter(permissions.iter().map(grant)).join("; ")
+}
+
 pub async fn run(command: Command, client: &Client) -> Result<()> {
     match command {
         Command::List => {
             let row = |token: Listed| {
-                let grant = |each: &Permission| {
-                    format!("{} {}", each.actions.join("+"), each.resource_names.join(","))
-                };
-                let grants: Vec<_> = token.permissions.iter().map(grant).collect();
-                let may = if token.operator { "operator".into() } else { grants.join("; ") };
+                let may = if token.operator { "operator".into() } else { in_words(&token.permissions) };
                 let expiry = token.expiry.map(|time| format!("expires {time}"));
                 let limits =
                     [(token.points_per_second, "points a second"), (token.queries, "queries at once")];
@@ -98,11 +104,9 @@ pub async fn run(command: Command, client: &Client) -> Result<()> {
             print!("{}", align(&client.get::<Vec<_>>(PATH).await?.into_iter().map(row).collect::<Vec<_>>()));
         }
         Command::Create { name, read, write, operator, expires, limits } => {
-            let permissions = [("read", read), ("write", write)]
-                .map(|(action, names)| json!({"resource_names": names, "actions": [action]}));
             let keys = json!({
                 "token_name": name,
-                "permissions": permissions,
+                "permissions": permissions(read, write),
                 "operator": operator.then_some(true),
                 "expiry_secs": expires.map(|period| period.as_secs()),
                 "points_per_second": limits.points_per_second,

@@ -179,6 +179,7 @@ const STANDING_ALONE: &[RecordId] = {
         TOKEN,
         TOKEN_V2,
         TOKEN_LIMIT,
+        GROUP,
         DATABASE_LIMIT,
         WRITE_LIMIT,
         ANY_VALUE,

@@ -127,6 +127,14 @@ pub struct Addresses {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Knowing the clients")]
 pub struct Clients {
+    /// Also take the signed tokens of this OpenID issuer, with the grants that `windlass group` gives their groups
+    #[arg(long, env = "WINDLASS_OIDC_ISSUER", value_name = "URL", requires = "oidc_audience")]
+    pub oidc_issuer: Option<String>,
+
+    /// What those tokens must have in their `aud` claim
+    #[arg(long, env = "WINDLASS_OIDC_AUDIENCE", value_name = "NAME", requires = "oidc_issuer", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub oidc_audience: Option<String>,
+
     /// Add a JSON line to this file for each refusal, change, read and backup, and for each minute's writes by token
     #[arg(long, env = "WINDLASS_AUDIT_LOG", value_name = "FILE")]
     pub audit_log: Option<PathBuf>,

@@ -19,6 +19,7 @@ use tonic::transport::Endpoint;
 use self::Way::{Flight, Http, Postgres};
 use self::Who::{Anybody, Members, Operators, Readers, Tokens, Writers};
 use crate::access_log::Logged;
+use crate::signon::{AUDIENCE, Issuer};
 use crate::support::{Fixture, send};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,13 +36,23 @@ enum Identity {
     Writer,
     NamedOperator,
     Operator,
+    /// These are an issuer's. The first two are in a group that may read, and in one that may write.
+    SignedReader,
+    SignedWriter,
+    SignedStranger,
+    SignedExpired,
+    SignedForAnother,
 }
 
 impl Identity {
     /// As the access log has it.
     fn name(self) -> &'static str {
         match self {
-            Self::Nobody | Self::Wrong | Self::Forged | Self::Revoked => "",
+            Self::Nobody | Self::Wrong | Self::Forged | Self::Revoked | Self::SignedForAnother => "",
+            Self::SignedReader => "sso:readers",
+            Self::SignedWriter => "sso:writers",
+            Self::SignedStranger => "sso:strangers",
+            Self::SignedExpired => "sso:expired",
             Self::Expired => "expired",
             Self::Stranger => "stranger",
             Self::Reader => "reader",
@@ -141,6 +152,9 @@ const ROWS: &[(Way, Who, u16)] = &[
     (Http("DELETE /api/v3/configure/token", ""), Operators, 400),
     (Http("PUT /api/v3/configure/token/limits", ""), Operators, 400),
     (Http("POST /api/v3/enterprise/configure/token", ""), Operators, 400),
+    (Http("GET /api/v3/configure/group", ""), Operators, 200),
+    (Http("PUT /api/v3/configure/group", ""), Operators, 400),
+    (Http("DELETE /api/v3/configure/group", ""), Operators, 400),
     (Http("POST /api/v3/delete", ""), Operators, 400),
     (Http("POST /api/v3/undelete", ""), Operators, 400),
     (Http("POST /api/v3/restore", ""), Operators, 400),
@@ -196,13 +210,16 @@ fn expected(identity: Identity, who: Who, if_let_in: u16) -> u16 {
     use Identity::*;
     match (identity, who) {
         (_, Anybody) | (NamedOperator | Operator, _) => if_let_in,
-        (Nobody | Wrong | Forged | Revoked | Expired, _) => 401,
-        (_, Tokens) | (Reader, Readers | Members) | (Writer, Writers | Members) => if_let_in,
-        (Stranger | Reader | Writer, _) => 403,
+        (Nobody | Wrong | Forged | Revoked | Expired | SignedExpired | SignedForAnother, _) => 401,
+        (_, Tokens)
+        | (Reader | SignedReader, Readers | Members)
+        | (Writer | SignedWriter, Writers | Members) => if_let_in,
+        (Stranger | Reader | Writer | SignedStranger | SignedReader | SignedWriter, _) => 403,
     }
 }
 
-async fn identities(cluster: &Fixture) -> [(Identity, Option<String>); 10] {
+async fn identities(cluster: &Fixture, issuer: &Issuer) -> [(Identity, Option<String>); 15] {
+    let signed = |group: &str| Some(issuer.token(json!({"sub": group, "groups": ["all", group]})));
     let made =
         async |terms: &str| Some(cluster.typed(&format!("token create {terms}")).await.ok().trim().into());
     let all = [
@@ -216,7 +233,17 @@ async fn identities(cluster: &Fixture) -> [(Identity, Option<String>); 10] {
         (Identity::Writer, made("writer --write db").await),
         (Identity::NamedOperator, made("named --operator").await),
         (Identity::Operator, Some(cluster.token().into())),
+        (Identity::SignedReader, signed("readers")),
+        (Identity::SignedWriter, signed("writers")),
+        (Identity::SignedStranger, signed("strangers")),
+        (
+            Identity::SignedExpired,
+            Some(issuer.token(json!({"sub": "expired", "groups": ["readers"], "exp": 1}))),
+        ),
+        (Identity::SignedForAnother, Some(issuer.token(json!({"groups": ["readers"], "aud": "another"})))),
     ];
+    cluster.typed("group set readers --read db").await.ok();
+    cluster.typed("group set writers --write db").await.ok();
     cluster.typed("token revoke revoked").await.ok();
     tokio::time::sleep(Duration::from_millis(1100)).await;
     all
@@ -224,9 +251,11 @@ async fn identities(cluster: &Fixture) -> [(Identity, Option<String>); 10] {
 
 #[tokio::test]
 async fn every_way_in_has_its_outcome_for_each_identity() {
-    let Logged { cluster, log } = Logged::start(1, &["--trusted-proxy=127.0.0.1"]).await;
+    let issuer = Issuer::start().await;
+    let Logged { cluster, log } =
+        Logged::start(1, &["--trusted-proxy=127.0.0.1", &issuer.flag(), AUDIENCE]).await;
     cluster.write(0, "db", LINE).await.expect(204);
-    let (mut wrong, mut asked, identities) = (Vec::new(), Vec::new(), identities(&cluster).await);
+    let (mut wrong, mut asked, identities) = (Vec::new(), Vec::new(), identities(&cluster, &issuer).await);
     for (&(identity, ref token), block) in identities.iter().zip(0..) {
         for (&(way, who, if_let_in), number) in ROWS.iter().zip(0..) {
             // By this its lines are known. It is on loopback, where PostgreSQL's clients need no TLS.
@@ -252,7 +281,12 @@ async fn every_way_in_has_its_outcome_for_each_identity() {
             wrong.push(format!("{way:?} by {identity:?}, with {status}, is logged as {own:?}"));
         }
     }
-    for (identity, writes) in [(Identity::Writer, 3), (Identity::NamedOperator, 3), (Identity::Operator, 4)] {
+    for (identity, writes) in [
+        (Identity::Writer, 3),
+        (Identity::SignedWriter, 3),
+        (Identity::NamedOperator, 3),
+        (Identity::Operator, 4),
+    ] {
         let own = lines.iter().filter(|it| it["who"] == identity.name() && it["database"] == "db");
         assert_eq!(own.filter_map(|it| it["writes"].as_u64()).sum::<u64>(), writes, "{identity:?}");
     }

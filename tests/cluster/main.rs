@@ -34,6 +34,7 @@ mod rollups;
 mod round_trips;
 mod senders;
 mod settings;
+mod signon;
 mod sites;
 mod support;
 mod tenants;

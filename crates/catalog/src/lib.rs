@@ -25,6 +25,7 @@ mod duty;
 mod entry;
 mod family;
 mod freed;
+mod group;
 mod happening;
 mod hint;
 mod hold;

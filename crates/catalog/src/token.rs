@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::records::{TOKEN, TOKEN_V2};
+use crate::group::is_group;
+use crate::records::{GROUP, TOKEN, TOKEN_V2};
 use crate::wire::{DecodeError, Reader, Wire};
 use crate::{Catalog, Change, Record, Scope, goes_with, wire_struct};
 
@@ -96,7 +97,7 @@ impl Token {
 
     /// The setting that stores this token under its hash.
     pub(crate) fn record(&self) -> Record {
-        let (mut id, mut body) = (TOKEN, self.encode());
+        let (mut id, mut body) = (if self.is_group() { GROUP } else { TOKEN }, self.encode());
         if self.terms != Terms::default() {
             id = TOKEN_V2;
             self.terms.put(&mut body);
@@ -109,8 +110,9 @@ impl Token {
         Record { tombstone: true, body: Bytes::new(), ..self.record() }
     }
 
-    fn read(id: crate::RecordId, body: &[u8]) -> Option<Self> {
-        if id == TOKEN {
+    /// What a record of a token or a group holds.
+    pub fn read(id: crate::RecordId, body: &[u8]) -> Option<Self> {
+        if id != TOKEN_V2 {
             return Self::decode(body).ok();
         }
         let (token, terms) = Wire::decode(body).ok()?;
@@ -121,16 +123,16 @@ impl Token {
 impl Catalog {
     /// The token with this hash, unless it is revoked or has terms that this binary does not know. It may have expired.
     pub fn token(&self, hash: &TokenHash) -> Option<Token> {
-        self.token_as_listed(hash).filter(|token| token.terms.unknown.is_empty())
+        self.token_as_listed(hash).filter(|token| token.terms.unknown.is_empty() && !token.is_group())
     }
 
-    /// The token with this hash, unless it is revoked. Never let a request in by this.
+    /// The token or the group with this hash, unless it is revoked. Never let a request in by this.
     pub fn token_as_listed(&self, hash: &TokenHash) -> Option<Token> {
         let read = |id| Token::read(id, self.attachments.get(id, Scope::Cluster, hash)?);
-        read(TOKEN).or_else(|| read(TOKEN_V2))
+        if is_group(hash) { read(GROUP) } else { read(TOKEN).or_else(|| read(TOKEN_V2)) }
     }
 
-    /// Whether [`Self::token_as_listed`] would find it.
+    /// Whether [`Self::token_as_listed`] would find a token.
     pub fn lists_token(&self, hash: &TokenHash) -> bool {
         [TOKEN, TOKEN_V2].into_iter().any(|id| self.attachments.get(id, Scope::Cluster, hash).is_some())
     }

@@ -168,7 +168,7 @@ impl Withdrawals {
 impl Withdrawn {
     fn by(record: &RawRecord<'_>) -> Result<Option<(Scope, Self)>, DecodeError> {
         let what = match (record.id, record.scope) {
-            (records::TOKEN | records::TOKEN_V2, _) if record.tombstone => {
+            (records::TOKEN | records::TOKEN_V2 | records::GROUP, _) if record.tombstone => {
                 Self::Token(Wire::decode(record.key)?)
             }
             (records::DROP_FIELD | records::PURGE, Scope::Column(database, table, column)) => {

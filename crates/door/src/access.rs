@@ -36,7 +36,7 @@ const STANDBY_PATIENCE: Duration = Duration::from_secs(4);
 #[derive(Clone)]
 pub enum Caller {
     Operator,
-    /// Any token that the catalog knows, an operator's named one included.
+    /// Any token that the catalog knows, an operator's named one included, or one of the issuer's.
     Scoped(Permit),
 }
 
@@ -75,6 +75,9 @@ impl Door {
             note(|entry| entry.who = Origin::OPERATOR.into());
             return Ok(Caller::Operator);
         }
+        if let Some((issuer, token)) = self.signed(presented) {
+            return Box::pin(self.sign_on(issuer, token, confirm)).await;
+        }
         let hash = scoped_hash(presented).ok_or_else(|| refuse(NOT_VALID))?;
         let session =
             if confirm == Confirm::ForChange { self.open_session().await } else { self.session().await };
@@ -94,6 +97,8 @@ impl Door {
     pub fn name_of(&self, presented: &[u8]) -> Option<String> {
         if self.tokens.contains(presented) {
             return Some(Origin::OPERATOR.into());
+        } else if let Some((issuer, token)) = self.signed(presented) {
+            return Some(issuer.recall(token)?.name.clone());
         }
         Some(self.node.session()?.log.current().token(&scoped_hash(presented)?)?.name)
     }
@@ -245,7 +250,7 @@ impl<'a> WritePermit<'a> {
 
     pub fn author(&self, presence: Option<Presence>) -> Author {
         Author {
-            token: if let Caller::Scoped(token) = self.caller { Some(token.hash) } else { None },
+            token: if let Caller::Scoped(token) = self.caller { token.listed_hash() } else { None },
             presence,
         }
     }

@@ -6,11 +6,11 @@ use std::time::Duration;
 use tokio::time::timeout;
 use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_catalog::records::{
-    DATABASE_LIMIT, DEFAULT_POLICY, HOLD, PARTITION_TAG, ROLL, TOKEN_LIMIT, UNDO_OFFER, WRITE_LIMIT,
+    DATABASE_LIMIT, DEFAULT_POLICY, GROUP, HOLD, PARTITION_TAG, ROLL, TOKEN_LIMIT, UNDO_OFFER, WRITE_LIMIT,
 };
 use windlass_catalog::{
-    Catalog, Change, Deed, DescentStep, GraftKind, Intent, PastChange, Quota, RollupChange, RowFilter, Scope,
-    Token, TokenLimit,
+    Catalog, Change, Deed, DescentStep, GraftKind, Grant, Intent, PastChange, Quota, RollupChange, RowFilter,
+    Scope, Token, TokenLimit,
 };
 use windlass_log::Log;
 
@@ -55,7 +55,7 @@ pub(crate) fn entry_of(changes: &[Change], catalog: &Catalog) -> Visit {
     };
     let token = |change: &Change| match change {
         Change::CreateToken(token) | Change::CreateTokenWithTerms { token, .. } => Some(token.name.clone()),
-        Change::RevokeToken { hash } => Some(catalog.token_as_listed(hash)?.name),
+        Change::RevokeToken { hash } => Some(catalog.token_as_listed(hash).filter(|it| !it.is_group())?.name),
         Change::Attach(record) if record.id == TOKEN_LIMIT => {
             Some(catalog.token_as_listed(&TokenLimit::set_by(record)?.0)?.name)
         }
@@ -234,6 +234,24 @@ fn describe(change: &Change, catalog: &Catalog) -> Described {
             }
         }
         Change::CreateToken(ref token) | Change::CreateTokenWithTerms { ref token, .. } => created(token),
+        Change::RevokeToken { ref hash }
+            if let Some(group) = catalog.token_as_listed(hash).filter(Token::is_group) =>
+        {
+            ("remove group", Scope::Cluster, group.name)
+        }
+        Change::Attach(ref record)
+            if record.id == GROUP
+                && let Some(group) = Token::read(GROUP, &record.body) =>
+        {
+            let granted = |(action, is_granted): (&str, fn(&Grant) -> bool)| {
+                let names = group.grants.iter().filter(|it| is_granted(it));
+                String::from_iter(
+                    names.map(|it| format!("; {action} {}", it.database.as_deref().unwrap_or("*"))),
+                )
+            };
+            let grants = granted(("read", |it| it.read)) + &granted(("write", |it| it.write));
+            ("set group", Scope::Cluster, format!("{}{grants}", group.name))
+        }
         Change::RevokeToken { ref hash } => (
             "revoke token",
             Scope::Cluster,

@@ -29,6 +29,7 @@ mod proxies;
 mod reading;
 mod referral;
 mod revocation;
+mod signon;
 pub mod slots;
 pub mod spread;
 mod statements;
@@ -47,6 +48,7 @@ use windlass_catalog::Catalog;
 use windlass_log::LogError;
 use windlass_node::{Node, Session};
 use windlass_peer::Network;
+use windlass_signon::Issuer;
 use windlass_sql::Engine;
 use windlass_statements::Statements;
 
@@ -84,6 +86,7 @@ pub const CATALOG_PATIENCE: Duration = Duration::from_secs(4);
 /// The settings by which a node knows its clients, and records them.
 pub struct Reception {
     pub tokens: Tokens,
+    pub issuer: Option<Arc<Issuer>>,
     pub proxies: Proxies,
     pub log: AccessLog,
 }
@@ -102,6 +105,7 @@ pub struct Door {
     pub log: AccessLog,
     conditions: windlass_sql::Conditions,
     tokens: Tokens,
+    issuer: Option<Arc<Issuer>>,
     admission: Admission,
     referrals: Referrals,
     draining: AtomicBool,
@@ -114,7 +118,7 @@ impl Door {
         node: Node,
         network: Arc<dyn Network>,
         engine: Engine,
-        Reception { tokens, proxies, log }: Reception,
+        Reception { tokens, issuer, proxies, log }: Reception,
         request_memory_bytes: usize,
     ) -> Arc<Self> {
         // The largest body must fit an idle node, or its sender would be told to retry for ever.
@@ -132,6 +136,7 @@ impl Door {
             proxies,
             log,
             tokens,
+            issuer,
             admission: Admission::new(env, request_memory_bytes),
             referrals: Referrals::new(env, network),
             draining: false.into(),

@@ -92,7 +92,7 @@ pub(crate) async fn ask(reading: &Reading, request: &Request, format: &str) -> O
     let shard = shards.get(door.env.random() as usize % shards.len().max(1))?;
     let writer = session.shards.streams().referee(&catalog, catalog.route(shard)?.stream)?;
     let referral = Referral {
-        token: if let Caller::Scoped(token) = caller { Some(token.hash) } else { None },
+        token: if let Caller::Scoped(token) = caller { Some(token.listed_hash()?) } else { None },
         address: address.map(|address| address.to_string()),
         database: &request.database,
         sql: &sql,

@@ -40,7 +40,7 @@ impl Origin {
 
     /// Which databases `catalog` lets it read.
     pub(crate) fn may_read<'a>(&self, catalog: &'a Catalog) -> impl Fn(&str) -> bool + use<'a> {
-        let token = self.token.as_ref().map(|token| catalog.token(&token.hash));
+        let token = self.token.as_ref().map(|token| token.token_in(catalog).ok());
         move |database| match &token {
             None => true,
             Some(token) => {

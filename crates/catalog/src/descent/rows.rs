@@ -29,6 +29,10 @@ impl Catalog {
                     |it: Token| format!("the token '{}' has a limit, which {step} clears", it.name);
                 self.limited_tokens().map(obstacle).collect()
             }
+            (records::GROUP, Undo::Clearing(step)) => self
+                .groups()
+                .map(|it| format!("there is a group '{}', which {step} clears", it.name))
+                .collect(),
             (_, Undo::Clearing(step)) => self.settings_in_the_way(id, feature, step),
             (_, Undo::Never) => vec![format!("{feature} cannot be undone")],
             (_, Undo::Nothing | Undo::Waiting | Undo::Rewriting) => Vec::new(),

@@ -140,11 +140,11 @@ impl Draft<'_> {
         self.attach(&token.record().as_raw())
     }
 
-    /// Takes the grants on some names out of every token, and returns them.
+    /// Takes the grants on some names out of every token and group, and returns them.
     fn take_back_grants(&mut self, goes: impl Fn(&str) -> bool) -> Step<Vec<(TokenHash, Grant)>> {
         let (mut taken, goes) = (Vec::new(), |grant: &Grant| grant.database.as_deref().is_some_and(&goes));
         for mut token in
-            self.catalog.tokens().filter(|token| token.grants.iter().any(goes)).collect::<Vec<_>>()
+            self.catalog.grantees().filter(|token| token.grants.iter().any(goes)).collect::<Vec<_>>()
         {
             taken.extend(token.grants.extract_if(.., |grant| goes(grant)).map(|grant| (token.hash, grant)));
             self.attach(&token.record().as_raw())?;

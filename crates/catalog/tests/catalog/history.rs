@@ -433,6 +433,11 @@ fn stop_a_sender(model: &mut Model, commit: &mut impl FnMut(&mut Model, Change))
     let rows = RowFilter { first: i64::MIN, last: i64::MAX, tags };
     commit(model, Change::DeleteRows { database: database.id, table: TableId(1), rows, nonce: 4 });
     commit(model, Change::RevokeToken { hash });
+    let grants = vec![Grant { database: Some("wind".into()), read: true, write: false }];
+    let setting = model.catalog.set_group("g", grants, 2).unwrap();
+    commit(model, setting);
+    let hash = model.catalog.group("g").unwrap().hash;
+    commit(model, Change::RevokeToken { hash });
 }
 
 /// Zones, the past and a second site.

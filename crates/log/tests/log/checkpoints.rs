@@ -111,6 +111,10 @@ async fn random_change(env: &Env, log: &Log) -> Change {
             let terms = Terms { operator: pick(2) == 0, ..Terms::default() };
             Token { name: name("token", 3), hash, grants, created_at: 0, terms }.creation()
         }
+        34 if pick(2) == 0 => {
+            let grants = vec![Grant { database: Some(name("db", 3)), read: true, write: true }];
+            catalog.set_group(&name("group", 2), grants, 0).unwrap()
+        }
         34 => Change::RevokeToken { hash },
         39..=40 => {
             let columns = (column.0..8).filter(|_| pick(3) > 0).map(ColumnId).collect();

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use windlass_base::DatabaseId;
-use windlass_catalog::{Catalog, Token};
+use windlass_catalog::{Catalog, Token, TokenHash};
 
 use crate::{Error, Result};
 
@@ -17,6 +17,8 @@ use crate::{Error, Result};
 #[derive(Clone, Debug)]
 pub struct Permit {
     token: Arc<Token>,
+    /// Those that an issuer's token names. The catalog does not list such a token, and it has their grants.
+    groups: Option<Arc<[String]>>,
     /// `None` for that of a connection, which outlives the loss of any grant.
     opened: Option<Arc<Mutex<Vec<Opened>>>>,
 }
@@ -40,13 +42,23 @@ enum Access {
 
 impl Permit {
     pub fn new(token: Token) -> Self {
-        Self { token: token.into(), opened: None }
+        Self { token: token.into(), groups: None, opened: None }
+    }
+
+    /// That of somebody who has signed on with an issuer's token.
+    pub fn of_member(token: Token, groups: Arc<[String]>) -> Self {
+        Self { groups: Some(groups), ..Self::new(token) }
+    }
+
+    /// The hash by which other nodes can find the token, unless it is an issuer's.
+    pub fn listed_hash(&self) -> Option<TokenHash> {
+        self.groups.is_none().then_some(self.hash)
     }
 
     /// One of the same token, under which nothing is open yet.
     #[must_use]
     pub fn for_statement(&self) -> Self {
-        Self { token: self.token.clone(), opened: Some(Arc::default()) }
+        Self { token: self.token.clone(), groups: self.groups.clone(), opened: Some(Arc::default()) }
     }
 
     /// [`Self::for_statement`], unless it is a statement's already.
@@ -110,7 +122,12 @@ impl Permit {
         }
     }
 
-    fn token_in(&self, catalog: &Catalog) -> Result<Token> {
+    pub(crate) fn token_in(&self, catalog: &Catalog) -> Result<Token> {
+        if let Some(groups) = &self.groups {
+            let grants =
+                groups.iter().filter_map(|name| catalog.group(name)).flat_map(|it| it.grants).collect();
+            return Ok(Token { grants, ..Token::clone(self) });
+        }
         let revoked = || Error::Unauthenticated("the token is not valid for this cluster".into());
         catalog.token(&self.hash).ok_or_else(revoked)
     }

@@ -81,7 +81,7 @@ pub async fn due(
 fn describe(withdrawal: &Withdrawal, catalog: &Catalog, schema: Option<&TableSchema>) -> String {
     let name = |id| schema.and_then(|it| it.column_by_id(id)).map_or("", |it| it.name);
     match &withdrawal.what {
-        Withdrawn::Token(hash) => catalog.token_as_listed(hash).map(|it| it.name).unwrap_or_default(),
+        Withdrawn::Token(hash) => catalog.token_as_listed(hash).map(|it| it.label()).unwrap_or_default(),
         Withdrawn::All => "drop".into(),
         Withdrawn::Fields(columns) => {
             match Vec::from_iter(columns.ids().into_iter().flatten().take(6).map(name)) {

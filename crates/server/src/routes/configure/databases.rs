@@ -168,7 +168,11 @@ pub(super) async fn remove(
         return check_not_alias(&before, &db).and(Err(missing));
     };
     let [named, kept] = [&before, &destroyed.catalog].map(|catalog| {
-        catalog.tokens().filter(|token| token.names(&db)).map(|token| token.name).collect::<BTreeSet<_>>()
+        catalog
+            .grantees()
+            .filter(|token| token.names(&db))
+            .map(|token| token.label())
+            .collect::<BTreeSet<_>>()
     });
     let policies: Vec<_> = before.policies(&db).map(|(_, policy)| &policy.name).collect();
     Ok(destroyed.answer(json!({"policies": policies, "tokens_changed": &named - &kept, "tokens_kept": kept})))
@@ -216,7 +220,7 @@ async fn try_to_drop_family(
     let (session, mut catalog) = server.door.fresh().await?;
     check_not_alias(&catalog, name)?;
     let is_empty = catalog.family(name).next().is_none();
-    if is_empty && (keep_tokens || !catalog.tokens().any(|token| token.names(name))) {
+    if is_empty && (keep_tokens || !catalog.grantees().any(|token| token.names(name))) {
         return Ok(Some(Destroyed { catalog, until: None }));
     }
     let changes = |catalog: &Catalog| catalog.drop_family(name, keep_tokens).map_err(ApiError::conflict);

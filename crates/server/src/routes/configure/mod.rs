@@ -6,6 +6,7 @@
 mod columns;
 pub(super) mod create;
 pub(super) mod databases;
+mod groups;
 mod partitions;
 mod past;
 pub(super) mod retention;
@@ -61,6 +62,7 @@ pub(super) fn changes() -> Router<Arc<Server>> {
         .route("/api/v3/undelete", post(past::undelete))
         .route("/api/v3/restore", post(past::restore))
         .route("/api/v3/configure/token", get(tokens::list).post(tokens::create).delete(tokens::revoke))
+        .route("/api/v3/configure/group", get(groups::list).put(groups::set).delete(groups::remove))
         .route("/api/v3/configure/token/limits", put(tokens::limit))
         .route("/api/v3/enterprise/configure/token", post(tokens::create))
 }

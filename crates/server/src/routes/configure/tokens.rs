@@ -47,7 +47,7 @@ pub(super) struct NewLimits {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Permission {
+pub(super) struct Permission {
     #[serde(rename = "resource_type")]
     _resource_type: Option<ResourceType>,
     resource_names: Vec<String>,
@@ -74,7 +74,7 @@ pub(super) struct TokenName {
 }
 
 impl Permission {
-    fn grants(self) -> impl Iterator<Item = Grant> {
+    pub fn grants(self) -> impl Iterator<Item = Grant> {
         let (read, write) = (self.actions.contains(&Action::Read), self.actions.contains(&Action::Write));
         self.resource_names.into_iter().map(move |name| Grant {
             database: (name != EVERY_DATABASE).then_some(name),
@@ -100,16 +100,19 @@ fn limits(catalog: &Catalog, token: &TokenHash, given: [Option<Value>; 2]) -> Ap
     Ok(changes)
 }
 
-fn describe(catalog: &Catalog, token: &Token) -> Value {
+pub(super) fn permissions(token: &Token) -> Vec<Value> {
     let permission = |grant: &Grant| {
         let actions: Vec<_> =
             [grant.read.then_some("read"), grant.write.then_some("write")].into_iter().flatten().collect();
         json!({"resource_type": "db", "resource_names": [grant.database.as_deref().unwrap_or(EVERY_DATABASE)], "actions": actions})
     };
-    let permissions: Vec<_> = token.grants.iter().map(permission).collect();
+    token.grants.iter().map(permission).collect()
+}
+
+fn describe(catalog: &Catalog, token: &Token) -> Value {
     let mut described = json!({
         "name": token.name,
-        "permissions": permissions,
+        "permissions": permissions(token),
         "operator": token.terms.operator,
         "created_at": timestamp(token.created_at),
         "expiry": token.terms.expires_at.map(timestamp),
