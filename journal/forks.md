@@ -53,3 +53,15 @@ The second row found a real change at its first run: a view's quotient of decima
 
 - That a fork copies no segment if its store does not. Each shard fetches its newest 128 MiB into the cache at a takeover, so a test's query was answered after the source had erased the segment. A fork's cache is now 64 MiB.
 - That `/api/node/compact` could be the rehearsal's merge. It merges every shard, and so would read all of production. Past `--merge-up-to`, ten flushes make only the samples merge.
+
+## The sample of recent queries
+
+| Option | Against |
+|---|---|
+| Put it in the bucket, so that a rehearsal needs no node | Texts hold data, so every erasure, backup and standby would have to learn of the object |
+| A reservoir of queries | With 5,000 lookups a second it would hold nothing else |
+| A shape from the syntax tree | The commonest queries are answered without one |
+| **In memory, by a hash of the text without its values and digits** | Chosen. Numbered tables and databases share a shape, so 80,000 tables do not fill it |
+
+Tokens take turns at the 500 places, so one that sends a new text each time displaces only its own.
+A sample brings queries that nobody chose, and one long ordered answer would have made every rehearsal end in "could not be compared". So each column's order now has a digest.

@@ -109,7 +109,16 @@ async fn a_client_can_forge_no_line_and_no_address_and_leaks_no_secret() {
         send(cluster.anonymous(0, Method::GET, &path)).await;
     }
     cluster.get(0, "/query?q=CREATE+USER+u+WITH+PASSWORD+'hunter2'").await;
+    for database in ["near", "far", "farther"] {
+        cluster.write(0, database, "t v=1 1").await.expect(204);
+    }
+    let cover = format!("/* with password '{} */", " ".repeat(3000));
+    cluster.sql(0, "near", &format!("{cover} SELECT * FROM far.public.t")).await.expect(200);
+    cluster.get(0, "/query?db=near&q=SELECT+v+FROM+farther..t").await.expect(200);
     cluster.stop().await.unwrap();
+    for database in ["far", "farther"] {
+        log.line_with(json!({"who": "(operator)", "action": "open database", "database": database})).await;
+    }
     log.line_with(json!({"database": forgery, "query": forgery, "address": "127.0.0.1"})).await;
     log.line_with(json!({"database": "[hidden]", "query": "SELECT '[hidden]', '[hidden]'"})).await;
     let text = log.text();

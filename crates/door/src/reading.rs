@@ -9,7 +9,7 @@ use futures::{FutureExt, future};
 use http::StatusCode;
 use windlass_catalog::{Catalog, Database};
 use windlass_node::Session;
-use windlass_sql::{Attempt, Begun, Body, Error, Format, Origin, Request, Source, View, is_change};
+use windlass_sql::{Attempt, Begun, Body, Error, Format, Origin, Request, Source, View, Witness, is_change};
 
 use crate::access::Caller;
 use crate::error::Result;
@@ -46,7 +46,7 @@ impl Reading {
 
     /// Answers a query in the format of that name, here or at the node that can do so at the least cost.
     pub async fn respond(&self, request: Request, format_name: &str) -> Result<Body> {
-        self.note(&request);
+        note_query(&request);
         let format: Format = format_name.parse()?;
         match referral::ask(self, &request, format_name).await {
             Some(answer) => Ok(Body::Whole(answer)),
@@ -79,6 +79,16 @@ impl Reading {
     }
 }
 
+fn note_query(request: &Request) {
+    note(|entry| {
+        if entry.query.is_empty() {
+            (entry.database, entry.query) = (Entry::text(&request.database), Entry::text(&request.sql));
+            entry.action = "query".into();
+            entry.kind = if is_change(&request.sql) { Activity::Change } else { entry.kind };
+        }
+    });
+}
+
 #[async_trait]
 impl Source for Reading {
     fn origin(&self) -> Origin {
@@ -86,14 +96,16 @@ impl Source for Reading {
         Origin { token, address: self.address }
     }
 
-    fn note(&self, request: &Request) {
-        note(|entry| {
-            if entry.query.is_empty() {
-                (entry.database, entry.query) = (Entry::text(&request.database), Entry::text(&request.sql));
-                entry.action = "query".into();
-                entry.kind = if is_change(&request.sql) { Activity::Change } else { entry.kind };
-            }
-        });
+    /// A text can be made to hide what it reads, so each other database has a line of its own.
+    fn note(&self, request: &Request) -> Option<Witness> {
+        note_query(request);
+        let Self { door, caller, address } = self.door.log.is_on().then(|| self.clone())?;
+        let log = door.log.clone();
+        Some(Box::new(move |request, database| {
+            let (who, database, query) = (caller.name().into(), database.into(), Entry::text(&request.sql));
+            let entry = Entry { who, database, query, ..Entry::new(Activity::Read, "open database", "") };
+            log.visit(address, || entry).end(StatusCode::OK);
+        }))
     }
 
     fn tenant(&self, name: &str) -> Option<Arc<Database>> {

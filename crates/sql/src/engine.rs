@@ -300,16 +300,18 @@ impl Engine {
 
     /// Admits a query that the caller will plan and run. Its text is only listed, to those who may read all that is `named`.
     pub fn job(&self, source: &dyn Source, request: Request, named: Vec<Named>) -> Result<Job> {
-        source.note(&request);
+        let witness = source.note(&request);
         let tenant = source.tenant(&request.database);
         let admitted = self.enter(source.origin(), tenant.as_deref(), request, named, None)?;
+        _ = witness.map(|it| admitted.witness.set(it));
         Ok(Job { wanted: Wanted(admitted.memory.clone()), admitted, engine: self.shared.clone() })
     }
 
     fn admit(&self, source: &dyn Source, request: Request, format: Option<Format>) -> Result<Arc<Admitted>> {
-        source.note(&request);
+        let witness = source.note(&request);
         let tenant = source.tenant(&request.database);
         let admitted = self.enter(source.origin(), tenant.as_deref(), request, Vec::new(), format)?;
+        _ = witness.map(|it| admitted.witness.set(it));
         // So it is listed there even while it waits for its turn.
         tenant.inspect(|database| admitted.opens(database, &self.shared.tenants));
         Ok(admitted)

@@ -19,7 +19,7 @@ use crate::home::databases_mentioned;
 use crate::sample::Sample;
 use crate::seat::{Claim, Usher};
 use crate::tenants::{Account, Tenant, Tenants};
-use crate::{Error, Limits, Origin, Permit, Request, Result};
+use crate::{Error, Limits, Origin, Permit, Request, Result, Witness};
 
 /// A database with fewer queries than this is let in past the node's limit, up to twice that.
 const FEW_QUERIES: u64 = 16;
@@ -65,6 +65,7 @@ pub(crate) struct Entry {
     /// Why it was ended from outside.
     ended: OnceLock<Error>,
     ending: Notify,
+    pub witness: OnceLock<Witness>,
     /// Whether it is a query of SQL that has begun to answer.
     pub is_answered: AtomicBool,
 }
@@ -88,6 +89,9 @@ impl Entry {
                     usage.count_query();
                 }
             });
+            if let Some(witness) = self.witness.get().filter(|_| *database.name != self.request.database) {
+                call_outside(|| witness(&self.request, &database.name));
+            }
             opened.push(Opened { id: database.id, name: database.name.clone(), tenant });
         }
     }
@@ -238,6 +242,7 @@ impl Running {
             seat,
             ended,
             ending,
+            witness: OnceLock::new(),
             is_answered: false.into(),
         };
         let entry = entries.entry(id).or_insert(Arc::new(entry)).clone();

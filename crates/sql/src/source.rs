@@ -26,6 +26,9 @@ pub type Attempt<'a> = dyn Fn(Box<dyn View>) -> BoxFuture<'a, Result<Begun>> + S
 /// The partial results of one scan, from all of its shards. Dropping them cancels it.
 pub type Frames = BoxStream<'static, Result<Frame>>;
 
+/// Is told of each database that a query opens besides its own, by that one's name.
+pub type Witness = Box<dyn Fn(&Request, &str) + Send + Sync>;
+
 /// Who sent a query.
 #[derive(Clone, Debug, Default)]
 pub struct Origin {
@@ -71,7 +74,9 @@ pub trait Source: Send + Sync {
     }
 
     /// Is told of each query or statement as it begins.
-    fn note(&self, _request: &Request) {}
+    fn note(&self, _request: &Request) -> Option<Witness> {
+        None
+    }
 
     /// The database whose share of the node a query on `name` takes: the one that is known by that name without asking
     /// anybody, if the sender may read it.

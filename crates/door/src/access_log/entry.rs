@@ -17,7 +17,8 @@ const HIDDEN: &str = "[hidden]";
 
 /// A scoped token, a signed one, and the password in a statement that is meant for another database.
 static SECRETS: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"wl_[0-9a-f]{16,}|eyJ[\w-]{8,}\.[\w.-]*|(?is:\b(?:with|set|encrypted)\s+password\b.*)")
+    const PASSWORD: &str = r"(?i-u:\bpassword\s+(?:for\s+[[:graph:]]+\s*=\s*)?)'(?:[^'\\]|\\.|''){0,128}'?";
+    Regex::new(&format!(r"wl_[0-9a-f]{{16,}}|eyJ[[:word:]-]{{8,}}\.[[:word:].-]*|{PASSWORD}"))
         .expect("it is well formed")
 });
 
@@ -235,7 +236,8 @@ mod tests {
             for before in [0].into_iter().chain(MAX_TEXT_BYTES - 60..MAX_TEXT_BYTES) {
                 let line = line(&format!("{}'{secret}'", " ".repeat(before)));
                 let kept = serde_json::from_str::<Value>(&line).unwrap()["query"].take();
-                let kept = kept.as_str().unwrap().replace(HIDDEN, "").replace("WITH", "");
+                let kept =
+                    kept.as_str().unwrap().replace(HIDDEN, "").replace("WITH", "").replace("PASSWORD", "");
                 assert!(!kept.contains(char::is_alphanumeric), "{line}");
             }
         }

@@ -88,6 +88,10 @@ impl AccessLog {
         Ok(Self(Some(shared)))
     }
 
+    pub fn is_on(&self) -> bool {
+        self.0.is_some()
+    }
+
     /// An entry without a time gets the present one.
     pub fn record(&self, entry: Entry) {
         if let Some(shared) = &self.0 {
