@@ -195,7 +195,8 @@ registry! {
     102 TOKEN_LIMIT    Setting                 "a limit on a token" => Undo::Clearing("`windlass token limit`");
     103 WRITE_LIMIT    Setting                 "a limit on series or future times" => Undo::Clearing("`windlass database limit`");
     104 HOME_REMARKS   Format                  "a home's remark on a write that it does not save" => Undo::Waiting;
-    105 GROUP          Setting                 "a group for sign-on" => Undo::Clearing("`windlass group remove`");
+    105 SEAM           Setting                 "a rollup's bucket that a final retention divides" => Undo::Waiting;
+    106 GROUP          Setting                 "a group for sign-on" => Undo::Clearing("`windlass group remove`");
 }
 
 /// The ID of a named hold on the level.
@@ -507,6 +508,13 @@ pub(crate) fn apply(record: &RawRecord<'_>, target: Target<'_>) -> Effect {
                 catalog.freed.note(crate::freed::Name::Deeds, catalog.sequence);
             }
             Some(&mut catalog.attachments)
+        }
+        (Target::Catalog(catalog), Scope::Database(id)) if record.id == SEAM => {
+            if let Ok(database) = catalog.database_mut(id) {
+                database.attachments.apply(record);
+                database.deal_seams();
+            }
+            None
         }
         (Target::Catalog(catalog), Scope::Database(id)) => {
             let sequence = catalog.sequence;
