@@ -99,7 +99,7 @@ def clickhouse(duck: Any, folder: str) -> Ask:
     }
     for name, columns in tables.items():
         file = f"{folder}/{name}.parquet"
-        duck.execute(f"COPY (SELECT COLUMNS(c -> c <> 'n') FROM {name}) TO '{file}'")
+        duck.execute(f"COPY (SELECT COLUMNS(lambda c: c <> 'n') FROM {name}) TO '{file}'")
         house.query(f"CREATE TABLE {name} {columns}")
         house.query(f"INSERT INTO {name} SELECT * FROM file('{file}')")
         house.query(f"OPTIMIZE TABLE {name} FINAL")
@@ -168,6 +168,7 @@ def main() -> None:
     args = parser.parse_args()
     duck = duckdb.connect(config={"autoinstall_known_extensions": False})
     duck.execute(f"SET threads = {len(os.sched_getaffinity(0))}")
+    duck.execute("SET enable_progress_bar = false")
     devices = 1_000_000 if args.scene == "meters" else 500
     make_rows(duck, devices, args.rows)
     is_loaded, flags = os.path.exists(args.folder), ["--split-above", str(10**12)]
