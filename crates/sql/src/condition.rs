@@ -17,7 +17,7 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, TryCast, Volatility};
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
-use datafusion::sql::sqlparser::ast::{self, visit_expressions};
+use datafusion::sql::sqlparser::ast;
 use parking_lot::Mutex;
 use windlass_base::{ColumnKind, HashMap};
 use windlass_catalog::TableSchema;
@@ -25,6 +25,7 @@ use windlass_scan::Frame;
 
 use crate::engine::INLINE_DEPTH;
 use crate::parse::Tokens;
+use crate::parse::walk_exprs;
 use crate::push::Pick;
 use crate::session::Session;
 use crate::table::TIME;
@@ -194,7 +195,7 @@ fn names_in(text: &str) -> Result<Vec<String>> {
         return Err(Error::Invalid("a condition takes no parameters".into()));
     }
     let mut names = BTreeSet::new();
-    let flow = visit_expressions(&tokens.expression()?, |part| match part {
+    let flow = walk_exprs(&tokens.expression()?, |part| match part {
         ast::Expr::Subquery(_) | ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } => {
             ControlFlow::Break(not_of_one_row())
         }

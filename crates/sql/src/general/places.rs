@@ -11,13 +11,14 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, Join, JoinOperator, OrderByKind, PipeOperator, Query, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, Statement, TableAlias, TableFactor, TableWithJoins, Value,
-    Visit, Visitor, WildcardAdditionalOptions,
+    Visitor, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::tokenizer::Location;
 use windlass_base::TableId;
 use windlass_catalog::TableSchema;
 
 use crate::mend::is_set_operation;
+use crate::parse::walk;
 use crate::parse::{given_to_latest, joins_of, keys_of, last_part};
 use crate::{Error, Result, fold_case};
 
@@ -119,7 +120,7 @@ impl Places {
     /// A view gives `named` of the statement's columns names.
     pub fn of(statement: &Statement, named: usize, growing: Growing) -> Self {
         let mut places = Self { growing, ..Self::default() };
-        let ControlFlow::Continue(()) = statement.visit(&mut places);
+        let ControlFlow::Continue(()) = walk(statement, &mut places);
         places.rely(places.result.clone(), named, false);
         places
     }

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, Select, SelectItem, SelectItemQualifiedWildcardKind, TableFactor, Visit, Visitor,
+    Expr, Ident, Select, SelectItem, SelectItemQualifiedWildcardKind, TableFactor, Visitor,
 };
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
 use windlass_base::{ColumnKind, Sequence};
@@ -14,6 +14,7 @@ use windlass_catalog::{Catalog, StoredView, TableSchema};
 use super::places::Reliance;
 use super::resolve::{PlannedView, Resolver};
 use crate::home::Home;
+use crate::parse::walk;
 use crate::parse::{Tokens, last_part, offset_in};
 use crate::session::Session;
 use crate::table::{TIME, all_columns};
@@ -187,7 +188,7 @@ fn with_bare_qualifiers(sql: &str, aliases: &[String]) -> Result<String> {
         }
     }
     let (mut finder, mut bare) = (Finder(sql, Vec::new(), aliases), sql.to_owned());
-    _ = Tokens::new(sql, None)?.any_statement()?.visit(&mut finder);
+    _ = walk(&Tokens::new(sql, None)?.any_statement()?, &mut finder);
     finder.1.sort_by_key(|it| it.start);
     finder.1.dedup();
     finder.1.into_iter().rev().for_each(|prefix| bare.replace_range(prefix, ""));
@@ -222,7 +223,7 @@ fn mentions(sql: &str) -> Result<Vec<Mention>> {
         }
     }
     let mut finder = Finder(sql, Tokens::new(sql, None)?, Vec::new());
-    _ = Tokens::new(sql, None)?.any_statement()?.visit(&mut finder);
+    _ = walk(&Tokens::new(sql, None)?.any_statement()?, &mut finder);
     finder.2.sort_by_key(|mention| mention.start);
     Ok(finder.2)
 }

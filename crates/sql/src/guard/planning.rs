@@ -7,9 +7,10 @@ use std::ops::ControlFlow;
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{self, Statement, Visit, Visitor, visit_expressions};
+use datafusion::sql::sqlparser::ast::{self, Statement, Visit, Visitor};
 
 use super::claim;
+use crate::parse::{walk, walk_exprs};
 use crate::{Error, Result};
 
 /// What one node of an expression takes, besides any text in it.
@@ -53,7 +54,7 @@ pub(crate) fn claim_for_planning(statement: &Statement) -> Result<()> {
         }
     }
     let mut copies = Copies(0.0);
-    let ControlFlow::Continue(()) = statement.visit(&mut copies);
+    let ControlFlow::Continue(()) = walk(statement, &mut copies);
     claim(copies.0 as usize)
 }
 
@@ -64,7 +65,7 @@ fn sum(tree: &impl Visit, each: impl Fn(&ast::Expr) -> f64) -> f64 {
         total += each(expr);
         ControlFlow::Continue(())
     };
-    let ControlFlow::Continue(()) = visit_expressions(tree, add);
+    let ControlFlow::Continue(()) = walk_exprs(tree, add);
     total
 }
 

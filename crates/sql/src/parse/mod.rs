@@ -26,6 +26,7 @@ mod spellings;
 mod survey;
 mod tolerance;
 mod using;
+mod walk;
 
 use std::sync::Arc;
 
@@ -49,6 +50,7 @@ pub(crate) use survey::{LATEST, Survey, given_to_latest, last_part};
 pub use survey::{fold_case, quoted_name};
 pub(crate) use tolerance::TOLERANCE;
 pub(crate) use using::{joins_of, keys_of};
+pub(crate) use walk::{walk, walk_exprs, walk_exprs_mut, walk_mut};
 
 use crate::guard::claim;
 use crate::params::MAX_PARAMETERS;

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::rewrite::quoted;
+use super::walk_mut;
 use super::{fold_case, last_part};
 
 /// Calls `visit` with each expression of `tree` that is not in a subquery, inner ones first.
@@ -36,7 +37,7 @@ pub(crate) fn own_exprs(tree: &mut impl VisitMut, mut visit: impl FnMut(&mut Exp
             ControlFlow::Continue(())
         }
     }
-    let ControlFlow::Continue(()) = tree.visit(&mut Own(0, &mut visit));
+    let ControlFlow::Continue(()) = walk_mut(tree, &mut Own(0, &mut visit));
 }
 
 /// Puts `table` before each bare name in `tree` that is among `names`. Returns whether there was one.

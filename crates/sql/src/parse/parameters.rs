@@ -6,13 +6,14 @@ use std::ops::{ControlFlow, Range};
 use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, Distinct, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArguments, GroupByExpr, Interval, LimitClause, ObjectName, Offset, OrderBy, OrderByKind, Query,
-    Select, Statement, TableFactor, TimezoneInfo, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
+    Select, Statement, TableFactor, TimezoneInfo, UnaryOperator, Value, ValueWithSpan, VisitorMut,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::last_part;
 use super::rewrite::call;
+use super::walk_mut;
 use crate::{Error, Param, ParamType, Params, Result};
 
 /// Without `params`, every placeholder is NULL.
@@ -105,7 +106,7 @@ fn unnamed(arguments: &mut [FunctionArg]) -> impl Iterator<Item = (usize, &mut E
 }
 
 pub(super) fn fill(statement: &mut Statement, params: Option<&Params>) -> Result<()> {
-    statement.visit(&mut Filler(params)).break_value().map_or(Ok(()), Err)
+    walk_mut(statement, &mut Filler(params)).break_value().map_or(Ok(()), Err)
 }
 
 struct Filler<'p>(Option<&'p Params>);

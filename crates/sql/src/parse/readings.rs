@@ -6,11 +6,12 @@ use std::ops::{ControlFlow, Range};
 
 use datafusion::sql::sqlparser::ast::{
     DataType, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Statement, Value,
-    VisitMut, VisitorMut,
+    VisitorMut,
 };
 
 use super::last_part;
 use super::parameters::{cast, marked, quoted};
+use super::walk_mut;
 use crate::{Error, Result};
 
 /// How often a statement is planned again.
@@ -102,7 +103,7 @@ fn read(statement: &mut Statement, reading: Reading, picked: &[bool]) -> usize {
         }
     }
     let mut reader = Reader(reading, picked, 0);
-    let ControlFlow::Continue(()) = statement.visit(&mut reader);
+    let ControlFlow::Continue(()) = walk_mut(statement, &mut reader);
     reader.2
 }
 

@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CaseWhen, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
     FunctionArguments, Ident, LimitClause, ObjectName, Query, Select, Statement, TableFactor, UnaryOperator,
-    Value, VisitMut, VisitorMut, visit_expressions, visit_expressions_mut,
+    Value, VisitorMut,
 };
 use windlass_base::HashSet;
 
@@ -18,6 +18,7 @@ use super::{
     branches, casts, clauses, counts, grouping, last_part, names, options, precedence, sorting, spellings,
     using,
 };
+use super::{walk_exprs, walk_exprs_mut, walk_mut};
 use crate::guard::plain_type_name;
 use crate::{Error, Result};
 
@@ -36,8 +37,7 @@ const SHORT_ROW: usize = 4;
 const MAX_NESTED_ALIASES: usize = 4;
 
 pub(crate) fn rewrite(statement: &mut Statement, functions: &SessionState) -> Result<()> {
-    statement
-        .visit(&mut Rewriter { functions, copies: Copies(0), aliases: 0, outer_rows: 0, named: 0 })
+    walk_mut(statement, &mut Rewriter { functions, copies: Copies(0), aliases: 0, outer_rows: 0, named: 0 })
         .break_value()
         .map_or(Ok(()), Err)
 }
@@ -47,7 +47,7 @@ pub(super) struct Copies(usize);
 
 impl Copies {
     pub fn of(&mut self, expr: &Expr) -> Result<Expr> {
-        let ControlFlow::<Infallible>::Continue(()) = visit_expressions(expr, |_| {
+        let ControlFlow::<Infallible>::Continue(()) = walk_exprs(expr, |_| {
             self.0 += 1;
             ControlFlow::Continue(())
         });
@@ -180,7 +180,7 @@ fn make_type_names_plain(expr: &mut Expr) -> Result<()> {
         flow(plain_type_name(&name).map(|plain| value.value = Value::SingleQuotedString(plain)))
     };
     let mut names = list.args.iter_mut().skip(has_value_first.into());
-    names.try_for_each(|name| visit_expressions_mut(name, check)).break_value().map_or(Ok(()), Err)
+    names.try_for_each(|name| walk_exprs_mut(name, check)).break_value().map_or(Ok(()), Err)
 }
 
 pub(super) fn number(value: usize) -> Expr {

@@ -10,13 +10,14 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, OrderBy, Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableAliasColumnDef,
-    TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    TableFactor, TableWithJoins, VisitorMut,
 };
 
 use super::fold_case;
 use super::names::{aliases, own_exprs};
 use super::rewrite::quoted;
 use super::using::{alias, bracket, crossed};
+use super::walk_mut;
 use crate::mend::{FILTERED, UsingJoins};
 
 pub(crate) const NAMED: &str = "(named)";
@@ -68,7 +69,7 @@ impl Misread {
             return false;
         }
         let mut mender = Mender(self, false);
-        _ = statement.visit(&mut mender);
+        _ = walk_mut(statement, &mut mender);
         mender.1
     }
 }

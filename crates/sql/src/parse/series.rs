@@ -5,11 +5,12 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     DataType, Expr, FunctionArg, FunctionArgExpr, Interval, Statement, TableAliasColumnDef, TableFactor,
-    TimezoneInfo, Value, VisitMut, VisitorMut,
+    TimezoneInfo, Value, VisitorMut,
 };
 
 use super::last_part;
 use super::parameters::cast;
+use super::walk_mut;
 
 fn is_series(table: &TableFactor) -> bool {
     matches!(table, TableFactor::Table { name, args: Some(_), .. }
@@ -59,6 +60,6 @@ pub(crate) fn with_series_named(statement: &Statement) -> Option<Statement> {
         }
     }
     let (mut statement, mut namer) = (statement.clone(), Namer(false));
-    let ControlFlow::Continue(()) = statement.visit(&mut namer);
+    let ControlFlow::Continue(()) = walk_mut(&mut statement, &mut namer);
     namer.0.then_some(statement)
 }

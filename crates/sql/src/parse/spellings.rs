@@ -5,12 +5,13 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     ArrayElemTypeDef, BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, FunctionArg,
-    FunctionArgExpr, FunctionArguments, SetExpr, TypedString, UnaryOperator, Value, Visit, Visitor,
+    FunctionArgExpr, FunctionArguments, SetExpr, TypedString, UnaryOperator, Value, Visitor,
 };
 
 use super::last_part;
 use super::parameters::{cast, quoted};
 use super::rewrite::{call, number};
+use super::walk;
 use crate::mend::spell_long_number;
 use crate::{Error, Result};
 
@@ -187,7 +188,7 @@ fn nested_quantifiers(expr: &Expr) -> usize {
         }
     }
     let mut depth = Depth::default();
-    let ControlFlow::Continue(()) = expr.visit(&mut depth);
+    let ControlFlow::Continue(()) = walk(expr, &mut depth);
     depth.most
 }
 

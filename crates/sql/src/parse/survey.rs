@@ -7,9 +7,10 @@ use std::ops::ControlFlow;
 use datafusion::common::TableReference;
 use datafusion::sql::sqlparser::ast::{
     Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, JoinConstraint, JoinOperator, ObjectName,
-    Query, Select, SelectItem, Statement, TableFactor, Visit, Visitor,
+    Query, Select, SelectItem, Statement, TableFactor, Visitor,
 };
 
+use super::walk;
 use crate::{Error, Result};
 
 /// Most table references in one statement, counting those in a `WITH` query each time it is used.
@@ -71,7 +72,7 @@ impl Survey {
     /// `weights` says how many references some names stand for, as views do.
     pub fn weighed(statement: &Statement, weights: BTreeMap<String, usize>) -> Result<Self> {
         let mut survey = Self { weights, ..Self::default() };
-        match statement.visit(&mut survey) {
+        match walk(statement, &mut survey) {
             ControlFlow::Continue(()) => survey.check_qualifiers().map(|()| survey),
             ControlFlow::Break(()) => {
                 Err(Error::Invalid(format!("the query refers to tables more than {MAX_REFERENCES} times")))
