@@ -217,9 +217,9 @@ pub struct Tuning {
     #[arg(long, hide = true)]
     pub plain_plans: bool,
 
-    /// For checking answers: other nodes share each scan that can be cut, however short
+    /// For checking answers: other nodes share each scan and each query that can be cut, however short
     #[arg(long, hide = true)]
-    share_every_scan: bool,
+    pub share_every_scan: bool,
 
     /// Threads that requests spread over when one cannot keep up [default: one for each core and 128MiB of --memory]
     #[arg(long, env = "WINDLASS_THREADS")]

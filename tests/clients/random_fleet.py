@@ -1,6 +1,7 @@
 """A seeded fleet in DuckDB, the lines that write it, and questions about all of it.
 
-`m` has many meters with few readings, and `t` few turbines with many. Every value is a multiple of a quarter, so sums are exact.
+`m` has many meters with few readings, `lone` such meters with no tag but `id`, and `t` few turbines with many readings.
+Every value is a multiple of a quarter, so sums are exact.
 """
 
 import random
@@ -12,7 +13,7 @@ import duckdb
 from local_cluster import START_NS
 
 METERS, READINGS, TURBINES, SAMPLES = 50_000, 4, 12, 12_000
-STEP_S = {"m": 1800, "t": 10}
+STEP_S = {"m": 1800, "lone": 1800, "t": 10}
 LINES_PER_WRITE = 20_000
 # Some meters have no asset, and some assets no meter. The note makes this side too large for a small node to hold.
 ASSETS = (
@@ -23,6 +24,11 @@ ASSETS = (
 
 def moment(seconds: int) -> str:
     return datetime.fromtimestamp(START_NS // 10**9 + seconds, UTC).strftime("%F %T")
+
+
+def with_oracle(sql: str) -> tuple[str, str]:
+    """A question for Windlass, and the same for DuckDB."""
+    return sql, sql.replace("date_bin", "time_bucket")
 
 
 class Fleet:
@@ -41,13 +47,15 @@ class Fleet:
         """That share of all devices and times, in no order. So rows come late, and some overwrite a part of another."""
         for table, devices, steps in (
             ("m", METERS, READINGS),
+            ("lone", METERS, 2),
             ("t", TURBINES, SAMPLES),
         ):
             salt = self.random.randrange(1 << 30)
             draw = [f"hash(n, {salt + index})" for index in range(7)]
             device, step = f"(n % {devices})", f"(n // {devices})"
+            has_site = "false" if table == "lone" else f"{device} % 13 > 0"
             self.duck.execute(
-                f"CREATE OR REPLACE TABLE fresh AS SELECT 'd' || {device} AS id, CASE WHEN {device} % 13 > 0 THEN 's' || {device} % 6 END AS site, "
+                f"CREATE OR REPLACE TABLE fresh AS SELECT 'd' || {device} AS id, CASE WHEN {has_site} THEN 's' || {device} % 6 END AS site, "
                 f"make_timestamp({START_NS // 1000} + {step} * {STEP_S[table] * 10**6}) AS time, "
                 f"CASE WHEN {draw[0]} % 9 > 0 THEN (1000 + {step} * 8 + {draw[1]} % 16 / 4)::DOUBLE END AS kwh, "
                 f"CASE WHEN {draw[2]} % 5 > 0 THEN ({draw[3]} % 400 / 4)::DOUBLE END AS v, ({draw[4]} % 5)::BIGINT AS code "
@@ -75,7 +83,8 @@ class Fleet:
 
     def questions(self) -> list[tuple[str, str]]:
         """One of each kind, for Windlass and for DuckDB."""
-        return [*((sql, sql) for sql in self.joins() + self.spread()), *self.by_meter()]
+        alike = self.joins() + self.spread() + self.striped()
+        return [*map(with_oracle, alike), *self.by_meter()]
 
     def joins(self) -> list[str]:
         pick = self.random.choice
@@ -110,6 +119,29 @@ class Fleet:
             f"SELECT id, time, v * kwh AS p FROM t WHERE v > {width} ORDER BY p DESC NULLS LAST, id, time LIMIT 20",
             "SELECT id, max(v - p), count(p) FROM (SELECT id, v, lag(v) OVER (PARTITION BY id ORDER BY time) AS p FROM t) GROUP BY 1",
             f"SELECT time, quantile_cont(v, 1 - 1.0 / {width}) FROM m GROUP BY 1",
+        ]
+
+    def striped(self) -> list[str]:
+        """Those of so many series that they are divided by their places, and whose parts other nodes run."""
+        pick, questions = self.random.choice, []
+        for table in ("m", "lone"):
+            sides = self.random.sample([f"{table} m", "asset a"], 2)
+            join = f" {pick(['INNER', 'LEFT', 'RIGHT', 'FULL'])} JOIN ".join(sides)
+            steps = f"(SELECT id, code, v - lag(v) OVER (PARTITION BY id ORDER BY time) AS step FROM {table})"
+            questions += [
+                f"SELECT supplier, count(*), count(m.id), sum(v) FROM {join} ON m.id = a.id GROUP BY 1",
+                f"SELECT code, max(step), sum(step), count(*) FROM {steps} GROUP BY 1",
+                f"SELECT id, step FROM {steps} WHERE step > {pick([80, 90])}",
+                f"SELECT id, sum(v) AS e FROM {table} GROUP BY id ORDER BY e DESC NULLS LAST, id LIMIT 20",
+                f"SELECT code, median(v * kwh), count(DISTINCT v * code) FROM {table} GROUP BY 1",
+            ]
+        hour = pick(["'1 hour'", "'20 minutes'"])
+        return [
+            *questions,
+            "SELECT m.code, count(*), sum(m.v * b.v) FROM m JOIN lone b ON m.id = b.id AND m.time = b.time GROUP BY 1",
+            "SELECT supplier, count(*), sum(t.v * a.code) FROM t RIGHT JOIN asset a ON t.id || '00' = a.id GROUP BY 1",
+            "SELECT t.id, count(*), count(a.id) FROM t LEFT JOIN asset a ON t.id = a.id GROUP BY 1",
+            f"SELECT date_bin(interval {hour}, time), median(v) FROM t GROUP BY 1",
         ]
 
     def by_meter(self) -> list[tuple[str, str]]:

@@ -14,7 +14,7 @@ from typing import Any
 import pyarrow.parquet as pq
 import pytest
 from local_cluster import TIMEOUT_S, Cluster, joined, started
-from random_fleet import ASSETS, Fleet, differences
+from random_fleet import ASSETS, Fleet, differences, with_oracle
 
 SEEDS = range(int(os.environ.get("WINDLASS_SEEDS", "1")))
 DB = "fleet"
@@ -78,6 +78,7 @@ def test_answers_match_duckdb_and_the_plain_plan(seed: int) -> None:
         compare(cluster, fleet, questions)
         assert counted(cluster, "windlass_sql_spills_total") > len(questions) / 2
         assert counted(cluster, "windlass_follower_scans_total") > 0
+        assert counted(cluster, "windlass_sql_lent_parts_total") > 0
         with joined(cluster, *PLAIN):
             compare(cluster, fleet, questions)
 
@@ -99,6 +100,42 @@ def test_answers_stay_right_while_the_owner_dies(seed: int) -> None:
         death.start()
         compare(cluster, fleet, questions, may_fail=True)
         death.join()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_answers_stay_right_while_a_helper_is_paused(seed: int) -> None:
+    fleet = Fleet(3000 + seed)
+    with started(*SHARING) as cluster:
+        load(cluster, fleet)
+        owner = cluster.sql(DB, "SELECT owner FROM system.shards").json()[0]["owner"]
+        asked, helper, _ = sorted(cluster.nodes, key=lambda it: it["name"] != owner)
+        cluster.ask_only(asked["url"])
+        for sql in fleet.striped():
+            delay = fleet.random.uniform(0, 0.05)
+            pause = threading.Timer(delay, os.kill, (helper["pid"], signal.SIGSTOP))
+            pause.start()
+            try:
+                compare(cluster, fleet, [with_oracle(sql)], may_fail=True)
+            finally:
+                pause.join()
+                os.kill(helper["pid"], signal.SIGCONT)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("tag", ["", "id", "site"])
+def test_answers_are_right_from_shards_in_any_order(seed: int, tag: str) -> None:
+    fleet = Fleet(4000 + seed)
+    with started(*SHARING, "--split-above=20000", "--balance-interval=1s") as cluster:
+        cluster.configure("POST", "/api/v3/configure/database", db=DB)
+        cluster.configure("PUT", "/api/v3/configure/database/partition", db=DB, tag=tag)
+        load(cluster, fleet)
+        deadline = time.monotonic() + TIMEOUT_S
+        while len(cluster.sql(DB, "SELECT owner FROM system.shards").json()) < 2:
+            assert time.monotonic() < deadline, "no shard was split"
+            for lines in fleet.write(10):
+                cluster.write(DB, lines)
+        questions = [with_oracle(sql) for sql in fleet.striped()]
+        compare(cluster, fleet, questions, may_fail=True)
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -30,9 +30,13 @@ from time_fleet_queries import cpu_seconds, spelled
 DB = "fleet"
 LINES_PER_WRITE = 50_000
 ASSETS = "SELECT 'd' || value AS id, 'p' || (value % 20) AS supplier FROM range({}) AS r(value)"
-BY_METER = "SELECT sum(x), count(*) FROM (SELECT {} AS x FROM m GROUP BY id) AS s".format
+BY_METER = (
+    "SELECT sum(x), count(*) FROM (SELECT {} AS x FROM m GROUP BY id) AS s".format
+)
 LAST = "«last_value(v ORDER BY time)¦arg_max(v, time)¦argMax(v, time)»"
-PERCENTILE = "«quantile_cont(v, 0.95)¦quantile_cont(v, 0.95)¦quantileExactInclusive(0.95)(v)»"
+PERCENTILE = (
+    "«quantile_cont(v, 0.95)¦quantile_cont(v, 0.95)¦quantileExactInclusive(0.95)(v)»"
+)
 STEPS = "(SELECT id, v - lag(v, 1, 0.0) OVER (PARTITION BY id ORDER BY time) AS step FROM m) AS s"
 JOINED = "SELECT supplier, time, sum(v) FROM {} USING (id) GROUP BY 1, 2".format
 METERS = {
@@ -45,7 +49,9 @@ METERS = {
     "distinct values by half hour": "SELECT bin(1800) AS t, count(DISTINCT v) FROM m GROUP BY 1",
     "current values": f"SELECT id, {LAST} FROM m GROUP BY id",
     "largest step": f"SELECT max(step), count(*) FROM {STEPS}",
-    "increase by meter": BY_METER("«increase(kwh)¦max(kwh) - min(kwh)¦max(kwh) - min(kwh)»"),
+    "increase by meter": BY_METER(
+        "«increase(kwh)¦max(kwh) - min(kwh)¦max(kwh) - min(kwh)»"
+    ),
     "last value beside a mean": BY_METER(f"{LAST} + avg(v)"),
     "total by meter": BY_METER("sum(v)"),
 }
@@ -74,7 +80,9 @@ def load(cluster: Cluster, duck: Any, devices: int, rows: int, tags: int) -> Non
     further = "".join(f"',t{n}=', hash(id, {n}) % 1000, " for n in range(1, tags))
 
     def write(first: int) -> None:
-        line = f"concat('m,id=', id, {further}' kwh=', kwh, ',v=', v, ' ', epoch_ns(time))"
+        line = (
+            f"concat('m,id=', id, {further}' kwh=', kwh, ',v=', v, ' ', epoch_ns(time))"
+        )
         some = f"m WHERE n >= {first} AND n < {first + LINES_PER_WRITE}"
         lines = duck.cursor().sql(f"SELECT string_agg({line}, chr(10)) FROM {some}")
         body, target = lines.fetchall()[0][0].encode(), f"/api/v3/write_lp?db={DB}"
@@ -99,7 +107,9 @@ def clickhouse(duck: Any, folder: str) -> Ask:
     }
     for name, columns in tables.items():
         file = f"{folder}/{name}.parquet"
-        duck.execute(f"COPY (SELECT COLUMNS(lambda c: c <> 'n') FROM {name}) TO '{file}'")
+        duck.execute(
+            f"COPY (SELECT COLUMNS(lambda c: c <> 'n') FROM {name}) TO '{file}'"
+        )
         house.query(f"CREATE TABLE {name} {columns}")
         house.query(f"INSERT INTO {name} SELECT * FROM file('{file}')")
         house.query(f"OPTIMIZE TABLE {name} FINAL")
@@ -131,11 +141,17 @@ def interfaces(cluster: Cluster) -> dict[str, Ask]:
     }
 
 
-def report(cluster: Cluster, duck: Any, queries: dict[str, str], peers: dict[str, Ask]) -> None:
+def report(
+    cluster: Cluster, duck: Any, queries: dict[str, str], peers: dict[str, Ask]
+) -> None:
     """The engines take turns. A cell is the median and the worst of the runs after the first."""
     ours, ratios = interfaces(cluster), []
     engines = ours | peers if peers else {"HTTP": ours["HTTP"]}
-    print("| Query |", " | ".join(engines), "| First run | CPU | Flight over the faster peer |")
+    print(
+        "| Query |",
+        " | ".join(engines),
+        "| First run | CPU | Flight over the faster peer |",
+    )
     for name, sql in queries.items():
         times: dict[str, list[float]] = {engine: [] for engine in engines}
         cpu = cpu_seconds(cluster.pids)
@@ -171,10 +187,15 @@ def main() -> None:
     duck.execute("SET enable_progress_bar = false")
     devices = 1_000_000 if args.scene == "meters" else 500
     make_rows(duck, devices, args.rows)
+    cores = sorted(os.sched_getaffinity(0))
     is_loaded, flags = os.path.exists(args.folder), ["--split-above", str(10**12)]
     if is_loaded and args.scene == "turbines":
-        flags += ["--threads", "1"]
-    with started(*flags, nodes=args.nodes, kept=args.folder) as cluster, tempfile.TemporaryDirectory() as folder:
+        # A node counts its cores when it starts.
+        os.sched_setaffinity(0, cores[:1])
+    with (
+        started(*flags, nodes=args.nodes, kept=args.folder) as cluster,
+        tempfile.TemporaryDirectory() as folder,
+    ):
         if not is_loaded:
             return load(cluster, duck, devices, args.rows, args.tags)
         cluster.ask_only(cluster.urls[0])
@@ -184,9 +205,10 @@ def main() -> None:
                 peers["DuckDB"] = lambda sql: duck.sql(spelled(sql, 1)).to_arrow_table()
                 peers["ClickHouse"] = clickhouse(duck, folder)
             return report(cluster, duck, METERS, peers)
-        for node, core in zip(cluster.nodes, sorted(os.sched_getaffinity(0))):
-            for thread in os.listdir(f"/proc/{node['pid']}/task"):
-                os.sched_setaffinity(int(thread), {core})
+        own = {node["pid"]: [core] for node, core in zip(cluster.nodes, cores)}
+        for pid in [os.getpid(), *cluster.pids]:
+            for thread in os.listdir(f"/proc/{pid}/task"):
+                os.sched_setaffinity(int(thread), own.get(pid, cores[6:]))
         report(cluster, duck, TURBINES, {})
 
 

@@ -20,6 +20,7 @@ mod audit;
 pub mod body;
 mod error;
 mod follow;
+mod help;
 mod load;
 mod meter;
 mod order;
@@ -117,12 +118,13 @@ impl Door {
             traffic: Traffic::new(env),
             tokens,
             admission: Admission::new(env, request_memory_bytes),
-            referrals: Referrals::new(env, network),
+            referrals: Referrals::new(env, network.clone()),
             draining: false.into(),
         });
         let weak = Arc::downgrade(&door);
         door.engine.hold_to(Box::new(move || Some(weak.upgrade()?.node.session()?.limits.clone())));
         referral::serve(&door);
+        help::serve(&door, &*network);
         env.spawn(usage::forget_with_catalog(env.clone(), door.node.clone(), door.engine.clone()));
         door
     }

@@ -110,6 +110,29 @@ impl Chooser {
         Some((member.clone(), loads.entry(member.incarnation).or_default().clone()))
     }
 
+    /// The members that may run the parts of a query of these shards.
+    pub fn for_parts(&self, catalog: &Catalog, shards: &[Arc<Shard>]) -> Vec<Arc<Member>> {
+        let (mut known, mut members) = (self.0.lock(), Vec::<Arc<Member>>::new());
+        for (index, shard) in shards.iter().enumerate() {
+            let demand = known.of(catalog, shard.id, Instant::now()).0;
+            let ranked = demand.answerers.get_or_insert_with(|| Answerers::of(catalog, shard)).for_heavy();
+            for member in ranked.iter().take(if index == 0 { MAX_ANSWERERS } else { 1 }) {
+                members.extend(
+                    members.iter().all(|it| it.incarnation != member.incarnation).then(|| member.clone()),
+                );
+            }
+        }
+        members
+    }
+
+    /// Whether a member may answer for a shard, and has not lately failed to.
+    pub fn may_follow(&self, catalog: &Catalog, shard: &Shard, member: Incarnation) -> bool {
+        let mut known = self.0.lock();
+        let demand = known.of(catalog, shard.id, Instant::now()).0;
+        let ranked = demand.answerers.get_or_insert_with(|| Answerers::of(catalog, shard)).for_heavy();
+        ranked.iter().any(|it| it.incarnation == member) && demand.shunned.iter().all(|it| it.0 != member)
+    }
+
     pub fn note_wait(&self, shard: ShardId, wait: Duration) {
         self.0.lock().shards.entry(shard).and_modify(|demand| demand.waited += wait);
     }

@@ -20,6 +20,7 @@ mod choice;
 mod cursor;
 mod failover;
 mod handover;
+mod help;
 mod members;
 pub mod message;
 mod mirror;
@@ -29,6 +30,7 @@ mod reach;
 mod upkeep;
 
 pub use handover::Handover;
+pub use help::{Errands, Helper};
 pub use members::NodeReply;
 pub use message::SegmentInfo;
 pub use mirror::{Moment, Moments, Seating};

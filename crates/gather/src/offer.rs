@@ -76,7 +76,7 @@ impl Offer<'_> {
     }
 
     /// Whatever a follower fails at, the owner has the last word on.
-    async fn make_to(
+    pub async fn make_to(
         &self,
         member: Option<&Member>,
         scan: &Scan,

@@ -9,9 +9,9 @@ use futures::future::{MaybeDone, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use windlass_base::{DatabaseId, Env, HashMap, Sequence, TableId};
+use windlass_base::{DatabaseId, Env, HashMap, Sequence, ShardId, TableId};
 use windlass_catalog::records::FOLLOWERS;
-use windlass_catalog::{Catalog, Directory, Shard, TableSchema};
+use windlass_catalog::{Catalog, Directory, Member, Shard, TableSchema};
 use windlass_log::{Log, Underway};
 use windlass_peer::Network;
 use windlass_scan::{Frame, Scan};
@@ -37,6 +37,8 @@ pub struct Reader {
     pub(crate) chooser: Arc<Chooser>,
     pub(crate) handover: Option<Handover>,
     pub(crate) moments: Option<crate::Moments>,
+    /// Of one that runs a part of another node's query: the shards that were burdened for that node.
+    pub(crate) followed: Option<Arc<[ShardId]>>,
 }
 
 /// Gives [`Open::pushed`] for a shard as a catalog has it, and an owner that will know a sequence.
@@ -58,6 +60,10 @@ struct State {
     relied_on_absence: AtomicBool,
     /// It has had to plan again, so there may be a storm, and from now on every snapshot is kept.
     overtaken: AtomicBool,
+    /// The shards whose owners have said that followers would pay.
+    burdened: Mutex<Vec<ShardId>>,
+    /// It runs on many nodes already, so each reads those shards from its own copy and hands no scan on.
+    is_spread: AtomicBool,
 }
 
 impl Reader {
@@ -70,6 +76,7 @@ impl Reader {
             chooser: Arc::default(),
             handover: None,
             moments: None,
+            followed: None,
         }
     }
 
@@ -130,6 +137,8 @@ impl Reader {
         let catalog = reader.moment().map_or(catalog, |moment| moment.catalog().clone());
         Query(Arc::new(State {
             id: QueryId(self.env.random()),
+            burdened: Mutex::new(self.followed.as_deref().unwrap_or_default().to_vec()),
+            is_spread: self.followed.is_some().into(),
             reader,
             catalog,
             underway,
@@ -148,6 +157,14 @@ impl Query {
     /// The catalog as of the query's start.
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.0.catalog
+    }
+
+    pub(crate) fn spread(&self) {
+        self.0.is_spread.store(true, Relaxed);
+    }
+
+    pub(crate) fn burdened(&self) -> Vec<ShardId> {
+        self.0.burdened.lock().clone()
     }
 
     /// The names of a database's tables, at least as new as [`Self::catalog`].
@@ -266,12 +283,29 @@ impl Query {
         }
         let has_followers = catalog.level() >= FOLLOWERS.level();
         // A query that plans again must come back to the snapshots that were kept for it.
-        match has_followers && !overtaken.load(Relaxed) && !scan.time.is_empty() {
-            true => offer.make_to_any(scan).await,
-            false => {
-                Ok(vec![offer.make_to_owner(scan, has_followers.then(|| for_good(Answerer::Owner))).await?])
+        let opened = match has_followers && !overtaken.load(Relaxed) && !scan.time.is_empty() {
+            true if self.0.is_spread.load(Relaxed) => {
+                let me = self.own_copy(catalog, shard);
+                vec![Box::pin(offer.make_to(me, scan, for_good(Answerer::Follower))).await?]
+            }
+            true => offer.make_to_any(scan).await?,
+            false => vec![offer.make_to_owner(scan, has_followers.then(|| for_good(Answerer::Owner))).await?],
+        };
+        if opened.iter().any(|(_, page)| page.is_burdened) {
+            let mut burdened = self.0.burdened.lock();
+            if !burdened.contains(&shard.id) {
+                burdened.push(shard.id);
             }
         }
+        Ok(opened)
+    }
+
+    /// This node, if it is to follow `shard`. A follower applies all the shard's writes, so those go first.
+    fn own_copy<'c>(&self, catalog: &'c Catalog, shard: &Shard) -> Option<&'c Member> {
+        let Reader { log, chooser, .. } = &self.0.reader;
+        let me = catalog.member(log.incarnation())?;
+        let pays = catalog.is_query_node(me) || self.0.burdened.lock().contains(&shard.id);
+        (pays && chooser.may_follow(catalog, shard, me.incarnation)).then_some(me)
     }
 
     /// Gets the first page from whoever has a shard's rows now: its owner, the next, or its heirs' owners.

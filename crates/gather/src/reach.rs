@@ -8,6 +8,16 @@ use windlass_scan::{Comparison, Literal, Predicate, Scan, Test};
 
 /// The shards that may have rows for a scan, in range order. There is at least one.
 pub fn shards_for(database: &Database, scan: &Scan) -> Vec<Arc<Shard>> {
+    let mut shards = of_named_values(database, scan);
+    if let Some(stripe) = scan.stripe.filter(|_| shards.len() > 1) {
+        let first = shards[0].clone();
+        shards.retain(|shard| shard.places(scan.table).and_then(|it| it.and(&stripe.places())).is_some());
+        shards.extend(shards.is_empty().then_some(first));
+    }
+    shards
+}
+
+fn of_named_values(database: &Database, scan: &Scan) -> Vec<Arc<Shard>> {
     let all = database.shards_of_table(scan.table);
     let group = database.order().group_of(scan.table).filter(|_| all.len() > 1);
     let Some((group, values)) =

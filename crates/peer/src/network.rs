@@ -46,10 +46,12 @@ pub enum Service {
     SiteObjects = 13,
     /// Calls to the keeper of a limit, and the figures of tokens and tables. Releases before 0.9.0 turn it away.
     Limits = 14,
+    /// Parts of another node's query. Releases before 0.9.0 turn it away.
+    Help = 15,
 }
 
 impl Service {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Probe,
         Self::Placement,
         Self::Log,
@@ -65,6 +67,7 @@ impl Service {
         Self::Site,
         Self::SiteObjects,
         Self::Limits,
+        Self::Help,
     ];
 }
 

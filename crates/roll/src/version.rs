@@ -11,7 +11,7 @@ const LEVELS: [(&str, u16, u16); 10] = [
     ("0.7.0", 67, 3),
     ("0.8.0", 94, 3),
     ("0.8.1", 94, 3),
-    ("0.9.0", 104, 3),
+    ("0.9.0", 105, 3),
 ];
 
 /// The feature level of a release, unless it is later than this one.

@@ -26,6 +26,7 @@ mod piece;
 mod request;
 mod rollup;
 mod sketch;
+mod stripe;
 mod top;
 mod wire;
 
@@ -44,6 +45,7 @@ pub use request::{
 };
 pub use rollup::Inexact;
 pub use sketch::{Sketch, rank_of_float};
+pub use stripe::Stripe;
 pub use top::{Bar, TopRows};
 
 /// How the reason begins when an owner fails a scan for what it asks. Frozen, since askers look for it.

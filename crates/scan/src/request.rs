@@ -4,7 +4,7 @@ use windlass_base::{ColumnId, ColumnKind, RollupId, TableId};
 
 use std::cmp::Ordering;
 
-use crate::{Formula, MAX_FORMULAS, Measure, Moments, Predicate};
+use crate::{Formula, MAX_FORMULAS, Measure, Moments, Predicate, Stripe};
 
 /// A read of one table.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,6 +18,8 @@ pub struct Scan {
     pub formulas: Vec<Formula>,
     /// Reads the rows that this rollup counts, expired ones too. The scan must pass [`Scan::fits_buckets_of`].
     pub rollup: Option<RollupId>,
+    /// Reads only these series. Sent from the level of `HELP`.
+    pub stripe: Option<Stripe>,
 }
 
 /// A tag or a field. Time is not a column: every [`crate::Frame`] carries it.
@@ -147,6 +149,7 @@ impl Scan {
             output: Output::Rows(columns),
             formulas: Vec::new(),
             rollup: None,
+            stripe: None,
         }
     }
 
@@ -177,6 +180,9 @@ impl Scan {
             return Err(ScanInvalid("a formula is missing or makes no sense"));
         }
         match &self.output {
+            _ if self.stripe.is_some_and(|it| it.first > it.last) => {
+                Err(ScanInvalid("a stripe ends before it begins"))
+            }
             Output::Top(Top { columns, key: SortKey::Column { index, .. }, .. })
                 if *index as usize >= columns.len() =>
             {

@@ -2,10 +2,12 @@
 //! only once the cluster's level allows it.
 
 use windlass_base::{ColumnKind, DecodeError, Reader, Writer};
+use windlass_batch::PlaceBy;
 
 use crate::{
     Aggregate, Column, Comparison, Formula, Frame, Function, Literal, MAX_PREDICATE_DEPTH, Measure,
-    Operation, Output, Predicate, Rule, Scan, SortKey, Step, Test, Texts, TimeBucket, TimeRange, Top, Vector,
+    Operation, Output, Predicate, Rule, Scan, SortKey, Step, Stripe, Test, Texts, TimeBucket, TimeRange, Top,
+    Vector,
 };
 
 type Result<T> = std::result::Result<T, DecodeError>;
@@ -34,6 +36,8 @@ const OPERATIONS: [Operation; 13] = {
 const WITH_FORMULAS: u8 = 3;
 /// Likewise, before a rollup's ID and then any formulas.
 const OF_ROLLUP: u8 = 16;
+/// Likewise, before a stripe and then any rollup.
+const OF_STRIPE: u8 = 17;
 
 impl Scan {
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -41,6 +45,12 @@ impl Scan {
         out.put_i64(self.time.min);
         out.put_i64(self.time.max);
         out.put_list(&self.filters, put_predicate);
+        if let Some(Stripe { by, first, last }) = self.stripe {
+            out.put_u8(OF_STRIPE);
+            out.put_option(by.0, |out, tag| out.put_varint(tag));
+            out.put_u64(first);
+            out.put_u64(last);
+        }
         if let Some(rollup) = self.rollup {
             out.put_u8(OF_ROLLUP);
             out.put_varint(rollup);
@@ -56,7 +66,14 @@ impl Scan {
     pub fn decode(reader: &mut Reader<'_>) -> Result<Self> {
         let (table, time) = (reader.varint()?, TimeRange { min: reader.i64()?, max: reader.i64()? });
         let filters = reader.list(|reader| predicate(reader, 0))?;
-        let (rollup, code) = match reader.u8()? {
+        let (stripe, code) = match reader.u8()? {
+            OF_STRIPE => {
+                let by = PlaceBy(reader.option(Reader::varint)?);
+                (Some(Stripe { by, first: reader.u64()?, last: reader.u64()? }), reader.u8()?)
+            }
+            code => (None, code),
+        };
+        let (rollup, code) = match code {
             OF_ROLLUP => (Some(reader.varint()?), reader.u8()?),
             code => (None, code),
         };
@@ -64,7 +81,7 @@ impl Scan {
             WITH_FORMULAS => (reader.list(|reader| reader.list(step).map(Formula))?, reader.u8()?),
             code => (Vec::new(), code),
         };
-        let scan = Self { table, time, filters, output: output(reader, code)?, formulas, rollup };
+        let scan = Self { table, time, filters, output: output(reader, code)?, formulas, rollup, stripe };
         scan.validate().map_err(|invalid| DecodeError(invalid.0))?;
         Ok(scan)
     }

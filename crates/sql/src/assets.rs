@@ -7,10 +7,14 @@ use arrow::datatypes::SchemaRef;
 use async_trait::async_trait;
 use datafusion::catalog::TableProvider;
 use datafusion::common::Result;
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator as Sign, TableProviderFilterPushDown, TableType};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, Operator as Sign, TableProviderFilterPushDown, TableScan, TableType,
+};
 use datafusion::physical_plan::ExecutionPlan;
 use futures::StreamExt;
 use windlass_assets::{KeyRange, Shelf, arrow_schema};
+use windlass_base::Sequence;
 use windlass_catalog::AssetTable;
 
 use crate::Error;
@@ -26,6 +30,17 @@ pub(crate) struct AssetSource {
 impl AssetSource {
     pub fn new(table: AssetTable, shelf: Shelf) -> Self {
         Self { schema: arrow_schema(&table.schema), table: Arc::new(table), shelf }
+    }
+
+    /// That which `scan` reads, if it is one.
+    pub fn of(scan: &TableScan) -> Option<Arc<Self>> {
+        let provider: Arc<dyn std::any::Any + Send + Sync> = source_as_provider(&scan.source).ok()?;
+        provider.downcast().ok()
+    }
+
+    /// The same only for the same rows.
+    pub fn version(&self) -> (u64, Sequence) {
+        (self.table.schema.id, self.table.rows.version)
     }
 
     /// The names of the primary key's columns.

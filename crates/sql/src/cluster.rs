@@ -11,10 +11,10 @@ use windlass_base::{DatabaseId, TableId};
 use windlass_blob::Bucket;
 use windlass_catalog::{Catalog, TableSchema};
 use windlass_gather::{NodeReply, Query, Reader};
-use windlass_quota::{outside, stream_outside};
+use windlass_quota::{call_outside, outside, stream_outside};
 use windlass_scan::{ROW_TOO_LARGE, Scan, TOO_MANY_SERIES};
 
-use crate::{Attempt, Begun, Error, Frames, Result, SegmentInfo, Source, View};
+use crate::{Attempt, Begun, Error, Frames, Helper, Result, SegmentInfo, Source, View};
 
 /// It works outside the query's quota, because it fills caches and uses connections that outlive the query.
 struct ClusterView {
@@ -49,6 +49,11 @@ impl View for ClusterView {
 
     fn beside(&self, database: &str) -> Option<Result<Box<dyn View>>> {
         self.query.reader().log().is_mirror().then(|| view(self.query.clone(), database))
+    }
+
+    fn helpers(&self, database: DatabaseId, scans: &[&Scan]) -> Vec<Arc<dyn Helper>> {
+        let helpers = call_outside(|| self.query.helpers(database, scans));
+        helpers.into_iter().map(|helper| Arc::new(helper) as _).collect()
     }
 
     async fn table_names(&self) -> Result<Vec<Arc<str>>> {
@@ -104,6 +109,17 @@ impl View for ClusterView {
 
     async fn segments(&self) -> Result<Vec<SegmentInfo>> {
         Ok(outside(self.query.segments(self.database)).await?)
+    }
+}
+
+#[async_trait]
+impl Helper for windlass_gather::Helper {
+    fn owns(&self, scan: &Scan) -> bool {
+        self.owns(scan)
+    }
+
+    async fn run(&self, part: &[u8]) -> Result<Bytes, String> {
+        outside(self.run(part)).await
     }
 }
 

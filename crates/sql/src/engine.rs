@@ -20,6 +20,7 @@ use crate::bindings::Bindings;
 use crate::described::Described;
 use crate::direct::Quick;
 use crate::general::Spills;
+use crate::help::Help;
 use crate::parse::{Parsed, Tokens};
 use crate::pool::Pool;
 use crate::push::Constants;
@@ -85,6 +86,7 @@ pub(crate) struct Shared {
     pub quick_queries: Counter,
     pub general_queries: Counter,
     pub spills_to_bins: Counter,
+    pub help: Help,
     pub limits: Limits,
     pub tenants: Tenants,
     pub bindings: Bindings,
@@ -95,11 +97,13 @@ pub(crate) struct Shared {
 
 impl Engine {
     pub fn new(env: &Env, limits: Limits) -> Self {
+        let pool = Pool::default();
         let shared = Shared {
+            help: Help::new(env, pool.threads),
             state: general::shared_state(),
             running: Arc::new(Running::new(env, limits)),
             env: env.clone(),
-            pool: Pool::default(),
+            pool,
             spills: Mutex::default(),
             direct_queries: env.metrics().counter("sql_direct_queries", "SQL queries that were one scan"),
             quick_queries: env

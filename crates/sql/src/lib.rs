@@ -8,8 +8,8 @@
 //! 3. Otherwise `general` has DataFusion plan and run it, on low-priority threads.
 //!
 //! Both routes ask `push` what shard owners can compute, and read tables through `fetch`. This crate knows
-//! nothing of where data is stored, and nothing that it builds crosses the network but a
-//! [`windlass_scan::Scan`].
+//! nothing of where data is stored, and no plan crosses the network: only a [`windlass_scan::Scan`], and the text
+//! of a query that other nodes `help` with.
 
 mod answer;
 mod assets;
@@ -29,6 +29,7 @@ mod functions;
 mod gapfill;
 mod general;
 mod guard;
+mod help;
 mod home;
 mod job;
 mod limits;

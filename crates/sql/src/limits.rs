@@ -15,6 +15,8 @@ pub struct Limits {
     pub time: Duration,
     /// A piece of a plan that reads this many values is run in parts. Fewer take about as long as dividing them.
     pub values_for_parts: u64,
+    /// Other nodes help with one that reads this many for each of this node's threads.
+    pub values_for_help: u64,
     /// A query that takes this long is logged.
     pub slow: Duration,
     /// Queries running at once. Past it the answer is 503, but for a database that has few.
@@ -30,6 +32,7 @@ impl Limits {
             process_bytes: usize::MAX,
             time: Duration::from_secs(120),
             values_for_parts: 200_000,
+            values_for_help: 1_000_000,
             slow: Duration::from_secs(1),
             concurrent: 512,
         }

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::sync::OwnedSemaphorePermit;
 use windlass_catalog::TableSchema;
-use windlass_scan::Frame;
+use windlass_scan::{Frame, Output};
 
 use crate::answer::Batches;
 use crate::direct::{self, Direct, Simple};
@@ -20,6 +20,8 @@ use crate::{Answer, Begun, Format, Frames, Result, explain, met_new_field};
 
 /// A direct query whose scan returns no more than this is finished on the caller's thread.
 const INLINE_FRAME_BYTES: usize = 256 << 10;
+/// Its groups are counted once they pass this.
+const UNCOUNTED_BYTES: usize = 1 << 20;
 /// A query that holds more than its memory over this, to sort directly or to merge groups, starts again with a plan that
 /// can spill. Sorting copies what is held, and the result has yet to be encoded.
 pub(crate) const HELD_SHARE: usize = 4;
@@ -80,8 +82,9 @@ impl Query {
 
     pub async fn bind(&self) -> Result<Option<Direct>> {
         let (Parsed { statement, survey }, session) = (&*self.parsed, &self.session);
-        let may_be_direct =
-            matches!(session.route, Route::Best | Route::Parsed) && !session.must_spill.load(Relaxed);
+        let may_be_direct = matches!(session.route, Route::Best | Route::Parsed)
+            && !session.must_spill.load(Relaxed)
+            && !session.wants_parts.load(Relaxed);
         let Some(query) = Simple::of(statement).filter(|_| may_be_direct) else {
             return Ok(None);
         };
@@ -113,7 +116,7 @@ impl Query {
 
     pub async fn plan_general(&self) -> Result<Physical> {
         let plan = general::plan(&self.parsed, &self.session).await?;
-        general::physical(plan, &self.session).await
+        general::physical(plan, &self.parsed, &self.session).await
     }
 
     pub async fn start_general(&self) -> Result<(Physical, Batches)> {
@@ -165,12 +168,12 @@ impl Session {
                 self.must_spill.store(true, Relaxed);
                 Ok(None)
             }
-            begun => begun.map(Some),
+            begun => begun,
         }
     }
 
     /// Handing a result to other threads costs more than finishing a small one, so this looks at the size first.
-    async fn run_direct(self: &Arc<Self>, direct: Direct, mut frames: Frames) -> Result<Begun> {
+    async fn run_direct(self: &Arc<Self>, direct: Direct, mut frames: Frames) -> Result<Option<Begun>> {
         let (mut head, mut bytes) = (Vec::new(), 0);
         let is_small = loop {
             let Some(frame) = frames.try_next().await? else { break true };
@@ -184,9 +187,40 @@ impl Session {
             && let Some(format @ (Format::Json | Format::JsonLines)) = self.admitted.format
             && let Some(bytes) = direct.json_bytes(&head)
         {
-            return direct.json(head, bytes, format, self).await.map(Begun::Encoded);
+            return direct.json(head, bytes, format, self).await.map(Begun::Encoded).map(Some);
         }
-        Box::pin(self.run_in_batches(direct, head, (!is_small).then_some(frames))).await.map(Begun::Rows)
+        if !is_small && Box::pin(self.does_better_in_parts(&direct, &mut head, &mut frames)).await? {
+            self.wants_parts.store(true, Relaxed);
+            return Ok(None);
+        }
+        Box::pin(self.run_in_batches(direct, head, (!is_small).then_some(frames)))
+            .await
+            .map(Begun::Rows)
+            .map(Some)
+    }
+
+    /// Counting the groups takes a scan, so this first reads on, to see that they are not few.
+    async fn does_better_in_parts(
+        self: &Arc<Self>,
+        direct: &Direct,
+        head: &mut Vec<Frame>,
+        rest: &mut Frames,
+    ) -> Result<bool> {
+        let is_grouped =
+            matches!(&direct.fetch.scan.output, Output::Aggregate { group_by, .. } if !group_by.is_empty());
+        if !is_grouped || !direct.others.is_empty() {
+            return Ok(false);
+        }
+        while head.iter().map(Frame::bytes).sum::<usize>() < UNCOUNTED_BYTES {
+            let Some(frame) = rest.try_next().await? else {
+                *rest = stream::empty().boxed();
+                return Ok(false);
+            };
+            head.push(frame);
+        }
+        let (fetch, session) = (direct.fetch.clone(), self.clone());
+        let has_many = async move { general::has_many_groups(&fetch, &session).await };
+        self.engine.pool.run(&self.admitted, Box::pin(has_many)).await
     }
 
     async fn run_in_batches(

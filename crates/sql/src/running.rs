@@ -1,7 +1,7 @@
 //! The queries that this node is running.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -47,6 +47,8 @@ pub(crate) struct Entry {
     pub tenant: Arc<Tenant>,
     /// Whether it adds to the totals of the databases that it reads.
     is_counted: bool,
+    /// Whether it is a part of another node's query, which is listed and logged there.
+    pub is_part: AtomicBool,
     /// `None` once it has ended.
     opened: Mutex<Option<Vec<Opened>>>,
     /// Its text may be that of a whole request, whose other statements read these.
@@ -222,6 +224,7 @@ impl Running {
             origin,
             tenant,
             is_counted,
+            is_part: false.into(),
             opened,
             named,
             doubt,
@@ -241,7 +244,7 @@ impl Running {
 
     /// Oldest first.
     pub fn list(&self) -> Vec<Arc<Entry>> {
-        self.entries.lock().values().cloned().collect()
+        self.entries.lock().values().filter(|it| !it.is_part.load(Relaxed)).cloned().collect()
     }
 }
 
@@ -259,7 +262,7 @@ impl Drop for Ticket {
                 usage.query_seconds += if entry.is_counted { took.as_secs_f64() } else { 0.0 };
             });
         }
-        if took >= running.limits.slow {
+        if took >= running.limits.slow && !entry.is_part.load(Relaxed) {
             // A late query may be refused memory at any moment, and the log is shared.
             call_outside(|| {
                 tracing::warn!(

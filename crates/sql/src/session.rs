@@ -54,6 +54,8 @@ pub(crate) struct Session {
     pub shown_whole: Mutex<Vec<TableId>>,
     /// Whether an earlier plan has found its rows or groups too many to hold.
     pub must_spill: AtomicBool,
+    /// Whether its one scan has turned out to be better run in parts.
+    pub wants_parts: AtomicBool,
     /// For [`crate::Pass::reads_clock`].
     pub reads_clock: Arc<AtomicBool>,
 }
@@ -82,6 +84,7 @@ impl Session {
             met_new_column: false.into(),
             shown_whole: Mutex::default(),
             must_spill: false.into(),
+            wants_parts: false.into(),
             reads_clock: Arc::default(),
         }
     }

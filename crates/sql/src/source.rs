@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use windlass_base::DatabaseId;
 use windlass_blob::Bucket;
-use windlass_catalog::records::{PEER_V2, PEER_V3, PUSHED_SCANS};
+use windlass_catalog::records::{HELP, PEER_V2, PEER_V3, PUSHED_SCANS};
 use windlass_catalog::{Catalog, Database, TableSchema};
 use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
@@ -25,6 +25,16 @@ pub type Attempt<'a> = dyn Fn(Box<dyn View>) -> BoxFuture<'a, Result<Begun>> + S
 
 /// The partial results of one scan, from all of its shards. Dropping them cancels it.
 pub type Frames = BoxStream<'static, Result<Frame>>;
+
+/// Another node, which may run parts of one query with [`crate::Engine::help`].
+#[async_trait]
+pub trait Helper: Send + Sync {
+    /// Whether the rows of `scan` lie there.
+    fn owns(&self, scan: &Scan) -> bool;
+
+    /// Gives the result of `part`, or why there is none. It may never end, and dropping it cancels the part.
+    async fn run(&self, part: &[u8]) -> Result<Bytes, String>;
+}
 
 /// Who sent a query.
 #[derive(Clone, Debug, Default)]
@@ -129,6 +139,16 @@ pub trait View: Send + Sync {
     /// Whether every owner can group by fields, keep sets and sketches, and round.
     fn has_pushed_scans(&self) -> bool {
         self.catalog().level() >= PUSHED_SCANS.level()
+    }
+
+    /// Whether every owner can read a stripe.
+    fn has_stripes(&self) -> bool {
+        self.catalog().level() >= HELP.level()
+    }
+
+    /// The nodes that may help with these scans of one database, always in the same order.
+    fn helpers(&self, _database: DatabaseId, _scans: &[&Scan]) -> Vec<Arc<dyn Helper>> {
+        Vec::new()
     }
 
     async fn table_names(&self) -> Result<Vec<Arc<str>>>;

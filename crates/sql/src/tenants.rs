@@ -133,6 +133,11 @@ impl Tenants {
         Self { memory: Pool::new(memory_bytes), last_key: 0.into(), by_account: RwLock::default() }
     }
 
+    /// What all the node's queries hold.
+    pub(crate) fn memory_used(&self) -> usize {
+        self.memory.used()
+    }
+
     pub(crate) fn get(&self, account: Account) -> Arc<Tenant> {
         if let Some(tenant) = self.by_account.read().get(&account) {
             return tenant.clone();

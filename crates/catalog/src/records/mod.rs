@@ -195,6 +195,7 @@ registry! {
     102 TOKEN_LIMIT    Setting                 "a limit on a token" => Undo::Clearing("`windlass token limit`");
     103 WRITE_LIMIT    Setting                 "a limit on series or future times" => Undo::Clearing("`windlass database limit`");
     104 HOME_REMARKS   Format                  "a home's remark on a write that it does not save" => Undo::Waiting;
+    105 HELP           Format                  "a query that other nodes help with" => Undo::Waiting;
 }
 
 /// The ID of a named hold on the level.
@@ -353,7 +354,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = HOME_REMARKS.level();
+const FINISHED_LEVEL: Level = HELP.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {

@@ -63,7 +63,7 @@ impl From<Service> for Lane {
                 Self::Control
             }
             Service::Write | Service::Stream | Service::Referral | Service::Limits => Self::Write,
-            Service::Scan | Service::Block | Service::Queries | Service::Detour => Self::Scan,
+            Service::Scan | Service::Block | Service::Queries | Service::Detour | Service::Help => Self::Scan,
             Service::Site => Self::Site,
             Service::SiteObjects => Self::SiteObjects,
         }
@@ -151,6 +151,7 @@ fn calls_metric(service: Service) -> &'static str {
         Service::Site | Service::SiteObjects => "peer_site_calls",
         Service::Liveness => "peer_liveness_calls",
         Service::Limits => "peer_limits_calls",
+        Service::Help => "peer_help_calls",
     }
 }
 

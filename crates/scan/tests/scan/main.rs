@@ -50,6 +50,7 @@ fn scans() -> [Scan; 4] {
         output,
         formulas: Vec::new(),
         rollup: None,
+        stripe: None,
     };
     [
         scan(filters, Output::Rows(vec![TAG, FLOAT])),

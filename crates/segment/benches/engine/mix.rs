@@ -74,7 +74,15 @@ async fn run_scans(fleet: &Fleet, shards: &[Shard], now: i64) {
     let scan = |table: usize, time, filters, output| {
         (
             &shards[fleet.tables[table].database],
-            Scan { table: TableId(table as u32), time, filters, output, formulas: Vec::new(), rollup: None },
+            Scan {
+                table: TableId(table as u32),
+                time,
+                filters,
+                output,
+                formulas: Vec::new(),
+                rollup: None,
+                stripe: None,
+            },
         )
     };
     let of_device = |device: usize, time, output| {

@@ -66,7 +66,15 @@ async fn run_scans(shard: &Shard, devices: usize) {
     let scan = |filters, output| {
         (
             shard,
-            Scan { table: TABLE, time: TimeRange::ALL, filters, output, formulas: Vec::new(), rollup: None },
+            Scan {
+                table: TABLE,
+                time: TimeRange::ALL,
+                filters,
+                output,
+                formulas: Vec::new(),
+                rollup: None,
+                stripe: None,
+            },
         )
     };
     let row = || (0..4).map(|tag| Column::tag(ColumnId(tag))).chain((0..PEER_FIELDS).map(float)).collect();

@@ -124,11 +124,16 @@ pub struct Execution {
 impl Execution {
     pub(crate) fn new(
         engine: Engine,
-        scan: Scan,
-        places: Places,
+        mut scan: Scan,
+        mut places: Places,
         segments: Vec<Segment>,
         memtables: Vec<Snapshot>,
     ) -> Self {
+        match scan.stripe.take().map(|stripe| places.clone().and(&stripe.places())) {
+            Some(Some(both)) => places = both,
+            Some(None) => scan.time = TimeRange::EMPTY,
+            None => {}
+        }
         let mut erasures = Erasures::of(engine.erase.as_ref(), scan.table, scan.time, Sequence(0));
         let rolled = RolledScan::choose(&engine, &scan, &places, &erasures, &segments);
         let stored = segments

@@ -152,6 +152,7 @@ async fn the_latest_reading_opens_no_older_segment() {
             output,
             formulas: Vec::new(),
             rollup: None,
+            stripe: None,
         })
         .await
         .unwrap();

@@ -268,7 +268,15 @@ impl Generator {
         let mut filters = self.some(0..2, |this| this.predicate(true));
         let most = self.pick(&[1, 3]);
         filters.extend(self.some(0..most, |this| this.predicate(false)));
-        Scan { table: self.table(), time, filters, output: self.output(), formulas: Vec::new(), rollup: None }
+        Scan {
+            table: self.table(),
+            time,
+            filters,
+            output: self.output(),
+            formulas: Vec::new(),
+            rollup: None,
+            stripe: None,
+        }
     }
 }
 

@@ -151,6 +151,28 @@ impl Fetch {
         counts.is_some_and(|it| it.words.iter().sum::<u64>() < frame.len() as u64 * MIN_ROWS_PER_GROUP)
     }
 
+    /// The same only for fetches that make the same rows of the same series.
+    pub fn identity(&self) -> String {
+        let Self {
+            table,
+            scan,
+            picks,
+            ties_after,
+            unmerged,
+            is_partial,
+            is_of_end_rows,
+            extra_tags,
+            followed,
+        } = self;
+        let (tags, flags) = (Vec::from_iter(self.tags()), (unmerged, is_partial, is_of_end_rows));
+        format!("{:?}", (table.id, tags, scan, picks, ties_after, flags, extra_tags, followed))
+    }
+
+    /// Those of its table.
+    pub fn tags(&self) -> impl Iterator<Item = ColumnId> {
+        self.table.columns().filter(|column| column.kind == ColumnKind::Tag).map(|column| column.id)
+    }
+
     /// Whether its frames are merged into one before any row is handed on.
     pub fn is_merged(&self) -> bool {
         !self.unmerged && !matches!(self.scan.output, Output::Rows(_))

@@ -23,6 +23,7 @@ mod room;
 mod runs;
 mod scans;
 mod spill;
+mod stages;
 mod ties;
 mod tolerance;
 
@@ -44,6 +45,7 @@ use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::Statement;
 pub(crate) use hints::hint;
 pub(crate) use names::Names;
+pub(crate) use parts::{Errand, has_many_groups};
 pub(crate) use physical::Physical;
 pub(crate) use plain::Plain;
 pub(crate) use scans::{lower, names_field};
@@ -200,8 +202,12 @@ fn complete(plan: LogicalPlan, session: &Arc<Session>, rollups: &Rollups) -> Res
         read.map_or(Ok(()), |rollup| check_exact(&fetch.scan, rollup, constants.now))?;
     }
     let memory = session.engine.limits.query_memory_bytes;
-    let overflow =
-        LazyCell::new(|| Arc::new(mend::Overflow::new(session.runtime().disk_manager.clone(), memory)));
+    // The state of a part goes to another node, where a place in this one's file would mean nothing.
+    let disk = || match session.admitted.is_part.load(Relaxed) {
+        true => Spills::default().disk(),
+        false => session.runtime().disk_manager.clone(),
+    };
+    let overflow = LazyCell::new(|| Arc::new(mend::Overflow::new(disk(), memory)));
     Ok(guard::guard_joins(guard::guard_windows(mend::finish(plan, &|| overflow.clone())?)?)?)
 }
 
@@ -222,10 +228,14 @@ fn first_plan(statement: &Statement, names: &Names) -> Result<LogicalPlan, DataF
 }
 
 /// Readies a plan for running.
-pub(crate) async fn physical(plan: LogicalPlan, session: &Arc<Session>) -> Result<Physical> {
+pub(crate) async fn physical(
+    plan: LogicalPlan,
+    parsed: &Arc<Parsed>,
+    session: &Arc<Session>,
+) -> Result<Physical> {
     // Parts are cut by the raw rows, at any time.
     let stays_whole = session.route == Route::Unassisted || !scans::of_rollups(&plan).is_empty();
-    let plan = if stays_whole { plan } else { parts::divide(plan, session).await? };
+    let plan = if stays_whole { plan } else { parts::divide(plan, parsed, session).await? };
     Ok(Physical::new(&plan, Arc::default(), session).await?)
 }
 

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionConfig;
@@ -20,7 +21,7 @@ use windlass_scan::Frame;
 use super::parts::Leaf;
 use super::room::Room;
 use super::scans::ScanNode;
-use super::{joins, runs};
+use super::{joins, runs, stages};
 use crate::answer::Batches;
 use crate::courses::Bridge;
 use crate::fetch::Fetch;
@@ -47,15 +48,10 @@ struct PlannedScan {
 
 impl Physical {
     pub async fn new(plan: &LogicalPlan, room: Arc<Room>, session: &Arc<Session>) -> Result<Self> {
-        let ours = Arc::new(OurNodes {
-            session: session.clone(),
-            room: room.clone(),
-            scans: Mutex::default(),
-            tables: Mutex::default(),
-            outgrown: Arc::default(),
-        });
-        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![ours.clone()]);
-        let plan = planner.create_physical_plan(plan, &session.engine.state).await?;
+        let (mut plan, ours) = OurNodes::plan(plan, room.clone(), session).await?;
+        if room.gives_states {
+            plan = stages::first(&plan)?.ok_or_else(|| internal_datafusion_err!("a part is no aggregate"))?;
+        }
         let plan = match session.route {
             Route::Unassisted => plan,
             _ => joins::defer(runs::exploit(plan, room.fits)?, &room, session)?,
@@ -108,7 +104,26 @@ struct OurNodes {
     outgrown: Arc<Notify>,
 }
 
+/// The first stage of the aggregate that `plan` is, if it has stages. It is not for running.
+pub(super) async fn first_stage(
+    plan: &LogicalPlan,
+    session: &Arc<Session>,
+) -> Result<Option<Arc<AggregateExec>>> {
+    stages::first(&OurNodes::plan(plan, Arc::default(), session).await?.0)
+}
+
 impl OurNodes {
+    async fn plan(
+        plan: &LogicalPlan,
+        room: Arc<Room>,
+        session: &Arc<Session>,
+    ) -> Result<(Arc<dyn ExecutionPlan>, Arc<Self>)> {
+        let (scans, tables, outgrown) = Default::default();
+        let ours = Arc::new(Self { session: session.clone(), room, scans, tables, outgrown });
+        let planner = DefaultPhysicalPlanner::with_extension_planners(vec![ours.clone()]);
+        Ok((planner.create_physical_plan(plan, &session.engine.state).await?, ours))
+    }
+
     fn scan(&self, node: &ScanNode) -> Arc<dyn ExecutionPlan> {
         let planned = Arc::new(PlannedScan { fetch: node.fetch.clone(), opened: Mutex::default() });
         self.scans.lock().push(planned.clone());
@@ -124,6 +139,7 @@ impl OurNodes {
                     Some(frames) => frames,
                     None => session.scan_alike(&fetch.table, &fetch.scan).await?,
                 };
+                let frames = if room.most_values.is_some() { counted(room.clone(), frames) } else { frames };
                 let frames = match fetch.is_merged() {
                     true => held_in(room, frames, &fetch, &session, outgrown),
                     false if fetch.is_a_guess() => watched(fetch.clone(), frames, outgrown),
@@ -162,6 +178,22 @@ fn held_in(
     frames.and_then(make_room).boxed()
 }
 
+/// Tells `room` if the frames are more than it expects.
+fn counted(room: Arc<Room>, frames: Frames) -> Frames {
+    let count = move |frame: Frame| {
+        let overfull =
+            room.note_values((frame.len() * (frame.vectors.len() + 1)) as u64).then(|| room.clone());
+        async move {
+            if let Some(room) = overfull {
+                room.overfull.notify_one();
+                tokio::task::yield_now().await;
+            }
+            Ok(frame)
+        }
+    };
+    frames.and_then(count).boxed()
+}
+
 /// Tells `outgrown` if the groups of `fetch` turn out to have few rows each.
 fn watched(fetch: Fetch, frames: Frames, outgrown: Arc<Notify>) -> Frames {
     let watch = move |frame: Frame| {
@@ -190,7 +222,7 @@ impl ExtensionPlanner for OurNodes {
     ) -> Result<Option<Arc<dyn ExecutionPlan>>> {
         if let Some(leaf) = node.as_any().downcast_ref::<Leaf>() {
             self.tables.lock().extend(leaf.tables());
-            return Ok(Some(leaf.physical(&self.session)));
+            return Ok(Some(leaf.physical(&self.session)?));
         }
         if let Some(join) = node.as_any().downcast_ref::<runs::AsOf>() {
             return Ok(Some(join.physical(inputs)));

@@ -1,8 +1,9 @@
 //! What one run of a plan may assume about memory.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{Notify, OnceCell, OwnedSemaphorePermit, Semaphore};
 
 /// Together, the parts that have no turn hold no more than a query's memory over this, for each side of a join.
 const UNTURNED_SHARE: usize = 8;
@@ -13,6 +14,13 @@ pub(crate) struct Room {
     pub fits: bool,
     /// How many other runs of it share the query's memory.
     pub others: usize,
+    /// Whether the plan is an aggregate, of which only the first stage is wanted.
+    pub gives_states: bool,
+    /// The values that its scans may read, if `fits` rests on a sample.
+    pub most_values: Option<u64>,
+    values: AtomicU64,
+    /// Is told once they have read more.
+    pub overfull: Notify,
     turn: Option<Turn>,
 }
 
@@ -32,7 +40,14 @@ impl Room {
             fits,
             others: threads - 1,
             turn: turns.map(|turns| Turn { free_bytes, turns, taken: OnceCell::new() }),
+            ..Self::default()
         }
+    }
+
+    /// Returns whether they were more than it expects.
+    pub fn note_values(&self, values: u64) -> bool {
+        let so_far = self.values.fetch_add(values, Relaxed) + values;
+        self.most_values.is_some_and(|most| so_far > most)
     }
 
     /// Waits until the plan may hold this much in one place.

@@ -9,10 +9,13 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde_json::Value;
 use windlass_base::{ClusterId, ColumnId, ColumnKind, DatabaseId, Env, TableId};
+use windlass_batch::SeriesKey;
 use windlass_catalog::records::TOKEN;
 use windlass_catalog::{Catalog, Change, Draft, Entry, NodeInfo, TableSchema};
 use windlass_scan::{Aggregate, Column, Datum, Formula, Frame, Groups, Merger, Output, Scan, Top};
-use windlass_sql::{Body, Engine, Error, Format, Frames, Limits, Request, Result, SegmentInfo, Source, View};
+use windlass_sql::{
+    Body, Engine, Error, Format, Frames, Helper, Limits, Request, Result, SegmentInfo, Source, View,
+};
 
 /// 2025-03-01T00:00:00Z, which is also the time at which a seeded environment starts.
 pub const START_SECONDS: i64 = 1_740_787_200;
@@ -22,6 +25,7 @@ const SHARDS: usize = 3;
 struct Row {
     time: i64,
     shard: usize,
+    key: Vec<u8>,
     values: BTreeMap<ColumnId, (u64, String)>,
 }
 
@@ -62,6 +66,9 @@ pub struct State {
     pub is_mixed: AtomicBool,
     /// Whether the level is below `PUSHED_SCANS`.
     pub lacks_pushed_scans: AtomicBool,
+    /// Whether the level is that of `HELP`.
+    pub has_stripes: AtomicBool,
+    pub helpers: Mutex<Vec<Arc<dyn Helper>>>,
     /// A table whose scans start late.
     pub slow_table: Mutex<Option<TableId>>,
     /// What each scan so far has asked for.
@@ -147,11 +154,18 @@ impl State {
                     schema.column(name).map(|column| column.id).unwrap_or_else(|| schema.push(name, kind));
                 (id, (word, text.trim_matches('"').to_owned()))
             });
+            let values: BTreeMap<_, (u64, String)> = values.collect();
+            let is_tag =
+                |id: &ColumnId| schema.column_by_id(*id).is_some_and(|it| it.kind == ColumnKind::Tag);
+            let key = SeriesKey::encode(
+                values.iter().filter(|it| is_tag(it.0)).map(|(id, value)| (*id, &*value.1)),
+            );
             let time = (START_SECONDS + time.parse::<i64>().unwrap()) * 1_000_000_000;
             rows.push(Row {
                 time,
                 shard: series.bytes().map(usize::from).sum::<usize>() % SHARDS,
-                values: values.collect(),
+                key,
+                values,
             });
         }
     }
@@ -220,6 +234,14 @@ impl View for FakeView {
         self.has_formulas() && !self.0.lacks_pushed_scans.load(Ordering::SeqCst)
     }
 
+    fn has_stripes(&self) -> bool {
+        self.0.has_stripes.load(Ordering::SeqCst)
+    }
+
+    fn helpers(&self, _: DatabaseId, _: &[&Scan]) -> Vec<Arc<dyn Helper>> {
+        self.0.helpers.lock().clone()
+    }
+
     async fn table_names(&self) -> Result<Vec<Arc<str>>> {
         Ok(self.0.tables.lock().keys().map(|name| name.as_str().into()).collect())
     }
@@ -252,7 +274,9 @@ impl View for FakeView {
             }
         };
         let passes = |row: &&Row| {
-            scan.time.contains(row.time) && scan.filters.iter().all(|f| f.accepts(&|c| row.get(c)))
+            scan.time.contains(row.time)
+                && scan.stripe.is_none_or(|it| it.has(&row.key))
+                && scan.filters.iter().all(|f| f.accepts(&|c| row.get(c)))
         };
         let shard = |shard| answer(&scan.output, rows.iter().filter(passes).filter(|row| row.shard == shard));
         let frames: Vec<_> = (0..SHARDS).map(shard).filter(|frame| !frame.is_empty()).map(Ok).collect();

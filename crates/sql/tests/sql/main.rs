@@ -3,6 +3,7 @@
 mod answers;
 mod fake;
 mod formats;
+mod help;
 mod historian;
 mod limits;
 mod mended;

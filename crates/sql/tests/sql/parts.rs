@@ -10,7 +10,7 @@ use windlass_sql::{Limits, Route};
 use crate::fake::Database;
 
 /// Some series have no `id`, some devices have two series, and some are in one table only.
-fn lines(devices: u32, steps: u32) -> String {
+pub fn lines(devices: u32, steps: u32) -> String {
     let mut random = StdRng::seed_from_u64(3);
     let mut lines = String::new();
     for (table, device, step) in (0..2 * devices * steps).map(|n| (n % 2, n / 2 / steps, n / 2 % steps)) {
@@ -27,14 +27,14 @@ fn lines(devices: u32, steps: u32) -> String {
     lines
 }
 
-async fn sorted(database: &Database, route: Route, sql: &str) -> Vec<String> {
+pub async fn sorted(database: &Database, route: Route, sql: &str) -> Vec<String> {
     let mut rows = Database { engine: database.engine.with_route(route), ..database.clone() }.rows(sql).await;
     rows.sort();
     rows
 }
 
-#[tokio::test]
-async fn parts_together_give_the_whole_answer() {
+/// Each can run in parts.
+pub fn queries() -> Vec<String> {
     let mut queries = [
         "SELECT id, time, n, v - lag(v) OVER (PARTITION BY id ORDER BY time, n) FROM t0",
         "SELECT n, time, sum(v) OVER (PARTITION BY id), sum(v) OVER (PARTITION BY site) FROM t0",
@@ -107,6 +107,12 @@ async fn parts_together_give_the_whole_answer() {
             ));
         }
     }
+    queries
+}
+
+#[tokio::test]
+async fn parts_together_give_the_whole_answer() {
+    let queries = queries();
     let limits = Limits { values_for_parts: 1, ..Limits::default() };
     for (devices, steps, queries) in [(16, 40, &queries[..]), (9000, 2, &queries[..1])] {
         let database = Database::with_limits(&lines(devices, steps), limits);

@@ -2,16 +2,19 @@
 
 use std::sync::Arc;
 
-use datafusion::common::JoinType;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use windlass_base::{ColumnId, ColumnKind};
+use windlass_base::ColumnId;
+use windlass_gather::named_values;
 use windlass_scan::{Output, TimeBucket, TimeRange};
 
+use super::dealing::Dealing;
 use super::leaf::Leaf;
 use super::small::can_be_shared;
 use crate::courses::{Bridge, Want};
 use crate::fetch::Fetch;
+use crate::functions::Buckets;
 use crate::general::scans::ScanNode;
 use crate::mend::unaliased;
 use crate::push::Pick;
@@ -32,6 +35,18 @@ const MAX_SCANS: usize = 16;
 pub(super) enum Key {
     Tag(ColumnId),
     Time,
+    /// The place of a series, by this tag or else by its whole key. [`super::sizes`] puts it for a tag of very many values.
+    Place(Option<ColumnId>),
+}
+
+impl Key {
+    pub fn tag(self) -> Option<ColumnId> {
+        match self {
+            Self::Tag(tag) => Some(tag),
+            Self::Place(by) => by,
+            Self::Time => None,
+        }
+    }
 }
 
 /// Every scan of a plan, each with what divides it: a tag in all of them, or time in all.
@@ -40,6 +55,10 @@ pub(super) struct Way {
     pub scans: Vec<(Arc<Fetch>, Key)>,
     /// For each scan, the bytes that the plan holds for each value that it reads.
     pub held_bytes: Vec<u64>,
+    /// Whether any other division would do as well.
+    pub is_free: bool,
+    /// Buckets of time that must not be cut.
+    pub buckets: Option<TimeBucket>,
 }
 
 impl Way {
@@ -49,7 +68,7 @@ impl Way {
     }
 }
 
-type Scans = Vec<(Arc<Fetch>, Key)>;
+pub(super) type Scans = Vec<(Arc<Fetch>, Key)>;
 
 pub(super) fn scan_of(plan: &LogicalPlan) -> Option<&ScanNode> {
     let LogicalPlan::Extension(extension) = plan else { return None };
@@ -77,6 +96,21 @@ pub(super) fn may_read_much(plan: &LogicalPlan) -> bool {
             _ => false,
         })
     })
+}
+
+/// Whether it has a group for each of what may be very many series.
+pub(super) fn may_group_much(plan: &LogicalPlan) -> bool {
+    any_node(plan, &|node| {
+        scan_of(node).is_some_and(|ScanNode { fetch, .. }| {
+            matches!(&fetch.scan.output, Output::Aggregate { group_by, .. } if !group_by.is_empty())
+                && !names_series(fetch)
+        })
+    })
+}
+
+/// Whether it asks for some values of a tag.
+pub(super) fn names_series(fetch: &Fetch) -> bool {
+    fetch.tags().any(|tag| named_values(&fetch.scan.filters, tag).is_some())
 }
 
 pub(super) fn buckets_in(time: TimeRange, bucket: TimeBucket) -> u64 {
@@ -165,18 +199,29 @@ pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
         return Vec::new();
     }
 
+    let (is_free, mut buckets) = (streamed_scans(plan).is_some(), None);
     let ways: Vec<Scans> = match (plan, streamed_scans(plan)) {
         (_, Some(scans)) => {
             let by_time = scans.iter().map(|fetch| (fetch.clone(), Key::Time)).collect();
-            // Series are stored in order of their first tag, so each part then reads its own pages.
-            let first_tag = |fetch: &Arc<Fetch>| {
-                let tags = fetch.table.columns().filter(|column| column.kind == ColumnKind::Tag);
-                Some((fetch.clone(), Key::Tag(tags.map(|tag| tag.id).min()?)))
-            };
+            let first_tag = |fetch: &Arc<Fetch>| Some((fetch.clone(), Key::Tag(fetch.tags().min()?)));
             scans.iter().map(first_tag).collect::<Option<_>>().into_iter().chain([by_time]).collect()
         }
         (LogicalPlan::Aggregate(aggregate), _) => {
-            aggregate.group_expr.iter().filter_map(|key| keeping_together(&aggregate.input, key)).collect()
+            let keys = || aggregate.group_expr.iter();
+            let mut ways = Vec::from_iter(keys().filter_map(|key| keeping_together(&aggregate.input, key)));
+            // Only the values themselves could be merged, which one thread would have to do.
+            if ways.is_empty()
+                && aggregate.aggr_expr.iter().any(collects)
+                && let Some((time, bucket)) = keys().find_map(binned)
+            {
+                buckets = Some(bucket);
+                ways.extend(keeping_together(&aggregate.input, time));
+            }
+            ways
+        }
+        (LogicalPlan::Extension(_), _) if let Some(ScanNode { fetch, schema }) = scan_of(plan) => {
+            let keys = schema.columns().into_iter().map(Expr::Column).filter(|_| fetch.is_merged());
+            keys.filter_map(|key| keeping_together(plan, &key)).collect()
         }
         _ if Bridge::of(plan).is_some() => {
             let columns = plan.schema().columns().into_iter().map(Expr::Column);
@@ -195,9 +240,25 @@ pub(super) fn ways_to_divide(plan: &LogicalPlan) -> Vec<Way> {
     let ways = ways.into_iter().filter(|scans| scans.len() <= MAX_SCANS && is_of_one_kind(scans));
     let held =
         |scans: &Scans| scans.iter().filter_map(|(fetch, _)| bytes_per_value(plan, fetch, &|_| 0)).collect();
-    let mut ways: Vec<_> = ways.map(|scans| Way { held_bytes: held(&scans), scans }).collect();
+    let mut ways: Vec<_> =
+        ways.map(|scans| Way { held_bytes: held(&scans), scans, is_free, buckets }).collect();
     ways.sort_by_key(|way| way.scans[0].1 == Key::Time);
     ways
+}
+
+/// The time that `key` puts into buckets of one width, and those.
+fn binned(key: &Expr) -> Option<(&Expr, TimeBucket)> {
+    let Expr::ScalarFunction(call) = unaliased(key) else { return None };
+    let (width, time, origin) = match &call.args[..] {
+        _ if call.name() != "date_bin" => return None,
+        [width, time] => (width, time, 0),
+        [width, time, Expr::Literal(ScalarValue::TimestampNanosecond(Some(origin), _), _)] => {
+            (width, time, *origin)
+        }
+        _ => return None,
+    };
+    let width = Buckets::new(width.as_literal()?, origin, None).ok()?.fixed_width()?;
+    Some((time, TimeBucket { width, origin }))
 }
 
 /// The scans of a plan that treats each row by itself.
@@ -288,7 +349,10 @@ fn join_keys(plan: &LogicalPlan) -> &[(Expr, Expr)] {
     }
 }
 
-fn both_sides(join: &LogicalPlan, (left, right): &(Expr, Expr)) -> Option<Scans> {
+fn both_sides(join: &LogicalPlan, pair @ (left, right): &(Expr, Expr)) -> Option<Scans> {
+    if let Some(dealing) = Dealing::of(join) {
+        return (dealing.pair == pair).then_some(dealing.scans);
+    }
     if let Some(side) = beside_found(join) {
         return keeping_together(side, left).or_else(|| keeping_together(side, right));
     }

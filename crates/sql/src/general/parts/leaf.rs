@@ -38,10 +38,10 @@ impl Leaf {
         }
     }
 
-    pub fn physical(&self, session: &Arc<Session>) -> Arc<dyn ExecutionPlan> {
+    pub fn physical(&self, session: &Arc<Session>) -> Result<Arc<dyn ExecutionPlan>> {
         match self {
             Self::Parts(parts) => parts.physical(session),
-            Self::Found(found) => found.physical(),
+            Self::Found(found) => Ok(found.physical()),
         }
     }
 

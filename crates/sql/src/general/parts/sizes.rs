@@ -1,6 +1,7 @@
 //! How a plan's rows are spread over the values of a key, and cutting those into shares.
 //!
-//! Owners count rows from their indexes, so this costs little beside reading them.
+//! Owners count rows from their indexes, so this costs little beside reading them. Very many series are not counted
+//! but [sampled](super::stripes).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,12 +10,13 @@ use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use windlass_base::{ColumnId, ColumnKind};
-use windlass_scan::{
-    Aggregate, Column, Comparison, Datum, Literal, Output, Predicate, Scan, Test, TimeRange,
-};
+use windlass_scan::{Aggregate, Datum, Output, Predicate, Scan, Stripe, TimeBucket, TimeRange};
 
+use super::dealing::{self, DEALT_BYTES};
 use super::groups::Groups;
-use super::keys::{Key, Way, buckets_in, bytes_per_value};
+use super::keys::{Key, Way, buckets_in, bytes_per_value, may_read_much};
+use super::share::Share;
+use super::stripes::{self, Sample, Stripes};
 use crate::Result;
 use crate::fetch::Fetch;
 use crate::session::Session;
@@ -22,35 +24,60 @@ use crate::session::Session;
 /// A tag with more values than this is not counted to its end.
 const MAX_KEYS: usize = 200_000;
 /// Each part costs a plan and a round of scans.
-const MAX_PARTS: u64 = 4096;
+pub(super) const MAX_PARTS: u64 = 4096;
+/// An owner aggregates about this many values in the time that one takes to come here and be worked on.
+const AGGREGATED_PER_SENT: u64 = 8;
 /// A longer list of a tag's values is sent as a range, which owners must test every series against.
 const MAX_LISTED: usize = 256;
 
 /// The bytes that the plan would hold of what the scans read.
+#[derive(Debug)]
 pub(super) enum Spread {
     /// For each value of a tag, NULL first.
     Tags(BTreeMap<Option<String>, u64>),
-    /// In all, taken to be even over this range.
-    Time(TimeRange, u64),
+    /// In all, taken to be even over this range. It is cut only between the buckets.
+    Time(TimeRange, u64, Option<TimeBucket>),
+    Stripes(Stripes),
 }
 
-/// The rows of one part.
-#[derive(Debug)]
-pub(super) enum Share {
-    Null,
-    Listed(Vec<String>),
-    /// From the first to the second, both included.
-    Between(String, String),
-    Time(TimeRange),
+/// How much the scans of a plan read.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Amount {
+    /// Those that the owners send.
+    pub values: u64,
+    /// So many would be as much work as those, and the ones that the owners aggregate.
+    pub work: u64,
 }
 
 impl Spread {
-    /// Also gives how many values they read, and tells `way` what is held of them. `None` if the key has too many.
-    pub async fn of(plan: &LogicalPlan, way: &mut Way, session: &Session) -> Result<Option<(Self, u64)>> {
-        let counts = way.scans.iter().map(|(fetch, key)| count(plan, fetch, *key, session));
-        let counts = try_join_all(counts.collect::<Vec<_>>()).await?;
-        let Some(counts) = counts.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
+    /// Also tells `way` what is held of them. `None` if the way is of no use.
+    pub async fn of(plan: &LogicalPlan, way: &mut Way, session: &Session) -> Result<Option<(Self, Amount)>> {
+        let (is_by_time, deals) = (way.scans[0].1 == Key::Time, dealing::is_in(plan));
+        let sample = match session.view.has_stripes() {
+            true if !is_by_time || way.buckets.is_some() => stripes::sample(plan, way, session).await?,
+            false if deals => return Ok(None),
+            _ => Sample::FewValues,
+        };
+        let is_sampled = matches!(sample, Sample::Many(_));
+        let counts = match sample {
+            // Each part would decode all of each series' few chunks.
+            Sample::Many(_) if is_by_time => return Ok(None),
+            Sample::Many(counts) => counts,
+            Sample::FewSeries if !may_read_much(plan) => {
+                return Ok(Some((Self::Tags(BTreeMap::new()), Amount::default())));
+            }
+            Sample::FewValues if !may_read_much(plan) => return Ok(None),
+            _ => {
+                let counts = way.scans.iter().map(|(fetch, key)| count(plan, fetch, *key, None, session));
+                let counts = try_join_all(counts.collect::<Vec<_>>()).await?;
+                let Some(counts) = counts.into_iter().collect() else { return Ok(None) };
+                counts
+            }
+        };
         let read: Vec<u64> = counts.iter().map(|each| each.values().map(|it| it.values).sum()).collect();
+        let aggregated: u64 = counts.iter().flat_map(Counts::values).map(|it| it.aggregated).sum();
+        let values = read.iter().sum();
+        let amount = Amount { values, work: values + aggregated / AGGREGATED_PER_SENT };
         let size = |fetch: &Arc<Fetch>| {
             way.scans.iter().position(|it| Arc::ptr_eq(&it.0, fetch)).map_or(0, |at| read[at])
         };
@@ -59,19 +86,28 @@ impl Spread {
         let (mut tags, mut time, mut total) = (BTreeMap::new(), TimeRange::EMPTY, 0);
         for (each, bytes) in counts.into_iter().zip(&way.held_bytes) {
             for (tag, count) in each {
-                let held = (count.values * bytes).max(count.group_bytes);
+                let held = (count.values * bytes).max(count.group_bytes)
+                    + u64::from(deals) * count.series * DEALT_BYTES;
                 (time, total) = (time.union(count.time), total + held);
                 *tags.entry(tag).or_insert(0) += held;
             }
         }
-        let spread = if way.scans[0].1 == Key::Time { Self::Time(time, total) } else { Self::Tags(tags) };
-        Ok(Some((spread, read.iter().sum())))
+        let spread = match is_by_time {
+            true => Self::Time(time, total, way.buckets),
+            false if is_sampled || deals => {
+                let heaviest = if is_sampled { None } else { tags.into_values().max() };
+                Self::Stripes(Stripes::new(way, total, heaviest, deals, session))
+            }
+            false => Self::Tags(tags),
+        };
+        Ok(Some((spread, amount)))
     }
 
     pub fn bytes(&self) -> u64 {
         match self {
             Self::Tags(tags) => tags.values().sum(),
-            Self::Time(_, bytes) => *bytes,
+            Self::Time(_, bytes, _) => *bytes,
+            Self::Stripes(stripes) => stripes.bytes,
         }
     }
 
@@ -80,12 +116,23 @@ impl Spread {
         let wanted = wanted.max(self.bytes().div_ceil(MAX_PARTS)).max(1);
         let tags = match self {
             Self::Tags(tags) => tags,
-            Self::Time(TimeRange { min, max }, bytes) => {
-                let span = u128::from(max.abs_diff(*min)) + 1;
+            Self::Stripes(stripes) => return stripes.shares(wanted),
+            &Self::Time(TimeRange { min, max }, bytes, buckets) => {
+                let span = u128::from(max.abs_diff(min)) + 1;
                 let count = u128::from(bytes.div_ceil(wanted)).clamp(1, span);
-                let start = |part: u128| i128::from(*min) + (span * part / count) as i128;
-                let share = |part| TimeRange { min: start(part) as i64, max: (start(part + 1) - 1) as i64 };
-                return ((0..count).map(share).map(Share::Time).collect(), bytes / count as u64);
+                let start = |part: u128| (i128::from(min) + (span * part / count) as i128) as i64;
+                let start = |part| buckets.map_or(start(part), |it| it.containing(start(part)).min.max(min));
+                let mut starts = Vec::from_iter((0..count).map(start));
+                starts.dedup();
+                let ends = starts[1..].iter().map(|next| next - 1).chain([max]);
+                let ranges =
+                    Vec::from_iter(starts.iter().zip(ends).map(|(&min, max)| TimeRange { min, max }));
+                let longest =
+                    ranges.iter().map(|it| u128::from(it.max.abs_diff(it.min)) + 1).fold(0, u128::max);
+                return (
+                    ranges.into_iter().map(Share::Time).collect(),
+                    (u128::from(bytes) * longest / span) as u64,
+                );
             }
         };
         let (mut shares, mut largest, mut listed, mut size) = (Vec::new(), 0, Vec::new(), 0);
@@ -109,28 +156,38 @@ impl Spread {
 
 /// What one scan reads of one value of a tag.
 #[derive(Default)]
-struct Count {
+pub(super) struct Count {
     time: TimeRange,
-    values: u64,
-    group_bytes: u64,
+    pub values: u64,
+    pub aggregated: u64,
+    pub group_bytes: u64,
+    /// Only a sample tells all the series apart.
+    pub series: u64,
 }
 
+pub(super) type Counts = BTreeMap<Option<String>, Count>;
+
 /// `None` if the key has too many values.
-async fn count(
+pub(super) async fn count(
     plan: &LogicalPlan,
     fetch: &Arc<Fetch>,
     key: Key,
+    sample: Option<Stripe>,
     session: &Session,
-) -> Result<Option<BTreeMap<Option<String>, Count>>> {
+) -> Result<Option<Counts>> {
     let (width, groups) = (fetch.picks.len() as u64 + 1, Groups::of(plan, fetch).unwrap_or_default());
     // Other groups go on in files, which costs less than more parts.
+    let tags = Vec::from_iter(fetch.tags());
     let further = match &fetch.scan.output {
+        _ if sample.is_some() => &tags[..],
         Output::Aggregate { group_by, .. } if fetch.is_merged() && !fetch.has_small_groups() => &group_by[..],
         _ => &[],
     };
-    let mut frames = session.scan_alike(&fetch.table, &counting(fetch, key, further)).await?;
-    let mut counts = BTreeMap::<_, Count>::new();
+    let scan = Scan { stripe: sample, ..counting(fetch, key, further) };
+    let (mut frames, mut counts, mut seen) =
+        (session.scan_alike(&fetch.table, &scan).await?, Counts::new(), 0);
     while let Some(frame) = frames.try_next().await? {
+        seen += frame.len();
         let [tag @ .., rows, first, last] = &frame.vectors[..] else { continue };
         for row in 0..frame.len() {
             let span = TimeRange { min: first.words[row] as i64, max: last.words[row] as i64 };
@@ -142,11 +199,13 @@ async fn count(
                 None
             };
             let count = counts.entry(tag).or_default();
+            count.series += 1;
             count.time = count.time.union(span);
             count.values += width * if is_grouped { buckets } else { rows.words[row] };
+            count.aggregated += if is_grouped { width * rows.words[row] } else { 0 };
             count.group_bytes += buckets * groups.bytes;
         }
-        if counts.len() > MAX_KEYS {
+        if MAX_KEYS < if sample.is_some() { seen } else { counts.len() } {
             return Ok(None);
         }
     }
@@ -162,11 +221,9 @@ pub(super) fn is_of_tags(filter: &Predicate) -> bool {
 /// Conditions on fields are left out, since owners would have to read the rows for them. A dividing tag comes before the `further` ones.
 fn counting(fetch: &Fetch, key: Key, further: &[ColumnId]) -> Scan {
     let output = Output::Aggregate {
-        group_by: match key {
-            Key::Tag(tag) => {
-                [tag].into_iter().chain(further.iter().copied().filter(|&it| it != tag)).collect()
-            }
-            Key::Time => Vec::new(),
+        group_by: match key.tag() {
+            Some(tag) => [tag].into_iter().chain(further.iter().copied().filter(|&it| it != tag)).collect(),
+            None => Vec::new(),
         },
         bucket: None,
         aggregates: vec![Aggregate::CountRows, Aggregate::MinTime, Aggregate::MaxTime],
@@ -179,23 +236,6 @@ fn counting(fetch: &Fetch, key: Key, further: &[ColumnId]) -> Scan {
         output,
         formulas: Vec::new(),
         rollup: None,
-    }
-}
-
-impl Share {
-    /// Leaves `scan` only the rows of this share.
-    pub fn restrict(&self, scan: &mut Scan, key: Key) {
-        let text = |value: &String| Literal::Text(value.clone());
-        let tests = match self {
-            Self::Time(range) => return scan.time = scan.time.intersect(*range),
-            Self::Null => vec![Test::IsNull],
-            Self::Listed(values) => vec![Test::In(values.iter().map(text).collect())],
-            Self::Between(first, last) => vec![
-                Test::Compare(Comparison::GreaterOrEqual, text(first)),
-                Test::Compare(Comparison::LessOrEqual, text(last)),
-            ],
-        };
-        let Key::Tag(tag) = key else { unreachable!("the values of a tag divide scans by that tag") };
-        scan.filters.extend(tests.into_iter().map(|test| Predicate::Test(Column::tag(tag), test)));
+        stripe: None,
     }
 }

@@ -22,14 +22,15 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, stream};
-use windlass_base::ColumnKind;
-use windlass_gather::named_values;
 use windlass_scan::{Output, Scan, TimeRange};
 
-use super::keys::{Key, any_node, has_subquery, keeping_together, may_read_much, reads_rows, scan_of};
+use super::keys::{
+    Key, any_node, has_subquery, keeping_together, may_read_much, names_series, reads_rows, scan_of,
+};
 use super::leaf::Leaf;
 use super::node::{as_planned, restricted};
-use super::sizes::{Share, is_of_tags};
+use super::share::Share;
+use super::sizes::is_of_tags;
 use crate::Result;
 use crate::general::Physical;
 use crate::general::physical::execute;
@@ -48,7 +49,7 @@ const MAX_KEYS: usize = 2048;
 #[derive(Debug)]
 pub(in crate::general) struct Found {
     pub(super) plan: LogicalPlan,
-    rows: Vec<RecordBatch>,
+    pub(super) rows: Vec<RecordBatch>,
 }
 
 pub(super) fn find(plan: LogicalPlan, session: &Arc<Session>) -> BoxFuture<'_, Result<LogicalPlan>> {
@@ -156,9 +157,8 @@ impl Effort {
             return plan.inputs().into_iter().map(Self::of).max().unwrap_or(Self::NoSeries);
         };
         let Scan { filters, output, .. } = &fetch.scan;
-        let mut tags = fetch.table.columns().filter(|column| column.kind == ColumnKind::Tag);
         match output {
-            _ if tags.any(|tag| named_values(filters, tag.id).is_some()) => Self::NamedSeries,
+            _ if names_series(fetch) => Self::NamedSeries,
             Output::Rows(_) if filters.iter().all(is_of_tags) => Self::FirstRows,
             Output::Rows(_) => Self::FilteredRows,
             _ => Self::Groups,

@@ -16,6 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::keys::Keys;
 use super::{Plan, evaluate};
+use crate::general::stages;
 use crate::guard::bytes;
 use crate::operator::Operator;
 
@@ -28,11 +29,7 @@ pub(super) fn by_runs(operator: &Plan) -> Result<Option<Plan>> {
     let Some(whole) = operator.downcast_ref::<AggregateExec>().filter(|it| suits(it)) else {
         return Ok(None);
     };
-    let (keys, calls, filters) = (whole.group_expr(), whole.aggr_expr(), whole.filter_expr());
-    let stage = |mode, keys, input| {
-        AggregateExec::try_new(mode, keys, calls.to_vec(), filters.to_vec(), input, whole.input_schema())
-    };
-    let first = Arc::new(stage(AggregateMode::Partial, keys.clone(), whole.input().clone())?);
+    let first = stages::first(operator)?.expect("it is an aggregate");
     let (detail, properties) = (displayable(&*first).one_line().to_string(), first.properties().clone());
     let run = move |rows| {
         let next = async |(stage, mut rows): (Arc<AggregateExec>, _)| {
@@ -49,7 +46,7 @@ pub(super) fn by_runs(operator: &Plan) -> Result<Option<Plan>> {
     );
     Ok(Some(match whole.mode() {
         AggregateMode::Partial => first,
-        _ => Arc::new(stage(AggregateMode::Final, keys.as_final(), first)?),
+        _ => stages::last(whole, first)?,
     }))
 }
 
