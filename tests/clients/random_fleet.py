@@ -83,8 +83,7 @@ class Fleet:
 
     def questions(self) -> list[tuple[str, str]]:
         """One of each kind, for Windlass and for DuckDB."""
-        alike = self.joins() + self.spread() + self.striped()
-        return [*map(with_oracle, alike), *self.by_meter()]
+        return [*map(with_oracle, self.joins() + self.spread()), *self.by_meter()]
 
     def joins(self) -> list[str]:
         pick = self.random.choice
@@ -121,7 +120,7 @@ class Fleet:
             f"SELECT time, quantile_cont(v, 1 - 1.0 / {width}) FROM m GROUP BY 1",
         ]
 
-    def striped(self) -> list[str]:
+    def striped(self) -> list[tuple[str, str]]:
         """Those of so many series that they are divided by their places, and whose parts other nodes run."""
         pick, questions = self.random.choice, []
         for table in ("m", "lone"):
@@ -136,13 +135,13 @@ class Fleet:
                 f"SELECT code, median(v * kwh), count(DISTINCT v * code) FROM {table} GROUP BY 1",
             ]
         hour = pick(["'1 hour'", "'20 minutes'"])
-        return [
-            *questions,
+        questions += [
             "SELECT m.code, count(*), sum(m.v * b.v) FROM m JOIN lone b ON m.id = b.id AND m.time = b.time GROUP BY 1",
             "SELECT supplier, count(*), sum(t.v * a.code) FROM t RIGHT JOIN asset a ON t.id || '00' = a.id GROUP BY 1",
             "SELECT t.id, count(*), count(a.id) FROM t LEFT JOIN asset a ON t.id = a.id GROUP BY 1",
             f"SELECT date_bin(interval {hour}, time), median(v) FROM t GROUP BY 1",
         ]
+        return list(map(with_oracle, questions))
 
     def by_meter(self) -> list[tuple[str, str]]:
         first = 900 * self.random.randrange(1, 4)

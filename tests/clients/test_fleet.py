@@ -14,7 +14,7 @@ from typing import Any
 import pyarrow.parquet as pq
 import pytest
 from local_cluster import TIMEOUT_S, Cluster, joined, started
-from random_fleet import ASSETS, Fleet, differences, with_oracle
+from random_fleet import ASSETS, Fleet, differences
 
 SEEDS = range(int(os.environ.get("WINDLASS_SEEDS", "1")))
 DB = "fleet"
@@ -78,9 +78,11 @@ def test_answers_match_duckdb_and_the_plain_plan(seed: int) -> None:
         compare(cluster, fleet, questions)
         assert counted(cluster, "windlass_sql_spills_total") > len(questions) / 2
         assert counted(cluster, "windlass_follower_scans_total") > 0
+        striped = fleet.striped()
+        compare(cluster, fleet, striped)
         assert counted(cluster, "windlass_sql_lent_parts_total") > 0
         with joined(cluster, *PLAIN):
-            compare(cluster, fleet, questions)
+            compare(cluster, fleet, questions + striped)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -92,7 +94,7 @@ def test_answers_stay_right_while_the_owner_dies(seed: int) -> None:
         victim, asked, *_ = sorted(cluster.nodes, key=lambda it: it["name"] != owner)
         assert victim["name"] == owner
         cluster.ask_only(asked["url"])
-        questions = fleet.questions()
+        questions = fleet.questions() + fleet.striped()
         fleet.random.shuffle(questions)
         death = threading.Timer(
             fleet.random.uniform(0.1, 1), os.kill, (victim["pid"], signal.SIGKILL)
@@ -110,12 +112,12 @@ def test_answers_stay_right_while_a_helper_is_paused(seed: int) -> None:
         owner = cluster.sql(DB, "SELECT owner FROM system.shards").json()[0]["owner"]
         asked, helper, _ = sorted(cluster.nodes, key=lambda it: it["name"] != owner)
         cluster.ask_only(asked["url"])
-        for sql in fleet.striped():
+        for question in fleet.striped():
             delay = fleet.random.uniform(0, 0.05)
             pause = threading.Timer(delay, os.kill, (helper["pid"], signal.SIGSTOP))
             pause.start()
             try:
-                compare(cluster, fleet, [with_oracle(sql)], may_fail=True)
+                compare(cluster, fleet, [question], may_fail=True)
             finally:
                 pause.join()
                 os.kill(helper["pid"], signal.SIGCONT)
@@ -134,8 +136,7 @@ def test_answers_are_right_from_shards_in_any_order(seed: int, tag: str) -> None
             assert time.monotonic() < deadline, "no shard was split"
             for lines in fleet.write(10):
                 cluster.write(DB, lines)
-        questions = [with_oracle(sql) for sql in fleet.striped()]
-        compare(cluster, fleet, questions, may_fail=True)
+        compare(cluster, fleet, fleet.striped(), may_fail=True)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -147,4 +148,4 @@ def test_answers_are_right_from_owners_of_a_past_release(seed: int) -> None:
     with started(*SMALL, nodes=2, binary=old) as cluster:
         load(cluster, fleet)
         with joined(cluster):
-            compare(cluster, fleet, fleet.questions())
+            compare(cluster, fleet, fleet.questions() + fleet.striped())

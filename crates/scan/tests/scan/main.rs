@@ -217,6 +217,18 @@ fn a_scan_of_a_rollup_has_these_bytes() {
 }
 
 #[test]
+fn a_scan_of_a_stripe_has_these_bytes() {
+    let stripe = Some(windlass_scan::Stripe::nth(Some(ColumnId(3)), 1, 4));
+    let scan = Scan { time: TimeRange::at(0), stripe, ..Scan::rows(TableId(7), Vec::new()) };
+    let bytes = encoded(&scan, Scan::encode);
+    assert_eq!(
+        hex::encode(&bytes),
+        "0700000000000000000000000000000000001101030000000000000040ffffffffffffff7f0000"
+    );
+    assert_eq!(decoded(&bytes, Scan::decode), Ok(scan));
+}
+
+#[test]
 fn stretches_join_in_any_order_unless_they_overlap() {
     use windlass_scan::{Overlap, Stretch};
     let points =

@@ -76,6 +76,12 @@ pub fn cells(frame: &Frame) -> Vec<Vec<Cell>> {
     (0..frame.len()).map(row).collect()
 }
 
+/// `scan` in one of three stripes, which `pick` chooses with their order.
+pub fn in_a_stripe(scan: &Scan, pick: usize) -> Scan {
+    let by = [None, Some(ColumnId(0)), Some(ColumnId(1))][pick % 3];
+    Scan { stripe: Some(windlass_scan::Stripe::nth(by, (pick / 3 % 3) as u32, 3)), ..scan.clone() }
+}
+
 fn get(row: &Row, column: ColumnId) -> Cell {
     row.1.get(&column).cloned().unwrap_or(Cell::Null)
 }
@@ -202,8 +208,10 @@ impl Model {
 
     /// Panics unless `frame` is a right answer to `scan`.
     pub fn check(&self, scan: &Scan, frame: &Frame) {
-        let in_range = self.rows.iter().filter(|((table, _, time), _)| {
-            *table == scan.table && (scan.time.min..=scan.time.max).contains(time)
+        let in_range = self.rows.iter().filter(|((table, key, time), _)| {
+            *table == scan.table
+                && scan.stripe.is_none_or(|it| it.has(key))
+                && (scan.time.min..=scan.time.max).contains(time)
         });
         let mut rows: Vec<Row> = in_range.map(|(key, cells)| (key.2, cells.clone())).collect();
         rows.retain(|row| scan.filters.iter().all(|filter| passes(row, filter)));

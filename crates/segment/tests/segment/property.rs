@@ -9,7 +9,7 @@ use windlass_scan::{Frame, Scan};
 use windlass_segment::{Effort, Erase, Erasures, Plan, SegmentFormat, Sizes, Waste};
 
 use crate::generate::{Generator, TABLES, column};
-use crate::model::Model;
+use crate::model::{Model, in_a_stripe};
 use crate::shard::Shard;
 
 const STEPS: usize = 40;
@@ -122,6 +122,8 @@ impl History {
         bytes.clear();
         frame.encode(&mut bytes);
         self.model.check(scan, &Frame::decode(&mut Reader::new(&bytes)).unwrap());
+        let striped = in_a_stripe(scan, bytes.len());
+        self.model.check(&striped, &self.shard.scan(&striped).await.unwrap());
     }
 
     async fn check_that_a_snapshot_ignores_later_writes(&mut self) {

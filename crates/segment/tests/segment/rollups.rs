@@ -9,7 +9,7 @@ use windlass_scan::{Aggregate, Column, Function, Output, Scan, TimeBucket, TimeR
 use windlass_segment::{Erase, Erasures, Plan, Rolled, RollupRules, SegmentFormat, Sizes};
 
 use crate::generate::Generator;
-use crate::model::Model;
+use crate::model::{Model, in_a_stripe};
 use crate::shard::{Shard, open_rollup};
 
 const TABLE: TableId = TableId(1);
@@ -150,6 +150,9 @@ impl History {
         let shown =
             Scan { time: raw.time.intersect(TimeRange { min: self.closed, max: i64::MAX }), ..raw.clone() };
         self.model.check(&shown, &self.shard.scan(&raw).await.unwrap());
+        let pick = self.model.rows.len();
+        self.model
+            .check(&in_a_stripe(&shown, pick), &self.shard.scan(&in_a_stripe(&raw, pick)).await.unwrap());
         let time = TimeRange { min: self.bucket_of(raw.time.min).min, max: self.bucket_of(raw.time.max).max };
         let rolled_up = Scan { time, rollup: Some(ROLLUP), ..raw };
         self.model.check(&rolled_up, &self.shard.scan(&rolled_up).await.unwrap());

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use datafusion::common::Result;
 use parking_lot::Mutex;
 
-pub(crate) use self::frames::FrameBins;
+pub(crate) use self::frames::{FilledBins, FrameBins};
 pub(crate) use self::rows::{Size, Stash};
 use crate::general::ScratchFile;
 use crate::session::Session;
@@ -47,7 +47,8 @@ impl Bins {
         places.sort_unstable_by_key(|place| place.start);
         places.into_iter().map(move |place| {
             let mut piece = vec![0; (place.end - place.start) as usize];
-            self.file.lock().reader.read_exact_at(&mut piece, place.start)?;
+            let reader = self.file.lock().reader.clone();
+            reader.read_exact_at(&mut piece, place.start)?;
             Ok(piece)
         })
     }

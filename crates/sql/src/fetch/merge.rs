@@ -46,7 +46,7 @@ pub(super) async fn merge_or_spill(frames: Frames, fetch: &Fetch, session: &Sess
     };
     let (so_far, rest) = merge_until(frames, output, &is_full).await?;
     let Some(mut rest) = rest else { return Ok(Merged::Whole(so_far)) };
-    let mut bins = FrameBins::new(&so_far, keys, session)?;
+    let mut bins = FrameBins::new(&so_far, keys, 1, session)?;
     bins.push(&{ so_far })?;
     while let Some(frame) = rest.try_next().await? {
         bins.push(&frame)?;

@@ -4,6 +4,7 @@ mod arrays;
 mod courses;
 mod describe;
 mod merge;
+mod shuffle;
 mod ties;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use windlass_scan::{Aggregate, Datum, Frame, Function, Output, Scan, SortKey, To
 pub(crate) use self::arrays::{column, row_bytes, sum_over};
 pub(crate) use self::courses::Followed;
 use self::merge::{Merged, merge_or_spill, needs_no_merge};
+pub(crate) use self::shuffle::Shuffle;
 pub(crate) use self::ties::mixes_rows;
 use crate::answer::Batches;
 use crate::courses::Want;
@@ -51,6 +53,8 @@ pub(crate) struct Fetch {
     /// How many of the tags that the scan groups by are only there to keep tied rows apart.
     extra_tags: usize,
     followed: Vec<Followed>,
+    /// Where its frames are, if they are those of one part.
+    pub shuffled: Option<(Arc<Shuffle>, usize)>,
 }
 
 impl Fetch {
@@ -68,6 +72,7 @@ impl Fetch {
             is_of_end_rows: false,
             extra_tags,
             followed,
+            shuffled: None,
         }
     }
 
@@ -163,6 +168,7 @@ impl Fetch {
             is_of_end_rows,
             extra_tags,
             followed,
+            shuffled: _,
         } = self;
         let (tags, flags) = (Vec::from_iter(self.tags()), (unmerged, is_partial, is_of_end_rows));
         format!("{:?}", (table.id, tags, scan, picks, ties_after, flags, extra_tags, followed))

@@ -135,9 +135,10 @@ impl OurNodes {
             let (session, room, schema) = (session.clone(), room.clone(), schema.clone());
             let outgrown = outgrown.clone();
             let batches = async move {
-                let frames = match opened {
-                    Some(frames) => frames,
-                    None => session.scan_alike(&fetch.table, &fetch.scan).await?,
+                let frames = match (opened, &fetch.shuffled) {
+                    (Some(frames), _) => frames,
+                    (None, Some((shuffle, part))) => shuffle.frames(*part, &session).await?,
+                    (None, None) => session.scan_alike(&fetch.table, &fetch.scan).await?,
                 };
                 let frames = if room.most_values.is_some() { counted(room.clone(), frames) } else { frames };
                 let frames = match fetch.is_merged() {

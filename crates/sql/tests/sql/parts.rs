@@ -37,6 +37,8 @@ pub async fn sorted(database: &Database, route: Route, sql: &str) -> Vec<String>
 pub fn queries() -> Vec<String> {
     let mut queries = [
         "SELECT id, time, n, v - lag(v) OVER (PARTITION BY id ORDER BY time, n) FROM t0",
+        "SELECT n, time, lag(v, 2, -1.5) OVER w, lead(n, 3) OVER w, lag(v, 0) OVER w, lead(v, -1) OVER w, lag(v, 99, 7) OVER w, \
+         lead(v, 1, 0) OVER (PARTITION BY site, n ORDER BY time DESC) FROM t0 WINDOW w AS (PARTITION BY site, n ORDER BY time)",
         "SELECT n, time, sum(v) OVER (PARTITION BY id), sum(v) OVER (PARTITION BY site) FROM t0",
         "SELECT n, time, lead(v) OVER w, avg(v) OVER (w ROWS 2 PRECEDING) FROM t0 WINDOW w AS (PARTITION BY site, n ORDER BY time)",
         "SELECT n, time, sum(v) OVER (w ROWS BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING), \

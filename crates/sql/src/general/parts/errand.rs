@@ -26,6 +26,7 @@ use super::leaf::Leaf;
 use super::node::{Terms, restricted};
 use super::small::Found;
 use crate::assets::AssetSource;
+use crate::fetch::Fetch;
 use crate::session::Session;
 use crate::{Error, Result};
 
@@ -145,7 +146,7 @@ fn put(plan: LogicalPlan, path: &[u32], given: &Given) -> Result<LogicalPlan> {
         ([], Given::Scan(scan)) => {
             let Scan { time, filters, stripe, .. } =
                 Scan::decode(&mut Reader::new(scan)).map_err(|_| differs())?;
-            Ok(restricted(&plan, &|_, own| {
+            Ok(restricted(&plan, &|_, Fetch { scan: own, .. }| {
                 (own.time, own.filters, own.stripe) = (time, filters.clone(), stripe)
             })?)
         }
@@ -163,7 +164,7 @@ fn fingerprint(plan: &LogicalPlan) -> u64 {
                 write!(all, "{}{:?}", node.display(), AssetSource::of(scan).map(|it| it.version()))
             }
             _ if Leaf::of(node).is_some() => Ok(()),
-            _ => write!(all, "{}{:?}", node.display(), node.expressions()),
+            _ => write!(all, "{}{}", node.display(), without_addresses(&format!("{:?}", node.expressions()))),
         };
         node.schema()
             .iter()
@@ -171,6 +172,11 @@ fn fingerprint(plan: &LogicalPlan) -> u64 {
         left.extend(node.inputs());
     }
     xxh3_64(all.as_bytes())
+}
+
+/// A function's details can hold the address of some code, which differs between processes.
+fn without_addresses(text: &str) -> String {
+    text.split(" 0x").map(|rest| rest.trim_start_matches(|it: char| it.is_ascii_hexdigit())).collect()
 }
 
 fn encode_rows(schema: &Schema, rows: &[RecordBatch]) -> Result<Bytes> {
@@ -186,6 +192,12 @@ pub(super) fn decode_rows(stream: Bytes) -> Result<Vec<RecordBatch>> {
     }
     decoder.finish()?;
     Ok(rows)
+}
+
+#[test]
+fn an_address_is_no_part_of_a_fingerprint() {
+    let call = |run: fn() -> u8| without_addresses(&format!("{:?}", ("sum", run)));
+    assert_eq!(call(|| 1), call(|| 2));
 }
 
 #[test]

@@ -178,19 +178,31 @@ impl Divider<'_> {
 
     /// `path` is where it lies in the whole plan.
     fn close(&self, visited: Visited, path: &Path) -> LogicalPlan {
-        let (piece, session) = match visited {
+        let (mut piece, session) = match visited {
             Visited::Whole(plan) => return plan,
             Visited::Divided(piece) => (*piece, self.session),
         };
         let is_long = piece.amount.work >= session.engine.limits.values_for_help * session.threads() as u64;
         let mut crew =
             is_long.then(|| Crew::for_piece(&piece.plan, &piece.way, path, self.parsed, session)).flatten();
-        let Cut { shares, terms, turns, .. } =
-            piece.cut(1 + crew.as_ref().map_or(0, Crew::len) as u64, session);
+        let nodes = 1 + crew.as_ref().map_or(0, Crew::len) as u64;
+        let shuffled = piece.shuffles(nodes, session).inspect(|_| crew = None);
+        let (Cut { shares, terms, turns, .. }, shuffles) =
+            shuffled.unwrap_or_else(|| (piece.cut(nodes, session), Vec::new()));
         let Piece { plan, way, as_one_stream, first_stage, .. } = piece;
         crew.iter_mut().for_each(|crew| crew.assign(&way, &shares));
-        Leaf::Parts(Arc::new(Parts { plan, way, shares, terms, turns, as_one_stream, first_stage, crew }))
-            .plan()
+        Leaf::Parts(Arc::new(Parts {
+            plan,
+            way,
+            shares,
+            terms,
+            turns,
+            as_one_stream,
+            first_stage,
+            crew,
+            shuffles,
+        }))
+        .plan()
     }
 }
 

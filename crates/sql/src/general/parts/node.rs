@@ -13,14 +13,13 @@ use datafusion::physical_plan::aggregates::AggregateExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
 use windlass_catalog::wire_struct;
-use windlass_scan::Scan;
 
 use super::board::Board;
 use super::crew::Crew;
 use super::dealing::deal;
 use super::keys::{Key, Way, scan_of};
 use super::share::Share;
-use crate::fetch::Fetch;
+use crate::fetch::{Fetch, Shuffle};
 use crate::general::physical::execute;
 use crate::general::room::Room;
 use crate::general::runs::hold_right_sides;
@@ -44,6 +43,8 @@ pub(in crate::general) struct Parts {
     /// If `plan` is an aggregate whose groups are in several parts: the stage that those run.
     pub(super) first_stage: Option<Arc<AggregateExec>>,
     pub(super) crew: Option<Crew>,
+    /// For each scan, unless there are none.
+    pub(super) shuffles: Vec<Option<Arc<Shuffle>>>,
 }
 
 /// How one part is run, on whichever node.
@@ -97,9 +98,11 @@ impl Parts {
     }
 
     pub(super) fn plan_of(&self, part: usize) -> Result<LogicalPlan> {
-        restricted(&self.plan, &|fetch, scan| {
-            let key = self.way.scans.iter().find(|(it, _)| Arc::ptr_eq(it, fetch));
-            self.shares[part].restrict(scan, key.expect("a way divides every scan").1);
+        restricted(&self.plan, &|fetch, own| {
+            let index = self.way.scans.iter().position(|(it, _)| Arc::ptr_eq(it, fetch));
+            let index = index.expect("a way divides every scan");
+            self.shares[part].restrict(&mut own.scan, self.way.scans[index].1);
+            own.shuffled = self.shuffles.get(index).cloned().flatten().map(|shuffle| (shuffle, part));
         })
     }
 }
@@ -145,15 +148,15 @@ pub(super) fn as_planned(batch: RecordBatch, schema: &SchemaRef) -> Result<Recor
     Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
 }
 
-/// `plan` with what `restrict` makes of the scan of each fetch.
+/// `plan` with what `restrict` makes of a copy of each fetch.
 pub(super) fn restricted(
     plan: &LogicalPlan,
-    restrict: &dyn Fn(&Arc<Fetch>, &mut Scan),
+    restrict: &dyn Fn(&Arc<Fetch>, &mut Fetch),
 ) -> Result<LogicalPlan> {
     let replace = &mut |node: LogicalPlan| {
         let Some(ScanNode { fetch, schema }) = scan_of(&node) else { return Ok(Transformed::no(node)) };
         let mut own = Fetch::clone(fetch);
-        restrict(fetch, &mut own.scan);
+        restrict(fetch, &mut own);
         let node = Arc::new(ScanNode { fetch: Arc::new(own), schema: schema.clone() });
         Ok(Transformed::yes(LogicalPlan::Extension(Extension { node })))
     };
@@ -169,6 +172,7 @@ impl fmt::Display for Parts {
         };
         let plan = self.plan.display_indent().to_string().replace('\n', "\n    ");
         write!(f, "{} by {key}, {} at once", self.shares.len(), self.terms.threads)?;
+        f.write_str(if self.shuffles.is_empty() { "" } else { ", through a file" })?;
         self.crew.iter().try_for_each(|crew| write!(f, ", with {} other nodes", crew.len()))?;
         write!(f, ", each\n    {plan}")
     }

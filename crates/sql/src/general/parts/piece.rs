@@ -6,11 +6,13 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use tokio::sync::Semaphore;
 
-use super::keys::{Way, has_subquery, holds_only_groups};
+use super::keys::{Key, Way, has_subquery, holds_only_groups};
 use super::node::Terms;
 use super::share::Share;
 use super::sizes::{Amount, Spread};
+use super::stripes::stored_by;
 use crate::Result;
+use crate::fetch::{Fetch, Shuffle};
 use crate::general::physical::first_stage;
 use crate::mend::unaliased;
 use crate::session::Session;
@@ -21,6 +23,11 @@ const PARTS_PER_THREAD: u64 = 2;
 const THREAD_BYTES: usize = 16 << 20;
 /// Where the sizes are from a sample, a part may read this many times its share before it is doubted to fit.
 const SAMPLE_SLACK: u64 = 2;
+/// Passing over a series costs as much as reading so many values, and so does shuffling them.
+const VALUES_PER_SERIES: u64 = 12;
+/// A shuffle takes about this much for each value, and no more than the disk for spills over the second.
+const SHUFFLED_BYTES: u64 = 12;
+const DISK_SHARE: u64 = 4;
 
 /// A piece of a plan that is to run in parts. It may yet take in the steps above it.
 pub(super) struct Piece {
@@ -62,9 +69,28 @@ impl Piece {
         Ok(can)
     }
 
+    /// Has it read its tables once, if that beats each part on so many `nodes` passing over the others' series.
+    pub fn shuffles(&mut self, nodes: u64, session: &Session) -> Option<(Cut, Vec<Option<Arc<Shuffle>>>)> {
+        let (Amount { values, work, series }, disk) = (self.amount, session.runtime().disk_manager.clone());
+        let fits = disk.tmp_files_enabled()
+            && values * SHUFFLED_BYTES <= disk.max_temp_directory_size() / DISK_SHARE;
+        let passing = self.cut(nodes, session).shares.len() as u64 * series * VALUES_PER_SERIES;
+        let Spread::Stripes(stripes) = &mut self.spread else { return None };
+        (stripes.is_across && fits && work + values < (work + passing) / nodes)
+            .then(|| stripes.is_across = false)?;
+        let cut = self.cut(1, session);
+        let shuffle = |(fetch, key): &(Arc<Fetch>, Key)| {
+            let (stored, threads) = (stored_by(fetch, session), session.threads() as u32);
+            let tag = key.tag().filter(|&tag| Some(tag) != stored)?;
+            Some(Arc::new(Shuffle::new(fetch.clone(), stored, tag, cut.shares.len() as u32 - 1, threads)))
+        };
+        let shuffles = self.way.scans.iter().map(shuffle).collect();
+        Some((cut, shuffles))
+    }
+
     /// For this many nodes, which are taken to be like this one.
     pub fn cut(&self, nodes: u64, session: &Session) -> Cut {
-        let (Self { way, spread, amount: Amount { values, work }, .. }, limits) =
+        let (Self { way, spread, amount: Amount { values, work, .. }, .. }, limits) =
             (self, &session.engine.limits);
         let threads = session.threads().min(limits.query_memory_bytes / THREAD_BYTES).max(1) as u64;
         // Half is left for the rest of the plan.

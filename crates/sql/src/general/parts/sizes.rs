@@ -47,6 +47,8 @@ pub(super) struct Amount {
     pub values: u64,
     /// So many would be as much work as those, and the ones that the owners aggregate.
     pub work: u64,
+    /// Only if they were sampled.
+    pub series: u64,
 }
 
 impl Spread {
@@ -76,8 +78,9 @@ impl Spread {
         };
         let read: Vec<u64> = counts.iter().map(|each| each.values().map(|it| it.values).sum()).collect();
         let aggregated: u64 = counts.iter().flat_map(Counts::values).map(|it| it.aggregated).sum();
+        let series = counts.iter().flat_map(Counts::values).filter(|_| is_sampled).map(|it| it.series).sum();
         let values = read.iter().sum();
-        let amount = Amount { values, work: values + aggregated / AGGREGATED_PER_SENT };
+        let amount = Amount { values, work: values + aggregated / AGGREGATED_PER_SENT, series };
         let size = |fetch: &Arc<Fetch>| {
             way.scans.iter().position(|it| Arc::ptr_eq(&it.0, fetch)).map_or(0, |at| read[at])
         };

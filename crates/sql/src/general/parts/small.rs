@@ -32,6 +32,7 @@ use super::node::{as_planned, restricted};
 use super::share::Share;
 use super::sizes::is_of_tags;
 use crate::Result;
+use crate::fetch::Fetch;
 use crate::general::Physical;
 use crate::general::physical::execute;
 use crate::general::scans::ScanNode;
@@ -127,7 +128,7 @@ async fn with_small_side(mut join: Join, session: &Arc<Session>) -> Result<Join>
     let keys = keys(side);
     let shares: Vec<_> =
         keys.iter().filter_map(|(column, scans)| Some((found.share(*column)?, scans))).collect();
-    let other = restricted(&sides[1 - side], &|fetch, scan| {
+    let other = restricted(&sides[1 - side], &|fetch, Fetch { scan, .. }| {
         for (share, scans) in &shares {
             let own = scans.iter().filter(|(it, key)| {
                 Arc::ptr_eq(it, fetch) && (*key == Key::Time) == matches!(share, Share::Time(_))

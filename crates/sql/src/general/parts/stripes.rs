@@ -11,6 +11,7 @@ use super::keys::{Key, Way};
 use super::share::Share;
 use super::sizes::{Counts, MAX_PARTS, count};
 use crate::Result;
+use crate::bins::BINS;
 use crate::fetch::Fetch;
 use crate::session::Session;
 
@@ -20,8 +21,8 @@ const SAMPLED: [u32; 2] = [1 << 8, 1 << 16];
 const FEWEST_VALUES: usize = 64;
 /// If the values have more series than one for each, but for one in so many, they may be all that there are.
 const REPEATS_ONE_IN: u64 = 8;
-/// Where each part reads all of some index or table, they are no more than this.
-const MAX_COSTLY_PARTS: u64 = 64;
+/// Where each part reads all of some index or table, they are no more than a shuffle has bins for.
+const MAX_COSTLY_PARTS: u64 = BINS as u64 - 1;
 
 #[derive(Debug)]
 pub(super) struct Stripes {
@@ -30,12 +31,13 @@ pub(super) struct Stripes {
     pub heaviest: Option<u64>,
     /// Whether each part reads all the indexes, since the table is in another order.
     pub is_across: bool,
-    deals: bool,
+    /// Whether there are [`MAX_COSTLY_PARTS`] at most.
+    is_bounded: bool,
     needs_null: bool,
 }
 
 /// The tag by which the table is stored, if any.
-fn stored_by(fetch: &Fetch, session: &Session) -> Option<ColumnId> {
+pub(super) fn stored_by(fetch: &Fetch, session: &Session) -> Option<ColumnId> {
     session.view.catalog().database(fetch.table.database)?.order().place_by(fetch.table.id).0
 }
 
@@ -95,12 +97,18 @@ impl Stripes {
             let by = if way.is_free || by_series { stored } else { key.tag() };
             (*key, is_across) = (Key::Place(by), is_across || by != stored);
         }
-        Self { bytes, heaviest, is_across, deals, needs_null: !way.is_free && !by_series }
+        Self {
+            bytes,
+            heaviest,
+            is_across,
+            is_bounded: is_across || deals,
+            needs_null: !way.is_free && !by_series,
+        }
     }
 
     /// Shares of about `wanted` bytes that hold every row, and the size of the largest.
     pub fn shares(&self, wanted: u64) -> (Vec<Share>, u64) {
-        let most = if self.is_across || self.deals { MAX_COSTLY_PARTS } else { MAX_PARTS };
+        let most = if self.is_bounded { MAX_COSTLY_PARTS } else { MAX_PARTS };
         let count = self.bytes.div_ceil(wanted).clamp(1, most) as u32;
         let stripe = |index| Share::Stripe { index, count, leaves_out_null: self.needs_null };
         let shares = (0..count).map(stripe).chain(self.needs_null.then_some(Share::Null));

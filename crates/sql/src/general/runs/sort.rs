@@ -1,15 +1,15 @@
 //! A sort by some keys and then by time, which puts whole runs in order and does not compare their rows.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{
-    LexicographicalComparator, SortColumn, concat_batches, lexsort_to_indices, take_record_batch,
-};
+use arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_arrays, take_record_batch};
 use arrow::datatypes::TimestampNanosecondType;
+use arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
 use datafusion::execution::SendableRecordBatchStream;
-use datafusion::physical_expr::LexOrdering;
+use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,8 +19,10 @@ use crate::guard::{bytes, claim};
 use crate::operator::Operator;
 use crate::table::TIME_TYPE;
 
-/// With shorter runs, moving them costs more than sorting the rows.
-const MIN_RUN_ROWS: usize = 16;
+/// With shorter runs, sorting them costs as much as sorting the rows.
+const MIN_RUN_ROWS: usize = 3;
+/// Shorter runs are copied, since a batch for each would cost more.
+const MIN_SLICED_ROWS: usize = 256;
 
 pub(super) fn by_runs(operator: &Plan) -> Option<Plan> {
     let sort = operator.downcast_ref::<SortExec>()?;
@@ -36,26 +38,48 @@ pub(super) fn by_runs(operator: &Plan) -> Option<Plan> {
 }
 
 async fn sorted(rows: SendableRecordBatchStream, order: LexOrdering) -> Result<Vec<Result<RecordBatch>>> {
-    let (schema, batches) = (rows.schema(), rows.try_collect::<Vec<_>>().await?);
+    let (schema, mut batches) = (rows.schema(), rows.try_collect::<Vec<_>>().await?);
     claim(2 * batches.iter().flat_map(RecordBatch::columns).map(|column| bytes(column)).sum::<usize>())?;
-    if let Some(runs) = runs_in_order(&batches, &order)? {
-        return Ok(runs.into_iter().map(Ok).collect());
+    batches.retain(|batch| batch.num_rows() > 0);
+    let count: usize = batches.iter().map(RecordBatch::num_rows).sum();
+    let runs = runs_in_order(&batches, &order, count / MIN_RUN_ROWS)?;
+    if let Some(runs) = runs.as_ref().filter(|runs| runs.len() <= count / MIN_SLICED_ROWS) {
+        let slice = |(batch, rows): &Run| Ok(batches[*batch].slice(rows.start as usize, rows.len()));
+        return Ok(runs.iter().map(slice).collect());
     }
+    let lengths = batches.iter().map(|batch| batch.num_rows() as u32);
+    let firsts =
+        Vec::from_iter(lengths.scan(0, |next, length| Some(std::mem::replace(next, *next + length))));
     let all = concat_batches(&schema, &{ batches })?;
-    Ok(vec![Ok(take_record_batch(&all, &lexsort_to_indices(&sort_columns(&all, &order)?, None)?)?)])
+    let places = match runs {
+        Some(runs) => {
+            let mut places = Vec::with_capacity(count);
+            runs.into_iter().for_each(|(batch, rows)| {
+                places.extend(firsts[batch] + rows.start..firsts[batch] + rows.end)
+            });
+            UInt32Array::from(places)
+        }
+        None => lexsort_to_indices(&sort_columns(&all, &order)?, None)?,
+    };
+    Ok(vec![Ok(take_record_batch(&all, &places)?)])
 }
 
 fn sort_columns(rows: &RecordBatch, order: &LexOrdering) -> Result<Vec<SortColumn>> {
     order.iter().map(|key| key.evaluate_to_sort_column(rows)).collect()
 }
 
-/// Slices of `batches` that are sorted when put end to end, if they are long and none overlaps another.
-fn runs_in_order(batches: &[RecordBatch], order: &LexOrdering) -> Result<Option<Vec<RecordBatch>>> {
-    // `ends` has the first and the last row of each run.
-    let (mut runs, mut ends) = (Vec::new(), Vec::new());
-    let batches = batches.iter().filter(|batch| batch.num_rows() > 0);
-    let most_runs = batches.clone().map(RecordBatch::num_rows).sum::<usize>() / MIN_RUN_ROWS;
-    for batch in batches {
+/// The position of a batch, and some of its rows.
+type Run = (usize, Range<u32>);
+
+/// Runs of `batches` that are sorted when put end to end, if they are `most_runs` at most and none overlaps another.
+fn runs_in_order(batches: &[RecordBatch], order: &LexOrdering, most_runs: usize) -> Result<Option<Vec<Run>>> {
+    let Some(schema) = batches.first().map(RecordBatch::schema) else { return Ok(Some(Vec::new())) };
+    let field =
+        |key: &PhysicalSortExpr| Ok(SortField::new_with_options(key.expr.data_type(&schema)?, key.options));
+    let converter = RowConverter::new(order.iter().map(field).collect::<Result<_>>()?)?;
+    // `ends` has the keys of the first and the last row of each run.
+    let (mut runs, mut ends) = (Vec::new(), converter.empty_rows(0, 0));
+    for (position, batch) in batches.iter().enumerate() {
         let keys = evaluate(order.iter().map(|key| &key.expr), batch)?;
         let (time, others) = keys.split_last().expect("an ordering has a key");
         let (mut starts, times) =
@@ -70,16 +94,12 @@ fn runs_in_order(batches: &[RecordBatch], order: &LexOrdering) -> Result<Option<
         {
             return Ok(None);
         }
-        runs.extend(
-            starts.windows(2).map(|pair| batch.slice(pair[0] as usize, (pair[1] - pair[0]) as usize)),
-        );
+        runs.extend(starts.windows(2).map(|pair| (position, pair[0]..pair[1])));
         let rows = UInt32Array::from_iter_values(starts.windows(2).flat_map(|pair| [pair[0], pair[1] - 1]));
-        ends.push(take_record_batch(batch, &rows)?);
+        converter.append(&mut ends, &take_arrays(&keys, &rows, None)?)?;
     }
-    let Some(schema) = ends.first().map(RecordBatch::schema) else { return Ok(Some(runs)) };
-    let ends = LexicographicalComparator::try_new(&sort_columns(&concat_batches(&schema, &ends)?, order)?)?;
-    let mut runs: Vec<_> = runs.into_iter().enumerate().collect();
-    runs.sort_by(|one, other| ends.compare(2 * one.0, 2 * other.0));
-    let are_apart = runs.windows(2).all(|pair| ends.compare(2 * pair[0].0 + 1, 2 * pair[1].0).is_le());
-    Ok(are_apart.then(|| runs.into_iter().map(|run| run.1).collect()))
+    let mut ranked = Vec::from_iter((0..runs.len()).map(|run| (ends.row(2 * run).data(), run)));
+    ranked.sort_unstable();
+    let are_apart = ranked.windows(2).all(|pair| ends.row(2 * pair[0].1 + 1).data() <= pair[1].0);
+    Ok(are_apart.then(|| ranked.into_iter().map(|(_, run)| runs[run].clone()).collect()))
 }

@@ -4,13 +4,14 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::{concat, concat_batches};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::{concat, concat_batches, take};
 use arrow::datatypes::SchemaRef;
-use datafusion::common::Result;
+use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::SendableRecordBatchStream;
+use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::window::{StandardWindowExpr, WindowExpr};
-use datafusion::physical_plan::windows::WindowAggExec;
+use datafusion::physical_plan::windows::{WindowAggExec, WindowUDFExpr};
 use datafusion::physical_plan::{ExecutionPlan, displayable};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -85,10 +86,43 @@ impl Window {
         let bounds: Vec<_> = [0].into_iter().chain(starts.iter().copied()).chain([rows]).collect();
         let mut columns = all.columns().to_vec();
         for call in &self.calls {
+            if let Some(shifted) = shifted(&**call, &all, &bounds)? {
+                columns.push(shifted);
+                continue;
+            }
             let results = bounds.windows(2).map(|pair| call.evaluate(&all.slice(pair[0], pair[1] - pair[0])));
             let results = results.collect::<Result<Vec<ArrayRef>>>()?;
             columns.push(concat(&results.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
         }
         Ok(Some(RecordBatch::try_new(self.schema.clone(), columns)?))
+    }
+}
+
+/// The result of `lag` or `lead`, for all the partitions between `bounds` at once. A call for each costs as much as 100 rows.
+fn shifted(call: &dyn WindowExpr, rows: &RecordBatch, bounds: &[usize]) -> Result<Option<ArrayRef>> {
+    let Some(back) = rows_back(call) else { return Ok(None) };
+    // A row that is alone has the default, which goes after the values.
+    let values = concat(&[&call.evaluate_args(rows)?[0], &call.evaluate(&rows.slice(0, 1))?])?;
+    let mut sources = Vec::with_capacity(rows.num_rows());
+    for partition in bounds.windows(2).map(|pair| pair[0] as i64..pair[1] as i64) {
+        let source = |row: i64| Some(row.saturating_sub(back)).filter(|it| partition.contains(it));
+        sources.extend(partition.clone().map(|row| source(row).unwrap_or(rows.num_rows() as i64) as u32));
+    }
+    Ok(Some(take(&values, &UInt32Array::from(sources), None)?))
+}
+
+/// How far before each row `call` finds its value, if that is all that it does.
+fn rows_back(call: &dyn WindowExpr) -> Option<i64> {
+    let function = call.as_any().downcast_ref::<StandardWindowExpr>()?.get_standard_func_expr();
+    let function = function.as_any().downcast_ref::<WindowUDFExpr>().filter(|it| !it.ignore_nulls())?;
+    let distance = match function.args().get(1).map(|it| it.downcast_ref::<Literal>().map(Literal::value)) {
+        None => 1,
+        Some(Some(ScalarValue::Int64(Some(distance)))) => *distance,
+        Some(_) => return None,
+    };
+    match (function.fun().name(), function.is_reversed()) {
+        ("lag", false) | ("lead", true) => Some(distance),
+        ("lag", true) | ("lead", false) => distance.checked_neg(),
+        _ => None,
     }
 }
