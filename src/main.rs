@@ -40,7 +40,7 @@ enum Command {
     Store(Box<daemon::Args<windlass_store::Args>>),
     /// Show the blob store's processes, retire one, or raise the store's level
     Stores(stores::Args),
-    /// Load line protocol from files or standard input
+    /// Load line protocol, CSV or Parquet from files or standard input
     Write(client::write::Args),
     /// Run SQL, given or at a prompt
     Query(client::query::Args),
@@ -52,7 +52,7 @@ enum Command {
     Table(admin::Args<admin::table::Command>),
     /// Drop and rename fields
     Field(admin::Args<admin::field::Command>),
-    /// Create, list and drop rollups, which keep figures for longer than the raw rows
+    /// Create, list and drop rollups, which keep statistics for longer than the raw rows
     Rollup(admin::Args<admin::rollup::Command>),
     /// Delete rows by time and tags
     Delete(admin::rows::Args),
@@ -62,6 +62,8 @@ enum Command {
     Queries(admin::Args<admin::queries::Command>),
     /// Make and revoke tokens that are good for some databases only
     Token(admin::Args<admin::token::Command>),
+    /// Give grants to those who sign on with an OpenID issuer's token
+    Group(admin::Args<admin::group::Command>),
     /// Watch and steer a rolling upgrade
     Upgrade(upgrade::Args),
     /// Take all work off a zone or a node, for maintenance
@@ -74,7 +76,7 @@ enum Command {
     Catalog(catalog::Args),
     /// Copy what is new in the bucket to a folder or to s3://, while the cluster runs
     Backup(backup::TakeArgs),
-    /// Fill an empty bucket from a backup
+    /// Restore a cluster or a database from a backup, or copy a database as it was at an earlier time
     Restore(backup::RestoreArgs),
     /// Check every object that the cluster needs, in its bucket or in a backup, while it runs
     Verify(verify::Args),
@@ -111,6 +113,7 @@ fn main() -> ExitCode {
         Command::Delete(args) => on_this_thread(admin::rows::run(args)),
         Command::Undelete(args) => on_this_thread(admin::past::undelete(args)),
         Command::Queries(args) => on_this_thread(args.run(admin::queries::run)),
+        Command::Group(args) => on_this_thread(args.run(admin::group::run)),
         Command::Token(args) => on_this_thread(args.run(admin::token::run)),
         Command::Upgrade(args) => on_this_thread(upgrade::run(args)),
         Command::Cordon(args) => on_this_thread(cordon::cordon(args)),

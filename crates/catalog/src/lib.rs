@@ -25,6 +25,7 @@ mod duty;
 mod entry;
 mod family;
 mod freed;
+mod group;
 mod happening;
 mod hint;
 mod hold;
@@ -88,8 +89,8 @@ pub use note::Note;
 pub use order::{Group, Order, OrderId};
 pub use part::{Directory, Part, PartState};
 pub use past::{
-    Borrower, Cut, DatabaseCopy, Final, FinalExpiry, Graft, GraftKind, LastWrite, Original, PastChange,
-    Settlement, Writes,
+    Borrower, CURSOR_ENTRIES, Cut, DatabaseCopy, Final, FinalExpiry, Graft, GraftKind, LastWrite, Original,
+    PastChange, Settlement, Writes,
 };
 pub use past_deletes::PastDeletes;
 pub use pin::{Pin, PinId, PinKind};

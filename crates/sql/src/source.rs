@@ -36,6 +36,9 @@ pub trait Helper: Send + Sync {
     async fn run(&self, part: &[u8]) -> Result<Bytes, String>;
 }
 
+/// Is told of each database that a query opens besides its own, by that one's name.
+pub type Witness = Box<dyn Fn(&Request, &str) + Send + Sync>;
+
 /// Who sent a query.
 #[derive(Clone, Debug, Default)]
 pub struct Origin {
@@ -50,7 +53,7 @@ impl Origin {
 
     /// Which databases `catalog` lets it read.
     pub(crate) fn may_read<'a>(&self, catalog: &'a Catalog) -> impl Fn(&str) -> bool + use<'a> {
-        let token = self.token.as_ref().map(|token| catalog.token(&token.hash));
+        let token = self.token.as_ref().map(|token| token.token_in(catalog).ok());
         move |database| match &token {
             None => true,
             Some(token) => {
@@ -81,7 +84,9 @@ pub trait Source: Send + Sync {
     }
 
     /// Is told of each query or statement as it begins.
-    fn note(&self, _request: &Request) {}
+    fn note(&self, _request: &Request) -> Option<Witness> {
+        None
+    }
 
     /// The database whose share of the node a query on `name` takes: the one that is known by that name without asking
     /// anybody, if the sender may read it.

@@ -415,6 +415,9 @@ fn release_0_9_0() -> History {
     let landing = model.catalog.note_landing(model.catalog.horizon().unwrap().sequence, 9).unwrap();
     commit(&mut model, landing);
     stop_a_sender(&mut model, &mut commit);
+    let note = model.catalog.note_undo_window(true).unwrap();
+    commit(&mut model, note);
+    changes.push(PastChange::ForgoRows.into());
     History { release: "0.9.0", level, model, changes, refusals: Vec::new() }
 }
 
@@ -432,6 +435,11 @@ fn stop_a_sender(model: &mut Model, commit: &mut impl FnMut(&mut Model, Change))
     let tags = vec![(ColumnId(0), RowFilter::ANY_VALUE.into())];
     let rows = RowFilter { first: i64::MIN, last: i64::MAX, tags };
     commit(model, Change::DeleteRows { database: database.id, table: TableId(1), rows, nonce: 4 });
+    commit(model, Change::RevokeToken { hash });
+    let grants = vec![Grant { database: Some("wind".into()), read: true, write: false }];
+    let setting = model.catalog.set_group("g", grants, 2).unwrap();
+    commit(model, setting);
+    let hash = model.catalog.group("g").unwrap().hash;
     commit(model, Change::RevokeToken { hash });
 }
 
