@@ -52,8 +52,9 @@ impl Helper for Node {
     }
 }
 
+/// There is memory for two threads, which leave parts over.
 fn eager() -> Limits {
-    Limits { values_for_parts: 1, values_for_help: 0, ..Limits::default() }
+    Limits { values_for_parts: 1, values_for_help: 0, ..Limits::with_memory(60 << 20) }
 }
 
 /// `rows` are what the helper reads.
@@ -175,7 +176,10 @@ async fn stripes_together_give_the_whole_answer() {
         // `id` is the first column of both tables.
         let lines = "t,id=a v=1,n=-1i -1\nu,id=a v=1,n=-2i -2\n".to_owned()
             + &String::from_iter((0..50_000).map(line));
-        let database = Database::with_limits(&lines, eager());
+        let database = Database::with_limits(
+            &lines,
+            Limits { memory_bytes: 512 << 20, query_memory_bytes: 128 << 20, ..eager() },
+        );
         let (node, folder) = (hire(&database, &database, Fault::None), tempfile::tempdir().unwrap());
         if has_folder {
             database.engine.spill_to(folder.path()).unwrap();
