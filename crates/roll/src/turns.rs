@@ -37,11 +37,13 @@ pub fn due<'a>(roll: &Roll, plan: &Plan, nodes: &'a [Node]) -> Vec<&'a Node> {
 }
 
 /// The first of `next` that may restart together. Only nodes that run carry their load, and only those that work can take their
-/// shards, so one of these is left if there are several.
+/// shards, so one of these is left if there are several. In a large cluster a few nodes that lead do most of the work, and one step could
+/// hold them all: they could not hand their shards over in time, and every request would meet a cold node.
 pub(crate) fn at_once<'a>(plan: &Plan, nodes: &[Node], next: impl Iterator<Item = &'a Node>) -> Vec<String> {
     let share_of =
         |count: usize| plan.batch.unwrap_or(count / WIDEST_STEP).min(count.saturating_sub(1)).max(1);
-    let kinds: [fn(&Node) -> bool; 3] = [|_| true, |node| node.is_member, Node::works];
+    let leads = |node: &Node| node.is_member && node.leads && plan.batch.is_none();
+    let kinds: [&dyn Fn(&Node) -> bool; 4] = [&|_| true, &|node| node.is_member, &Node::works, &leads];
     let mut rooms = kinds.map(|is_one| (is_one, share_of(nodes.iter().filter(|node| is_one(node)).count())));
     let fits = |node: &&Node| {
         let mut its_rooms = rooms.iter_mut().filter(|(is_one, _)| is_one(node));

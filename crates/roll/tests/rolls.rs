@@ -97,6 +97,15 @@ fn steps_widen_from_one_canary_and_the_leader_goes_last() {
 }
 
 #[test]
+fn a_step_has_a_sixth_of_the_nodes_that_lead_unless_the_operator_gives_its_width() {
+    let mut nodes = nodes(150);
+    nodes[..13].iter_mut().for_each(|node| node.leads = true);
+    let widths = |plan: &Plan| steps(&carry_on(Roll::default(), &nodes, plan, |_, _, _| ()).1);
+    assert_eq!(widths(&JUDGED), [1, 13, 25, 25, 25, 25, 25, 2, 2, 2, 2, 2, 1]);
+    assert_eq!(widths(&Plan { batch: Some(50), ..JUDGED }), [1, 13, 50, 50, 36]);
+}
+
+#[test]
 fn each_fault_is_turned_back_at_the_canary() {
     type Fault = fn(&[String], &mut Window);
     let faults: [(Fault, &str); 8] = [
