@@ -15,16 +15,15 @@ use windlass_catalog::checkpoint::Root;
 use windlass_catalog::{Catalog, Departure, Entry, Member, RosterEntry};
 
 use crate::message::News;
+use crate::news::Unsent;
 use crate::recent::Recent;
 use crate::route::Doubts;
 use crate::schemas::{Schemas, TailEntry};
 use crate::stored::{entry_key, unreadable};
 use crate::{Halt, LogConfig, LogError};
 
-/// The most that a reply carries of the entries its asker lacks. The largest entry must fit.
-const NEWS_BYTES: usize = 8 << 20;
-
 pub(crate) struct Chain {
+    pub unsent: Unsent,
     env: Env,
     /// This binary's.
     supported: Level,
@@ -90,6 +89,7 @@ impl Chain {
                 last_member_lost_at: catalog.sequence(),
                 coordinated_at: None,
             }),
+            unsent: Unsent::default(),
             sequence_gauge: metrics.gauge("catalog_sequence", "The last catalog entry applied"),
             coordinator_gauge: metrics.gauge("catalog_coordinator", "Whether this node is the coordinator"),
         }
@@ -204,7 +204,7 @@ impl Chain {
 
     /// What to tell a node whose last entry is `have`.
     pub fn news(&self, have: Sequence) -> News {
-        self.news_within(have, NEWS_BYTES)
+        self.news_within(have, self.unsent.room())
     }
 
     /// The same, with only as many entries as fit in `bytes`.

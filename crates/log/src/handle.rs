@@ -450,7 +450,8 @@ impl Log {
         self.serve(Service::Block, |replica, request| async move { replica.keep_block(request).await });
         self.serve(Service::Log, |replica, request| async move {
             let Ok(request) = Request::decode(&request) else { return Reply::Gone.encode().into() };
-            replica.answer(request).await.encode().into()
+            let reply = replica.answer(request).await;
+            replica.chain.unsent.count(reply.encode())
         });
     }
 

@@ -39,6 +39,7 @@ mod inbox;
 pub mod landmark;
 mod message;
 mod mirror;
+mod news;
 mod open;
 mod order;
 mod outbox;

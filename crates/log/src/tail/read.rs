@@ -81,7 +81,7 @@ impl Replica {
             Ok(have) => self.fresh().await.ok().map(|_| self.chain.news(have)),
             Err(_) => None,
         };
-        news.encode().into()
+        self.chain.unsent.count(news.encode())
     }
 
     /// [`Self::check_anchor`] for the current entry. A mirror lacks that while it stands at a checkpoint whose entry is lost.

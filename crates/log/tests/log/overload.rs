@@ -11,8 +11,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use windlass_base::Env;
+use windlass_base::{ColumnKind, Env};
 use windlass_catalog::Change;
+use windlass_catalog::wire::Wire;
 use windlass_log::{Log, LogConfig};
 use windlass_peer::{Address, CallError, Handler, Network, Service};
 
@@ -214,4 +215,27 @@ async fn nobody_waits_for_a_time_out_in_a_roll() {
     let roll = busy.measure("in a roll", Duration::ZERO).await;
     assert!(roll.p99 <= calm.p99 + 5 * MS && roll.slowest <= calm.slowest + 2 * GET, "{roll:?}");
     assert!(roll.slowest_commit < 400 * MS && roll.connects < 15 * NODES as u64, "{roll:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn replies_that_wait_for_the_network_take_bounded_memory() {
+    let cluster = Cluster::new(LogConfig { checkpoint_entries: usize::MAX, ..LogConfig::default() });
+    let (relay, asker) = (cluster.join("relay").await, cluster.hub.network("asker"));
+    let have = relay.current().sequence();
+    for table in 0..20 {
+        let columns = (0..500).map(|it| (format!("{it:0>100}"), ColumnKind::Float)).collect();
+        relay
+            .commit(Change::EnsureTable { database: "db".into(), table: format!("t{table}"), columns })
+            .await
+            .unwrap();
+    }
+    let ask = async || asker.call(&"relay".into(), Service::Tail, have.encode().into()).await.unwrap();
+    let (whole, mut unsent) = (ask().await.len(), Vec::new());
+    assert!(whole > 1_000_000);
+    for _ in 0..300 {
+        unsent.push(ask().await);
+    }
+    assert!(unsent.iter().map(Bytes::len).sum::<usize>() < 64 << 20);
+    drop(unsent);
+    assert_eq!(ask().await.len(), whole);
 }
