@@ -4,6 +4,9 @@
 //! store process would have to send the catalog once for each node. So in a large cluster each block has a
 //! **cache peer**, a member chosen by hash, which reads it once and serves the rest. Blocks never change and carry
 //! a checksum, so any cache peer will do. If one is slow the next is asked, and the store only within a node's share.
+//!
+//! The few members that requests are referred to read the store, and so does the coordinator. One that has just got its
+//! role needs hundreds of blocks while writes wait, and would have to connect to nearly every member for them.
 
 use std::cmp::Reverse;
 use std::hash::BuildHasher;
@@ -32,6 +35,8 @@ use crate::stored::{are_adjacent, pack_key, read_blocks};
 /// How many cache peers are asked for a block, and how long each has before the next is. It may have to ask S3.
 const CACHE_PEERS_ASKED: usize = 2;
 const CACHE_PEER_PATIENCE: Duration = Duration::from_millis(100);
+/// Up to this many writers are few.
+const FEW_WRITERS: usize = 32;
 /// The blocks that a node keeps for others get this fraction of the memory for blocks.
 const KEPT_SHARE: usize = 8;
 
@@ -156,7 +161,10 @@ impl Replica {
     }
 
     fn has_cache_peers(&self, catalog: &Catalog) -> bool {
-        catalog.members().len() > self.config.direct_readers
+        let (me, writers) = (self.chain.me(), self.stream_relays(catalog));
+        let is_one_of_few = (1..=FEW_WRITERS).contains(&writers.len())
+            && (me == catalog.coordinator() || catalog.streams().any(|it| Some(it.writer()) == me));
+        catalog.members().len() > self.config.direct_readers && !is_one_of_few
     }
 
     /// The members whose names hash highest with the block, so that a restart moves only its own blocks.

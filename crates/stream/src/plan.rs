@@ -2,7 +2,9 @@
 //!
 //! Every member sends to every writer. A stream that is opened or handed on under load meets a connection and a burst from
 //! each of them at once, which a small machine does not survive. So each member connects in its own time.
+//! An heir becomes a writer with no notice, and counts as one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,8 +28,9 @@ pub(crate) async fn stay_connected(node: Arc<Node>) {
     loop {
         let (catalog, now) = (node.log.current(), Instant::now());
         let members = catalog.members().len();
-        let wanted =
-            Vec::from_iter(catalog.streams().map(|stream| stream.writer()).filter(|_| members > FEW_MEMBERS));
+        let (writers, heirs) = (catalog.streams().map(|it| it.writer()), catalog.followed());
+        let wanted = writers.chain(heirs.into_iter().map(|it| it.0)).filter(|_| members > FEW_MEMBERS);
+        let wanted = BTreeSet::from_iter(wanted);
         due.retain(|&member, _| wanted.contains(&member) && catalog.member(member).is_some());
         for member in wanted.into_iter().filter(|&it| it != node.me).filter_map(|it| catalog.member(it)) {
             let first =
