@@ -6,6 +6,7 @@
 mod admission;
 mod config;
 mod detour;
+mod falls;
 mod gauge;
 mod heartbeat;
 mod heirs;

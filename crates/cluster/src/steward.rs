@@ -211,6 +211,7 @@ impl Steward {
         if !self.node.config.chooses_homes {
             return false;
         }
+        self.demand.lock().falls.take_from(&catalog, Instant::now());
         let plan = self.demand.lock().plan(&catalog, self.policy(), absences_are_lasting);
         let differs = !plan.names.is_empty() && catalog.home_plan().as_ref() != Some(&plan);
         if differs {

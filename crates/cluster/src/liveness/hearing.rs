@@ -62,7 +62,10 @@ impl Liveness {
                 return false;
             }
         }
-        self.link(accused).lock().via.is_none()
+        // Of a member that has many probes waiting, some answer is always just arriving. It is no nearer through this node.
+        let link = self.link(accused);
+        let evidence = link.lock();
+        evidence.via.is_none() && evidence.last_took <= self.patience() * 2
     }
 
     pub(super) async fn try_all(&self, members: &[Arc<Member>], patience: Duration) -> Vec<Finding> {

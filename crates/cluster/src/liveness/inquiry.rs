@@ -11,7 +11,7 @@ use windlass_base::HashMap;
 use windlass_catalog::{Ailment, Member};
 use windlass_peer::Service;
 
-use super::link::{MOST_QUIET, SLOWNESS_ALLOWED};
+use super::link::{LEAST_QUIET, MOST_QUIET, SLOWNESS_ALLOWED};
 use super::message::Request;
 use super::{Liveness, Members, address, hearing, panel};
 use crate::probe;
@@ -42,6 +42,7 @@ impl Liveness {
                 {
                     self.env.spawn(async move {
                         this.inquire(&member).await;
+                        this.give_respite(&member).await;
                         link.lock().is_under_inquiry = false;
                     });
                 }
@@ -49,10 +50,20 @@ impl Liveness {
         }
     }
 
+    /// Judges give none, so a member that dies meanwhile is found as soon as ever.
+    async fn give_respite(&self, member: &Member) {
+        let catalog = self.log.current();
+        let respite = self.link(member).lock().respite(catalog.members().len());
+        if respite > LEAST_QUIET && panel(&catalog, |_| true).iter().all(|it| it.incarnation != self.me) {
+            drop(catalog);
+            sleep(self.env.jitter(respite)).await;
+        }
+    }
+
     /// How long a probe is waited for before others are troubled: twice as long as a slow member has lately taken. Were it
     /// less, every node of a busy cluster would appeal about every other, and the judges would have time for nothing else.
     fn head_start(&self, member: &Member) -> Duration {
-        let slowest = self.link(member).lock().earned() / SLOWNESS_ALLOWED;
+        let slowest = self.link(member).lock().slowness();
         (slowest * 2).clamp(self.patience() / 5, self.allowance(member))
     }
 

@@ -16,6 +16,8 @@ const WORKING_DISCOUNT: u32 = 8;
 /// A slow answer earns a peer this many times as long, for a while.
 pub(super) const SLOWNESS_ALLOWED: u32 = 4;
 const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(5);
+/// However many members there are, they keep about this many probes waiting at one that answers slowly.
+const PROBERS: u32 = 16;
 /// A probe that hangs is followed by another after this long.
 const PROBE_AGAIN: Duration = Duration::from_millis(400);
 /// A silence that nobody has followed up for this long is counted anew.
@@ -44,6 +46,8 @@ pub(crate) struct Evidence {
     last_probe: Option<Instant>,
     is_probe_out: bool,
     last_answer: Option<Instant>,
+    /// How long the probe took that was answered last.
+    pub last_took: Duration,
     /// When the first probe left that no answer has followed.
     unanswered_since: Option<Instant>,
     /// The last probe found the port closed.
@@ -107,7 +111,7 @@ impl Evidence {
         // A connection that timed out is refused too.
         (self.is_probe_out, self.is_refused) = (false, echo == Echo::Refused && took < PROBE_AGAIN);
         if echo == Echo::Answered {
-            (self.last_answer, self.unanswered_since) = (Some(Instant::now()), None);
+            (self.last_answer, self.unanswered_since, self.last_took) = (Some(Instant::now()), None, took);
             self.slowest.take_if(|(at, slowest)| at.elapsed() > SLOWNESS_REMEMBERED || *slowest < took);
             self.slowest.get_or_insert((Instant::now(), took));
         }
@@ -154,10 +158,20 @@ impl Evidence {
         self.since_last_probe() <= SILENCE_REMEMBERED && self.silence() >= patience
     }
 
+    /// The longest that it has lately taken to answer a probe.
+    pub fn slowness(&self) -> Duration {
+        self.slowest.filter(|(at, _)| at.elapsed() < SLOWNESS_REMEMBERED).map_or(Duration::ZERO, |it| it.1)
+    }
+
     /// The patience that its slow answers have earned it.
     pub fn earned(&self) -> Duration {
-        let slowest = self.slowest.filter(|(at, _)| at.elapsed() < SLOWNESS_REMEMBERED);
-        slowest.map_or(Duration::ZERO, |(_, took)| took * SLOWNESS_ALLOWED)
+        self.slowness() * SLOWNESS_ALLOWED
+    }
+
+    /// How long one of so many members leaves the probing to the others. All of them wait for a busy home, and their probes
+    /// would be most of its work. In a small cluster this is nothing.
+    pub fn respite(&self, members: usize) -> Duration {
+        (self.slowness() * (members as u32).saturating_sub(PROBERS) / PROBERS).min(SLOWNESS_REMEMBERED)
     }
 }
 

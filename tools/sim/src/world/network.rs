@@ -24,6 +24,8 @@ pub struct Wires {
     listeners: Mutex<BTreeMap<Address, (NodeId, Arc<Services>)>>,
     cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
     losses: Mutex<BTreeMap<(NodeId, NodeId), f64>>,
+    queues: Mutex<BTreeMap<NodeId, Duration>>,
+    arrivals: Mutex<BTreeMap<(NodeId, u8), u64>>,
 }
 
 impl Wires {
@@ -39,6 +41,16 @@ impl Wires {
     /// Has links lose this share of their packets. As with TCP, those arrive late.
     pub fn set_loss(&self, links: impl IntoIterator<Item = (NodeId, NodeId)>, share: f64) {
         self.losses.lock().extend(links.into_iter().map(|link| (link, share)));
+    }
+
+    /// Has every call to a node wait this long, as at one that is busy.
+    pub fn set_queue(&self, node: NodeId, wait: Duration) {
+        self.queues.lock().insert(node, wait);
+    }
+
+    /// How many calls of a kind have reached a node.
+    pub fn arrivals(&self, node: NodeId, service: Service) -> u64 {
+        self.arrivals.lock().get(&(node, service as u8)).copied().unwrap_or(0)
     }
 
     /// Forgets every handler, since they hold the world that holds them.
@@ -132,6 +144,9 @@ impl Call {
         if (from != to && !world.cross((from, to)).await) || mishap == Some(Lost) {
             return;
         }
+        *world.wires.arrivals.lock().entry((to, self.service as u8)).or_default() += 1;
+        let queue = world.wires.queues.lock().get(&to).copied();
+        futures::future::OptionFuture::from(queue.map(delay)).await;
         world.pass((from, Moment::Before, step, &self.address), &mut reply).await;
         let answer = self.deliver().await;
         if mishap == Some(Duplicated) && answer.is_ok() {

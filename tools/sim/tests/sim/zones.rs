@@ -258,3 +258,62 @@ fn a_peer_that_is_always_slow_is_soon_no_matter_for_the_judges() {
         assert!(futures::FutureExt::now_or_never(appeals.sprung()).is_none());
     });
 }
+
+/// Its queue grows too slowly for it to be sidelined. So many nodes are played under one schedule only.
+#[test]
+fn a_slow_home_of_a_large_cluster_gets_fewer_probes_than_writes_and_no_detours() {
+    const NODES: usize = 64;
+    let report = windlass_sim::run(0, async |sim| {
+        start(&sim, NODES).await;
+        let (catalog, wires) = (sim.catalog(), &sim.world.wires);
+        let shard = &catalog.database_named("a").unwrap().shards()[0];
+        let home = catalog.member(catalog.stream(catalog.route(shard).unwrap().stream).unwrap().writer());
+        let busy = (0..NODES).find(|&it| Sim::name(it) == home.unwrap().name).unwrap();
+        let send = async |node: usize| {
+            sleep(Duration::from_millis(15 * node as u64)).await;
+            for time in 2..20 {
+                let place = Place { series: 0, time: time * NODES as i64 + node as i64 };
+                let line = sim.line(Table { database: "a", name: "t" }, place, &["kw"]);
+                let (outcome, ()) = futures::join!(sim.write(node, vec![line], true), sleep(seconds(1)));
+                assert_eq!(outcome, SAVED);
+            }
+        };
+        let counts = || [Service::Probe, Service::Stream].map(|it| wires.arrivals(busy, it));
+        let slow_down = async {
+            for millis in [20, 40, 80, 150, 250, 400, 600, 900] {
+                wires.set_queue(busy, Duration::from_millis(millis));
+                sleep(seconds(1)).await;
+            }
+            let before = counts();
+            sleep(seconds(8)).await;
+            let after = counts();
+            [0, 1].map(|at| after[at] - before[at])
+        };
+        let (_, [probes, writes]) = futures::join!(join_all((0..NODES).map(send)), slow_down);
+        assert_eq!((sim.count("detours"), sim.count("sidelinings")), (0, 0));
+        assert!(probes < writes, "{probes} probes beside {writes} writes");
+    });
+    assert_eq!(report.violations, [""; 0]);
+}
+
+#[test]
+fn a_home_that_has_fallen_twice_gives_its_place_to_a_spare() {
+    play(async |sim| {
+        start(&sim, 15).await;
+        let catalog = sim.catalog();
+        let is_steward = |name: &String| *name == catalog.steward().unwrap().name;
+        let name = owners(&catalog).into_iter().find(|it| !is_steward(it)).unwrap();
+        let node = (0..15).find(|&it| Sim::name(it) == name).unwrap();
+        for (time, gets_shards_back) in [(2, true), (4, false)] {
+            sim.world.wires.set_queue(node, seconds(60));
+            let asker = (1..).find(|&it| it != node).unwrap();
+            use_all(&sim, asker, time).await;
+            assert!(!owners(&sim.catalog()).contains(&name));
+            sim.world.wires.set_queue(node, Duration::ZERO);
+            sleep(seconds(30)).await;
+            use_all(&sim, asker, time + 1).await;
+            assert!(sidelined(&sim).is_empty() && sim.ready_nodes().contains(&node));
+            assert_eq!(owners(&sim.catalog()).contains(&name), gets_shards_back);
+        }
+    });
+}

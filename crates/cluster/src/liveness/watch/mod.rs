@@ -85,7 +85,11 @@ impl Watch {
             let tipped = self.others(&catalog).filter(|member| {
                 tips.contains(member.peer_address.as_str()) || self.silent.contains_key(&member.incarnation)
             });
-            let tipped: Members = tipped.filter(|member| !neighbours.contains(member)).cloned().collect();
+            // In a large cluster, one that is known to be slow is left to its own watchers.
+            let is_spared =
+                |it: &Member| self.link(it).lock().respite(catalog.members().len()) > timing.watchers_turn();
+            let tipped: Members =
+                tipped.filter(|member| !neighbours.contains(member) && !is_spared(member)).cloned().collect();
             let liveness = self.liveness.clone();
             tokio::select! {
                 biased;
