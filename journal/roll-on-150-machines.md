@@ -14,3 +14,89 @@ their packets take no time, a busy node borrows the cores of idle ones, and all 
 | 150 nodes of one core, in three zones, 3 ms apart | It is the customer's cluster. The number of homes, the relays and the width of a step follow from it |
 | 6 store processes of 4 cores | The store's waits show only with more than three |
 | 1 machine of 8 cores for the load and the roll's command | The tool takes about three |
+
+## The first run
+
+The new build was `0bdd91a8` without its profile, and with `experiments/fleet-on-machines/tracing.patch`, which logs slow calls and lets signals switch the storm. The scripts are beside that.
+The machines were virtual (AMD EPYC, 4 GiB a core), and their packets go through a tunnel that runs on the same core. Every figure is from one run of 789 s.
+
+`upgrade roll --exec` named each step's nodes and waited while an operator restarted them. After it, one node was put back to 0.8.1. That one and a home were paused for 90 s, with the raise in the middle.
+Then a zone was cut off for 30 s, with its two store processes.
+
+**No answer was wrong:** 2 million requests were checked, and 295 million points audited. The old node woke, served nothing, and exited with both levels in its message.
+**But 101,634 attempts failed,** and the slowest request took two minutes. Those include the few that went to the paused nodes and the lost zone before they counted as not ready.
+
+| Stage | Seconds | Failed attempts | Write p50; p99, ms | Latest row p50; p99, ms |
+|---|---|---|---|---|
+| 0.8.1, the mix | 45 | 0 | 22; 68 | 11; 40 |
+| 0.8.1, with the storm | 20 | 0 | 34; 279 | 20; 171 |
+| The roll's first 114 nodes, none of which was a home at first | 242 | 9,877 | 31; 10,000 | 15; 2,000 |
+| The last 36, with nearly all homes | 100 | 21,374 | 36; 52,000 | 17; 6,300 |
+| The store's roll | 55 | 1,352 | 33; 7,700 | 16; 3,400 |
+| The pauses and the raise | 159 | 43,460 | 33; 49,000 | 17; 21,000 |
+| A zone is cut off | 31 | 11,914 | 36; 19,000 | 33; 23,000 |
+| The storm has ended | 68 | 5,351 | 31; 37,000 | 16; 8,100 |
+
+The roll's judge rejected the release at 114 nodes, rightly: one of them had been evicted. The rest ran with `--no-judge`.
+
+### Where the time went
+
+| | The roll | The raise | The lost zone |
+|---|---|---|---|
+| A machine has finished when | It is ready on the new release | It has applied the raise | Its catalog shows a writer for every stream |
+| The limit | 94 s: 16 windows of 4 s, and 8 steps of a grace of 3 s and a start of 0.7 s | 15 ms: five round trips, for the order, a replicated put and two levels of pushes | 0.35 s: two silences of 0.1 s, an election of 0.1 s, and 15 round trips for the verdict and a seal |
+| Half; 90%; the last | 155; 258; 315 s | 0.26; 0.28; 1.41 s from the command's start. The first had it at 0.19 | 1.33; 1.44; 1.85 s, of 100. The verdict reached them at 0.58; 0.65; 0.92 |
+| One node's own restart | 5.4; 13.3; 41.7 s | | |
+| Homes: computing; sending; disk; stolen; idle | 13; 26; 0; 6; 53% | 23; 30; 0; 12; 30% | 17; 28; 0; 9; 42% |
+| Other nodes | 5; 12; 0; 3; 79% | 5; 10; 0; 1; 82% | 8; 15; 0; 3; 74% |
+| The store | 4; 20; 2; 4; 70% | 5; 24; 3; 1; 67% | 7; 27; 2; 1; 63% |
+| What the idle waited for | Their turn: the windows, and an operator who took 5 to 20 s a step | The entry | The verdict, and then 13 seals |
+| Why the last were last | Homes go last. Three that became the steward in turn drained for 27 to 38 s | It was the slow machine below, with its core full | That one, and one more. The last stream's seal came 0.3 s after the others' |
+
+Computing is the process's user time. Sending is its system time, with the tunnel and the kernel. Disk is the wait for it. All are from `/proc`, five times a second, and the sampler took the rest.
+The shares cover the whole roll, and the first 1.7 and 2.4 s of the others. The moment of the cut is known to 0.1 s, from the first calls that hung.
+
+So the raise and the failover are quick, and no machine waits for a disk. **What fails requests is one home at a time whose core is full,** and sending costs such a home twice its computing.
+
+### The causes
+
+**A slow machine fell again and again.** Its host took 28% of its core when it was busy, and the tunnel 42%. So it was full at 27% of its own, which no gauge took for full.
+A third of all writes had a line for it. It was sidelined, passed its probation of 6.4 s while idle, got all 44 shards back, and was full again within a second. That went on for the last five minutes,
+and hides whatever else the store's roll, the pauses and the zone would have cost.
+
+**Over half of a full home's messages were about whether it was alive.** Every member waits for it, so every member probed it. In 20 s of that:
+
+| Calls a second | In calm | While one home was full |
+|---|---|---|
+| Writes and scans that it answered late or never | | 450 and 310 |
+| Probes, of 2 KiB each way, in the whole cluster | 740 | 2,211 |
+| Appeals to judges | 11 | 367 |
+| Detours | 1 | 535 |
+
+Its answers took 2.5 s, and it settled no slot at all. A judge has many probes waiting at such a peer, so an answer is always just arriving. It took that for a prompt one, and offered a detour.
+Each detour gave up the calls under way, which were then sent again. This also explains the "5 s in a lost zone" of the last run as far as this one can: the streams had writers after 1.4 s,
+and what lasted was the stand-ins' full cores. No write waited for the eviction. Only the calls that close a scan did.
+
+**A new home's first seconds are its dearest.** It asked for 371 blocks of the catalog in one second, from as many members as it could reach, with a handshake for each. A hundred members connected to it at the same time.
+
+**The roll's end.** Nodes that lead go last, and a step is a sixth of the nodes. So one step held nearly all homes, and the steward. Twenty nodes could not hand over within their 10 s, and their
+stand-ins replayed unflushed rows. That is the stall of 4 s of the last run, which restarted them within six seconds. The raise has no stall of its own: the coordinator's replay of the log, which was the lead, did not show.
+
+**Four nodes of 0.8.1 were killed for memory,** at 3.8 GB with `--memory 2GiB`, while 80,000 tables were made. [Relays copied the log for every call.](bugs/relay-copies-the-log-for-each-call.md)
+
+### Mistakes
+
+- The first start was thrown away. `perf record -p` spins once any thread of its process has ended, and took three quarters of each home's core. The first guess blamed the tunnel.
+- Copying 300 MB to one-core machines under load stalls them. Copy first.
+
+## The changes
+
+| Change | By itself | Not chosen |
+|---|---|---|
+| A step has a sixth of the nodes that lead | Not measured alone. A roll of 150 has 13 steps in place of 8 | Spreading them over all steps: their roles would go to nodes that restart later |
+| A judge offers no detour to a member whose last answer took over 0.2 s | In a simulation of 64 nodes with one home 0.9 s behind: no detour, for 5. With the next change alone a write there got 504 | Going by the slowest recent answer would leave a broken link unmended for 5 s after any hiccup |
+| After probing a slow member, a node pauses for so long that 16 are at it at once. Judges do not, nor does a cluster of 16 | 392 probes for 616 there, beside 527 writes. It grows with the cluster | A fixed pause would delay finding a broken link in calm |
+| A home that falls twice in ten minutes gives its place to a spare | In a simulation its shards come back once, and not again | A longer probation keeps it from clients too, and an evicted node has none. Replacing it at the first fall moves shards to a cold node where a warm one waits |
+| Up to 32 writers, and the coordinator, read blocks from the store. Members stay connected to heirs | Not measured alone | |
+
+Refusing work at a full home was not built here. Seven tenths of that core went to the tunnel and the host, for bytes that arrive whether or not they are refused.
