@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""sample.py PID METRICS_URL: until that process ends, five JSON lines a second on it and its machine. Every tenth has the metrics that changed."""
+"""sampler.py PID METRICS_URL: until that process ends, five JSON lines a second on it and its machine. Every tenth has the metrics that changed."""
 
 import json
 import os
