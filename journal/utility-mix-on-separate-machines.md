@@ -42,3 +42,20 @@ It was also a mistake to borrow the machines before one machine had carried the 
 1. Slow slots at one home beside fast ones count as a full owner.
 2. A window for each home.
 3. Then ask again, with six machines for the load.
+
+## The second try
+
+### Its question
+
+One machine now shows [a slow home](a-window-for-each-home.md) being relieved, behind a link that was narrowed for the purpose. It cannot run the whole mix for more than half a minute, nor with a zone's worth of cores to spare. So:
+
+1. Is the whole mix carried for minutes, when links of about 200 MB a second are the scarcest thing? Where does a write's time go?
+2. What do a true `upgrade roll`, a zone that is cut off and the catch-up cost under it? Are all answers right afterwards?
+
+| Machines | Why no fewer |
+|---|---|
+| 6 nodes of 8 cores, in three zones | With a zone gone, each of four takes 140 MB a second from clients, and 30 from its peers |
+| 9 store processes of 4 cores | The past keeps five minutes of rows, three times, on disks of 32 GiB |
+| 6 machines of 4 cores for the load | Each sends 94 MB a second, which leaves as much again to catch up with |
+
+The whole catch-up is 1.7 GB a second, and these links carry 1.2. It is therefore run at the largest share that fits them.
