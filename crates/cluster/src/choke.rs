@@ -6,7 +6,7 @@
 use crate::loads::Report;
 
 /// Slots are slow if they take this many times as long as the usual logger's, and this many milliseconds more.
-const SLOW: (u64, u64) = (2, 50);
+const SLOW: (u64, u64) = (2, 100);
 /// They must be so in this many rounds in a row.
 const LASTING_ROUNDS: u32 = 2;
 /// A member that is choked gets through a little more than it can carry with no queue.
@@ -16,7 +16,7 @@ const RECOVERY: f64 = 1.01;
 /// One that logs this many times as much, and promptly, was slow for another reason.
 const DISPROVED: f64 = 1.5;
 /// A member that is slow with less than this share of the mean load is far from the store, and no relief would help it.
-const LEAST_SHARE: f64 = 0.2;
+const LEAST_SHARE: f64 = 0.3;
 
 fn points(report: &Report) -> f64 {
     report.shards.iter().map(|(_, load)| load.points_per_second as f64).sum()
@@ -51,6 +51,11 @@ pub(crate) struct Choke {
 }
 
 impl Choke {
+    /// A flush or a replay may be what makes its slots slow.
+    pub fn excuse(&mut self) {
+        self.slow_rounds = 0;
+    }
+
     pub fn note(&mut self, report: &Report, usual: Usual, is_round: bool) {
         self.points = points(report);
         let is_slow = report.slot_millis.is_some_and(|it| it > SLOW.0 * usual.slot_millis + SLOW.1);

@@ -251,7 +251,11 @@ impl Loads {
         }
         let (mut answered, usual) = (Vec::new(), Usual::of(answers.iter().filter_map(|it| it.1.as_ref())));
         for (member, report) in answers {
-            self.strains.entry(member).or_default().note(report.as_ref(), usual, is_round);
+            let strain = self.strains.entry(member).or_default();
+            strain.note(report.as_ref(), usual, is_round);
+            if self.unsettled.contains_key(&member) {
+                strain.choke.excuse();
+            }
             answered.extend(report.is_some().then_some(member));
             for (id, load) in report.into_iter().flat_map(|it| it.shards) {
                 if let Some(shard) = catalog.shard(id).filter(|shard| shard.owner == Some(member)) {

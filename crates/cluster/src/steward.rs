@@ -40,10 +40,12 @@ const ABSENCE_INTERVALS: u32 = 12;
 /// Surges are looked into at most this often.
 const BETWEEN_SURGES: Duration = Duration::from_millis(250);
 
-/// The pieces of a shard replay what has come since its flush began, and queries wait for that. So a piece with many new series
+/// The pieces of a shard replay what has come since its flush began, and queries wait for that. So a heavy piece
 /// is cut again only after a flush as short as this, or after so many longer ones. Each try is planned anew, since a load may end.
 const PROMPT_FLUSH: Duration = Duration::from_secs(2);
 const MAX_PUT_OFF: u32 = 3;
+/// A shard is heavy with so many points a second, or with many new series.
+const HEAVY_POINTS: u64 = 1_000_000;
 
 /// The most members asked for their loads at once. A larger cluster takes turns.
 const MAX_SURVEYED: usize = 256;
@@ -310,7 +312,7 @@ impl Steward {
         let (shards, cut) = (taken(&cut), vec![cut]);
         let (catalog, began) = (self.log.current(), Instant::now());
         let is_piece = |id| catalog.shard(id).is_some_and(|it| !it.range.is_whole());
-        let growing = shards.iter().copied().find(|&id| is_piece(id) && self.has_many_series(&catalog, id));
+        let growing = shards.iter().copied().find(|&id| is_piece(id) && self.is_heavy(&catalog, &[id]));
         let is_flushed = self.flush(&catalog, &cut).await;
         let is_put_off = growing.filter(|_| began.elapsed() > PROMPT_FLUSH).is_some_and(|id| {
             let mut put_off = cuts.put_off.lock();
@@ -386,19 +388,22 @@ impl Steward {
         }
         let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));
         let flushes = owners.map(|(owner, shards)| {
-            // A drain cannot wait.
-            let is_large =
-                catalog.is_on_duty(owner) && shards.iter().any(|&id| self.has_many_series(catalog, id));
-            survey::flush(&*self.node.network, owner, shards, is_large)
+            let patience = match catalog.is_on_duty(owner) {
+                _ if !self.is_heavy(catalog, shards) => survey::PATIENCE,
+                true => survey::LONG_PATIENCE,
+                false => survey::DRAIN_PATIENCE,
+            };
+            survey::flush(&*self.node.network, owner, shards, patience)
         });
         let flushes = Vec::from_iter(flushes);
         !join_all(flushes).await.contains(&false)
     }
 
-    fn has_many_series(&self, catalog: &Catalog, id: ShardId) -> bool {
-        catalog
-            .shard(id)
-            .is_some_and(|it| self.loads.lock().of(it).is_some_and(|it| it.series_per_second > 0))
+    /// Whether some shards' flush may well take seconds.
+    fn is_heavy(&self, catalog: &Catalog, shards: &[ShardId]) -> bool {
+        let loads = self.loads.lock();
+        let mut loads = shards.iter().filter_map(|&id| loads.of(catalog.shard(id)?));
+        loads.any(|it| it.series_per_second > 0 || it.points_per_second >= HEAVY_POINTS)
     }
 
     /// Whether there is nothing left to do about `changes`.

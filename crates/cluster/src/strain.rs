@@ -77,7 +77,7 @@ pub(crate) struct Strain {
     running: Option<Running>,
     /// The newest first.
     rounds: VecDeque<Round>,
-    choke: Choke,
+    pub choke: Choke,
 }
 
 impl Strain {

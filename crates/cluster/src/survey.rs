@@ -27,9 +27,10 @@ const SURGE: u8 = 3;
 const STAND_BY: u8 = 20;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
-const PATIENCE: Duration = Duration::from_secs(2);
-/// That for the flush of a shard with many series. Its next owners would take longer to replay them, and queries would wait.
-const LONG_PATIENCE: Duration = Duration::from_secs(12);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
+/// That for the flush of a heavy shard. Its next owners would take longer to replay it, and queries would wait. A drain has less time.
+pub(crate) const LONG_PATIENCE: Duration = Duration::from_secs(20);
+pub(crate) const DRAIN_PATIENCE: Duration = Duration::from_secs(6);
 /// The patience while a surge waits for the answer.
 const SHORT_PATIENCE: Duration = Duration::from_millis(300);
 /// The flushes of one wave of moves begin over this long at most.
@@ -145,11 +146,11 @@ pub(crate) async fn flush(
     network: &dyn Network,
     member: &Member,
     shards: &[ShardId],
-    is_large: bool,
+    patience: Duration,
 ) -> bool {
     let mut request = vec![FLUSH];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
-    call(network, member, request, if is_large { LONG_PATIENCE } else { PATIENCE }).await.is_some()
+    call(network, member, request, patience).await.is_some()
 }
 
 /// Has a member follow some shards for a while.

@@ -46,6 +46,8 @@ pub(crate) struct Meter {
     /// How many samples were taken in each.
     sampled: [usize; SURGE_TICKS + 1],
     tick_began: Instant,
+    /// Its owner has had rows to replay, and now applies those that came meanwhile as fast as it can. That is no surge.
+    pub is_catching_up: bool,
     /// The rate has risen steeply, and nobody has asked since.
     pub has_surged: bool,
     /// When it last rose steeply to [`FLOOD`] or more.
@@ -96,6 +98,7 @@ impl Meter {
             ticks: Default::default(),
             sampled: Default::default(),
             tick_began: now,
+            is_catching_up: false,
             has_surged: false,
             flooded: None,
             unflushed: (0, 0),
@@ -139,7 +142,7 @@ impl Meter {
                 self.flooded = (self.points.sum >= FLOOD).then_some(now);
             }
         }
-        self.ticks[SURGE_TICKS] += points;
+        self.ticks[SURGE_TICKS] += if self.is_catching_up { 0 } else { points };
         self.points.add(now, points);
     }
 
@@ -281,6 +284,14 @@ mod tests {
         };
         assert!((0.7e6..1.3e6).contains(&rate(usize::MAX)), "{}", rate(usize::MAX));
         assert_eq!(rate(400_000), 0.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn what_came_during_a_replay_counts_for_all_of_its_time() {
+        let (mut meter, began) = (Meter { is_catching_up: true, ..Meter::new() }, Instant::now());
+        let at = |tenth| began + Duration::from_millis(100) * tenth;
+        (100..120).for_each(|tenth| meter.count(at(tenth), 600_000));
+        assert!((1e6..1.4e6).contains(&meter.points_per_second(at(120))) && meter.take_surge().is_none());
     }
 
     #[tokio::test(start_paused = true)]

@@ -124,7 +124,9 @@ impl StoredSegment {
             }
             Ok(bytes)
         };
-        get.boxed()
+        // Its readers may all pause. It would then keep its place among the store's requests, for which flushes wait.
+        let env = self.cache.env.clone();
+        async move { env.drive(get).await }.boxed()
     }
 }
 

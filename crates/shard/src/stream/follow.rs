@@ -41,6 +41,8 @@ pub(crate) struct Fetching {
     served: Notify,
     /// It has caught up once, so all rows from now on are new ones.
     is_current: AtomicBool,
+    /// It has once found little to catch up with.
+    has_kept_up: AtomicBool,
     /// Rows are waiting.
     pub poked: Notify,
 }
@@ -198,6 +200,9 @@ pub(crate) async fn catch_up_from(
         fetching.served.notify_waiters();
     }
     fetching.is_current.store(true, SeqCst);
+    if bytes < BUSY_BYTES && !fetching.has_kept_up.swap(true, SeqCst) {
+        view.contents.lock().meter.is_catching_up = false;
+    }
     Ok(bytes)
 }
 
@@ -272,6 +277,7 @@ async fn apply(owner: &Owner, view: &View, stream: StreamId, want: &Want, run: R
             if rows.is_empty() {
                 continue;
             }
+            contents.meter.is_catching_up |= !is_current;
             (owner.config.on_apply)(rows.as_bytes().len());
             view.add(owner, contents, STREAMED, *stamp, rows, !view.follows && (is_current || *fresh));
         }

@@ -199,7 +199,12 @@ impl Writer {
         let cached = self.node.cached.lock().get(id).cloned();
         let object = match cached {
             Some(object) => object,
-            None => self.node.bucket.get(&id.key()).await?.map(|it| it.body).unwrap_or_default(),
+            // Reads pause while reels are put, and would keep the places that new slots need.
+            None => {
+                let bucket = self.node.bucket.clone();
+                let got = self.env.drive(async move { bucket.get(&id.key()).await }).await?;
+                got.map(|it| it.body).unwrap_or_default()
+            }
         };
         // Cached slots never wait, and the writer's other work must get its turns.
         tokio::task::yield_now().await;
