@@ -48,6 +48,8 @@ pub(crate) struct Choke {
     points: f64,
     most_points: Option<f64>,
     slow_rounds: u32,
+    /// In its last report. What it gets through is then less than its load, so it must not be taken for a light member.
+    pub is_slow: bool,
 }
 
 impl Choke {
@@ -59,6 +61,7 @@ impl Choke {
     pub fn note(&mut self, report: &Report, usual: Usual, is_round: bool) {
         self.points = points(report);
         let is_slow = report.slot_millis.is_some_and(|it| it > SLOW.0 * usual.slot_millis + SLOW.1);
+        self.is_slow = is_slow;
         self.most_points.take_if(|most| !is_slow && self.points > DISPROVED * *most);
         if !is_round {
             return;

@@ -279,8 +279,10 @@ impl Loads {
         for known in self.shards.values_mut() {
             let Some(&level) = levels.get(&known.owner) else { continue };
             let seen = (level - idlest) / (FULL - idlest) * limit as f64 / works[&known.owner].max(1) as f64;
+            // Others' cores can be busy, and still have room for what one link does not carry.
+            let is_choked = known.owner.is_some_and(|it| self.strains[&it].is_choked());
             let dearness = match (level >= FULL, is_round) {
-                (true, _) if !has_room => known.dearness,
+                (true, _) if !has_room && !is_choked => known.dearness,
                 (true, true) => seen.max(known.dearness * RISE),
                 (true, false) => seen.max(known.dearness),
                 (false, true) => seen.clamp(known.dearness * FALL, known.dearness),

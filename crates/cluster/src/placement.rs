@@ -132,7 +132,7 @@ impl<'a> Planner<'a> {
 
     /// Whether it has the time for a flush or a replay that nothing urges.
     fn is_at_ease(&self, member: Incarnation) -> bool {
-        !self.loads.finds(member, Strain::is_full) && !self.loads.finds(member, Strain::is_stalled)
+        !self.loads.finds(member, |it| it.is_full() || it.is_stalled() || it.choke.is_slow)
     }
 
     /// Owners for the shards that have none, or one that is sidelined.
