@@ -62,6 +62,23 @@ impl Fields {
         std::mem::replace(place, cell) == ABSENT
     }
 
+    /// Sets the columns from `first` on to `cells`, which need no tail, and of which so many are `absent`. False unless they
+    /// come after all that are set, and have low IDs.
+    #[inline(always)]
+    pub fn try_append(&mut self, first: ColumnId, cells: &[CellBytes], absent: usize) -> bool {
+        let (start, end) = (first.0 as usize, first.0 as usize + cells.len());
+        if end > self.near.len()
+            && self.far.is_empty()
+            && end <= MAX_NEAR_COLUMNS.min(2 * (self.present + cells.len()))
+        {
+            self.near.resize((2 * end).min(MAX_NEAR_COLUMNS), ABSENT);
+        }
+        let Some(places) = self.near.get_mut(start..end).filter(|_| start >= self.high) else { return false };
+        places.copy_from_slice(cells);
+        (self.low, self.high, self.present) = (self.low.min(start), end, self.present + cells.len() - absent);
+        true
+    }
+
     #[inline(always)]
     pub fn near(&mut self) -> NearFields<'_> {
         let Self { near, low, high, present, .. } = self;

@@ -79,6 +79,8 @@ pub struct Cell(pub(crate) u32);
 
 impl Cell {
     pub const ABSENT: Self = Self(ABSENT);
+    /// The payload lies above these.
+    pub const TYPE_BITS: u32 = TYPE_BITS;
 
     #[inline]
     pub fn is_absent(self) -> bool {

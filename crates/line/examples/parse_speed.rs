@@ -14,6 +14,7 @@ use rand::{RngExt, SeedableRng};
 use windlass_base::{ColumnId, ColumnKind, HashMap, TableId};
 use windlass_batch::{Packed, RowsBuilder};
 use windlass_line::{Clock, Encoder, Layout, Layouts, Line, Precision, Twins, first_line, next_line};
+use windlass_load::data::utility::Population;
 use windlass_load::data::{Fleet, PeerData, Sender, Shape};
 
 const CLOCK: Clock = Clock { precision: Precision::Nanoseconds, now: 0 };
@@ -34,8 +35,12 @@ impl Layouts for Tables {
 }
 
 fn main() {
-    let cases: [Case; 9] = [
+    let cases: [Case; 13] = [
         ("mix", mix),
+        ("phasors", || utility(0, 0.5)),
+        ("battery racks", || utility(1, 0.2)),
+        ("homes", || utility(2, 0.05)),
+        ("meters", || utility(3, 0.01)),
         ("peers, 10 tables", || peers(10)),
         ("peers, 80,000 tables", || peers(80_000)),
         ("ten tags, ten integers", hosts),
@@ -140,6 +145,20 @@ fn mix() -> Requests {
         (sender.database, body)
     };
     fleet.senders.iter().map(request).collect()
+}
+
+/// One round of one of the utility's fleets.
+fn utility(kind: usize, scale: f64) -> Requests {
+    let fleet = Population::new(kind, &Shape::brightwater(1, 0.01, ORIGIN), scale);
+    let request = |(sender, group)| {
+        let mut body = Vec::new();
+        fleet.devices_of(sender, group).for_each(|it| _ = fleet.write(it, fleet.samples(0..1), &mut body));
+        (0, body)
+    };
+    (0..fleet.senders)
+        .flat_map(|it| (0..fleet.kind.groups).map(move |group| (it, group)))
+        .map(request)
+        .collect()
 }
 
 fn peers(tables: usize) -> Requests {

@@ -7,6 +7,8 @@ use windlass_batch::{Fields, RowsBuilder, SeriesKey};
 use crate::head::LastHead;
 use crate::line::field_value;
 use crate::short::{self, Key, Next, Place};
+#[cfg(target_arch = "x86_64")]
+use crate::stretch::{Read, Stretcher};
 use crate::text::{Token, byte, ends_value, skip_spaces};
 use crate::time::LastEnding;
 use crate::window::{self, Baseline, Vectors};
@@ -40,6 +42,9 @@ pub struct Encoder {
     spelling: Vec<u8>,
     head: LastHead,
     ending: LastEnding,
+    /// Made when it is first needed, if the processor allows.
+    #[cfg(target_arch = "x86_64")]
+    stretcher: Option<Option<Box<Stretcher>>>,
     points: u64,
 }
 
@@ -160,7 +165,24 @@ impl Encoder {
         self.fields.clear();
         // Cutting the body bounds the row. A line that reaches the cut is too long anyway.
         let body = &body[..body.len().min(place.at + MAX_LINE_BYTES)];
+        #[cfg(target_arch = "x86_64")]
+        let mut is_in_order = true;
         loop {
+            #[cfg(target_arch = "x86_64")]
+            while is_in_order
+                && let Some((stretch, first)) = place.layout.stretch_after(place.slot)
+                && let Some(stretcher) = self.stretcher.get_or_insert_with(Stretcher::new)
+            {
+                let Read { count, bytes } = stretcher.read(&body[place.at..], stretch, &mut self.fields)?;
+                is_in_order = count >= crate::layout::MIN_STRETCH.into();
+                if count > 0 {
+                    (place.slot, place.at) = (place.layout.slot(first + count as u32 - 1), place.at + bytes);
+                    if body[place.at - 1] == b' ' {
+                        place.at -= 1;
+                        return Some(());
+                    }
+                }
+            }
             match short::fields(vectors, place, body, &mut self.fields) {
                 Next::End => return Some(()),
                 Next::Name => self.column(place, body)?,

@@ -21,6 +21,9 @@ use crate::window::{self, Vectors, WINDOW, Window};
 
 /// How many expected columns a line may pass over before its next name is looked up.
 const MAX_OMITTED: usize = 4;
+/// The fewest and the most columns in a [`Stretch`]. Fewer are read as quickly one by one.
+pub(crate) const MIN_STRETCH: u8 = 12;
+pub(crate) const MAX_STRETCH: usize = u8::MAX as usize;
 
 /// What the [`Encoder`](crate::Encoder) needs to know about one table. Threads may share it.
 #[derive(Clone, Debug)]
@@ -35,6 +38,8 @@ pub(crate) struct Columns {
     slots: Box<[Slot]>,
     /// Each name as a line would spell it, then `=`. [`WINDOW`] bytes of padding end it.
     spellings: Box<[u8]>,
+    /// The code of each slot's kind.
+    kinds: Box<[u8]>,
     /// Slot numbers by the hash of their spelling, probed linearly; zero is vacant.
     index: Box<[u32]>,
     seed: u64,
@@ -47,8 +52,20 @@ pub(crate) struct Slot {
     offset: u32,
     /// The length of the spelling, with its `=`.
     length: u16,
+    /// The length of the [`Stretch`] that begins here.
+    stretch: u8,
     /// Only ever a guess, so threads may race on it.
     next: AtomicU32,
+}
+
+/// Fields that follow each other both in a layout and by their IDs. None is a string, or has an escape in its name.
+#[derive(Clone, Copy)]
+#[cfg_attr(not(target_arch = "x86_64"), expect(dead_code, reason = "it is read by wide vectors only"))]
+pub(crate) struct Stretch<'a> {
+    pub first: ColumnId,
+    /// The code of each one's kind.
+    pub kinds: &'a [u8],
+    pub spellings: &'a [u8],
 }
 
 impl Slot {
@@ -65,9 +82,21 @@ impl Slot {
 impl Layout {
     /// A layout without columns. `seed` keys its hash table, so that names cannot be chosen to collide.
     pub fn new(table: TableId, seed: u64) -> Self {
-        let start = Slot { column: ColumnId(0), kind: ColumnKind::Tag, offset: 0, length: 0, next: 0.into() };
-        let columns =
-            Columns { slots: [start].into(), spellings: [b'\n'; WINDOW].into(), index: [0].into(), seed };
+        let start = Slot {
+            column: ColumnId(0),
+            kind: ColumnKind::Tag,
+            offset: 0,
+            length: 0,
+            stretch: 0,
+            next: 0.into(),
+        };
+        let columns = Columns {
+            slots: [start].into(),
+            spellings: [b'\n'; WINDOW].into(),
+            kinds: [0].into(),
+            index: [0].into(),
+            seed,
+        };
         Self { table, columns: Arc::new(columns) }
     }
 
@@ -100,8 +129,8 @@ impl Layout {
 
     /// The memory held, for caches to count.
     pub fn heap_bytes(&self) -> usize {
-        let Columns { slots, spellings, index, .. } = &*self.columns;
-        size_of_val(&**slots) + spellings.len() + size_of_val(&**index)
+        let Columns { slots, spellings, kinds, index, .. } = &*self.columns;
+        size_of_val(&**slots) + spellings.len() + kinds.len() + size_of_val(&**index)
     }
 }
 
@@ -145,13 +174,29 @@ impl Columns {
             }
             let offset = u32::try_from(old_spellings.len() + start).expect("a table's names are under 4 GiB");
             let next = ((self.slots.len() + slots.len() + 1) as u32).into();
-            slots.push(Slot { column, kind, offset, length: (spellings.len() - start) as u16, next });
+            let is_plain =
+                !matches!(kind, ColumnKind::Tag | ColumnKind::String) && !spellings[start..].contains(&b'\\');
+            slots.push(Slot {
+                column,
+                kind,
+                offset,
+                length: (spellings.len() - start) as u16,
+                stretch: is_plain.into(),
+                next,
+            });
         }
         if let Some(last) = slots.last() {
             last.next.store(0, Relaxed);
         }
         let copy = |slot: &Slot| Slot { next: slot.next.load(Relaxed).into(), ..*slot };
-        let slots: Box<[_]> = self.slots.iter().map(copy).chain(slots).collect();
+        let mut slots: Box<[_]> = self.slots.iter().map(copy).chain(slots).collect();
+        let mut after = (ColumnId(0), 0u8);
+        for slot in slots.iter_mut().rev() {
+            let goes_on = if after.0.0.checked_sub(1) == Some(slot.column.0) { after.1 } else { 0 };
+            slot.stretch = if slot.stretch > 0 { goes_on.saturating_add(1) } else { 0 };
+            after = (slot.column, slot.stretch);
+        }
+        let kinds = slots.iter().map(|slot| slot.kind as u8).collect();
         if slots.len() > self.slots.len() {
             let _ = slots[self.slots.len() - 1].next.compare_exchange(
                 0,
@@ -165,7 +210,7 @@ impl Columns {
             size => (vec![0; size].into(), 1),
         };
         let spellings = [old_spellings, &spellings, padding].concat().into();
-        let mut layout = Self { slots, spellings, index, ..*self };
+        let mut layout = Self { slots, spellings, kinds, index, ..*self };
         for number in indexed..layout.slots.len() {
             let spelling = layout.spelling(&layout.slots[number]);
             let vacant = layout.probe(spelling, |_| false);
@@ -214,6 +259,17 @@ impl Columns {
             previous.learn(number, lessons);
             (self.slot(number), spelling.len())
         })
+    }
+
+    /// The stretch that begins with the column that last followed `previous`, and the number of its first slot.
+    #[inline(always)]
+    pub(crate) fn stretch_after(&self, previous: &Slot) -> Option<(Stretch<'_>, u32)> {
+        let number = previous.next.load(Relaxed);
+        let Slot { column: first, offset, stretch, .. } = *self.slot(number);
+        let numbers = number as usize..number as usize + usize::from(stretch);
+        let last = &self.slots[numbers.end.checked_sub(1).filter(|_| stretch >= MIN_STRETCH)?];
+        let spellings = &self.spellings[offset as usize..last.offset as usize + usize::from(last.length)];
+        Some((Stretch { first, kinds: &self.kinds[numbers], spellings }, number))
     }
 
     /// The column that last followed `previous`, and the length of its spelling, if that starts `text`.

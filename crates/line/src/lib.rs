@@ -29,6 +29,8 @@ mod line;
 mod number;
 mod short;
 pub mod spell;
+#[cfg(target_arch = "x86_64")]
+mod stretch;
 mod text;
 mod time;
 mod window;

@@ -8,7 +8,7 @@ use windlass_batch::{MAX_SCALE, Value};
 use crate::text::{EACH_BYTE, byte, word};
 
 /// The most digits that cannot overflow a `u64`.
-const MAX_EXACT_DIGITS: usize = 19;
+pub(crate) const MAX_EXACT_DIGITS: usize = 19;
 const POWERS_OF_TEN: [u64; MAX_EXACT_DIGITS] = {
     let (mut powers, mut exponent) = ([1; MAX_EXACT_DIGITS], 1);
     while exponent < powers.len() {
@@ -150,17 +150,21 @@ pub(crate) fn unquoted(body: &[u8], at: usize) -> Result<(Value<'static>, usize)
         _ => (whole.magnitude, whole.end, 0),
     };
     let plain = (end - whole.start <= MAX_EXACT_DIGITS) & (byte(body, end) | 0x20 != b'e');
-    // A mantissa has no negative zero.
-    if plain & ((mantissa != 0) | !whole.negative) {
-        if let Some(value) = decimal(whole.negative, mantissa, scale) {
-            return Ok((value, end));
-        } else if mantissa != 0 {
-            let float = quotient(mantissa, scale);
-            return Ok((Value::Float(if whole.negative { -float } else { float }), end));
-        }
+    if plain && let Some(value) = of_digits(whole.negative, mantissa, scale) {
+        return Ok((value, end));
     }
     let (float, end) = float(body, at)?;
     Ok((Value::Float(float), end))
+}
+
+/// The float with these digits, of which there are at most [`MAX_EXACT_DIGITS`] and not all after the point. `None` for -0.
+#[inline(always)]
+pub(crate) fn of_digits(negative: bool, mantissa: u64, scale: usize) -> Option<Value<'static>> {
+    ((mantissa != 0) | !negative).then_some(())?;
+    decimal(negative, mantissa, scale).or_else(|| {
+        let float = quotient(mantissa, scale);
+        Some(Value::Float(if negative { -float } else { float }))
+    })
 }
 
 #[inline(always)]

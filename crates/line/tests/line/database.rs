@@ -52,6 +52,12 @@ impl Layouts for Known<'_> {
     }
 }
 
+impl Clone for Database {
+    fn clone(&self) -> Self {
+        Self { columns: self.columns.clone(), layouts: self.layouts.clone(), encoder: Encoder::default() }
+    }
+}
+
 impl Database {
     pub fn read(&mut self, body: &[u8], clock: Clock) -> Vec<Result<Point, SyntaxError>> {
         let (mut results, mut next) = (Vec::new(), first_line(body));

@@ -5,6 +5,7 @@ mod neighbours;
 mod numbers;
 mod oracle;
 mod rules;
+mod stretches;
 
 use windlass_line::{Clock, Precision, SyntaxError};
 
