@@ -37,7 +37,7 @@ pub use self::series::census::{for_each_series, tags_of};
 pub use self::series::{Admission, KeeperSilent, SeriesHash};
 pub use self::sketch::Sketch;
 pub use self::survey::Survey;
-pub use self::usage::{TokenUsage, WriteCost};
+pub use self::usage::{Account, TokenUsage, WriteCost};
 
 /// One incarnation's part in that. Clones share everything.
 #[derive(Clone)]

@@ -1,9 +1,10 @@
 //! What each token has asked of this node.
 
 use std::ops::AddAssign;
+use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::time::Instant;
 use windlass_base::metrics::Counter;
 use windlass_base::{Env, HashMap};
@@ -51,19 +52,23 @@ wire_struct!(TokenUsage {
 pub struct WriteCost {
     pub bytes: u64,
     pub points: u64,
+    /// Its bytes are text, and its points were counted and not estimated.
+    pub is_counted: bool,
     pub is_refused: bool,
     pub is_limited: bool,
 }
 
 pub(crate) struct Usage {
-    accounts: Mutex<HashMap<TokenHash, Account>>,
+    accounts: RwLock<HashMap<TokenHash, Account>>,
     limited: [Counter; 2],
 }
 
-struct Account {
+struct Figures {
     usage: TokenUsage,
     faded: Instant,
-    bytes_per_point: Option<f64>,
+    bytes_per_point: f64,
+    /// For how many more writes that holds without a sample.
+    trusted_for: u64,
 }
 
 impl TokenUsage {
@@ -89,7 +94,26 @@ impl AddAssign for TokenUsage {
     }
 }
 
-impl Account {
+impl Figures {
+    fn add(&mut self, usage: TokenUsage) {
+        self.fade();
+        self.usage += usage;
+    }
+
+    /// The bytes of a point, unless it is this write's turn to be sampled.
+    fn density(&mut self) -> Option<f64> {
+        self.trusted_for = self.trusted_for.checked_sub(1)?;
+        Some(self.bytes_per_point)
+    }
+
+    /// Takes the bytes and points of some of the token's text, and returns the bytes that a point is now taken to have.
+    fn learn(&mut self, bytes: u64, points: u64) -> f64 {
+        if bytes > 0 && points > 0 {
+            (self.bytes_per_point, self.trusted_for) = (bytes as f64 / points as f64, SAMPLED_EVERY - 1);
+        }
+        self.bytes_per_point
+    }
+
     /// At most once a second, so that rounding takes little.
     fn fade(&mut self) {
         let age = self.faded.elapsed();
@@ -108,76 +132,93 @@ impl Usage {
             env.metrics()
                 .counter("limited_queries", "Queries that got 503 for their token's queries at once"),
         ];
-        Self { accounts: Mutex::default(), limited }
+        Self { accounts: RwLock::default(), limited }
     }
 
     pub fn all(&self) -> Vec<(TokenHash, TokenUsage)> {
-        let figures = |(token, account): (&TokenHash, &mut Account)| {
-            account.fade();
-            (*token, account.usage.clone())
+        let figures = |(token, account): (&TokenHash, &Account)| {
+            let mut figures = account.0.lock();
+            figures.fade();
+            (*token, figures.usage.clone())
         };
-        self.accounts.lock().iter_mut().map(figures).collect()
+        self.accounts.read().iter().map(figures).collect()
+    }
+}
+
+/// One token's figures. A write looks it up once.
+#[derive(Clone)]
+pub struct Account(Arc<Mutex<Figures>>);
+
+impl Account {
+    /// About the points in so much of the token's text. `sample` gives the bytes and points of some of it, and is seldom called.
+    pub fn estimate_points(&self, bytes: u64, sample: impl FnOnce() -> (u64, u64)) -> u64 {
+        let known = self.0.lock().density();
+        let ratio = known.unwrap_or_else(|| {
+            let (bytes, points) = sample();
+            self.0.lock().learn(bytes, points)
+        });
+        (bytes as f64 / ratio).ceil() as u64
     }
 }
 
 /// `None` is the nodes' own token.
 impl Limits {
-    /// About the points in so much of a token's text. `sample` gives the bytes and points of some of it, and is seldom called.
-    pub fn estimate_points(
-        &self,
-        token: Option<&TokenHash>,
-        bytes: u64,
-        sample: impl FnOnce() -> (u64, u64),
-    ) -> u64 {
-        let known = self
-            .with_account(token, |it| it.bytes_per_point.filter(|_| it.usage.writes % SAMPLED_EVERY != 0));
-        let ratio = known.unwrap_or_else(|| self.learn_density(token, sample()));
-        (bytes as f64 / ratio).ceil() as u64
+    pub fn account(&self, token: Option<&TokenHash>) -> Account {
+        let (accounts, token) = (&self.0.usage.accounts, token.unwrap_or(&OWN));
+        if let Some(account) = accounts.read().get(token) {
+            return account.clone();
+        }
+        let mut accounts = accounts.write();
+        self.forget_revoked(&mut accounts);
+        let (usage, faded) = (TokenUsage::default(), Instant::now());
+        let new = Figures { usage, faded, bytes_per_point: FIRST_BYTES_PER_POINT, trusted_for: 0 };
+        accounts.entry(*token).or_insert(Account(Arc::new(Mutex::new(new)))).clone()
     }
 
-    /// Takes the bytes and points of some of a token's text, and returns the bytes that a point is now taken to have.
-    fn learn_density(&self, token: Option<&TokenHash>, (bytes, points): (u64, u64)) -> f64 {
-        self.with_account(token, |it| {
-            it.bytes_per_point =
-                (bytes > 0 && points > 0).then(|| bytes as f64 / points as f64).or(it.bytes_per_point);
-            it.bytes_per_point.unwrap_or(FIRST_BYTES_PER_POINT)
-        })
-    }
-
-    pub fn note_write(&self, token: Option<&TokenHash>, cost: WriteCost) {
+    pub fn note_write(&self, account: &Account, cost: WriteCost) {
         if cost.is_limited {
             self.0.usage.limited[0].inc();
         }
-        self.with_account(token, |account| {
-            account.fade();
-            account.usage += TokenUsage {
-                writes: 1,
-                refused_writes: cost.is_refused.into(),
-                limited_writes: cost.is_limited.into(),
-                points: cost.points,
-                written_bytes: cost.bytes,
-                recent: [cost.points * 1000, 0],
-                ..TokenUsage::default()
-            }
+        let mut figures = account.0.lock();
+        if cost.is_counted {
+            figures.learn(cost.bytes, cost.points);
+        }
+        figures.add(TokenUsage {
+            writes: 1,
+            refused_writes: cost.is_refused.into(),
+            limited_writes: cost.is_limited.into(),
+            points: cost.points,
+            written_bytes: cost.bytes,
+            recent: [cost.points * 1000, 0],
+            ..TokenUsage::default()
         });
     }
 
     pub fn note_query(&self, token: Option<&TokenHash>) {
-        self.with_account(token, |account| {
-            account.fade();
-            account.usage += TokenUsage { queries: 1, recent: [0, 1000], ..TokenUsage::default() }
+        self.account(token).0.lock().add(TokenUsage {
+            queries: 1,
+            recent: [0, 1000],
+            ..TokenUsage::default()
         });
     }
 
     pub fn note_limited_query(&self, token: &TokenHash) {
         self.0.usage.limited[1].inc();
-        self.with_account(Some(token), |it| it.usage.limited_queries += 1);
+        self.account(Some(token)).0.lock().usage.limited_queries += 1;
     }
+}
 
-    fn with_account<T>(&self, token: Option<&TokenHash>, work: impl FnOnce(&mut Account) -> T) -> T {
-        let mut accounts = self.0.usage.accounts.lock();
-        self.forget_revoked(&mut accounts);
-        let new = || Account { usage: TokenUsage::default(), faded: Instant::now(), bytes_per_point: None };
-        work(accounts.entry(*token.unwrap_or(&OWN)).or_insert_with(new))
+#[test]
+fn a_token_s_text_is_sampled_only_while_its_writes_are_not_counted() {
+    let figures =
+        Figures { usage: TokenUsage::default(), faded: Instant::now(), bytes_per_point: 1.0, trusted_for: 0 };
+    let (account, samples) = (Account(Arc::new(Mutex::new(figures))), std::cell::Cell::new(0));
+    let estimate = || account.estimate_points(1000, || (samples.set(samples.get() + 1), (100, 10)).1);
+    assert_eq!((estimate(), samples.get()), (100, 1));
+    for _ in 0..3 * SAMPLED_EVERY {
+        account.0.lock().learn(100, 5);
+        assert_eq!((estimate(), samples.get()), (50, 1));
     }
+    let last = (0..SAMPLED_EVERY).map(|_| estimate()).fold(0, |_, points| points);
+    assert_eq!((last, samples.get()), (100, 2));
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use windlass_catalog::TokenHash;
 use windlass_ingest::Sent;
-use windlass_limits::{Limits, WriteCost};
+use windlass_limits::{Account, Limits, WriteCost};
 
 use super::Refused;
 use crate::{Caller, Door, Error, Result, StatusCode};
@@ -21,7 +21,11 @@ const STATEMENT_PATIENCE: Duration = Duration::from_secs(3);
 pub(super) struct Tab<'a> {
     /// `None` while the node is no member, when the write fails.
     limits: Option<Limits>,
+    /// There if those are.
+    account: Option<Account>,
     caller: &'a Caller,
+    /// Its body is text.
+    is_text: AtomicBool,
     spent: AtomicU64,
     is_limited: AtomicBool,
     /// For [`windlass_ingest::Permit::points`].
@@ -31,7 +35,9 @@ pub(super) struct Tab<'a> {
 impl<'a> Tab<'a> {
     pub fn open(door: &Door, caller: &'a Caller) -> Self {
         let limits = door.node.session().map(|it| it.limits.clone());
-        Self { limits, caller, spent: 0.into(), is_limited: false.into(), parsed: 0.into() }
+        let (is_text, is_limited, spent, parsed) = Default::default();
+        let tab = Self { limits, account: None, caller, is_text, spent, is_limited, parsed };
+        Self { account: tab.limits.as_ref().map(|it| it.account(tab.token())), ..tab }
     }
 
     fn token(&self) -> Option<&TokenHash> {
@@ -46,7 +52,8 @@ impl<'a> Tab<'a> {
 
     /// About the points in a body of so many bytes of text.
     pub fn estimate(&self, bytes: usize, sent: Sent<'_>) -> u64 {
-        self.limits.as_ref().map_or(0, |it| it.estimate_points(self.token(), bytes as u64, || sent.density()))
+        self.is_text.store(true, Relaxed);
+        self.account.as_ref().map_or(0, |it| it.estimate_points(bytes as u64, || sent.density()))
     }
 
     pub async fn pay(&self, points: u64) -> Result<()> {
@@ -95,7 +102,9 @@ impl<'a> Tab<'a> {
         };
         self.token().inspect(|token| limits.settle(token, spent, points));
         let (is_refused, is_limited) = (!matches!(saved, Ok(None)), self.is_limited.load(Relaxed));
-        limits.note_write(self.token(), WriteCost { bytes, points, is_refused, is_limited });
+        let is_counted = !is_refused && parsed > 0 && self.is_text.load(Relaxed);
+        let cost = WriteCost { bytes, points, is_counted, is_refused, is_limited };
+        self.account.inspect(|account| limits.note_write(account, cost));
         points
     }
 }
