@@ -93,7 +93,7 @@ impl LayoutCache {
         }
     }
 
-    fn get(&self, Scope { catalog, database }: Scope<'_>, table: &[u8]) -> Option<Entry> {
+    pub fn get(&self, Scope { catalog, database }: Scope<'_>, table: &[u8]) -> Option<Entry> {
         self.entries.get(&BorrowedKey(database.id, table)).filter(|entry| {
             entry.era >= database.invalidated
                 || !catalog.tables_invalidated_since(database.id, entry.era, [entry.layout.table()])

@@ -118,7 +118,7 @@ async fn deliver_slice(
         last_call = LAST_CALL + if refused_slowly { began.elapsed() } else { Duration::ZERO };
         shared.counters.retries.inc();
         pending = left.refused;
-        pause(shared, &catalog, left.sequence, progress).await;
+        Box::pin(pause(shared, &catalog, left.sequence, progress)).await;
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use tokio::time::{Instant, timeout_at};
 use windlass_base::metrics::Counter;
 use windlass_base::{Budget, DatabaseId, Env, Sequence};
@@ -12,14 +13,14 @@ use windlass_batch::Premise;
 use windlass_catalog::{Catalog, check_database_name, family_of, policy_database};
 use windlass_frame::Frame;
 use windlass_limits::Limits;
-use windlass_line::{Clock, Precision, first_line, next_line, skip_line};
+use windlass_line::{Clock, Precision, first_line};
 use windlass_log::Log;
 use windlass_stream::Streams;
 
 use crate::cache::LayoutCache;
 use crate::deliver::{Delivered, deliver};
 use crate::expiry::{ClusterTime, TimeSource};
-use crate::input::only_rows;
+use crate::input::{Input, Rest};
 use crate::permit::{ANYWHERE, Permit};
 use crate::progress::{Obstacle, Progress};
 use crate::refer::{Credit, Sent, Suspensions, parser, refer};
@@ -29,8 +30,6 @@ use crate::room::Room;
 use crate::tickets::Tickets;
 use crate::{Outcome, WriteOptions};
 
-/// What a line may cost besides its text: a row's header, and its entry while it waits for schema.
-const LINE_OVERHEAD_BYTES: usize = 96;
 /// Judging millions of lines takes seconds, and would take as long again if they were sent again. So a request
 /// has a second more for each so many.
 const LINES_PER_EXTRA_SECOND: usize = 200_000;
@@ -91,9 +90,7 @@ pub(crate) struct Counters {
 /// What the client sent.
 pub(crate) struct Request<'a> {
     pub database: &'a str,
-    pub body: &'a [u8],
-    /// If the rows have come as this, the body is empty.
-    pub frame: Option<&'a Frame>,
+    pub input: Input<'a>,
     /// At most this many, since strings and blank lines hold newlines too.
     pub lines: usize,
     pub clock: Clock,
@@ -119,8 +116,7 @@ pub(crate) struct Referrer {
 pub(crate) struct Unsaved<'a> {
     pub target: Target<'a>,
     pub permit: Permit<'a>,
-    pub body: &'a [u8],
-    pub frame: Option<&'a Frame>,
+    pub input: Input<'a>,
     pub clock: Clock,
     pub accept_partial: bool,
     /// If homes have saved or refused some of its lines: a body with the others at their offsets, and those refusals.
@@ -229,7 +225,10 @@ impl Receiver {
         sent: Sent<'_>,
         options: WriteOptions,
     ) -> Option<Outcome> {
-        refer(&self.0, waited, target, permit, sent, options).await
+        if !self.0.log.refers(&self.0.log.current()) {
+            return None;
+        }
+        self.0.refer(waited, target, permit, sent, options).await
     }
 
     /// Parses and saves a body here. It has `waited` in this node already, and has that much less time.
@@ -241,7 +240,7 @@ impl Receiver {
         body: Bytes,
         options: WriteOptions,
     ) -> Outcome {
-        self.write_here(waited, target, permit, (body, None), options, None).await
+        self.write_here(waited, target, permit, Input::Text(&body), options, None).await
     }
 
     /// The same for rows that came as columns. No writer takes those in this node's place.
@@ -253,21 +252,14 @@ impl Receiver {
         frame: &Frame,
         options: WriteOptions,
     ) -> Outcome {
-        self.write_here(waited, target, permit, (Bytes::new(), Some(frame)), options, None).await
+        self.write_here(waited, target, permit, Input::Frame(frame), options, None).await
     }
 
     /// Saves lines in nanoseconds, each only if `premise` holds for it. The write ends with the first for which it does not.
     pub async fn write_on_premise(&self, database: &str, body: Bytes, premise: Premise) -> Outcome {
         let options = WriteOptions { precision: Precision::Nanoseconds, accept_partial: true };
-        self.write_here(
-            Duration::ZERO,
-            Target::Database(database),
-            ANYWHERE,
-            (body, None),
-            options,
-            Some(premise),
-        )
-        .await
+        let (target, input) = (Target::Database(database), Input::Text(&body));
+        self.write_here(Duration::ZERO, target, ANYWHERE, input, options, Some(premise)).await
     }
 
     async fn write_here(
@@ -275,45 +267,57 @@ impl Receiver {
         waited: Duration,
         target: Target<'_>,
         permit: Permit<'_>,
-        (body, frame): (Bytes, Option<&Frame>),
+        input: Input<'_>,
         options: WriteOptions,
         premise: Option<Premise>,
     ) -> Outcome {
         if let Err(refusal) = check_database_name(target.name()) {
             return Outcome::Invalid(refusal.to_string());
         }
-        if frame.is_none() && first_line(&body).is_none() {
+        if matches!(input, Input::Text(body) if first_line(body).is_none()) {
             return Outcome::Invalid("the body holds no points".into());
         }
         let (shared, WriteOptions { precision, accept_partial }) = (&*self.0, options);
         let mut progress = Progress::new(shared.patience, waited);
         (progress.premise, progress.author) = (premise, permit.author.clone());
         let clock = Clock { precision, now: shared.env.present_nanos() };
-        let unsaved = Unsaved { target, permit, body: &body, frame, clock, accept_partial, rest: None };
+        let unsaved = Unsaved { target, permit, input, clock, accept_partial, rest: None };
         shared.parse_and_save(unsaved, progress).await
     }
 }
 
-/// The most lines that a body may have, and the memory for their rows.
-pub(crate) fn measure(body: &[u8]) -> (usize, usize) {
-    // No line is shorter than `m f=1` and its newline.
-    let lines = (memchr::memchr_iter(b'\n', body).count() + 1).min(body.len().div_ceil(6));
-    (lines, body.len() + LINE_OVERHEAD_BYTES * lines)
-}
-
+/// The two ways of a write are boxed. Otherwise each caller would have room for both, copy it at every call, and be compiled
+/// with all their code.
 impl Shared {
-    pub(crate) async fn parse_and_save(&self, unsaved: Unsaved<'_>, mut progress: Progress) -> Outcome {
-        let Unsaved { target, permit, body, frame, clock, accept_partial, rest } = unsaved;
-        let (lines, bytes) =
-            frame.map_or_else(|| measure(body), |it| (it.len(), it.bytes() + LINE_OVERHEAD_BYTES * it.len()));
+    fn refer<'a>(
+        &'a self,
+        waited: Duration,
+        target: Target<'a>,
+        permit: Permit<'a>,
+        sent: Sent<'a>,
+        options: WriteOptions,
+    ) -> BoxFuture<'a, Option<Outcome>> {
+        Box::pin(refer(self, waited, target, permit, sent, options))
+    }
+
+    pub(crate) fn parse_and_save<'a>(
+        &'a self,
+        unsaved: Unsaved<'a>,
+        progress: Progress,
+    ) -> BoxFuture<'a, Outcome> {
+        Box::pin(self.write_in_time(unsaved, progress))
+    }
+
+    async fn write_in_time(&self, unsaved: Unsaved<'_>, mut progress: Progress) -> Outcome {
+        let Unsaved { target, permit, input, clock, accept_partial, rest } = unsaved;
+        let (lines, bytes) = input.measure();
         let Some(_memory) = self.room.reserve(target.name(), bytes) else {
             return progress.fail(Obstacle::ReceiverOverloaded);
         };
         progress.extend(Duration::from_secs((lines / LINES_PER_EXTRA_SECOND) as u64));
         let request = Request {
             database: target.name(),
-            body,
-            frame,
+            input,
             lines,
             clock,
             accept_partial,
@@ -337,14 +341,13 @@ impl Shared {
         rest: Option<(Vec<u8>, Refusals)>,
         progress: &Progress,
     ) -> Outcome {
-        let (mut rest, refusals) = rest.unzip();
+        let (mut rest, refusals) = rest.map(|(body, refusals)| (Rest::Text(body), refusals)).unzip();
         let (mut refusals, mut points) = (refusals.unwrap_or_default(), None);
-        let mut frame = request.frame.cloned();
         let mut policy = matches!(target, Target::Default(_) | Target::UntilDropped(..))
             .then(|| request.database.to_owned());
         let mut policy_id = if let Target::UntilDropped(_, id) = target { id } else { None };
         loop {
-            let (body, catalog) = (rest.as_deref().unwrap_or(request.body), self.log.current());
+            let (input, catalog) = (rest.as_ref().map_or(request.input, Rest::as_input), self.log.current());
             // Once rows are saved, the request is known to have arrived before the default was set.
             let is_open = request.means_default && policy.is_none() && !progress.is_exposed();
             if is_open {
@@ -370,7 +373,7 @@ impl Shared {
                 now.sequence() == checked_at || request.permit.holds(&self.streams, now, database)
             };
             let means_default = is_open && policy.is_none();
-            let attempt = Request { database, body, frame: frame.as_ref(), means_default, ..*request };
+            let attempt = Request { database, input, means_default, ..*request };
             let Ok(resolved) = resolve(self, catalog, &attempt, progress).await else {
                 progress.note(Obstacle::Dropped);
                 continue;
@@ -391,10 +394,7 @@ impl Shared {
                 Delivered::InDoubt => return progress.fail(Obstacle::InDoubt),
                 // With nothing saved, the lines that were refused are judged again too.
                 Delivered::Stale(_) if !progress.is_exposed() => continue,
-                Delivered::Stale(places) => {
-                    frame = frame.map(|frame| only_rows(&frame, &places, &resolved.refusals));
-                    rest = Some(only_lines(body, &places, &resolved.refusals));
-                }
+                Delivered::Stale(places) => rest = Some(input.only(&places, &resolved.refusals)),
                 Delivered::Saved => rest = None,
             }
             let points = *points.get_or_insert(resolved.points);
@@ -404,20 +404,8 @@ impl Shared {
                 self.counters.points.inc_by(points);
                 request.permit.points.inspect(|tally| _ = tally.fetch_add(points, Relaxed));
                 self.counters.refused_lines.inc_by(refusals.count() as u64);
-                return refusals.into_outcome(request.body, request.frame);
+                return refusals.into_outcome(request.input);
             }
         }
     }
-}
-
-/// A body that has only the lines whose rows were at `places`. The others are blank, so every offset stays.
-fn only_lines(body: &[u8], places: &[u32], refusals: &Refusals) -> Vec<u8> {
-    let (mut rest, refused) = (vec![b'\n'; body.len()], refusals.starts());
-    let line_at = |start: Option<usize>| start.map(|start| start..skip_line(body, start));
-    let lines = std::iter::successors(line_at(first_line(body)), |line| line_at(next_line(body, line.end)));
-    let rows = lines.filter(|line| refused.binary_search(&line.start).is_err());
-    for (line, _) in rows.zip(0..).filter(|(_, place)| places.binary_search(place).is_ok()) {
-        rest[line.clone()].copy_from_slice(&body[line]);
-    }
-    rest
 }

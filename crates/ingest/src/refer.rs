@@ -32,6 +32,7 @@ use self::cut::{Lines, only_stream};
 pub(crate) use self::home::parser;
 use self::text::{Opened, Remark, Text, Unopened, open, text_bytes};
 use crate::deliver::{pause, send};
+use crate::input::Input;
 use crate::permit::Permit;
 use crate::progress::{Obstacle, Progress};
 use crate::receiver::{Shared, Target, Unsaved};
@@ -77,8 +78,7 @@ pub(crate) async fn refer(
 ) -> Option<Outcome> {
     let suits = options.accept_partial
         && sent.bytes.len() <= MAX_SENT_BYTES
-        && text_bytes(sent.bytes, sent.is_gzipped) <= MAX_TEXT_BYTES.min(sent.max_text_bytes)
-        && shared.log.refers(&shared.log.current());
+        && text_bytes(sent.bytes, sent.is_gzipped) <= MAX_TEXT_BYTES.min(sent.max_text_bytes);
     let mut progress = suits.then(|| Progress::new(shared.patience, waited))?;
     progress.author = permit.author.clone();
     let mut referral = Referral {
@@ -254,7 +254,10 @@ impl Referral<'_> {
                 let places = lines.places();
                 remark.refusals(|start| places.get(&start).copied())
             }
-            None => remark.refusals(Some),
+            None => {
+                let starts = Lines::of(self.body().ok()?)?.starts();
+                remark.refusals(|start| starts.binary_search(&start).is_ok().then_some(start))
+            }
         });
         let may_have_added_schema = remark.map_or(takes_remark, |it| it.asked_for_columns);
         Answer { verdict, sequence, may_have_added_schema, refusals }
@@ -316,7 +319,7 @@ impl Referral<'_> {
         Some(if refusals.is_empty() {
             Outcome::Saved
         } else {
-            refusals.into_outcome(self.body().ok()?, None)
+            refusals.into_outcome(Input::Text(self.body().ok()?))
         })
     }
 
@@ -340,7 +343,7 @@ impl Referral<'_> {
             progress.note_untouched(lines.starts());
             (lines.in_place(body), refusals)
         });
-        let unsaved = Unsaved { target, permit, body, frame: None, clock, accept_partial: true, rest };
+        let unsaved = Unsaved { target, permit, input: Input::Text(body), clock, accept_partial: true, rest };
         Some(shared.parse_and_save(unsaved, progress).await)
     }
 }

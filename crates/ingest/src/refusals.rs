@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt::Display;
 
 use memchr::{memchr, memchr_iter};
-use windlass_frame::Frame;
 
+use crate::input::Input;
 use crate::{MAX_QUOTED_BYTES, MAX_REFUSALS_LISTED, Outcome, RefusedLine};
 
 /// Lines are known by their offsets. Numbers are worked out at the end, so good lines pay nothing for them.
@@ -61,18 +61,20 @@ impl Refusals {
     }
 
     /// The answer, once every line that is to be saved has been.
-    pub fn into_outcome(self, body: &[u8], frame: Option<&Frame>) -> Outcome {
+    pub fn into_outcome(self, input: Input<'_>) -> Outcome {
         if self.is_empty() {
             return Outcome::Saved;
         }
         let (mut number, mut counted) = (1, 0);
-        let describe = |(start, reason)| {
-            if let Some(frame) = frame {
-                return RefusedLine { number: start + 1, text: quote(frame.quote(start).as_bytes()), reason };
+        let describe = |(start, reason)| match input {
+            Input::Text(body) => {
+                number += memchr_iter(b'\n', &body[counted..start]).count();
+                counted = start;
+                RefusedLine { number, text: quote(&body[start..]), reason }
             }
-            number += memchr_iter(b'\n', &body[counted..start]).count();
-            counted = start;
-            RefusedLine { number, text: quote(&body[start..]), reason }
+            Input::Frame(frame) => {
+                RefusedLine { number: start + 1, text: quote(frame.quote(start).as_bytes()), reason }
+            }
         };
         Outcome::Refused { lines: self.first.into_iter().map(describe).collect(), count: self.starts.len() }
     }

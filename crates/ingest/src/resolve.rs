@@ -5,6 +5,7 @@
 //! need. Only deferred lines are read again, so one new column does not double a batch's cost. Their
 //! rows are then spliced back into line order, because the later of two lines for a point must win.
 
+mod ahead;
 mod series;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,14 +18,13 @@ use tokio::time::sleep;
 use windlass_base::{ColumnId, Reservation, Sequence, TableId};
 use windlass_batch::{Row, Rows, RowsBuilder};
 use windlass_catalog::{AnnouncementId, Catalog, Database, Quota, Refusal, TableSchema};
-use windlass_frame::Frame;
 use windlass_line::{Layout, Layouts, Line, first_line, next_line, skip_line};
 use windlass_log::LogError;
 
 use crate::cache::{Cached, Pinned, Scope, WIDE};
 use crate::deliver::Parcel;
 use crate::expiry::{self, Unexpired};
-use crate::input::Encoders;
+use crate::input::{Encoders, Input};
 use crate::plan::{Asks, Need, Plan};
 use crate::progress::{Obstacle, Progress};
 use crate::receiver::{Request, Shared};
@@ -149,10 +149,7 @@ impl<'a> Resolution<'a> {
             cluster_time: None,
             ask_for_each: false,
             encoder: Encoders::default(),
-            rows: RowsBuilder::with_capacity(
-                request.frame.map_or(request.body.len(), Frame::bytes) / 2
-                    + request.lines * SMALLEST_ROW_BYTES,
-            ),
+            rows: RowsBuilder::with_capacity(request.input.bytes() / 2 + request.lines * SMALLEST_ROW_BYTES),
             late_rows: RowsBuilder::default(),
             deferred: Vec::new(),
             settled: 0,
@@ -162,7 +159,7 @@ impl<'a> Resolution<'a> {
 
     async fn run(mut self) -> Result<Resolved, Dropped> {
         self.first_pass().await;
-        let settled = self.settle_deferred().await;
+        let settled = if self.deferred.is_empty() { Ok(()) } else { Box::pin(self.settle_deferred()).await };
         let untouched =
             self.deferred.iter().filter(|it| !it.has_begun && !matches!(it.state, State::Encoded(_)));
         self.progress.note_untouched(untouched.map(|it| it.start).collect());
@@ -178,47 +175,59 @@ impl<'a> Resolution<'a> {
     }
 
     async fn first_pass(&mut self) {
-        let Request { body, clock, .. } = *self.request;
+        let Request { input, clock, .. } = *self.request;
         let scope = self.database.as_deref().map(|database| Scope { catalog: &self.catalog, database });
         let mut layouts =
             Unexpired::new(Cached::new(&self.shared.layouts, scope), self.database.as_deref(), clock.now)
                 .ahead_by(self.future_limit(), clock.now);
-        let turn = if body.len() < LARGE_BYTES { BYTES_PER_TURN } else { BYTES_PER_TURN_ASIDE };
-        let (mut next, mut turn_ends) = (first_line(body), turn);
         let young = clock.now.saturating_sub(YOUNG.as_nanos() as i64);
         let mut defer = |start, time, place| {
             self.rests_on_terms |= time < young;
             let has_begun = self.progress.may_have_left(start);
             self.deferred.push(Deferred { start, place, state: State::Waiting, has_begun });
         };
-        if let Some(frame) = self.request.frame {
-            for row in frame.rows() {
-                match frame.time(row) {
-                    _ if self.encoder.encode(self.request, row, &mut layouts, &mut self.rows) => {
-                        self.starts.iter_mut().for_each(|starts| starts.push(row))
+        match input {
+            Input::Frame(frame) => {
+                for row in frame.rows() {
+                    match frame.time(row) {
+                        _ if self.encoder.encode(self.request, row, &mut layouts, &mut self.rows) => {
+                            self.starts.iter_mut().for_each(|starts| starts.push(row))
+                        }
+                        Some(time) => defer(row, time, self.rows.len()),
+                        None => self.refusals.add(row, frame.line(row).err().unwrap_or_default()),
                     }
-                    Some(time) => defer(row, time, self.rows.len()),
-                    None => self.refusals.add(row, frame.line(row).err().unwrap_or_default()),
                 }
             }
-        }
-        while let Some(start) = next {
-            let encoded = self.encoder.lines.encode(body, start, clock, &mut layouts, &mut self.rows);
-            if let Some(starts) = self.starts.as_mut().filter(|_| encoded.is_some()) {
-                starts.push(start);
-            }
-            let end = encoded.unwrap_or_else(|| {
-                match Line::parse(body, start, clock) {
-                    Ok(line) => defer(start, line.time, self.rows.len()),
-                    Err(error) => self.refusals.add(start, error),
+            Input::Text(body) => {
+                let turn = if body.len() < LARGE_BYTES { BYTES_PER_TURN } else { BYTES_PER_TURN_ASIDE };
+                let (mut next, mut turn_ends, mut to_load) = (first_line(body), turn, scope);
+                while let Some(start) = next {
+                    let mut encoded =
+                        self.encoder.lines.encode(body, start, clock, &mut layouts, &mut self.rows);
+                    if encoded.is_none()
+                        && let Some(scope) =
+                            to_load.take_if(|_| ahead::lacks_table(&mut layouts, body, start))
+                    {
+                        Box::pin(ahead::load_tables(self.shared, scope, &body[start..])).await;
+                        encoded = self.encoder.lines.encode(body, start, clock, &mut layouts, &mut self.rows);
+                    }
+                    if let Some(starts) = self.starts.as_mut().filter(|_| encoded.is_some()) {
+                        starts.push(start);
+                    }
+                    let end = encoded.unwrap_or_else(|| {
+                        match Line::parse(body, start, clock) {
+                            Ok(line) => defer(start, line.time, self.rows.len()),
+                            Err(error) => self.refusals.add(start, error),
+                        }
+                        skip_line(body, start)
+                    });
+                    if end > turn_ends {
+                        turn_ends = end + turn;
+                        yield_now().await;
+                    }
+                    next = next_line(body, end);
                 }
-                skip_line(body, start)
-            });
-            if end > turn_ends {
-                turn_ends = end + turn;
-                yield_now().await;
             }
-            next = next_line(body, end);
         }
         self.rests_on_terms |= self.rows.iter().any(|row| row.time() < young);
         if !self.deferred.is_empty() {

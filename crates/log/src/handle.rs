@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -236,8 +237,9 @@ impl Log {
 
     /// A catalog with every entry that was committed before this future was first polled.
     /// It is never one in which this incarnation has departed.
-    pub async fn fresh(&self) -> Result<Arc<Catalog>, LogError> {
-        Ok(self.veiled(self.0.fresh().await?))
+    pub fn fresh(&self) -> BoxFuture<'_, Result<Arc<Catalog>, LogError>> {
+        // Boxed, or every request that may have to read would carry the room for it, and copy that.
+        Box::pin(async { Ok(self.veiled(self.0.fresh().await?)) })
     }
 
     /// A moment at most `age` before the call, and a catalog with every entry that was committed before then.
@@ -248,7 +250,11 @@ impl Log {
 
     /// A catalog at least as new as `sequence`, which some node must already have seen.
     pub async fn catch_up(&self, sequence: Sequence) -> Result<Arc<Catalog>, LogError> {
-        self.0.catch_up(sequence).await
+        if self.0.chain.sequence() >= sequence { self.0.chain.live() } else { self.wait_for(sequence).await }
+    }
+
+    fn wait_for(&self, sequence: Sequence) -> BoxFuture<'_, Result<Arc<Catalog>, LogError>> {
+        Box::pin(self.0.catch_up(sequence))
     }
 
     /// What a node whose last entry is `have` needs in order to be as far as this one. Sent along with a message

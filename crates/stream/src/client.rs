@@ -210,7 +210,7 @@ impl Streams {
                 _ => {}
             }
             in_doubt = true;
-            self.pause(now, news, backoff.next_pause(&node.env)).await;
+            Box::pin(self.pause(now, news, backoff.next_pause(&node.env))).await;
             newer = Some(node.log.current());
         }
     }

@@ -71,10 +71,10 @@ impl Node {
         if let Ok(reply) = timeout(QUIET, &mut sending).await {
             return reply;
         }
-        let has_ended = async {
+        let has_ended = Box::pin(async {
             ended(self, (stream.id, stream.current().number)).await;
             sleep(LAST_REPLIES).await;
-        };
+        });
         tokio::select! {
             biased;
             reply = sending => reply,

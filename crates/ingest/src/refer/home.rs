@@ -13,10 +13,11 @@ use windlass_stream::{Parsed, Parser, Parsing, Referred};
 use super::text::{Remark, Text, open, text_bytes};
 use super::{LARGE_BYTES, MAX_TEXT_BYTES};
 use crate::deliver::by_shard;
+use crate::input::Input;
 use crate::permit::ANYWHERE;
 use crate::piece::Piece;
 use crate::progress::Progress;
-use crate::receiver::{Referrer, Request, Shared, measure};
+use crate::receiver::{Referrer, Request, Shared};
 use crate::refusals::Refusals;
 use crate::resolve::{Resolved, resolve};
 
@@ -70,7 +71,7 @@ async fn parse(
 ) -> Option<Resolved> {
     let Text { precision, now, means_default, is_gzipped, body } = text;
     let opened = open(body, is_gzipped, &shared.memory).ok()?;
-    let (lines, bytes) = measure(&opened.lines);
+    let (lines, bytes) = Input::Text(&opened.lines).measure();
     let _rows = shared.room.reserve_shared(bytes)?;
     let catalog = shared.log.catch_up(referrer.seen).await.ok()?;
     // The client named the database as the receiver knew it. If it has been dropped since, that name means another.
@@ -83,8 +84,7 @@ async fn parse(
     }
     let request = Request {
         database: &name,
-        body: &opened.lines,
-        frame: None,
+        input: Input::Text(&opened.lines),
         lines,
         clock: Clock { precision: Precision::from_name(precision)?, now },
         accept_partial: true,

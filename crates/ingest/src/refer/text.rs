@@ -65,8 +65,11 @@ impl<'a> Remark<'a> {
         }
     }
 
-    /// The refusals, at the offsets that `place` gives their lines. `None` if it knows no such line.
+    /// The refusals, at the offsets that `place` gives their lines. `None` if it knows no such line, or one is named twice.
     pub fn refusals(&self, place: impl Fn(usize) -> Option<usize>) -> Option<Refusals> {
+        if !self.refused.is_sorted_by(|a, b| a < b) {
+            return None;
+        }
         let mut refusals = Refusals::default();
         refusals.may_have_expired = self.may_have_expired;
         for (index, &start) in self.refused.iter().enumerate() {
@@ -131,5 +134,6 @@ mod tests {
         let moved = remark.refusals(|start| Some(start + 1)).unwrap();
         assert_eq!((moved.starts(), moved.reasons().collect()), (vec![3, 10], vec!["a", "b"]));
         assert!(remark.refusals(|start| (start == 2).then_some(0)).is_none());
+        assert!(Remark { refused: vec![2, 2], ..remark }.refusals(Some).is_none());
     }
 }

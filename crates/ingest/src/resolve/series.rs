@@ -3,14 +3,17 @@
 //! A refused line must leave nothing behind. So one that needs columns is judged before it asks for them, and is then
 //! taken whatever the count has become. The others are judged as finished rows, all at once.
 
+use std::sync::Arc;
+
 use tokio::time::sleep;
 use windlass_base::ColumnKind;
 use windlass_batch::{Rows, RowsBuilder, SeriesKey};
 use windlass_catalog::{Catalog, Database, WriteLimit};
-use windlass_limits::{Admission, KeeperSilent, SeriesHash};
+use windlass_limits::{Admission, KeeperSilent, Limits, SeriesHash};
 use windlass_log::LogError;
 
 use super::{Dropped, Resolution, State};
+use crate::input::Input;
 use crate::plan::Asks;
 use crate::progress::{Obstacle, Progress};
 use crate::receiver::Request;
@@ -70,9 +73,11 @@ impl Resolution<'_> {
     async fn series_of(&self, database: &Database, start: usize) -> Result<Option<SeriesHash>, LogError> {
         let line = self.request.line(start);
         let Some(table) = self.shared.log.table(database.id, &line.table).await? else { return Ok(None) };
-        let tags = match self.request.frame {
-            Some(frame) => frame.tags(start).map(|(name, value)| (name.into(), value.into())).collect(),
-            None => line.tags(self.request.body, start).unwrap_or_default(),
+        let tags = match self.request.input {
+            Input::Frame(frame) => {
+                frame.tags(start).map(|(name, value)| (name.into(), value.into())).collect()
+            }
+            Input::Text(body) => line.tags(body, start).unwrap_or_default(),
         };
         let by_id = tags.iter().map(|(name, value)| {
             table.column(&**name).filter(|it| it.kind == ColumnKind::Tag).map(|it| (it.id, &**value))
@@ -88,10 +93,21 @@ impl Resolution<'_> {
         else {
             return Ok((rows, points));
         };
-        let Some(mut starts) = self.starts.take() else {
+        let Some(starts) = self.starts.take() else {
             limits.note_rows(database.id, &rows, None, now);
             return Ok((rows, points));
         };
+        Box::pin(self.screen_by_limit(limits, database, starts, rows)).await
+    }
+
+    async fn screen_by_limit(
+        &mut self,
+        limits: &Limits,
+        database: Arc<Database>,
+        mut starts: Vec<usize>,
+        rows: Rows,
+    ) -> Result<(Rows, u64), Dropped> {
+        let (points, now) = (self.encoder.points(), self.request.clock.now);
         let late = self.deferred.iter().filter(|it| matches!(it.state, State::Encoded(_)));
         starts.extend(late.clone().map(|it| it.start));
         starts.sort();

@@ -8,6 +8,7 @@ use windlass_base::{ColumnId, DatabaseId, TableId};
 use windlass_batch::{Cause, Verdict};
 use windlass_catalog::{Catalog, Change, Destination, Handoff, Position, RowFilter};
 use windlass_ingest::{Outcome, Precision, Target, WriteOptions};
+use windlass_log::LogConfig;
 
 use crate::{Act, Batch, Fixture, refused_numbers};
 
@@ -232,4 +233,19 @@ async fn no_copy_goes_to_a_writer_that_would_refuse_it_too_late() {
     assert!(matches!(it.write("m a=1").await, Outcome::Unavailable(_)));
     it.script(repeat_n(Act::RefuseSlowly, 2));
     assert_eq!(it.write("m a=1").await, Outcome::Saved);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_home_that_blames_a_line_that_it_was_not_sent_is_not_believed() {
+    let it =
+        Fixture::with_log(Default::default(), LogConfig { direct_readers: 0, ..Default::default() }).await;
+    let body = "m a=1 1\nm a=2 2";
+    assert_eq!(it.write(body).await, Outcome::Saved);
+    it.script([Act::Blame(8)]);
+    assert_eq!(refused_numbers(it.write(body).await), [2]);
+    it.batches();
+    for offset in [3, 15, 99] {
+        it.script([Act::Blame(offset)]);
+        assert_eq!((it.write(body).await, it.times()), (Outcome::Saved, vec![1, 2]));
+    }
 }

@@ -35,6 +35,8 @@ enum Act {
     /// The reply is lost.
     Garble,
     Hang,
+    /// As a home that refuses the line at this offset of a text.
+    Blame(u8),
 }
 
 struct Batch {
@@ -70,11 +72,15 @@ impl Fixture {
     }
 
     async fn with_columns(config: ReceiverConfig, columns_per_table: usize) -> Self {
+        let limits = Limits { columns_per_table, ..Limits::default() };
+        Self::with_log(config, LogConfig { limits, ..LogConfig::default() }).await
+    }
+
+    async fn with_log(config: ReceiverConfig, log: LogConfig) -> Self {
         let (env, hub, writer) = (Env::seeded(1), MemoryHub::default(), Arc::<Mutex<Writer>>::default());
         let bucket = Bucket::in_memory(&env);
-        let limits = Limits { columns_per_table, ..Limits::default() };
         let start = async |name| {
-            let (network, config) = (hub.network(name), LogConfig { limits, ..LogConfig::default() });
+            let (network, config) = (hub.network(name), log.clone());
             let log = Log::open(&env, bucket.clone(), network.clone(), config).await.unwrap();
             log.join(name, "", "").await.unwrap();
             (log, network)
@@ -143,7 +149,7 @@ impl Fixture {
 
 async fn answer(writer: Arc<Mutex<Writer>>, request: Bytes) -> Bytes {
     let append = match Request::decode(&request).unwrap().ask {
-        Ask::Append(append) => append,
+        Ask::Append(append) | Ask::Text { append, .. } => append,
         _ => return std::future::pending().await,
     };
     let mut rows = RowsBuilder::default();
@@ -163,6 +169,11 @@ async fn answer(writer: Arc<Mutex<Writer>>, request: Bytes) -> Bytes {
         Act::Overtaken(verdict, sequence) => (1, verdict, sequence),
         Act::Garble => return Bytes::new(),
         Act::Hang => return std::future::pending().await,
+        Act::Blame(offset) => {
+            let (verdict, sequence) = (Verdict::Refused(Cause::Stale).code().into(), Sequence(0));
+            let judged = &Reply::Judged { verdict, sequence, settled: 0, congested: false }.encode();
+            return Reply::Remarked { remark: &[0, 1, offset, 1, 1, b'x', 0], judged }.encode().into();
+        }
     };
     tokio::time::sleep(std::time::Duration::from_secs(seconds)).await;
     let (verdict, sequence) = (verdict.code().into(), Sequence(sequence));

@@ -129,7 +129,7 @@ impl Replica {
         let (now, confirmed) = (Instant::now(), *self.tail.confirmed.lock());
         match confirmed.filter(|&at| now.duration_since(at) <= age) {
             Some(at) => Ok((at, self.chain.live()?)),
-            None => Ok((now, self.fresh().await?)),
+            None => Ok((now, Box::pin(self.fresh()).await?)),
         }
     }
 
