@@ -4,8 +4,10 @@
 
 use std::any::type_name_of_val;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -55,6 +57,8 @@ pub trait Host: Send + Sync + 'static {
     fn is_giving_way(&self) -> bool {
         false
     }
+    /// See [`Env::note_clients`].
+    fn note_clients(&self, _clients: usize) {}
     /// How many jobs [`Self::compute`] runs at once.
     fn parallelism(&self) -> usize {
         1
@@ -67,7 +71,7 @@ pub trait Host: Send + Sync + 'static {
     fn cpu_demand(&self) -> Duration {
         Duration::ZERO
     }
-    /// The same for the one thread that serves every socket and timer.
+    /// The same for the first event loop, divided by the number of loops: it is a bottleneck only while it is alone.
     fn loop_demand(&self) -> Duration {
         Duration::ZERO
     }
@@ -75,7 +79,7 @@ pub trait Host: Send + Sync + 'static {
     fn loop_time(&self) -> Duration {
         Duration::ZERO
     }
-    /// The CPU time so far of the tasks on the event loop and the workers, for each core that they can use.
+    /// The CPU time so far of the tasks on the event loops, for each core that they can use.
     fn task_time(&self) -> Duration {
         Duration::ZERO
     }
@@ -97,6 +101,29 @@ struct Shared {
 /// The result of a spawned task, or an error if its scope was cancelled. Dropping this detaches the task.
 pub type Task<T> = oneshot::Receiver<T>;
 
+pin_project_lite::pin_project! {
+    /// An `async fn` would have room for `work` twice, as its argument and where it awaits that, and copy it across.
+    struct Unless<C, F> {
+        #[pin]
+        cancelled: C,
+        #[pin]
+        work: F,
+    }
+}
+
+impl<C: Future, F: Future> Future for Unless<C, F> {
+    type Output = Option<F::Output>;
+
+    fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
+        let this = self.project();
+        if this.cancelled.poll(context).is_ready() {
+            Poll::Ready(None)
+        } else {
+            this.work.poll(context).map(Some)
+        }
+    }
+}
+
 impl Env {
     pub fn new(host: Arc<dyn Host>) -> Self {
         Self::with_metrics(host, Metrics::default())
@@ -117,7 +144,7 @@ impl Env {
         Self::with_threads(1)
     }
 
-    /// [`Self::system`], whose tasks spread over this many threads when the runtime's own cannot keep up.
+    /// [`Self::system`], whose tasks spread over up to this many event loops when the runtime's own cannot keep up.
     pub fn with_threads(threads: usize) -> Self {
         let metrics = Metrics::default();
         Self::with_metrics(Arc::new(SystemHost::new(threads, &metrics)), metrics)
@@ -154,23 +181,18 @@ impl Env {
     }
 
     /// Runs `work` here and now, or gives `None` once the scope is cancelled.
-    pub async fn run<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        tokio::select! {
-            biased;
-            () = self.0.scope.cancelled() => None,
-            result = work => Some(result),
-        }
+    pub fn run<F: Future>(&self, work: F) -> impl Future<Output = Option<F::Output>> {
+        Unless { cancelled: self.0.scope.cancelled(), work }
     }
 
     /// Runs `work` in the background until it ends or the scope is cancelled. A panic in it stops the node.
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> Task<T> {
         let (sender, task) = oneshot::channel();
         let (env, name) = (self.clone(), type_name_of_val(&work));
-        let work = async move {
-            if let Some(result) = env.run(work).await {
-                let _ = sender.send(result);
-            }
-        };
+        let work = Unless { cancelled: self.0.scope.clone().cancelled_owned(), work }.map(move |result| {
+            let _keeps_the_host = env;
+            _ = result.map(|result| sender.send(result));
+        });
         self.0.host.spawn_named(name, Box::pin(work));
         task
     }
@@ -228,6 +250,11 @@ impl Env {
 
     pub fn is_giving_way(&self) -> bool {
         self.0.host.is_giving_way()
+    }
+
+    /// Says how many connections clients have open to this process. A crowd is served to a beat.
+    pub fn note_clients(&self, clients: usize) {
+        self.0.host.note_clients(clients);
     }
 
     /// How many [`Self::compute`] jobs run at once.

@@ -20,6 +20,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::Instant;
 
+use self::demand::Divided;
 use self::idle::{Idle, become_idle};
 use crate::metrics::Metrics;
 use crate::threads::{LOW_PRIORITY, Threads, lower_priority_by};
@@ -39,8 +40,9 @@ pub struct SystemHost {
     idle: Arc<Idle>,
     parallelism: usize,
     demand: Mutex<demand::Demand>,
-    /// The tasks' CPU time when it was last read, and [`Host::task_time`] then.
-    task_time: Mutex<(Duration, Duration)>,
+    task_time: Divided,
+    loop_demand: Divided,
+    loop_time: Divided,
     /// With when they were counted.
     cores: Mutex<Option<(Instant, f64)>>,
 }
@@ -68,7 +70,9 @@ impl SystemHost {
             idle: Arc::new(Idle::new()),
             parallelism,
             demand: Mutex::default(),
-            task_time: Mutex::default(),
+            task_time: Divided::default(),
+            loop_demand: Divided::default(),
+            loop_time: Divided::default(),
             cores: Mutex::default(),
         }
     }
@@ -128,6 +132,10 @@ impl Host for SystemHost {
         self.idle.is_wanted()
     }
 
+    fn note_clients(&self, clients: usize) {
+        self.tasks.note_clients(clients);
+    }
+
     fn parallelism(&self) -> usize {
         self.parallelism
     }
@@ -147,18 +155,16 @@ impl Host for SystemHost {
     }
 
     fn loop_demand(&self) -> Duration {
-        demand::of_loop()
+        self.loop_demand.read(demand::of_loop, self.tasks.loops() as f64)
     }
 
     fn loop_time(&self) -> Duration {
-        demand::time_of_loop()
+        self.loop_time.read(demand::time_of_loop, self.tasks.loops() as f64)
     }
 
     fn task_time(&self) -> Duration {
-        let (last, total) = &mut *self.task_time.lock();
-        let (used, threads) = self.tasks.time_and_count();
-        *total += (used - std::mem::replace(last, used)).div_f64(self.cores().min(threads as f64));
-        *total
+        let threads = self.tasks.time_and_count().1 as f64;
+        self.task_time.read(|| self.tasks.time_and_count().0, self.cores().min(threads))
     }
 }
 

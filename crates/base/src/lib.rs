@@ -29,7 +29,7 @@ pub use resident::resident_bytes;
 pub use retry::{Backoff, insist};
 pub use rules::obeys;
 pub use seal::{SEAL_HEADER_BYTES, Seal, SealError};
-pub use threads::{Aside, drop_aside, step_aside};
+pub use threads::{Aside, EventLoop, drop_aside, event_loop, step_aside};
 
 pub use turns::{Turn, Turns};
 

@@ -1,22 +1,24 @@
 //! Which thread runs a task.
 //!
-//! Waking a thread costs more than most requests do, so a node runs every task on its **event loop**, where one
-//! task hands to the next without the kernel. Two things take a task elsewhere:
+//! Waking a thread costs more than most requests do, and so does running where another core has the data in its cache. So a
+//! node runs its tasks on one **event loop**, where each hands to the next without the kernel. Two things take a task elsewhere:
 //!
-//! - While the loop is nearly always busy, all tasks run on **workers**: two, four, or as many as they keep busy,
-//!   so that those are seldom woken. The tasks come back when one thread would do again.
+//! - While the loops are nearly always busy, there are more of them, and never more than they keep busy. Each has its own
+//!   sockets and timers, and none takes work from another. The `seat` of a task says which is its own.
 //! - A task that holds an [`Aside`] runs on a pool of low priority, where long work delays nobody else.
 //!
-//! A task moves between two polls, by being spawned anew. Its sockets and timers always belong to the loop.
-//! `journal/request-threads.md` has the measurements.
+//! A task moves between two polls, by being spawned anew. `journal/request-threads.md` has the measurements.
 
 #![expect(clippy::disallowed_methods, reason = "only the real machine has threads")]
 
+mod beat;
 mod load;
+mod seat;
 mod watchdog;
 
 use std::cell::{Cell, RefCell};
 use std::pin::Pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
@@ -24,9 +26,14 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::sync::oneshot;
 
+pub use self::beat::event_loop;
+use self::beat::{BUSY, CROWD, KEEPS_BEAT};
 use self::load::Load;
 pub(crate) use self::load::thread_cpu_time;
+pub use self::seat::EventLoop;
+use self::seat::{LOOP, SEAT, Seat};
 use self::watchdog::Watchdog;
 use crate::host::halting_on_panic;
 use crate::metrics::Metrics;
@@ -41,7 +48,7 @@ thread_local! {
     static LITTER: RefCell<Option<Vec<Box<dyn Send>>>> = const { RefCell::new(None) };
 }
 
-/// Drops what takes a millisecond or more to free. On the event loop or a worker, that is left to another thread.
+/// Drops what takes a millisecond or more to free. On an event loop, that is left to another thread.
 pub fn drop_aside(value: impl Send + 'static) {
     let mut value = Some(value);
     let _ = LITTER.try_with(|litter| {
@@ -94,100 +101,74 @@ pub(crate) fn lower_priority_by(niceness: i32) {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Place {
-    Loop,
-    /// On the pool of this step.
-    Workers(u32),
+    Loop(usize),
     Aside,
 }
 
 pub(crate) struct Threads {
-    event_loop: Handle,
-    /// The size of the largest pool. The threads of each start when it is first needed.
-    count: usize,
-    /// Of two threads, four, and so on.
-    workers: Vec<OnceLock<Runtime>>,
+    first_loop: Handle,
+    /// Each starts when it is first needed, and ends when its sender is dropped.
+    further_loops: Vec<OnceLock<(Handle, oneshot::Sender<()>)>>,
     aside: OnceLock<Runtime>,
     load: Load,
     watchdog: Watchdog,
+    has_crowd: AtomicBool,
 }
 
 impl Threads {
-    /// The runtime that this is called in becomes the event loop.
+    /// The runtime that this is called in becomes the first of at most `count` event loops.
     pub fn new(count: usize, metrics: &Metrics) -> Arc<Self> {
-        let last_step = count.next_power_of_two().ilog2();
-        let (workers, aside) = ((0..last_step).map(|_| OnceLock::new()).collect(), OnceLock::new());
-        let (load, watchdog) = (Load::new(last_step), Watchdog::new(metrics));
-        Arc::new(Self { event_loop: Handle::current(), count, workers, aside, load, watchdog })
+        Arc::new(Self {
+            first_loop: Handle::current(),
+            further_loops: (1..count).map(|_| OnceLock::new()).collect(),
+            aside: OnceLock::new(),
+            load: Load::new(count, metrics),
+            watchdog: Watchdog::new(metrics),
+            has_crowd: false.into(),
+        })
     }
 
     pub fn spawn(self: &Arc<Self>, name: &'static str, work: BoxFuture<'static, ()>) {
-        self.start(name, work, Weak::new());
-    }
-
-    fn start(self: &Arc<Self>, name: &'static str, work: BoxFuture<'static, ()>, aside: Weak<()>) {
-        let place = self.place(&aside);
-        let runtime = match place {
-            Place::Loop => &self.event_loop,
-            Place::Workers(step) => match self.workers[step as usize - 1].get() {
-                Some(workers) => workers.handle(),
-                // A thread inherits the priority of the one that starts it, and that cannot be raised again.
-                None => {
-                    let threads = self.clone();
-                    return drop(self.event_loop.spawn(async move {
-                        let size = threads.count.min(1 << step);
-                        threads.workers[step as usize - 1].get_or_init(|| pool("worker", size, || ()));
-                        threads.start(name, work, aside);
-                    }));
-                }
-            },
-            Place::Aside => self.aside(),
-        };
-        runtime.spawn(Task { threads: self.clone(), name, place, aside, work: Some(work) });
+        let (threads, seat) = (self.clone(), Seat::new(self.load.should_shed()));
+        Task { threads, name, seat, place: Place::Aside, aside: Weak::new(), work: Some(work) }.start();
     }
 
     /// The CPU time so far of the tasks that are not aside, and the most threads that they can have.
     pub fn time_and_count(&self) -> (Duration, usize) {
-        (self.load.total(), self.count)
+        (self.load.total(), self.further_loops.len() + 1)
+    }
+
+    /// How many event loops are in use.
+    pub fn loops(&self) -> usize {
+        self.load.loops()
+    }
+
+    pub fn note_clients(&self, clients: usize) {
+        self.has_crowd.store(clients >= CROWD, Relaxed);
     }
 
     fn aside(&self) -> &Handle {
-        self.aside.get_or_init(|| pool("aside", self.count, lower_priority)).handle()
-    }
-
-    /// Runs one poll on the event loop or a worker.
-    fn watch<T>(&self, name: &'static str, poll: impl FnOnce() -> T) -> T {
-        LITTER.set(Some(Vec::new()));
-        let (began, polled, ended) = (Instant::now(), poll(), Instant::now());
-        self.watchdog.observe(name, began, ended, self.load.report(ended));
-        if let Some(litter) = LITTER.take().filter(|litter| !litter.is_empty()) {
-            self.aside().spawn(async move { drop(litter) });
-        }
-        polled
-    }
-
-    fn place(&self, aside: &Weak<()>) -> Place {
-        match self.load.step() {
-            _ if aside.strong_count() > 0 => Place::Aside,
-            0 => Place::Loop,
-            step => Place::Workers(step),
-        }
+        let start = || {
+            let mut pool = Builder::new_multi_thread();
+            pool.worker_threads(self.time_and_count().1).thread_name("aside").on_thread_start(lower_priority);
+            pool.build().expect("the system has room for a few threads")
+        };
+        self.aside.get_or_init(start).handle()
     }
 }
 
-fn pool(name: &str, size: usize, on_start: fn()) -> Runtime {
-    let mut pool = Builder::new_multi_thread();
-    pool.worker_threads(size).thread_name(name).on_thread_start(on_start);
-    pool.build().expect("the system has room for a few threads")
+fn start_loop() -> (Handle, oneshot::Sender<()>) {
+    let runtime = event_loop().expect("the system has room for a loop");
+    let (handle, (alive, dropped)) = (runtime.handle().clone(), oneshot::channel());
+    let thread = std::thread::Builder::new().name("loop".into());
+    thread.spawn(move || runtime.block_on(dropped)).expect("the system has room for a thread");
+    (handle, alive)
 }
 
 impl Drop for Threads {
     fn drop(&mut self) {
         // A plain drop would block, which a task may not do.
-        self.workers
-            .iter_mut()
-            .chain([&mut self.aside])
-            .filter_map(OnceLock::take)
-            .for_each(Runtime::shutdown_background);
+        self.aside.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }
 
@@ -195,29 +176,86 @@ impl Drop for Threads {
 struct Task {
     threads: Arc<Threads>,
     name: &'static str,
+    seat: Seat,
     place: Place,
     aside: Weak<()>,
     work: Option<BoxFuture<'static, ()>>,
+}
+
+impl Task {
+    fn due_place(&self) -> Place {
+        if self.aside.strong_count() > 0 {
+            Place::Aside
+        } else {
+            Place::Loop(self.seat.among(self.threads.loops()))
+        }
+    }
+
+    fn start(mut self) {
+        self.place = self.due_place();
+        let threads = self.threads.clone();
+        match self.place {
+            Place::Aside => threads.aside().spawn(self),
+            Place::Loop(0) => threads.first_loop.spawn(self),
+            Place::Loop(number) => match threads.further_loops[number - 1].get() {
+                Some((handle, _)) => handle.spawn(self),
+                // A thread inherits the priority of the one that starts it, and that cannot be raised again.
+                None => threads.first_loop.spawn(async move {
+                    self.threads.further_loops[number - 1].get_or_init(start_loop);
+                    self.start();
+                }),
+            },
+        };
+    }
+
+    fn poll_work(&mut self, context: &mut Context<'_>) -> Poll<()> {
+        ASIDE.set(Some(std::mem::take(&mut self.aside)));
+        SEAT.set(Some(self.seat));
+        let work = self.work.as_mut().expect("a task is not polled after its end");
+        let polled = halting_on_panic(|| work.as_mut().poll(context));
+        (self.aside, self.seat) = (ASIDE.take().unwrap_or_default(), SEAT.take().unwrap_or(self.seat));
+        polled
+    }
+
+    fn poll_on_loop(&mut self, number: usize, context: &mut Context<'_>) -> Poll<()> {
+        LOOP.set(Some(number));
+        LITTER.set(Some(Vec::new()));
+        let (began, polled, ended) = (Instant::now(), self.poll_work(context), Instant::now());
+        let Threads { load, watchdog, .. } = &*self.threads;
+        let used = load.report(ended);
+        watchdog.observe(self.name, began, ended, used.unwrap_or_default());
+        if used.is_some() {
+            KEEPS_BEAT.set(self.threads.has_crowd.load(Relaxed) && load.share() >= BUSY);
+        }
+        // A task is the one that reports as often as it has the loop, so the heavy ones are the first to leave.
+        self.seat = self.seat.after_poll(ended, used.is_some() && load.should_shed());
+        if let Some(litter) = LITTER.take().filter(|litter| !litter.is_empty()) {
+            self.threads.aside().spawn(async move { drop(litter) });
+        }
+        polled
+    }
 }
 
 impl Future for Task {
     type Output = ();
 
     fn poll(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<()> {
-        let Self { threads, name, place, aside, work } = self.get_mut();
-        if threads.place(aside) == *place {
-            let _on_the_loop = (*place != Place::Loop).then(|| threads.event_loop.enter());
-            ASIDE.set(Some(std::mem::take(aside)));
-            let task = work.as_mut().expect("a task is not polled after its end");
-            let mut poll = || halting_on_panic(|| task.as_mut().poll(context));
-            let polled = if *place == Place::Aside { poll() } else { threads.watch(name, poll) };
-            *aside = ASIDE.take().unwrap_or_default();
-            if polled.is_ready() || threads.place(aside) == *place {
+        let task = self.get_mut();
+        if task.due_place() == task.place {
+            let polled = match task.place {
+                Place::Loop(number) => task.poll_on_loop(number, context),
+                Place::Aside => {
+                    let first_loop = task.threads.first_loop.clone();
+                    let _with_its_timers = first_loop.enter();
+                    task.poll_work(context)
+                }
+            };
+            if polled.is_ready() || task.due_place() == task.place {
                 return polled;
             }
         }
-        let work = work.take().expect("a task moves once");
-        threads.start(name, work, std::mem::take(aside));
+        let (threads, aside) = (task.threads.clone(), std::mem::take(&mut task.aside));
+        Self { threads, aside, work: task.work.take(), ..*task }.start();
         Poll::Ready(())
     }
 }
@@ -282,25 +320,79 @@ mod tests {
         assert!(metrics.render().contains("windlass_stall_seconds_count 1\n"));
     }
 
-    #[tokio::test]
-    async fn a_waiting_task_follows_the_load_to_the_workers_and_back() {
-        let threads = Threads::new(3, &Metrics::default());
-        let (ask, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<String>>();
-        threads.spawn(
-            "test",
-            Box::pin(async move {
-                while let Some(answer) = asked.recv().await {
-                    answer.send(thread_name()).unwrap();
-                }
-            }),
-        );
-        for (step, expected) in
-            [(0, thread_name()), (1, "worker".into()), (2, "worker".into()), (0, thread_name())]
-        {
-            threads.load.hold(step);
-            let (answer, name) = oneshot::channel();
+    /// Runs a task that tells, whenever it is asked, which loop it is on and which a child of its own is.
+    fn witness(threads: &Arc<Threads>, first: fn()) -> impl AsyncFn() -> [usize; 2] + use<> {
+        let (parent, (ask, mut asked)) = (threads.clone(), mpsc::unbounded_channel::<oneshot::Sender<_>>());
+        let work = async move {
+            first();
+            while let Some(answer) = asked.recv().await {
+                let own = LOOP.get().unwrap();
+                parent.spawn(
+                    "child",
+                    Box::pin(async move { answer.send([own, LOOP.get().unwrap()]).unwrap() }),
+                );
+            }
+        };
+        threads.spawn("test", Box::pin(work));
+        async move || {
+            let (answer, loops) = oneshot::channel();
             ask.send(answer).unwrap();
-            assert_eq!(name.await.unwrap(), expected);
+            loops.await.unwrap()
         }
+    }
+
+    #[tokio::test]
+    async fn waiting_tasks_spread_over_the_loops_with_their_children_and_come_back() {
+        let threads = Threads::new(3, &Metrics::default());
+        let witnesses = Vec::from_iter((0..200).map(|_| witness(&threads, || ())));
+        for loops in [1, 2, 3, 1] {
+            threads.load.hold(loops);
+            let mut seen = std::collections::BTreeSet::new();
+            for witness in &witnesses {
+                seen.insert(witness().await);
+            }
+            assert!(seen.into_iter().eq((0..loops).map(|number| [number; 2])));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_task_that_is_kept_to_a_loop_stays_there() {
+        let threads = Threads::new(8, &Metrics::default());
+        threads.load.hold(1);
+        let witnesses = [(); 9].map(|()| witness(&threads, || EventLoop::current().keep_this_task()));
+        for loops in [1, 8] {
+            threads.load.hold(loops);
+            for witness in &witnesses {
+                assert_eq!(witness().await[0], 0);
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_socket_that_has_been_handed_over_needs_no_other_loop() {
+        use std::io::{Read, Write};
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let (threads, port) =
+            (Threads::new(2, &Metrics::default()), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut socket = tokio::net::TcpStream::connect(port.local_addr().unwrap()).await.unwrap();
+        let (mut client, mut served_by, (moved, has_moved)) =
+            (port.accept().unwrap().0, EventLoop::current(), oneshot::channel());
+        client.write_all(b"a").unwrap();
+        let echo = async move {
+            SEAT.set(Some(Seat::Kept(1)));
+            tokio::task::yield_now().await;
+            served_by.hand_over(&mut socket);
+            moved.send(()).unwrap();
+            while let Ok(byte) = socket.read_u8().await {
+                socket.write_u8(byte).await.unwrap();
+            }
+        };
+        threads.spawn("test", Box::pin(echo));
+        has_moved.await.unwrap();
+        // From here on the first loop is blocked.
+        let mut echoed = [0; 2];
+        client.write_all(b"b").unwrap();
+        client.read_exact(&mut echoed).unwrap();
+        assert_eq!(&echoed, b"ab");
     }
 }

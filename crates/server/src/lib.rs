@@ -12,6 +12,7 @@ mod pressure;
 mod process;
 mod routes;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,7 @@ use crate::routes::{Links, Routes};
 
 /// How much longer than a query may run a stopping node waits for its last rows to be taken.
 const FINISH_MARGIN: Duration = Duration::from_secs(5);
+const COUNT_CLIENTS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Config {
     /// The release, as `/ping` reports it.
@@ -101,6 +103,7 @@ impl Server {
             Some(never) = async { Some(postgres?.accept_postgres(&server.door).await) } => match never {},
             never = server.door.slots.sweep() => match never {},
             never = server.door.spread.watch(&server.door.env, &server.door.node) => match never {},
+            never = server.count_clients() => match never {},
             () = drained => {}
         }
         let deadline = tokio::time::Instant::now() + server.query_time + FINISH_MARGIN;
@@ -115,6 +118,13 @@ impl Server {
         }
         server.door.node.leave().await;
         tracing::info!("drained");
+    }
+
+    async fn count_clients(&self) -> Infallible {
+        loop {
+            self.door.env.note_clients(self.door.slots.open());
+            self.door.env.doze(COUNT_CLIENTS_EVERY).await;
+        }
     }
 
     /// A standby's node is asked for no values once it has left its seat. If it cannot spend them, it keeps that until it is missed.

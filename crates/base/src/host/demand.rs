@@ -3,6 +3,8 @@
 use std::fs;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+
 use crate::HashMap;
 
 /// How many of the first fields of a thread's `schedstat` make up such a time.
@@ -33,7 +35,20 @@ impl Demand {
     }
 }
 
-/// That of the first thread, which runs the event loop.
+/// A count of time, of which each rise is divided by a number that may change.
+#[derive(Default)]
+pub(super) struct Divided(Mutex<(Duration, Duration)>);
+
+impl Divided {
+    pub fn read(&self, count: impl FnOnce() -> Duration, divisor: f64) -> Duration {
+        let ((last, total), now) = (&mut *self.0.lock(), count());
+        *total += now.saturating_sub(*last).div_f64(divisor);
+        *last = now.max(*last);
+        *total
+    }
+}
+
+/// That of the first thread, which runs the first event loop.
 pub(super) fn of_loop() -> Duration {
     Duration::from_nanos(nanos_of(std::process::id(), RUNNING_OR_READY).unwrap_or(0))
 }

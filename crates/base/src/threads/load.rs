@@ -1,91 +1,132 @@
-//! How many threads the tasks that are not aside need.
+//! How many event loops the tasks need, and which of them has more than its share.
 //!
 //! It goes by CPU time. By the wall clock, a loop that waits for a core on a crowded machine would look busy, and
 //! more threads would only add to the crowd.
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-/// Tasks spread over twice the threads when they keep theirs this busy, and gather on half when they would keep
-/// those less busy than that.
+use parking_lot::Mutex;
+
+use crate::metrics::{Gauge, Metrics};
+
+/// Tasks get one more loop when they keep theirs this busy, and twice as many when those have no rest at all.
 const SPREAD_ABOVE: f64 = 0.8;
+const DOUBLE_ABOVE: f64 = 0.95;
+/// A loop that is this busy is full. With one such, the mean need only be the second for another to be added.
+const FULL_ABOVE: f64 = 0.9;
+const UNEVENLY_SPREAD_ABOVE: f64 = 0.7;
+/// They gather on fewer when they would have kept those less busy than this for so long.
 const GATHER_BELOW: f64 = 0.65;
-const SPREAD_AFTER: Duration = Duration::from_millis(60);
-const GATHER_AFTER: Duration = Duration::from_millis(200);
+const GATHER_AFTER: Duration = Duration::from_millis(500);
+/// Shares are of about this much time.
+const PERIOD: Duration = Duration::from_millis(60);
 /// Reading a thread's CPU time is a system call, so each thread does so at most this often.
 const REPORT_INTERVAL: Duration = Duration::from_millis(10);
 
 thread_local! {
     /// When this thread last reported, and its CPU time then.
     static REPORTED: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+    /// How busy it has lately been.
+    static SHARE: Cell<f64> = const { Cell::new(0.0) };
 }
 
 pub(super) struct Load {
-    origin: Instant,
-    /// When the present period began, and the CPU time reported since. Both are in nanoseconds.
-    period: AtomicU64,
-    busy: AtomicU64,
+    loops: AtomicUsize,
+    most: usize,
+    /// There are several loops, and not all are full.
+    has_room: AtomicBool,
     /// All the CPU time that has been reported, in nanoseconds.
     total: AtomicU64,
-    /// The tasks need two to the power of this many threads.
-    step: AtomicU32,
-    last_step: u32,
+    period: Mutex<Period>,
+    gauge: Gauge,
+}
+
+struct Period {
+    began: Instant,
+    busy: Duration,
+    is_any_full: bool,
+    /// Since when fewer loops would have done, and the most that were needed since.
+    calm: Option<(Instant, usize)>,
 }
 
 impl Load {
-    pub fn new(last_step: u32) -> Self {
-        let (period, busy, total) = Default::default();
-        Self { origin: Instant::now(), period, busy, total, step: 0.into(), last_step }
+    pub fn new(most: usize, metrics: &Metrics) -> Self {
+        let gauge = metrics.gauge("event_loops", "Threads that requests are spread over");
+        gauge.set(1);
+        let period = Period { began: Instant::now(), busy: Duration::ZERO, is_any_full: false, calm: None };
+        Self {
+            loops: 1.into(),
+            most,
+            has_room: false.into(),
+            total: 0.into(),
+            period: Mutex::new(period),
+            gauge,
+        }
     }
 
     pub fn total(&self) -> Duration {
         Duration::from_nanos(self.total.load(Relaxed))
     }
 
-    pub fn step(&self) -> u32 {
-        self.step.load(Relaxed)
+    pub fn loops(&self) -> usize {
+        self.loops.load(Relaxed)
+    }
+
+    /// How busy this thread's loop has lately been.
+    pub fn share(&self) -> f64 {
+        SHARE.get()
+    }
+
+    /// Whether this thread's loop is full while another is not.
+    pub fn should_shed(&self) -> bool {
+        SHARE.get() >= FULL_ABOVE && self.has_room.load(Relaxed)
     }
 
     /// Call this after each poll. If it reads the thread's CPU time, it returns what has been used since the last reading.
-    pub fn report(&self, now: Instant) -> Duration {
-        let last = REPORTED.get();
-        if last.is_some_and(|(at, _)| now - at < REPORT_INTERVAL) {
-            return Duration::ZERO;
+    pub fn report(&self, now: Instant) -> Option<Duration> {
+        if REPORTED.get().is_some_and(|(at, _)| now - at < REPORT_INTERVAL) {
+            return None;
         }
         let total = thread_cpu_time();
-        REPORTED.set(Some((now, total)));
-        let used = last.map_or(Duration::ZERO, |(_, before)| total - before);
-        self.add(used, now);
-        used
+        let (at, before) = REPORTED.replace(Some((now, total)))?;
+        let (used, weight) = (total - before, (now - at).div_duration_f64(PERIOD).min(1.0));
+        SHARE.set(SHARE.get() * (1.0 - weight) + used.div_duration_f64(now - at) * weight);
+        self.add(used, SHARE.get() >= FULL_ABOVE, now);
+        Some(used)
     }
 
-    fn add(&self, used: Duration, now: Instant) {
+    fn add(&self, used: Duration, is_full: bool, now: Instant) {
         self.total.fetch_add(used.as_nanos() as u64, Relaxed);
-        let busy = self.busy.fetch_add(used.as_nanos() as u64, Relaxed) + used.as_nanos() as u64;
-        let (period, now) = (self.period.load(Relaxed), (now - self.origin).as_nanos() as u64);
-        let (elapsed, step) = (now.saturating_sub(period), self.step());
-        if elapsed < SPREAD_AFTER.as_nanos() as u64 {
+        let period = &mut *self.period.lock();
+        (period.busy, period.is_any_full) = (period.busy + used, period.is_any_full | is_full);
+        let (elapsed, loops) = (now.saturating_duration_since(period.began), self.loops());
+        if elapsed < PERIOD {
             return;
         }
-        let share = busy as f64 / (elapsed << step) as f64;
-        let next = match step {
-            _ if share >= SPREAD_ABOVE => self.last_step.min(step + 1),
-            1.. if 2.0 * share < GATHER_BELOW && elapsed < GATHER_AFTER.as_nanos() as u64 => return,
-            1.. if 2.0 * share < GATHER_BELOW => step - 1,
-            _ => step,
+        let cores = period.busy.div_duration_f64(elapsed);
+        let (share, needed) = (cores / loops as f64, (cores / GATHER_BELOW) as usize + 1);
+        let (since, needed) = period.calm.map_or((period.began, needed), |it| (it.0, it.1.max(needed)));
+        let next = match share {
+            DOUBLE_ABOVE.. => 2 * loops,
+            SPREAD_ABOVE.. => loops + 1,
+            UNEVENLY_SPREAD_ABOVE.. if period.is_any_full => loops + 1,
+            _ if now - since >= GATHER_AFTER => needed.min(loops),
+            _ => loops,
         };
-        if self.period.compare_exchange(period, now, Relaxed, Relaxed).is_ok() {
-            self.busy.store(0, Relaxed);
-            self.step.store(next, Relaxed);
-        }
+        let (next, calm) = (next.min(self.most), (needed < next).then_some((since, needed)));
+        *period = Period { began: now, busy: Duration::ZERO, is_any_full: false, calm };
+        self.has_room.store(next > 1 && cores < SPREAD_ABOVE * next as f64, Relaxed);
+        self.loops.store(next, Relaxed);
+        self.gauge.set(next as i64);
     }
 
     /// Sets it for good.
     #[cfg(test)]
-    pub fn hold(&self, step: u32) {
-        self.period.store(u64::MAX, Relaxed);
-        self.step.store(step, Relaxed);
+    pub fn hold(&self, loops: usize) {
+        self.period.lock().began = Instant::now() + Duration::from_secs(86_400);
+        self.loops.store(loops, Relaxed);
     }
 }
 
@@ -97,13 +138,19 @@ pub(crate) fn thread_cpu_time() -> Duration {
 }
 
 #[test]
-fn the_threads_double_after_a_busy_period_and_halve_after_a_longer_quiet_one() {
-    let load = Load::new(2);
-    let rising = [(30, 60, 0), (50, 120, 1), (70, 180, 1), (110, 240, 2), (240, 300, 2)];
-    for (used, at, step) in
-        rising.into_iter().chain([(50, 400, 2), (150, 500, 1), (140, 700, 1), (100, 900, 0)])
-    {
-        load.add(Duration::from_millis(used), load.origin + Duration::from_millis(at));
-        assert_eq!(load.step(), step, "at {at} ms");
+fn loops_are_added_after_a_busy_period_and_given_up_after_a_longer_quiet_one() {
+    let load = Load::new(7, &Metrics::default());
+    let mut now = load.period.lock().began;
+    // For each tenth of a second: the cores used, whether a loop was full, and the loops and their room after it.
+    let rising =
+        [(0.7, false, 1, false), (0.85, false, 2, true), (1.5, false, 2, true), (1.5, true, 3, true)];
+    let full = [(2.9, true, 6, true), (6.0, true, 7, false)];
+    let quiet = [1.0, 1.0, 1.0, 5.0, 1.0, 1.5, 1.0, 1.0].map(|cores| (cores, false, 7, true));
+    for (cores, is_full, loops, has_room) in [&rising[..], &full, &quiet, &[(0.1, false, 3, true)]].concat() {
+        now += Duration::from_millis(100);
+        load.add(Duration::from_millis(100).mul_f64(cores), is_full, now);
+        assert_eq!((load.loops(), load.has_room.load(Relaxed)), (loops, has_room), "at {cores} cores");
     }
+    load.add(Duration::ZERO, false, now + Duration::from_secs(9));
+    assert_eq!(load.loops(), 1);
 }

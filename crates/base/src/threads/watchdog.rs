@@ -1,4 +1,4 @@
-//! Noticing a task that keeps the event loop, or a worker, from all others.
+//! Noticing a task that keeps an event loop from all others.
 //!
 //! It times polls and has no timer, so it costs an idle node nothing and can name the task.
 
@@ -22,7 +22,7 @@ pub(crate) struct Watchdog {
 
 impl Watchdog {
     pub fn new(metrics: &Metrics) -> Self {
-        let help = "Times that one task held the event loop or a worker for 10 ms or more";
+        let help = "Times that one task held an event loop for 10 ms or more";
         Self { stalls: metrics.seconds("stall_seconds", help), origin: Instant::now(), quiet_until: 0.into() }
     }
 

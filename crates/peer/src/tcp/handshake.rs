@@ -19,6 +19,7 @@ use windlass_base::{ClusterId, Reader, Writer};
 use windlass_tls::keyed::{self, Purpose};
 use windlass_tls::{MIN_SECRET_BYTES, Secrets, leaves_the_machine};
 
+use super::socket::Socket;
 use super::{Endpoint, Lane, Stream, TcpConfig, tune};
 
 const MAGIC: [u8; 4] = *b"WLPR";
@@ -121,7 +122,9 @@ pub(super) async fn connect(endpoint: &Endpoint, address: &str, lane: Lane) -> i
 }
 
 async fn greet(endpoint: &Endpoint, address: &str, lane: Lane) -> io::Result<(Box<dyn Stream>, Greetings)> {
-    let dial = async || TcpStream::connect(address).await.and_then(|socket| tune(&socket).map(|()| socket));
+    let dial = async || {
+        TcpStream::connect(address).await.and_then(|socket| tune(&socket).map(|()| Socket::new(socket)))
+    };
     let Keys { keyed, certified, .. } = &endpoint.keys;
     if let Some(certified) = certified {
         match windlass_tls::connect(&certified.client, dial().await?, address).await {
@@ -136,7 +139,7 @@ async fn greet(endpoint: &Endpoint, address: &str, lane: Lane) -> io::Result<(Bo
     }
     let mut socket = dial().await?;
     let is_within_site = !matches!(lane, Lane::Site | Lane::SiteObjects);
-    let is_private = is_within_site && certified.is_none() && !leaves_the_machine(&socket)?;
+    let is_private = is_within_site && certified.is_none() && !leaves_the_machine(&socket.tcp)?;
     let greetings = Greetings::exchange(endpoint, &mut socket, is_private).await?;
     if !greetings.starts_tls {
         return Ok((Box::new(socket), greetings));
@@ -146,7 +149,7 @@ async fn greet(endpoint: &Endpoint, address: &str, lane: Lane) -> io::Result<(Bo
 }
 
 /// Fails as [`connect`] does.
-pub(super) async fn accept(endpoint: &Endpoint, socket: TcpStream) -> io::Result<Box<dyn Stream>> {
+pub(super) async fn accept(endpoint: &Endpoint, socket: Socket) -> io::Result<Box<dyn Stream>> {
     let (mut stream, greetings) = be_greeted(endpoint, socket).await?;
     // Anybody can call, so a caller proves itself first. One that fails gets zeros: they tell it why, and give it
     // nothing to try guesses against.
@@ -156,18 +159,18 @@ pub(super) async fn accept(endpoint: &Endpoint, socket: TcpStream) -> io::Result
     secret.map(|_| stream).ok_or_else(|| io::Error::other("it tried another peer secret"))
 }
 
-async fn be_greeted(endpoint: &Endpoint, mut socket: TcpStream) -> io::Result<(Box<dyn Stream>, Greetings)> {
-    tune(&socket)?;
+async fn be_greeted(endpoint: &Endpoint, mut socket: Socket) -> io::Result<(Box<dyn Stream>, Greetings)> {
+    tune(&socket.tcp)?;
     let (Keys { keyed, certified, .. }, mut first) = (&endpoint.keys, [0]);
     if let Some(certified) = certified
-        && socket.peek(&mut first).await? == 1
+        && socket.tcp.peek(&mut first).await? == 1
         && first == [windlass_tls::FIRST_BYTE]
     {
         let mut stream = windlass_tls::accept(&certified.server, socket).await?;
         let greetings = Greetings::exchange(endpoint, &mut stream, true).await?;
         return Ok((Box::new(stream), greetings));
     }
-    let is_private = certified.is_none() && !leaves_the_machine(&socket)?;
+    let is_private = certified.is_none() && !leaves_the_machine(&socket.tcp)?;
     let greetings = Greetings::exchange(endpoint, &mut socket, is_private).await?;
     if !greetings.starts_tls {
         return Ok((Box::new(socket), greetings));

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::io::BufReader;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::frame::{Frame, QUEUE_FRAMES, READ_BYTES};
 use super::handshake::accept;
+use super::socket::Socket;
 use super::{CONNECT_TIMEOUT, Endpoint};
 use crate::services::stopped;
 use crate::{CallError, Service};
@@ -23,7 +24,7 @@ pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
     loop {
         match listener.accept().await {
             Ok((socket, from)) => {
-                let (shared, open) = (endpoint.clone(), open.clone());
+                let (shared, open, socket) = (endpoint.clone(), open.clone(), Socket::new(socket));
                 endpoint.env.spawn(async move {
                     open.inc();
                     if let Err(error) = serve(&shared, socket).await {
@@ -40,7 +41,7 @@ pub(super) async fn listen(endpoint: Arc<Endpoint>, listener: TcpListener) {
     }
 }
 
-async fn serve(endpoint: &Arc<Endpoint>, socket: TcpStream) -> io::Result<()> {
+async fn serve(endpoint: &Arc<Endpoint>, socket: Socket) -> io::Result<()> {
     let (reader, mut writer) = tokio::io::split(timeout(CONNECT_TIMEOUT, accept(endpoint, socket)).await??);
     let (replies, mut queue) = mpsc::channel(QUEUE_FRAMES);
     let read = async {

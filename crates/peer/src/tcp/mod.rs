@@ -1,13 +1,14 @@
 //! The real network: requests multiplexed over TCP, with a shared secret, and encrypted between machines.
 //!
-//! A node opens at most three connections to a peer, one for each [`Lane`], when it first needs them, and
-//! closes them when idle. It keeps at most [`MAX_KEPT_CONNECTIONS`], whatever the size of the cluster.
+//! A node opens a connection to a peer for each [`Lane`] when it first needs it, and for the busy lanes one from each
+//! event loop. It closes them when idle, and keeps at most [`MAX_KEPT_CONNECTIONS`], whatever the size of the cluster.
 
 mod frame;
 mod handshake;
 mod inbound;
 mod outbound;
 mod pool;
+mod socket;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -54,6 +55,12 @@ enum Lane {
     /// These two are encrypted even on loopback, where a tunnel to the other site may begin.
     Site,
     SiteObjects,
+}
+
+impl Lane {
+    fn is_busy(self) -> bool {
+        matches!(self, Self::Write | Self::Scan)
+    }
 }
 
 impl From<Service> for Lane {

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::io::BufReader;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
-use windlass_base::HashMap;
+use windlass_base::{EventLoop, HashMap};
 
 use super::frame::{Frame, QUEUE_FRAMES, READ_BYTES};
 use super::handshake::connect;
@@ -54,10 +54,15 @@ impl Drop for Waiting<'_> {
 }
 
 impl Connection {
-    pub fn open(endpoint: &Arc<Endpoint>, address: Address, lane: Lane) -> Arc<Self> {
+    pub fn open(
+        endpoint: &Arc<Endpoint>,
+        address: Address,
+        lane: Lane,
+        home: Option<EventLoop>,
+    ) -> Arc<Self> {
         let (requests, queue) = mpsc::channel(QUEUE_FRAMES);
         let calls = Arc::new(Mutex::default());
-        endpoint.env.spawn(live(endpoint.clone(), (address, lane), calls.clone(), queue));
+        endpoint.env.spawn(live(endpoint.clone(), (address, lane, home), calls.clone(), queue));
         Arc::new(Self { requests, calls })
     }
 
@@ -85,10 +90,11 @@ impl Connection {
 
 async fn live(
     endpoint: Arc<Endpoint>,
-    (address, lane): (Address, Lane),
+    (address, lane, home): (Address, Lane, Option<EventLoop>),
     calls: Arc<Mutex<Calls>>,
     queue: mpsc::Receiver<Frame>,
 ) {
+    home.inspect(|it| it.keep_this_task());
     let Err(error) = carry(&endpoint, (&address, lane), &calls, queue).await;
     endpoint.complaints.note(&address, &error);
     let reason = format!("{address}: {error}");

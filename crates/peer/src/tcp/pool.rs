@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
-use windlass_base::HashMap;
+use windlass_base::{EventLoop, HashMap};
 
 use super::outbound::Connection;
 use super::{Endpoint, Lane};
@@ -18,9 +18,14 @@ use crate::Address;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Past this many, a new connection closes those that have been idle longest.
 pub const MAX_KEPT_CONNECTIONS: usize = 384;
+/// Past this many, the event loops share the new ones.
+const MAX_OWN_CONNECTIONS: usize = MAX_KEPT_CONNECTIONS / 4;
 
 #[derive(Default)]
-pub(super) struct Pool(Mutex<HashMap<(Address, Lane), Kept>>);
+pub(super) struct Pool(Mutex<HashMap<Key, Kept>>);
+
+/// A connection that is one event loop's own carries its calls without waking another thread.
+type Key = (Address, Lane, Option<EventLoop>);
 
 struct Kept {
     connection: Arc<Connection>,
@@ -36,12 +41,16 @@ impl Kept {
 impl Pool {
     /// The open connection, or a new one if there is none or it has failed.
     pub fn get(&self, endpoint: &Arc<Endpoint>, address: &Address, lane: Lane) -> Arc<Connection> {
-        let (mut pool, key, now) = (self.0.lock(), (address.clone(), lane), Instant::now());
+        let (mut pool, now) = (self.0.lock(), Instant::now());
+        let mut key = (address.clone(), lane, EventLoop::running().filter(|_| lane.is_busy()));
+        if pool.len() >= MAX_OWN_CONNECTIONS && !pool.contains_key(&key) {
+            key.2 = None;
+        }
         if let Some(kept) = pool.get_mut(&key).filter(|kept| !kept.connection.has_failed()) {
             kept.used_at = now;
             return kept.connection.clone();
         }
-        let connection = Connection::open(endpoint, address.clone(), lane);
+        let connection = Connection::open(endpoint, address.clone(), lane, key.2);
         pool.insert(key, Kept { connection: connection.clone(), used_at: now });
         if pool.len() > MAX_KEPT_CONNECTIONS {
             let idle = pool.iter().filter_map(|(key, kept)| Some((kept.idle_since()?, key.clone())));

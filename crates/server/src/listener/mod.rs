@@ -182,6 +182,7 @@ impl Port {
         let mut serving = pin!(self.http.serve_connection(TokioIo::new(stream), service));
         let mut hung_up = pin!(connection.hung_up());
         poll_fn(|context| {
+            connection.stream.lock().follow_task();
             // The request stands still meanwhile. If it is a change, its client may have sent a later one elsewhere.
             let verdict = hung_up.as_mut().poll(context);
             if verdict.is_ready() || connection.is_in_doubt() {

@@ -12,6 +12,7 @@ use rustix::net::sockopt::set_socket_linger;
 use rustix::net::{SendFlags, send};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use windlass_base::EventLoop;
 
 use super::Connection;
 
@@ -40,6 +41,7 @@ pub(super) enum Peer {
 
 pub(super) struct Stream {
     tcp: TcpStream,
+    served_by: EventLoop,
     /// Since when the client has not been taking what is sent to it.
     pub blocked_since: Option<Instant>,
     /// How many bytes of the next answer have gone out already.
@@ -53,7 +55,21 @@ pub(super) struct Stream {
 
 impl Stream {
     pub fn new(tcp: TcpStream) -> Self {
-        Self { tcp, blocked_since: None, ahead: 0, resets: false, last_read: None, kept_waiting: None }
+        let served_by = EventLoop::current();
+        Self {
+            tcp,
+            served_by,
+            blocked_since: None,
+            ahead: 0,
+            resets: false,
+            last_read: None,
+            kept_waiting: None,
+        }
+    }
+
+    /// See [`EventLoop::hand_over`].
+    pub fn follow_task(&mut self) {
+        self.served_by.hand_over(&mut self.tcp);
     }
 
     fn info(&self) -> Option<libc::tcp_info> {
