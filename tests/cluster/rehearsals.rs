@@ -122,6 +122,9 @@ async fn what_could_not_be_compared_does_not_pass() {
         (2, vec![], vec!["q0"]),
         "{report:#}"
     );
+    let away = "catalog*|serve*) echo \"the fork's source does not give a key\" >&2; exit 1;;";
+    let (status, report) = rehearse(&cluster, &altered(&cluster, away), &[], &[]).await;
+    assert_eq!((status, names(&report, "not_compared")), (2, vec!["catalog", "start"]), "{report:#}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

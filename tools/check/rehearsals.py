@@ -136,6 +136,9 @@ class Production:
             str(new),
             "--port",
             str(port),
+            # On a slow machine, a flush would otherwise come before its stage.
+            "--",
+            "--flush-interval=1h",
         ]
         done = subprocess.run(
             [command, *words],

@@ -44,6 +44,16 @@ pub fn changed(what: impl Into<String>) -> Outcome {
     Outcome::Changed(Change { what: what.into(), ..Change::default() })
 }
 
+/// Whether a failure may be the source's, which can be away, or have deleted an object since the present release read it.
+fn is_of_source(why: &str) -> bool {
+    why.contains("missing") || why.contains("fork's source")
+}
+
+/// Of a step that the new release's fork has failed.
+pub fn failed(what: String) -> Outcome {
+    if what.contains("fork's source") { Outcome::Unknown(what) } else { changed(what) }
+}
+
 /// The present release's fork, and the new one's.
 pub type Pair<'a> = [&'a Client; 2];
 
@@ -111,8 +121,7 @@ fn refusal(answers: &[Answer]) -> Option<(u16, &str)> {
 fn judge(probe: &Probe, old: &[Answer], new: &[Answer]) -> Outcome {
     let is_about_text =
         |why: &str| !["of memory", "ran for longer than", "disk"].iter().any(|it| why.contains(it));
-    // The source may have deleted an object since the present release read it.
-    let is_own_failure = |it: &Answer| matches!(it, Answer::Failed(why) if !why.contains("missing") && !why.contains("fork's source"));
+    let is_own_failure = |it: &Answer| matches!(it, Answer::Failed(why) if !is_of_source(why));
     let trouble = || {
         let why = new.iter().chain(old).find_map(|it| {
             if let Answer::Failed(why) | Answer::Refused(_, why) = it { Some(why) } else { None }

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use windlass_fork::Seed;
 use windlass_local::{Layout, PORTS, Role, is_taken};
 
-use self::judge::{Outcome, changed};
+use self::judge::{Outcome, changed, failed};
 use self::probes::{Probe, Survey};
 use self::recent::Recent;
 use self::report::Report;
@@ -220,7 +220,7 @@ impl Rehearsal {
         let replayed =
             match tokio::try_join!(self.control.replay(&old.binary), self.trial.replay(&new.binary))? {
                 (Err(why), _) => Outcome::Unknown(format!("release {} cannot replay it: {why}", old.version)),
-                (_, Err(why)) => changed(format!("release {} cannot replay it: {why}", new.version)),
+                (_, Err(why)) => failed(format!("release {} cannot replay it: {why}", new.version)),
                 (Ok(was), Ok(is)) if was != is => changed(format!("its digest was {was}, and is {is}")),
                 _ => Outcome::Same { has_rows: true },
             };
@@ -292,7 +292,7 @@ impl Rehearsal {
     /// Of a step that only the new release's fork takes.
     fn has_failed(&mut self, name: &str, outcome: Result<()>) -> bool {
         outcome
-            .map_err(|why| self.report.add_step(self.stage, name, changed(format!("it fails: {why:#}"))))
+            .map_err(|why| self.report.add_step(self.stage, name, failed(format!("it fails: {why:#}"))))
             .is_err()
     }
 
