@@ -47,3 +47,15 @@ The command reaches only the bucket, so no node sees it.
 
 The HAProxy that ships passes connections on whole, so it cannot add a header of HTTP, and PostgreSQL's protocol has none. So one flag covers both `X-Forwarded-For` and the PROXY header.
 The header is optional, so that nodes and proxy can be changed one after the other. In return, a named proxy that sends neither lets its clients claim any address.
+
+## The cost
+
+The utility mix at a tenth (3.2 million points and 500 queries a second), on 8 cores with the store in memory, for 22 s each, in turn:
+
+| Cluster's cores | First | Second | Third |
+|---|---|---|---|
+| Without the log | 3.10 | 2.71 | 2.68 |
+| With it | 3.11 | 2.69 | 2.78, beside the profiler |
+
+The noise is larger than the cost. The profile gives the log's thread 0.40% of the cluster's samples, beginning and ending entries 0.27%, and adding up writes 0.11%. A query's line has about 375 bytes, so the whole mix would log 160 GB a day.
+The mix used the operator's token. Sign-on and the limits were not part of this.

@@ -47,7 +47,17 @@ From single runs on a machine with three times more work than cores. The command
 | Three small tables, from 0.8.1 through the raise and back | 18 s, of which the lowering took 13 |
 
 `tools/check/rehearsals.py` named each of five planted faults in its stage, and passed 20 sound rehearsals from 0.8.1 under load.
-The second row found a real change at its first run: a view's quotient of decimals went from `Decimal128(19, 10)` to `Decimal128(38, 18)`. What a rehearsal adds to the source's p99 was not measured.
+The second row found a real change at its first run: a view's quotient of decimals went from `Decimal128(19, 10)` to `Decimal128(38, 18)`.
+
+The Brightwater catalog was later rehearsed from 0.8.1 through the raise and back, with release builds. The source took 600,000 points a second on 8 cores of its own, with its store in memory.
+The rehearsals ran on other cores, which had three to four times more work than they could do.
+
+| | Took | Source's write p99 | Its latest-row p99 |
+|---|---|---|---|
+| First | 87 s, of which the lowering 20 | The same | The same |
+| Second | 182 s; the source was stopped halfway | 5% more | 16% more |
+
+That is one run, against the 49 s of it that had no rehearsal, and its latencies come in steps of 5%.
 
 ## Wrong guesses
 
