@@ -106,3 +106,26 @@ Marking a wrong guess as rare, to free registers, cost shuffled fields a third o
 
 A cache from a line's text to its series key would take 35 ns where ten tags take 72, if every lookup hit (`experiments/row-forms`). That is 1% of what
 such a row costs the cluster, and a fleet's keys would not stay in the processor's cache, so it was not adopted.
+
+## Many fields at once
+
+Half of a utility's points are in racks' lines of 1,000 fields. Where a line has 12 or more in its table's order, and the processor has AVX-512 with VBMI2, the text is taken
+64 bytes at a time. A carry-less multiplication marks what lies between an `=` and a comma. The names are packed together and compared with the layout's spellings, which lie in the same order.
+The values are packed together too, and read eight at a time. Anything else ends the run, and the old loop goes on.
+
+Million points a second on a crowded Zen 5, with the text in cache, in three rounds each:
+
+| | Field by field | Many at once |
+|---|---|---|
+| Racks | 70, 87, 70 | 120, 161, 120 |
+| Phasors | 79, 78, 79 | 82, 127, 91 |
+| Homes | 50, 50, 65 | 68, 89, 91 |
+| Peers' data, 10 tables | 105, 78, 80 | 148, 138, 144 |
+| The mix | 59, 77, 77 | 74, 67, 100 |
+| A third omitted | 51, 70, 63 | 49, 69, 72 |
+| Shuffled | 52, 38, 53 | 34, 52, 53 |
+
+- **The first version gained nothing on racks** (92 against 93). On this processor a `vpcompressb` that zeroes the rest waits for its destination register, which chained each round to the last. Merging into the source gave 1.4 times.
+- Then the loop stopped looking for quotes, escapes and stray delimiters, since each of those spoils a name or a value anyway, and 17-digit floats got a vector path. That gave the rest.
+- The hope was five times. The old loop was already near 100 instructions a field, and a tenth of the values need a division. In a cluster this is worth about 2% of the nodes' CPU.
+- Telegraf sends its fields in no order unless told to sort them, and so gains nothing.
