@@ -78,8 +78,11 @@ def test_answers_match_duckdb_and_the_plain_plan(seed: int) -> None:
         compare(cluster, fleet, questions)
         assert counted(cluster, "windlass_sql_spills_total") > len(questions) / 2
         assert counted(cluster, "windlass_follower_scans_total") > 0
+        striped = fleet.striped()
+        compare(cluster, fleet, striped)
+        assert counted(cluster, "windlass_sql_lent_parts_total") > 0
         with joined(cluster, *PLAIN):
-            compare(cluster, fleet, questions)
+            compare(cluster, fleet, questions + striped)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -91,7 +94,7 @@ def test_answers_stay_right_while_the_owner_dies(seed: int) -> None:
         victim, asked, *_ = sorted(cluster.nodes, key=lambda it: it["name"] != owner)
         assert victim["name"] == owner
         cluster.ask_only(asked["url"])
-        questions = fleet.questions()
+        questions = fleet.questions() + fleet.striped()
         fleet.random.shuffle(questions)
         death = threading.Timer(
             fleet.random.uniform(0.1, 1), os.kill, (victim["pid"], signal.SIGKILL)
@@ -99,6 +102,41 @@ def test_answers_stay_right_while_the_owner_dies(seed: int) -> None:
         death.start()
         compare(cluster, fleet, questions, may_fail=True)
         death.join()
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_answers_stay_right_while_a_helper_is_paused(seed: int) -> None:
+    fleet = Fleet(3000 + seed)
+    with started(*SHARING) as cluster:
+        load(cluster, fleet)
+        owner = cluster.sql(DB, "SELECT owner FROM system.shards").json()[0]["owner"]
+        asked, helper, _ = sorted(cluster.nodes, key=lambda it: it["name"] != owner)
+        cluster.ask_only(asked["url"])
+        for question in fleet.striped():
+            delay = fleet.random.uniform(0, 0.05)
+            pause = threading.Timer(delay, os.kill, (helper["pid"], signal.SIGSTOP))
+            pause.start()
+            try:
+                compare(cluster, fleet, [question], may_fail=True)
+            finally:
+                pause.join()
+                os.kill(helper["pid"], signal.SIGCONT)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("tag", ["", "id", "site"])
+def test_answers_are_right_from_shards_in_any_order(seed: int, tag: str) -> None:
+    fleet = Fleet(4000 + seed)
+    with started(*SHARING, "--split-above=20000", "--balance-interval=1s") as cluster:
+        cluster.configure("POST", "/api/v3/configure/database", db=DB)
+        cluster.configure("PUT", "/api/v3/configure/database/partition", db=DB, tag=tag)
+        load(cluster, fleet)
+        deadline = time.monotonic() + TIMEOUT_S
+        while len(cluster.sql(DB, "SELECT owner FROM system.shards").json()) < 2:
+            assert time.monotonic() < deadline, "no shard was split"
+            for lines in fleet.write(10):
+                cluster.write(DB, lines)
+        compare(cluster, fleet, fleet.striped(), may_fail=True)
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -110,4 +148,4 @@ def test_answers_are_right_from_owners_of_a_past_release(seed: int) -> None:
     with started(*SMALL, nodes=2, binary=old) as cluster:
         load(cluster, fleet)
         with joined(cluster):
-            compare(cluster, fleet, fleet.questions())
+            compare(cluster, fleet, fleet.questions() + fleet.striped())

@@ -7,6 +7,7 @@ mod admission;
 mod choke;
 mod config;
 mod detour;
+mod falls;
 mod gauge;
 mod heartbeat;
 mod heirs;

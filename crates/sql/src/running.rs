@@ -48,6 +48,8 @@ pub(crate) struct Entry {
     pub tenant: Arc<Tenant>,
     /// Whether it adds to the totals of the databases that it reads.
     is_counted: bool,
+    /// Whether it is a part of another node's query, which is listed and logged there.
+    pub is_part: AtomicBool,
     /// `None` once it has ended.
     opened: Mutex<Option<Vec<Opened>>>,
     /// Its text may be that of a whole request, whose other statements read these.
@@ -231,6 +233,7 @@ impl Running {
             origin,
             tenant,
             is_counted,
+            is_part: false.into(),
             opened,
             named,
             doubt,
@@ -252,7 +255,7 @@ impl Running {
 
     /// Oldest first.
     pub fn list(&self) -> Vec<Arc<Entry>> {
-        self.entries.lock().values().cloned().collect()
+        self.entries.lock().values().filter(|it| !it.is_part.load(Relaxed)).cloned().collect()
     }
 }
 
@@ -273,7 +276,7 @@ impl Drop for Ticket {
         if entry.is_answered.load(Relaxed) && entry.ended.get().is_none() {
             call_outside(|| running.sample.note(&entry.request, entry.origin.token_name(), took));
         }
-        if took >= running.limits.slow {
+        if took >= running.limits.slow && !entry.is_part.load(Relaxed) {
             // A late query may be refused memory at any moment, and the log is shared.
             call_outside(|| {
                 tracing::warn!(

@@ -22,15 +22,17 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, stream};
-use windlass_base::ColumnKind;
-use windlass_gather::named_values;
 use windlass_scan::{Output, Scan, TimeRange};
 
-use super::keys::{Key, any_node, has_subquery, keeping_together, may_read_much, reads_rows, scan_of};
+use super::keys::{
+    Key, any_node, has_subquery, keeping_together, may_read_much, names_series, reads_rows, scan_of,
+};
 use super::leaf::Leaf;
 use super::node::{as_planned, restricted};
-use super::sizes::{Share, is_of_tags};
+use super::share::Share;
+use super::sizes::is_of_tags;
 use crate::Result;
+use crate::fetch::Fetch;
 use crate::general::Physical;
 use crate::general::physical::execute;
 use crate::general::scans::ScanNode;
@@ -48,7 +50,7 @@ const MAX_KEYS: usize = 2048;
 #[derive(Debug)]
 pub(in crate::general) struct Found {
     pub(super) plan: LogicalPlan,
-    rows: Vec<RecordBatch>,
+    pub(super) rows: Vec<RecordBatch>,
 }
 
 pub(super) fn find(plan: LogicalPlan, session: &Arc<Session>) -> BoxFuture<'_, Result<LogicalPlan>> {
@@ -126,7 +128,7 @@ async fn with_small_side(mut join: Join, session: &Arc<Session>) -> Result<Join>
     let keys = keys(side);
     let shares: Vec<_> =
         keys.iter().filter_map(|(column, scans)| Some((found.share(*column)?, scans))).collect();
-    let other = restricted(&sides[1 - side], &|fetch, scan| {
+    let other = restricted(&sides[1 - side], &|fetch, Fetch { scan, .. }| {
         for (share, scans) in &shares {
             let own = scans.iter().filter(|(it, key)| {
                 Arc::ptr_eq(it, fetch) && (*key == Key::Time) == matches!(share, Share::Time(_))
@@ -156,9 +158,8 @@ impl Effort {
             return plan.inputs().into_iter().map(Self::of).max().unwrap_or(Self::NoSeries);
         };
         let Scan { filters, output, .. } = &fetch.scan;
-        let mut tags = fetch.table.columns().filter(|column| column.kind == ColumnKind::Tag);
         match output {
-            _ if tags.any(|tag| named_values(filters, tag.id).is_some()) => Self::NamedSeries,
+            _ if names_series(fetch) => Self::NamedSeries,
             Output::Rows(_) if filters.iter().all(is_of_tags) => Self::FirstRows,
             Output::Rows(_) => Self::FilteredRows,
             _ => Self::Groups,
