@@ -109,16 +109,18 @@ async fn pauses() {
     }
 }
 
-/// Slots while other clients put 8 MiB segments, 40 MB a second in all, into every group.
+/// Slots while other clients put 8 MiB segments into every group: twelve at once, and 40 MB a second in all.
 async fn beside_segments() {
     let cluster = Cluster::running(3).await;
     let (mut writer, bucket) = (Writer::new(&cluster), cluster.bucket());
     let segment = Bytes::from(writer.body.repeat(84));
     let put_segments = async move {
-        let mut ticks = interval(Duration::from_millis(210));
-        for n in 0u32.. {
-            ticks.tick().await;
-            bucket.put(&format!("shard/{}/1/{}", n % 3, n % 12), segment.clone()).await.unwrap();
+        let mut ticks = interval(Duration::from_millis(2400));
+        loop {
+            let (began, keys) = (ticks.tick().await, (0..12).map(|n| format!("shard/{}/1/{n}", n % 3)));
+            let put = async |key: String| bucket.put(&key, segment.clone()).await.unwrap();
+            futures::future::join_all(keys.map(put)).await;
+            print!("{} ms, ", began.elapsed().as_millis());
         }
     };
     let other_thread =
@@ -126,7 +128,7 @@ async fn beside_segments() {
     other_thread.spawn(put_segments);
     for _ in 0..ROUNDS {
         let [_, puts] = writer.round(true).await;
-        println!("beside segments: put {}", summary(puts));
+        println!("for the segments; beside them: put {}", summary(puts));
     }
     other_thread.shutdown_background();
 }

@@ -10,6 +10,7 @@ mod ranges;
 mod s3;
 mod signatures;
 mod status;
+mod turns;
 mod underlay;
 mod upload;
 mod writes;

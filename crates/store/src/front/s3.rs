@@ -15,6 +15,7 @@ use windlass_blob::Version;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::parts::Memory;
+use super::turns::Turns;
 use super::{Underlay, download, listing, underlay, upload};
 use crate::command::{Meta, Refusal};
 use crate::orders;
@@ -28,6 +29,7 @@ pub struct Api {
     router: Arc<Router>,
     bucket: String,
     pub memory: Arc<Memory>,
+    pub turns: Arc<Turns>,
     /// False while the store stands in for S3, which has neither those nor gets of many ranges.
     takes_snapshots: bool,
     underlay: Option<Arc<dyn Underlay>>,
@@ -96,7 +98,7 @@ impl Api {
         takes_snapshots: bool,
         underlay: Option<Arc<dyn Underlay>>,
     ) -> Self {
-        Self { router, bucket, takes_snapshots, underlay, memory: Arc::default() }
+        Self { router, bucket, takes_snapshots, underlay, memory: Arc::default(), turns: Arc::default() }
     }
 
     /// The underlay, if it has this key and no stored object hides it.
@@ -182,7 +184,7 @@ impl S3 for Api {
             }
             input.if_none_match = input.if_match.take().map(|_| ETagCondition::Any);
         }
-        let meta = upload::put(&self.router, &self.memory, input).await?;
+        let meta = upload::put(&self.router, &self.memory, &self.turns, input).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: Some(etag(&meta)), ..Default::default() }))
     }
 

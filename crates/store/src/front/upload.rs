@@ -6,6 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
+use futures::future::OptionFuture;
 use s3s::dto::{ETagCondition, PutObjectInput};
 use s3s::{S3Result, s3_error};
 use windlass_blob::s3::CHECKSUM_METADATA;
@@ -14,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::listing::fits_xml;
 use super::parts::{Memory, Part, Parts};
 use super::s3::parse_etag;
+use super::turns::Turns;
 use crate::body::{Body, MAX_BODY};
 use crate::command::{Condition, Meta, Outcome, Refusal};
 use crate::metrics::METRICS;
@@ -27,6 +29,7 @@ const MAX_OBJECT_BYTES: u64 = 5 << 30;
 async fn stage<'a>(
     source: &mut Parts<'a>,
     router: &Arc<Router>,
+    turns: &Turns,
     key: &str,
 ) -> S3Result<(Option<Arc<Staged>>, Part<'a>)> {
     let mut part = source.next().await?;
@@ -37,7 +40,10 @@ async fn stage<'a>(
     while !source.is_at_end() {
         let (to, Part { body, memory }) = (&staged, part);
         // The next part may be waiting for this one's memory.
-        let stage = async move { (router.stage(key, to, body).await, drop(memory)).0 };
+        let stage = async move {
+            let _held = (memory, turns.take(key, to.group).await);
+            router.stage(key, to, body).await
+        };
         (_, part) = tokio::try_join!(stage.err_into(), source.next())?;
     }
     Ok((Some(staged), part))
@@ -63,7 +69,12 @@ fn condition(input: &PutObjectInput) -> S3Result<Condition> {
     }
 }
 
-pub async fn put(router: &Arc<Router>, memory: &Memory, input: PutObjectInput) -> S3Result<Meta> {
+pub async fn put(
+    router: &Arc<Router>,
+    memory: &Memory,
+    turns: &Turns,
+    input: PutObjectInput,
+) -> S3Result<Meta> {
     check_key(&input.key)?;
     let condition = condition(&input)?;
     let size = input
@@ -73,8 +84,9 @@ pub async fn put(router: &Arc<Router>, memory: &Memory, input: PutObjectInput) -
     if size > MAX_OBJECT_BYTES {
         return Err(s3_error!(EntityTooLarge, "an object holds at most {MAX_OBJECT_BYTES} bytes"));
     }
+    turns.note_put(&input.key);
     let mut source = Parts::new(memory, input.body, size);
-    let staged = stage(&mut source, router, &input.key).await;
+    let staged = stage(&mut source, router, turns, &input.key).await;
     if staged.as_ref().is_err_and(|error| error.status_code().is_some_and(|it| it.is_server_error())) {
         // A client that is still sending would see a broken connection, and not the reason.
         source.skip_rest().await;
@@ -83,6 +95,7 @@ pub async fn put(router: &Arc<Router>, memory: &Memory, input: PutObjectInput) -
     let claimed = input.metadata.as_ref().and_then(|metadata| metadata.get(CHECKSUM_METADATA));
     let claimed = claimed.map(|claimed| u128::from_str_radix(claimed, 16).unwrap_or_default());
     let meta = describe(source.sum(), claimed, size)?;
+    let _turn = OptionFuture::from(staged.as_ref().map(|it| turns.take(&input.key, it.group))).await;
     answer(router.put((&input.key, condition, meta), staged, body).await?, meta)
 }
 

@@ -94,6 +94,7 @@ impl Front {
                 None => return Ok(Outcome::ConditionFailed),
             },
         };
+        self.api.turns.note_put(&key);
         let meta = super::upload::put_whole(&self.router, key, condition, checksum, body).await?;
         Ok(Outcome::Stored(version(&meta)))
     }

@@ -56,8 +56,12 @@ const CONCURRENT_READS: usize = 16;
 /// Chunks that no replica had intact are tried again this often.
 const RETRY_LOST_EVERY: Duration = Duration::from_secs(2);
 
-/// A checkpoint rewrites every key, so it waits for this many bytes of log or garbage for each.
+/// A checkpoint writes about 250 bytes for every key. So it waits for as many bytes of log or garbage, and for this long,
+/// which holds a group's checkpoints to a megabyte a second.
 const CHECKPOINT_BYTES_PER_KEY: u64 = 256;
+const CHECKPOINT_REST_PER_KEY: Duration = Duration::from_micros(250);
+/// So many bytes end that rest, since a restart reads them into memory.
+const RESTLESS_BYTES: u64 = 256 << 20;
 
 pub struct Space<'a> {
     group: &'a Group,
@@ -68,6 +72,7 @@ pub struct Space<'a> {
     /// For each file that has had holes made in it, its live bytes then.
     punched: BTreeMap<FileId, u64>,
     checkpointed: Position,
+    checkpointed_at: Instant,
     /// The bytes that have been repaired since the last checkpoint.
     repaired: u64,
     /// When the open files were last looked at, and which log file was open then.
@@ -100,6 +105,11 @@ pub(super) fn batch(chunks: impl Iterator<Item = Chunk>, bytes: usize, each: usi
     chunks.take(BATCH_CHUNKS).take_while(within).collect()
 }
 
+fn is_worth_a_checkpoint(bytes: u64, keys: u64, since_last: Duration) -> bool {
+    let has_rested = since_last >= CHECKPOINT_REST_PER_KEY.mul_f64(keys as f64);
+    bytes > keys * CHECKPOINT_BYTES_PER_KEY && (has_rested || bytes > RESTLESS_BYTES)
+}
+
 impl<'a> Space<'a> {
     pub fn new(group: &'a Group) -> Self {
         Self {
@@ -109,6 +119,7 @@ impl<'a> Space<'a> {
             shrinking: BTreeMap::new(),
             punched: BTreeMap::new(),
             checkpointed: group.storage.applied.lock().replay_from,
+            checkpointed_at: Instant::now(),
             repaired: 0,
             rolled: (Instant::now(), FileId::Log(0)),
             progress: Position::start_of(FileId::Log(0)),
@@ -252,15 +263,15 @@ impl<'a> Space<'a> {
             let bytes = log_bytes.saturating_sub(self.checkpointed.offset)
                 + wasted.iter().map(|file| file.dead).sum::<u64>()
                 + self.repaired;
-            let price = if self.is_short_of_room() { 0 } else { CHECKPOINT_BYTES_PER_KEY };
-            let due = bytes > price * applied.state.object_count() as u64
+            let keys = if self.is_short_of_room() { 0 } else { applied.state.object_count() as u64 };
+            let due = is_worth_a_checkpoint(bytes, keys, self.checkpointed_at.elapsed())
                 || (!applied.chunks.is_saved()
                     && applied.chunks.wanted_count() == applied.chunks.lost_count());
             due.then_some(applied.replay_from)
         };
         if let Some(position) = due {
             storage.checkpoint(wasted.iter().map(|file| file.id).collect()).await?;
-            (self.checkpointed, self.repaired) = (position, 0);
+            (self.checkpointed, self.checkpointed_at, self.repaired) = (position, Instant::now(), 0);
             self.punched.extend(wasted.iter().map(|file| (file.id, file.live)));
             self.punched.retain(|_, live| *live > 0);
         }
