@@ -67,3 +67,16 @@ The first version did 4 at a time, one database after another, and took 30 s in 
 | Steps from a series' row in an earlier slot | It would reach the segments' 1.3, but a lost slot would spoil later ones, and each reader would need the state |
 | The same within a reel | 8 MiB of reel has under three rows of a rack. It would take reels of 100 MB to gain a third |
 | Digits for IDs whose neighbours differ in other tags too | It needs a dictionary that does not point into the frame. Such keys cost what they did |
+
+## In a cluster
+
+The utility mix at 0.15 of its size, with the meters' burst, for 30 s; six nodes of 3 GiB and the store in memory, on 8 cores of a busy machine. One run each.
+
+| Bytes a point that are put to the store | Slots | Reels | Segments | All | The store's cores |
+|---|---|---|---|---|---|
+| Before, `--undo-window 0s` | 4.6 | 4.7 | 1.8 | 11.2 | 0.80 |
+| Now, the default window | 3.0 | 3.3 | 0.9 | 7.2 | 0.61 |
+| Now, `--undo-window 0s` | 3.1 | 0 | 1.1 | 4.2 | 0.61 |
+
+Segments and reels come in bursts, so a short run catches more or fewer. The segments' form is unchanged: at 1.4 for all three, the totals are 10.5, 7.4 and 4.5.
+At full size more racks share a slot, which should give about 2.8 in slots.
