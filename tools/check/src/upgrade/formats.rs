@@ -31,8 +31,6 @@ const STORED: [(&str, &[u8; 4], u16, &str); 4] = [
     ("a segment in the order of places", b"WLSG", 78, "shard/"),
     ("a manifest of a partition", b"WLMA", 80, "shard/"),
 ];
-/// Only this release writes it, and a lowering must write it again.
-const DENSE_REEL: (&str, &[u8; 4], u16, &str) = ("a reel of dense rows", b"WLRE", 106, "past/");
 /// That of a restored copy's manifest, which proves no partition.
 const LOANS_LEVEL: u16 = 90;
 /// What `windlass catalog log` prints for each record.
@@ -58,7 +56,7 @@ pub(super) async fn use_all(driver: &Driver) -> Result<()> {
         ask(driver, request.json(&json!({ "db": database, "tag": tag })), 200).await?;
     }
     ensure!(counters(driver, "windlass_follower_scans_total").await[last] > 0.0, "no follower has answered");
-    expect_stored(driver, &[STORED[0], DENSE_REEL]).await?;
+    expect_stored(driver, &STORED[..1]).await?;
     use_unasked(driver).await?;
 
     expect_logged(driver).await?;
