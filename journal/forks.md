@@ -47,9 +47,31 @@ From single runs on a machine with three times more work than cores. The command
 | Three small tables, from 0.8.1 through the raise and back | 18 s, of which the lowering took 13 |
 
 `tools/check/rehearsals.py` named each of five planted faults in its stage, and passed 20 sound rehearsals from 0.8.1 under load.
-The second row found a real change at its first run: a view's quotient of decimals went from `Decimal128(19, 10)` to `Decimal128(38, 18)`. What a rehearsal adds to the source's p99 was not measured.
+The second row found a real change at its first run: a view's quotient of decimals went from `Decimal128(19, 10)` to `Decimal128(38, 18)`.
+
+The Brightwater catalog was later rehearsed from 0.8.1 through the raise and back, with release builds. The source took 600,000 points a second on 8 cores of its own, with its store in memory.
+The rehearsals ran on other cores, which had three to four times more work than they could do.
+
+| | Took | Source's write p99 | Its latest-row p99 |
+|---|---|---|---|
+| First | 87 s, of which the lowering 20 | The same | The same |
+| Second | 182 s; the source was stopped halfway | 5% more | 16% more |
+
+That is one run, against the 49 s of it that had no rehearsal, and its latencies come in steps of 5%.
 
 ## Wrong guesses
 
 - That a fork copies no segment if its store does not. Each shard fetches its newest 128 MiB into the cache at a takeover, so a test's query was answered after the source had erased the segment. A fork's cache is now 64 MiB.
 - That `/api/node/compact` could be the rehearsal's merge. It merges every shard, and so would read all of production. Past `--merge-up-to`, ten flushes make only the samples merge.
+
+## The sample of recent queries
+
+| Option | Against |
+|---|---|
+| Put it in the bucket, so that a rehearsal needs no node | Texts hold data, so every erasure, backup and standby would have to learn of the object |
+| A reservoir of queries | With 5,000 lookups a second it would hold nothing else |
+| A shape from the syntax tree | The commonest queries are answered without one |
+| **In memory, by a hash of the text without its values and digits** | Chosen. Numbered tables and databases share a shape, so 80,000 tables do not fill it |
+
+Tokens take turns at the 500 places, so one that sends a new text each time displaces only its own.
+A sample brings queries that nobody chose, and one long ordered answer would have made every rehearsal end in "could not be compared". So each column's order now has a digest.

@@ -3,6 +3,7 @@
 //! Nodes that keep a log see to it that one small object exists. A backup that finds it adds a notice, and the first node to
 //! see that logs it and takes it out. Without such nodes nothing is written.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -39,10 +40,14 @@ fn notices_in(object: &[u8]) -> Vec<Notice> {
 
 /// Runs a backup to `place` between two notices.
 pub async fn around<T>(bucket: &Bucket, place: &str, backup: impl Future<Output = Result<T>>) -> Result<T> {
-    let user = std::env::var("USER").unwrap_or_default();
+    let user = std::env::var("USER")
+        .or_else(|_| std::fs::metadata("/proc/self").map(|it| format!("uid {}", it.uid())));
     let host = std::fs::read_to_string("/proc/sys/kernel/hostname").unwrap_or_default();
-    let notice =
-        Notice { who: format!("{user}@{}", host.trim()), detail: format!("to {place}"), ..Notice::default() };
+    let notice = Notice {
+        who: format!("{}@{}", user.unwrap_or_default(), host.trim()),
+        detail: format!("to {place}"),
+        ..Notice::default()
+    };
     let tell = async |has_succeeded| {
         let notice = Notice { time: Env::system().wall_nanos(), has_succeeded, ..notice.clone() };
         tokio::time::timeout(PATIENCE, leave(bucket, notice)).await?

@@ -127,6 +127,14 @@ pub struct Addresses {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Knowing the clients")]
 pub struct Clients {
+    /// Also take the signed tokens of this OpenID issuer, with the grants that `windlass group` gives their groups
+    #[arg(long, env = "WINDLASS_OIDC_ISSUER", value_name = "URL", requires = "oidc_audience")]
+    pub oidc_issuer: Option<String>,
+
+    /// What those tokens must have in their `aud` claim
+    #[arg(long, env = "WINDLASS_OIDC_AUDIENCE", value_name = "NAME", requires = "oidc_issuer", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub oidc_audience: Option<String>,
+
     /// Add a JSON line to this file for each refusal, change, read and backup, and for each minute's writes by token
     #[arg(long, env = "WINDLASS_AUDIT_LOG", value_name = "FILE")]
     pub audit_log: Option<PathBuf>,
@@ -233,9 +241,9 @@ pub struct Tuning {
     #[arg(long, hide = true)]
     pub plain_plans: bool,
 
-    /// For checking answers: other nodes share each scan that can be cut, however short
+    /// For checking answers: other nodes share each scan and each query that can be cut, however short
     #[arg(long, hide = true)]
-    share_every_scan: bool,
+    pub share_every_scan: bool,
 
     /// Threads that requests spread over when one cannot keep up [default: one for each core and 128MiB of --memory]
     #[arg(long, env = "WINDLASS_THREADS")]

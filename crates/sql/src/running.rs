@@ -19,7 +19,7 @@ use crate::home::databases_mentioned;
 use crate::sample::Sample;
 use crate::seat::{Claim, Usher};
 use crate::tenants::{Account, Tenant, Tenants};
-use crate::{Error, Limits, Origin, Permit, Request, Result};
+use crate::{Error, Limits, Origin, Permit, Request, Result, Witness};
 
 /// A database with fewer queries than this is let in past the node's limit, up to twice that.
 const FEW_QUERIES: u64 = 16;
@@ -48,6 +48,8 @@ pub(crate) struct Entry {
     pub tenant: Arc<Tenant>,
     /// Whether it adds to the totals of the databases that it reads.
     is_counted: bool,
+    /// Whether it is a part of another node's query, which is listed and logged there.
+    pub is_part: AtomicBool,
     /// `None` once it has ended.
     opened: Mutex<Option<Vec<Opened>>>,
     /// Its text may be that of a whole request, whose other statements read these.
@@ -65,6 +67,7 @@ pub(crate) struct Entry {
     /// Why it was ended from outside.
     ended: OnceLock<Error>,
     ending: Notify,
+    pub witness: OnceLock<Witness>,
     /// Whether it is a query of SQL that has begun to answer.
     pub is_answered: AtomicBool,
 }
@@ -88,6 +91,9 @@ impl Entry {
                     usage.count_query();
                 }
             });
+            if let Some(witness) = self.witness.get().filter(|_| *database.name != self.request.database) {
+                call_outside(|| witness(&self.request, &database.name));
+            }
             opened.push(Opened { id: database.id, name: database.name.clone(), tenant });
         }
     }
@@ -227,6 +233,7 @@ impl Running {
             origin,
             tenant,
             is_counted,
+            is_part: false.into(),
             opened,
             named,
             doubt,
@@ -238,6 +245,7 @@ impl Running {
             seat,
             ended,
             ending,
+            witness: OnceLock::new(),
             is_answered: false.into(),
         };
         let entry = entries.entry(id).or_insert(Arc::new(entry)).clone();
@@ -247,7 +255,7 @@ impl Running {
 
     /// Oldest first.
     pub fn list(&self) -> Vec<Arc<Entry>> {
-        self.entries.lock().values().cloned().collect()
+        self.entries.lock().values().filter(|it| !it.is_part.load(Relaxed)).cloned().collect()
     }
 }
 
@@ -268,7 +276,7 @@ impl Drop for Ticket {
         if entry.is_answered.load(Relaxed) && entry.ended.get().is_none() {
             call_outside(|| running.sample.note(&entry.request, entry.origin.token_name(), took));
         }
-        if took >= running.limits.slow {
+        if took >= running.limits.slow && !entry.is_part.load(Relaxed) {
             // A late query may be refused memory at any moment, and the log is shared.
             call_outside(|| {
                 tracing::warn!(

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep};
 use windlass_fork::Seed;
 use windlass_local::{Layout, PORTS, Role, is_taken};
 
-use self::judge::{Outcome, changed};
+use self::judge::{Outcome, changed, failed};
 use self::probes::{Probe, Survey};
 use self::recent::Recent;
 use self::report::Report;
@@ -115,8 +115,11 @@ async fn rehearse(args: &Args, connection: &Connection) -> Result<Report> {
         );
     }
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    // Its folder has the source's keys and data, so a lost terminal must not leave that behind. Under `nohup` it goes on.
+    let mut hangup = (!crate::daemon::ignore_hangups()).then(|| signal(SignalKind::hangup())).transpose()?;
     let mut interrupted = async || {
-        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} };
+        let hangup = async { hangup.as_mut()?.recv().await };
+        tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {}, Some(()) = hangup => {} };
         anyhow!("the rehearsal was interrupted")
     };
     let folder = tempfile::Builder::new()
@@ -217,7 +220,7 @@ impl Rehearsal {
         let replayed =
             match tokio::try_join!(self.control.replay(&old.binary), self.trial.replay(&new.binary))? {
                 (Err(why), _) => Outcome::Unknown(format!("release {} cannot replay it: {why}", old.version)),
-                (_, Err(why)) => changed(format!("release {} cannot replay it: {why}", new.version)),
+                (_, Err(why)) => failed(format!("release {} cannot replay it: {why}", new.version)),
                 (Ok(was), Ok(is)) if was != is => changed(format!("its digest was {was}, and is {is}")),
                 _ => Outcome::Same { has_rows: true },
             };
@@ -289,7 +292,7 @@ impl Rehearsal {
     /// Of a step that only the new release's fork takes.
     fn has_failed(&mut self, name: &str, outcome: Result<()>) -> bool {
         outcome
-            .map_err(|why| self.report.add_step(self.stage, name, changed(format!("it fails: {why:#}"))))
+            .map_err(|why| self.report.add_step(self.stage, name, failed(format!("it fails: {why:#}"))))
             .is_err()
     }
 

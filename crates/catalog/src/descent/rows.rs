@@ -22,6 +22,13 @@ impl Catalog {
         Left::total(self.left_by_reports().into_iter().chain([self.left_of_streams(&descent)]).chain(of_rows))
     }
 
+    /// Whether every member has finished what it began before the lowering, and the slots from then are trimmed.
+    pub fn have_members_descended(&self) -> bool {
+        let left =
+            |descent| Left::total(self.left_by_reports().into_iter().chain([self.left_of_streams(descent)]));
+        self.descent().as_ref().is_some_and(|descent| left(descent).is_empty())
+    }
+
     /// A row whose state is no setting of its own gets an arm here.
     fn obstacles_of(&self, &RecordType { id, feature, .. }: &RecordType, undo: Undo) -> Vec<String> {
         match (id, undo) {
@@ -32,6 +39,10 @@ impl Catalog {
                     |it: Token| format!("the token '{}' has a limit, which {step} clears", it.name);
                 self.limited_tokens().map(obstacle).collect()
             }
+            (records::GROUP, Undo::Clearing(step)) => self
+                .groups()
+                .map(|it| format!("there is a group '{}', which {step} clears", it.name))
+                .collect(),
             (_, Undo::Clearing(step)) => self.settings_in_the_way(id, feature, step),
             (_, Undo::Never) => vec![format!("{feature} cannot be undone")],
             (_, Undo::Nothing | Undo::Waiting | Undo::Rewriting) => Vec::new(),
@@ -51,6 +62,11 @@ impl Catalog {
             (records::PARTITION, _) => {
                 let keyed = self.databases().filter(|database| !database.order().groups().is_empty());
                 vec![Left::counted("databases that are cut by a tag", keyed.count())]
+            }
+            // That pass begins only when nothing of the members' is left.
+            (records::DENSE_ROWS, _) => {
+                let is_due = self.has_reels_to_lower() && self.have_members_descended();
+                vec![Left::counted("passes over the past's rows", usize::from(is_due))]
             }
             (_, Undo::Waiting | Undo::Rewriting) => {
                 let settings = self.settings().flat_map(|settings| settings.of_type(row));

@@ -1,13 +1,14 @@
 //! The real network: requests multiplexed over TCP, with a shared secret, and encrypted between machines.
 //!
-//! A node opens at most three connections to a peer, one for each [`Lane`], when it first needs them, and
-//! closes them when idle. It keeps at most [`MAX_KEPT_CONNECTIONS`], whatever the size of the cluster.
+//! A node opens a connection to a peer for each [`Lane`] when it first needs it, and for the busy lanes one from each
+//! event loop. It closes them when idle, and keeps at most [`MAX_KEPT_CONNECTIONS`], whatever the size of the cluster.
 
 mod frame;
 mod handshake;
 mod inbound;
 mod outbound;
 mod pool;
+mod socket;
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -56,6 +57,12 @@ enum Lane {
     SiteObjects,
 }
 
+impl Lane {
+    fn is_busy(self) -> bool {
+        matches!(self, Self::Write | Self::Scan)
+    }
+}
+
 impl From<Service> for Lane {
     fn from(service: Service) -> Self {
         match service {
@@ -63,7 +70,7 @@ impl From<Service> for Lane {
                 Self::Control
             }
             Service::Write | Service::Stream | Service::Referral | Service::Limits => Self::Write,
-            Service::Scan | Service::Block | Service::Queries | Service::Detour => Self::Scan,
+            Service::Scan | Service::Block | Service::Queries | Service::Detour | Service::Help => Self::Scan,
             Service::Site => Self::Site,
             Service::SiteObjects => Self::SiteObjects,
         }
@@ -151,6 +158,7 @@ fn calls_metric(service: Service) -> &'static str {
         Service::Site | Service::SiteObjects => "peer_site_calls",
         Service::Liveness => "peer_liveness_calls",
         Service::Limits => "peer_limits_calls",
+        Service::Help => "peer_help_calls",
     }
 }
 
