@@ -100,3 +100,20 @@ stand-ins replayed unflushed rows. That is the stall of 4 s of the last run, whi
 | Up to 32 writers, and the coordinator, read blocks from the store. Members stay connected to heirs | Not measured alone | |
 
 Refusing work at a full home was not built here. Seven tenths of that core went to the tunnel and the host, for bytes that arrive whether or not they are refused.
+
+## On one machine, after the changes
+
+150 nodes on eight cores of a host whose other cores were all busy, in turn with 0.8.1. The new build had no profile.
+
+| 5,000 raced columns a second, for 12 s | Cores | p99, s | Failed attempts | Probes and appeals |
+|---|---|---|---|---|
+| 0.8.1 | 6.8; 6.6; 6.6 | 25; 18; 10 | 14,951; 8,457; 1,443 | 276,000; 209,000; 151,000 |
+| Now | 5.1; 5.1; 5.3 | 1.4; 1.8; 2.3 | 0; 0; 0 | 21,000; 18,000; 19,000 |
+
+**The target of 2.3 cores and 60 ms is missed.** At a quieter moment `0bdd91a8` took 3.2 cores, with a p99 of 61 ms, in one run. Two thirds of that were the 147 nodes that only pass a request on,
+at about 0.4 ms each: every one wakes with cold caches, and a third of the time is system calls. The profile has no peak. Fewer wake-ups would need clients that send to the home.
+
+The history checker found no violation under the faults of zones (seed 946056266). On cores that a hundred other threads wanted, the same seed failed before its first fault, with writes that took 5 s.
+
+60,000 devices on 6 nodes and eight cores, with `0bdd91a8`: 25,000 writes a second were saved, at a p99 of 3.1 s and 242 µs each. No device reconnected, so the connections are not the cause. The cores were full. One node logged for all,
+every node had spread its tasks over threads that steal them from each other, and the queue of admission took a tenth of the time, since it looked at each waiting database for every write. That has not been measured again.
