@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{DatabaseId, ShardId};
 use windlass_cuts::keys::{self, Kept};
@@ -14,6 +15,8 @@ use super::reading::Read;
 use super::{Depth, Finding, Object, Report, fault_in};
 
 const GIVEN_UP: &str = "cluster/landmarks/segments-given-up";
+/// Each takes some listings in turn, and most have nothing to read.
+const DATABASES_AT_ONCE: usize = 16;
 
 pub(super) const COST: &str = "only the past has it, so no query is affected, but an undelete or a restore to an earlier time that needs it fails";
 
@@ -30,31 +33,46 @@ pub(super) async fn check(
     report.findings.extend(super::gaps::check(census).await?);
     let folders = census.files().past().folders().await?;
     let databases = folders.iter().filter_map(|it| keys::database_of(it));
-    for database in Vec::from_iter(databases.filter(|&id| census.catalog.database(id).is_some())) {
-        let folder = database_directory(database);
-        let is_asked = only.is_none_or(|it| it.iter().any(|key| key.starts_with(&folder)));
-        // What a damaged manifest lists is not among the needed.
-        let listed = match is_asked && census.lost_manifests().is_empty() {
-            true => listed_by_versions(census, database).await?,
-            false => BTreeSet::new(),
-        };
-        let mut segments = lasting(census, database, listed).await?;
-        segments.retain(|key| {
-            !report.needed.contains(key)
-                && only.is_none_or(|it| it.contains(key))
-                && !census.intact.lock().contains(key)
-        });
-        if depth == Depth::Listings && !segments.is_empty() {
-            let listed = census.bucket.segments().list(&folder).await?;
-            listed.iter().filter(|it| it.size > 0).for_each(|it| _ = segments.remove(&it.key));
+    let databases = Vec::from_iter(databases.filter(|&id| census.catalog.database(id).is_some()));
+    for some in databases.chunks(DATABASES_AT_ONCE) {
+        let lists = Vec::from_iter(some.iter().map(|&it| unchecked(census, it, depth, only, report)));
+        for (&database, segments) in some.iter().zip(try_join_all(lists).await?) {
+            let checks = Vec::from_iter(segments.into_iter().map(|key| damage_of(census, key)));
+            let found: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
+            let holds = Vec::from_iter(census.rows(database, |_| true, None));
+            let finding = |damage| Finding { damage, holds: holds.clone(), object: Object::Kept(database) };
+            report.findings.extend(found.into_iter().flatten().map(finding));
         }
-        let checks = Vec::from_iter(segments.into_iter().map(|key| damage_of(census, key)));
-        let found: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
-        let holds = Vec::from_iter(census.rows(database, |_| true, None));
-        let finding = |damage| Finding { damage, holds: holds.clone(), object: Object::Kept(database) };
-        report.findings.extend(found.into_iter().flatten().map(finding));
     }
     Ok(())
+}
+
+/// The segments of a database's past that have yet to be read.
+async fn unchecked(
+    census: &Census,
+    database: DatabaseId,
+    depth: Depth,
+    only: Option<&BTreeSet<String>>,
+    report: &Report,
+) -> Result<BTreeSet<String>, Error> {
+    let folder = database_directory(database);
+    let is_asked = only.is_none_or(|it| it.iter().any(|key| key.starts_with(&folder)));
+    // What a damaged manifest lists is not among the needed.
+    let listed = match is_asked && census.lost_manifests().is_empty() {
+        true => listed_by_versions(census, database).await?,
+        false => BTreeSet::new(),
+    };
+    let mut segments = lasting(census, database, listed).await?;
+    segments.retain(|key| {
+        !report.needed.contains(key)
+            && only.is_none_or(|it| it.contains(key))
+            && !census.intact.lock().contains(key)
+    });
+    if depth == Depth::Listings && !segments.is_empty() {
+        let listed = census.bucket.segments().list(&folder).await?;
+        listed.iter().filter(|it| it.size > 0).for_each(|it| _ = segments.remove(&it.key));
+    }
+    Ok(segments)
 }
 
 /// The segments that are marked or among `listed`, and have neither expired nor been scrubbed.
