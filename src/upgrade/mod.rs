@@ -11,7 +11,6 @@ mod levels;
 mod local;
 mod lower;
 mod observer;
-pub mod older_nodes;
 mod overwrites;
 mod questions;
 mod rehearse;

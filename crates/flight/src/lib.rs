@@ -15,7 +15,6 @@ mod grafana;
 mod ingest;
 mod labels;
 mod metadata;
-mod older;
 mod parameters;
 mod prepared;
 mod service;
@@ -27,7 +26,6 @@ use arrow_flight::flight_service_server::FlightServiceServer;
 pub use changes::Changes;
 pub use feed::Feed;
 pub use ingest::{Ingest, Loader};
-pub use older::OlderNodes;
 pub use service::Flight;
 use tonic::Status;
 use windlass_sql::{Engine, Error, Source};
@@ -38,9 +36,8 @@ pub fn service(
     source: Arc<dyn Source>,
     feed: Option<Feed>,
     changes: Option<Changes>,
-    older: Option<Arc<dyn OlderNodes>>,
 ) -> FlightServiceServer<Flight> {
-    FlightServiceServer::new(Flight { engine, source, feed, changes, older })
+    FlightServiceServer::new(Flight { engine, source, feed, changes })
 }
 
 fn status(error: Error) -> Status {

@@ -67,11 +67,6 @@ impl Flight {
         let Some(statement) = statement else { return Ok(handle) };
         let bound =
             self.engine.take_binding(&*self.source, &database(headers)?, statement).await.map_err(status)?;
-        if bound.is_some() && self.has_values_on_an_older_node(&handle, headers).await {
-            return Err(Status::unavailable(
-                "an older node holds values for this statement too: bind them again",
-            ));
-        }
         Ok(bound.map_or(handle, Bytes::from))
     }
 
@@ -126,14 +121,12 @@ impl Flight {
             return self.update(ticket.into_request(headers)?).await;
         }
         let (source, database) = (&*self.source, database(headers).unwrap_or_default());
-        ticket.is_for_older_nodes = self.older.as_ref().is_some_and(|it| it.are_there());
         if let Some(id) = ticket.statement.take() {
             let kept = self.engine.keep_binding(source, &database, id, ticket.clone().encode()).await;
-            if !takes_new_handle(headers) {
-                if let Err(error @ Error::Unavailable(_)) = kept {
-                    return Err(status(error));
-                }
-                self.clear_older_nodes(handle, headers).await;
+            if let Err(error @ Error::Unavailable(_)) = kept
+                && !takes_new_handle(headers)
+            {
+                return Err(status(error));
             }
         }
         ticket.binding = Some(self.engine.allow_one_run(source, &database).await);

@@ -26,10 +26,10 @@ use windlass_sql::{Engine, Source, in_pieces};
 use crate::labels::labelled;
 use crate::prepared::schema_bytes;
 use crate::ticket::QueryTicket;
-use crate::{Changes, Feed, OlderNodes, feed, grafana, malformed, metadata, status};
+use crate::{Changes, Feed, feed, grafana, malformed, metadata, status};
 
 const PREPARE: &str = "CreatePreparedStatement";
-pub(crate) const CLOSE: &str = "ClosePreparedStatement";
+const CLOSE: &str = "ClosePreparedStatement";
 /// Batches are cut to about this size, safely under the 4 MiB message that gRPC clients accept by default.
 const MESSAGE_BYTES: usize = 3 << 20;
 
@@ -42,7 +42,6 @@ pub struct Flight {
     pub(crate) source: Arc<dyn Source>,
     pub(crate) feed: Option<Feed>,
     pub(crate) changes: Option<Changes>,
-    pub(crate) older: Option<Arc<dyn OlderNodes>>,
 }
 
 pub(crate) fn command(bytes: &[u8]) -> Result<Command, Status> {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tonic::Status;
 use tonic::metadata::MetadataMap;
 use windlass_influxql::InfluxQl;
-use windlass_sql::{Answer, Param, ParamType, Params, Request, is_change};
+use windlass_sql::{Answer, ParamType, Params, Request, is_change};
 
 use crate::{Flight, malformed, status};
 
@@ -22,14 +22,9 @@ pub(crate) struct QueryTicket {
     pub query_type: Option<String>,
     #[serde(default)]
     pub params: Params,
-    /// Of those `params` that are given as their text. Nodes before release 0.7.0 read them as text.
+    /// Of those `params` that are given as their text.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     types: BTreeMap<String, ParamType>,
-    /// In place of `params`, which then has numbers as those nodes would have bound them.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    exact: Option<Params>,
-    #[serde(skip)]
-    pub is_for_older_nodes: bool,
     /// Names a prepared statement whose values are yet to be bound. It is random.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub statement: Option<String>,
@@ -45,23 +40,12 @@ impl QueryTicket {
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Status> {
         let mut ticket: Self = serde_json::from_slice(bytes).map_err(malformed)?;
-        ticket.params =
-            ticket.exact.take().unwrap_or(ticket.params).with_types(std::mem::take(&mut ticket.types));
+        ticket.params = ticket.params.with_types(std::mem::take(&mut ticket.types));
         Ok(ticket)
     }
 
     pub fn encode(mut self) -> String {
         self.types = self.params.types();
-        let is_number = |kind: &ParamType| matches!(kind, ParamType::Decimal { .. } | ParamType::Float);
-        if self.is_for_older_nodes && self.types.values().any(is_number) {
-            self.exact = Some(self.params.clone());
-            let mut ticket = serde_json::to_value(&self).expect("it is plain data");
-            for (name, _) in self.types.iter().filter(|it| is_number(it.1)) {
-                let text = self.params.get(name).ok().and_then(Param::text).unwrap_or_default();
-                ticket["params"][name] = text.parse::<serde_json::Number>().ok().into();
-            }
-            return ticket.to_string();
-        }
         serde_json::to_string(&self).expect("it is plain data")
     }
 

@@ -36,8 +36,7 @@ type Result<T> = std::result::Result<T, FlightError>;
 
 /// Each client has a service of its own, as if it reached another node.
 fn client(database: &Database) -> Client {
-    let service =
-        windlass_flight::service(database.engine.clone(), Arc::new(database.clone()), None, None, None);
+    let service = windlass_flight::service(database.engine.clone(), Arc::new(database.clone()), None, None);
     let mut client = Client::new_from_inner(FlightServiceClient::new(service));
     client.set_header("database", "db");
     client

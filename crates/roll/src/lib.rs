@@ -22,4 +22,4 @@ pub use state::{Phase, Roll, StoreRun};
 pub use step::{Action, Node, Observation, Outcome, Plan, Stage, goes_back, step};
 pub use trial::{Trial, release};
 pub use turns::due;
-pub use version::{keeps_bindings_to_itself, level_of, numbers, store_level_of};
+pub use version::{level_of, numbers, store_level_of};

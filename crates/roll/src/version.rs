@@ -29,11 +29,6 @@ pub fn numbers(version: &str) -> Vec<u64> {
     version.split(['.', '-']).map_while(|it| it.parse().ok()).collect()
 }
 
-/// Whether a node of this release remembers the values of a prepared statement, and tells no peer of them.
-pub fn keeps_bindings_to_itself(version: &str) -> bool {
-    (numbers("0.4.0")..numbers("0.7.0")).contains(&numbers(version))
-}
-
 #[test]
 fn every_listed_release_has_its_level_and_so_has_this_one() {
     let lines = || include_str!("../../../releases.toml").lines();

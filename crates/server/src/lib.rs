@@ -18,7 +18,6 @@ use std::time::Duration;
 use tokio::sync::OnceCell;
 use windlass_base::Incarnation;
 use windlass_door::{Door, end_revoked_queries};
-pub use windlass_flight::OlderNodes;
 
 pub use crate::listener::Listener;
 use crate::routes::{Links, Routes};
@@ -33,7 +32,6 @@ pub struct Config {
     pub memory_limit: usize,
     /// How long a query may run. A node that is stopping waits that long for those in progress.
     pub query_time: Duration,
-    pub older_nodes: Arc<dyn OlderNodes>,
 }
 
 pub struct Server {
@@ -42,15 +40,13 @@ pub struct Server {
     links: Links,
     postgres: Option<Listener>,
     query_time: Duration,
-    older_nodes: Arc<dyn OlderNodes>,
     /// The latest incarnation from before the bucket was restored, once that has been read.
     last_inherited: OnceCell<Option<Incarnation>>,
 }
 
 impl Server {
     pub fn new(door: Arc<Door>, config: Config) -> Self {
-        let (Config { version, memory_limit, query_time, older_nodes }, Door { env, bodies, .. }) =
-            (config, &*door);
+        let (Config { version, memory_limit, query_time }, Door { env, bodies, .. }) = (config, &*door);
         env.spawn(pressure::enforce(env.clone(), memory_limit, bodies.budget.clone(), 2 * bodies.max_bytes));
         Self {
             door,
@@ -58,7 +54,6 @@ impl Server {
             links: Links::default(),
             postgres: None,
             query_time,
-            older_nodes,
             last_inherited: OnceCell::new(),
         }
     }

@@ -52,7 +52,6 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
         reading.clone(),
         Some(feed(reading.clone())),
         Some(windlass_flight::Changes { statements: server.door.statements.clone(), host: reading, loader }),
-        Some(server.older_nodes.clone()),
     );
     let service = service.max_decoding_message_size(server.door.bodies.max_bytes.max(MAX_BODY_BYTES));
     let Ok(response) = service.oneshot(Request::from_parts(head, body)).await;
