@@ -92,13 +92,6 @@ impl Index {
     }
 
     /// The form of release 0.3.0: a line of sum and key for each object. It cannot say that one is lost.
-    pub fn encode_old(&self) -> Option<Bytes> {
-        let line = |(key, entry): (&String, &Option<Entry>)| {
-            Some(format!("{:032x} {key}\n", entry.filter(|it| !it.is_damaged)?.sum))
-        };
-        self.0.iter().map(line).collect::<Option<String>>().map(Bytes::from)
-    }
-
     pub fn decode_old(bytes: &[u8]) -> Option<Self> {
         let line = |line: &str| {
             let (sum, key) = line.split_once(' ')?;

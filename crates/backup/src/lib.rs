@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `objects/KEY` | Each object |
 //! | `index2` | The [`Index`] of the last finished backup. Replacing it is what finishes the next |
-//! | `index` | The same for release 0.3.0 and earlier, whose restores read nothing else |
+//! | `index` | The same in the form of release 0.3.0 and earlier. It is read, and no longer written |
 //! | `index2.partial` | What an unfinished backup has copied so far |
 //! | `index2.suspects` | The keys whose copies a check has found damaged, and which the next run takes anew |
 //! | `incoming/KEY` | A newer form of an object that the last finished backup still needs |

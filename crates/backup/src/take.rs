@@ -385,9 +385,6 @@ impl Run {
         self.files.remove([OLD_INDEX.to_owned()]).await?;
         self.settle_incoming(index).await?;
         remove_stale(&self.files, index, &dated::add(&self.files, index, terms).await?).await?;
-        if let Some(text) = index.encode_old() {
-            self.files.commit(OLD_INDEX, text).await?;
-        }
         self.files.remove([SUSPECTS, PARTIAL_INDEX].map(String::from)).await
     }
 
