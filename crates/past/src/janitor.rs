@@ -1,8 +1,12 @@
 //! The coordinator's care of the past: moving the horizon, and deleting what no cut from there on and no copy needs.
 //!
+//! `clean` does the deleting in one database's folder, and `scrubs` runs beside all that.
+//!
 //! The horizon is committed first, and a restore commits only if its cut is still within that. Two janitors at once do no harm.
 
 mod begin;
+mod clean;
+mod scrubs;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,23 +15,20 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use windlass_base::metrics::{Counter, Gauge};
-use windlass_base::{DatabaseId, Sequence, StreamId, obeys};
+use windlass_base::{DatabaseId, Sequence, obeys};
 use windlass_blob::Listed;
-use windlass_catalog::records::{CUTS, SEAM, SETTLEMENT};
-use windlass_catalog::{Borrower, Catalog, Cut, Graft, Intent, PastChange};
+use windlass_catalog::records::CUTS;
+use windlass_catalog::{Borrower, Catalog, Cut, Graft, PastChange};
 use windlass_cuts::Past;
-use windlass_cuts::keys::{self, Kept};
-use windlass_files::layout::database_directory;
-use windlass_files::{Error, is_unborn};
+use windlass_cuts::keys;
+use windlass_files::Error;
 
 pub(super) use self::begin::begin;
-use super::any_value;
-use super::graft::needs::objects_of_graft;
-use super::lists::StandIns;
+use self::clean::{Tally, Terms};
+use self::scrubs::keep_scrubbing;
 use super::loans;
 use super::restore::sealed;
-use super::scrub::{Scrub, unrecorded};
-use super::settle;
+use super::scrub::unrecorded;
 use crate::Keeper;
 
 /// Reels stay this long whatever the window is, so that a feed's cursor lasts five minutes.
@@ -42,8 +43,7 @@ const PASSES_PER_WINDOW: u32 = 16;
 const PASS_EVERY: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(1800)];
 /// A past that has a bound, and may be growing, is counted after this, or after so many times as long as that took.
 const COUNT_AFTER: (Duration, u32) = (Duration::from_secs(10), 20);
-/// A scrub looks several times in a flush interval, until it has found nothing for this many of those.
-const SCRUB_INTERVALS: u32 = 20;
+/// A scrub looks so many times in a flush interval.
 const SCRUBS_PER_INTERVAL: u32 = 8;
 
 /// For each database that has been scrubbed further, the segments that no list names.
@@ -79,80 +79,6 @@ fn pass_every(keeper: &Keeper, catalog: &Catalog) -> Duration {
     (window(keeper, catalog) / PASSES_PER_WINDOW).clamp(least, PASS_EVERY[1])
 }
 
-/// Beside the janitor, since a scrub may take hours, and a disk that runs short cannot wait.
-async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
-    let (interval, mut scrubs) =
-        (keeper.config.flush_interval, BTreeMap::<DatabaseId, (Scrub, Instant)>::new());
-    let (mut last, mut dropped) = (keeper.log.current(), BTreeMap::<DatabaseId, [Instant; 2]>::new());
-    let mut settlements = BTreeMap::new();
-    let look_every = (interval / SCRUBS_PER_INTERVAL).min(5 * LOOK_EVERY);
-    loop {
-        keeper.env.doze(look_every).await;
-        let (catalog, now) = (keeper.log.current(), Instant::now());
-        let before = std::mem::replace(&mut last, catalog.clone());
-        // A database may have come and gone since the last look.
-        let known = (1..).map(DatabaseId).take_while(|&id| !is_unborn(&catalog, id));
-        for gone in known.filter(|&id| catalog.is_database_dropped(id) && !before.is_database_dropped(id)) {
-            let lenders =
-                before.database(gone).and_then(|it| it.borrower()).into_iter().flat_map(|it| it.lenders);
-            dropped.extend(lenders.chain([gone]).map(|id| (id, [now; 2])));
-        }
-        // A dropped database's folder is cleaned at doubling intervals, since its last reels are yet to come.
-        dropped.retain(|&id, [since, due]| {
-            if *due <= now {
-                scrubbed.lock().entry(id).or_default();
-                *due = now + (now - *since).max(look_every);
-            }
-            now - *since < (interval * SCRUB_INTERVALS).max(REELS_KEPT_FOR)
-        });
-        // Reels may be older than the horizon, as after a switch of sites, so no erasure is too old.
-        scrubs.retain(|&id, _| catalog.horizon().is_some() && catalog.database(id).is_some());
-        settlements.retain(|id, _| scrubs.contains_key(id));
-        if catalog.is_undoing(SETTLEMENT)
-            && let Err(error) = Box::pin(settle::unsettle(keeper)).await
-        {
-            tracing::warn!(%error, "cannot give up the figures of final retentions yet");
-        }
-        if catalog.is_undoing(SEAM)
-            && let Err(error) = Box::pin(settle::unseam(keeper)).await
-        {
-            tracing::warn!(%error, "cannot give up the seams of final retentions yet");
-        }
-        if let Err(error) = Box::pin(any_value::tend_marks(keeper)).await {
-            tracing::warn!(%error, "cannot note yet that the deletes by any value of a tag have passed");
-        }
-        let kept = catalog.databases().filter(|_| catalog.horizon().is_some());
-        for (database, due) in kept.filter_map(|it| Some((it, Scrub::new(&catalog, it)?))) {
-            if scrubs.get(&database.id).is_none_or(|it| !it.0.is_as_good_as(&due)) {
-                scrubs.remove(&database.id);
-            }
-            let (scrub, again) = scrubs.entry(database.id).or_insert((due, Instant::now()));
-            if let Err(error) =
-                Box::pin(settle::settle(keeper, database.id, settlements.entry(database.id).or_default()))
-                    .await
-            {
-                tracing::warn!(database = %database.id, %error, "cannot keep the figures of erased rows yet");
-            }
-            // The next look tries again.
-            _ = scrub.look_for_unread(keeper, database.id).await;
-            if scrub.busy_at.elapsed() > (interval * SCRUB_INTERVALS).max(REELS_KEPT_FOR)
-                && Instant::now() < *again
-            {
-                continue;
-            }
-            // What this puts on record calls for another scrub.
-            let recorded = unrecorded::shortenings(keeper, database.id).await;
-            match scrub.go_on(keeper, &catalog, database).await.and(recorded) {
-                Ok(_) => _ = scrubbed.lock().insert(database.id, scrub.garbage.clone()),
-                Err(error) => {
-                    tracing::warn!(database = %database.id, %error, "cannot take erased rows out of the past yet")
-                }
-            }
-            *again = Instant::now() + pass_every(keeper, &catalog);
-        }
-    }
-}
-
 pub(super) struct Metrics {
     bytes: Gauge,
     seconds: Gauge,
@@ -168,25 +94,6 @@ struct Janitor<'a> {
     recent: VecDeque<(Instant, Arc<Catalog>)>,
     /// What the last whole pass left, and the store's room then.
     left: Option<(Tally, Option<u64>)>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Tally {
-    bytes: u64,
-    /// Those in the main bucket.
-    near_bytes: u64,
-    /// The last entry below which a state needs any of it.
-    until: Sequence,
-}
-
-/// What one pass goes by.
-struct Terms {
-    catalog: Arc<Catalog>,
-    /// Reels below its floors may go.
-    floors: Option<Arc<Catalog>>,
-    lent: BTreeSet<String>,
-    /// The lenders of a copy that could not tell what it needs.
-    unsure: BTreeSet<DatabaseId>,
 }
 
 impl Metrics {
@@ -452,187 +359,5 @@ impl<'a> Janitor<'a> {
         let old = self.recent.iter().take_while(|(at, _)| at.elapsed() > REELS_KEPT_FOR).count();
         self.recent.drain(..old.saturating_sub(1));
         Ok(self.recent.front().filter(|_| old > 0).map(|it| it.1.clone()))
-    }
-}
-
-impl Tally {
-    fn add(&mut self, bytes: u64, is_near: bool, until: Option<Sequence>) {
-        self.bytes += bytes.max(1);
-        self.near_bytes += if is_near { bytes } else { 0 };
-        self.until = self.until.max(until.unwrap_or_default());
-    }
-}
-
-impl Terms {
-    /// Whether the slots before `end` are needed no more.
-    fn is_behind(&self, stream: StreamId, end: u64) -> bool {
-        self.floors.as_ref().is_some_and(|then| match then.stream(stream) {
-            Some(open) => end <= open.trimmed_to(),
-            None => then.streams().any(|later| later.id > stream),
-        })
-    }
-
-    /// Call this after a listing. A lowering may have been abandoned, and a new past begun, since the catalog was read.
-    async fn keeps_none(&self, keeper: &Keeper) -> Result<bool, Error> {
-        Ok(self.catalog.horizon().is_none() && keeper.log.fresh().await?.horizon().is_none())
-    }
-
-    /// Whether shards may be listing parts of a database's past that `lent` does not show. Those of a graft that begins after
-    /// the stand-ins were listed go by them.
-    async fn may_be_grafting(
-        &self,
-        keeper: &Keeper,
-        source: DatabaseId,
-        has_stand_ins: bool,
-    ) -> Result<bool, Error> {
-        let later = match has_stand_ins {
-            true => &keeper.log.fresh().await?,
-            false => &self.catalog,
-        };
-        let copies = |catalog: &Catalog| Vec::from_iter(catalog.borrowers_of(source).map(|it| it.borrower()));
-        let mut grafts = self.catalog.grafts().chain(later.grafts());
-        Ok(grafts.any(|(_, graft)| graft.source == source) || copies(later) != copies(&self.catalog))
-    }
-
-    /// The keys that hold the rows of undeletes which have outlasted their past. They are the table's, and no longer the past's.
-    async fn read_by_late_undeletes(
-        &self,
-        keeper: &Keeper,
-        id: DatabaseId,
-    ) -> Result<BTreeSet<String>, Error> {
-        let (grafts, mut read) =
-            (self.catalog.database(id).into_iter().flat_map(|it| it.grafts()), BTreeSet::new());
-        for graft in Vec::from_iter(grafts.filter(|it| self.catalog.has_outlasted_its_past(it))) {
-            let stand_ins = keeper.bucket.list(&keys::stand_ins(id), None).await?;
-            let stand_ins = Vec::from_iter(stand_ins.into_iter().map(|it| it.key));
-            let objects = objects_of_graft(&keeper.bucket, keeper.cluster, &graft, &stand_ins).await?;
-            read.extend(objects.into_iter().map(|it| it.0));
-        }
-        Ok(read)
-    }
-
-    /// Only a whole pass has deleted the tables of contents. A reel that went before its own would be taken for lost.
-    async fn clean(
-        &self,
-        keeper: &Keeper,
-        (id, is_whole): (DatabaseId, bool),
-        garbage: &BTreeSet<String>,
-        tally: &mut Tally,
-    ) -> Result<(), Error> {
-        let (catalog, tiers) = (&self.catalog, keeper.bucket.segments());
-        let (folder, mut near) = (keys::of_database(id), BTreeSet::new());
-        let (listed, is_partial) = match tiers.unless_away(tiers.list(&folder)).await {
-            Some(listed) => (listed?, false),
-            None => (keeper.bucket.list(&folder, None).await?, true),
-        };
-        // What the segment store did not take in time stays in the main bucket.
-        for folder in [folder, database_directory(id)].into_iter().filter(|_| tiers.are_tiered()) {
-            near.extend(keeper.bucket.list(&folder, None).await?.into_iter().map(|it| it.key));
-        }
-        let is_near = |key: &String| !tiers.are_tiered() || near.contains(key);
-        let listed = Vec::from_iter(listed.into_iter().filter_map(|it| Some((Kept::parse(&it.key)?.1, it))));
-        let stand_ins = StandIns::among(listed.iter().map(|it| it.0.clone()));
-        let is_grafting = self.may_be_grafting(keeper, id, !stand_ins.0.is_empty()).await?;
-        let spares_reels = !is_whole && !catalog.is_database_dropped(id);
-        let is_over = catalog.is_database_dropped(id) && !is_grafting || self.keeps_none(keeper).await?;
-        let is_scrubbed = |key: &String| {
-            !is_grafting && (garbage.contains(key) || stand_ins.0.contains_key(&StandIns::name_of_own(key)))
-        };
-        let markers = Vec::from_iter(
-            listed.iter().filter(|it| matches!(it.0, Kept::Marker { .. })).map(|it| it.1.key.clone()),
-        );
-        // A backup may have read a copy's manifest before that let go.
-        let is_unsure = self.unsure.contains(&id)
-            || catalog.is_being_copied() && catalog.borrowers_of(id).next().is_some();
-        let returning = self.read_by_late_undeletes(keeper, id).await?;
-        let is_lent = |key: &String| is_unsure || self.lent.contains(key) || returning.contains(key);
-        let (mut segments, mut spent, mut oldest_reel) = (Vec::new(), Vec::new(), Sequence(u64::MAX));
-        // An undelete that a promotion has brought along is older than the horizon.
-        let grafts = catalog.database(id).into_iter().flat_map(|it| it.grafts());
-        let grafts = grafts.filter(|it| !catalog.has_outlasted_its_past(it));
-        let first = catalog.horizon().map(|it| grafts.map(|graft| graft.below).fold(it.sequence, Ord::min));
-        for (kept, Listed { key, size, .. }) in listed {
-            let has_expired = is_over || kept.until().zip(first).is_some_and(|(until, first)| until < first);
-            match (&kept, keys::marked_segment(&key)) {
-                _ if returning.contains(&key) => {}
-                (_, Some(segment)) if is_lent(&segment) => {}
-                (_, Some(segment)) if has_expired || is_scrubbed(&segment) => {
-                    segments.push(segment);
-                    spent.push(key);
-                }
-                (&Kept::Marker { bytes, .. }, Some(segment)) => {
-                    tally.add(bytes, is_near(&segment), kept.until())
-                }
-                (Kept::Reel(reel), _)
-                    if spares_reels || !has_expired && !self.is_behind(reel.stream, reel.end) =>
-                {
-                    oldest_reel = oldest_reel.min(reel.stamp);
-                    tally.add(size, is_near(&key), None);
-                }
-                _ if has_expired || kept.until().is_none() => spent.push(key),
-                _ => tally.add(size, true, kept.until()),
-            }
-        }
-        // Each heir of a split marks a segment. It goes with the last marker, or `verify` would take it for lost.
-        let going = BTreeSet::from_iter(&spent);
-        let lasting = BTreeSet::from_iter(
-            markers.iter().filter(|it| !going.contains(it)).filter_map(|it| keys::marked_segment(it)),
-        );
-        segments.retain(|it| !lasting.contains(it));
-        // The coordinator's other chores leave a dropped lender's folder alone.
-        if is_over && catalog.is_database_dropped(id) && catalog.borrowers_of(id).next().is_some() {
-            segments.extend(keeper.files().of_database(id).await?.into_iter().filter(|key| !is_lent(key)));
-        }
-        tiers.delete_all(&segments).await?;
-        tiers.delete_all(&spent).await?;
-        if is_partial { Ok(()) } else { self.forget_finals(keeper, id, oldest_reel).await }
-    }
-
-    /// A final deletion is off the record once the horizon's catalog has retired it, and no reel is from before it. So is
-    /// a shorter period. Those that were recorded late count from then, since their reels may be yet to come.
-    async fn forget_finals(
-        &self,
-        keeper: &Keeper,
-        id: DatabaseId,
-        oldest_reel: Sequence,
-    ) -> Result<(), Error> {
-        let Some((now, floors)) = self.catalog.database(id).zip(self.floors.as_ref()) else { return Ok(()) };
-        let Some(then) = floors.database(id) else { return Ok(()) };
-        // An undelete that is older than the horizon would bring their rows back.
-        let is_undeleting = now.grafts().any(|it| !self.catalog.keeps(it.below));
-        if now.late_erasure() >= Some(floors.sequence()) || is_undeleting {
-            return Ok(());
-        }
-        let oldest = floors.sequence().min(oldest_reel);
-        let old = now.finals().take_while(|it| it.delete.sequence < oldest);
-        let is_retired =
-            |table, entry| then.rules(table).deletes.first().is_none_or(|first| first.sequence > entry);
-        let retired = old.filter(|it| is_retired(it.table, it.delete.sequence));
-        let echoes = now.echoes().take_while(|it| it.delete.sequence < oldest);
-        let echoes = echoes.filter(|it| it.tables.iter().all(|&table| is_retired(table, it.delete.sequence)));
-        // A settlement goes by its expiries.
-        let settled = now.settlements().last().map(|it| it.entry).filter(|&it| it >= oldest);
-        let expiries = now
-            .final_expiries()
-            .filter(|it| it.sequence < oldest && settled < Some(it.sequence))
-            .map(|it| it.forget(id));
-        let expiries =
-            expiries.chain(now.settlements().filter(|it| it.entry < oldest).map(|it| it.forget(id)));
-        let veils = now.veils().filter(|it| it.sequence < oldest).map(|it| it.lift(id));
-        let fringes = now.fringes().filter(|it| it.delete.sequence < oldest).map(|it| it.forget_fringe(id));
-        let seams = Some(self.catalog.spent_seams(id, floors)).filter(|it| !it.is_empty());
-        let intents: Vec<Intent> = retired
-            .map(|it| it.forget(id))
-            .chain(echoes.map(|it| it.forget(id)))
-            .chain(expiries)
-            .chain(veils)
-            .chain(fringes)
-            .map(Intent::from)
-            .chain(seams.map(Intent::from))
-            .collect();
-        if !intents.is_empty() {
-            keeper.log.commit_all(intents).await?;
-        }
-        Ok(())
     }
 }
