@@ -43,11 +43,13 @@ The model now lifts the period at once, goes on writing, deleting and restoring,
 | 0 | Versions with the same segments and other marks shared an extract, which had only the series that the first had rolled up |
 | 5 | A shard that was split keeps its last version under the manifest's key, and had no extract |
 | 43 | Two heirs list one segment. Each one's extract had a part of the other's series |
+| 107 | A shard that was split again before anybody claimed it has no version. It now takes its part of its parents' extracts |
+
+One seed also found an older fault. The extract for the entries 49 and 49 has the bytes `11`, so its ID was that of a witness of shard 11, and a restore called a version lost. Extracts' IDs now have a prefix.
 
 ## Costs
 
 - No release before this can hold "raw rows gone, rest of the bucket open". So a lowering is refused until a retention has passed the whole bucket, or the rollup is dropped.
   With a period that stays, that takes one width. After a lengthening it costs the raw rows of the rest of that bucket. It then gives up the past from before.
 - Each shard computes that bucket once more, and the coordinator once for each set of segments in the past.
-- A shard that was split again before anybody claimed it has no version. A restore to that moment names the rollup as incomplete.
 - A retention from below level 105 gets no seam.

@@ -28,7 +28,7 @@ impl Files<'_> {
         let mut manifest = match self.version_below(catalog, shard.database, shard.id, below).await? {
             Some(own) => own,
             None if shard.ancestors.is_empty() => Manifest::empty(shard.id),
-            None => Box::pin(self.inherited_below(catalog, shard, below)).await?,
+            None => Box::pin(self.inherited_below(catalog, shard, below)).await?.0,
         };
         // Claims and seals change no rows, so no version is kept for them.
         (manifest.sealed, manifest.claimed) = (false, manifest.claimed.min(Some(shard.epoch)));
@@ -36,25 +36,41 @@ impl Files<'_> {
         Ok(manifest)
     }
 
-    /// As a first claim would put it together.
+    /// The stored versions that [`Self::manifest_below`] is made of: the shard's own, or its parents' if nobody has claimed it.
+    pub async fn versions_below(
+        self,
+        catalog: &Catalog,
+        shard: &Shard,
+        below: Sequence,
+    ) -> Result<Vec<Manifest>, PastError> {
+        Ok(match self.version_below(catalog, shard.database, shard.id, below).await? {
+            Some(own) => vec![own],
+            None => Box::pin(self.inherited_below(catalog, shard, below)).await?.1,
+        })
+    }
+
+    /// As a first claim would put it together, with the manifests that it starts from.
     async fn inherited_below(
         self,
         catalog: &Catalog,
         shard: &Shard,
         below: Sequence,
-    ) -> Result<Manifest, PastError> {
+    ) -> Result<(Manifest, Vec<Manifest>), PastError> {
         let (mut inheritance, mut has_any) = (Inheritance::new(shard.id, &shard.order, shard.range), false);
+        let mut parents = Vec::new();
         for &ancestor in shard.ancestors.iter().rev() {
             if inheritance.wants(ancestor)
                 && let Some(manifest) = self.version_below(catalog, shard.database, ancestor, below).await?
             {
-                inheritance.offer(&manifest);
+                parents.extend(inheritance.offer(&manifest).then_some(manifest));
                 has_any = true;
             }
         }
         let uncovered =
             || PastError::lost(&manifest_key(shard.database, shard.id), "its parents do not cover it");
-        if has_any { inheritance.finish().ok_or_else(uncovered) } else { Ok(Manifest::empty(shard.id)) }
+        let whole =
+            if has_any { inheritance.finish().ok_or_else(uncovered)? } else { Manifest::empty(shard.id) };
+        Ok((whole, parents))
     }
 
     /// `None` unless the shard has ever been claimed.

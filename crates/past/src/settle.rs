@@ -215,5 +215,6 @@ impl Settling<'_> {
 }
 
 fn extract(settlement: &Settlement, of: &[u8]) -> Kept {
-    Kept::Parts { until: settlement.entry, id: xxhash_rust::xxh3::xxh3_64(of) }
+    // The ID of a witness comes of a shard's digits, which two small entries could spell.
+    Kept::Parts { until: settlement.entry, id: xxhash_rust::xxh3::xxh3_64(&[b"extract", of].concat()) }
 }

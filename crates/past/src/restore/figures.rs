@@ -86,7 +86,8 @@ pub(super) async fn add_settled(
             let key = part.file().key(id);
             let bytes =
                 keeper.bucket.segments().get(&key).await?.ok_or_else(|| PastError::missing(&key))?.body;
-            parts.push(lists::store(keeper, id, Built { bytes, summary: part.summary }, rank).await?);
+            let stored = lists::store(keeper, id, Built { bytes, summary: part.summary }, rank).await?;
+            parts.push(Part { visible: part.visible, ..stored });
         }
     }
     Ok(lacking)

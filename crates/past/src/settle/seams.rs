@@ -112,20 +112,19 @@ pub(crate) async fn figures(
             let Some(rollup) = then.listed_rollups().find(was_open) else { continue };
             let in_force = bucket.entries(then.tables_with_rules().flat_map(|it| &it.1.deletes));
             for shard in state.table.map_or(then.shards(), |table| then.shards_of_table(table)) {
-                let listed = state
-                    .keeper
-                    .files()
-                    .manifest_below(state.catalog, shard, state.below)
-                    .await?
-                    .confined()
-                    .parts;
-                let Some((raw, mut entries)) = bucket.raw(&listed, state.below, &in_force) else { continue };
-                let last = entries.pop_last().unwrap_or_default();
-                match read(state.keeper, now.id, &bucket.key(&settlement, (now, shard.id), &raw, last))
-                    .await?
-                {
-                    Some(kept) => parts.extend(kept),
-                    None => _ = lacking.insert(rollup.terms.name.clone()),
+                for version in state.keeper.files().versions_below(state.catalog, shard, state.below).await? {
+                    let (of, listed) = ((now, version.shard), version.confined().parts);
+                    let Some((raw, mut entries)) = bucket.raw(&listed, state.below, &in_force) else {
+                        continue;
+                    };
+                    let key = bucket.key(&settlement, of, &raw, entries.pop_last().unwrap_or_default());
+                    match read(state.keeper, now.id, &key).await? {
+                        // A parent's has the series of its other heirs too.
+                        Some(kept) => {
+                            parts.extend(kept.into_iter().map(|it| Part { visible: shard.region(), ..it }))
+                        }
+                        None => _ = lacking.insert(rollup.terms.name.clone()),
+                    }
                 }
             }
         }
