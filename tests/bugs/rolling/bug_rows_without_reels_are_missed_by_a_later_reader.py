@@ -5,7 +5,7 @@ Promise: P1, P8, P9
 Takes: `--undo-window 0s`, and a later change of mind
 Shows: never yet. It guards the places where writers begin to keep reels again, and where a lowering rewrites them
 Trigger: A client writes throughout. The feed begins while slots are being trimmed and nodes are killed. The nodes restart with a window, rows are deleted, taken
-    back, restored and erased, and the level is lowered. The previous release then reads the feed from its first cursor. In the control there is always a window.
+    back, restored and erased, and the level is lowered. The feed is read from its first cursor, and goes on under the previous release. In the control there is always a window.
 Cause: None is known.
 """
 
@@ -102,6 +102,8 @@ with up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS) as cluster, ThreadPo
         must("restore", "--db", "plant", "--at", moment, "--as", "copy")
         expect([count("plant", "kept"), count("copy", "secret"), count("copy", "m", f"n < {before}")] == [50, 0, before * DEVICES], "the past is whole")
         must("upgrade", "lower", "--to", previous_version())
+        check_feed(start, first, saved[-1], True)
+        start, first = feed("")[1], len(saved) + 1
         for node in cluster.nodes:
             node.restart(previous())
         last = saved[-1]

@@ -7,7 +7,7 @@ use windlass_catalog::Change;
 use windlass_shard::Config;
 use windlass_stream::slot::{Head, SlotId};
 
-use crate::harness::{Cluster, WINDOWS, fleet, pass};
+use crate::harness::{Cluster, Site, WINDOWS, fleet, pass};
 use crate::streams::trio;
 
 #[tokio::test(start_paused = true)]
@@ -196,17 +196,19 @@ async fn a_merge_that_falls_due_with_a_move_is_left_to_the_shards_home() {
 
 #[tokio::test(start_paused = true)]
 async fn a_quiet_shard_does_not_keep_a_bulk_loads_wal_alive() {
-    load_beside_a_quiet_shard(50_000).await;
-    // Under a quarter of what is written.
-    let (kept, written) = load_beside_a_quiet_shard(20_000).await;
-    assert!(kept < written / 4, "{kept} of {written}");
+    for seed in 1..=8 {
+        load_beside_a_quiet_shard(seed, 50_000).await;
+        // Under a quarter of what is written.
+        let (kept, written) = load_beside_a_quiet_shard(seed, 20_000).await;
+        assert!(kept < written / 4, "seed {seed}: {kept} of {written}");
+    }
 }
 
 /// How many slots are kept, and how many were written.
-async fn load_beside_a_quiet_shard(kept_bytes: u64) -> (usize, usize) {
+async fn load_beside_a_quiet_shard(seed: u64, kept_bytes: u64) -> (usize, usize) {
     let mut config = Config { flush_bytes: 50_000, ..Config::default() };
     config.streams.kept_bytes = kept_bytes;
-    let cluster = Cluster::with_config(config).await;
+    let cluster = Cluster::on(Site::seeded(seed), config).await;
     let a = cluster.node("a").await;
     let (quiet, loaded) = (cluster.table("quiet", &a).await, cluster.table("loaded", &a).await);
     for round in 0..300 {
@@ -220,7 +222,7 @@ async fn load_beside_a_quiet_shard(kept_bytes: u64) -> (usize, usize) {
         let head = Head::decode(cluster.client.log.current().cluster(), SlotId::parse(key).unwrap(), &object);
         bytes += head.unwrap().own.parts.iter().map(|it| u64::from(it.length)).sum::<u64>();
     }
-    assert!(bytes <= kept_bytes, "{bytes} bytes of rows are kept, of {kept_bytes} that may be");
+    assert!(bytes <= kept_bytes, "seed {seed}: {bytes} bytes of rows are kept, of {kept_bytes} that may be");
     assert_eq!(cluster.read(quiet).await.len(), 300);
     cluster.env.cancel();
     (kept.len(), a.link.count("put wal/"))

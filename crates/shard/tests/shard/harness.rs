@@ -87,8 +87,12 @@ pub async fn settle() {
 
 impl Site {
     pub fn new() -> Self {
+        Self::seeded(1)
+    }
+
+    pub fn seeded(seed: u64) -> Self {
         windlass_base::rules::allow_removal();
-        let (env, hub, store_clock) = (Env::seeded(1), MemoryHub::default(), Arc::new(SeededHost::new(0)));
+        let (env, hub, store_clock) = (Env::seeded(seed), MemoryHub::default(), Arc::new(SeededHost::new(0)));
         Self {
             env,
             store: Arc::new(MemoryBackend::new(Env::new(store_clock.clone()))),

@@ -9,8 +9,9 @@ use windlass_batch::{Cause, Verdict};
 use windlass_blob::{Backend, Condition};
 use windlass_catalog::Change;
 use windlass_shard::{Config, Sandbox};
+use windlass_stream::slot::SlotId;
 
-use crate::harness::{Cluster, Node, Point, Table, pass};
+use crate::harness::{Cluster, Node, Point, Site, Table, pass};
 use crate::streams::{rows, trio};
 
 impl Cluster {
@@ -90,17 +91,24 @@ async fn a_shard_without_its_manifest_keeps_only_its_own_slots() {
 
 #[tokio::test(start_paused = true)]
 async fn a_shard_without_an_owner_does_not_keep_the_stream_growing() {
-    let mut config = Config::default();
-    config.streams.kept_bytes = 1000;
-    let (cluster, [a, _b, c], table) = trio(config).await;
-    let other = cluster.table("other", &c).await;
-    cluster.write(table, &rows(0..1)).await;
-    cluster.kill(&a).await;
-    cluster.write_singly(other, &rows(0..200)).await;
-    pass(200).await;
-    assert_eq!(cluster.keys("wal/").await.len(), 4);
-    cluster.hand(table, &c).await;
-    assert_eq!(cluster.read(table).await, rows(0..1));
+    for seed in 1..=20 {
+        let mut config = Config::default();
+        config.streams.kept_bytes = 1000;
+        let cluster = Cluster::on(Site::seeded(seed), config).await;
+        let [a, _b, c] = [cluster.node("a").await, cluster.node("b").await, cluster.node("c").await];
+        let (table, other) = (cluster.table("db", &a).await, cluster.table("other", &c).await);
+        cluster.write(table, &rows(0..1)).await;
+        cluster.kill(&a).await;
+        cluster.write_singly(other, &rows(0..200)).await;
+        pass(200).await;
+        // Its own slot, and the three that repeat that one's index.
+        let kept =
+            Vec::from_iter(cluster.keys("wal/").await.iter().map(|it| SlotId::parse(it).unwrap().slot));
+        assert_eq!(kept, [0, 1, 2, 63], "seed {seed}");
+        cluster.hand(table, &c).await;
+        assert_eq!(cluster.read(table).await, rows(0..1));
+        cluster.env.cancel();
+    }
 }
 
 /// More than a single row takes.
