@@ -23,7 +23,7 @@ row as a deletion does. No segment has a new form. Once both rows are final, the
 A seam holds for every past state, so all code has one geometry. The other choice was to leave older states their whole figure, and to make the bucket final in a copy. That needs no
 computing. But such a copy refuses live lines, and a later final delete in the rest of the bucket would cost it the series' whole figure.
 
-So the figure of the erased part must be kept for each state. Three ways to key it:
+So the figure of the erased part must be kept for each state. A shard that nobody had claimed takes its part of its parents'. Three ways to key it:
 
 | Key | Why not |
 |---|---|
@@ -43,7 +43,7 @@ The model now lifts the period at once, goes on writing, deleting and restoring,
 | 0 | Versions with the same segments and other marks shared an extract, which had only the series that the first had rolled up |
 | 5 | A shard that was split keeps its last version under the manifest's key, and had no extract |
 | 43 | Two heirs list one segment. Each one's extract had a part of the other's series |
-| 107 | A shard that was split again before anybody claimed it has no version. It now takes its part of its parents' extracts |
+| 107 | The scrub had the fault of seed 5 too, from before seams: a bucket that a delete had cut was reported as incomplete |
 
 One seed also found an older fault. The extract for the entries 49 and 49 has the bytes `11`, so its ID was that of a witness of shard 11, and a restore called a version lost. Extracts' IDs now have a prefix.
 

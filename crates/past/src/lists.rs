@@ -7,13 +7,13 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use windlass_base::{ClusterId, DatabaseId, Epoch, Sequence, TableId};
+use windlass_base::{ClusterId, DatabaseId, Epoch, Sequence, ShardId, TableId};
 use windlass_blob::Bucket;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Region, RowDelete};
 use windlass_cuts::keys::{self, Kept};
 use windlass_cuts::{FormatError, PastError, seal};
-use windlass_files::layout::{NO_SHARD, stand_in_name};
+use windlass_files::layout::{NO_SHARD, database_directory, shard_of_manifest, stand_in_name};
 use windlass_files::{Error, volume};
 use windlass_manifest::{Manifest, Part, Rank};
 use windlass_segment::Built;
@@ -76,6 +76,28 @@ impl List {
             read => Ok(read?.parts),
         }
     }
+}
+
+/// What lies under the keys of a database's manifests. A shard that was split or merged has its last version there, until that
+/// is moved into the past. So read these before listing the past.
+pub(super) async fn last_manifests(keeper: &Keeper, database: DatabaseId) -> Result<Vec<Manifest>, Error> {
+    let mut all = Vec::new();
+    for listed in keeper.bucket.list(&database_directory(database), None).await? {
+        if let Some(shard) = shard_of_manifest(&listed.key) {
+            all.extend(manifest_under(keeper, shard, &listed.key).await?);
+        }
+    }
+    Ok(all)
+}
+
+/// `None` if it is lost, which whoever needs it is told.
+pub(super) async fn manifest_under(
+    keeper: &Keeper,
+    shard: ShardId,
+    key: &str,
+) -> Result<Option<Manifest>, Error> {
+    let object = keeper.bucket.get(key).await?;
+    Ok(object.and_then(|it| Manifest::decode(keeper.cluster, shard, &it.body).ok()))
 }
 
 /// Stores a segment that is marked from the start, so that it goes once neither the past nor a copy needs it.

@@ -23,7 +23,7 @@ use windlass_manifest::Part;
 pub(super) use self::rewrite::for_a_copy;
 use self::unread::Unread;
 use super::buckets::{CutBuckets, Extracts};
-use super::lists::{List, StandIns};
+use super::lists::{self, List, StandIns};
 use super::loans;
 use crate::Keeper;
 
@@ -100,6 +100,11 @@ impl Scrub {
         database: &Database,
     ) -> Result<(), Error> {
         let (id, mut marked) = (database.id, BTreeSet::new());
+        let last = match self.seen.is_empty() && !self.taken_over.is_empty() && !database.rollups().is_empty()
+        {
+            true => lists::last_manifests(keeper, id).await?,
+            false => Vec::new(),
+        };
         let listing = keeper.bucket.segments().list(&keys::of_database(id)).await?;
         let (now, mut extracts, mut cut) = (&mut catalog.clone(), None, Vec::new());
         let is_new_version = |key: &String| {
@@ -111,6 +116,11 @@ impl Scrub {
             *now = keeper.log.fresh().await?;
             let Some(database) = now.database(id) else { return Ok(()) };
             cut = CutBuckets::sealed(keeper, now, database, kept).await?;
+            for manifest in last.iter().filter(|it| it.sealed) {
+                for buckets in &cut {
+                    Box::pin(buckets.extract(kept, &manifest.parts, now.sequence())).await?;
+                }
+            }
         }
         for listed in listing {
             let Some((_, kept)) = Kept::parse(&listed.key).filter(|_| !self.seen.contains(&listed.key))

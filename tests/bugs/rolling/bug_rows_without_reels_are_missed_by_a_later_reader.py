@@ -5,7 +5,7 @@ Promise: P1, P8, P9
 Takes: `--undo-window 0s`, and a later change of mind
 Shows: never yet. It guards the places where writers begin to keep reels again, and where a lowering rewrites them
 Trigger: A client writes throughout. The feed begins while slots are being trimmed and nodes are killed. The nodes restart with a window, rows are deleted, taken
-    back, restored and erased, and the level is lowered. The feed is read from its first cursor, and goes on under the previous release. In the control there is always a window.
+    back, restored and erased, and the level is lowered. The feed is read from before all that, and goes on under the previous release. In the control there is always a window.
 Cause: None is known.
 """
 
@@ -35,6 +35,7 @@ def expect(holds: object, what: str) -> None:
 
 
 def must(*words: str) -> None:
+    print(*words)
     done = cluster.command(*words)
     expect(done.returncode == 0, f"windlass {' '.join(words)} succeeds ({done.stderr})")
 
@@ -42,7 +43,9 @@ def must(*words: str) -> None:
 def write() -> None:
     for n in itertools.takewhile(lambda _: not ended.wait(0.05), itertools.count()):
         lines = "\n".join(f"m,id=d{id} n={n}i,v={n * id}.5 {(START + n) * SECOND}" for id in range(DEVICES))
-        wait_for("a write", lambda: ended.is_set() or call(cluster, chance.choice(cluster.nodes), "POST", "/api/v3/write_lp?db=plant&precision=ns", lines)[0] == 204)  # noqa: B023
+        wait_for(
+            "a write", lambda: ended.is_set() or call(cluster, chance.choice(cluster.nodes), "POST", "/api/v3/write_lp?db=plant&precision=ns", lines)[0] == 204
+        )  # noqa: B023
         saved.extend([] if ended.is_set() else [n])
 
 
@@ -59,6 +62,7 @@ def feed(cursor: str) -> tuple[list[dict], str]:
 
 def check_feed(cursor: str, first: int, last: int, erased: bool) -> None:
     found = set()
+    print(f"the feed from {first} to {last}")
     while ("m", "d0", last) not in found:
         rows, cursor = feed(cursor)
         found |= {(it["table"], it["tags"]["id"], it["fields"]["n"]) for it in rows}
@@ -92,7 +96,8 @@ with up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS) as cluster, ThreadPo
             node.entry["argv"] = ["--undo-window=1h" if it.startswith("--undo-window") else it for it in node.entry["argv"]]
             node.restart(product())
         time.sleep(3)
-        before = len(saved)
+        start, first, before = feed("")[1], len(saved) + 1, len(saved)
+        save(cluster, cluster.nodes[0], "plant", "secret,id=late n=1i 2")
         time.sleep(2)
         moment = datetime.now(UTC).isoformat()
         must("delete", "--db", "plant", "kept", "--tag", "id=s7")

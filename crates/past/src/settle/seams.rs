@@ -12,7 +12,6 @@ use windlass_catalog::wire::Wire;
 use windlass_catalog::{Cut, Database, FinalExpiry, Places, Rollup, RowDelete, Settlement};
 use windlass_cuts::keys::{self, Kept};
 use windlass_files::cache::StoredSegment;
-use windlass_files::layout::{database_directory, shard_of_manifest};
 use windlass_files::{Error, segment_format};
 use windlass_manifest::{Manifest, Part};
 use windlass_scan::TimeRange;
@@ -21,6 +20,7 @@ use windlass_segment::{Erase, Keep, Rolled};
 use super::{Settling, buckets, extract, read, roll_only, unless_lost};
 use crate::buckets::{Extracts, known_deletes, name_of_parts};
 use crate::graft::undelete::erased_but_for;
+use crate::lists;
 use crate::state::State;
 
 /// A bucket with a seam that a settlement knows.
@@ -148,13 +148,13 @@ impl Settling<'_> {
         let (deletes, mut made, mut previous) = (Arc::new(deletes), BTreeSet::new(), None);
         for ((shard, until, counter), last) in self.versions().await? {
             let began = previous.replace((shard, until)).filter(|it| it.0 == shard).map(|it| it.1);
-            let parts = match last {
-                _ if until < horizon.sequence => continue,
-                Some(parts) => parts,
-                None => {
-                    self.parts_of(shard, &Kept::Version { shard, until, counter }.key(database.id)).await?
-                }
+            let key = Kept::Version { shard, until, counter }.key(database.id);
+            let manifest = match last {
+                _ if until < horizon.sequence => None,
+                None => lists::manifest_under(keeper, shard, &key).await?,
+                read => read,
             };
+            let parts = manifest.map(|it| it.confined().parts).unwrap_or_default();
             for (bucket, known) in &divided {
                 let Some((raw, mut entries)) = bucket.raw(&parts, until, known) else { continue };
                 let during = entries.split_off(&began.unwrap_or_default());
@@ -175,28 +175,17 @@ impl Settling<'_> {
         Ok(())
     }
 
-    /// Every version of a manifest, by its shard, the entry that ended it and its counter. A shard that was split or merged has
-    /// left its last under the manifest's own key. Those come with their parts, since they may be moved at any time.
-    async fn versions(&self) -> Result<BTreeMap<(ShardId, Sequence, u64), Option<Vec<Part>>>, Error> {
-        let (bucket, id, mut all) = (&self.keeper.bucket, self.database.id, BTreeMap::new());
-        for listed in bucket.list(&database_directory(id), None).await? {
-            if let Some(shard) = shard_of_manifest(&listed.key) {
-                all.insert((shard, Sequence(u64::MAX), 0), Some(self.parts_of(shard, &listed.key).await?));
-            }
-        }
-        for listed in bucket.list(&keys::all_versions(id), None).await? {
+    /// Every version of a manifest, by its shard, the entry that ended it and its counter. The last ones have been read.
+    async fn versions(&self) -> Result<BTreeMap<(ShardId, Sequence, u64), Option<Manifest>>, Error> {
+        let last = lists::last_manifests(self.keeper, self.database.id).await?;
+        let mut all =
+            BTreeMap::from_iter(last.into_iter().map(|it| ((it.shard, Sequence(u64::MAX), 0), Some(it))));
+        for listed in self.keeper.bucket.list(&keys::all_versions(self.database.id), None).await? {
             if let Some((_, Kept::Version { shard, until, counter })) = Kept::parse(&listed.key) {
                 all.insert((shard, until, counter), None);
             }
         }
         Ok(all)
-    }
-
-    /// As far as they are the shard's own. One that is lost has none, and a restore says so.
-    async fn parts_of(&self, shard: ShardId, key: &str) -> Result<Vec<Part>, Error> {
-        let object = self.keeper.bucket.get(key).await?;
-        let manifest = object.and_then(|it| Manifest::decode(self.keeper.cluster, shard, &it.body).ok());
-        Ok(manifest.map(|it| it.confined().parts).unwrap_or_default())
     }
 
     /// `raw` is subject to all final deletions, and to those that `deletes` gives for each table.
