@@ -60,6 +60,17 @@ Packing and reading take about 3 ns a point more, or 0.1 cores for the whole mix
 Reels hold the new frames, and outlast a lowering. Writing them in the old form would have cost the default window most of the gain. So a lowering ends with a pass that rewrites them, in the same order of rows, by which cursors know their place.
 The first version did 4 at a time, one database after another, and took 30 s in the simulation. With 64 at a time, bounded by the memory for merges, it takes 2 s.
 
+### A writer that sleeps across the lowering
+
+A lowering waits for its members' puts, but not for one that was evicted. That writer's dense reel could land after the pass, over its successor's or beside it. Release 0.8.1 would take it for lost: a feed or a restore
+of those rows would fail, and its scrub would pass over it. This was found by reasoning, and three rules close it:
+
+- A writer's reel is create-only, so it replaces none that was lowered.
+- Between its reels and their table of contents, the writer reads the catalog's tail. If its generation is still open, the reels were there before any pass that does not wait for it. If not, no table names them.
+- The scrub and the filling of gaps, which must overwrite, write only the old form.
+
+What is left is a dense reel that no table names. Nothing reads it, but 0.8.1 cannot scrub it, so rows that are erased there stay in it until it expires. With two tiers, a late reel can also hide its twin if the segment store is away just then.
+
 ## Not built
 
 | Idea | Why not |

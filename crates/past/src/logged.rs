@@ -74,7 +74,7 @@ impl<'a> Logged<'a> {
     /// Returns whether `key` is that of a slot whose gap is filled now. Its writer looks for it only once in a round.
     async fn take_back(&self, key: &str) -> Result<bool, PastError> {
         let (past, Some(id)) = (self.keeper.past(), SlotId::parse(key)) else { return Ok(false) };
-        let (bucket, _underway) = (past.bucket, self.keeper.log.underway());
+        let bucket = past.bucket;
         let Some(object) = bucket.get(key).await? else { return Ok(past.gap(id.into()).await?.is_none()) };
         let is_filled = fill_gap(bucket, &self.keeper.log.fresh().await?, id, &object.body).await?;
         if is_filled {

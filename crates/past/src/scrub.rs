@@ -192,8 +192,8 @@ impl Scrub {
             Ok(None) | Err(PastError::Lost { .. }) => return Ok(false),
             Err(error) => return Err(error.into()),
         };
-        let _underway = keeper.log.underway();
-        let (catalog, key, level) = (catalog.clone(), reel.key(), keeper.log.current().level());
+        // In the oldest form, since this put may land after a lowering.
+        let (catalog, key, level) = (catalog.clone(), reel.key(), windlass_catalog::records::CUTS.level());
         let scrub = move || Erased::scrub(&catalog, &mut reel).then(|| reel.encode(catalog.cluster(), level));
         let Some(object) = keeper.env.compute(scrub).await else { return Ok(false) };
         keeper.bucket.segments().put(&key, object).await?;

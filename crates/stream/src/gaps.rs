@@ -7,6 +7,7 @@ use bytes::Bytes;
 use windlass_base::{ClusterId, DatabaseId, Sequence, StreamId};
 use windlass_blob::{Bucket, StoreError};
 use windlass_catalog::Catalog;
+use windlass_catalog::records::CUTS;
 use windlass_cuts::{Erased, GapId, Past, Piece, Reel, ReelId, keys};
 
 use crate::slot::{Head, SlotId};
@@ -68,7 +69,7 @@ pub(crate) async fn put_reels(
         let mut reel = Reel::of(database, stream, pieces).expect("it has a piece");
         Erased::scrub(catalog, &mut reel);
         reels.push((database, reel.id));
-        past.put_reel(&reel.key(), reel.encode(past.cluster, catalog.level())).await?;
+        past.put_reel(&reel.key(), reel.encode(past.cluster, CUTS.level())).await?;
     }
     Ok(reels)
 }

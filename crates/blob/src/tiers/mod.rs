@@ -156,14 +156,17 @@ impl<'a> Segments<'a> {
         if !self.are_tiered() {
             return self.main.put(key, body).await;
         }
-        self.put_far(key, body).await?;
+        self.put_far(|store| store.put(key, body)).await?;
         self.main.delete(key).await
     }
 
     /// Fails unless the segment store is still the cluster's once it has the segment. One that was given up for lost
     /// may come back.
-    async fn put_far(self, key: &str, body: Bytes) -> Result<(), StoreError> {
-        self.ask(|store| store.put(key, body)).await?;
+    async fn put_far<T, F>(self, put: impl FnOnce(&'a Bucket) -> F) -> Result<(), StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        self.ask(put).await?;
         match self.store {
             Some(store) => store.confirm(self.main).await,
             None => Ok(()),
@@ -172,8 +175,24 @@ impl<'a> Segments<'a> {
 
     /// Puts a new segment in the segment store, and returns false if that did not take it promptly.
     pub async fn offer(self, key: &str, body: Bytes) -> bool {
-        let patience = AWAY_AFTER + Duration::from_secs_f64(body.len() as f64 / SLOWEST_BYTES_PER_SECOND);
-        let put = self.put_far(key, body);
+        self.is_taken(body.len(), self.put_far(|store| store.put(key, body))).await
+    }
+
+    /// Puts an object where segments go, or in the main bucket if that is slow. One that has the key already stays.
+    pub async fn put_once(self, key: &str, body: Bytes) -> Result<(), StoreError> {
+        if self.is_taken(body.len(), self.put_far(|store| store.create(key, body.clone()))).await {
+            return Ok(());
+        }
+        // It may be this process that was slow, and a copy in the main bucket would hide the other.
+        if self.are_tiered() && matches!(self.unless_away(self.get_range(key, 0..1)).await, Some(Ok(Some(_))))
+        {
+            return Ok(());
+        }
+        self.main.create(key, body).await.map(drop)
+    }
+
+    async fn is_taken(self, bytes: usize, put: impl Future<Output = Result<(), StoreError>>) -> bool {
+        let patience = AWAY_AFTER + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_SECOND);
         self.are_tiered() && !self.is_away() && matches!(timeout(patience, put).await, Ok(Ok(())))
     }
 

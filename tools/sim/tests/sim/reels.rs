@@ -8,6 +8,7 @@ use windlass_blob::Backend;
 use windlass_catalog::Change;
 use windlass_catalog::records::{CUTS, DENSE_ROWS};
 use windlass_sim::history::Place;
+use windlass_sim::world::{Moment, Step};
 use windlass_sim::{FIRST_WINDOWLESS_SEED, NEW_LEVEL, OLD_LEVEL, Sim, run_seed};
 
 use crate::feed::times_after;
@@ -98,6 +99,31 @@ fn a_lowering_writes_dense_reels_again_and_their_rows_keep_their_order() {
         stage.lower(ADMIN).await;
         assert_eq!(reels(&stage).await.into_iter().max(), Some(CUTS.level()));
         stage.start_cluster(stage.nodes().len(), OLD_LEVEL).await;
+        assert_eq!(times_after(&stage, &cursor).await, Ok(times));
+    });
+}
+
+#[test]
+fn a_writer_that_sleeps_across_a_lowering_with_a_reel_in_the_air_spoils_no_cursor() {
+    play(async |sim| {
+        let stage = Stage::streaming(sim).await;
+        let (cursor, others) = (new_cursor(&stage).await, [A, B, RECEIVER, ADMIN]);
+        let line = |time| stage.line(TABLE, Place { series: time as u32 % 7, time }, &["kw"]);
+        assert_eq!(stage.write(RECEIVER, (1..50).map(line).collect(), true).await, SAVED);
+        let (times, writer) = (times_after(&stage, &cursor).await.unwrap(), stage.writers()[0]);
+        let put = stage.world.trap(writer, Moment::Before, Step::Put, "/rows/");
+        stage.flush(A).await;
+        put.sprung().await;
+        stage.instance(writer).process.pause();
+        stage.lower(ADMIN).await;
+        for node in others {
+            stage.drain(node).await;
+            stage.start_at(node, OLD_LEVEL);
+            stage.until(|| stage.ready_nodes().contains(&node)).await;
+        }
+        drop(put);
+        stage.instance(writer).process.resume();
+        sleep(Duration::from_secs(10)).await;
         assert_eq!(times_after(&stage, &cursor).await, Ok(times));
     });
 }

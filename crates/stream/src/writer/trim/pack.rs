@@ -165,7 +165,8 @@ impl Run {
             let (key, cluster, level) = (reel.key(), past.cluster, node.log.current().level());
             let object = node.env.compute(move || reel.encode(cluster, level)).await;
             node.metrics.reel_bytes.inc_by(object.len() as u64);
-            past.put_reel(&key, object).await
+            // If this writer is paused here, a successor's reel may have been scrubbed or lowered since.
+            past.bucket.segments().put_once(&key, object).await
         };
         stream::iter(Vec::from_iter(self.full.drain(..).map(put)))
             .buffer_unordered(PUTS_AT_ONCE)
@@ -190,6 +191,10 @@ impl Run {
             held.into_iter().filter_map(|(database, (_, pieces))| Reel::of(database, stream, pieces)),
         );
         self.put_full(writer).await?;
+        // A lowering does not wait for a writer that was evicted, and has rewritten only the reels that were there.
+        if !self.reels.is_empty() && !writer.node.log.fresh().await.is_ok_and(|it| writer.is_open_in(&it)) {
+            return Err(StoreError::Unavailable("a successor may have packed these slots".into()));
+        }
         writer.past().put_contents(stream, self.first..end, self.stamp, self.reels).await
     }
 }
