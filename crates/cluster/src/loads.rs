@@ -251,7 +251,11 @@ impl Loads {
         }
         let (mut answered, usual) = (Vec::new(), Usual::of(answers.iter().filter_map(|it| it.1.as_ref())));
         for (member, report) in answers {
-            self.strains.entry(member).or_default().note(report.as_ref(), usual, is_round);
+            let strain = self.strains.entry(member).or_default();
+            strain.note(report.as_ref(), usual, is_round);
+            if self.unsettled.contains_key(&member) {
+                strain.choke.excuse();
+            }
             answered.extend(report.is_some().then_some(member));
             for (id, load) in report.into_iter().flat_map(|it| it.shards) {
                 if let Some(shard) = catalog.shard(id).filter(|shard| shard.owner == Some(member)) {
@@ -275,8 +279,10 @@ impl Loads {
         for known in self.shards.values_mut() {
             let Some(&level) = levels.get(&known.owner) else { continue };
             let seen = (level - idlest) / (FULL - idlest) * limit as f64 / works[&known.owner].max(1) as f64;
+            // Others' cores can be busy, and still have room for what one link does not carry.
+            let is_choked = known.owner.is_some_and(|it| self.strains[&it].is_choked());
             let dearness = match (level >= FULL, is_round) {
-                (true, _) if !has_room => known.dearness,
+                (true, _) if !has_room && !is_choked => known.dearness,
                 (true, true) => seen.max(known.dearness * RISE),
                 (true, false) => seen.max(known.dearness),
                 (false, true) => seen.clamp(known.dearness * FALL, known.dearness),

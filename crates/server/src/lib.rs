@@ -12,19 +12,20 @@ mod pressure;
 mod process;
 mod routes;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::OnceCell;
 use windlass_base::Incarnation;
 use windlass_door::{Door, end_revoked_queries};
-pub use windlass_flight::OlderNodes;
 
 pub use crate::listener::Listener;
 use crate::routes::{Links, Routes};
 
 /// How much longer than a query may run a stopping node waits for its last rows to be taken.
 const FINISH_MARGIN: Duration = Duration::from_secs(5);
+const COUNT_CLIENTS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Config {
     /// The release, as `/ping` reports it.
@@ -33,7 +34,6 @@ pub struct Config {
     pub memory_limit: usize,
     /// How long a query may run. A node that is stopping waits that long for those in progress.
     pub query_time: Duration,
-    pub older_nodes: Arc<dyn OlderNodes>,
 }
 
 pub struct Server {
@@ -42,15 +42,13 @@ pub struct Server {
     links: Links,
     postgres: Option<Listener>,
     query_time: Duration,
-    older_nodes: Arc<dyn OlderNodes>,
     /// The latest incarnation from before the bucket was restored, once that has been read.
     last_inherited: OnceCell<Option<Incarnation>>,
 }
 
 impl Server {
     pub fn new(door: Arc<Door>, config: Config) -> Self {
-        let (Config { version, memory_limit, query_time, older_nodes }, Door { env, bodies, .. }) =
-            (config, &*door);
+        let (Config { version, memory_limit, query_time }, Door { env, bodies, .. }) = (config, &*door);
         env.spawn(pressure::enforce(env.clone(), memory_limit, bodies.budget.clone(), 2 * bodies.max_bytes));
         Self {
             door,
@@ -58,7 +56,6 @@ impl Server {
             links: Links::default(),
             postgres: None,
             query_time,
-            older_nodes,
             last_inherited: OnceCell::new(),
         }
     }
@@ -101,6 +98,7 @@ impl Server {
             Some(never) = async { Some(postgres?.accept_postgres(&server.door).await) } => match never {},
             never = server.door.slots.sweep() => match never {},
             never = server.door.spread.watch(&server.door.env, &server.door.node) => match never {},
+            never = server.count_clients() => match never {},
             () = drained => {}
         }
         let deadline = tokio::time::Instant::now() + server.query_time + FINISH_MARGIN;
@@ -115,6 +113,13 @@ impl Server {
         }
         server.door.node.leave().await;
         tracing::info!("drained");
+    }
+
+    async fn count_clients(&self) -> Infallible {
+        loop {
+            self.door.env.note_clients(self.door.slots.open());
+            self.door.env.doze(COUNT_CLIENTS_EVERY).await;
+        }
     }
 
     /// A standby's node is asked for no values once it has left its seat. If it cannot spend them, it keeps that until it is missed.
