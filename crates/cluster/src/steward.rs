@@ -42,6 +42,7 @@ const BETWEEN_SURGES: Duration = Duration::from_millis(250);
 
 /// The pieces of a shard replay what has come since its flush began, and queries wait for that. So a heavy piece
 /// is cut again only after a flush as short as this, or after so many longer ones. Each try is planned anew, since a load may end.
+/// An owner that is full cannot wait for that.
 const PROMPT_FLUSH: Duration = Duration::from_secs(2);
 const MAX_PUT_OFF: u32 = 3;
 /// A shard is heavy with so many points a second, or with many new series.
@@ -312,8 +313,10 @@ impl Steward {
     async fn cut(&self, cut: Change, urgency: Urgency, cuts: &Cuts) {
         let (shards, cut) = (taken(&cut), vec![cut]);
         let (catalog, began) = (self.log.current(), Instant::now());
-        let is_piece = |id| catalog.shard(id).is_some_and(|it| !it.range.is_whole());
-        let growing = shards.iter().copied().find(|&id| is_piece(id) && self.is_heavy(&catalog, &[id]));
+        let is_full = |owner| self.loads.lock().finds(owner, Strain::is_full);
+        let may_wait =
+            |id| catalog.shard(id).is_some_and(|it| !it.range.is_whole() && !it.owner.is_some_and(is_full));
+        let growing = shards.iter().copied().find(|&id| may_wait(id) && self.is_heavy(&catalog, &[id]));
         let is_flushed = self.flush(&catalog, &cut).await;
         let is_put_off = growing.filter(|_| began.elapsed() > PROMPT_FLUSH).is_some_and(|id| {
             let mut put_off = cuts.put_off.lock();
