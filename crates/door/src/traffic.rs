@@ -145,8 +145,8 @@ impl Traffic {
     }
 }
 
-#[test]
-fn only_a_refusal_for_the_level_is_kept_out_of_a_roll_s_failures() {
+#[tokio::test]
+async fn only_a_refusal_for_the_level_is_kept_out_of_a_roll_s_failures() {
     use windlass_base::Level;
     let traffic = Traffic::new(&Env::system());
     let gate = Gate {
