@@ -106,7 +106,7 @@ fn a_lowering_writes_dense_reels_again_and_their_rows_keep_their_order() {
 #[test]
 fn a_writer_that_sleeps_across_a_lowering_with_a_reel_in_the_air_spoils_no_cursor() {
     play(async |sim| {
-        let stage = Stage::streaming(sim).await;
+        let stage = Stage::hasty(sim, NEW_LEVEL).await;
         let (cursor, others) = (new_cursor(&stage).await, [A, B, RECEIVER, ADMIN]);
         let line = |time| stage.line(TABLE, Place { series: time as u32 % 7, time }, &["kw"]);
         assert_eq!(stage.write(RECEIVER, (1..50).map(line).collect(), true).await, SAVED);
