@@ -117,3 +117,12 @@ The history checker found no violation under the faults of zones (seed 946056266
 
 60,000 devices on 6 nodes and eight cores, with `0bdd91a8`: 25,000 writes a second were saved, at a p99 of 3.1 s and 242 µs each. No device reconnected, so the connections are not the cause. The cores were full. One node logged for all,
 every node had spread its tasks over threads that steal them from each other, and the queue of admission took a tenth of the time, since it looked at each waiting database for every write. That has not been measured again.
+
+A lost zone, on 36 nodes with two fifths of the mix, in one run each: the slowest request took 1.11 s with 0.8.1 and 0.71 s now, and none failed.
+
+## The second run
+
+### The question
+
+The changes are about a core that is full of packets, and about machines that differ. One machine has neither. Does the same cluster now go through the roll, the pauses, the raise and a lost zone without a failed request?
+0.8.1's own homes failed writes under the storm before any of them was restarted, which no later release can mend. So this time the nodes roll under the mix alone, and the storm begins after that.
