@@ -18,7 +18,7 @@
 ## Traps
 
 - A broker drops what is larger than the client's stated limit, and tells nobody. So the limit is MQTT's own, and the cluster's refusal sets the message aside.
-- A node lists only 100 refused lines. The rest of the batch is sent again from there, and a batch that is refused whole is halved.
+- A node lists only 100 refused lines. The rest of the batch is sent again from there, and a batch that is too large is halved.
 - Two messages in one request could be joined by a stray quote. Each is parsed by itself first.
 - The library's `matches` panics on a topic whose first character is not ASCII.
 - A session keeps an earlier run's subscriptions, whose messages would go to the new run's table.
@@ -26,6 +26,9 @@
 The writer of the manual read the first version as a tester, and found four faults. A database at its limit of tables had no room for the bad messages, which stopped the subscriber
 at every start. JSON of several devices on one topic, with no `--tags`, overwrote itself. One metric called `time`, or of another device's type, cost its whole row. Those are mended.
 A token that may only write cannot learn the table's types, and needs the flags.
+
+A second reader found three more, all mended. A 400 about the request, as for a mistyped database, was blamed on each message in turn, which drained the broker's queue to standard error.
+The list of nodes was never renewed, so after a roll only the named node counted as this cluster's. And JSON rows that lacked all their tags overwrote each other.
 
 ## Speed
 

@@ -1,5 +1,7 @@
 //! Turning to a cluster's other nodes while one does not answer.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use windlass_server::api::ClusterView;
 
@@ -14,9 +16,20 @@ pub struct Nodes {
 }
 
 impl Nodes {
+    /// Less than a roll takes. A node is known for one of this cluster only by a run that both lists have.
+    pub const RENEW_EVERY: Duration = Duration::from_secs(2);
+
     pub async fn discover(first: Client) -> Result<Self> {
         let view = first.get("/api/cluster").await?;
         Ok(Self { current: first.clone(), first, view, turns: 0 })
+    }
+
+    /// Reads the list of nodes again.
+    pub async fn renew(&mut self) {
+        match self.current.get("/api/cluster").await {
+            Ok(view) => self.view = view,
+            Err(_) => self.turn().await,
+        }
     }
 
     /// Takes the next node or, if its address does not lead to this cluster, the one that was named.

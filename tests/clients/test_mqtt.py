@@ -112,6 +112,16 @@ def stopped(subscriber):
     return said.splitlines()[-1]
 
 
+def rolled(cluster):
+    """Gives the nodes' new processes."""
+    folder = os.path.dirname(cluster.nodes[0]["dir"])
+    roll = [BINARY, "upgrade", "roll", "--no-judge", "--dir", folder]
+    subprocess.run(roll, check=True)
+    with open(f"{folder}/cluster.json") as file:
+        processes = json.load(file)["processes"]
+    return [it["pid"] for it in processes if it["role"] == "node"]
+
+
 def test_no_message_is_lost_while_the_subscriber_the_broker_and_nodes_are_killed(
     broker,
 ):
@@ -145,15 +155,10 @@ def test_no_message_is_lost_while_the_subscriber_the_broker_and_nodes_are_killed
         sender.start()
         broker.cleanup.callback(done.set)
         goes_on()
-        folder = os.path.dirname(cluster.nodes[0]["dir"])
-        roll = [BINARY, "upgrade", "roll", "--no-judge", "--dir", folder]
-        subprocess.run(roll, check=True)
+        nodes = rolled(cluster)
         goes_on()
 
         # It dies with messages that it has read and that no node has saved.
-        with open(f"{folder}/cluster.json") as file:
-            processes = json.load(file)["processes"]
-        nodes = [it["pid"] for it in processes if it["role"] == "node"]
         os.kill(nodes[0], signal.SIGSTOP)
         goal = sent[0] + 100
         until(lambda: sent[0] > goal)
@@ -243,6 +248,25 @@ def test_a_database_without_room_for_bad_messages_takes_the_others(cluster, db, 
         await_count(cluster, db, "t", count)
     assert stopped(subscriber).endswith("2 were set aside")
     assert rows(cluster, db, "SELECT * FROM mqtt_rejected") is None
+
+
+def test_a_wrong_database_leaves_the_messages_at_the_broker(cluster, db, broker):
+    broker.start()
+    subscriber = broker.subscriber(cluster, "a/b/c", "--topic a")
+    publish(broker.device(), "a", ["t v=1"])
+    assert subscriber.wait(TIMEOUT_S) == 1
+    broker.subscriber(cluster, db, "--topic a")
+    await_count(cluster, db, "t", 1)
+
+
+def test_it_finds_another_node_when_its_own_dies_after_a_roll(broker):
+    broker.start()
+    with started() as cluster:
+        broker.subscriber(cluster, "db", "--topic a")
+        os.kill(rolled(cluster)[0], signal.SIGKILL)
+        cluster.ask_only(cluster.urls[1])
+        publish(broker.device(), "a", ["t v=1"])
+        await_count(cluster, "db", "t", 1)
 
 
 def test_tls_and_a_password(cluster, db, broker):

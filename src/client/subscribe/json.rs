@@ -116,6 +116,7 @@ impl Json {
                 "its {name} is not that of its topic"
             );
         }
+        ensure!(tags.values().any(|it| !it.is_empty()), "it has none of the tags that tell devices apart");
         let time = match (time, &self.options.time) {
             (Some(text), _) => instant(&mut self.times, self.options.zone, &text)?,
             (None, Some(key)) => bail!("it has no time in {key}"),

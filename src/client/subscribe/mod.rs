@@ -19,6 +19,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
+use tokio::time::MissedTickBehavior;
 use windlass_line::Precision;
 
 use self::batch::Batch;
@@ -130,10 +131,16 @@ async fn save_all(args: &Args, mut stopped: watch::Receiver<bool>) -> Result<()>
     let nodes = Nodes::discover(args.connection.open()?).await?;
     let mut saver = Saver::new(nodes, &args.db, &args.rejects, &args.broker.client_id)?;
     let (mut broker, mut count) = (Broker::connect(&args.broker)?, 0);
+    let mut renewals = tokio::time::interval(Nodes::RENEW_EVERY);
+    renewals.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let mut next = tokio::select! {
             biased;
             _ = stopped.changed() => break,
+            _ = renewals.tick() => {
+                saver.nodes.renew().await;
+                broker.try_next()
+            }
             message = broker.next() => Some(message?),
         };
         let mut batch = Batch::default();

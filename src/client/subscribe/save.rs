@@ -23,7 +23,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const KEPT_BYTES: usize = MAX_STRING_BYTES / 4 * 3;
 
 pub struct Saver {
-    nodes: Nodes,
+    pub nodes: Nodes,
     database: String,
     rejects: (String, Table),
     client_id: String,
@@ -35,8 +35,8 @@ pub struct Saver {
 enum Verdict {
     /// The other lines are saved. These are the first that were refused, by number, and there may be more.
     Refused { lines: Vec<(usize, String)>, has_more: bool },
-    /// No line is saved, and none is named.
-    Whole(String),
+    /// No line is saved.
+    TooLarge(String),
 }
 
 impl Saver {
@@ -118,8 +118,8 @@ impl Saver {
                     refused.extend(lines.into_iter().map(|(number, reason)| (offset(number), reason)));
                     left.extend(has_more.then(|| next_after(last)..end));
                 }
-                Verdict::Whole(reason) if next_after(start) == end => refused.push((start, reason)),
-                Verdict::Whole(_) => {
+                Verdict::TooLarge(reason) if next_after(start) == end => refused.push((start, reason)),
+                Verdict::TooLarge(_) => {
                     let middle = Some(next_after(start.midpoint(end))).filter(|it| *it < end);
                     let middle = middle.unwrap_or_else(|| starts[starts.partition_point(|it| *it < end) - 1]);
                     left.extend([middle..end, start..middle]);
@@ -140,9 +140,8 @@ impl Saver {
                     (StatusCode::NO_CONTENT, _) => {
                         return Ok(Verdict::Refused { lines: Vec::new(), has_more: false });
                     }
-                    (StatusCode::BAD_REQUEST | StatusCode::PAYLOAD_TOO_LARGE, (message, body)) => {
-                        return Ok(verdict(message, &body));
-                    }
+                    (StatusCode::BAD_REQUEST, (message, body)) => return verdict(message, &body),
+                    (StatusCode::PAYLOAD_TOO_LARGE, (message, _)) => return Ok(Verdict::TooLarge(message)),
                     (StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS, (message, _)) => message,
                     (status, (message, _)) if status.is_server_error() => message,
                     (_, (message, _)) => bail!(message),
@@ -158,10 +157,9 @@ impl Saver {
     }
 }
 
-fn verdict(message: String, body: &Value) -> Verdict {
-    let Some(listed) = body["data"].as_array().filter(|it| !it.is_empty()) else {
-        return Verdict::Whole(message);
-    };
+/// A refusal that names no line is about the request, as for a database's name, and no message's fault.
+fn verdict(message: String, body: &Value) -> Result<Verdict> {
+    let Some(listed) = body["data"].as_array().filter(|it| !it.is_empty()) else { bail!(message) };
     let line = |it: &Value| {
         (
             it["line_number"].as_u64().unwrap_or(1) as usize,
@@ -169,5 +167,5 @@ fn verdict(message: String, body: &Value) -> Verdict {
         )
     };
     let has_more = body["refused_lines"].as_u64().is_none_or(|count| count > listed.len() as u64);
-    Verdict::Refused { lines: listed.iter().map(line).collect(), has_more }
+    Ok(Verdict::Refused { lines: listed.iter().map(line).collect(), has_more })
 }

@@ -55,13 +55,14 @@ fn objects_become_rows_with_the_kinds_of_the_table() {
         "t,id=7 code=\"12\",kw=1000.0,n=9007199254740993i,ok=true,s=\"a\\\"\n\" 1740787200000000000\n"
     );
     for (bad, why) in [
-        (r#"{"v": 1}"#, "no time in at"),
-        (r#"{"at": "01/02/2025", "v": 1}"#, "is no time"),
+        (r#"{"id": 7, "v": 1}"#, "no time in at"),
+        (r#"{"id": 7, "at": "01/02/2025", "v": 1}"#, "is no time"),
         (r#"{"at": 1740787200, "v": {"w": 1}}"#, "only flat objects"),
         (r#"{"at": 1740787200, "v": 9007199254740993}"#, "would lose digits"),
         (r#"{"at": 1740787200, "v": 1, "id": "a\nb"}"#, "cannot hold"),
-        (r#"{"at": 1740787200}"#, "no field"),
+        (r#"{"id": 7, "at": 1740787200}"#, "no field"),
         ("21.5", "not a JSON object"),
+        (r#"{"id": null, "at": 1740787200, "v": 1}"#, "none of the tags"),
     ] {
         let read = read(reader, "a", bad);
         assert!(read.starts_with("! ") && read.contains(why), "{bad}: {read}");
