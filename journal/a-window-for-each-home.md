@@ -40,11 +40,13 @@ One machine of 32 AMD EPYC cores, at a load average of 50 to 130 from compilers.
 | `stress overload --times 3 --duration 12s --nodes 10 --cores 2` | Goodput, % | 80, 88 | 81 | 79, 85 |
 | | A small tenant's writes, p99 ms | 451, 444 | 811 | **4,047**, 635 |
 | `small_nodes.py --quota 0.12` | Saved, % | 54, 68, 66 | 12 | **58, 42, 53** |
+| The same with `--quota 0.2`, where it fits; side by side | Saved, %; failed attempts a second | 95; 0 | | **84; 194** |
 
 - The disk stayed at its limit in both builds. So a slow disk alone does not make admission collapse. The whole mix's collapse on a disk also had queries stalled behind splits.
 - The first two scenes, both of overload and the step's 58 ran before the cure of the third wrong turn below. That may explain the 4,047 ms, with 45 failed requests. It was not run again.
 - **The step is still worse than 0.8.1.** Only the 68 and the 42 ran side by side. It fitted no build's quota on this host: calm took 1.2 to 2.2 cores where it takes 0.9 on a quiet one.
-  All 30 nodes were equally full in both builds, so the gap is the cost of a point and not placement.
+  All 30 nodes were equally full in both builds, so that gap is the cost of a point.
+  Where the step fits, the gap is placement: 0.8.1 was done after 20 s with 36 streams, and this was still moving shards after 40, with 75. Dearness and slow slots are the suspects, and were not tried apart.
 - S3's latency was run only in simulated time.
 
 ## Wrong turns

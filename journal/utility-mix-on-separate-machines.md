@@ -59,3 +59,73 @@ One machine now shows [a slow home](a-window-for-each-home.md) being relieved, b
 | 6 machines of 4 cores for the load | Each sends 94 MB a second, which leaves as much again to catch up with |
 
 The whole catch-up is 1.7 GB a second, and these links carry 1.2. It is therefore run at the largest share that fits them.
+
+### The answer
+
+**No.** The writes are now carried in calm, and the cluster recovers by itself. The meters' queries are not, and neither are a whole roll, a lost zone or the catch-up. No answer was wrong.
+
+The machines were virtual (AMD EPYC), and their network goes through tunnels. The host took up to 3.8 of a node's 8 cores, for minutes. Load machines had 6 cores in A, and then 5. It all took 52 core-hours.
+Each row is one run, which began as a step from idle, with `--memory 24GiB --undo-window 0s`, no analysts and a build without a profile.
+A had the new admission alone. The others also had [the mended moves](bugs/cluster-moves_feed_moves.md), and early versions of the dense rows and of the several event loops. The meters are 1% of the points, and nearly all of the series.
+
+| Run | Load | Seconds | Million points saved a second | Failed attempts | Write p50; p99, ms | Latest row p50; p99, ms |
+|---|---|---|---|---|---|---|
+| A | The whole | 50 to 70 | 30.5 | 7,548, of queries | 42; 477 | 31; 26,000 |
+| | | 190 to 220 | 3 | 258,000 | | |
+| B | The whole | 130 to 200 | 29.0 | 8,356, of queries | 71; 1,042 | 44; 102,000 |
+| C | Without the meters: calm | 30 to 90 | 29.2 | **0** | 56; 339 | 24; 3,200 |
+| | The first two nodes of `upgrade roll` | 90 to 175 | 29.2 | **0** | 82; 1,330 | 27; 1,900 |
+| | The third, and a fourth after the roll was rejected | 180 to 340 | 29 | 561,000 | Up to 7,000; 52,000 | Up to 88,000; 113,000 |
+| D | Without the meters: a zone is cut off | 49 to 79 | 25.6 | 136,565, nearly all at the other zones | 1,964; 15,000 | 100; 12,500 |
+| E | A third, with the catch-up | 25 to 75 | 27.6 | 72,388 | 1,539; 29,000 | 87; 7,300 |
+
+The step itself cost 260,000 failed attempts in B's first 40 s, 7,180 in C and 65,000 in D. E's writes slowed 5 s before its catch-up, at a split. One of its two loggers was losing over 2 cores to the host.
+
+The audits compared 554, 437 and 241 million points in C, D and E. In C the batteries' part of it timed out, and so went unchecked. A and B were stopped before theirs. What the tool called wrong there were requests that it had abandoned, as far as those were read.
+
+![C, second by second](../docs/images/utility-roll.png)
+
+![D, second by second](../docs/images/utility-lost-zone.png)
+
+`summary.py FOLDER seconds` made the files in `seconds/`, and `plots/timeline.py` the pictures.
+
+### Where the time goes
+
+This is C's calm minute. The load is offered on a schedule, so what finishes is each request, counted from when it was due.
+
+| | Limit | Counted as | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|
+| A write, ms | 10 | Five round trips of 2 ms, the least here: client, home, the catalog's tail, the put, its replicas | 56 | 128 | 339 | 1,094 |
+| A latest row, ms | 6 | Three of them: client, tail, owner | 24 | 75 | 3,200 | 9,800 |
+| A node's restart in the roll, s | 5 | The grace time of 3 s, and a start | 6.5 | | | 37 |
+| Cores of nodes and store | 2.5 | The roofline | 15.9 in all | | | |
+
+| Share of a machine's cores | Computing | Sending: tunnels and kernel | Taken by the host | Idle | Disk busy | Link in; out, MB/s |
+|---|---|---|---|---|---|---|
+| The mean node | 28% | 18% | 9% | 45% | Under 1% | 105; 59 |
+| The slowest node | 22% | 15% | 29% | 35% | 1% | 87; 47 |
+| The mean store process | 7% | 14% | 9% | 70% | 14% | 53; 42 |
+
+Of a node's 2.2 cores, 1.8 were on the event loops, 0.2 on large bodies and 0.2 on flushes and merges.
+
+**The machines mostly waited.** A write spent 64 ms at its node: 3 at the door, 34 in its slot, and 27 on the way to its home and in gathering the slot. A slot took 10 ms at a third of the load.
+The waits were for round trips through the tunnels, and not for a disk or one of our cores: tasks woke 1 ms late.
+
+**Why the last were last.**
+
+- The slowest node had lost 2.3 cores to the host. Its slots took 47 ms where the best took 22. A body for several homes waits for the slowest.
+- The last queries waited for the pieces of a split to replay, in the minute's first 5 s. Since they were sent, 99% took under 163 ms.
+- The third node began to drain while shards were still going home to the second. That took 28 s, and another node was meanwhile sidelined as lossy. Its shards were replayed on full links.
+
+### What stands in the way
+
+1. **The meters' time buckets are read cold.** Their three shards had 320 segments, and a move leaves the cache behind. Each node made about 500 gets of 12 KB a second for them, and a tenth of all such queries took over 4 s.
+   They take all 512 places for queries, so other databases' fail too. The roll's judge rejected B's first node for that noise.
+2. **A move under this load takes 10 to 30 s,** and `upgrade roll` does not wait for shards to be home. Flushing less at the last moment, or moving to an heir, would shorten it.
+3. **All shards of a node share the memory for unflushed rows.** In the meters' minute one owner's filled, and its phasors were refused for 20 s.
+4. **Four nodes did not carry the mix.** Two of them gave three quarters of the refusals at the door. Whether links or cores were short there was not found.
+5. **A node stopped storing segments and reels for two minutes in A,** with idle cores and no failed request to the store. By elimination, reads that nobody polled held its 16 places for such requests.
+   Two kinds of read are now driven by tasks of their own. **That is a guess.** Two rounds of packing still timed out together in C, which a backlog may explain.
+6. With `--undo-window 0s`, reels were written from the roll's start on, which nearly doubled the store's bytes. The cause was not looked for.
+
+**A wrong turn.** A cut of a heavy piece was put off up to three times for a prompt flush. In D a machine that had lost half its cores was so relieved 40 s late. A full owner no longer waits for that, which was not run again.

@@ -12,6 +12,8 @@ windlass-load run --dir DIR --start-at $S --utility --scale 1 --analysts 0 --war
 The load is offered on a schedule, so it has no phase that machines finish in turn. What finishes is each request, counted from when it was due.
 `shares.py` reads each thread's time on a core and in the kernel's queue for one, and the sums of the nodes' timers. The shares of the CPU are from `perf`.
 
+The table for separate machines is [with that run](utility-mix-on-separate-machines.md#where-the-time-goes).
+
 ## The limit
 
 | Resource | Counted as | Limit |
