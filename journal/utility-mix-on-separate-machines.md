@@ -115,17 +115,64 @@ The waits were for round trips through the tunnels, and not for a disk or one of
 
 - The slowest node had lost 2.3 cores to the host. Its slots took 47 ms where the best took 22. A body for several homes waits for the slowest.
 - The last queries waited for the pieces of a split to replay, in the minute's first 5 s. Since they were sent, 99% took under 163 ms.
-- The third node began to drain while shards were still going home to the second. That took 28 s, and another node was meanwhile sidelined as lossy. Its shards were replayed on full links.
+- The third restart is explained below.
 
 ### What stands in the way
 
 1. **The meters' time buckets are read cold.** Their three shards had 320 segments, and a move leaves the cache behind. Each node made about 500 gets of 12 KB a second for them, and a tenth of all such queries took over 4 s.
    They take all 512 places for queries, so other databases' fail too. The roll's judge rejected B's first node for that noise.
-2. **A move under this load takes 10 to 30 s,** and `upgrade roll` does not wait for shards to be home. Flushing less at the last moment, or moving to an heir, would shorten it.
+2. **A move under this load takes 10 to 30 s,** and `upgrade roll` does not wait for shards to be home.
 3. **All shards of a node share the memory for unflushed rows.** In the meters' minute one owner's filled, and its phasors were refused for 20 s.
-4. **Four nodes did not carry the mix.** Two of them gave three quarters of the refusals at the door. Whether links or cores were short there was not found.
+4. **Four nodes did not carry the mix,** mostly for their limit of connections.
 5. **A node stopped storing segments and reels for two minutes in A,** with idle cores and no failed request to the store. By elimination, reads that nobody polled held its 16 places for such requests.
    Two kinds of read are now driven by tasks of their own. **That is a guess.** Two rounds of packing still timed out together in C, which a backlog may explain.
 6. With `--undo-window 0s`, reels were written from the roll's start on, which nearly doubled the store's bytes. The cause was not looked for.
 
 **A wrong turn.** A cut of a heavy piece was put off up to three times for a prompt flush. In D a machine that had lost half its cores was so relieved 40 s late. A full owner no longer waits for that, which was not run again.
+
+### The three failures, from the logs
+
+None of these fixes has been built.
+
+**The third restart.** The machines were 20 to 60% idle, and hardly a slot was read from the store, so neither cores nor replays were the cause.
+
+| Second | What happened |
+|---|---|
+| 159 | The second node's last shards went to a machine that then had 7 million points a second |
+| 162 to 183 | Taking them home waited its whole 20 s for that machine's flush. The flush wrote 4 to 7 MB a second, where others write 30, and unflushed rows rose to 1.1 GB. The wave was then not committed |
+| 166 | The roll asked for the third node, though the second still had no busy shard |
+| 179 | The third began to drain. From 180 on the host took 40% of the loaded machine, whose slots took 180 to 680 ms. Every node refused from then on |
+| 196 | That machine was sidelined as lossy, with one node away and one just back |
+| 207 | The third node ended, having been idle since 184. It probably waited out its limits for scans and for leaving |
+
+So one starved machine met a roll that was two steps deep. Slow slots did not relieve it: a member is excused while its shards change, and the steward's one loop was waiting for the flush.
+
+1. The roll takes its next step only once the restarted node has its shards back.
+2. Waves of homecoming run beside the surveys, as cuts do, and a wave commits the moves that are still valid.
+3. A flush that a move waits for runs at the priority of requests. That it was starved at its low one is likely, and was not shown.
+4. A drain gives no shard to a member whose slots are slow, or whose cores the host takes. Nodes do not yet report stolen time.
+
+**The zone.** Failing over was quick: the verdict came after 0.3 s, and both streams were taken over after 1.3. The refusals came after that, and lasted.
+
+- Every node stood at about 13,400 connections, which is its limit with 20,000 files. Past that it closes each after its answer, so each accepted 2,000 to 5,600 a second. In C, below the limit, it was 10 to 400.
+- Senders open another connection whenever an answer is late. So the slow seconds before the cut, and the door's queue of up to 5,000 writes, kept them at the limit.
+- Tasks woke under 2 ms late, 30% of the cores were idle, and links carried 150 MB a second of at least 230. One home logged 10 million points a second, with slots of 160 to 230 ms. That is just short of counting as full.
+- That the reconnecting cost the missing 12% is an inference. The cut also began in a cluster that had not settled.
+
+1. Run it again with more files, which says how much is the limit's.
+2. At the limit, close idle connections and keep the busy ones.
+3. Shorten the door's queue while connections are short, since each write in it holds one.
+4. Count a home as full when it reports queues for seconds, whatever its slots take beside the others'.
+
+**The meters' queries.** They are 1,125 a second, of devices drawn from 30 million, so most ask for one that nobody has asked for.
+
+- A latest row was mostly quick. A time bucket reads the device from each set that reaches into its two hours, and the three shards had 320 segments.
+- All six nodes made about 500 small gets a second, though only two or three owned meters. The others were presumably following them, each with a cold cache.
+- A cache is filled by what its node writes, by at most 128 MiB of a shard that it is given, and by those gets. A shard had 600 MB, which at 6 MB a second takes minutes. Moves and merges start that anew.
+- The slow queries filled each node's 512 places, and the load tool's. So the other databases' queries failed too.
+
+1. Fetch a whole segment once its small gets have cost as much as that would, and warm a new shard up to its fair share of the cache.
+2. No database takes more than half of a node's places for queries.
+3. Weigh a cold cache in the price of a move, and start no follower for an owner that waits for the store.
+
+The gets of one query were not counted. That comes first.
