@@ -59,3 +59,120 @@ One machine now shows [a slow home](a-window-for-each-home.md) being relieved, b
 | 6 machines of 4 cores for the load | Each sends 94 MB a second, which leaves as much again to catch up with |
 
 The whole catch-up is 1.7 GB a second, and these links carry 1.2. It is therefore run at the largest share that fits them.
+
+### The answer
+
+**No.** The writes are now carried in calm, and the cluster recovers by itself. The meters' queries are not, and neither are a whole roll, a lost zone or the catch-up. No answer was wrong.
+
+The machines were virtual (AMD EPYC), and their network goes through tunnels. The host took up to 3.8 of a node's 8 cores, for minutes. Load machines had 6 cores in A, and then 5. It all took 52 core-hours.
+Each row is one run, which began as a step from idle, with `--memory 24GiB --undo-window 0s`, no analysts and a build without a profile.
+A had the new admission alone. The others also had [the mended moves](bugs/cluster-moves_feed_moves.md), and early versions of the dense rows and of the several event loops. The meters are 1% of the points, and nearly all of the series.
+
+| Run | Load | Seconds | Million points saved a second | Failed attempts | Write p50; p99, ms | Latest row p50; p99, ms |
+|---|---|---|---|---|---|---|
+| A | The whole | 50 to 70 | 30.5 | 7,548, of queries | 42; 477 | 31; 26,000 |
+| | | 190 to 220 | 3 | 258,000 | | |
+| B | The whole | 130 to 200 | 29.0 | 8,356, of queries | 71; 1,042 | 44; 102,000 |
+| C | Without the meters: calm | 30 to 90 | 29.2 | **0** | 56; 339 | 24; 3,200 |
+| | The first two nodes of `upgrade roll` | 90 to 175 | 29.2 | **0** | 82; 1,330 | 27; 1,900 |
+| | The third, and a fourth after the roll was rejected | 180 to 340 | 29 | 561,000 | Up to 7,000; 52,000 | Up to 88,000; 113,000 |
+| D | Without the meters: a zone is cut off | 49 to 79 | 25.6 | 136,565, nearly all at the other zones | 1,964; 15,000 | 100; 12,500 |
+| E | A third, with the catch-up | 25 to 75 | 27.6 | 72,388 | 1,539; 29,000 | 87; 7,300 |
+
+The step itself cost 260,000 failed attempts in B's first 40 s, 7,180 in C and 65,000 in D. E's writes slowed 5 s before its catch-up, at a split. One of its two loggers was losing over 2 cores to the host.
+
+The audits compared 554, 437 and 241 million points in C, D and E. In C the batteries' part of it timed out, and so went unchecked. A and B were stopped before theirs. What the tool called wrong there were requests that it had abandoned, as far as those were read.
+
+![C, second by second](../docs/images/utility-roll.png)
+
+![D, second by second](../docs/images/utility-lost-zone.png)
+
+`summary.py FOLDER seconds` made the files in `seconds/`, and `plots/timeline.py` the pictures.
+
+### Where the time goes
+
+This is C's calm minute. The load is offered on a schedule, so what finishes is each request, counted from when it was due.
+
+| | Limit | Counted as | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|
+| A write, ms | 10 | Five round trips of 2 ms, the least here: client, home, the catalog's tail, the put, its replicas | 56 | 128 | 339 | 1,094 |
+| A latest row, ms | 6 | Three of them: client, tail, owner | 24 | 75 | 3,200 | 9,800 |
+| A node's restart in the roll, s | 5 | The grace time of 3 s, and a start | 6.5 | | | 37 |
+| Cores of nodes and store | 2.5 | The roofline | 15.9 in all | | | |
+
+| Share of a machine's cores | Computing | Sending: tunnels and kernel | Taken by the host | Idle | Disk busy | Link in; out, MB/s |
+|---|---|---|---|---|---|---|
+| The mean node | 28% | 18% | 9% | 45% | Under 1% | 105; 59 |
+| The slowest node | 22% | 15% | 29% | 35% | 1% | 87; 47 |
+| The mean store process | 7% | 14% | 9% | 70% | 14% | 53; 42 |
+
+Of a node's 2.2 cores, 1.8 were on the event loops, 0.2 on large bodies and 0.2 on flushes and merges.
+
+**The machines mostly waited.** A write spent 64 ms at its node: 3 at the door, 34 in its slot, and 27 on the way to its home and in gathering the slot. A slot took 10 ms at a third of the load.
+The waits were for round trips through the tunnels, and not for a disk or one of our cores: tasks woke 1 ms late.
+
+**Why the last were last.**
+
+- The slowest node had lost 2.3 cores to the host. Its slots took 47 ms where the best took 22. A body for several homes waits for the slowest.
+- The last queries waited for the pieces of a split to replay, in the minute's first 5 s. Since they were sent, 99% took under 163 ms.
+- The third restart is explained below.
+
+### What stands in the way
+
+1. **The meters' time buckets are read cold.** Their three shards had 320 segments, and a move leaves the cache behind. Each node made about 500 gets of 12 KB a second for them, and a tenth of all such queries took over 4 s.
+   They take all 512 places for queries, so other databases' fail too. The roll's judge rejected B's first node for that noise.
+2. **A move under this load takes 10 to 30 s,** and `upgrade roll` does not wait for shards to be home.
+3. **All shards of a node share the memory for unflushed rows.** In the meters' minute one owner's filled, and its phasors were refused for 20 s.
+4. **Four nodes did not carry the mix,** mostly for their limit of connections.
+5. **A node stopped storing segments and reels for two minutes in A,** with idle cores and no failed request to the store. By elimination, reads that nobody polled held its 16 places for such requests.
+   Two kinds of read are now driven by tasks of their own. **That is a guess.** Two rounds of packing still timed out together in C, which a backlog may explain.
+6. With `--undo-window 0s`, reels were written from the roll's start on, which nearly doubled the store's bytes. The cause was not looked for.
+
+**A wrong turn.** A cut of a heavy piece was put off up to three times for a prompt flush. In D a machine that had lost half its cores was so relieved 40 s late. A full owner no longer waits for that, which was not run again.
+
+### The three failures, from the logs
+
+None of these fixes has been built.
+
+**The third restart.** The machines were 20 to 60% idle, and hardly a slot was read from the store, so neither cores nor replays were the cause.
+
+| Second | What happened |
+|---|---|
+| 159 | The second node's last shards went to a machine that then had 7 million points a second |
+| 162 to 183 | Taking them home waited its whole 20 s for that machine's flush. The flush wrote 4 to 7 MB a second, where others write 30, and unflushed rows rose to 1.1 GB. The wave was then not committed |
+| 166 | The roll asked for the third node, though the second still had no busy shard |
+| 179 | The third began to drain. From 180 on the host took 40% of the loaded machine, whose slots took 180 to 680 ms. Every node refused from then on |
+| 196 | That machine was sidelined as lossy, with one node away and one just back |
+| 207 | The third node ended, having been idle since 184. It probably waited out its limits for scans and for leaving |
+
+So one starved machine met a roll that was two steps deep. Slow slots did not relieve it: a member is excused while its shards change, and the steward's one loop was waiting for the flush.
+
+1. The roll takes its next step only once the restarted node has its shards back.
+2. Waves of homecoming run beside the surveys, as cuts do, and a wave commits the moves that are still valid.
+3. A flush that a move waits for runs at the priority of requests. That it was starved at its low one is likely, and was not shown.
+4. A drain gives no shard to a member whose slots are slow, or whose cores the host takes. Nodes do not yet report stolen time.
+
+**The zone.** Failing over was quick: the verdict came after 0.3 s, and both streams were taken over after 1.3. The refusals came after that, and lasted.
+
+- Every node stood at about 13,400 connections, which is its limit with 20,000 files. Past that it closes each after its answer, so each accepted 2,000 to 5,600 a second. In C, below the limit, it was 10 to 400.
+- Senders open another connection whenever an answer is late. So the slow seconds before the cut, and the door's queue of up to 5,000 writes, kept them at the limit.
+- Tasks woke under 2 ms late, 30% of the cores were idle, and links carried 150 MB a second of at least 230. One home logged 10 million points a second, with slots of 160 to 230 ms. That is just short of counting as full.
+- That the reconnecting cost the missing 12% is an inference. The cut also began in a cluster that had not settled.
+
+1. Run it again with more files, which says how much is the limit's.
+2. At the limit, close idle connections and keep the busy ones.
+3. Shorten the door's queue while connections are short, since each write in it holds one.
+4. Count a home as full when it reports queues for seconds, whatever its slots take beside the others'.
+
+**The meters' queries.** They are 1,125 a second, of devices drawn from 30 million, so most ask for one that nobody has asked for.
+
+- A latest row was mostly quick. A time bucket reads the device from each set that reaches into its two hours, and the three shards had 320 segments.
+- All six nodes made about 500 small gets a second, though only two or three owned meters. The others were presumably following them, each with a cold cache.
+- A cache is filled by what its node writes, by at most 128 MiB of a shard that it is given, and by those gets. A shard had 600 MB, which at 6 MB a second takes minutes. Moves and merges start that anew.
+- The slow queries filled each node's 512 places, and the load tool's. So the other databases' queries failed too.
+
+1. Fetch a whole segment once its small gets have cost as much as that would, and warm a new shard up to its fair share of the cache.
+2. No database takes more than half of a node's places for queries.
+3. Weigh a cold cache in the price of a move, and start no follower for an owner that waits for the store.
+
+The gets of one query were not counted. That comes first.
