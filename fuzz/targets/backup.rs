@@ -11,7 +11,7 @@ fn seeds() -> Vec<bytes::Bytes> {
     let entry = Some(Entry { sum: 1, size: 2, stamp: 3, is_damaged: false });
     let whole = Index([("catalog/log/1".into(), entry)].into());
     let lacking = Index([("shard/1/1/manifest".into(), entry), ("wal/s1/1".into(), None)].into());
-    [whole.encode(), lacking.encode()].into_iter().chain(whole.encode_old()).collect()
+    vec![whole.encode(), lacking.encode(), format!("{:032x} catalog/log/1\n", 1).into()]
 }
 
 libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(seeds()), |input: &[u8]| {

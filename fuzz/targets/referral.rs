@@ -2,7 +2,13 @@
 #![no_main]
 
 // Frames are never referred, and their crate would bring Arrow and Parquet.
-extern crate self as windlass_frame;
+mod input {
+    #[derive(Clone, Copy)]
+    pub enum Input<'a> {
+        Text(&'a [u8]),
+        Frame(&'a crate::Frame),
+    }
+}
 
 #[path = "../../crates/ingest/src/gzip.rs"]
 mod gzip;
@@ -56,7 +62,7 @@ libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed(seeds()), |input: &[u8]| {
         assert_eq!(Remark::decode(&remark.encode()).as_ref(), Ok(&remark));
         if let Some(refusals) = remark.refusals(|start| (start < BODY.len()).then_some(start)) {
             assert_eq!(refusals.count(), remark.refused.len());
-            assert_eq!(refusals.into_outcome(BODY, None) == Outcome::Saved, remark.refused.is_empty());
+            assert_eq!(refusals.into_outcome(input::Input::Text(BODY)) == Outcome::Saved, remark.refused.is_empty());
         }
     }
     let Ok((text, takes_remark)) = Text::unseal(input) else { return };

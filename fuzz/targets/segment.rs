@@ -54,7 +54,7 @@ async fn stored(seed: u64) -> Vec<u8> {
     (0..=seed % 3).for_each(|_| shard.write(small_batch(&mut generator)));
     shard.flush().await;
     if let Some(rules) = rules(seed as u8) {
-        shard.erase_in_every_table(Erasures { rollups: vec![rules], ..Erasures::default() });
+        shard.erase_in_every_table(Erasures { rollups: vec![rules.clone()], ..Erasures::default() });
         let (raw, keep) = (shard.segments.clone(), shard.keep.clone());
         let built = shard.engine.roll_up(rules.id, raw, keep, i64::MAX, Sequence(0)).next().await.unwrap();
         shard.segments.extend(built.map(Segment::from));
@@ -80,7 +80,11 @@ async fn check(input: &[u8]) -> Option<()> {
     });
     if let Some(rules) = rules(choice) {
         let dropped_columns = vec![(ColumnId(u32::from(choice >> 4)), Sequence(1))];
-        shard.erase_in_every_table(Erasures { dropped_columns, rollups: vec![rules], ..Erasures::default() });
+        shard.erase_in_every_table(Erasures {
+            dropped_columns,
+            rollups: vec![rules.clone()],
+            ..Erasures::default()
+        });
         let scan = || Scan { rollup, time: TimeRange::ALL, ..generator.scan() };
         let scan = std::iter::repeat_with(scan).find(|scan| scan.fits_buckets_of(rules.width).is_ok())?;
         return shard.scan(&scan).await.ok().map(drop);
