@@ -102,7 +102,7 @@ def broker(tmp_path):
 def publish(device, topic, payloads):
     """Returns once the broker has them."""
     for sent in [device.publish(topic, payload, qos=1) for payload in payloads]:
-        until(lambda: sent._published)
+        until(lambda sent=sent: sent._published)
 
 
 def stopped(subscriber):
@@ -283,7 +283,9 @@ def test_tls_and_a_password(cluster, db, broker):
         (f"{user} wrong --mqtt-ca {cert}", "NotAuthorized"),
     ]:
         command = broker.command(cluster, db, flags)
-        ran = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+        ran = subprocess.run(
+            command, check=False, capture_output=True, text=True, timeout=TIMEOUT_S
+        )
         assert (ran.returncode, cause in ran.stderr) == (1, True), ran.stderr
     broker.subscriber(cluster, db, f"{user} pw --mqtt-ca {cert}")
 
@@ -298,7 +300,7 @@ def test_tls_and_a_password(cluster, db, broker):
 def test_sparkplug_asks_for_the_births_that_it_missed(cluster, db, broker):
     broker.start()
     broker.subscriber(cluster, db, "--topic spBv1.0/# --format sparkplug")
-    node, orders, now = broker.device(), queue.Queue(), START_NS // 10**6
+    node, orders, now = broker.device(), queue.Queue[bytes](), START_NS // 10**6
     node.on_message = lambda *passed: orders.put(passed[2].payload)
     node.subscribe("spBv1.0/grid/NCMD/gate")
     types = sp.DataType

@@ -76,7 +76,7 @@ impl Flushed<'_> {
             table: TableId(table as u32),
             time: TimeRange::ALL,
             filters: Vec::from_iter(filter),
-            output, formulas: Vec::new(), rollup: None };
+            output, formulas: Vec::new(), rollup: None, stripe: None };
         let mut execution = self.engine.scan(scan, 0..=u64::MAX, vec![self.segment.clone()], Vec::new());
         block_on(execution.next()).unwrap().unwrap()
     }

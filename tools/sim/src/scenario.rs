@@ -409,10 +409,18 @@ async fn repartitions(sim: &Sim, shape: Shape) {
     roll(sim, NEW_LEVEL, 1.0).await;
     Fault::Raise.decide(sim, 0).await;
     let mut was_cut_by_tag = false;
+    let is_cut_by_tag =
+        || sim.catalog().shards().any(|it| !it.order.groups().is_empty() && !it.range.is_whole());
     for how in [Fault::Repartition, Fault::Repartition, Fault::Split, Fault::Reshard].repeat(4) {
         reshape(sim, how).await;
-        was_cut_by_tag |=
-            sim.catalog().shards().any(|it| !it.order.groups().is_empty() && !it.range.is_whole());
+        was_cut_by_tag |= is_cut_by_tag();
+    }
+    // A change of order is refused for a second after a split, and all of those may have come then.
+    for _ in 0..20 {
+        if !was_cut_by_tag {
+            reshape(sim, Fault::Repartition).await;
+            was_cut_by_tag = is_cut_by_tag();
+        }
     }
     if !was_cut_by_tag {
         sim.world.violate("no database was ever cut by a tag");
