@@ -17,6 +17,7 @@ mod seat;
 mod watchdog;
 
 use std::cell::{Cell, RefCell};
+use std::io;
 use std::pin::Pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -147,6 +148,22 @@ impl Threads {
         self.has_crowd.store(clients >= CROWD, Relaxed);
     }
 
+    /// Out of descriptors or threads, the tasks stay on the loops before that one.
+    fn start_or_do_without(&self, number: usize, start: fn() -> io::Result<(Handle, oneshot::Sender<()>)>) {
+        let place = &self.further_loops[number - 1];
+        // Many tasks may have set out for it.
+        if place.get().is_some() {
+            return;
+        }
+        match start() {
+            Ok(started) => _ = place.set(started),
+            Err(error) => {
+                tracing::warn!(%error, "cannot start another event loop yet");
+                self.load.fall_back_to(number);
+            }
+        }
+    }
+
     fn aside(&self) -> &Handle {
         let start = || {
             let mut pool = Builder::new_multi_thread();
@@ -157,12 +174,14 @@ impl Threads {
     }
 }
 
-fn start_loop() -> (Handle, oneshot::Sender<()>) {
-    let runtime = event_loop().expect("the system has room for a loop");
-    let (handle, (alive, dropped)) = (runtime.handle().clone(), oneshot::channel());
-    let thread = std::thread::Builder::new().name("loop".into());
-    thread.spawn(move || runtime.block_on(dropped)).expect("the system has room for a thread");
-    (handle, alive)
+/// The new thread makes its own runtime, since a task may not drop one.
+fn start_loop() -> io::Result<(Handle, oneshot::Sender<()>)> {
+    let ((tell, told), (alive, dropped)) = (std::sync::mpsc::channel(), oneshot::channel());
+    std::thread::Builder::new().name("loop".into()).spawn(move || match event_loop() {
+        Ok(runtime) => _ = (tell.send(Ok(runtime.handle().clone())), runtime.block_on(dropped)),
+        Err(error) => _ = tell.send(Err(error)),
+    })?;
+    Ok((told.recv().map_err(io::Error::other)??, alive))
 }
 
 impl Drop for Threads {
@@ -201,7 +220,7 @@ impl Task {
                 Some((handle, _)) => handle.spawn(self),
                 // A thread inherits the priority of the one that starts it, and that cannot be raised again.
                 None => threads.first_loop.spawn(async move {
-                    self.threads.further_loops[number - 1].get_or_init(start_loop);
+                    self.threads.start_or_do_without(number, start_loop);
                     self.start();
                 }),
             },
@@ -352,6 +371,17 @@ mod tests {
                 seen.insert(witness().await);
             }
             assert!(seen.into_iter().eq((0..loops).map(|number| [number; 2])));
+        }
+    }
+
+    #[tokio::test]
+    async fn tasks_do_without_a_loop_that_cannot_start() {
+        let threads = Threads::new(3, &Metrics::default());
+        threads.load.hold(3);
+        let witnesses = Vec::from_iter((0..50).map(|_| witness(&threads, || ())));
+        threads.start_or_do_without(1, || Err(io::Error::other("no room")));
+        for witness in &witnesses {
+            assert_eq!(witness().await, [0, 0]);
         }
     }
 

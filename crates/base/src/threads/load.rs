@@ -20,6 +20,8 @@ const UNEVENLY_SPREAD_ABOVE: f64 = 0.7;
 /// They gather on fewer when they would have kept those less busy than this for so long.
 const GATHER_BELOW: f64 = 0.65;
 const GATHER_AFTER: Duration = Duration::from_millis(500);
+/// How long after a loop has failed to start it is tried again.
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Shares are of about this much time.
 const PERIOD: Duration = Duration::from_millis(60);
 /// Reading a thread's CPU time is a system call, so each thread does so at most this often.
@@ -120,6 +122,13 @@ impl Load {
         self.has_room.store(next > 1 && cores < SPREAD_ABOVE * next as f64, Relaxed);
         self.loops.store(next, Relaxed);
         self.gauge.set(next as i64);
+    }
+
+    /// Keeps to at most so many loops for a while.
+    pub fn fall_back_to(&self, loops: usize) {
+        let period = &mut *self.period.lock();
+        period.began = period.began.max(Instant::now() + RETRY_AFTER);
+        self.gauge.set(self.loops.fetch_min(loops, Relaxed).min(loops) as i64);
     }
 
     /// Sets it for good.
