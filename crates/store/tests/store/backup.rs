@@ -76,7 +76,7 @@ async fn a_backup_under_load_holds_one_instant_and_restores() {
     let backups = async {
         for n in 0..8 {
             backup(&ends(&folder(n), source.args(0..5))).await.unwrap();
-            let index = fs::read_to_string(folder(n).join("index")).unwrap();
+            let index = fs::read_to_string(folder(n).join("index2")).unwrap();
             let hops = index.lines().filter(|line| line.contains(" hop/"));
             let hops: Vec<u64> = hops.map(|line| line.rsplit('/').next().unwrap().parse().unwrap()).collect();
             assert!(hops.len() == 1 || (hops.len() == 2 && hops[0].abs_diff(hops[1]) == 1), "{hops:?}");
@@ -159,7 +159,7 @@ async fn a_second_run_copies_only_what_is_new_to_a_folder_or_a_bucket_and_back()
         }
         assert!(restored == contents(&bucket).await);
         let kept = if to_bucket { contents(&vault.bucket()).await.len() } else { files(&folder).len() };
-        assert_eq!(kept, 12 + 2, "the objects, and the index in two forms");
+        assert_eq!(kept, 12 + 1, "the objects, and the index");
         for path in files(source.root.path())
             .iter()
             .chain([&folder])
@@ -212,6 +212,13 @@ async fn a_cut_index_of_either_form_is_refused() {
     put_samples(&cluster.bucket(), 1..5).await;
     backup(&ends(&folder, cluster.args([0]))).await.unwrap();
     let place = Place::Folder(folder.clone());
+    // Release 0.3.0 wrote only the sum and the key of each object.
+    let index = fs::read_to_string(folder.join("index2")).unwrap();
+    let objects = index.lines().filter_map(|line| match Vec::from_iter(line.splitn(4, ' '))[..] {
+        [sum, _, _, key] => Some(format!("{sum} {key}\n")),
+        _ => None,
+    });
+    fs::write(folder.join("index"), String::from_iter(objects)).unwrap();
     for name in ["index2", "index"] {
         assert_eq!(Backup::open(&place).await.unwrap().keys().count(), 4);
         let whole = fs::read_to_string(folder.join(name)).unwrap();
