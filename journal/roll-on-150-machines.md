@@ -93,7 +93,7 @@ stand-ins replayed unflushed rows. That is the stall of 4 s of the last run, whi
 
 | Change | By itself | Not chosen |
 |---|---|---|
-| A step has a sixth of the nodes that lead | Not measured alone. A roll of 150 has 13 steps in place of 8 | Spreading them over all steps: their roles would go to nodes that restart later |
+| A step has a sixth of the nodes that lead | Not measured alone. A roll of 150 has 11 to 13 steps in place of 8 | Spreading them over all steps: their roles would go to nodes that restart later |
 | A judge offers no detour to a member whose last answer took over 0.2 s | In a simulation of 64 nodes with one home 0.9 s behind: no detour, for 5. With the next change alone a write there got 504 | Going by the slowest recent answer would leave a broken link unmended for 5 s after any hiccup |
 | After probing a slow member, a node pauses for so long that 16 are at it at once. Judges do not, nor does a cluster of 16 | 392 probes for 616 there, beside 527 writes. It grows with the cluster | A fixed pause would delay finding a broken link in calm |
 | A home that falls twice in ten minutes gives its place to a spare | In a simulation its shards come back once, and not again | A longer probation keeps it from clients too, and an evicted node has none. Replacing it at the first fall moves shards to a cold node where a warm one waits |
@@ -126,3 +126,48 @@ A lost zone, on 36 nodes with two fifths of the mix, in one run each: the slowes
 
 The changes are about a core that is full of packets, and about machines that differ. One machine has neither. Does the same cluster now go through the roll, the pauses, the raise and a lost zone without a failed request?
 0.8.1's own homes failed writes under the storm before any of them was restarted, which no later release can mend. So this time the nodes roll under the mix alone, and the storm begins after that.
+
+### The answer
+
+**No, but the roll nearly does.** The build had the changes above and the admission by database, again without its profile. It was one run of 769 s, on other machines of the same kind.
+No answer was wrong among 1.5 million requests, and 320 million points were audited. The paused node of 0.8.1 exited as before. Two more nodes of 0.8.1 had been killed for memory while the tables were made,
+so the bound on replies has only its test.
+
+| Stage | Seconds | Failed attempts, apart from those at paused or lost nodes | Write p50; p99; slowest, ms | Latest row p50; p99, ms |
+|---|---|---|---|---|
+| 0.8.1, the mix | 37 | 0 | 34; 105; 374 | 17; 59 |
+| The nodes' roll, in 11 steps. Its judge passed it | 234 | 35 | 36; 705; 6,700 | 19; 672 |
+| The store's roll | 43 | 0 | 38; 163; 552 | 19; 134 |
+| The new release, the mix | 42 | 0 | 38; 128; 501 | 19; 95 |
+| The storm begins | 12 | 0 | 40; 433; 816 | 22; 433 |
+| A home and a node of 0.8.1 are paused | 31 | 2,425 | 42; 11,000; 19,000 | 24; 1,500 |
+| The raise, and their waking | 99 | 0 | 40; 552; 2,900 | 23; 526 |
+| A zone is cut off | 30 | 1,575 | 44; 7,700; 19,000 | 26; 7,000 |
+| **It returns.** The storm ends after 40 s | 135 | 28,222 | 61; 73,000; 107,000 | 46; 23,000 |
+| Another is cut off, under the mix alone | 25 | 110 | 53; 6,000; 24,000 | 30; 5,500 |
+| It returns | 34 | 774 | 51; 3,400; 13,000 | 30; 30,000 |
+
+The latencies include requests that first went to a paused or lost node, and waited there for the client's time-out. The roll's 35 failures came within 10 s, while every home still ran 0.8.1. Their cause was not found.
+The steps that restarted homes failed nothing. The two rolls had different loads, so how much of that the narrower steps gained is not known.
+
+| Half; 90%; the last | Limit | Measured | Homes: computing; sending; disk; stolen; idle |
+|---|---|---|---|
+| The roll | 117 s, for 11 steps | 122; 173; 222 s | 12; 23; 0; 5; 58% |
+| One node's own restart | 3.7 s | 5.3; 5.6; 6.9 s | |
+| The raise | 15 ms | 0.08; 0.10; 0.27 s. The first had it at 0.05 | 22; 30; 0; 6; 40% |
+| Every stream has a writer, after the first cut | 0.35 s | 1.2; 1.3; 1.5 s. The verdict: 0.5; 0.6; 0.8 | |
+| After the second | 0.35 s | 2.3; 2.3; 2.8 s. The verdict: 0.8; 1.0; 1.3 | 19; 27; 0; 5; 46% |
+
+The last in the roll were the homes, by design. The second cut met a cluster that the collapse had left with 81 streams.
+
+**The mix took 10.5 cores with the store, against 7.6 on 0.8.1,** where the target is 0.8 times. The two are not alike: 0.8.1 was in its first minute and the new release in its seventh, just after the roll,
+below its level, and without a profile.
+
+### What stands in the way
+
+A one-core home is half idle in calm here, and is full once its own share reaches 27 to 30%. Taking over a home's load with cold schemas, beside the requests that have queued up, needs more than that.
+
+1. **A zone's return is worse than its loss.** Its homes had been evicted, and all their shards came back within 8 s. Four of them stayed full for 10 to 20 s at a time, and three were then sidelined as lossy. Shards should come home a few at a time, each wave once the last has left its new owner at ease.
+2. **A stand-in takes a home's whole load.** After the cut, two were full for 7 and 11 s. With over a hundred idle members, several could share it.
+3. **The steward does not count stolen time.** The fullest home's loop ran for 29% of the time and waited for 61%, and the host took 22% of its core. The cluster kept 17 homes for 90 s of the collapse. The time that a loop sleeps would show it directly.
+4. **A full home still serves requests whose clients have given up,** since the time in its sockets is not counted.
