@@ -138,5 +138,15 @@ So one state machine for a write, with no copies, could save about a tenth at mo
 
 Side by side at `--scale 0.4`, 0.8.1 with its build profile took 1.23 cores in its nodes, and this tree without one 1.45, before the changes above. Their counts of fetches, slots,
 tail reads, scans and deferred lines were equal to within 4%, each had one stream, and nothing is referred or cut on six nodes. That clears the planner and the cut. The token's lock did not
-show among the larger items of a profile, and the spare was under 1%. A profile [gains 11 to 14% of the nodes' CPU](cold-code.md#what-was-tried), and a stale one little. So that is the likely cause, by
-elimination: the two were not timed with like builds.
+show among the larger items of a profile, and the spare was under 1%. A profile [gains 11 to 14% of the nodes' CPU](cold-code.md#what-was-tried), and a stale one little. So that is the likely cause.
+
+Both were then built without a profile, and run in turn through a roll on 8 cores (`--scale 1 --roll --warm-up 5s --duration 42s --history-interval 20m`). No request failed.
+
+| | 0.8.1 | cd10cc67 |
+|---|---|---|
+| Cores | 2.68, 2.56, 2.56 | 2.51, 2.77, 2.49 |
+| Write p99, ms | 16.9, 16.6, 17.7 | 15.1, 17.8, 16.8 |
+| Device query p99, ms | 8.9, 9.5, 10.5 | 7.6, 10.1, 9.8 |
+
+So with like builds the two cost the same, 0.98 by their medians, where 0.85 was wanted. That commit has the leaner write too, so a few percent of the earlier 17 may have had another cause.
+A release build stays dearer than 0.8.1's until its profile is renewed.

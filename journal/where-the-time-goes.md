@@ -54,3 +54,39 @@ The disk wrote 0.45 GB/s and was busy for 80% of the time. Of the CPU, 15% sent 
 - The two busiest nodes flushed the meters.
 
 **What follows.** Fewer bytes to the disk come first, then a window that holds its goodput at the disk's limit, then the cost of a request.
+
+## After: cd10cc67
+
+With fewer bytes in slots, the new admission and several event loops. Three runs on another virtual machine of 32 EPYC cores, which ran nothing else and has no AVX-512. The store was on its one disk.
+The build had no profile, and one table in 400 was audited. No answer was wrong. The cores waited for their host for 20 to 30 s in each run, summed over all 32.
+
+| | First | Second | Third | Limit |
+|---|---|---|---|---|
+| Million points saved a second, of 32 | 31.6 | 30.8 | 29.0 | 32 |
+| Failed attempts | 0 | 2,383 | 5 | 0 |
+| Cores of nodes and store | 15.6 | 16.5 | 14.1 | 2.5 |
+| A write in the burst: typical; slowest 1%; last | 38 ms; 0.9 s; 1.5 s | 96 ms; 2.5 s; 17 s | 156 ms; 5.6 s; 9.8 s | 2 ms |
+| A device's latest row: the same | 18 ms; 0.5 s; 0.7 s | 204 ms; 4.8 s; 5.6 s | 13 ms; 88 ms; 0.4 s | 0.3 ms |
+| Bytes a point on one replica's disk | 5.1 | 4.9 | 4.5 | |
+
+| Where, in seconds a second, summed over the processes | First | Second | Third |
+|---|---|---|---|
+| Nodes on a core; the least and the busiest | 14.1; 1.8 and 2.9 | 14.9; 1.7 and 3.7 | 13.1; 1.7 and 2.7 |
+| Of that, on event loops | 10.5 | 10.6 | 10.2 |
+| In large bodies and long requests | 1.2 | 2.1 | 1.4 |
+| In flushes, merges and large scans | 2.2 | 2.1 | 1.5 |
+| Nodes ready, but waiting for a core | 6.6 | 10.7 | 4.2 |
+| The store on a core; waiting for one | 1.5; 2.0 | 1.5; 2.3 | 1.1; 1.4 |
+| Writes open | 1,002 | 3,435 | 4,756 |
+| Of those, in the queue for admission | 3 | 223 | 151 |
+| Slots on their way to the store | 21 | 28 | 34 |
+| Queries open | 115 | 264 | 71 |
+| The disk: GB written; busy | 0.47; 68% | 0.44; 71% | 0.36; 96% |
+
+**The load is nearly carried, and the gates for latency and cores are missed.** Only the first run failed no request. The nodes compute six times what the limit allows, three quarters of it on their loops:
+[the request threads](request-threads.md#what-stands-in-the-way-of-8-cores) has that profile. Sending was not sampled apart in these runs.
+
+**Writes wait behind their slots,** and no longer for admission, which has at most 7% of their time. With the store in memory, an undisturbed run of an earlier commit had a write p99 of 72 ms.
+
+**Why the last were last** was not traced. The figures suggest two causes. In the third run the disk was always busy though it wrote least, most slots were open, and only writes were slow.
+In the second, one node took 3.7 cores, the nodes waited longest for cores, and queries were slow from the warm-up on. The load tool took 9.4 cores beside them, and was itself late by 0.2, 3.8 and 0.6 s at p99.
