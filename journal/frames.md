@@ -37,9 +37,15 @@ schema is decoded on a stack sized by it.
 
 ## Speed
 
-**Not measured yet.** `tests/clients/time_frames.py` is written for it and has not been run: it times Arrow, lines, `windlass write` and DuckDB on the same rows.
-The targets are DuckDB's time for Parquet, 14 and 9 million points per CPU-second for 50 fields and for TSBS's rows, and lines no slower than before.
-Look first at the hash table and the sort of `Collisions`, which every row passes, and at the one thread on which `windlass write` decodes.
+`tests/clients/time_frames.py --points 60000000`, once, on 8 cores of a busy machine, under `perf`. The build was 0bdd91a8 without the profile, so before dense rows. **Every target is missed.**
+
+| | 50 fields | TSBS's rows | Target |
+|---|---|---|---|
+| Million points per CPU-second from Arrow | 5.2 | 2.8 | 14; 9 |
+| The same from lines | 6.0 | 3.1 | |
+| `windlass write` of Parquet; DuckDB | 1.39 s; 0.86 s | 3.80 s; 1.63 s | DuckDB's time |
+
+The guess that `Collisions` would lead was wrong: it is not among the top functions. Turning columns into rows costs about as much as parsing the text does. Most of the rest is shared with lines: applying, packing and flushing.
 
 ## Tests
 

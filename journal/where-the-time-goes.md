@@ -90,3 +90,8 @@ The build had no profile, and one table in 400 was audited. No answer was wrong.
 
 **Why the last were last** was not traced. The figures suggest two causes. In the third run the disk was always busy though it wrote least, most slots were open, and only writes were slow.
 In the second, one node took 3.7 cores, the nodes waited longest for cores, and queries were slow from the warm-up on. The load tool took 9.4 cores beside them, and was itself late by 0.2, 3.8 and 0.6 s at p99.
+
+## With the profile renewed: a321c0dc
+
+The same scene and kind of machine, with a default release build. The first of three runs was cut off after 125 s with no report; in that round the cores waited 1,193 s for their host.
+The others saved 32.2 and 31.1 million points a second, with no failed attempt and no wrong answer, on 14.4 and 13.2 cores. A write's p99 was 46 ms with the disk 60% busy, and 2.0 s with it 79% busy.

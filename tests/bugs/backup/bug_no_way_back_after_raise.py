@@ -68,6 +68,10 @@ def grow(cluster: Cluster, entries: int) -> None:
 def is_whole(cluster: Cluster, expected: set[int], when: str) -> None:
     for node in cluster.nodes:
         lost = expected - set(column(read(cluster, node, "plant", "SELECT v FROM t"), "v"))
+        if lost:
+            print(call(cluster, node, "POST", "/api/v3/query_sql", {"db": "plant", "q": "SELECT count(*) FROM t"}))
+            for each in cluster.nodes:
+                print(each.entry["name"], *Path(each.entry["log"]).read_text().splitlines()[-15:], sep="\n")
         expect(not lost, f"{when}, {node.entry['name']} has all {len(expected)} rows (it lacks {len(lost)})")
 
 
