@@ -59,3 +59,22 @@ The utility mix at a tenth (3.2 million points and 500 queries a second), on 8 c
 
 The noise is larger than the cost. The profile gives the log's thread 0.40% of the cluster's samples, beginning and ending entries 0.27%, and adding up writes 0.11%. A query's line has about 375 bytes, so the whole mix would log 160 GB a day.
 The mix used the operator's token. Sign-on and the limits were not part of this.
+
+With those, `tests/clients/cost_of_guards.py` runs three clusters side by side, in the hope that they share the machine's noise. They do not share enough of it: [three runs](../docs/performance.md#the-access-log-limits-and-sign-on)
+lie between 7% less and 9% more. A fourth, at 0.04 of the mix on a busy machine, gave 4% less with limits and the same with a signed token. A fifth, on a machine so overloaded that writes took seconds, gave the same with limits and 24% more with a signed token.
+Each cluster places its databases by itself, which may be the scatter. The 2% is therefore not shown.
+
+## A second test
+
+It went by the manual, on running clusters, with an issuer of its own.
+
+| Tried | Outcome |
+|---|---|
+| 45 expired, forged or misdirected tokens, by 18 ways in | All refused, each with its line |
+| A token that expires during a query, a feed, a cursor and four kinds of write | Each ends, and nothing is saved |
+| A new key, a withdrawn one, and an issuer that fails or hangs | As documented. A PostgreSQL connection outlasts a withdrawn key, which the manual now says |
+| About 100 changes by command, SQL on each protocol and InfluxQL | Each has a line. [One read had none](bugs/access-query_hides_from_the_log.md) |
+| Three nodes on one file, on a disk that fills six times | No entry missing or doubled |
+| Limits with a standby, two switches, a paused node, both kinds of restore and a lowering | As documented. Tables without time are outside a token's rate, which the notes now say |
+
+Not tried: a real issuer, one behind TLS, limits in a cluster that still has nodes of 0.8.1, and a promotion.

@@ -30,7 +30,7 @@ schema is decoded on a stack sized by it.
 | New text, with no word on tags | A tag, as in `INSERT`. As a field it would let two loads of two devices overwrite each other, which no check within one load can see |
 | Rows that overwrite each other | The load stops. Refusing only the later row would save the first device and make its ID a string field for good |
 | Finding them in bounded memory | `INSERT`'s `Collisions`, which spills. Its merge is skipped while each row lies outside its series' span of times, and otherwise runs before a frame is sent, at each doubling |
-| Binary `COPY` has no types | ADBC sends a frame's integers to a float column as they are, and PostgreSQL saves their bits. A column is refused if it has nothing but subnormal floats, or integers with the bits of everyday floats |
+| Binary `COPY` has no types | Those that the client has shown are used, and otherwise the values are doubted. [The options](bugs/frames-binary_copy_saves_raw_bits.md) |
 | `COPY t FROM … HEADER` without a list | The header names the columns. PostgreSQL skips it, but a table's order here is by name, which no file has |
 
 `windlass write` keeps its released rule, that the later row wins and is counted.
@@ -47,8 +47,24 @@ schema is decoded on a stack sized by it.
 
 The guess that `Collisions` would lead was wrong: it is not among the top functions. Turning columns into rows costs about as much as parsing the text does. Most of the rest is shared with lines: applying, packing and flushing.
 
+### After dense rows
+
+A profile of loads of Arrow gave this crate and the check for overwrites about 11% of the cluster's samples with 50 fields, and about 24% with TSBS's rows. The kernel had 42% and 21%. The rest is shared with lines.
+So no change to frames alone could reach the targets, which are 1.6 and 2 times today's figures. Two were made:
+
+| Change | Share of the samples before; after |
+|---|---|
+| Numbers are encoded 64 rows of a column at a time, in vectors. They were read across all columns for each row, with a division each | The encoder's own function, with 50 fields: 8.6%; 1.1%, besides the new vector loop, which the profile does not name apart |
+| Short tags are checked, hashed and copied by their 16-byte views | Arrow's `value`, `Frame::new` and the check for overwrites, with TSBS's rows: 9.7%; about 4% |
+
+Together, in turn on a busy machine, 50 fields went from 7.8, 7.9 and 7.8 million points per CPU-second to 8.2, 8.6 and 8.6. TSBS's rows were not timed in turn, and single runs showed no gain. Arrow is still
+no cheaper than lines there: each tag is copied into a view, hashed for the check that lines do not have, and then copied into a key. Building each series' key once for a frame was not tried.
+
+[Performance](../docs/performance.md#loading) has the final figures. Those ran on an otherwise idle machine, with a profile for the compiler that predates these changes. In the third round its host took cores away.
+Lines cost as much CPU as in 0.8.1, but the load took a fifth to two fifths longer in five pairs of six. The cause was not looked for.
+
 ## Tests
 
 `tests/clients/postgres/test_frames.py` sends seeded random frames by eleven ways, with the real drivers, and compares each table with that of the same rows as lines.
-`crates/frame/tests/decoders.rs` damages a body of each format under a cap of 16 MiB. It is seeded and not coverage-guided, since Arrow's decoders panic on some
-damage, which the node turns into a 400 and libFuzzer would count as a find.
+`crates/frame/tests/decoders` damages a body of each format under a cap of 16 MiB. `fuzz/targets/frame.rs` does the same by coverage. Arrow's decoders panic on some
+damage, which the node turns into a 400, so that target counts only a panic in this crate as a find.

@@ -13,7 +13,7 @@
 | An acknowledgement after a reconnection | Goes to the old connection's client, and so nowhere | One client throughout: the broker may have given that packet number to another message |
 | Bad messages | A table in the same database, saved before the acknowledgement | A file, which a container loses. A topic, which needs a right at the broker |
 | Sparkplug data whose birth was missed | Set aside, and a rebirth is asked for | Holding it until the birth: a node also is reborn because its metrics changed, and the aliases would then be wrong |
-| Stale aliases | Forgotten at a gap in `seq` and at a reconnection | Trusting births: they come with QoS 0, so one can be missed |
+| Stale aliases | Forgotten at a gap in `seq`, and at a reconnection [unless the broker has kept all](bugs/clients-stop_sets_sparkplug_backlog_aside.md) | Trusting births: they come with QoS 0, so one can be missed |
 
 ## Traps
 

@@ -171,3 +171,54 @@ A one-core home is half idle in calm here, and is full once its own share reache
 2. **A stand-in takes a home's whole load.** After the cut, two were full for 7 and 11 s. With over a hundred idle members, several could share it.
 3. **The steward does not count stolen time.** The fullest home's loop ran for 29% of the time and waited for 61%, and the host took 22% of its core. The cluster kept 17 homes for 90 s of the collapse. The time that a loop sleeps would show it directly.
 4. **A full home still serves requests whose clients have given up,** since the time in its sockets is not counted.
+
+## The third run
+
+### The question
+
+[Shards now come home in waves](moving-under-load.md), three members share a failed home, stolen time counts, and a roll waits for its nodes' shards. A model and 24 processes on one machine show that those act as meant.
+Neither has a core that is full of packets, which is what failed the requests. So: do the same machines now go through the roll, the pauses, the raise, a lost zone and its return without a failed request?
+
+The cluster and the order are those of the second run, so that the stages can be set side by side. Fewer nodes would have the same homes, but not the hundred peers that connect to a new one. The build was `58071904`, with no tracing. It has the release's placement, and lacks some late fixes elsewhere.
+
+### The answer
+
+**No. A paused home now fails nothing at the other nodes and a zone's return little, but a lost zone and the roll still do.** It was one run of 771 s on other machines of the same kind, and took 51 core-hours after their start.
+No answer was wrong among 1.5 million requests, and 293 million points were audited, in a tenth of the tables. The paused node of 0.8.1 exited as before.
+
+| Stage | Seconds | Failed attempts | In the second run | At paused or lost nodes | Write p50; p99; slowest, ms | Latest row p50; p99, ms |
+|---|---|---|---|---|---|---|
+| 0.8.1, the mix, from its first second | 44 | 2 | 0 | | 31; 1,700; 5,700 | 16; 1,000 |
+| The nodes' roll, in 11 steps. Its judge passed it | 300 | **534** | 35 | | 34; 705; 8,900 | 16; 552 |
+| The store's roll | 39 | 0 | 0 | | 42; 308; 816 | 18; 155 |
+| The new release, the mix | 52 | 0 | 0 | | 53; 266; 1,500 | 30; 180 |
+| The storm begins | 15 | 0 | 0 | | 46; 339; 705 | 30; 241 |
+| A home and a node of 0.8.1 are paused | 32 | 0 | 2,425 | 50 | 40; 477; 5,700 | 21; 526 |
+| The raise, and their waking | 94 | 0 | 0 | 29 | 46; 374; 2,600 | 24; 253 |
+| A zone is cut off | 33 | 1,060 | 1,575 | 1,255 | 61; 5,500; 11,000 | 33; 5,700 |
+| It returns. The storm ends after 40 s | 88 | 68 | 28,222 | **4,720** | 40; 5,200; 16,000 | 22; 777 |
+| Another is cut off, under the mix alone | 27 | **277** | 110 | 558 | 38; 6,000; 13,000 | 16; 3,500 |
+| It returns | 47 | 6 | 774 | 409 | 34; 1,300; 6,300 | 17; 2,800 |
+
+The attempts at a returning zone's nodes are set apart for the whole of its stage, also after each had joined again. The second run may have counted those, so the fair figures for the returns are 4,788 and 415.
+Each side is one run, so no difference can be put down to one change, and the small ones may be the machines'.
+
+| | Measured | Homes: computing; sending; disk; stolen; idle |
+|---|---|---|
+| The first cut: five streams were taken over, after the verdict | 0.9 to 1.0 s | 15; 24; 0; 8; 50% |
+| The second: sixteen | 0.3 to 1.3 s | |
+| The first return: half; 90%; the last of the nodes had joined | 5; 17; 19 s | 14; 26; 0; 7; 50% |
+| All shards were home | 20 s, in four waves about 4.5 s apart | |
+
+**Through the first cut and its return, no home was full for long, and none fell again.** After the cut no event loop went without rest for over 1.5 s, where two had for 7 and 11 s. After its return the longest spell of a node was 2.1 s, where it was 20.
+Fifteen members shared the lost homes' 115 shards.
+
+The mix took 7.5 cores with the store on 0.8.1, 10.3 just after the roll, and 8.1 after the raise and the first return. In the second of those, the host took a fifth of the store's cores.
+
+### What stands in the way
+
+1. **The roll from 0.8.1 is placed by 0.8.1,** since the steward is the oldest member. 512 of its failures came within 10 s of the step that restarted the steward and three more homes. Another node of 0.8.1 took the role, and one stand-in was full for 9 s.
+   The other 22 came when the host stalled one node of 0.8.1 for 8 s. A roll between two later releases has not been run.
+2. **A cut still fails writes for 5 to 7 s,** although the streams have writers within 2 s and no loop stays full. In the first, half of the failures were new columns that the catalog did not take in time. They ended about when the zone was evicted.
+   What they waited for was not found, since this build logs no slow calls. In the second, a stand-in was sidelined for 8 s, and two others were full for 2 s at a time.
+3. **A returning node takes requests before it knows that it was evicted.** Thirteen of the fifty needed 14 to 18 s to find out, and failed what they were sent meanwhile. That they waited on connections from before the cut is a guess.

@@ -39,3 +39,16 @@ Anchors for the undoable deletes alone would let 0.8.1 take those back. That was
 `lower-amid-faults` once ended after 47 s, since the log had no `Repartition`. By reading, and not reproduced: the story asked for partitions, which is only a wish that the steward carries out later. It then waited for
 "a manifest of a partition", which it knew by a level of 80 or more in the header, and read the log once. But the workload's restored copies have manifests of level 90. So the wait could end before the steward had acted.
 The proof now leaves that level out, and the log is read until it has the record. It was a fault of the story.
+
+## What stays of the older ways
+
+The review listed three more deletions than were made. Each is still reached by data that a release has stored.
+
+| Kept | Reached by |
+|---|---|
+| The writers of segment formats 1 and 2, about 20 lines | `repair` of a stopped cluster of 0.3.0 or earlier, which must come before its migration. Format 2 is also what an erasure writes for a large set of that format |
+| The writer of sorted rows | The tests of their reader, and a catalog below level 77 until its migration has raised it |
+| The store's behaviour at levels 1 and 2 | Old disks, whose groups must elect a leader before they can be raised |
+
+The store's ways with older *processes* are gone: one that names no run is refused in the handshake. That removed the survey of level 1, tickets by request, and the three states of "nameless" in the client.
+SQL no longer asks whether owners know formulas. Four queries of the test of parts had relied on that switch to stay unpushed, and now use `%`, which owners do not compute.

@@ -53,3 +53,13 @@ One seed also found an older fault. The extract for the entries 49 and 49 has th
   With a period that stays, that takes one width. After a lengthening it costs the raw rows of the rest of that bucket. It then gives up the past from before.
 - Each shard computes that bucket once more, and the coordinator once for each set of segments in the past.
 - A retention from below level 105 gets no seam.
+
+## An independent test
+
+A model of every figure ran against three real nodes from 0.8.1 through a raise, a retention, a restore, a lowering, 0.8.1 and a second raise. Rollups of 10 s and 30 s took writes, overwrites, deletes, merges and kills throughout.
+
+- A period that is shortened without `--now` makes no seam, neither while it can be undone nor once it has lapsed. The lowering took seconds. Under `--undo-window 0s` every shortening is final, and makes one.
+- No figure was wrong, once the model knew that a final delete reaches a later restore.
+- The lowering [hung](bugs/past-lowering_waits_for_old_final_deletes.md) once it was no longer refused.
+- A restore to a time before the retention has the seam and no period, so it keeps the lowering refused until it is dropped or given one.
+- With that fixed, a run whose period was lifted and set again was lowered 504 s after its first retention, and 0.8.1 had every figure. Amid kills every few seconds the refusal lasted about 100 s for a width of 30 s, and a first run of it gave up after 66 s.

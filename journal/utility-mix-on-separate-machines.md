@@ -83,12 +83,6 @@ The step itself cost 260,000 failed attempts in B's first 40 s, 7,180 in C and 6
 
 The audits compared 554, 437 and 241 million points in C, D and E. In C the batteries' part of it timed out, and so went unchecked. A and B were stopped before theirs. What the tool called wrong there were requests that it had abandoned, as far as those were read.
 
-![C, second by second](../docs/images/utility-roll.png)
-
-![D, second by second](../docs/images/utility-lost-zone.png)
-
-`summary.py FOLDER seconds` made the files in `seconds/`, and `plots/timeline.py` the pictures.
-
 ### Where the time goes
 
 This is C's calm minute. The load is offered on a schedule, so what finishes is each request, counted from when it was due.
@@ -132,7 +126,7 @@ The waits were for round trips through the tunnels, and not for a disk or one of
 
 ### The three failures, from the logs
 
-None of these fixes has been built.
+These fixes had not been built then.
 
 **The third restart.** The machines were 20 to 60% idle, and hardly a slot was read from the store, so neither cores nor replays were the cause.
 
@@ -175,4 +169,114 @@ So one starved machine met a roll that was two steps deep. Slow slots did not re
 2. No database takes more than half of a node's places for queries.
 3. Weigh a cold cache in the price of a move, and start no follower for an owner that waits for the store.
 
-The gets of one query were not counted. That comes first.
+[The gets were counted later](cold-lookups.md).
+
+## The third try
+
+### Its question
+
+The fixes above have been built, and each has a test on one machine. One machine cannot hold the whole mix for a minute, so:
+
+1. Is the whole mix carried, with the meters' queries and with default settings? Where does the time go?
+2. Does a request fail, or is an answer wrong, in a true `upgrade roll`, with a zone cut off, or in the whole catch-up?
+
+| Machines | Why no fewer |
+|---|---|
+| 12 nodes of 8 cores, in three zones | The catch-up is 1.7 GB a second, and a link carries about 200 MB. With a zone gone, eight are left where six were half busy |
+| 18 store processes of 4 cores | With the default undo window, ten minutes write 390 GB to disks of 32 GiB |
+| 12 machines of 4 cores for the load | Each sends 140 MB a second in the catch-up |
+
+### The method
+
+Nodes had `--memory 24GiB` and no other flag, so the undo window was the default. There were no analysts, and the store's own processes were not restarted. Builds were default release builds. Each figure is from one run.
+
+- **The roll** was `upgrade roll --exec`, from this release to itself, since 0.8.1 cannot carry the load. The command named each step's nodes, and an operator restarted them.
+- **A ramp** starts the twelve parts of the load 5 s apart. The meters' minute is from second 75 to 135.
+- **The machines** were virtual AMD EPYCs whose network goes through tunnels. Their host took up to 5 of a node's 8 cores, for 10 to 90 s at a time.
+- **From D on they were picked.** Under a 20 s test load, 24 of 66 machines lost 7 to 32% of their time to the host. Those were left out. The rest still lost up to 4.9 cores at times.
+
+### The runs before the last fix
+
+| Run | Build | Stage | Seconds | Million points a second | Failed attempts | Write p50; p99, ms | Latest row p50; p99, ms |
+|---|---|---|---|---|---|---|---|
+| A | [Cold lookups](cold-lookups.md) mended, and nothing else | A step from idle | 0 to 30 | 29.1 | 1,019 | 68; 1,266 | 40; 1,149 |
+| | | The meters' minute, and calm | 30 to 150 | 30.7 | 1 | 56; 816 | 30; 3,528 |
+| | | A zone is cut off | 159 to 184 | 24.8 | 45,869 | 374; 11,946 | 46; 7,701 |
+| B | Also the roll's pacing, and the door's connections and memory | A step from idle | 0 to 120 | 28.4 | 556,463 | 6,985; 69,190 | 48; 4,964 |
+| C | The same | A ramp, and the meters' minute | 0 to 130 | Up to 32.2 | **0** | 36; 148 | 15; 116 |
+| | | The host takes half of a home, and then of its heir | 130 to 190 | 29.4 | 18,231 | 44; 10,319 | 21; 4,727 |
+| | | A roll's canary | 190 to 230 | 29.1 | 3,527 | 44; 1,697 | 18; 526 |
+| | | Its second step, after which it was rejected | 230 to 270 | 28.8 | 108,362 | 1,094; 17,650 | 36; 12,543 |
+| D | The same | The catch-up, with the meters' minute | 75 to 210 | 68.7, and 89 at best | 523,321 live | 526; 23,652 | 46; 15,247 |
+| E | Also no shard for a starved member | The end of the ramp | 50 to 75 | 28.7 | 26,836 | 293; 8,086 | 26; 777 |
+| | | The meters' minute | 75 to 135 | 32.2 | **0** | 48; 219 | 21; 374 |
+| | | Calm | 135 to 180 | 29.2 | **0** | 59; 356 | 20; 91 |
+| | | A roll's first four nodes | 180 to 260 | 29.2 | **0** | 48; 189 | 20; 323 |
+| | | Two more, after which it was rejected | 260 to 320 | 29.2 | 51,272 | 105; 18,532 | 34; 8,086 |
+| | | Four nodes of a second roll, with `--no-judge` | 355 to 461 | 29.1 | 28,266 | 59; 4,288 | 21; 8,490 |
+| | | A zone is cut off | 461 to 494 | 29.6 | 9,675, nearly all queries | 75; 6,034 | 42; 8,490 |
+| | | It returns | 494 to 540 | 29.2 | **0** | 42; 230 | 18; 82 |
+
+Attempts at a node of the lost zone are not counted. No query during these runs was answered wrongly. The audits compared 1.3 billion points in D and 2.7 billion in E, and found no difference.
+But 22 and 7 of their queries ran into the tool's limit of 30 s, which the tool counts as wrong, and those regions went unchecked. The limit is now 120 s. A, B and C were stopped before their audits.
+
+### What they showed
+
+1. **The meters' queries are carried** while their shards stay put. In A's calm, 99% of all time buckets took under 148 ms.
+2. **A move of a busy shard made most nodes follow it.** [That is fixed](bugs/cold-slow_lookup_makes_every_node_follow.md), after E.
+3. **A home whose machine is starved is relieved too late.** With 4 of its 8 cores taken, a home's slots take 400 to 1,200 ms. In C and E it kept its shards for 20 s or more, beside nodes that logged nothing. Every node then refuses that database.
+4. **Slow machines are taken for lossy ones.** In C four were sidelined within 5 s, while two others drained. In D four were at once. Their shards are then replayed elsewhere, under load.
+5. **A busy shard is cut too late.** In E a home logged 13 million points a second, which filled its link, for 20 s before its cut. In B a link was full for 40 s. The steward made a cut every 3 to 16 s. Five machines were starved at B's start, so B and A do not show which build is better.
+6. **With a zone gone, each group of the store needs both of its other replicas.** In A three of those were starved, and slots took 200 to 1,600 ms. A writer has 8 MiB in flight at most, so such a stream takes 32 MB a second or less. That this was the limit is an inference.
+7. **Why a roll writes reels under `--undo-window 0s`.** Its judge takes a cursor of the change feed, to tell a client's correction from a wrong answer. Any cursor keeps rows as reels for the next 196,608 entries of the catalog. This was found by reading the code, and left: ending it by time would put a clock into a rule that has none. With an undo window it costs nothing.
+
+### The run of the release
+
+Its question: with no followers after a move, does a whole roll pass, and does a lost zone fail queries? The machines are as many as above, and picked in the same way.
+
+**A whole roll passed once, and failed 0.2% of the requests. The goal of none is missed in every scene.** No answer was wrong.
+
+G followed F on the same machines, without the nine that had been starved most. It so had 9 nodes and 12 store processes. All seven runs took about 240 core-hours.
+
+| Run | Stage | Seconds | Million points a second | Failed attempts | Write p50; p99, ms | Latest row p50; p99, ms |
+|---|---|---|---|---|---|---|
+| F | A ramp of 77 s, and the start of the meters' minute | 30 to 135 | 25.1 | 455,845 | 17,650; 69,190 | 51; 3,047 |
+| | The rest of that minute, and after | 135 to 205 | 31.6 | 31,926 | 95; 36,693 | 44; 7,334 |
+| | A zone is cut off | 206 to 237 | 28.2 | 14,578, nearly all writes | 61; 3,704 | 27; 1,266 |
+| | It returns | 237 to 280 | 30.1 | 17,311 | 68; 15,247 | 34; 5,473 |
+| | A roll's canary, which was rejected | 304 to 410 | 29.2 | 214,155 | 105; 18,532 | 61; 49,172 |
+| G | A ramp | 0 to 70 | 15.6 | 155,518 | 110; 9,828 | 31; 6,335 |
+| | The meters' minute | 70 to 130 | 34.7 | 17,308 | 293; 20,432 | 42; 816 |
+| | Calm | 130 to 168 | 29.2 | 275, of queries | 78; 374 | 44; 2,902 |
+| | **A whole roll, which passed** | 168 to 385 | 29.2 | 10,547 of 4.6 million | 68; 1,330 | 44; 857 |
+
+G's audit compared 2.7 billion points, and every query of it ended. F was stopped before its own. The catch-up was not run on the release, nor a lost zone on G's machines.
+
+- **F fell behind at 9 million points a second.** Three store processes had lost up to half their cores, and two homes' slots took 300 to 450 ms. Nine nodes logged nothing until second 80.
+- **In F's roll** one node lost 4 to 5 cores. It was sidelined three times and given shards again after each, and its slots took 1 to 2 s.
+- **Both ramps were worse than C's and E's.** The machines differed, so a regression between those builds and the release is not ruled out.
+- **G took 28 cores where E took 15.** From second 150 on, every node answered about 2,000 scans a second as a follower. Probably the meters had been cut into shards small enough to follow, all of which each query asks. Their change of order at second 152 was not committed. That was not looked into further.
+
+### Where the time goes in the release
+
+This is G from second 175 to 207, while the canary was watched. The load is on a schedule, so what finishes is each request, counted from when it was due.
+
+| | Limit | Counted as | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|
+| A write, ms | 10 | Five round trips of 2 ms | 75 | 148 | 323 | 4,727 |
+| A latest row, ms | 6 | Three of them | 46 | 116 | 323 | 1,396 |
+| A time bucket, ms | 6 | The same | 48 | 116 | 433 | 2,388 |
+| A node's restart, over the whole roll, s | 5 | The grace time and a start. The figures include the operator's delay | 11.8 | 15.9 | | 16.3 |
+| Cores of nodes and store | 2.5 | The roofline | 28.4 in all | | | |
+
+| Share of a machine's cores | Computing | Sending: tunnels and kernel | Taken by the host | Idle | Disk busy | Link in; out, MB/s |
+|---|---|---|---|---|---|---|
+| The mean node | 34% | 18% | 6% | 42% | 1% | 110; 78 |
+| The slowest node | 47% | 13% | 17% | 23% | Under 1% | 73; 75 |
+| The mean store process | 8% | 16% | 8% | 69% | 14% | 67; 61 |
+
+**The machines mostly waited.** A write spent 77 ms at its node: 5 at the door, about 50 in its slot, and the rest on the way to its home. Tasks woke 1 ms late.
+
+**Why the last were last.** The slowest node had lost most to the host, and its slots took 104 ms where the best took 26. Two store processes had lost 27 and 37%. In the roll, the steps that failed writes came while one node had lost 1.5 to 3 cores.
+
+**What stands in the way** is items 3 to 6 above: one slow machine holds a database's writes for tens of seconds, while others are idle.

@@ -22,23 +22,28 @@ const ENTRIES_AT_ONCE: usize = 32;
 #[derive(clap::Args)]
 #[command(mut_arg("store", |store| store.required(false)))]
 pub struct WhichBucket {
+    // Before the others, whose parsers take their values out of the matches.
+    #[command(flatten)]
+    given: Given,
     /// The folder of a cluster started by `windlass up`, used if --store is not given
     #[arg(long, default_value = ".windlass")]
     dir: PathBuf,
-    // Before `store`, whose parser takes its values out of the matches.
-    #[command(flatten)]
-    of_another: OfAnotherStore,
     #[command(flatten)]
     store: S3Args,
 }
 
-/// A flag that was given, and that the bucket of a local cluster would not follow.
-struct OfAnotherStore(Option<&'static str>);
+/// What was not left to its default.
+struct Given {
+    dir: bool,
+    /// A flag that the bucket of a local cluster would not follow.
+    of_another_store: Option<&'static str>,
+}
 
-impl FromArgMatches for OfAnotherStore {
+impl FromArgMatches for Given {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
         let given = |id: &&str| matches.value_source(id).is_some_and(|it| it != ValueSource::DefaultValue);
-        Ok(Self(["store-bucket", "store-region", "store-ca"].into_iter().find(given)))
+        let of_another_store = ["store-bucket", "store-region", "store-ca"].into_iter().find(given);
+        Ok(Self { dir: given(&"dir"), of_another_store })
     }
 
     fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
@@ -46,7 +51,7 @@ impl FromArgMatches for OfAnotherStore {
     }
 }
 
-impl clap::Args for OfAnotherStore {
+impl clap::Args for Given {
     fn augment_args(command: Command) -> Command {
         command
     }
@@ -65,9 +70,22 @@ pub struct WhichBuckets {
 }
 
 impl WhichBucket {
+    /// The local cluster that --dir names, if that was given.
+    pub fn named_cluster(&self) -> Option<Cluster> {
+        self.given.dir.then(|| Cluster::read(&self.dir).ok()).flatten()
+    }
+
     pub fn store(&self) -> Result<S3Args> {
-        match self.of_another.0 {
-            _ if !self.store.endpoints.is_empty() => Ok(self.store.clone()),
+        match self.given.of_another_store {
+            _ if !self.store.endpoints.is_empty() => {
+                if let Some(local) = self.given.dir.then(|| local_store(&self.dir).ok()).flatten() {
+                    ensure!(
+                        self.store.endpoints.iter().any(|it| local.endpoints.contains(it)),
+                        "--dir names one cluster, and --store or WINDLASS_STORE another; leave one out"
+                    );
+                }
+                Ok(self.store.clone())
+            }
             Some(flag) => bail!("--{flag}, given as a flag or a variable, needs --store"),
             None => local_store(&self.dir),
         }

@@ -1,10 +1,11 @@
-//! The messages of a running scan, and pages as the asking node merges them.
+//! The messages of a running scan, pages as the asking node merges them, and the envelope of a request for help.
 #![no_main]
 
 use windlass_base::Reader;
 use windlass_fuzz::generate::Generator;
 use windlass_fuzz::shard::Shard;
 use windlass_fuzz::{block_on, encoded, round_trip, seed, small_batch};
+use windlass_gather::Errands;
 use windlass_gather::message::{Reply, Request};
 use windlass_scan::{Frame, Merger, Scan};
 
@@ -27,4 +28,5 @@ libfuzzer_sys::fuzz_target!(init: seed((0..100).map(|seed| block_on(scan_and_pag
     round_trip(input, Request::decode, Request::encode);
     round_trip(input, Reply::decode, Reply::encode);
     merge(Reader::new(input));
+    block_on(Errands::default().answer(None, input.to_vec().into(), async |_, _| Ok(Vec::new())));
 });

@@ -16,4 +16,4 @@ note in the catalog that contests the database's batches costs an entry, and alo
 Not covered: `DROP MEASUREMENT` of a table that only an abandoned, referred write is about to create.
 
 **Cost.** A round trip to each of the database's writers. Until a receiver hears of a later slot, its batches on those streams cost a question, whatever their
-database. **Tests.** The script, and `an_abandoned_batch_shows_right_after_a_fence_or_never` in `tools/sim/tests/sim/streams.rs`.
+database. **Tests.** The script, and `an_abandoned_batch_shows_right_after_a_fence_or_never` in `tools/sim/tests/sim/batches.rs`.

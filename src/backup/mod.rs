@@ -213,7 +213,11 @@ async fn cluster_after(last: Option<Backup>, bucket: Bucket) -> Result<ClusterId
     let cluster =
         audit::cluster_of(&bucket).await?.context("the bucket holds no cluster, so nothing is backed up")?;
     let Some(last) = last else { return Ok(cluster) };
-    let why = match audit::kinship(&bucket, &as_bucket(last)).await? {
+    let (last, parting) = (as_bucket(last), windlass_fork::parted_at(&bucket).await?);
+    let why = match audit::kinship(&bucket, &last).await? {
+        Kinship::Continues if parting.is_some() && audit::end_of_log(&last).await? < parting => {
+            "this is a fork, and the backup is of its source"
+        }
         Kinship::Continues => return Ok(cluster),
         Kinship::Behind => {
             "the backup is newer than the bucket, which has been put back or has lost its last entries"
@@ -268,7 +272,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         let (database, name) =
             args.db.zip(args.new_name).context("without a backup, --at needs --db and --as")?;
         return crate::admin::past::restore(
-            args.connection,
+            args.connection.at(args.ends.bucket.main.named_cluster())?,
             &database,
             args.table.as_deref(),
             &at.to_rfc3339(),
@@ -286,9 +290,8 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         Backup::open_at(&args.ends.place_alone()?, at).await?,
         args.new_name.unwrap_or_else(|| database.clone()),
     );
-    let restored =
-        family::restore(backup.clone(), &database, &name, args.connection.open()?, args.ends.accept_loss)
-            .await;
+    let client = args.connection.at(args.ends.bucket.main.named_cluster())?.open()?;
+    let restored = family::restore(backup.clone(), &database, &name, client, args.ends.accept_loss).await;
     if let (Err(error), None) = (&restored, at) {
         backup.check_not_replaced().await.with_context(|| format!("{error:#}"))?;
     }

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
@@ -44,6 +44,9 @@ pub struct Connection {
     /// PEM certificates to trust in place of the system's
     #[arg(long, env = "WINDLASS_CA", global = true)]
     ca: Option<PathBuf>,
+
+    #[arg(skip)]
+    named: Option<Cluster>,
 }
 
 impl Connection {
@@ -52,8 +55,19 @@ impl Connection {
         Some(self.url.as_deref()?.trim_end_matches('/'))
     }
 
+    /// For a command whose --dir may name a local cluster, which is then the one that is meant.
+    pub fn at(self, named: Option<Cluster>) -> Result<Self> {
+        if let Some((url, cluster)) = self.url().zip(named.as_ref()) {
+            ensure!(
+                cluster.with_role(Role::Node).any(|node| node.url == url),
+                "--dir names one cluster, and --url or WINDLASS_URL another; leave one out"
+            );
+        }
+        Ok(Self { named, ..self })
+    }
+
     pub fn open(&self) -> Result<Client> {
-        let local = Cluster::read(Path::new(DEFAULT_DIR)).ok();
+        let local = self.named.clone().or_else(|| Cluster::read(Path::new(DEFAULT_DIR)).ok());
         let nodes = || local.iter().flat_map(|cluster| cluster.with_role(Role::Node));
         // During a roll, a node's process outlives its port.
         let listens = |url: &&str| {
@@ -62,7 +76,8 @@ impl Connection {
         let running = || {
             nodes().filter(|node| node.running_pid().is_some()).map(|node| node.url.as_str()).find(listens)
         };
-        let url = self.url().or_else(running).unwrap_or(DEFAULT_URL);
+        let url = self.url().or_else(running).or(self.named.is_none().then_some(DEFAULT_URL));
+        let url = url.context("no node of the cluster in --dir is running")?;
         if !url.starts_with("http://") && !url.starts_with("https://") {
             bail!("--url must start with http:// or https://, as in {DEFAULT_URL}");
         }

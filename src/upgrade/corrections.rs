@@ -33,8 +33,10 @@ impl Corrections {
         let read = async {
             while let Some(page) = page(client, question, cursor).await {
                 found |= page.lines.iter().any(|line| line["fields"].get(field).is_some());
+                // A proxy may drop the header. Reading on would stretch each window until the soak is over.
+                let has_ended = page.has_caught_up || page.cursor == *cursor;
                 *cursor = page.cursor;
-                if page.has_caught_up {
+                if has_ended {
                     break;
                 }
             }

@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use futures::{Stream, StreamExt, stream};
 use reqwest::{Method, StatusCode};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use windlass_catalog::Hold;
 use windlass_roll::Roll;
 use windlass_server::api::{ClusterView, NodeView};
@@ -85,6 +85,16 @@ impl Fleet {
             }
         }
         outcome
+    }
+
+    /// How many shards have yet to go back to nodes that have returned. Release 0.8.1 cannot say, but as long as a roll from it
+    /// or to it has a step behind it and one ahead, some member is of a higher level.
+    pub async fn shards_due_home(&self) -> usize {
+        let Some(node) = self.view.nodes.iter().max_by_key(|node| node.level) else { return 0 };
+        match timeout(PATIENCE, self.at(node).get::<ClusterView>("/api/cluster")).await {
+            Ok(Ok(view)) => view.shards_due_home,
+            _ => self.view.shards_due_home,
+        }
     }
 
     pub async fn is_ready(&self, node: &NodeView) -> bool {

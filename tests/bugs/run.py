@@ -4,7 +4,8 @@
     run.py                      every script but the heavy ones
     run.py store sql/join       those whose AREA/NAME holds one of these words
     run.py --kind loss,leak     those of these kinds
-    run.py --fixed              leave out the open ones
+    run.py --gated              those that the gate runs: the fixed losses, leaks and wrong answers
+    run.py --ungated            all the others
     run.py --control            with each trigger left out, so that all must hold
 
 A bug that open.txt lists must show. Every other script must hold. README.md says what the scripts need.
@@ -62,6 +63,10 @@ def kind_of(script: Path) -> str:
     return re.findall(r"^Kind: (\w+)", script.read_text(), re.MULTILINE)[0]
 
 
+def is_gated(script: Path) -> bool:
+    return kind_of(script) in WORST_KINDS and name_of(script) not in listed("open.txt")
+
+
 def end_group(group: int) -> None:
     RUNNING.discard(group)
     with contextlib.suppress(ProcessLookupError):
@@ -80,10 +85,13 @@ def log_of(script: Path, folder: Path) -> Path:
 
 def outcome(script: Path, args: argparse.Namespace) -> str:
     log = log_of(script, args.logs)
+    process_logs = log.with_suffix(".processes").resolve()
+    process_logs.unlink(missing_ok=True)
     argv = [HERE.parent / "own-network", sys.executable, script, *["--control"] * args.control]
     started = time.monotonic()
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch, log.open("w") as output:
         env = os.environ | {"PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1", "PYTHONUNBUFFERED": "1", "TMPDIR": scratch}
+        env["PROCESS_LOGS"] = str(process_logs)
         child = subprocess.Popen(argv, env=env, stdin=subprocess.DEVNULL, stdout=output, stderr=output, start_new_session=True)
         RUNNING.add(child.pid)
         with contextlib.suppress(subprocess.TimeoutExpired):
@@ -95,14 +103,18 @@ def outcome(script: Path, args: argparse.Namespace) -> str:
     word = {0: "holds", SHOWS: "BUG", None: "TIMED OUT"}.get(status, "SCRIPT FAILED")
     is_open = not args.control and name_of(script) in listed("open.txt")
     print(f"{word} {name_of(script)} ({time.monotonic() - started:.0f} s{', open' * is_open}): {last[:240]}", flush=True)
-    return "failed" if status != (SHOWS if is_open else 0) else "open" if is_open else "passed"
+    if status != (SHOWS if is_open else 0):
+        return "failed"
+    process_logs.unlink(missing_ok=True)
+    return "open" if is_open else "passed"
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("words", nargs="*")
     parser.add_argument("--kind", help="loss, leak, wrong, outage or other, with commas between")
-    parser.add_argument("--fixed", action="store_true", help="leave out those that open.txt lists")
+    parser.add_argument("--gated", action="store_const", const=True, help="only the fixed losses, leaks and wrong answers")
+    parser.add_argument("--ungated", action="store_const", const=False, dest="gated", help="only the others")
     parser.add_argument("--control", action="store_true")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--limit", type=int, default=900, help="seconds for one script")
@@ -122,7 +134,7 @@ def main() -> None:
         scripts = [it for it in scripts if (name_of(it) in listed("heavy.txt")) == args.heavy]
     scripts = [it for it in scripts if not args.words or any(word in name_of(it) for word in args.words)]
     scripts = [it for it in scripts if not args.kind or kind_of(it) in args.kind.split(",")]
-    scripts = [it for it in scripts if not args.fixed or name_of(it) not in listed("open.txt")]
+    scripts = [it for it in scripts if args.gated in (None, is_gated(it))]
     scripts.sort(key=lambda it: name_of(it) not in listed("slow.txt"))
     with ThreadPoolExecutor(args.jobs) as pool:
         outcomes = list(pool.map(lambda script: outcome(script, args), scripts))

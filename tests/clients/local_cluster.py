@@ -152,3 +152,12 @@ def joined(cluster: Cluster, *flags: str) -> Iterator[None]:
             yield
         finally:
             node.kill()
+
+
+def cpu_seconds(pids: list[int]) -> float:
+    stats = (
+        Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids
+    )
+    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf(
+        "SC_CLK_TCK"
+    )

@@ -5,6 +5,7 @@ Every value is a multiple of a quarter, so sums are exact.
 """
 
 import random
+import re
 from collections.abc import Iterator
 from datetime import UTC, datetime
 from typing import Any
@@ -188,7 +189,7 @@ def differences(duck: Any, ours: Any, sql: str) -> list[Any]:
         for name, kind in zip(names, ours.schema.types, strict=True)
     ]
     # An order that was asked for is compared too.
-    order = "" if " LIMIT " in sql else "ORDER BY ALL"
+    order = "" if re.search(r" LIMIT \d+( OFFSET \d+)?$", sql) else "ORDER BY ALL"
     sides = (
         f"(SELECT *, 1 AS is_there FROM {rows} {order})"
         for rows in ("ours", f"({sql}) AS r({', '.join(names)})")

@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 from local_cluster import TIMEOUT_S, Cluster, joined, started
 from random_fleet import ASSETS, Fleet, differences
+from random_plans import Plans, for_both
 
 SEEDS = range(int(os.environ.get("WINDLASS_SEEDS", "1")))
 DB = "fleet"
@@ -83,6 +84,30 @@ def test_answers_match_duckdb_and_the_plain_plan(seed: int) -> None:
         assert counted(cluster, "windlass_sql_lent_parts_total") > 0
         with joined(cluster, *PLAIN):
             compare(cluster, fleet, questions + striped)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_stacked_steps_match_duckdb_as_rows_keep_coming(seed: int) -> None:
+    fleet = Fleet(5000 + seed)
+    with started("--share-every-scan") as cluster:
+        load(cluster, fleet)
+        for round in range(3):
+            plans = Plans(3 * seed + round)
+            compare(cluster, fleet, [for_both(plans.query()) for _ in range(15)])
+            for lines in fleet.write(2):
+                cluster.write(DB, lines)
+        assert counted(cluster, "windlass_sql_lent_parts_total") > 0
+
+
+def test_a_sort_takes_slices_of_large_batches_in_the_least_memory() -> None:
+    fleet = Fleet(4)
+    with started(*SHARING, nodes=1) as cluster:
+        load(cluster, fleet)
+        for lines in fleet.write(100):
+            cluster.write(DB, lines)
+        plans = [Plans(seed).query() for seed in (400_056, 400_178, 400_236)]
+        assert all(sql.count(" OVER ") == 2 for sql in plans)
+        compare(cluster, fleet, list(map(for_both, plans)))
 
 
 @pytest.mark.parametrize("seed", SEEDS)

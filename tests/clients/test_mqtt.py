@@ -88,7 +88,8 @@ class Broker:
 
     def subscriber(self, *arguments):
         command = self.command(*arguments)
-        process = self.spawn(command, stdout=subprocess.PIPE, text=True)
+        options = {"stdout": subprocess.PIPE, "text": True, "cwd": self.folder}
+        process = self.spawn(command, **options)
         assert process.stdout.readline().startswith("subscribed")
         return process
 
@@ -269,6 +270,20 @@ def test_it_finds_another_node_when_its_own_dies_after_a_roll(broker):
         await_count(cluster, "db", "t", 1)
 
 
+def test_follow_finds_another_node_when_its_own_dies_after_a_roll(broker):
+    with started() as cluster:
+        cluster.write("db", "t v=0 0")
+        cursor, reach = broker.folder / "cursor", ["--url", cluster.urls[0]]
+        follow = [BINARY, "follow", "-d", "db", "--cursor-file", cursor, *reach]
+        follow += ["--token", cluster.token, "--retry-for", "30s"]
+        follower = broker.spawn(follow, stdout=subprocess.PIPE, text=True)
+        until(cursor.exists)
+        os.kill(rolled(cluster)[0], signal.SIGKILL)
+        cluster.ask_only(cluster.urls[1])
+        cluster.write("db", "t v=7.5 1")
+        assert "7.5" in follower.stdout.readline()
+
+
 def test_tls_and_a_password(cluster, db, broker):
     cert, key, passwords = (broker.folder / it for it in ("cert", "key", "passwords"))
     make = "openssl req -x509 -newkey rsa:2048 -nodes -days 2 -subj /CN=localhost"
@@ -299,7 +314,8 @@ def test_tls_and_a_password(cluster, db, broker):
 
 def test_sparkplug_asks_for_the_births_that_it_missed(cluster, db, broker):
     broker.start()
-    broker.subscriber(cluster, db, "--topic spBv1.0/# --format sparkplug")
+    flags = "--topic spBv1.0/# --format sparkplug"
+    subscriber = broker.subscriber(cluster, db, flags)
     node, orders, now = broker.device(), queue.Queue[bytes](), START_NS // 10**6
     node.on_message = lambda *passed: orders.put(passed[2].payload)
     node.subscribe("spBv1.0/grid/NCMD/gate")
@@ -333,3 +349,11 @@ def test_sparkplug_asks_for_the_births_that_it_missed(cluster, db, broker):
     ]
     [aside] = rows(cluster, db, "SELECT reason FROM mqtt_rejected")
     assert "alias" in aside["reason"]
+
+    # What waits at the broker during a stop is read by the births from before it.
+    stopped(subscriber)
+    send(sp.DData, 3, first, 3)
+    subscriber = broker.subscriber(cluster, db, flags)
+    await_count(cluster, db, "sparkplug", 3)
+    until(lambda: not list(broker.folder.glob("sparkplug-*")))
+    assert stopped(subscriber) == "took 1 messages, of which 0 were set aside"

@@ -19,14 +19,13 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from functools import partial
-from pathlib import Path
 from typing import Any
 
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 from chdb import session
-from local_cluster import START_NS, Cluster, started
+from local_cluster import START_NS, Cluster, cpu_seconds, started
 
 DB = "fleet"
 DEVICES = 1000
@@ -173,15 +172,6 @@ def is_same(ours: Any, theirs: Any, sql: str) -> bool:
     columns = zip(ours.columns, theirs.columns, strict=True)
     return len(ours) == len(theirs) and all(
         all(map(same, a.to_pylist(), b.to_pylist())) for a, b in columns
-    )
-
-
-def cpu_seconds(pids: list[int]) -> float:
-    stats = (
-        Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids
-    )
-    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf(
-        "SC_CLK_TCK"
     )
 
 

@@ -21,8 +21,7 @@ from typing import Any
 
 import duckdb
 import pyarrow as pa
-from local_cluster import START_NS, Cluster, started
-from time_fleet_queries import cpu_seconds
+from local_cluster import START_NS, Cluster, cpu_seconds, started
 
 DEVICES = 4000
 CONNECTIONS = 16

@@ -23,9 +23,9 @@ import adbc_driver_postgresql.dbapi as postgres
 import duckdb
 import pyarrow.parquet as pq
 from chdb import session
-from local_cluster import START_NS, Cluster, started
+from local_cluster import START_NS, Cluster, cpu_seconds, started
 from random_fleet import differences
-from time_fleet_queries import cpu_seconds, spelled
+from time_fleet_queries import spelled
 
 DB = "fleet"
 LINES_PER_WRITE = 50_000

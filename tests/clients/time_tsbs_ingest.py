@@ -21,8 +21,7 @@ from typing import Any
 
 import duckdb
 from chdb import session
-from local_cluster import START_NS, started
-from time_fleet_queries import cpu_seconds
+from local_cluster import START_NS, cpu_seconds, started
 
 HOSTS = 4000
 # Each tag, and how many values it has.

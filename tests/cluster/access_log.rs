@@ -115,7 +115,15 @@ async fn a_client_can_forge_no_line_and_no_address_and_leaks_no_secret() {
     let cover = format!("/* with password '{} */", " ".repeat(3000));
     cluster.sql(0, "near", &format!("{cover} SELECT * FROM far.public.t")).await.expect(200);
     cluster.get(0, "/query?db=near&q=SELECT+v+FROM+farther..t").await.expect(200);
+    let statements = "CREATE DATABASE near; SELECT v FROM t";
+    send(cluster.request(0, Method::POST, "/query").form(&[("db", "near"), ("q", statements)]))
+        .await
+        .expect(200);
+    assert!(cluster.typed("token create sso:ana --read near").await.failed().contains("another name"));
     cluster.stop().await.unwrap();
+    for query in [format!("{cover} SELECT * FROM far.public.t"), statements.into()] {
+        log.line_with(json!({"query": query, "outcome": "ok"})).await;
+    }
     for database in ["far", "farther"] {
         log.line_with(json!({"who": "(operator)", "action": "open database", "database": database})).await;
     }

@@ -26,6 +26,7 @@ async fn an_emptied_bucket_is_refused_until_a_live_backup_is_restored_into_it() 
     cluster.write(0, "db", "t v=3 3").await.expect(204);
 
     cluster.stop().await.unwrap();
+    let before = cluster.process("node1").unwrap();
     cluster.start_empty_store().await;
     let refusal = cluster.launch("node1").await.unwrap_err().to_string();
     assert!(refusal.contains(&id) && refusal.contains("node1/cluster-id"), "{refusal}");
@@ -34,6 +35,12 @@ async fn an_emptied_bucket_is_refused_until_a_live_backup_is_restored_into_it() 
     assert!(cluster.launch("node2").await.unwrap_err().to_string().contains("--cluster-id"));
 
     copy("restore", &cluster.process("node1").unwrap(), &folder).await.ok();
+    // On MinIO the empty bucket is another store's, and the first may still have the newer rows.
+    if cluster.process("node1").unwrap().flag("--store") != before.flag("--store") {
+        let refusal = cluster.launch("node1").await.unwrap_err().to_string();
+        assert!(refusal.contains("node1/last-entry"), "{refusal}");
+        std::fs::remove_file(before.dir.join("last-entry")).unwrap();
+    }
     for node in cluster.names(Role::Node) {
         cluster.launch(&node).await.unwrap();
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use hyper_util::client::legacy::connect::HttpInfo;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -127,12 +127,17 @@ async fn a_stopping_node_waits_for_a_long_export_whether_it_was_asked_or_owns_th
     }
 }
 
-#[tokio::test]
-async fn silent_connections_make_way_and_the_node_keeps_descriptors_for_itself() {
+async fn node_with_room_for_128_connections() -> Fixture {
     let cluster = Fixture::start(1, &[]).await;
     let limited = ["/bin/sh", "-c", "ulimit -n 256 && exec \"$@\"", "sh"].map(String::from);
     cluster.edit("node1", |node| drop(node.argv.splice(..0, limited))).unwrap();
     cluster.restart("node1").await.unwrap();
+    cluster
+}
+
+#[tokio::test]
+async fn silent_connections_make_way_and_the_node_keeps_descriptors_for_itself() {
+    let cluster = node_with_room_for_128_connections().await;
     let mut silent = Vec::new();
     for _ in 0..300 {
         silent.push(TcpStream::connect(cluster.urls()[0].trim_start_matches("http://")).await.unwrap());
@@ -159,6 +164,32 @@ async fn write_again(cluster: &Fixture, stream: &mut TcpStream) -> String {
 
 async fn connect(cluster: &Fixture) -> TcpStream {
     TcpStream::connect(cluster.urls()[0].trim_start_matches("http://")).await.unwrap()
+}
+
+#[tokio::test]
+async fn near_its_limit_a_node_closes_spare_connections_and_keeps_busy_ones() {
+    let cluster = node_with_room_for_128_connections().await;
+    let (mut seldom, mut spares) = (connect(&cluster).await, Vec::new());
+    write_again(&cluster, &mut seldom).await;
+    sleep(Duration::from_secs(3)).await;
+    write_again(&cluster, &mut seldom).await;
+    for _ in 0..113 {
+        spares.push(connect(&cluster).await);
+    }
+    let answers = join_all(spares.iter_mut().map(|spare| write_again(&cluster, spare))).await;
+    assert!(answers.iter().all(|answer| !answer.contains("connection: close")));
+    let mut busy = spares.pop().unwrap();
+    let work = async {
+        while !write_again(&cluster, &mut busy).await.contains("connection: close") {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let closes = spares.iter_mut().map(|spare| Box::pin(spare.read_u8()));
+    tokio::select! {
+        () = work => panic!("the busy connection was closed"),
+        closed = timeout(Duration::from_secs(60), select_all(closes)) => assert!(closed.unwrap().0.is_err()),
+    }
+    write_again(&cluster, &mut seldom).await;
 }
 
 #[tokio::test]

@@ -276,3 +276,31 @@ async fn a_fork_is_refused_the_folder_the_ports_and_the_buckets_of_its_source() 
             .contains("cannot be given --segment-store-bucket")
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_for_a_fork_touches_neither_its_source_nor_that_ones_backup() {
+    let (source, places) = (Fixture::on(None, options(BINARY, 1)).await, tempfile::tempdir().unwrap());
+    let [of_source, of_fork] = ["source", "fork"].map(|it| places.path().join(it).display().to_string());
+    source.write(0, "plant", "meter kwh=1 1").await.expect(204);
+    source.command(&["backup", &of_source, "--dir", "."], b"").await.ok();
+    let fork = fork_of(&source, &[]).await;
+    let refusal = fork.command(&["backup", &of_source, "--dir", "."], b"").await.failed();
+    assert!(refusal.contains("this is a fork"), "{refusal}");
+    for (cluster, place) in [(&source, &of_source), (&fork, &of_fork), (&fork, &of_fork)] {
+        cluster.command(&["backup", place, "--dir", "."], b"").await.ok();
+    }
+
+    // The source's variables are still set in the operator's shell.
+    let dir = fork.dir().to_str().unwrap();
+    let restore = ["restore", &of_source, "--db", "plant", "--as", "copy", "--dir", dir];
+    assert!(source.command(&restore, b"").await.failed().contains("--dir names one cluster"));
+    let store = source.process(&source.names(Role::Store)[0]).unwrap().url;
+    let keys = [("WINDLASS_STORE_ACCESS_KEY", "a"), ("WINDLASS_STORE_SECRET_KEY", "b")];
+    let mut repair = Command::new(BINARY);
+    repair.args(["repair", "--dir", dir]).env("WINDLASS_STORE", store).envs(keys);
+    assert!(run(&mut repair, b"").await.failed().contains("--dir names one cluster"));
+
+    run(Command::new(BINARY).args(restore).current_dir(source.dir()), b"").await.ok();
+    assert_eq!(answer(&fork, "copy", "SELECT kwh FROM meter").await, json!([{"kwh": 1.0}]));
+    source.sql(0, "copy", "SELECT kwh FROM meter").await.expect(404);
+}

@@ -45,6 +45,8 @@ async fn relay(http: reqwest::Client, dir: PathBuf, name: String, count: u64, re
         return StatusCode::BAD_GATEWAY.into_response();
     };
     let (status, text) = (answer.status(), answer.text().await.unwrap_or_default());
+    let due = format!("\"shards_due_home\":{}", if dir.join("shards_are_due").exists() { "1" } else { "" });
+    let text = text.replace("\"shards_due_home\":0", &format!("{due}0"));
     (status, Body::from(if runs("wrong") { text.replace("\"n\":", "\"n\":1") } else { text })).into_response()
 }
 
@@ -128,6 +130,24 @@ async fn assert_turned_back(cluster: &Fixture, ran: Ran, evidence: &str) {
         (&"turned_back".into(), &"roll".into())
     );
     assert!(cluster.typed("upgrade status").await.ok().contains(evidence));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_further_node_is_restarted_while_shards_are_due_home() {
+    let cluster = proxied_cluster().await;
+    let (due, binary) = (cluster.dir().join("shards_are_due"), cluster.dir().join("sound"));
+    let flags = ["--no-judge", "--check", "[ -e checked ] || touch checked shards_are_due"];
+    let look = async {
+        while !due.exists() {
+            sleep(Duration::from_millis(50)).await;
+        }
+        sleep(Duration::from_secs(4)).await;
+        let restarted = running(&cluster, &binary);
+        std::fs::remove_file(&due).unwrap();
+        restarted
+    };
+    let (ran, restarted) = tokio::join!(roll_to(&cluster, "sound", &flags), timeout(PATIENCE, look));
+    assert!(restarted == Ok(1) && ran.ok().contains("[3/3]"), "{restarted:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -174,10 +174,15 @@ def check(production: Production, args: argparse.Namespace) -> bool:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=Path, help="this checkout's windlass")
+    parser.add_argument(
+        "--build", action="store_true", help="only put the faulty build at that path"
+    )
     parser.add_argument("--faulty", type=Path, help="its build with the faults")
     parser.add_argument("--sound", type=int, default=20, help="sound rehearsals")
     parser.add_argument("--port", type=int, default=18181)
     args = parser.parse_args()
+    if args.build:
+        return build_faulty(args.binary)
     old = os.environ.get("WINDLASS_PREVIOUS_BINARY") or upgrades.build(
         upgrades.previous()
     )

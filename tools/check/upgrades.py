@@ -28,6 +28,9 @@ TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 RELEASES = TARGET / "releases"
 # A story is a cluster under load. It mostly waits, but needs this much to answer in time.
 CORES_PER_STORY = 4
+# These have at least 12 nodes, which keep over three cores busy.
+LARGE_STORIES = ("lower-amid-faults", "lower")
+CORES_PER_LARGE_STORY = 6
 
 
 @dataclass(frozen=True)
@@ -106,12 +109,13 @@ def build(name: str) -> Path:
 
 def every_run() -> list[Run]:
     """The longest first."""
-    stories = ["lower-amid-faults", "lower", "roll", "same-level", "stale"]
+    stories = [*LARGE_STORIES, "roll", "same-level", "stale"]
     stories += ["there-and-back", "race", "judged", "rotate"]
     lines = Path(__file__).with_name("failed_seeds.txt").read_text().splitlines()
     failed = filter(None, (line.partition("#")[0].split() for line in lines))
     again = [Run(story, ("--seed", seed)) for seed, story in failed]
-    return again + [Run(story) for story in stories]
+    runs = again + [Run(story) for story in stories]
+    return sorted(runs, key=lambda run: stories.index(run.story))
 
 
 def quick_runs() -> list[Run]:
@@ -139,9 +143,21 @@ def tell(run: Run, old: Path, new: Path, flags: list[str], cores: list[int]) -> 
 
 
 def tell_all(runs: list[Run], folder: str, flags: list[str]) -> bool:
+    large = [run for run in runs if run.story in LARGE_STORIES]
+    small = [run for run in runs if run not in large]
+    passed = tell_side_by_side(large, CORES_PER_LARGE_STORY, folder, flags)
+    passed += tell_side_by_side(small, CORES_PER_STORY, folder, flags)
+    for run, has_passed in zip(large + small, passed, strict=True):
+        print("passed:" if has_passed else "FAILED:", run)
+    return all(passed)
+
+
+def tell_side_by_side(
+    runs: list[Run], cores_each: int, folder: str, flags: list[str]
+) -> list[bool]:
     old, new = build(previous()), Path(folder, "windlass").resolve()
     cores, free = sorted(os.sched_getaffinity(0)), SimpleQueue[list[int]]()
-    at_once = min(len(runs), max(1, len(cores) // CORES_PER_STORY))
+    at_once = max(1, min(len(runs), len(cores) // cores_each))
     for first in range(at_once):
         free.put(cores[first::at_once])
 
@@ -153,10 +169,7 @@ def tell_all(runs: list[Run], folder: str, flags: list[str]) -> bool:
             free.put(own)
 
     with ThreadPoolExecutor(at_once) as tellers:
-        passed = list(tellers.map(on_own_cores, runs))
-    for run, has_passed in zip(runs, passed):
-        print("passed:" if has_passed else "FAILED:", run)
-    return all(passed)
+        return list(tellers.map(on_own_cores, runs))
 
 
 def main(arguments: list[str]) -> int:

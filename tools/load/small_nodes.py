@@ -35,6 +35,7 @@ from pathlib import Path
 from typing import Any
 
 BINARY = Path(os.environ.get("WINDLASS_BINARY", "target/release/windlass")).resolve()
+TOOLS = Path(os.environ.get("TOOLS", BINARY.parent))
 PORT = int(os.environ.get("CHECK_PORT", "12000"))
 PERIOD_MICROSECONDS = 20_000
 PARTS = 10
@@ -419,7 +420,7 @@ def step(made: Fleet, args: argparse.Namespace) -> tuple[list[Sample], list[Metr
         args.nodes, ["--threads", "1", "--disk-cache", "64MiB", *args.serve_flags], pins
     )
     mix: list[object] = [
-        BINARY.with_name("windlass-load"),
+        TOOLS / "windlass-load",
         "mix",
         "--url",
         made.urls(),

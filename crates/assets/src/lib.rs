@@ -21,7 +21,7 @@ mod sweep;
 
 pub use cache::Cache;
 pub use convert::{is_exact_float, to_type};
-pub use edit::{Edit, OnConflict, Operation, first_oversized};
+pub use edit::{Edit, OnConflict, Operation, Scratch, first_oversized};
 pub use format::{fault_in, pages_listed_in};
 pub use place::{Place, ROOT};
 pub use row::{arrow_schema, data_type};

@@ -67,7 +67,9 @@ impl Site {
     }
 
     async fn prepare(&self, operation: Operation, rows: &[Row]) -> Result<(u64, Option<AssetFile>)> {
-        let mut edit = Edit::begin(&self.env, self.shelf(), self.table(), operation, 400 << 10).await?;
+        let disk =
+            Box::new(Disk { bytes: Vec::new(), room: (self.catalog.sequence().0 as usize % 4).pow(3) << 20 });
+        let mut edit = Edit::begin(&self.env, self.shelf(), self.table(), operation, 400 << 10, disk).await?;
         let notes: ArrayRef = Arc::new(StringArray::from_iter(rows.iter().map(|row| row.1.as_deref())));
         let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.0)));
         edit.push(rows.len(), &[Some(notes), Some(ids)]).await?;
@@ -125,16 +127,18 @@ async fn random_edits_equal_a_map_and_sweeps_leave_only_what_is_listed() {
         let (mut site, mut map, mut most_pages) = (Site::new(seed), BTreeMap::new(), 0);
         let env = site.env.clone();
         let pick = |bound: i64| (env.random() % bound as u64) as i64;
-        for round in 0..60 {
+        for round in 0..=60 {
+            // Edits draw from the same generator, so chance alone may never make a table of many pages.
+            let pick_or = |bound, first| if round == 0 { first } else { pick(bound) };
             let conflicts =
                 [OnConflict::Refuse, OnConflict::Skip, OnConflict::Set(vec![0])].map(Operation::Insert);
             let operation = [&conflicts[..], &[Operation::Update(vec![0]), Operation::Delete]]
                 .concat()
-                .remove(pick(5) as usize);
-            let (first, span) = (pick(4000) - 3000, [3, 300, 3000][pick(3) as usize]);
+                .remove(pick_or(5, 2) as usize);
+            let (first, span) = (pick_or(4000, 0) - 3000, [3, 300, 3000][pick_or(3, 2) as usize]);
             let note =
                 |id: i64| (id % 7 != 0).then(|| format!("{round} ").repeat(id.unsigned_abs() as usize % 600));
-            let ids = (0..[1, 10, 9000][pick(3) as usize]).map(|_| first + pick(span));
+            let ids = (0..[1, 10, 9000][pick_or(3, 2) as usize]).map(|_| first + pick(span));
             let mut rows: Vec<_> = ids.map(|id| (id, note(id))).collect();
             if let Operation::Update(_) = operation {
                 rows.sort_by_key(|row| -row.0);
@@ -228,4 +232,23 @@ async fn objects_keep_their_bytes_and_no_others_make_a_reader_panic() {
         site.bucket.put(&key, object).await.unwrap();
     }
     assert!(pinned == include_str!("pinned.txt"), "\n{pinned}");
+}
+
+/// Holds all of some edits' runs, some of others', and none of a few.
+struct Disk {
+    bytes: Vec<u8>,
+    room: usize,
+}
+
+impl windlass_assets::Scratch for Disk {
+    fn append(&mut self, bytes: &[u8]) -> Option<u64> {
+        let start = Some(self.bytes.len()).filter(|start| start + bytes.len() <= self.room)?;
+        self.bytes.extend_from_slice(bytes);
+        Some(start as u64)
+    }
+
+    fn read(&self, bytes: &mut [u8], start: u64) -> Result<()> {
+        bytes.copy_from_slice(&self.bytes[start as usize..][..bytes.len()]);
+        Ok(())
+    }
 }

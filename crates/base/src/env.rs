@@ -48,6 +48,10 @@ pub trait Host: Send + Sync + 'static {
     }
     /// Runs CPU-heavy work where it cannot delay acknowledgements.
     fn compute(&self, job: Job);
+    /// The same, on a few threads that have the priority of requests.
+    fn compute_ahead(&self, job: Job) {
+        self.compute(job);
+    }
     /// The same, on threads that give way to all others.
     fn compute_behind(&self, job: Job) {
         self.compute(job);
@@ -81,6 +85,10 @@ pub trait Host: Send + Sync + 'static {
     }
     /// The CPU time so far of the tasks on the event loops, for each core that they can use.
     fn task_time(&self) -> Duration {
+        Duration::ZERO
+    }
+    /// The time so far in which a virtual machine's host has kept its cores from running, for each core. No thread is charged for it.
+    fn stolen_time(&self) -> Duration {
         Duration::ZERO
     }
 }
@@ -219,6 +227,11 @@ impl Env {
         self.compute_with(|host, job| host.compute(job), work).await
     }
 
+    /// As [`Self::compute`], for work that must end soon however busy the node is. It does not queue behind scans and merges.
+    pub async fn compute_ahead<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.compute_with(|host, job| host.compute_ahead(job), work).await
+    }
+
     /// As [`Self::compute`], for work that could fill every core. A thread that wakes does not wait for it.
     pub async fn compute_behind<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.compute_with(|host, job| host.compute_behind(job), work).await
@@ -290,6 +303,11 @@ impl Env {
     /// See [`Host::task_time`].
     pub fn task_time(&self) -> Duration {
         self.0.host.task_time()
+    }
+
+    /// See [`Host::stolen_time`].
+    pub fn stolen_time(&self) -> Duration {
+        self.0.host.stolen_time()
     }
 
     /// Nanoseconds since 1970. May jump either way; no promise may rest on it.

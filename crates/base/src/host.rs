@@ -35,7 +35,7 @@ const RECOUNT_CORES_AFTER: Duration = Duration::from_secs(2);
 /// The real clock, randomness and threads.
 pub struct SystemHost {
     tasks: Arc<Threads>,
-    /// For [`Host::compute`], for [`Host::compute_behind`], and for that while it gives way.
+    /// For [`Host::compute`], for [`Host::compute_behind`], for that while it gives way, and for [`Host::compute_ahead`].
     pools: Vec<Runtime>,
     idle: Arc<Idle>,
     parallelism: usize,
@@ -51,18 +51,19 @@ impl SystemHost {
     pub(crate) fn new(threads: usize, metrics: &Metrics) -> Self {
         // Two at least, so that one long compaction on a one-core machine does not hold up every scan.
         let parallelism = std::thread::available_parallelism().map_or(1, usize::from).max(2);
-        let pool = |(name, on_start): (&str, fn())| {
+        let pool = |name: &str, threads, on_start: fn()| {
             Builder::new_current_thread()
-                .max_blocking_threads(parallelism)
+                .max_blocking_threads(threads)
                 .thread_name(name)
                 .on_thread_start(on_start)
                 .build()
                 .expect("a runtime without drivers needs no resources")
         };
         let pools = vec![
-            pool(("compute", || lower_priority_by(LOW_PRIORITY))),
-            pool(("behind", || lower_priority_by(LOWEST_PRIORITY))),
-            pool(("behind-idle", become_idle)),
+            pool("compute", parallelism, || lower_priority_by(LOW_PRIORITY)),
+            pool("behind", parallelism, || lower_priority_by(LOWEST_PRIORITY)),
+            pool("behind-idle", parallelism, become_idle),
+            pool("ahead", parallelism / 2, || {}),
         ];
         Self {
             tasks: Threads::new(threads, metrics),
@@ -116,6 +117,11 @@ impl Host for SystemHost {
         self.run_on(0, job);
     }
 
+    /// A lone core would be taken from the requests.
+    fn compute_ahead(&self, job: Job) {
+        self.run_on(if self.cores() < 2.0 { 0 } else { 3 }, job);
+    }
+
     fn compute_behind(&self, job: Job) {
         if !self.idle.is_used() {
             return self.run_on(1, job);
@@ -165,6 +171,10 @@ impl Host for SystemHost {
     fn task_time(&self) -> Duration {
         let threads = self.tasks.time_and_count().1 as f64;
         self.task_time.read(|| self.tasks.time_and_count().0, self.cores().min(threads))
+    }
+
+    fn stolen_time(&self) -> Duration {
+        std::fs::read_to_string("/proc/stat").ok().and_then(|stat| demand::stolen(&stat)).unwrap_or_default()
     }
 }
 
@@ -231,4 +241,11 @@ impl Host for SeededHost {
     fn loop_time(&self) -> Duration {
         self.loop_demand()
     }
+}
+
+#[tokio::test]
+async fn work_that_goes_ahead_has_the_priority_of_requests_unless_there_is_one_core() {
+    let (env, priority) = (crate::Env::system(), || rustix::process::getpriority_process(None).unwrap());
+    let expected = if env.cores() < 2.0 { env.compute(priority).await } else { priority() };
+    assert_eq!(env.compute_ahead(priority).await, expected);
 }

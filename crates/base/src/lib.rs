@@ -31,7 +31,7 @@ pub use rules::obeys;
 pub use seal::{SEAL_HEADER_BYTES, Seal, SealError};
 pub use threads::{Aside, EventLoop, drop_aside, event_loop, step_aside};
 
-pub use turns::{Turn, Turns};
+pub use turns::{Turn, Turns, has_place};
 
 /// The hasher behind [`HashMap`] and [`HashSet`].
 pub type Hasher = foldhash::fast::FixedState;

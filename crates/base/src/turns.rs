@@ -9,6 +9,13 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+/// For places that are refused, not waited for: whether a tenant that holds `own` of the `taken` ones gets another.
+///
+/// There are twice `limit`, and a tenant leaves as many free as it holds. So one alone takes `limit`, and the next half as many.
+pub fn has_place(limit: usize, taken: usize, own: impl FnOnce() -> usize) -> bool {
+    taken < limit || taken + own() < 2 * limit
+}
+
 /// Clones share the turns.
 #[derive(Clone)]
 pub struct Turns(Arc<Mutex<State>>);
@@ -118,6 +125,16 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[test]
+    fn each_stuck_tenant_leaves_half_of_the_places_to_the_next() {
+        let mut taken = 0;
+        for expected in [512, 256, 128, 64] {
+            let held = (0..).find(|&own| !has_place(512, taken + own, || own)).unwrap();
+            assert_eq!(held, expected);
+            taken += held;
+        }
+    }
 
     #[test]
     fn a_tenant_with_a_backlog_leaves_room_and_is_overtaken() {

@@ -233,28 +233,20 @@ fn a_bucket_with_a_folder_is_refused_at_once() {
 }
 
 #[tokio::test]
-async fn an_answer_that_names_no_store_counts_only_while_the_store_has_such_a_process() {
+async fn an_answer_that_names_no_store_does_not_count_where_the_others_name_one() {
     let env = Env::system();
-    for (word, is_believed) in [("never", false), ("none", false), ("some", true)] {
-        let (stray, url) = Stage::start(&env).await;
-        stray.will(404, "", &error("NoSuchKey"));
-        let mut urls = vec![url];
-        for _ in 0..2 {
-            let (member, url) = Stage::start(&env).await;
-            member.will(
-                200,
-                &format!("{OBJECT}x-windlass-store: 1\r\nx-windlass-nameless: {word}\r\n"),
-                "body",
-            );
-            urls.push(url);
-        }
-        // A client begins at a random endpoint.
-        let mut was_believed = false;
-        while stray.asked.lock().iter().all(|head| !head.starts_with("GET")) {
-            let bucket = Bucket::new(&env, Arc::new(client(&Vec::from_iter(&urls))));
-            was_believed |= bucket.get("k").await.unwrap().is_none();
-        }
-        assert_eq!(was_believed, is_believed, "{word}");
+    let (stray, url) = Stage::start(&env).await;
+    stray.will(404, "", &error("NoSuchKey"));
+    let mut urls = vec![url];
+    for _ in 0..2 {
+        let (member, url) = Stage::start(&env).await;
+        member.will(200, &format!("{OBJECT}x-windlass-store: 1\r\n"), "body");
+        urls.push(url);
+    }
+    // A client begins at a random endpoint.
+    while stray.asked.lock().iter().all(|head| !head.starts_with("GET")) {
+        let bucket = Bucket::new(&env, Arc::new(client(&Vec::from_iter(&urls))));
+        assert!(bucket.get("k").await.unwrap().is_some());
     }
 }
 
@@ -282,4 +274,25 @@ async fn only_a_request_that_can_take_effect_once_is_sent_again_while_it_hangs()
     };
     let answered = futures::future::join_all(["get", "list", "create", "swap", "put"].map(hang_once)).await;
     assert_eq!(answered, [true, true, true, true, false]);
+}
+
+#[tokio::test]
+async fn a_put_and_a_large_get_pass_any_number_of_gets_of_blocks() {
+    let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let s3 = Arc::new(client(&[&format!("http://{}", listener.local_addr().unwrap())]));
+    // In this order, and none is answered.
+    let requests = env.spawn(async move {
+        let blocks = futures::future::join_all((0..300).map(|_| s3.get("shard/1/2/a", Some(0..8192))));
+        let put = s3.put("shard/1/2/b", "rows".into(), Condition::Always);
+        _ = futures::join!(blocks, put, s3.get("shard/1/2/c", Some(0..2 << 20)));
+    });
+    let (mut awaited, mut held) = (vec!["/b ", "/c "], Vec::new());
+    while !awaited.is_empty() {
+        let (mut stream, mut line) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
+        stream.read_line(&mut line).await.unwrap();
+        awaited.retain(|key| !line.contains(key));
+        held.push(stream);
+    }
+    assert!(held.len() <= 128 + 2, "they waited for {} others", held.len() - 2);
+    drop(requests);
 }

@@ -7,7 +7,9 @@ use crate::loads::Report;
 
 /// Slots are slow if they take this many times as long as the usual logger's, and this many milliseconds more.
 const SLOW: (u64, u64) = (2, 100);
-/// They must be so in this many rounds in a row.
+/// A logger is slow too if so many thousandths of its verdicts report a queue, and under half as many of the usual one's.
+const QUEUED: u64 = 200;
+/// It must be so in this many rounds in a row.
 const LASTING_ROUNDS: u32 = 2;
 /// A member that is choked gets through a little more than it can carry with no queue.
 const MARGIN: f64 = 0.8;
@@ -25,19 +27,25 @@ fn points(report: &Report) -> f64 {
 /// The loggers that have answered one survey.
 #[derive(Clone, Copy)]
 pub(crate) struct Usual {
-    /// The lower median.
+    /// The lower medians.
     slot_millis: u64,
+    queued: u64,
     /// The mean, in a second.
     points: f64,
 }
 
 impl Usual {
     pub fn of<'a>(reports: impl Iterator<Item = &'a Report>) -> Self {
-        let mut loggers = Vec::from_iter(reports.filter_map(|it| Some((it.slot_millis?, points(it)))));
-        loggers.sort_unstable_by_key(|it| it.0);
+        let loggers = Vec::from_iter(reports.filter(|it| it.slot_millis.is_some()));
+        let median = |of: fn(&Report) -> u64| {
+            let mut all = Vec::from_iter(loggers.iter().copied().map(of));
+            all.sort_unstable();
+            all.get(all.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+        };
         Self {
-            slot_millis: loggers.get(loggers.len().saturating_sub(1) / 2).map_or(0, |it| it.0),
-            points: loggers.iter().map(|it| it.1).sum::<f64>() / loggers.len().max(1) as f64,
+            slot_millis: median(|it| it.slot_millis.unwrap_or(0)),
+            queued: median(|it| it.queued),
+            points: loggers.iter().copied().map(points).sum::<f64>() / loggers.len().max(1) as f64,
         }
     }
 }
@@ -60,7 +68,8 @@ impl Choke {
 
     pub fn note(&mut self, report: &Report, usual: Usual, is_round: bool) {
         self.points = points(report);
-        let is_slow = report.slot_millis.is_some_and(|it| it > SLOW.0 * usual.slot_millis + SLOW.1);
+        let is_slow = report.slot_millis.is_some_and(|it| it > SLOW.0 * usual.slot_millis + SLOW.1)
+            || report.queued >= QUEUED && usual.queued < QUEUED / 2;
         self.is_slow = is_slow;
         self.most_points.take_if(|most| !is_slow && self.points > DISPROVED * *most);
         if !is_round {

@@ -14,27 +14,29 @@ const READ_EVERY: Duration = Duration::from_secs(1);
 /// [`Running`] spans the time between this many readings. A batch, or the backlog of a short stall, fills less of it.
 const READINGS: usize = 4;
 
-/// A time, and two counts of time until then.
-type Reading = (Instant, [Duration; 2]);
+/// A time, and some counts of time until then.
+type Reading<const N: usize> = (Instant, [Duration; N]);
 
 /// In thousandths of the time between two readings.
-fn shares(before: Reading, after: Reading) -> [u64; 2] {
+fn shares<const N: usize>(before: Reading<N>, after: Reading<N>) -> [u64; N] {
     let share = |of: usize| after.1[of].saturating_sub(before.1[of]).div_duration_f64(after.0 - before.0);
-    [0, 1].map(|of| (share(of) * 1e3) as u64)
+    std::array::from_fn(|of| (share(of) * 1e3) as u64)
 }
 
-fn demands(env: &Env) -> Reading {
+fn demands(env: &Env) -> Reading<2> {
     (Instant::now(), [env.cpu_demand(), env.loop_demand()])
 }
 
 pub(crate) struct Gauge {
     env: Env,
     /// As of the last call of [`Self::pressures`].
-    demands: Mutex<Reading>,
+    demands: Mutex<Reading<2>>,
     /// The oldest first.
-    times: Mutex<VecDeque<Reading>>,
+    times: Mutex<VecDeque<Reading<3>>>,
     /// The mean time of its slots between those readings.
     slot_times: Mutex<[Option<Duration>; READINGS - 1]>,
+    /// The share of its verdicts between them that reported a queue.
+    queued: Mutex<[f64; READINGS - 1]>,
 }
 
 impl Gauge {
@@ -44,6 +46,7 @@ impl Gauge {
             demands: Mutex::new(demands(env)),
             times: Mutex::default(),
             slot_times: Mutex::default(),
+            queued: Mutex::default(),
         }
     }
 
@@ -56,8 +59,9 @@ impl Gauge {
     /// A member that has only just started counts as idle.
     pub fn running(&self) -> Running {
         let times = self.times.lock();
-        let [tasks, event_loop] = times.get(READINGS - 1).map_or([0; 2], |&last| shares(times[0], last));
-        Running { tasks, event_loop }
+        let [tasks, event_loop, stolen] =
+            times.get(READINGS - 1).map_or([0; 3], |&last| shares(times[0], last));
+        Running { tasks, event_loop, stolen }
     }
 
     /// What its slots have taken in the best of the last seconds, so that one stall does not count. `None` if it has put
@@ -68,14 +72,23 @@ impl Gauge {
         times.iter().copied().min().filter(|_| times.len() >= READINGS - 2)
     }
 
+    /// The thousandths of its verdicts that reported a queue, also in the best of the last seconds.
+    pub fn queued(&self) -> u64 {
+        (self.queued.lock().iter().copied().fold(1.0, f64::min) * 1e3) as u64
+    }
+
     /// Takes readings until the member becomes full, having not been.
     pub async fn fills(&self, streams: &Streams) {
         loop {
             let was_full = self.running().is_full();
             self.env.doze(READ_EVERY).await;
-            let reading = (Instant::now(), [self.env.task_time(), self.env.loop_time()]);
+            let reading =
+                (Instant::now(), [self.env.task_time(), self.env.loop_time(), self.env.stolen_time()]);
             {
-                let (mut times, mut slot_times) = (self.times.lock(), self.slot_times.lock());
+                let (mut times, mut slot_times, mut queued) =
+                    (self.times.lock(), self.slot_times.lock(), self.queued.lock());
+                queued.rotate_right(1);
+                queued[0] = streams.take_queued_share();
                 slot_times.rotate_right(1);
                 slot_times[0] = streams.take_slot_time();
                 times.push_back(reading);

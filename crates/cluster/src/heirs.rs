@@ -11,6 +11,7 @@ use windlass_base::{Incarnation, ShardId};
 use windlass_catalog::{Catalog, Member, Shard};
 
 use crate::loads::Loads;
+use crate::strain::Strain;
 
 /// A member that follows a shard already keeps it unless another would be pressed less than this share as hard.
 const KEPT_PERCENT: u64 = 70;
@@ -20,6 +21,8 @@ pub(crate) fn plan(catalog: &Catalog, loads: &Loads, busy: u64) -> Vec<(Arc<Memb
     let Some(homes) = catalog.homes().map(|it| it.members) else { return Vec::new() };
     let followed = catalog.followed();
     let follows = |member: &Member, shard: &Shard| followed.contains(&(member.incarnation, shard.id));
+    // A judge that plans a failover knows no loads, and goes by the heirs.
+    let starved = loads.minority(homes.iter().copied(), Strain::has_long_starved);
     let zone = |member: &Member| catalog.zone_of(&member.name);
     let workers = catalog.members().filter(|it| catalog.takes_work(it));
     let (homes, mut spares): (Vec<_>, Vec<_>) = workers.partition(|it| homes.contains(&it.incarnation));
@@ -57,7 +60,7 @@ pub(crate) fn plan(catalog: &Catalog, loads: &Loads, busy: u64) -> Vec<(Arc<Memb
                 (burden + loads.weight(shard)) * if follows(it, shard) { KEPT_PERCENT } else { 100 }
             };
             let able = candidates.iter().filter(|it| is_calm || follows(it, shard));
-            if let Some(&heir) = able.min_by_key(|it| strain(it)) {
+            if let Some(&heir) = able.min_by_key(|it| (starved.contains(&it.incarnation), strain(it))) {
                 *burdens.entry((zone(owner), heir.incarnation)).or_default() += loads.weight(shard);
                 heirs.entry(heir.incarnation).or_insert_with(|| (heir.clone(), Vec::new())).1.push(shard.id);
             }

@@ -4,6 +4,7 @@
 //! data safe, so a wrong decision here costs time and nothing else.
 
 mod admission;
+mod capacity;
 mod choke;
 mod config;
 mod detour;
@@ -32,5 +33,6 @@ pub use admission::Arrival;
 pub use config::ClusterConfig;
 pub use membership::Membership;
 pub use migration::OLDEST_RELEASE;
+pub use placement::shards_due_home;
 pub use upgrade::{Outlook, UpgradeStatus};
 pub use watched::Watched;

@@ -29,7 +29,9 @@ const COOLING_ROUNDS: usize = 12;
 /// A load is steady if it has stayed within this factor for so many rounds.
 const STEADY: (f64, usize) = (1.5, 3);
 /// A member that has gained or lost a shard is not judged for this long. It flushes or replays, and its gauge lags.
-const SETTLING_TIME: Duration = Duration::from_secs(4);
+pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(4);
+/// Shards excuse it only if they have one in so many parts of its work. Quiet ones come and go often, and cost it nothing.
+const EXCUSED_FOR: u64 = 20;
 /// A home is idle below this strain. Unless half of them are, cutting finer only adds to everybody's work.
 const IDLE: f64 = FULL / 2.0;
 /// In each round, dearness rises by at least the first factor while the owner stays full, or falls by at most the second.
@@ -50,6 +52,8 @@ pub(crate) struct Report {
     pub running: Option<Running>,
     /// What its slots have lately taken. `None` if it logs little or nothing, or is of release 0.8.1.
     pub slot_millis: Option<u64>,
+    /// The thousandths of its verdicts that have lately reported a queue.
+    pub queued: u64,
 }
 
 /// The members that were asked at one time, with what they said in time.
@@ -80,7 +84,7 @@ pub(crate) struct Load {
 pub(crate) struct Loads {
     shards: HashMap<ShardId, Known>,
     strains: HashMap<Incarnation, Strain>,
-    /// When each member was last found to have gained or lost a shard.
+    /// When each member was last found to have gained or lost a good part of its work.
     unsettled: HashMap<Incarnation, Instant>,
 }
 
@@ -183,6 +187,32 @@ impl Loads {
         self.strains.get(&member).is_some_and(that)
     }
 
+    /// Those of `members` of which `that` is found, if most are sound. Otherwise the few sound ones would get all the work.
+    pub fn minority(
+        &self,
+        members: impl ExactSizeIterator<Item = Incarnation>,
+        that: fn(&Strain) -> bool,
+    ) -> BTreeSet<Incarnation> {
+        let all = members.len();
+        let found = BTreeSet::from_iter(members.filter(|&it| self.finds(it, that)));
+        if found.len() * 2 < all { found } else { BTreeSet::new() }
+    }
+
+    /// Whether it has lately gained or lost a good part of its work.
+    pub fn is_settling(&self, member: Incarnation) -> bool {
+        self.unsettled.contains_key(&member)
+    }
+
+    /// See [`Strain::level`].
+    pub fn level(&self, member: Incarnation) -> f64 {
+        self.strains.get(&member).map_or(0.0, Strain::level)
+    }
+
+    /// Whether its last report was no earlier than `since`, and showed it neither full nor slow.
+    pub fn has_found_at_ease(&self, member: Incarnation, since: Instant) -> bool {
+        self.strains.get(&member).is_some_and(|it| it.heard_at >= Some(since) && !it.is_troubled())
+    }
+
     /// How many homes the owners' load would fill.
     pub fn filled_homes(&self, catalog: &Catalog) -> f64 {
         let owners = BTreeSet::from_iter(catalog.shards().filter_map(|shard| shard.owner));
@@ -243,16 +273,25 @@ impl Loads {
         self.inherit(catalog, at);
         self.strains.retain(|&member, _| catalog.member(member).is_some());
         self.unsettled.retain(|_, since| at < *since + SETTLING_TIME);
+        // Each member's work that has come or gone, and all that it has or had.
+        let mut works = HashMap::<Incarnation, (u64, u64)>::default();
         for shard in catalog.shards() {
-            if let Some(known) = self.shards.get_mut(&shard.id).filter(|it| it.epoch != shard.epoch) {
-                self.unsettled.extend(known.owner.into_iter().chain(shard.owner).map(|member| (member, at)));
+            let Some(known) = self.shards.get_mut(&shard.id) else { continue };
+            let (work, has_moved) = (IDLE_WEIGHT + known.dear(known.load.work()), known.epoch != shard.epoch);
+            for member in shard.owner.into_iter().chain(known.owner.filter(|_| has_moved)) {
+                let (moved, all) = works.entry(member).or_default();
+                (*moved, *all) = (*moved + if has_moved { work } else { 0 }, *all + work);
+            }
+            if has_moved {
                 (known.owner, known.epoch, known.rounds) = (shard.owner, shard.epoch, 0);
             }
         }
+        works.retain(|_, (moved, all)| *moved >= *all / EXCUSED_FOR);
+        self.unsettled.extend(works.into_keys().map(|member| (member, at)));
         let (mut answered, usual) = (Vec::new(), Usual::of(answers.iter().filter_map(|it| it.1.as_ref())));
         for (member, report) in answers {
             let strain = self.strains.entry(member).or_default();
-            strain.note(report.as_ref(), usual, is_round);
+            strain.note(report.as_ref(), usual, at, is_round);
             if self.unsettled.contains_key(&member) {
                 strain.choke.excuse();
             }

@@ -17,7 +17,7 @@ use crate::probe::{Prober, Standing};
 use crate::steward::Steward;
 use crate::undo::finalize_overdue;
 use crate::watched::Watched;
-use crate::{Arrival, ClusterConfig, OLDEST_RELEASE, detour, migration, survey};
+use crate::{Arrival, ClusterConfig, OLDEST_RELEASE, capacity, detour, migration, survey};
 
 /// What a process knows of its peers. It outlives incarnations, since an outsider answers probes too.
 pub struct Membership {
@@ -87,7 +87,8 @@ impl Membership {
         let streams = shards.streams().clone();
         Liveness::start(env, self.clone(), log.clone(), streams, Arc::clone(&loads));
         let gauge = Arc::new(Gauge::new(env));
-        let surges = survey::serve(env, &*self.network, shards.clone(), gauge.clone());
+        let surges = survey::serve(env, &*self.network, shards.clone(), gauge.clone(), log.own_limits());
+        env.spawn(capacity::keep_to_smallest(self.clone(), log.clone()));
         env.spawn(survey::tell_of_surges(self.clone(), env.clone(), log.clone(), shards, gauge));
         env.spawn(Steward::new(env.clone(), self.clone(), log.clone(), loads).run(surges));
     }

@@ -3,18 +3,22 @@
 //! Every shard has a home, the name of the node whose cache is warm for it. Failovers and drains move a
 //! shard but leave its home, so it goes back when that node returns. Only balancing changes a home.
 
+mod homecoming;
+mod lodging;
 mod policy;
 mod reshape;
 #[cfg(test)]
 mod tests;
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use windlass_base::Incarnation;
 use windlass_catalog::{Catalog, Change, Member, Shard};
 
+pub use self::homecoming::shards_due_home;
+pub(crate) use self::homecoming::{Arrivals, Wave};
 pub(crate) use self::policy::Policy;
 use crate::loads::Loads;
 use crate::strain::Strain;
@@ -72,20 +76,25 @@ pub(crate) fn homes(catalog: &Catalog) -> Vec<Incarnation> {
     catalog.homes().map_or_else(active, |homes| homes.members)
 }
 
-/// The homes and the weight that each carries, updated as moves are planned.
+/// The homes and the weight that each carries or is about to get back, updated as moves are planned.
 #[derive(Clone)]
 pub(crate) struct Planner<'a> {
     catalog: &'a Catalog,
     loads: &'a Loads,
     members: BTreeMap<Incarnation, u64>,
+    starved: BTreeSet<Incarnation>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(catalog: &'a Catalog, loads: &'a Loads) -> Self {
-        let members = homes(catalog).into_iter().map(|it| (it, 0)).collect();
-        let mut planner = Self { catalog, loads, members };
+        let members = BTreeMap::from_iter(homes(catalog).into_iter().map(|it| (it, 0)));
+        let starved = loads.minority(members.keys().copied(), Strain::is_starved);
+        let mut planner = Self { catalog, loads, members, starved };
+        planner.members.extend(planner.stand_ins().into_iter().map(|it| (it, 0)));
         for shard in catalog.shards() {
-            shard.owner.inspect(|&owner| planner.load(owner, loads.weight(shard)));
+            for member in shard.owner.into_iter().chain(planner.due_home(shard)) {
+                planner.load(member, loads.weight(shard));
+            }
         }
         planner
     }
@@ -100,8 +109,9 @@ impl<'a> Planner<'a> {
             Scope::Learning => false,
             Scope::Expecting => catalog.shards().all(|shard| is_home(&shard.home)),
             Scope::Free => true,
-        };
-        let moves = if may_tidy { self.clone().balance(policy) } else { Vec::new() };
+        } && catalog.shards().all(|shard| self.due_home(shard).is_none());
+        let moves =
+            if scope == Scope::Learning { Vec::new() } else { self.clone().balance(policy, may_tidy) };
         let needs_relief = self.members.keys().any(|&it| self.needs_relief(it, policy));
         let is_any_full = self.members.keys().any(|&it| self.loads.finds(it, Strain::is_full));
         match self.clone().cuts(policy, schemas) {
@@ -132,71 +142,34 @@ impl<'a> Planner<'a> {
 
     /// Whether it has the time for a flush or a replay that nothing urges.
     fn is_at_ease(&self, member: Incarnation) -> bool {
-        !self.loads.finds(member, |it| it.is_full() || it.is_stalled() || it.choke.is_slow)
-    }
-
-    /// Owners for the shards that have none, or one that is sidelined.
-    pub fn rescue(self) -> Vec<Change> {
-        let catalog = self.catalog;
-        self.lodge(|shard| shard.owner.is_none_or(|owner| catalog.is_sidelined(owner)))
-    }
-
-    /// New owners for the shards of members that drain, or are homes no more.
-    pub fn evacuation(self) -> Vec<Change> {
-        let catalog = self.catalog;
-        self.lodge(|shard| shard.owner.is_some_and(|owner| !catalog.is_sidelined(owner)))
-    }
-
-    /// Gives those `wanted` of the shards without an active owner to their home, an heir, or else the lightest member.
-    fn lodge(mut self, wanted: impl Fn(&Shard) -> bool) -> Vec<Change> {
-        let mut stranded: Vec<_> =
-            self.catalog.shards().filter(|shard| !self.has_active_owner(shard) && wanted(shard)).collect();
-        stranded.sort_by_key(|shard| Reverse(self.loads.weight(shard)));
-        let (plan, followed) = (self.catalog.home_plan(), self.catalog.followed());
-        let place = |shard: &Arc<Shard>| {
-            let owner = self
-                .home(shard)
-                .map(|home| home.incarnation)
-                .or_else(|| {
-                    let heirs = self.members.iter().filter(|it| followed.contains(&(*it.0, shard.id)));
-                    heirs.min_by_key(|it| it.1).map(|it| *it.0)
-                })
-                .or_else(|| self.members.iter().min_by_key(|it| it.1).map(|it| *it.0))?;
-            let may_return = plan.as_ref().is_none_or(|plan| plan.names.contains(&shard.home));
-            Some(if may_return { self.assign(shard, owner, None) } else { self.rehome(shard, owner) })
-        };
-        stranded.into_iter().filter_map(place).collect()
-    }
-
-    /// Moves that take shards back to nodes that have returned.
-    pub fn homecoming(mut self) -> Vec<Change> {
-        let catalog = self.catalog;
-        let go_home = |shard: &Arc<Shard>| {
-            let home = self.home(shard)?.incarnation;
-            (self.has_active_owner(shard) && shard.owner != Some(home))
-                .then(|| self.assign(shard, home, None))
-        };
-        catalog.shards().filter_map(go_home).collect()
+        !self.loads.finds(member, |it| it.is_troubled() || it.is_stalled()) && !self.starved.contains(&member)
     }
 
     /// Moves from the heaviest members to the lightest, while they differ by enough to be worth it.
     ///
     /// The heaviest member limits the whole cluster, so less is tolerated once members carry several times what
     /// splits a shard. A member that has stalled neither gives nor takes, and a full one only gives. While the load
-    /// changes, only those give that need relief, unless some member has no shard at all.
-    fn balance(mut self, policy: Policy) -> Vec<Change> {
+    /// changes, only those give that need relief, unless some member has no shard at all. While shards are away from
+    /// their homes, so that it may not tidy, only a member gives that is full and has had time to warm up.
+    fn balance(mut self, policy: Policy, may_tidy: bool) -> Vec<Change> {
         let (loads, hot) = (self.loads, policy.floor());
         let may_even_out = loads.is_steady(policy.busy()) || self.members.values().any(|&weight| weight == 0);
         let mean = self.members.values().sum::<u64>() / self.members.len().max(1) as u64;
         let tolerated = hot.saturating_mul(5).clamp(mean * 3 / 20, mean * 2 / 5);
         let mut movable = Movable::new();
         let has_homes = self.catalog.home_plan().is_some();
-        let may_move =
-            |shard: &&Arc<Shard>| self.has_active_owner(shard) && !(has_homes && self.may_await_merge(shard));
+        let may_move = |shard: &&Arc<Shard>| {
+            self.has_active_owner(shard)
+                && self.due_home(shard).is_none()
+                && !(has_homes && self.may_await_merge(shard))
+        };
         for shard in self.catalog.shards().filter(may_move) {
             movable.entry(shard.owner.expect("it has an owner")).or_default().push(shard);
         }
-        movable.retain(|&it, _| self.is_at_ease(it) || loads.finds(it, Strain::is_full));
+        movable.retain(|&it, _| match loads.finds(it, Strain::is_full) {
+            true => may_tidy || !loads.is_settling(it),
+            false => may_tidy && self.is_at_ease(it),
+        });
         let mut moves = Vec::new();
         while moves.len() < MAX_BALANCE_MOVES
             && let Some(light) = self.lightest().filter(|&it| self.is_at_ease(it))
@@ -216,7 +189,15 @@ impl<'a> Planner<'a> {
             let ideal = gap / 2;
             let useful = shards.iter().enumerate().filter(|(_, shard)| loads.weight(shard) <= ideal * 4 / 3);
             match useful.min_by_key(|(_, shard)| loads.weight(shard).abs_diff(ideal)) {
-                Some((index, _)) => moves.push(self.rehome(shards.swap_remove(index), light)),
+                Some((index, _)) => {
+                    let shard = shards.swap_remove(index);
+                    let is_lent = !may_tidy && self.home(shard).is_none();
+                    moves.push(if is_lent {
+                        self.assign(shard, light, None)
+                    } else {
+                        self.rehome(shard, light)
+                    });
+                }
                 None => match self.exchange(heavy, &movable, tolerated / 2) {
                     Some(Exchange { given, to, taken }) => {
                         for shards in movable.values_mut() {
@@ -288,6 +269,12 @@ impl<'a> Planner<'a> {
 
     fn has_active_owner(&self, shard: &Shard) -> bool {
         shard.owner.is_some_and(|owner| self.members.contains_key(&owner))
+    }
+
+    /// Its home, if that is back while the shard is with another member that could keep it.
+    fn due_home(&self, shard: &Shard) -> Option<Incarnation> {
+        let owner = self.catalog.member(shard.owner?).filter(|it| it.name != shard.home)?;
+        self.home(shard).filter(|_| self.catalog.takes_work(owner)).map(|home| home.incarnation)
     }
 
     fn home(&self, shard: &Shard) -> Option<&'a Arc<Member>> {

@@ -3,10 +3,10 @@
 //! The role needs no election, since it follows from the catalog. Two nodes that both believe they hold it
 //! do no harm: every move names the epoch it replaces, and the log refuses the second.
 
+mod moves;
 mod partitions;
 mod zones;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,33 +20,21 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use windlass_base::{Env, HashSet, Incarnation, ShardId};
 use windlass_catalog::{Catalog, Change, Member};
 use windlass_log::Log;
-use windlass_peer::{Network, Service};
 
+use self::moves::taken;
 use crate::homes::Demand;
 use crate::loads::{Loads, SETTLING_ROUNDS, Survey};
 use crate::placement::{Planner, Policy, Scope, Step, Urgency};
-use crate::probe::large_ping;
 use crate::strain::Strain;
 use crate::tags::Schemas;
 use crate::upgrade::raise_after_soak;
-use crate::waves::waves;
 use crate::{Membership, survey};
 
-/// The pause before a move that could not be committed is planned again.
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
 /// For this many balance intervals after the members change, a node that is away is expected back, and its
 /// shards are not given new homes.
 const ABSENCE_INTERVALS: u32 = 12;
 /// Surges are looked into at most this often.
 const BETWEEN_SURGES: Duration = Duration::from_millis(250);
-
-/// The pieces of a shard replay what has come since its flush began, and queries wait for that. So a heavy piece
-/// is cut again only after a flush as short as this, or after so many longer ones. Each try is planned anew, since a load may end.
-/// An owner that is full cannot wait for that.
-const PROMPT_FLUSH: Duration = Duration::from_secs(2);
-const MAX_PUT_OFF: u32 = 3;
-/// A shard is heavy with so many points a second, or with many new series.
-const HEAVY_POINTS: u64 = 1_000_000;
 
 /// The most members asked for their loads at once. A larger cluster takes turns.
 const MAX_SURVEYED: usize = 256;
@@ -60,23 +48,10 @@ pub(crate) struct Steward {
     demand: Mutex<Demand>,
 }
 
-/// The cuts that are under way, at most one for each shard. Each waits for its own flush, and holds up no other.
-struct Cuts {
+/// The work that goes on beside the surveys, since it waits for flushes. A shard is in at most one part of it.
+struct Beside {
     shards: Mutex<HashSet<ShardId>>,
-    /// How often the cut of a shard has been put off.
-    put_off: Mutex<BTreeMap<ShardId, u32>>,
-    sender: mpsc::UnboundedSender<(Change, Urgency)>,
-}
-
-/// The shards that a change takes from their owners.
-fn taken(change: &Change) -> Vec<ShardId> {
-    match change {
-        Change::Assign { shard, .. } | Change::Split { shard, .. } => vec![*shard],
-        Change::Reshard { parents, .. } | Change::Repartition { parents, .. } => {
-            parents.iter().map(|parent| parent.0).collect()
-        }
-        _ => Vec::new(),
-    }
+    cuts: mpsc::UnboundedSender<(Change, Urgency)>,
 }
 
 impl Steward {
@@ -99,18 +74,19 @@ impl Steward {
     }
 
     async fn act(&self, succeeds_another: bool, surges: &Notify) {
-        let (sender, planned) = mpsc::unbounded();
-        let cuts = Cuts { shards: Mutex::default(), put_off: Mutex::default(), sender };
+        let (cuts, planned) = mpsc::unbounded();
+        let beside = Beside { shards: Mutex::default(), cuts };
         futures::join!(
-            self.make_cuts(planned, &cuts),
+            self.make_cuts(planned, &beside),
             self.beat(),
             self.poll(),
             self.rescue(),
             self.evacuate(),
+            self.take_home(&beside, surges),
             self.choose_orders(),
             self.keep_heirs(),
             self.spare_zones(),
-            self.tidy(succeeds_another, surges, &cuts),
+            self.tidy(succeeds_another, surges, &beside),
             raise_after_soak(&self.log, self.node.config.soak)
         );
     }
@@ -132,37 +108,8 @@ impl Steward {
         }
     }
 
-    /// Gives stranded shards an owner. Writes are waiting, so this waits for nothing else.
-    async fn rescue(&self) {
-        let mut catalogs = self.log.subscribe_topology();
-        loop {
-            let catalog = self.log.current();
-            let moves = Planner::new(&catalog, &self.loads.lock()).rescue();
-            if self.commit(moves, "giving shards a new owner").await {
-                topology_change(&mut catalogs, &catalog).await;
-            } else {
-                sleep(self.env.jitter(RETRY_PAUSE)).await;
-            }
-        }
-    }
-
-    /// Moves the shards of draining members, which serve them meanwhile.
-    async fn evacuate(&self) {
-        let mut catalogs = self.log.subscribe_topology();
-        loop {
-            let catalog = self.log.current();
-            let moves = Planner::new(&catalog, &self.loads.lock()).evacuation();
-            if self.move_in_waves(&catalog, moves, Urgency::Relief, "moving shards off a draining node").await
-            {
-                topology_change(&mut catalogs, &catalog).await;
-            } else {
-                sleep(self.env.jitter(RETRY_PAUSE)).await;
-            }
-        }
-    }
-
-    /// Takes shards home, splits hot ones, merges cool ones and evens out load.
-    async fn tidy(&self, succeeds_another: bool, surges: &Notify, cuts: &Cuts) {
+    /// Splits hot shards, merges cool ones and evens out load.
+    async fn tidy(&self, succeeds_another: bool, surges: &Notify, beside: &Beside) {
         let interval = self.node.config.balance_interval;
         // The last steward's shards have just moved, and this one has no earlier report to set against their
         // new meters. Their node would look idle, and be given the hottest shards of the others.
@@ -175,9 +122,6 @@ impl Steward {
         let mut looked_at = Instant::now();
         loop {
             let catalog = self.log.current();
-            let homecoming = Planner::new(&catalog, &self.loads.lock()).homecoming();
-            self.move_in_waves(&catalog, homecoming, Urgency::Relief, "taking shards home").await;
-
             let present = catalog.members().filter(|it| !catalog.is_set_aside(it));
             let now: Vec<_> = present.map(|member| member.incarnation).collect();
             if now != members {
@@ -205,7 +149,8 @@ impl Steward {
                 // A member that is choked does not know it, and has sent no samples to cut by. It is asked for them now.
                 let is_choked = |it: &Incarnation| self.loads.lock().finds(*it, Strain::is_choked);
                 let at_once = (is_round && members.iter().any(is_choked)).then_some(BETWEEN_SURGES);
-                look_due = self.take_step(scope, cuts).await.or(at_once).map(|pause| Instant::now() + pause);
+                look_due =
+                    self.take_step(scope, beside).await.or(at_once).map(|pause| Instant::now() + pause);
             }
             if self.choose_homes(absences_are_lasting).await {
                 look_due = Some(looked_at + BETWEEN_SURGES.min(interval));
@@ -261,7 +206,7 @@ impl Steward {
     }
 
     /// Does what the planner says. Returns how soon to look again, if before the next round.
-    async fn take_step(&self, scope: Scope, cuts: &Cuts) -> Option<Duration> {
+    async fn take_step(&self, scope: Scope, beside: &Beside) -> Option<Duration> {
         let (policy, mut schemas) = (self.policy(), Schemas::new());
         let untagged = Planner::new(&self.log.current(), &self.loads.lock()).untagged(policy);
         for (database, table) in untagged {
@@ -274,14 +219,14 @@ impl Steward {
         let pause = match step {
             Step::Cut(changes, urgency) => {
                 for change in changes {
-                    if taken(&change).into_iter().all(|shard| cuts.shards.lock().insert(shard)) {
-                        cuts.sender.unbounded_send((change, urgency)).expect("the receiver lasts as long");
+                    if taken(&change).into_iter().all(|shard| beside.shards.lock().insert(shard)) {
+                        beside.cuts.unbounded_send((change, urgency)).expect("the receiver lasts as long");
                     }
                 }
                 // The pieces may be too hot as well, and a tag may be waiting.
                 (urgency == Urgency::Relief).then_some(interval / 6)
             }
-            Step::Merge(_) | Step::Move(..) if !cuts.shards.lock().is_empty() => None,
+            Step::Merge(_) | Step::Move(..) if !beside.shards.lock().is_empty() => None,
             Step::Merge(merges) => {
                 self.move_in_waves(&catalog, merges, Urgency::Tidying, "merging shards that have cooled")
                     .await;
@@ -298,116 +243,25 @@ impl Steward {
         pause
     }
 
-    async fn make_cuts(&self, mut planned: mpsc::UnboundedReceiver<(Change, Urgency)>, cuts: &Cuts) {
+    async fn make_cuts(&self, mut planned: mpsc::UnboundedReceiver<(Change, Urgency)>, beside: &Beside) {
         let mut under_way = FuturesUnordered::new();
         loop {
             tokio::select! {
                 biased;
                 Some(()) = under_way.next() => {}
-                Some((cut, urgency)) = planned.next() => under_way.push(self.cut(cut, urgency, cuts)),
+                Some((cut, urgency)) = planned.next() => under_way.push(self.cut(cut, urgency, beside)),
             }
         }
     }
 
     /// Without a flush, each piece would read every slot since the last one from the store.
-    async fn cut(&self, cut: Change, urgency: Urgency, cuts: &Cuts) {
+    async fn cut(&self, cut: Change, urgency: Urgency, beside: &Beside) {
         let (shards, cut) = (taken(&cut), vec![cut]);
-        let (catalog, began) = (self.log.current(), Instant::now());
-        let is_full = |owner| self.loads.lock().finds(owner, Strain::is_full);
-        let may_wait =
-            |id| catalog.shard(id).is_some_and(|it| !it.range.is_whole() && !it.owner.is_some_and(is_full));
-        let growing = shards.iter().copied().find(|&id| may_wait(id) && self.is_heavy(&catalog, &[id]));
-        let is_flushed = self.flush(&catalog, &cut).await;
-        let is_put_off = growing.filter(|_| began.elapsed() > PROMPT_FLUSH).is_some_and(|id| {
-            let mut put_off = cuts.put_off.lock();
-            put_off.retain(|&id, _| catalog.shard(id).is_some());
-            *put_off.entry(id).and_modify(|times| *times += 1).or_insert(1) <= MAX_PUT_OFF
-        });
-        if !is_put_off && (is_flushed || urgency == Urgency::Relief) {
+        if self.flush(&self.log.current(), &cut).await || urgency == Urgency::Relief {
             self.commit(cut, "splitting a hot shard, or giving a new database its tag").await;
             self.loads.lock().inherit(&self.log.current(), Instant::now());
         }
-        cuts.shards.lock().retain(|shard| !shards.contains(shard));
-    }
-
-    /// Returns whether all the moves were made.
-    async fn move_in_waves(
-        &self,
-        catalog: &Catalog,
-        moves: Vec<Change>,
-        urgency: Urgency,
-        purpose: &str,
-    ) -> bool {
-        if !self.new_owners_answer(catalog, &moves).await {
-            return false;
-        }
-        let mut waves = waves(catalog, moves).into_iter();
-        while let Some(mut wave) = waves.next() {
-            if !self.flush(catalog, &wave).await {
-                if urgency == Urgency::Tidying {
-                    return false;
-                }
-                // Waiting as long again for each further wave would outlast a drain.
-                let rest: Vec<_> = waves.by_ref().flatten().collect();
-                self.flush(catalog, &rest).await;
-                wave.extend(rest);
-            }
-            // The plan may be seconds old, and its new owners may have begun to drain.
-            let now = self.log.current();
-            let is_active = |owner| now.member(owner).is_some_and(|it| now.is_on_duty(it));
-            let outdated =
-                |change: &Change| matches!(*change, Change::Assign { owner, .. } if !is_active(owner));
-            if wave.iter().any(outdated) || !self.commit(wave, purpose).await {
-                return false;
-            }
-        }
-        true
-    }
-
-    /// A member may have lost its shards for its silence, and then looks like the best place for them.
-    async fn new_owners_answer(&self, catalog: &Catalog, moves: &[Change]) -> bool {
-        let gets_some = |member: &&Arc<Member>| {
-            moves
-                .iter()
-                .any(|change| matches!(*change, Change::Assign { owner, .. } if owner == member.incarnation))
-        };
-        let answers = catalog.members().filter(gets_some).map(|owner| self.answers(owner));
-        !join_all(answers.collect::<Vec<_>>()).await.contains(&false)
-    }
-
-    /// Pings a member by the way that calls to it take.
-    async fn answers(&self, member: &Arc<Member>) -> bool {
-        let to = member.peer_address.as_str().into();
-        let probe = self.node.network.call(&to, Service::Probe, large_ping());
-        matches!(timeout(self.node.timing.second_opinion(), probe).await, Ok(Ok(_)))
-    }
-
-    /// Has the shards that `changes` take from their owners flushed. Returns whether every owner answered.
-    async fn flush(&self, catalog: &Catalog, changes: &[Change]) -> bool {
-        let mut leaving: BTreeMap<Incarnation, Vec<ShardId>> = BTreeMap::new();
-        for change in changes {
-            for shard in taken(change).into_iter().filter_map(|id| catalog.shard(id)) {
-                shard.owner.inspect(|&owner| leaving.entry(owner).or_default().push(shard.id));
-            }
-        }
-        let owners = leaving.iter().filter_map(|(owner, shards)| Some((catalog.member(*owner)?, shards)));
-        let flushes = owners.map(|(owner, shards)| {
-            let patience = match catalog.is_on_duty(owner) {
-                _ if !self.is_heavy(catalog, shards) => survey::PATIENCE,
-                true => survey::LONG_PATIENCE,
-                false => survey::DRAIN_PATIENCE,
-            };
-            survey::flush(&*self.node.network, owner, shards, patience)
-        });
-        let flushes = Vec::from_iter(flushes);
-        !join_all(flushes).await.contains(&false)
-    }
-
-    /// Whether some shards' flush may well take seconds.
-    fn is_heavy(&self, catalog: &Catalog, shards: &[ShardId]) -> bool {
-        let loads = self.loads.lock();
-        let mut loads = shards.iter().filter_map(|&id| loads.of(catalog.shard(id)?));
-        loads.any(|it| it.series_per_second > 0 || it.points_per_second >= HEAVY_POINTS)
+        beside.shards.lock().retain(|shard| !shards.contains(shard));
     }
 
     /// Whether there is nothing left to do about `changes`.

@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 use windlass_base::{DecodeError, Env, Reader, ShardId, TableId, Writer};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Member, OrderId, Position};
+use windlass_catalog::{Limits, Member, OrderId, Position};
 use windlass_log::Log;
 use windlass_peer::{Network, Service};
 use windlass_shard::{Samples, ShardLoad, Shards};
@@ -25,6 +25,8 @@ const REPORT: u8 = 2;
 const SURGE: u8 = 3;
 /// Names shards whose heir the receiver is.
 const STAND_BY: u8 = 20;
+/// Asks how many databases the receiver can hold.
+const CAPACITY: u8 = 21;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
@@ -43,12 +45,19 @@ struct Answerer {
     shards: Shards,
     surges: Arc<Notify>,
     gauge: Arc<Gauge>,
+    limits: Limits,
 }
 
 /// Returns what is notified when some owner tells of a surge.
-pub(crate) fn serve(env: &Env, network: &dyn Network, shards: Shards, gauge: Arc<Gauge>) -> Arc<Notify> {
+pub(crate) fn serve(
+    env: &Env,
+    network: &dyn Network,
+    shards: Shards,
+    gauge: Arc<Gauge>,
+    limits: Limits,
+) -> Arc<Notify> {
     let surges = Arc::new(Notify::new());
-    let answerer = Arc::new(Answerer { shards, surges: surges.clone(), gauge });
+    let answerer = Arc::new(Answerer { shards, surges: surges.clone(), gauge, limits });
     let handler = move |request: Bytes| {
         let answerer = answerer.clone();
         async move { answerer.answer(&request).await.unwrap_or_default().into() }
@@ -73,9 +82,11 @@ impl Answerer {
                     loop_pressure,
                     running: Some(running),
                     slot_millis: self.gauge.slot_millis(),
+                    queued: self.gauge.queued(),
                 }));
             }
             STAND_BY => self.shards.stand_by(&reader.list(Reader::varint)?),
+            CAPACITY => return Ok((self.limits.databases_per_worker as u64).encode()),
             SURGE => self.surges.notify_one(),
             _ => return Err(DecodeError("unknown placement request")),
         }
@@ -158,6 +169,11 @@ pub(crate) async fn stand_by(network: &dyn Network, heir: &Member, shards: &[Sha
     call(network, heir, naming_of_heir(shards), PATIENCE).await;
 }
 
+/// How many databases a member can hold.
+pub(crate) async fn capacity(network: &dyn Network, member: &Member) -> Option<usize> {
+    u64::decode(&call(network, member, vec![CAPACITY], PATIENCE).await?).ok()?.try_into().ok()
+}
+
 fn naming_of_heir(shards: &[ShardId]) -> Vec<u8> {
     let mut request = vec![STAND_BY];
     request.put_list(shards, |out, shard| out.put_varint(*shard));
@@ -205,7 +221,9 @@ fn encode_report(report: &Report) -> Vec<u8> {
     }
     if report.running.is_some() {
         report.running.put(&mut out);
-        report.slot_millis.inspect(|&millis| out.put_varint(millis));
+        for number in report.slot_millis.iter().flat_map(|&millis| [millis, report.queued]) {
+            out.put_varint(number);
+        }
     }
     out
 }
@@ -235,6 +253,7 @@ fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
         loop_pressure,
         running,
         slot_millis: reader.varint::<u32>().ok().map(u64::from),
+        queued: reader.varint::<u32>().map_or(0, u64::from),
     })
 }
 
@@ -267,11 +286,12 @@ mod tests {
         let longer = Report { loop_pressure: Some(5), ..report.clone() };
         assert_eq!(encode_report(&longer), [&bytes[..], &[1, 5]].concat());
         assert_eq!(decode_report(&encode_report(&longer)), Ok(longer));
-        let running = Report { running: Some(Running { tasks: 8, event_loop: 3 }), ..report.clone() };
-        assert_eq!(encode_report(&running), [&bytes[..], &[0, 1, 8, 3]].concat());
-        let logging = Report { slot_millis: Some(40), ..running.clone() };
+        let running =
+            Report { running: Some(Running { tasks: 8, event_loop: 3, stolen: 7 }), ..report.clone() };
+        assert_eq!(encode_report(&running), [&bytes[..], &[0, 1, 8, 3, 7]].concat());
+        let logging = Report { slot_millis: Some(40), queued: 9, ..running.clone() };
         assert_eq!(decode_report(&encode_report(&running)), Ok(running));
-        assert_eq!(encode_report(&logging), [&bytes[..], &[0, 1, 8, 3, 40]].concat());
+        assert_eq!(encode_report(&logging), [&bytes[..], &[0, 1, 8, 3, 7, 40, 9]].concat());
         assert_eq!(decode_report(&encode_report(&logging)), Ok(logging));
         let mut growing = report.clone();
         growing.shards[0].1.series_per_second = 6;

@@ -135,7 +135,7 @@ impl Past<'_> {
         let Some((newest, _)) = NEWEST.read_root(self.bucket, KNOWN).await? else { return Ok(()) };
         // The newest's packs stay in any case, since a rival may be copying it.
         let lacking = Vec::from_iter(packs_of(&newest).into_iter().filter(|(_, to)| !packs.remove(to)));
-        if newest.sequence().0 >= due && !self.copy_anchor(&newest, lacking).await? {
+        if newest.sequence().0 >= due && !self.copy_anchor(&newest, catalog, lacking).await? {
             return Ok(());
         }
         for &anchor in &anchors[spent..] {
@@ -157,18 +157,37 @@ impl Past<'_> {
         }
         match NEWEST.read_root(self.bucket, KNOWN).await? {
             Some((newest, _)) if !catalog.is_lowered_since(newest.sequence()) => {
-                self.copy_anchor(&newest, packs_of(&newest)).await
+                self.copy_anchor(&newest, catalog, packs_of(&newest)).await
             }
             _ => Ok(false),
         }
     }
 
-    /// Copies a checkpoint with these of its packs. Returns false if a newer one has replaced it.
+    /// The last step before the level falls. A binary of that level would take these for damaged and delete their packs,
+    /// which no later release could do without while their roots are there.
+    pub async fn delete_anchors_above(self, level: Level) -> Result<(), PastError> {
+        for anchor in self.anchors().await? {
+            match self.anchor(anchor).await {
+                Ok(root) if root.catalog.committed_level() > level => {
+                    self.bucket.delete(&keys::anchor(anchor)).await?
+                }
+                Ok(_) | Err(PastError::Lost { .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies a checkpoint with these of its packs. Returns false if a newer one has replaced it, or a lowering is about to.
     async fn copy_anchor(
         self,
         root: &Root,
+        now: &Catalog,
         packs: impl IntoIterator<Item = (String, String)>,
     ) -> Result<bool, PastError> {
+        if root.catalog.committed_level() > now.level() {
+            return Ok(false);
+        }
         for (from, to) in packs {
             let Some(pack) = self.bucket.get(&from).await? else { return Ok(false) };
             self.bucket.put(&to, pack.body).await?;

@@ -10,6 +10,8 @@
 //! database that had no rows from a reel that is lost, and never skips.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::iter::successors;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -30,6 +32,11 @@ const CONTENTS: &[u8; 4] = b"WLRC";
 const MOST_GAIN: usize = 256;
 /// One call looks through this many tables of contents for a database's next reel.
 const CONTENTS_AT_ONCE: usize = 8;
+/// A reader of small reels gets this many further tables of contents and reels at once, and keeps about so many bytes of rows.
+const READS_AHEAD: usize = 32;
+const BYTES_AHEAD: usize = 1 << 20;
+/// A reel is small if its object has no more than this.
+const SMALL_REEL_BYTES: usize = 64 << 10;
 const STREAMS_AT_ONCE: usize = 32;
 
 type Runs = Vec<(String, Vec<String>)>;
@@ -81,6 +88,12 @@ pub(crate) struct Contents {
 
 wire_struct!(ReelId { stream, first, end, stamp });
 wire_struct!(Contents { stream, slots, stamp, reels });
+
+impl Rows {
+    fn bytes(&self) -> usize {
+        self.pieces.iter().map(|it| it.rows.as_bytes().len()).sum()
+    }
+}
 
 impl Reel {
     /// `None` if there are no pieces.
@@ -164,21 +177,81 @@ impl Contents {
 impl Past<'_> {
     /// Some of a database's rows in a stream, from a slot on that is trimmed, or whose stream is closed. It always gets further.
     pub async fn rows(self, database: DatabaseId, stream: StreamId, from: u64) -> Result<Rows, PastError> {
-        self.rows_below(database, (stream, from), Sequence(u64::MAX)).await
+        let tables = self.readable_from(stream, from).await?;
+        let mut rows = self.first_rows(database, (stream, from), Sequence(u64::MAX), &tables).await?;
+        if (1..=SMALL_REEL_BYTES).contains(&rows.bytes()) {
+            self.read_ahead(database, &tables, &mut rows).await;
+        }
+        Ok(rows)
     }
 
-    /// [`Self::rows`], but it may pass over lost rows that are not stamped `below` an entry.
+    /// One at a time, small reels can take longer to read than they took to write. This stops at anything but those, which
+    /// is left to the call that begins there.
+    async fn read_ahead(self, database: DatabaseId, tables: &[Table], rows: &mut Rows) {
+        let plain_at = |slot| {
+            let table = tables.iter().find(|it| it.slots.contains(&slot));
+            table.filter(|it| it.gap.is_none() && it.slots.end < u64::MAX)
+        };
+        let (from, run) = (rows.through, successors(plain_at(rows.through), |it| plain_at(it.slots.end)));
+        let reads = Vec::from_iter(run.take(READS_AHEAD).map(|it| self.contents(it)));
+        let (mut all, mut ids) = (stream::iter(reads).buffered(READS_AHEAD), Vec::new());
+        // Where the last table of contents ends, all of whose reels are among `ids`.
+        let mut end = (from, rows.stamp);
+        while ids.len() < READS_AHEAD
+            && let Some(Ok(Some((Contents { slots, stamp, reels, .. }, _)))) = all.next().await
+        {
+            // The runs of rival writers may overlap.
+            let own = reels.into_iter().filter(|(of, id)| *of == database && id.end > end.0);
+            ids.extend(BTreeMap::from_iter(own.map(|(_, id)| (id.first, id))).into_values());
+            end = (slots[1], stamp);
+        }
+        drop(all);
+        let reads = Vec::from_iter(ids.iter().take(READS_AHEAD).map(|&id| self.small_reel(database, id)));
+        let mut reels = stream::iter(reads).buffered(READS_AHEAD);
+        for id in &ids {
+            let reel = if rows.bytes() < BYTES_AHEAD { reels.next().await.flatten() } else { None };
+            let Some(Reel { pieces, .. }) = reel else { return };
+            rows.stamp = pieces.last().map_or(id.stamp, |last| last.stamp).max(rows.stamp);
+            rows.pieces.extend(pieces.into_iter().filter(|it| it.slot >= rows.through));
+            rows.through = id.end.max(rows.through);
+        }
+        (rows.through, rows.stamp) = (end.0, end.1.max(rows.stamp));
+    }
+
+    async fn small_reel(self, database: DatabaseId, id: ReelId) -> Option<Reel> {
+        let (key, start) = (Kept::Reel(id).key(database), 0..SMALL_REEL_BYTES as u64);
+        // The start of a larger one fails its checksum.
+        Reel::decode(self.cluster, database, id, &self.bucket.segments().get_range(&key, start).await.ok()??)
+            .ok()
+    }
+
+    /// [`Self::rows`] of one reel at most. It may pass over lost rows that are not stamped `below` an entry.
     pub async fn rows_below(
         self,
         database: DatabaseId,
         (stream, from): (StreamId, u64),
         below: Sequence,
     ) -> Result<Rows, PastError> {
+        self.first_rows(database, (stream, from), below, &self.readable_from(stream, from).await?).await
+    }
+
+    /// The tables of contents by which to read from a slot on. Of those that have one slot, the first is the best.
+    async fn readable_from(self, stream: StreamId, from: u64) -> Result<Vec<Table>, StoreError> {
         let mut tables = self.packed_after(stream, from).await?;
         // A stream that was about to be closed may have taken more rows after all. Only the caller knows that it was.
         let is_end = tables.iter().all(|it| it.slots.start <= from);
         tables.retain(|it| it.slots.end < u64::MAX || is_end && it.slots.start == from);
         tables.sort_by_key(|it| (it.slots.end == u64::MAX, it.gap.is_some()));
+        Ok(tables)
+    }
+
+    async fn first_rows(
+        self,
+        database: DatabaseId,
+        (stream, from): (StreamId, u64),
+        below: Sequence,
+        tables: &[Table],
+    ) -> Result<Rows, PastError> {
         let mut rows = Rows { through: from, stamp: Sequence(0), pieces: Vec::new() };
         for _ in 0..CONTENTS_AT_ONCE {
             let Some(table) = tables.iter().find(|it| it.slots.contains(&rows.through)) else { break };

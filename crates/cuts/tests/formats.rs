@@ -5,7 +5,7 @@ use windlass_batch::{RowsBuilder, SeriesKey, Value};
 use windlass_blob::Bucket;
 use windlass_catalog::{SUPPORTED_LEVEL, ShardRange};
 use windlass_cuts::keys::{Kept, marked_segment};
-use windlass_cuts::{Past, PastError, Piece, Reel, seal};
+use windlass_cuts::{Past, PastError, Piece, Reel, Rows, seal};
 
 const CLUSTER: ClusterId = ClusterId(7);
 const DATABASE: DatabaseId = DatabaseId(2);
@@ -84,14 +84,19 @@ async fn rows_pass_over_quiet_runs_and_never_over_a_gap_or_a_loss() {
         let ids = reels.iter().map(|it| (DATABASE, it.id)).collect();
         past.put_contents(STREAM, slots, Sequence(99), ids).await.unwrap();
     }
-    let from = async |slot| {
-        let rows = past.rows(DATABASE, STREAM, slot).await?;
-        Ok::<_, PastError>((Vec::from_iter(rows.pieces.iter().map(|it| it.slot)), rows.through))
-    };
+    let slots = |rows: Rows| (Vec::from_iter(rows.pieces.iter().map(|it| it.slot)), rows.through);
+    let from = async |slot| past.rows_below(DATABASE, (STREAM, slot), Sequence(u64::MAX)).await.map(slots);
+    let ahead = async |slot| past.rows(DATABASE, STREAM, slot).await.map(slots);
     assert_eq!([from(3).await, from(6).await], [Ok((vec![5], 6)), Ok((vec![25], 26))]);
     assert_eq!([from(26).await, from(30).await], [Ok((vec![], 30)), Err(PastError::Gone)]);
     assert_eq!([from(41).await, from(50).await], [Ok((vec![], 50)), Ok((vec![], u64::MAX))]);
+    assert_eq!([ahead(3).await, ahead(6).await], [Ok((vec![5, 25], 30)), Ok((vec![25], 30))]);
+    for slot in [26, 30, 41, 50] {
+        assert_eq!(ahead(slot).await, from(slot).await);
+    }
     assert_eq!(past.packed_to(STREAM, 4).await, Ok(30));
     bucket.delete(&reel(&[25]).key()).await.unwrap();
     assert!(matches!(from(6).await, Err(PastError::Lost { .. })));
+    assert_eq!(ahead(3).await, Ok((vec![5], 6)));
+    assert!(matches!(ahead(6).await, Err(PastError::Lost { .. })));
 }

@@ -50,9 +50,9 @@ fn given(text: &Option<String>) -> Option<&str> {
 impl Reading {
     pub async fn follow(&self, follow: &Follow) -> Result<Page> {
         note(|entry| {
-            let [table, condition] =
-                [&follow.table, &follow.condition].map(|it| Entry::text(given(it).unwrap_or("")));
-            (entry.database, entry.table, entry.query) = (Entry::text(&follow.db), table, condition);
+            let [table, condition] = [&follow.table, &follow.condition].map(|it| given(it).unwrap_or(""));
+            (entry.database, entry.table) = (Entry::text(&follow.db), Entry::text(table));
+            entry.query = Entry::query(condition);
             entry.action = "follow".into();
         });
         let (session, database) = (self.door.session().await?, follow.db.as_str());

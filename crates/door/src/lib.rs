@@ -124,6 +124,7 @@ impl Door {
     ) -> Arc<Self> {
         // The largest body must fit an idle node, or its sender would be told to retry for ever.
         let max_bytes = MAX_BODY_BYTES.min(request_memory_bytes / LARGEST_BODIES_AT_ONCE);
+        let slots = Slots::new(request_memory_bytes);
         let door = Arc::new(Self {
             env: env.clone(),
             node,
@@ -131,14 +132,14 @@ impl Door {
             statements: Statements::new(engine.clone()),
             engine,
             bodies: body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) },
-            slots: Slots::new(request_memory_bytes),
+            slots: slots.clone(),
             spread: Spread::default(),
             traffic: Traffic::new(env),
             proxies,
             log,
             tokens,
             issuer,
-            admission: Admission::new(env, request_memory_bytes),
+            admission: Admission::new(env, request_memory_bytes, slots),
             referrals: Referrals::new(env, network.clone()),
             draining: false.into(),
         });

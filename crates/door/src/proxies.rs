@@ -75,7 +75,7 @@ impl Proxies {
 }
 
 /// Its length, which is zero if there is none, and the client that it names. `None` if more bytes are needed to tell.
-fn header(start: &[u8]) -> Option<(usize, Option<SocketAddr>)> {
+pub(crate) fn header(start: &[u8]) -> Option<(usize, Option<SocketAddr>)> {
     let begins =
         |prefix: &[u8]| !start.is_empty() && start.iter().zip(prefix).all(|(one, other)| one == other);
     if !begins(v1::PROTOCOL_PREFIX.as_bytes()) && !begins(v2::PROTOCOL_PREFIX) {

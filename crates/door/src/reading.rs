@@ -82,7 +82,7 @@ impl Reading {
 fn note_query(request: &Request) {
     note(|entry| {
         if entry.query.is_empty() {
-            (entry.database, entry.query) = (Entry::text(&request.database), Entry::text(&request.sql));
+            (entry.database, entry.query) = (Entry::text(&request.database), Entry::query(&request.sql));
             entry.action = "query".into();
             entry.kind = if is_change(&request.sql) { Activity::Change } else { entry.kind };
         }
@@ -96,7 +96,7 @@ impl Source for Reading {
         Origin { token, address: self.address }
     }
 
-    /// A text can be made to hide what it reads, so each other database has a line of its own.
+    /// A view can hide what a text reads, so each other database has a line of its own.
     fn note(&self, request: &Request) -> Option<Witness> {
         note_query(request);
         let Self { door, caller, address } = self.door.log.is_on().then(|| self.clone())?;

@@ -17,9 +17,15 @@ pub const CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 const OTHER_MEMORY_BYTES: usize = 128 << 20;
 /// The store, other nodes and the cache get a quarter of the file descriptors, or this many if that is at most half.
 const OTHER_DESCRIPTORS: usize = 4096;
-/// One part in so many of the room is for connections that are not kept alive, so that a fleet never locks a probe out.
-const PASSING_ONE_IN: usize = 8;
+/// Once less than one part in so many of the room is left, only busy connections are kept alive.
+const SCARCE_ONE_IN: usize = 8;
+/// The last part in so many is for connections that are not kept alive, so that a fleet never locks a probe out.
+const PASSING_ONE_IN: usize = 16;
+/// A connection is busy if its last request came this soon after the answer before it. Closing one frees nothing, since its
+/// client opens another at once.
+const BUSY_WITHIN: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+const SCARCE_SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// How often a full node, or one that is stopping, looks for connections to close.
 const URGENT_INTERVAL: Duration = Duration::from_millis(50);
 /// A full node closes up to one in so many of its connections at a time, since finding them reads all.
@@ -37,11 +43,20 @@ pub enum Order {
 pub enum Wait {
     /// It has never sent a whole request head.
     Silent,
+    /// It was busy, or has had one request. If no other comes soon, it is a spare in its client's pool.
+    Spare,
     BetweenRequests,
     /// The same, but its client keeps settings and statements here, and does not expect to lose them.
     InSession,
     /// It has yet to send a body, or to take an answer.
     Slow,
+}
+
+impl Wait {
+    /// For an idle connection whose last request came after `pause`.
+    pub fn after(pause: Duration) -> Self {
+        if pause < BUSY_WITHIN { Self::Spare } else { Self::BetweenRequests }
+    }
 }
 
 /// A connection of any protocol.
@@ -58,8 +73,19 @@ fn patience(wait: Wait) -> Duration {
         Wait::Silent => Duration::from_secs(60),
         // Longer than clients and load balancers keep an idle connection, so that it is they who close it. A
         // server that closes first races with the next request, and that request fails.
-        Wait::BetweenRequests | Wait::Slow => Duration::from_secs(15 * 60),
+        Wait::Spare | Wait::BetweenRequests | Wait::Slow => Duration::from_secs(15 * 60),
         Wait::InSession => Duration::from_secs(24 * 3600),
+    }
+}
+
+/// The same, when little room is left. A device that sends seldom is left alone: the one that has waited longest is just about
+/// to send, and that request would fail. Its next answer closes it.
+fn patience_when_scarce(wait: Wait) -> Duration {
+    match wait {
+        Wait::Silent => SWEEP_INTERVAL,
+        // No whole number of seconds, which would be some fleet's interval.
+        Wait::Spare => BUSY_WITHIN + SCARCE_SWEEP_INTERVAL,
+        _ => patience(wait),
     }
 }
 
@@ -74,8 +100,8 @@ pub struct Slots(Arc<Shared>);
 struct Shared {
     limit: usize,
     memory: Budget,
-    /// Told when connections have outgrown that.
-    outgrown: Notify,
+    /// Told when connections have become scarce, or have outgrown that memory.
+    crowded: Notify,
     /// By their addresses in memory.
     open: Mutex<HashMap<usize, Arc<dyn Occupant>>>,
     count: AtomicUsize,
@@ -95,8 +121,12 @@ impl Slots {
         let descriptors = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
         let limit = descriptors - OTHER_DESCRIPTORS.min(descriptors / 2).max(descriptors / 4);
         let bytes = (2 * request_memory_bytes).saturating_sub(OTHER_MEMORY_BYTES).max(request_memory_bytes);
-        let (open, count, freed, outgrown) = Default::default();
-        Self(Arc::new(Shared { limit, memory: Budget::new(bytes), outgrown, open, count, freed }))
+        Self::with_limits(limit, bytes)
+    }
+
+    pub(crate) fn with_limits(limit: usize, bytes: usize) -> Self {
+        let (open, count, freed, crowded) = Default::default();
+        Self(Arc::new(Shared { limit, memory: Budget::new(bytes), crowded, open, count, freed }))
     }
 
     /// What the connections hold.
@@ -108,22 +138,32 @@ impl Slots {
         self.0.count.load(Relaxed)
     }
 
-    /// Whether no connection should be kept alive after its answer.
-    pub fn are_scarce(&self) -> bool {
-        let is_scarce = |used, limit| used > limit - limit / PASSING_ONE_IN;
-        is_scarce(self.open(), self.0.limit) || is_scarce(self.bytes(), self.0.memory.limit())
+    /// Whether less than one part in so many of the room is left.
+    fn lack(&self, one_in: usize) -> bool {
+        let lacks = |used, limit| used > limit - limit / one_in;
+        lacks(self.open(), self.0.limit) || lacks(self.bytes(), self.0.memory.limit())
+    }
+
+    /// Whether even busy connections are closed after their answers.
+    pub(crate) fn are_spent(&self) -> bool {
+        self.lack(PASSING_ONE_IN)
+    }
+
+    /// Whether to keep a connection alive after answering a request that came after `pause`.
+    pub fn keep(&self, pause: Duration) -> bool {
+        !self.lack(if pause < BUSY_WITHIN { PASSING_ONE_IN } else { SCARCE_ONE_IN })
     }
 
     /// Whether those that were let in have grown so far that no connection may grow its buffers.
     pub fn are_outgrown(&self) -> bool {
-        self.bytes() > self.0.memory.limit() + self.0.memory.limit() / PASSING_ONE_IN
+        self.bytes() > self.0.memory.limit() + self.0.memory.limit() / SCARCE_ONE_IN
     }
 
     /// Counts memory that a connection has taken.
     pub fn charge(&self, bytes: usize) -> Reservation {
         let memory = self.0.memory.reserve_anyway(bytes);
-        if self.are_outgrown() {
-            self.0.outgrown.notify_one();
+        if self.lack(SCARCE_ONE_IN) {
+            self.0.crowded.notify_one();
         }
         memory
     }
@@ -151,16 +191,14 @@ impl Slots {
     /// Closes the connections that have kept the node waiting for too long.
     pub async fn sweep(&self) -> Infallible {
         loop {
-            if timeout(SWEEP_INTERVAL, self.0.outgrown.notified()).await.is_ok() {
-                self.make_room().await;
-                sleep(URGENT_INTERVAL).await;
+            if !self.lack(SCARCE_ONE_IN) {
+                let _ = timeout(SWEEP_INTERVAL, self.0.crowded.notified()).await;
             }
-            // Silent connections must not cost the others their keep-alive.
-            let is_scarce = self.are_scarce();
-            self.close_all(|wait| match wait {
-                Wait::Silent if is_scarce => SWEEP_INTERVAL,
-                _ => patience(wait),
-            });
+            if self.are_outgrown() {
+                self.make_room().await;
+            }
+            self.close_all(if self.lack(SCARCE_ONE_IN) { patience_when_scarce } else { patience });
+            sleep(if self.are_outgrown() { URGENT_INTERVAL } else { SCARCE_SWEEP_INTERVAL }).await;
         }
     }
 

@@ -46,7 +46,7 @@ pub use crate::cursor::Cursor;
 use crate::history::History;
 use crate::lane::Lanes;
 use crate::leg::Backlog;
-pub use crate::page::{Line, NamedRow, Page};
+pub use crate::page::{Hold, Line, NamedRow, Page};
 
 /// The feeds of one incarnation. Clones share everything. It runs no task while nobody follows.
 #[derive(Clone)]

@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display};
 use std::io::Write;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use chrono::DateTime;
 use serde::Serialize;
@@ -32,6 +32,18 @@ pub struct Page {
     /// The cursor lies past every change that was acknowledged before the request.
     pub has_caught_up: bool,
     _memory: (Reservation, Vec<OwnedSemaphorePermit>),
+    /// If it has a large change: those who wait for room for one.
+    rivals: Option<Arc<Budget>>,
+}
+
+/// The room that a page has for a large change.
+pub struct Hold(Weak<Budget>);
+
+impl Hold {
+    /// Whether another request is waiting for such room. `None` once the page is gone.
+    pub fn is_awaited(&self) -> Option<bool> {
+        Some(self.0.upgrade()?.used() > 0)
+    }
 }
 
 enum Item {
@@ -60,6 +72,8 @@ pub(crate) struct Room {
     /// For what is large and finds `pages` spent, in units of [`LARGE_BYTES`].
     large: Arc<Semaphore>,
     most_units: usize,
+    /// Counts the requests that wait for `large`.
+    waiting: Budget,
 }
 
 impl Room {
@@ -69,6 +83,7 @@ impl Room {
             pages: Budget::new(bytes),
             large: Semaphore::new(most_units * LARGE_AT_ONCE).into(),
             most_units,
+            waiting: Budget::new(0),
         }
     }
 }
@@ -123,6 +138,7 @@ impl Draft {
 
     pub async fn wait_for_room(&mut self) {
         if let Some(units) = self.lacking.take() {
+            let _waiting = self.room.waiting.reserve_anyway(1);
             self.granted = self.room.large.clone().acquire_many_owned(units).await.ok();
         }
     }
@@ -174,12 +190,18 @@ impl Draft {
 
     pub fn finish(mut self, cursor: String, has_caught_up: bool) -> Page {
         self.items.push(Item::Cursor(cursor));
+        let is_large = self.for_large.0.bytes() > 0 || !self.for_large.1.is_empty();
+        let rivals = is_large.then(|| Arc::new(self.room.waiting));
         self.for_large.0.absorb(self.memory);
-        Page { rows: self.rows.finish(), items: self.items, has_caught_up, _memory: self.for_large }
+        Page { rows: self.rows.finish(), items: self.items, has_caught_up, _memory: self.for_large, rivals }
     }
 }
 
 impl Page {
+    pub fn hold(&self) -> Option<Hold> {
+        self.rivals.as_ref().map(Arc::downgrade).map(Hold)
+    }
+
     pub fn cursor(&self) -> &str {
         let Some(Item::Cursor(cursor)) = self.items.last() else {
             unreachable!("a page ends with its cursor")

@@ -19,4 +19,4 @@ mod seed;
 pub use self::folder::Folder;
 pub use self::loans::Loans;
 pub use self::origin::Origin;
-pub use self::seed::Seed;
+pub use self::seed::{Seed, parted_at};

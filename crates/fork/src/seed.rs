@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_backup::{Backup, BackupArgs, Outline};
-use windlass_base::{Env, Level};
+use windlass_base::{Env, Level, Sequence};
 use windlass_blob::{Bucket, Created, RESTORE_MARKER, RESTORED_KEY};
 use windlass_catalog::{Author, Catalog, Entry, SUPPORTED_LEVEL};
 use windlass_files::is_unborn;
@@ -16,6 +16,8 @@ use windlass_log::stored::{ROOT_KEY, entry_key, read_entries, read_root};
 use crate::{Folder, Origin, loans};
 
 const REQUESTS_AT_ONCE: usize = 16;
+/// A fork's bucket counts as restored. The name of that restore is this, the entry that parts it from its source, and a random number.
+const NAME: &str = "fork-";
 const LOG: &str = "catalog/log/";
 /// It would say that the source's nodes run on the fork.
 const HEARTBEAT: &str = "cluster/heartbeat";
@@ -77,7 +79,7 @@ impl Seed {
     /// Fills the bucket of that store, which must be new. No node starts on it before it has forgotten the source's.
     pub async fn plant(&self, bucket: &Bucket) -> Result<()> {
         ensure!(!bucket.has_any(LOG).await?, "the fork's store is not empty");
-        let name = format!("fork-{:016x}", Env::system().random());
+        let name = format!("{NAME}{}-{:016x}", self.parting.sequence.0, Env::system().random());
         let marked = bucket.create(RESTORE_MARKER, name.clone().into()).await?;
         ensure!(matches!(marked, Created::Won(_)), "the fork's store is in use");
         let put = async |key| anyhow::Ok(bucket.put(key, self.copied.read(key).await?).await?);
@@ -89,13 +91,20 @@ impl Seed {
     }
 }
 
+/// The first entry that a fork does not share with its source. `None` for a bucket that is no fork's.
+pub async fn parted_at(bucket: &Bucket) -> Result<Option<Sequence>> {
+    let mark = bucket.get(RESTORED_KEY).await?;
+    let number = |name: &[u8]| str::from_utf8(name).ok()?.strip_prefix(NAME)?.split_once('-')?.0.parse().ok();
+    Ok(mark.and_then(|it| number(&it.body)).map(Sequence))
+}
+
 async fn catalog_in(env: &Env, copied: &Backup) -> Result<Catalog> {
     let bucket = Bucket::in_memory(env);
     for key in copied.keys().filter(|&key| key.starts_with(LOG) || key == ROOT_KEY) {
         bucket.put(key, copied.read(key).await?).await?;
     }
     let mut catalog = read_root(&bucket, SUPPORTED_LEVEL).await?.map(|it| Catalog::clone(&it.0.catalog));
-    let first = catalog.as_ref().map_or(windlass_base::Sequence(1), |it| it.sequence().next());
+    let first = catalog.as_ref().map_or(Sequence(1), |it| it.sequence().next());
     let mut entries = read_entries(&bucket, first, REQUESTS_AT_ONCE).boxed();
     while let Some(entry) = entries.try_next().await? {
         let before = catalog.unwrap_or_else(|| Catalog::empty(entry.cluster));

@@ -4,11 +4,12 @@ use windlass_base::ColumnId;
 use windlass_batch::{Fields, MAX_SCALE, RowsBuilder, SeriesKey, Value};
 use windlass_line::{Layout, Layouts};
 
-use crate::frame::{Columns, Frame, Values, has, text};
+use crate::cells::Cells;
+use crate::frame::{Columns, Frame, Values, has};
 
-const POWERS_OF_TEN: [f64; MAX_SCALE as usize + 1] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
+pub(crate) const POWERS_OF_TEN: [f64; MAX_SCALE as usize + 1] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7];
 /// A cell holds a mantissa below this.
-const MANTISSA_LIMIT: f64 = ((1 << 27) - 1) as f64;
+pub(crate) const MANTISSA_LIMIT: f64 = ((1 << 27) - 1) as f64;
 
 /// Scratch space for encoding the rows of one frame.
 #[derive(Default)]
@@ -26,6 +27,7 @@ struct Bound {
     tags: Vec<(Option<ColumnId>, usize)>,
     /// Each with the decimal places of its last float.
     fields: Vec<(Option<ColumnId>, u8)>,
+    cells: Option<Cells>,
 }
 
 impl Bound {
@@ -34,7 +36,24 @@ impl Bound {
             plan.columns.iter().map(|it| Some(layout.column(&it.name).filter(|has| has.1 == it.kind)?.0));
         let mut tags = Vec::from_iter(ids.by_ref().take(plan.tags).zip(0..));
         tags.sort_unstable();
-        Self { layout: layout.clone(), tags, fields: ids.map(|id| (id, 0)).collect() }
+        let fields = Vec::from_iter(ids.map(|id| (id, 0)));
+        Self { layout: layout.clone(), tags, cells: Cells::new(&fields), fields }
+    }
+
+    /// Gives a row's values to `out` one by one.
+    fn give(&mut self, columns: &Columns, row: usize, out: &mut Fields) -> Option<()> {
+        for ((nulls, values), (id, places)) in columns.fields.iter().zip(&mut self.fields) {
+            if has(nulls, row) {
+                match values {
+                    Values::Float(floats) => out.set((*id)?, shortened(floats[row], places)),
+                    Values::Integer(integers) => out.set((*id)?, Value::Integer(integers[row])),
+                    Values::Unsigned(integers) => out.set((*id)?, Value::Unsigned(integers[row])),
+                    Values::Boolean(flags) => out.set((*id)?, Value::Boolean(flags.value(row))),
+                    Values::String(texts) => out.set((*id)?, Value::String(texts.value(row))),
+                };
+            }
+        }
+        Some(())
     }
 }
 
@@ -54,22 +73,14 @@ impl Encoder {
         let (table, bound) = (layout.table(), self.bound.get_or_insert_with(|| Bound::new(columns, layout)));
         self.key.clear();
         for &(id, at) in &bound.tags {
-            let value = text(&columns.tags[at], row);
+            let value = columns.tags[at].bytes(row);
             if !value.is_empty() {
-                SeriesKey::append(&mut self.key, id?, value.as_bytes());
+                SeriesKey::append(&mut self.key, id?, value);
             }
         }
         self.fields.clear();
-        for ((nulls, values), (id, places)) in columns.fields.iter().zip(&mut bound.fields) {
-            if has(nulls, row) {
-                match values {
-                    Values::Float(floats) => self.fields.set((*id)?, shortened(floats[row], places)),
-                    Values::Integer(integers) => self.fields.set((*id)?, Value::Integer(integers[row])),
-                    Values::Unsigned(integers) => self.fields.set((*id)?, Value::Unsigned(integers[row])),
-                    Values::Boolean(flags) => self.fields.set((*id)?, Value::Boolean(flags.value(row))),
-                    Values::String(texts) => self.fields.set((*id)?, Value::String(texts.value(row))),
-                };
-            }
+        if !bound.cells.as_mut().is_some_and(|it| it.give(columns, &bound.fields, row, &mut self.fields)) {
+            bound.give(columns, row, &mut self.fields)?;
         }
         layouts.keeps(table, time).then_some(())?;
         out.push_fields(table, &self.key, time, &self.fields);

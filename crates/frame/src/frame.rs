@@ -14,6 +14,7 @@ use windlass_line::{
 };
 
 use crate::plan::Plan;
+use crate::tags::Tags;
 
 /// It is cheap to clone.
 #[derive(Clone)]
@@ -24,7 +25,7 @@ pub(crate) struct Columns {
     /// The others are views of these.
     pub arrays: Vec<ArrayRef>,
     pub times: Int64Array,
-    pub tags: Vec<StringViewArray>,
+    pub tags: Vec<Tags>,
     pub fields: Vec<(Option<NullBuffer>, Values)>,
     bytes: usize,
 }
@@ -60,12 +61,6 @@ pub(crate) fn has(nulls: &Option<NullBuffer>, row: usize) -> bool {
     nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))
 }
 
-/// Empty for NULL. A row lacks a tag that is empty.
-#[inline(always)]
-pub(crate) fn text(values: &StringViewArray, row: usize) -> &str {
-    if values.is_valid(row) { values.value(row) } else { "" }
-}
-
 impl Frame {
     /// `columns` are those of [`Plan::convert`].
     pub(crate) fn new(plan: Arc<Plan>, columns: &[ArrayRef], bytes: usize) -> Self {
@@ -85,7 +80,7 @@ impl Frame {
         let columns = Columns {
             arrays: columns.into(),
             times: columns[0].as_primitive().clone(),
-            tags: columns[1..][..plan.tags].iter().map(|it| it.as_string_view().clone()).collect(),
+            tags: columns[1..][..plan.tags].iter().map(|it| Tags(it.as_string_view().clone())).collect(),
             fields: columns[1..].iter().zip(kinds).skip(plan.tags).map(field).collect(),
             plan,
             bytes,
@@ -142,7 +137,7 @@ impl Frame {
         let Columns { plan, tags, fields, .. } = &*self.0;
         let time = self.time(row).ok_or_else(|| self.0.fault(row).unwrap_or_default())?;
         let present =
-            tags.iter().map(|it| !text(it, row).is_empty()).chain(fields.iter().map(|it| has(&it.0, row)));
+            tags.iter().map(|it| !it.text(row).is_empty()).chain(fields.iter().map(|it| has(&it.0, row)));
         let columns = plan.columns.iter().zip(present).filter(|it| it.1);
         let columns =
             columns.map(|(it, _)| Column { name: it.name.as_str().into(), kind: it.kind, end: row });
@@ -152,7 +147,7 @@ impl Frame {
     /// The names and values of the tags that a row has.
     pub fn tags(&self, row: usize) -> impl Iterator<Item = (&str, &str)> {
         let tags = self.0.plan.columns.iter().zip(&self.0.tags);
-        tags.map(move |(column, values)| (column.name.as_str(), text(values, row)))
+        tags.map(move |(column, values)| (column.name.as_str(), values.text(row)))
             .filter(|it| !it.1.is_empty())
     }
 
@@ -165,7 +160,7 @@ impl Frame {
     /// A row's table, tags and time, by which its sender can find it.
     pub fn quote(&self, row: usize) -> String {
         let Columns { plan, tags, times, .. } = &*self.0;
-        let tags = plan.columns.iter().zip(tags).map(|(column, values)| (&column.name, text(values, row)));
+        let tags = plan.columns.iter().zip(tags).map(|(column, values)| (&column.name, values.text(row)));
         let tags = tags
             .filter(|it| !it.1.is_empty())
             .take(16)
@@ -184,12 +179,7 @@ impl Frame {
     ) -> Result<(), E> {
         let Columns { tags, fields, .. } = &*self.0;
         let mut series = vec![0; self.len()];
-        for values in tags {
-            series
-                .iter_mut()
-                .enumerate()
-                .for_each(|(row, hash)| *hash = hasher.hash_one((*hash, text(values, row))));
-        }
+        tags.iter().for_each(|values| values.hash(hasher, &mut series));
         let mut bits = vec![u64::MAX; fields.len().div_ceil(64)];
         let spare = bits.len() * 64 - fields.len();
         *bits.last_mut().expect("a plan has a field") >>= spare;
@@ -218,10 +208,8 @@ impl Columns {
             lengths.for_each(|(sum, length)| *sum += length as usize + TAG_OVERHEAD_BYTES);
         };
         for values in &self.tags {
-            count(values);
-            for (row, doubt) in doubts.iter_mut().enumerate() {
-                *doubt |= !spell::is_spellable(text(values, row)) && !text(values, row).is_empty();
-            }
+            count(&values.0);
+            values.doubt(&mut doubts);
         }
         for (_, values) in &self.fields {
             match values {
@@ -250,7 +238,7 @@ impl Columns {
     /// The name of one that the row has. It may be the row's reading, so the row cannot be passed over as empty.
     fn guessed_tag(&self, row: usize) -> Option<&str> {
         let mut tags = self.plan.columns.iter().zip(&self.tags);
-        tags.find(|(column, values)| column.is_guessed_tag && !text(values, row).is_empty())
+        tags.find(|(column, values)| column.is_guessed_tag && !values.text(row).is_empty())
             .map(|it| &*it.0.name)
     }
 
@@ -266,7 +254,7 @@ impl Columns {
             return Some("its time is NULL".into());
         }
         let mut bytes = 0;
-        for value in self.tags.iter().map(|values| text(values, row)).filter(|it| !it.is_empty()) {
+        for value in self.tags.iter().map(|values| values.text(row)).filter(|it| !it.is_empty()) {
             bytes += value.len() + TAG_OVERHEAD_BYTES;
             if bytes > MAX_TAG_BYTES {
                 return Some(SyntaxError::TagsTooLong.to_string());

@@ -8,6 +8,7 @@
 //!
 //! A few bytes can claim any size, so decode only under a quota of memory.
 
+mod cells;
 pub mod copy;
 mod cutter;
 mod encoder;
@@ -16,6 +17,7 @@ mod ipc;
 mod parked;
 mod parquet;
 mod plan;
+mod tags;
 
 use arrow::array::RecordBatch;
 

@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use windlass_catalog::Change;
-use windlass_sql::{Body, Error, Job, Named, Params};
+use windlass_sql::{Body, Error, Job, Named, Params, Request};
 
 use crate::output::{Epoch, Json, Layout, encode};
 use crate::read::Databases;
@@ -54,6 +54,9 @@ impl InfluxQl {
         let query = given.q.as_deref().ok_or_else(|| invalid("the parameter q is missing"))?;
         let params = given.params.take().map_or(Ok(Params::default()), |json| Params::from_json(&json))?;
         let statements = self.parse(given.db.as_deref().unwrap_or(""), query, params).await?;
+        // Not every statement has a job that would note it, and a later one may run while the answer is going out.
+        let database = given.db.clone().unwrap_or_default();
+        self.source.note(&Request { database, sql: query.into(), ..Request::default() });
         if statements.iter().any(erases) {
             is_post.then_some(()).ok_or_else(|| invalid("a statement that can erase data needs POST"))?;
             host.check_operator()?;

@@ -4,6 +4,7 @@
 //! one put of an entry can win.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -74,6 +75,7 @@ impl Replica {
         let waiting =
             Waiting { batch, seen, arrived: Instant::now(), loading: Arc::downgrade(&loading), answer };
         self.inbox.admit(waiting);
+        let _room = self.lists.for_batch(self.unloaded_lists(&cold).into_iter()).await;
         let _loaded = self.prefetch(cold).await;
         drop(loading);
         self.inbox.wake.notify_one();
@@ -255,9 +257,10 @@ impl Committer<'_> {
         };
         let room = replica.config.cache_bytes.saturating_mul(2).clamp(TAIL_BYTES[0], TAIL_BYTES[1]);
         let is_tail_full = replica.chain.schemas.lock().tail_bytes >= room;
-        let mut draft = Draft::new(base, replica.config.limits, &mut loaded)
-            .at(replica.env.wall_nanos())
-            .with_full_tail(is_tail_full);
+        let mut limits = replica.config.limits;
+        limits.databases_per_worker = limits.databases_per_worker.min(replica.smallest_worker.load(Relaxed));
+        let mut draft =
+            Draft::new(base, limits, &mut loaded).at(replica.env.wall_nanos()).with_full_tail(is_tail_full);
         let (mut verdicts, mut missing, mut takes_role) = (Vec::new(), Vec::new(), coordinating);
         let mut judged = 0;
         for Waiting { batch: Batch { header, intents }, seen, .. } in &self.batches {

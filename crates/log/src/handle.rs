@@ -299,6 +299,10 @@ impl Log {
         database: DatabaseId,
         name: &str,
     ) -> Result<Option<Arc<TableSchema>>, LogError> {
+        if let Some(known) = self.0.chain.schemas.lock().table(database, name) {
+            return Ok(known);
+        }
+        let _lease = self.0.lease_list(database, true).await?;
         self.0.load_table(database, name).await
     }
 
@@ -318,13 +322,25 @@ impl Log {
 
     /// A database's tables, as of [`Self::current`] at some moment during the call.
     pub async fn tables(&self, database: DatabaseId) -> Result<Directory, LogError> {
+        let _lease = self.0.lease_list(database, true).await?;
         Ok(self.0.load(Part::directory(database)).await?.into_directory())
     }
 
     /// Keeps a database's directory in memory until the result is dropped. Where directories do not all fit in the cache, each
     /// of many lookups might otherwise load it again.
     pub async fn hold_tables(&self, database: DatabaseId) -> Result<impl Send + use<>, LogError> {
-        self.0.hold_directory(database).await
+        let lease = self.0.lease_list(database, false).await?;
+        Ok(self.0.hold_directory(database).await?.map(|pin| (pin, lease)))
+    }
+
+    /// Those that this node's own memory gives.
+    pub fn own_limits(&self) -> windlass_catalog::Limits {
+        self.0.config.limits
+    }
+
+    /// While this node coordinates, it takes no more databases for each worker than this.
+    pub fn note_smallest_worker(&self, databases: usize) {
+        self.0.smallest_worker.store(databases, SeqCst);
     }
 
     /// The directories and then the tables that are in memory, for [`Self::preload`] after a restart.
@@ -424,6 +440,7 @@ impl Log {
         let is_plain = intents.len() <= BATCH_INTENTS && !self.0.meets_limits(&intents);
         let Some(mut wishes) = self.0.wishes_for(&intents).filter(|_| is_plain) else { return Ok(false) };
         wishes.iter_mut().for_each(|wish| wish.seen = seen);
+        let _lease = self.0.lease_list_for(&intents).await?;
         Ok(self.0.enqueue(Lane::Wishes, wishes).await?.iter().all(|outcome| *outcome == Outcome::Granted))
     }
 

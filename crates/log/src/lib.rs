@@ -37,6 +37,7 @@ mod handle;
 mod history;
 mod inbox;
 pub mod landmark;
+mod lists;
 mod message;
 mod mirror;
 mod news;

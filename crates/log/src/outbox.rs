@@ -159,7 +159,7 @@ impl Replica {
         intents: Vec<Intent>,
         within: Option<&Arc<Database>>,
     ) -> Result<Vec<Option<Refusal>>, LogError> {
-        let began = Instant::now();
+        let (began, _lease) = (Instant::now(), self.lease_list_for(&intents).await?);
         let verdicts = |outcomes: Vec<Outcome>| outcomes.into_iter().map(Outcome::into_verdict).collect();
         let mut judged: Option<Vec<_>> = None;
         if let Some(wishes) = self.wishes_for(&intents) {

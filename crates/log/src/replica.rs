@@ -1,7 +1,7 @@
 //! What the tasks of one log share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use tokio::time::timeout;
@@ -15,6 +15,7 @@ use crate::blocks::Blocks;
 use crate::chain::Chain;
 use crate::inbox::Inbox;
 use crate::landmark::LastOrder;
+use crate::lists::Lists;
 use crate::outbox::Outbox;
 use crate::repair::Repairs;
 use crate::schemas::BLOCK_SHARE;
@@ -33,6 +34,9 @@ pub(crate) struct Replica {
     pub chain: Chain,
     pub tail: Tail,
     pub blocks: Blocks,
+    pub lists: Lists,
+    /// The databases that the smallest worker can hold, as far as this node knows.
+    pub smallest_worker: AtomicUsize,
     pub repairs: Repairs,
     pub outbox: Outbox,
     pub inbox: Inbox,
@@ -60,6 +64,8 @@ impl Replica {
             chain: Chain::new(env, &config, root, last),
             tail: Tail::new(env),
             blocks: Blocks::new(env, config.cache_bytes / BLOCK_SHARE),
+            lists: Lists::new(config.cache_bytes),
+            smallest_worker: AtomicUsize::new(usize::MAX),
             repairs: Repairs::new(env),
             outbox: Outbox::new(env),
             inbox: Inbox::new(env),

@@ -13,13 +13,14 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use quick_cache::unsync::Cache;
 use quick_cache::{Lifecycle, Weighter};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{DatabaseId, DecodeError, Hasher, Level, Sequence, TableId};
 use windlass_catalog::checkpoint::{Root, RunId};
 use windlass_catalog::{Catalog, Change, Entry, Intent, Part, PartState, ReplayError, TableSchema};
 
 use crate::checkpoint::sound;
-use crate::replica::Replica;
+use crate::lists::Lease;
+use crate::replica::{PATIENCE, Replica};
 use crate::{Halt, LogError};
 
 /// Blocks get this fraction of the cache. A block holds some sixty tables in half the memory that they take
@@ -182,6 +183,16 @@ impl Schemas {
         }
     }
 
+    /// About what a database's list of tables takes in memory, and whether it is there.
+    fn size_of_list(&self, database: DatabaseId) -> (usize, bool) {
+        let part = Part::directory(database);
+        let blocks = || self.root.runs.iter().flat_map(|run| run.blocks_between(part, part));
+        match self.cache.peek(&part) {
+            Some(cached) => (cached.state.memory_bytes(), true),
+            None => (blocks().map(|block| block.raw_bytes as usize).sum(), false),
+        }
+    }
+
     /// Pins what is needed to judge a change to a table. `None` if some of it is not in memory.
     fn pin(&mut self, database: DatabaseId, name: &str, pins: &mut Vec<Pin>) -> Option<()> {
         let directory = Part::directory(database);
@@ -261,9 +272,6 @@ impl Replica {
         database: DatabaseId,
         name: &str,
     ) -> Result<Option<Arc<TableSchema>>, LogError> {
-        if let Some(known) = self.chain.schemas.lock().table(database, name) {
-            return Ok(known);
-        }
         loop {
             let Some(table) = self.load(Part::directory(database)).await?.table_named(name) else {
                 return Ok(None);
@@ -310,6 +318,40 @@ impl Replica {
         };
         pins.extend(futures::stream::iter(tables).map(load).buffer_unordered(PREFETCH_WINDOW).concat().await);
         pins
+    }
+
+    /// Waits for room for a database's list of tables, if that is large. With `only_to_load`, one in memory needs none.
+    pub async fn lease_list(
+        &self,
+        database: DatabaseId,
+        only_to_load: bool,
+    ) -> Result<Option<Lease>, LogError> {
+        let (bytes, is_loaded) = self.chain.schemas.lock().size_of_list(database);
+        if is_loaded && only_to_load || !self.lists.is_large(bytes) {
+            return Ok(None);
+        }
+        Box::pin(timeout(PATIENCE, self.lists.lease(database, bytes))).await.map_err(|_| {
+            LogError::Unavailable("this node's memory for lists of tables is taken by other databases".into())
+        })
+    }
+
+    /// The same for as long as `intents` are with the coordinator, which bounds the lists that one batch needs.
+    pub async fn lease_list_for(&self, intents: &[Intent]) -> Result<Option<Lease>, LogError> {
+        let Some(Change::EnsureTable { database, .. }) = intents.first().and_then(|it| it.changes.first())
+        else {
+            return Ok(None);
+        };
+        let Some(database) = self.chain.current().database_named(database).map(|it| it.id) else {
+            return Ok(None);
+        };
+        self.lease_list(database, false).await
+    }
+
+    /// The sizes of the lists that have to be loaded for these tables.
+    pub fn unloaded_lists(&self, tables: &[(DatabaseId, String)]) -> Vec<usize> {
+        let databases = BTreeSet::from_iter(tables.iter().map(|it| it.0)).into_iter();
+        let sizes = databases.map(|database| self.chain.schemas.lock().size_of_list(database));
+        sizes.filter_map(|(bytes, is_loaded)| (!is_loaded).then_some(bytes)).collect()
     }
 
     /// Loads a directory and pins it.

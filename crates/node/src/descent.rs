@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use windlass_base::{Level, Sequence};
 use windlass_catalog::{Catalog, Descent, DescentReport, DescentStep, Left};
 use windlass_cluster::{Membership, OLDEST_RELEASE};
 use windlass_cuts::Past;
@@ -71,14 +72,20 @@ async fn take_part(session: &Session) {
                 reported = Instant::now();
             } else if catalog.coordinator() == Some(session.incarnation) && catalog.left_to_undo().is_empty()
             {
-                match log.commit(DescentStep::Finish { since }).await {
-                    Ok(_) => tracing::info!(%to, "lowered the feature level"),
+                match finish(session, to, since).await {
+                    Ok(()) => tracing::info!(%to, "lowered the feature level"),
                     Err(error) => tracing::info!(%error, "cannot lower the feature level yet"),
                 }
             }
             sleep(LOOK_EVERY).await;
         }
     }
+}
+
+async fn finish(Session { log, .. }: &Session, to: Level, since: Sequence) -> Result<(), String> {
+    let past = Past { bucket: log.bucket(), cluster: log.current().cluster() };
+    past.delete_anchors_above(to).await.map_err(|it| it.to_string())?;
+    log.commit(DescentStep::Finish { since }).await.map(drop).map_err(|it| it.to_string())
 }
 
 fn is_news(session: &Session, catalog: &Catalog, report: &DescentReport, is_time: bool) -> bool {

@@ -1,10 +1,41 @@
 //! Giving up, for a lowering, the part of the past that an older release would misread.
 
+use std::time::Duration;
+
 use windlass_base::Sequence;
-use windlass_catalog::{Catalog, PastChange};
+use windlass_catalog::records::{ANY_VALUE, SEAM};
+use windlass_catalog::{Catalog, Database, PastChange};
 use windlass_files::Error;
 
 use crate::Keeper;
+
+/// [`further`] gives up a flush interval at a time, and at least this.
+const LEAST_STEP: Duration = Duration::from_secs(60);
+
+/// Whether a lowering may be waiting for final deletions from before the horizon to go off the record. Only a whole pass does that.
+pub(crate) fn awaits_finals(catalog: &Catalog) -> bool {
+    let is_awaited = |database: &Database| {
+        let has_seams =
+            catalog.is_undoing(SEAM) && database.rollups().iter().any(|it| !it.seams().is_empty());
+        let mut finals = database.finals().map(|it| it.delete).chain(database.echoes().map(|it| it.delete));
+        finals.any(|it| {
+            !catalog.keeps(it.sequence)
+                && (has_seams || catalog.is_undoing(ANY_VALUE) && it.rows.takes_any_value())
+        })
+    };
+    catalog.have_members_descended() && catalog.databases().any(|it| is_awaited(it))
+}
+
+/// For those that a whole pass has left. They stay while the horizon is from before their retirement, or needs a reel that
+/// began before them.
+pub(crate) async fn further(keeper: &Keeper) -> Result<(), Error> {
+    let catalog = keeper.log.fresh().await?;
+    let Some(horizon) = catalog.horizon().filter(|_| awaits_finals(&catalog)) else { return Ok(()) };
+    let step = keeper.config.flush_interval.max(LEAST_STEP).as_nanos().try_into().unwrap_or(i64::MAX);
+    let cut = keeper.past().cut_at(&catalog, horizon.time.saturating_add(step)).await?.unwrap_or(horizon);
+    let last = Sequence(cut.sequence.0 - 1).max(horizon.sequence);
+    through(keeper, &catalog, last, "the last reel with rows of a final delete").await
+}
 
 /// Moves the horizon past the entry `last`, which is that of `what`. It does nothing while a deletion from before that can
 /// still be taken back.

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use windlass_base::metrics::{Counter, Gauge};
@@ -29,7 +30,7 @@ use self::scrubs::keep_scrubbing;
 use super::loans;
 use super::restore::sealed;
 use super::scrub::unrecorded;
-use crate::Keeper;
+use crate::{Keeper, give_up};
 
 /// Reels stay this long whatever the window is, so that a feed's cursor lasts five minutes.
 const REELS_KEPT_FOR: Duration = Duration::from_secs(360);
@@ -141,8 +142,13 @@ impl<'a> Janitor<'a> {
             let may_outgrow = keeper.config.past_bytes < u64::MAX
                 && counted.0 <= began
                 && counted.1[0] < catalog.sequence();
-            let is_whole = due <= began || may_outgrow || self.may_lack_room(room);
+            let is_awaited =
+                counted.0 <= began && give_up::awaits_finals(&catalog) && !self.spares_reels(&catalog);
+            let is_whole = due <= began || may_outgrow || is_awaited || self.may_lack_room(room);
             let outcome = match is_whole {
+                true if is_awaited => {
+                    self.whole_pass(garbage, room).and_then(|()| give_up::further(keeper)).await
+                }
                 true => self.whole_pass(garbage, room).await,
                 false if garbage.is_empty() => Ok(()),
                 false => self.pass(garbage, false, false).await.map(drop),
@@ -162,6 +168,12 @@ impl<'a> Janitor<'a> {
     async fn begin(&self) -> Result<(), Error> {
         begin(self.keeper).await?;
         Box::pin(unrecorded::before_the_past(self.keeper)).await
+    }
+
+    /// Whether a lowering has moved the horizon so near that a feed's cursor may lie before it.
+    fn spares_reels(&self, catalog: &Catalog) -> bool {
+        let recent = self.keeper.clock.for_undoing().saturating_sub(REELS_KEPT_FOR.as_nanos() as i64);
+        catalog.descent().is_some() && catalog.horizon().is_some_and(|it| it.time > recent)
     }
 
     /// All that the store has lost of its room since the last count may have gone to the past.
@@ -352,7 +364,7 @@ impl<'a> Janitor<'a> {
             self.at_horizon = Some(past.catalog_after(self.at_horizon.clone(), horizon.sequence).await?);
         }
         if is_pressed || window(self.keeper, catalog) >= REELS_KEPT_FOR {
-            return Ok(self.at_horizon.clone());
+            return Ok(self.at_horizon.clone().filter(|_| is_pressed || !self.spares_reels(catalog)));
         }
         if self.recent.back().is_none_or(|(at, _)| at.elapsed() > REELS_KEPT_FOR / PASSES_PER_WINDOW) {
             self.recent.extend(self.at_horizon.clone().map(|it| (Instant::now(), it)));

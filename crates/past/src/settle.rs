@@ -98,6 +98,8 @@ pub(crate) async fn unseam(keeper: &Keeper) -> Result<(), Error> {
     let seen = keeper.log.fresh().await?;
     let rollups = seen.databases().flat_map(|it| it.rollups());
     let last = rollups.filter(|it| !it.seams().is_empty()).map(|it| it.last_sealing()).max();
+    // They were final when the lowering began, and sealings go on.
+    let last = last.min(seen.descent().map(|it| it.since).or(last));
     if let Some(last) = last.filter(|&it| seen.keeps(it)) {
         give_up::through(keeper, &seen, last, "the end of a bucket that a final retention has divided")
             .await?;

@@ -41,6 +41,10 @@ impl Columns {
         Ok(Arc::new(Self { names, types }))
     }
 
+    pub fn each(&self) -> impl Iterator<Item = (&String, Type)> + Clone {
+        self.names.iter().zip(self.types.iter().copied())
+    }
+
     pub fn oids(&self) -> Vec<u32> {
         self.types.iter().map(|it| it.oid()).collect()
     }

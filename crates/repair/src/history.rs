@@ -57,6 +57,11 @@ pub(super) async fn replayed(bucket: &Bucket) -> Result<Option<Catalog>, Error> 
     Ok(Some(catalog))
 }
 
+/// The last sound entry of the bucket's log.
+pub async fn end_of_log(bucket: &Bucket) -> Result<Option<Sequence>, Unfinished> {
+    Ok(newest(bucket).await?.map(|entry| entry.sequence))
+}
+
 /// Entries that are missing or damaged on either side are passed over.
 pub async fn kinship(bucket: &Bucket, backup: &Bucket) -> Result<Kinship, Unfinished> {
     let Some(last) = newest(backup).await? else { return Ok(Kinship::Continues) };

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::{DatabaseId, ShardId};
 use windlass_cuts::keys::{self, Kept};
@@ -34,15 +33,14 @@ pub(super) async fn check(
     let folders = census.files().past().folders().await?;
     let databases = folders.iter().filter_map(|it| keys::database_of(it));
     let databases = Vec::from_iter(databases.filter(|&id| census.catalog.database(id).is_some()));
-    for some in databases.chunks(DATABASES_AT_ONCE) {
-        let lists = Vec::from_iter(some.iter().map(|&it| unchecked(census, it, depth, only, report)));
-        for (&database, segments) in some.iter().zip(try_join_all(lists).await?) {
-            let checks = Vec::from_iter(segments.into_iter().map(|key| damage_of(census, key)));
-            let found: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
-            let holds = Vec::from_iter(census.rows(database, |_| true, None));
-            let finding = |damage| Finding { damage, holds: holds.clone(), object: Object::Kept(database) };
-            report.findings.extend(found.into_iter().flatten().map(finding));
-        }
+    let lists = Vec::from_iter(databases.iter().map(|&it| unchecked(census, it, depth, only, report)));
+    let lists: Vec<_> = stream::iter(lists).buffered(DATABASES_AT_ONCE).try_collect().await?;
+    for (database, segments) in databases.into_iter().zip(lists) {
+        let checks = Vec::from_iter(segments.into_iter().map(|key| damage_of(census, key)));
+        let found: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
+        let holds = Vec::from_iter(census.rows(database, |_| true, None));
+        let finding = |damage| Finding { damage, holds: holds.clone(), object: Object::Kept(database) };
+        report.findings.extend(found.into_iter().flatten().map(finding));
     }
     Ok(())
 }

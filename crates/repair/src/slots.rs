@@ -10,6 +10,7 @@ use windlass_blob::Created;
 use windlass_catalog::records::FEED;
 use windlass_catalog::{Shard, ShardRange, Stream};
 use windlass_files::{Damage, Error, Files, Places};
+use windlass_log::{Halt, LogError};
 use windlass_stream::history::Holes;
 use windlass_stream::slot::landmark::Landmark;
 use windlass_stream::slot::{self, Head, Part, SlotId, SlotIndex};
@@ -20,6 +21,8 @@ use super::{Finding, Object, Report, Rows, add_rows};
 
 /// The end of a stream's settled slots is taken from the heads of this many of its last.
 const LAST_HEADS: usize = 4;
+/// No stream has so many slots that are not trimmed, and a check holds a key for each.
+const MOST_SLOTS: u64 = 1 << 24;
 
 pub(super) async fn check(
     census: &Census,
@@ -63,6 +66,13 @@ pub(super) async fn known_end(census: &Census, stream: &Stream) -> Result<u64, E
     for id in slots.iter().rev().take(LAST_HEADS) {
         let head = id.read_head(&census.bucket, census.catalog.cluster()).await?;
         end = end.max(head.map_or(0, |head| head.own.settled));
+    }
+    if end.saturating_sub(stream.trimmed_to()) > MOST_SLOTS {
+        let why = format!(
+            "a manifest or a landmark says that stream {} has {end} slots, which cannot be",
+            stream.id
+        );
+        return Err(LogError::from(Halt::Damaged(why)).into());
     }
     Ok(slots.iter().fold(end, |end, id| if id.slot == end { end + 1 } else { end }))
 }

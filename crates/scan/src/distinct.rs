@@ -13,6 +13,8 @@ const ROUNDER: f64 = (3u64 << 51) as f64;
 const MAX_STEPS: f64 = (1u64 << 50) as f64;
 const PLACE_BITS: u32 = u64::BITS.ilog2();
 const BATCH: usize = 256;
+/// For fewer values, as a short series has in a bucket, clearing a batch takes longer than all else.
+const FEW: usize = 8;
 
 /// The two zeros of a float are one value, and so are all NaNs.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +33,10 @@ impl Distinct {
         if kind != ColumnKind::Float {
             return words.iter().for_each(|&word| self.insert(0, word));
         }
+        if words.len() < FEW {
+            let steps = |word| in_steps(f64::from_bits(word), 100.0).unwrap_or(0);
+            return words.iter().for_each(|&word| self.insert_float(steps(word), word));
+        }
         let mut hundredths = [0; BATCH];
         for words in words.chunks(BATCH) {
             vectorised(
@@ -42,14 +48,18 @@ impl Distinct {
                     }
                 },
             );
-            for (&steps, &word) in hundredths.iter().zip(words) {
-                let value = f64::from_bits(word);
-                match steps {
-                    1.. => self.insert(1, steps),
-                    0 if let Some(steps) = in_steps(value, 1000.0) => self.insert(2, steps),
-                    0 => self.insert(0, if value.is_nan() { f64::NAN.to_bits() } else { word }),
-                }
-            }
+            hundredths.iter().zip(words).for_each(|(&steps, &word)| self.insert_float(steps, word));
+        }
+    }
+
+    /// `hundredths` is 0 unless the value is a whole number of those.
+    #[inline(always)]
+    fn insert_float(&mut self, hundredths: u64, word: u64) {
+        let value = f64::from_bits(word);
+        match hundredths {
+            1.. => self.insert(1, hundredths),
+            0 if let Some(steps) = in_steps(value, 1000.0) => self.insert(2, steps),
+            0 => self.insert(0, if value.is_nan() { f64::NAN.to_bits() } else { word }),
         }
     }
 

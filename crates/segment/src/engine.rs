@@ -28,6 +28,8 @@ const PREPARED_SHARE: u64 = 32;
 /// Few, since each takes an equal share of the budget and must have room for the largest index.
 const CACHE_SHARDS: usize = 2;
 const TYPICAL_INDEX_BYTES: usize = 8 << 10;
+/// One of each of six inputs, and three copies each of the two that are being written, finished and stored.
+const SEGMENTS_IN_A_MERGE: usize = 12;
 
 /// For each table, the series to keep; `None` drops the table.
 pub type Keep = Arc<dyn Fn(TableId) -> Option<Places> + Send + Sync>;
@@ -42,6 +44,8 @@ pub struct Engine {
     /// The most text that a query may read of one row.
     pub(crate) row_bytes: usize,
     process_bytes: usize,
+    /// The size at which it starts another segment, if that is less than `sizes` say.
+    output_bytes: usize,
     format: SegmentFormat,
     pub(crate) cluster: ClusterId,
     pub(crate) erase: Option<Erase>,
@@ -124,6 +128,7 @@ impl Engine {
             sizes,
             row_bytes: usize::MAX,
             process_bytes: usize::MAX,
+            output_bytes: usize::MAX,
             format,
             cluster,
             erase: None,
@@ -154,6 +159,12 @@ impl Engine {
         Self { process_bytes, ..self }
     }
 
+    /// The same engine, whose segments are so small that a routine merge of them holds no more than `bytes`.
+    #[must_use]
+    pub fn with_merges_of(self, bytes: usize) -> Self {
+        Self { output_bytes: (bytes / SEGMENTS_IN_A_MERGE).max(SEGMENT_BYTES / 4), ..self }
+    }
+
     pub(crate) fn has_memory_for(&self, bytes: usize) -> bool {
         windlass_base::resident_bytes() as usize + bytes <= self.process_bytes
     }
@@ -165,7 +176,8 @@ impl Engine {
     }
 
     pub(crate) fn layout(&self) -> Layout {
-        Layout { rollup: self.layer, format: self.format, sizes: self.sizes, has_totals: false }
+        let sizes = Sizes { segment_bytes: self.sizes.segment_bytes.min(self.output_bytes), ..self.sizes };
+        Layout { rollup: self.layer, format: self.format, sizes, has_totals: false }
     }
 
     /// An engine, with the same cache, whose scans hide what `erase` removes and whose flushes and

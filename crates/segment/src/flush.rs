@@ -4,6 +4,8 @@
 //! *lots* of neighbouring series, which are drafted side by side and then become the set's segments in turn.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::StreamExt;
 use futures::future::RemoteHandle;
@@ -25,9 +27,37 @@ const SEGMENTS_PER_LOT: usize = 4;
 const LOTS_PER_LANE: usize = 3;
 const MAX_LANES: usize = 4;
 
+/// Whether anybody waits for some flushes. Clones share that.
+#[derive(Clone, Default)]
+pub struct Haste(Arc<AtomicUsize>);
+
+impl Haste {
+    /// It lasts while the result is held.
+    #[must_use]
+    pub fn ask(&self) -> impl Send + use<> {
+        struct Asked(Haste);
+        impl Drop for Asked {
+            fn drop(&mut self) {
+                self.0.0.fetch_sub(1, Relaxed);
+            }
+        }
+        self.0.fetch_add(1, Relaxed);
+        Asked(self.clone())
+    }
+
+    pub fn is_asked(&self) -> bool {
+        self.0.load(Relaxed) > 0
+    }
+
+    async fn compute<T: Send + 'static>(&self, env: &Env, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if self.is_asked() { env.compute_ahead(work).await } else { env.compute(work).await }
+    }
+}
+
 /// A flush in progress. If a call is dropped halfway, the next one panics: the output would have a gap.
 pub struct Flush {
     env: Env,
+    haste: Haste,
     /// Away while a compute thread works on it.
     state: Option<Box<State>>,
     /// Of the table that was cut: the lots that have begun, and the drafts of those that have ended.
@@ -79,8 +109,14 @@ impl Flush {
             id: SegmentId { set: engine.env.random(), part: 0 },
             done: false,
         };
-        let (running, drafts) = Default::default();
-        Self { env: engine.env.clone(), state: Some(Box::new(state)), running, drafts }
+        let (haste, running, drafts) = Default::default();
+        Self { env: engine.env.clone(), haste, state: Some(Box::new(state)), running, drafts }
+    }
+
+    /// Has it work at the priority of requests whenever `haste` is asked for.
+    #[must_use]
+    pub fn heeding(self, haste: Haste) -> Self {
+        Self { haste, ..self }
     }
 
     /// The next segment. A manifest lists all of them at once, in this order.
@@ -91,7 +127,7 @@ impl Flush {
             while self.running.len() < state.lanes.min(self.env.parallelism().div_ceil(2))
                 && let Some(lot) = state.lots.pop_front()
             {
-                self.running.push_back(self.env.drive(lot.draft_all(self.env.clone())));
+                self.running.push_back(self.env.drive(lot.draft_all(self.env.clone(), self.haste.clone())));
             }
             // A table's last segment differs from the others, so one waits until it is known whether another follows.
             if self.drafts.len() < 2
@@ -100,9 +136,10 @@ impl Flush {
                 self.drafts.extend(drafts);
             } else if let Some(draft) = self.drafts.pop_front() {
                 let may_go_on = !self.drafts.is_empty();
-                (built, state) = self.env.compute(move || (Some(state.seal(draft, may_go_on)), state)).await;
+                (built, state) =
+                    self.haste.compute(&self.env, move || (Some(state.seal(draft, may_go_on)), state)).await;
             } else {
-                (built, state) = self.env.compute(move || (state.step(), state)).await;
+                (built, state) = self.haste.compute(&self.env, move || (state.step(), state)).await;
             }
         }
         self.state = Some(state);
@@ -215,12 +252,12 @@ impl Lane {
     }
 
     /// Writes a lot.
-    async fn draft_all(self, env: Env) -> Vec<Draft> {
+    async fn draft_all(self, env: Env, haste: Haste) -> Vec<Draft> {
         let (mut unfinished, mut drafts) = (Some(Box::new(self)), Vec::new());
         while let Some(mut lane) = unfinished {
             let step = move || (lane.step_of_lot(), Some(lane).filter(|lane| !lane.series.is_empty()));
             let draft;
-            (draft, unfinished) = env.compute(step).await;
+            (draft, unfinished) = haste.compute(&env, step).await;
             drafts.extend(draft);
         }
         drafts
@@ -272,4 +309,14 @@ impl Lane {
         drop(blocks);
         series.truncate(rest.len());
     }
+}
+
+#[test]
+fn haste_lasts_until_the_last_who_asked_for_it_has_gone() {
+    let haste = Haste::default();
+    let (first, second) = (haste.ask(), haste.clone().ask());
+    drop(first);
+    assert!(haste.is_asked());
+    drop(second);
+    assert!(!haste.is_asked());
 }

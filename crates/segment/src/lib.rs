@@ -42,7 +42,7 @@ pub use compact::{
 };
 pub use engine::{Engine, Keep, Sizes};
 pub use erase::{Delete, Erase, Erasures, Waste};
-pub use flush::Flush;
+pub use flush::{Flush, Haste};
 pub use inspect::{inspect, inspect_tables};
 pub use memtable::{Memtable, Snapshot, WriteOrder};
 pub use renumber::{Renumbering, Renumberings};

@@ -21,6 +21,9 @@ const MAX_PIECES: usize = 32;
 /// So few pieces of a larger index are not deferred, so that those of a few series stay in the cache.
 const NEVER_DEFERRED_PIECES: usize = 2;
 
+/// What a short series takes while a whole index is decoded: its stored bytes, and its place in lists that grow by doubling.
+const DECODING_BYTES: usize = 128;
+
 /// What a scan needs of one segment's index.
 pub enum Indexes {
     /// They share no series.
@@ -71,6 +74,8 @@ pub struct Sought<'a> {
     pub places: &'a Places,
     pub time: TimeRange,
     pub probes: &'a Probes,
+    /// Whether it fails rather than take the process past its memory.
+    pub may_fail: bool,
 }
 
 impl Sought<'_> {
@@ -153,7 +158,9 @@ impl Engine {
             None => {
                 let root = self.root(segment).await?;
                 match root.find(sought.table).filter(|entry| entry.time.overlaps(sought.time)) {
-                    Some(entry) => Box::pin(self.read_indexes(segment, entry, sought, is_crowded)).await,
+                    Some(entry) => {
+                        Box::pin(self.read_indexes(segment, (&root, entry), sought, is_crowded)).await
+                    }
                     None => Ok(Indexes::Decoded(SmallVec::new())),
                 }
             }
@@ -163,7 +170,7 @@ impl Engine {
     async fn read_indexes(
         &self,
         segment: &Segment,
-        entry: &TableEntry,
+        (root, entry): (&Root, &TableEntry),
         sought: &Sought<'_>,
         is_crowded: bool,
     ) -> Result<Indexes, SegmentError> {
@@ -194,6 +201,15 @@ impl Engine {
                 entry: entry.clone(),
                 pieces,
             })));
+        }
+        if sought.may_fail
+            && segment.summary.format < SegmentFormat::THIRD
+            && self.sizes.is_crowded(segment.summary.series)
+            && let series = root.series_of(entry, &segment.summary)
+            && series as usize * DECODING_BYTES > self.room_for_indexes()
+            && !self.has_memory_for(series as usize * DECODING_BYTES)
+        {
+            return Err(SegmentError::TooManySeries);
         }
         let part = Some(run).filter(|run| *run != (0..entry.piece_count()));
         Ok(Indexes::Decoded(smallvec![self.piece(segment, entry, part).await?]))

@@ -175,17 +175,17 @@ impl Timeline {
         }
     }
 
-    /// Removes the times for which `keep` is false. Returns each former row's new one, or [`DROPPED`].
-    pub fn retain(&mut self, keep: &[bool]) -> Vec<u32> {
+    /// Removes the times for which `keep` is false. Gives `new_rows` each former row's new one, or [`DROPPED`].
+    pub fn retain(&mut self, keep: &[bool], new_rows: &mut Vec<u32>) {
+        new_rows.resize(keep.len(), 0);
         // Without branches, since what a filter keeps is hard to guess.
-        let (mut new_rows, mut kept, times) = (vec![0; keep.len()], 0, &mut self.times[..keep.len()]);
-        for (row, (&keep, new_row)) in keep.iter().zip(&mut new_rows).enumerate() {
+        let (mut kept, times) = (0, &mut self.times[..keep.len()]);
+        for (row, (&keep, new_row)) in keep.iter().zip(new_rows).enumerate() {
             times[kept] = times[row];
             *new_row = std::hint::select_unpredictable(keep, kept as u32, DROPPED);
             kept += usize::from(keep);
         }
         self.times.truncate(kept);
-        new_rows
     }
 
     /// The rows of a piece that are in the stretch.

@@ -171,7 +171,11 @@ impl Engine {
             for delete in now.deletes.iter().filter(|delete| !before.deletes.contains(delete)) {
                 let probes = &Probes::all_of(&delete.tags);
                 if self
-                    .may_list(volume, &root, &Sought { table, places: &places, time: delete.time, probes })
+                    .may_list(
+                        volume,
+                        &root,
+                        &Sought { table, places: &places, time: delete.time, probes, may_fail: false },
+                    )
                     .await?
                 {
                     return Ok(true);

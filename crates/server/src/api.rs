@@ -35,6 +35,8 @@ pub struct ClusterView {
     pub writers: Vec<String>,
     /// The zones and nodes that an operator has cordoned.
     pub cordons: Vec<String>,
+    /// How many shards have yet to go back to nodes that have returned. Release 0.8.1 does not say.
+    pub shards_due_home: usize,
     pub databases: usize,
     pub tables: u64,
     /// Views, and tables without time.

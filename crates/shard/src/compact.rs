@@ -5,8 +5,8 @@ pub(crate) mod resort;
 use std::sync::Arc;
 use windlass_files::Error;
 use windlass_segment::{
-    Effort, Engine, Keep, Plan, RangeReader, SegmentError, SegmentFormat, Summary, plan_compaction,
-    plan_compaction_within,
+    Effort, Engine, Keep, Plan, RESORTED_AT_ONCE, RangeReader, SegmentError, SegmentFormat, Summary,
+    plan_compaction, plan_compaction_within,
 };
 
 pub(crate) use windlass_files::merging::{explain, layers};
@@ -14,9 +14,12 @@ pub(crate) use windlass_files::segment_format as format;
 
 use crate::cache::{StoredSegment, warm};
 use crate::owner::Owner;
-use crate::sweep;
 use crate::tenure::Tenure;
+use crate::{Config, sweep};
 use windlass_manifest::{Edit, Part, Rank};
+
+/// A merge would leave a segment of more than this in its format.
+const RENEWED_BYTES: u64 = 8 * RESORTED_AT_ONCE;
 
 /// The second format is never rewritten for its age alone.
 pub(crate) fn is_outdated(segment: &StoredSegment) -> bool {
@@ -33,6 +36,36 @@ fn plan_renewal(segments: &[Arc<StoredSegment>]) -> Option<Plan> {
     let (anchor, set_of) = ((0..segments.len()).rfind(is_old)?, |at: usize| segments[at].part.summary.id.set);
     let count = (0..=anchor).rev().take_while(|at| is_old(at) && set_of(*at) == set_of(anchor)).count();
     Some(Plan { inputs: (anchor + 1 - count..=anchor).collect(), anchor })
+}
+
+/// Rewrites one of the `wanted` segments, if a scan could not hold its index beside those of the others of its time, and
+/// returns whether it did. Only indexes of the third format can be read in bands.
+pub(crate) async fn renew_crowded(
+    owner: &Arc<Owner>,
+    tenure: &Arc<Tenure>,
+    wanted: impl Fn(&Part) -> bool,
+) -> Result<bool, Error> {
+    /// What a short series takes in a decoded index.
+    const SERIES_BYTES: u64 = 80;
+    let (format, room) = (format(&owner.log.current()), 2 * owner.config.index_cache_bytes as u64);
+    let plan = |segments: &[Arc<StoredSegment>]| {
+        let is_old = |it: &StoredSegment| {
+            it.part.summary.format < SegmentFormat::THIRD
+                && it.part.volume.is_none()
+                && it.damage().is_none()
+                && wanted(&it.part)
+        };
+        let old = Vec::from_iter((0..segments.len()).filter(|&at| is_old(&segments[at])));
+        let summary = |at: usize| &segments[at].part.summary;
+        let is_crowded = |&at: &usize| {
+            let beside = old.iter().map(|&it| summary(it)).filter(|it| it.time.overlaps(summary(at).time));
+            summary(at).bytes <= RENEWED_BYTES
+                && beside.map(|it| it.series).sum::<u64>() * SERIES_BYTES > room
+        };
+        let anchor = old.iter().copied().rfind(is_crowded).filter(|_| format == SegmentFormat::THIRD)?;
+        Some(Plan { inputs: vec![anchor], anchor })
+    };
+    Ok(run(owner, tenure, plan, u64::MAX).await?.is_some())
 }
 
 pub(crate) fn inputs(segments: &[Arc<StoredSegment>], plan: &Plan) -> Vec<Arc<StoredSegment>> {
@@ -72,8 +105,8 @@ fn mergeable(
 }
 
 /// A large merge runs alone, and may borrow the share of the scans, which are seldom all in use.
-fn held_bytes(owner: &Owner) -> u64 {
-    2 * owner.config.working_bytes as u64
+pub(crate) fn held_bytes(config: &Config) -> u64 {
+    2 * config.working_bytes as u64
 }
 
 fn plan(
@@ -119,7 +152,8 @@ pub(crate) async fn merge_next(
     effort: Effort,
     allowance: u64,
 ) -> Result<Option<u64>, Error> {
-    let (held_bytes, renews, order) = (held_bytes(owner), effort == Effort::Full, tenure.shard.order.id());
+    let (held_bytes, renews, order) =
+        (held_bytes(&owner.config), effort == Effort::Full, tenure.shard.order.id());
     let plan = |segments: &[_]| {
         let merge = match plan(segments, effort, held_bytes, |_| false) {
             Some(dear) if resort::is_dear(segments, &dear, order) => {

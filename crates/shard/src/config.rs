@@ -9,8 +9,8 @@ use crate::Sandbox;
 /// The settings of one node's shards. No promise depends on any of them.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Memory for rows that are not yet in a segment. Flushes start early at half of this, and at all
-    /// of it rows are left in their streams.
+    /// Memory for rows that are not yet in a segment. Flushes start early before half of this is taken, and
+    /// a database that has its share leaves its rows in their streams.
     pub unflushed_bytes: usize,
     /// Bytes of decoded segment indexes.
     pub index_cache_bytes: usize,
@@ -43,7 +43,7 @@ pub struct Config {
     /// How long after a takeover the earlier owners are left to their own deletions.
     pub sweep_delay: Duration,
     /// A scan that has run for this long is shared with other nodes, whatever its pace, if the segments that it may read
-    /// hold this many points.
+    /// hold this many points. One that names values of a tag counts as holding none.
     pub scan_stalls_after: Duration,
     pub shared_scan_points: u64,
     pub binding: windlass_segment::Binding,

@@ -1,8 +1,11 @@
 //! Turning a memtable into segments, so that its memory and its slots can go.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use tokio::time::timeout;
 use windlass_base::Task;
 use windlass_files::Fenced;
@@ -13,6 +16,9 @@ use crate::tenure::Tenure;
 use crate::view::Phase;
 use windlass_manifest::{Edit, Part};
 use windlass_segment::Snapshot;
+
+/// A flush that a move waits for stores so many segments at once. Any other stores one while it builds the next.
+const HASTY_PUTS: usize = 4;
 
 /// Flushes a serving tenure whenever it has had writes for long enough. An idle one sleeps here.
 pub(crate) async fn run(owner: Arc<Owner>, tenure: Arc<Tenure>) -> Result<(), Fenced> {
@@ -73,7 +79,7 @@ async fn flush(owner: &Arc<Owner>, tenure: &Tenure) -> Result<(), Fenced> {
     tenure.flushed_bytes.fetch_add(bytes, Relaxed);
     owner.upkeep.changed(tenure);
     if let Some(buffer) = flushed {
-        crate::scan::release(owner, tenure.shard.id, buffer).await;
+        crate::scan::release(owner, tenure.shard.database, tenure.shard.id, buffer).await;
     }
     Ok(())
 }
@@ -85,13 +91,24 @@ pub(crate) async fn write(owner: &Owner, tenure: &Tenure, memtables: Vec<Snapsho
         return parts;
     }
     let ((engine, keep), rank) = (tenure.rewriter(owner), tenure.next_rank());
-    let mut flush = engine.flush(memtables, keep);
-    let mut next = flush.next().await;
-    while let Some(built) = next {
+    let (mut flush, mut puts) =
+        (engine.flush(memtables, keep).heeding(tenure.haste.clone()), FuturesOrdered::new());
+    loop {
+        let mut next = pin!(flush.next());
+        let built = loop {
+            tokio::select! {
+                biased;
+                Some(part) = puts.next() => parts.push(part),
+                built = &mut next => break built,
+            }
+        };
+        let Some(built) = built else { break };
         owner.metrics.flushed_bytes.inc_by(built.summary.bytes);
-        let part;
-        (part, next) = futures::join!(tenure.store(owner, built, rank), flush.next());
-        parts.push(part);
+        while puts.len() >= if tenure.haste.is_asked() { HASTY_PUTS } else { 1 } {
+            parts.extend(puts.next().await);
+        }
+        puts.push_back(tenure.store(owner, built, rank));
     }
+    parts.extend(puts.collect::<Vec<_>>().await);
     parts
 }

@@ -49,6 +49,7 @@ mod tenure;
 mod tenures;
 mod tiers;
 mod traffic;
+mod unflushed;
 mod upkeep;
 mod view;
 mod volume;

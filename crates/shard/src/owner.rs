@@ -104,6 +104,7 @@ impl Owner {
             clock: Clock::start(env, bucket.clone(), log.clone()),
             engine: Engine::new(env.clone(), cluster, config.index_cache_bytes)
                 .with_scans_of(Scans::bytes_each(&config))
+                .with_merges_of(crate::compact::held_bytes(&config) as usize)
                 .with_rows_of(config.row_bytes)
                 .within(config.process_bytes),
             cache: Arc::new(Cache::new(env, bucket.clone(), cluster, &cache)),
@@ -153,21 +154,6 @@ impl Owner {
 
     pub fn manifests(&self, database: DatabaseId) -> Manifests<'_> {
         Manifests { bucket: &self.bucket, cluster: self.cluster, database }
-    }
-
-    /// Flushes the largest memtable if those that are not being flushed take half of what is allowed.
-    pub fn relieve_memory(&self) {
-        let high_water = self.unflushed.limit() / 2;
-        if self.unflushed.used() < high_water {
-            return;
-        }
-        let tenures = self.tenures();
-        let sizes: Vec<_> = tenures.iter().map(|tenure| (tenure.live_bytes(), tenure)).collect();
-        if sizes.iter().map(|&(bytes, _)| bytes).sum::<usize>() >= high_water
-            && let Some((_, largest)) = sizes.iter().max_by_key(|&&(bytes, _)| bytes)
-        {
-            largest.flush_wanted.notify_one();
-        }
     }
 
     pub async fn keep_gauges(self: Arc<Self>) {

@@ -43,7 +43,7 @@ pub(crate) fn closed_buckets(owner: &Owner, tenure: &Tenure) -> i64 {
 
 /// Rolls up the earliest of the pending rows before `wanted`, and returns whether that was all of them. Only the
 /// tenure's end may cut this short.
-pub(crate) async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<bool, Error> {
+pub(crate) async fn step(owner: &Arc<Owner>, tenure: &Arc<Tenure>, wanted: i64) -> Result<bool, Error> {
     let (segments, catalog) = (tenure.segments(), owner.log.current());
     let database = catalog.database(tenure.shard.database);
     let Some((database, newest)) = database.and_then(|it| Some((it, it.rollups().last()?))) else {
@@ -66,6 +66,11 @@ pub(crate) async fn step(owner: &Owner, tenure: &Tenure, wanted: i64) -> Result<
     let rolled: Vec<_> = raw.iter().filter_map(|segment| mark(&segment.part)).collect();
     if rolled.is_empty() {
         return Ok(true);
+    }
+    // Where that fails, as in a full store, retention must not wait for it.
+    let is_read = |part: &Part| part.summary.rollup.is_none() && mark(part).is_some();
+    if Box::pin(compact::renew_crowded(owner, tenure, is_read)).await.unwrap_or(false) {
+        return Ok(false);
     }
 
     let turn = owner.upkeep.budget.turns.wait().await;

@@ -145,6 +145,7 @@ impl Shards {
         let mut tenures = self.tenures();
         tenures.retain(|tenure| shards.contains(&tenure.shard.id));
         tenures.iter().for_each(|tenure| tenure.leaving.store(true, Relaxed));
+        let _haste = Vec::from_iter(tenures.iter().map(|tenure| tenure.haste.ask()));
         self.flush_tenures(tenures, spread, |tenure| !tenure.is_flooded()).await;
     }
 

@@ -15,7 +15,7 @@ use windlass_files::layout::manifest_key;
 use windlass_files::manifests::Stored;
 use windlass_files::{Error, Fenced};
 use windlass_manifest::{Edit, Manifest, Part, Rank};
-use windlass_segment::{Built, Engine, Keep};
+use windlass_segment::{Built, Engine, Haste, Keep};
 
 use crate::owner::Owner;
 use crate::sweep::{self, Unswept};
@@ -38,6 +38,8 @@ pub(crate) struct Tenure {
     pub grafted: parking_lot::Mutex<Vec<u64>>,
     /// Its latest flush is for a planned move.
     pub leaving: AtomicBool,
+    /// Asked for while a move waits for its flushes.
+    pub haste: Haste,
     /// The bytes of segments that flushes have written.
     pub flushed_bytes: AtomicU64,
 }
@@ -60,6 +62,7 @@ impl Tenure {
             flushing: Default::default(),
             grafted: Default::default(),
             leaving: AtomicBool::new(false),
+            haste: Haste::default(),
             flushed_bytes: AtomicU64::new(0),
         }
     }

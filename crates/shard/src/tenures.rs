@@ -81,6 +81,10 @@ impl Owner {
         self.tenures.read().by_shard.values().cloned().collect()
     }
 
+    pub fn tenure_count(&self) -> usize {
+        self.tenures.read().by_shard.len()
+    }
+
     pub fn tenure_of(&self, shard: ShardId) -> Option<Arc<Tenure>> {
         self.tenures.read().by_shard.get(&shard).cloned()
     }

@@ -19,7 +19,7 @@ pub struct Limits {
     pub values_for_help: u64,
     /// A query that takes this long is logged.
     pub slow: Duration,
-    /// Queries running at once. Past it the answer is 503, but for a database that has few.
+    /// Queries that one database may run at once, and half of what all may. Past it the answer is 503.
     pub concurrent: usize,
 }
 

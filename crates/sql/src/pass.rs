@@ -70,6 +70,10 @@ impl Pass {
         Spool::new(&self.0.engine)
     }
 
+    pub fn scratch(&self) -> Box<dyn windlass_assets::Scratch> {
+        Box::new(crate::spool::Runs::new(&self.0.engine))
+    }
+
     /// The most that the statement may hold.
     pub fn query_memory_bytes(&self) -> usize {
         self.0.engine.limits.query_memory_bytes

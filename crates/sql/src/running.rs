@@ -11,7 +11,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep_until};
 use tokio_util::task::TaskTracker;
 use windlass_base::metrics::{Gauge, Histogram};
-use windlass_base::{DatabaseId, Env};
+use windlass_base::{DatabaseId, Env, has_place};
 use windlass_catalog::{Catalog, Database};
 use windlass_quota::{Quota, call_outside};
 
@@ -21,8 +21,6 @@ use crate::seat::{Claim, Usher};
 use crate::tenants::{Account, Tenant, Tenants};
 use crate::{Error, Limits, Origin, Permit, Request, Result, Witness};
 
-/// A database with fewer queries than this is let in past the node's limit, up to twice that.
-const FEW_QUERIES: u64 = 16;
 /// So many queries of one database at once are a flood.
 const FLOOD: u64 = 32;
 /// How much of a query's text is logged, or listed for the whole cluster.
@@ -207,8 +205,7 @@ impl Running {
         }
         let seat = self.usher.claim(&origin);
         let (mut entries, Limits { concurrent, time, .. }) = (self.entries.lock(), self.limits);
-        let has_few = || tenant.admitted.load(Relaxed) < FEW_QUERIES.min(concurrent as u64);
-        if entries.len() >= concurrent && (entries.len() >= 2 * concurrent || !has_few()) {
+        if !has_place(concurrent, entries.len(), || tenant.admitted.load(Relaxed) as usize) {
             tenant.usage(|usage| usage.refused_queries += u64::from(is_counted));
             return Err(Error::Unavailable(format!(
                 "this node is already running its limit of {concurrent} queries"

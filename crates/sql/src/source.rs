@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use windlass_base::DatabaseId;
 use windlass_blob::Bucket;
-use windlass_catalog::records::{HELP, PEER_V2, PEER_V3, PUSHED_SCANS};
+use windlass_catalog::records::HELP;
 use windlass_catalog::{Catalog, Database, TableSchema};
 use windlass_gather::NodeReply;
 pub use windlass_gather::message::SegmentInfo;
@@ -132,21 +132,6 @@ pub trait View: Send + Sync {
     /// A view of another database at this one's moment, if it has one. At a standby that is its cut.
     fn beside(&self, _database: &str) -> Option<Result<Box<dyn View>>> {
         None
-    }
-
-    /// Whether every owner can compute formulas and moments.
-    fn has_formulas(&self) -> bool {
-        self.catalog().level() >= PEER_V2.level()
-    }
-
-    /// Whether every owner can compute the course of a value.
-    fn has_courses(&self) -> bool {
-        self.catalog().level() >= PEER_V3.level()
-    }
-
-    /// Whether every owner can group by fields, keep sets and sketches, and round.
-    fn has_pushed_scans(&self) -> bool {
-        self.catalog().level() >= PUSHED_SCANS.level()
     }
 
     /// Whether every owner can read a stripe.

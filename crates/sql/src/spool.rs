@@ -41,13 +41,42 @@ impl Spool {
             self.pieces.push_back(Piece::Held(piece));
             return Ok(());
         }
-        let file = match &mut self.file {
-            Some(file) => file,
-            none => none.insert(ScratchFile::new(&self.disk, "holding rows that are to be written")?),
-        };
-        file.append(&piece)?;
+        self.file()?.append(&piece)?;
         self.pieces.push_back(Piece::InFile(piece.len()));
         Ok(())
+    }
+
+    fn file(&mut self) -> Result<&mut ScratchFile> {
+        Ok(match &mut self.file {
+            Some(file) => file,
+            none => none.insert(ScratchFile::new(&self.disk, "holding rows that are to be written")?),
+        })
+    }
+}
+
+/// Its file, for an edit that keeps track of the pieces itself.
+pub(crate) struct Runs {
+    spool: Spool,
+    /// After a failed write, the file's length is not known.
+    is_full: bool,
+}
+
+impl Runs {
+    pub fn new(engine: &Shared) -> Self {
+        Self { spool: Spool::new(engine), is_full: false }
+    }
+}
+
+impl windlass_assets::Scratch for Runs {
+    fn append(&mut self, bytes: &[u8]) -> Option<u64> {
+        let start = (!self.is_full).then(|| self.spool.file().ok()?.append(bytes).ok()).flatten();
+        self.is_full = start.is_none();
+        start
+    }
+
+    fn read(&self, bytes: &mut [u8], start: u64) -> windlass_assets::Result<()> {
+        let file = self.spool.file.as_ref().expect("a piece has been written");
+        file.read(bytes, start).map_err(|error| windlass_assets::Error::Unavailable(error.to_string()))
     }
 }
 

@@ -131,7 +131,9 @@ impl Context {
     pub(crate) async fn editor(&self, table: &Arc<AssetTable>, operation: Operation) -> Step<Editor> {
         self.take_turn(table).await?;
         let room = self.pass.query_memory_bytes() / GATHERED_SHARE;
-        let edit = Edit::begin(&self.env, self.pass.shelf()?, table.clone(), operation, room).await?;
+        let edit =
+            Edit::begin(&self.env, self.pass.shelf()?, table.clone(), operation, room, self.pass.scratch())
+                .await?;
         Ok(Editor { table: table.clone(), edit })
     }
 

@@ -134,9 +134,7 @@ impl Router {
         match reply {
             Ok(Reply::Outcome(outcome)) => Ok(outcome),
             Ok(Reply::Refused(refusal)) => Err(refusal),
-            Ok(Reply::Declined) | Err(CallError::NotSent(_) | CallError::TooOld) => {
-                Err(Refusal::NotLeader(None))
-            }
+            Ok(Reply::Declined) | Err(CallError::NotSent(_)) => Err(Refusal::NotLeader(None)),
             Ok(_) | Err(CallError::NoReply(_)) => Err(Refusal::Unknown),
         }
     }

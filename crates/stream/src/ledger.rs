@@ -49,6 +49,11 @@ impl Ledger {
         account
     }
 
+    /// Whether a later batch has shown that nobody waits for this one.
+    pub fn is_given_up(&self, receiver: Incarnation, id: BatchId) -> bool {
+        self.receivers.get(&receiver).is_some_and(|account| account.is_finished_with(id))
+    }
+
     /// For each receiver, the first ID that it may still wait for.
     pub fn low_waters(&self) -> HashMap<Incarnation, u64> {
         self.receivers.iter().map(|(&receiver, account)| (receiver, account.low_water.0)).collect()
@@ -61,8 +66,12 @@ impl Ledger {
 }
 
 impl Account {
+    fn is_finished_with(&self, id: BatchId) -> bool {
+        windlass_base::obeys("IDs below the low-water mark are ignored") && id < self.low_water
+    }
+
     pub fn sight(&mut self, id: BatchId) -> Sighting {
-        if windlass_base::obeys("IDs below the low-water mark are ignored") && id < self.low_water {
+        if self.is_finished_with(id) {
             return Sighting::Forgotten;
         }
         if let Some(verdict) =

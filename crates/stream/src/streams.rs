@@ -1,6 +1,7 @@
 //! One incarnation's part in the streams: running the writers that the catalog gives it, and answering peers.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -52,6 +53,8 @@ pub(crate) struct Node {
     pub sealing: Sealing,
     /// See [`Streams::take_slot_time`].
     slot_times: Mutex<(Duration, u32)>,
+    /// How many verdicts have reported no queue, and how many one. See [`Streams::take_queued_share`].
+    verdicts: [AtomicU64; 2],
     backlogs: Mutex<BTreeMap<StreamId, u64>>,
     writers: OnceLock<Weak<Writers>>,
 }
@@ -111,6 +114,7 @@ impl Streams {
             cached: Mutex::new(SlotCache::new(config.cache_bytes)),
             sealing: Default::default(),
             slot_times: Mutex::default(),
+            verdicts: Default::default(),
             backlogs: Mutex::default(),
             writers: OnceLock::new(),
             network: network.clone(),
@@ -145,6 +149,12 @@ impl Streams {
     pub fn take_slot_time(&self) -> Option<Duration> {
         let (time, count) = std::mem::take(&mut *self.0.slot_times.lock());
         time.checked_div(count)
+    }
+
+    /// The share of this node's verdicts since the last call that have reported a queue.
+    pub fn take_queued_share(&self) -> f64 {
+        let [clear, queued] = self.0.verdicts.each_ref().map(|count| count.swap(0, Relaxed));
+        queued as f64 / (clear + queued).max(1) as f64
     }
 
     /// For how long the oldest slot that this node is writing has failed to settle.
@@ -286,6 +296,7 @@ impl Writers {
         };
         let (sequence, settled) = (self.node.log.current().sequence(), writer.settled());
         let (verdict, congested) = (verdict.code().into(), writer.is_congested());
+        self.node.verdicts[usize::from(congested)].fetch_add(1, Relaxed);
         let judged = bytes_of(&Reply::Judged { verdict, sequence, settled, congested }, 0);
         Some(match remark {
             Some(remark) => bytes_of(&Reply::Remarked { remark: &remark, judged: &judged }, remark.len()),

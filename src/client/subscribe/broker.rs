@@ -125,8 +125,12 @@ pub struct Message {
     pub payload: Bytes,
     /// In nanoseconds since 1970.
     pub arrived: i64,
-    /// Which connection it came by. Messages of QoS 0 are lost between two.
+    /// Which connection it came by, from 1. Messages of QoS 0 are lost between two.
     pub connection: u64,
+    /// It has QoS 1, so the broker keeps such messages between two connections.
+    pub is_queued: bool,
+    /// The broker had kept the session when this connection began.
+    pub is_resumed: bool,
     pub source: Option<Source>,
 }
 
@@ -167,6 +171,7 @@ impl Broker {
             stopped,
             connections: 0,
             is_away: false,
+            is_resumed: false,
         };
         Ok(Self { messages, stop, session: tokio::spawn(session.keep()) })
     }
@@ -200,6 +205,7 @@ struct Session {
     /// How many have been made.
     connections: u64,
     is_away: bool,
+    is_resumed: bool,
 }
 
 impl Session {
@@ -250,6 +256,7 @@ impl Session {
                     eprintln!("the broker has forgotten this subscriber, and kept no messages for it");
                 }
                 (self.connections, self.is_away) = (self.connections + 1, false);
+                self.is_resumed = answer.session_present;
                 let filter = |path| Filter {
                     retain_forward_rule: RetainForwardRule::OnNewSubscribe,
                     ..Filter::new(path, QoS::AtLeastOnce)
@@ -272,6 +279,8 @@ impl Session {
                     payload,
                     arrived: arrived.timestamp_nanos_opt().context("this machine's clock is out of range")?,
                     connection: self.connections,
+                    is_queued: publish.qos != QoS::AtMostOnce,
+                    is_resumed: self.is_resumed,
                     source: Some(Source { client: client.clone(), publish, _room }),
                 });
             }

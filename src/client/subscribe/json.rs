@@ -10,8 +10,8 @@ use serde_json::value::RawValue;
 use windlass_base::ColumnKind;
 use windlass_line::{BYTE_ORDER_MARK, Precision};
 
-use super::Reader;
 use super::broker::Message;
+use super::reader::Reader;
 use super::recent::Recent;
 use super::rows::{Cell, Fields, Table};
 use crate::client::write::table::row::Form;

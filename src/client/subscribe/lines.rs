@@ -3,8 +3,8 @@
 use anyhow::{Result, anyhow, bail};
 use windlass_line::{Precision, first_line, next_line, skip_line};
 
-use super::Reader;
 use super::broker::Message;
+use super::reader::Reader;
 use crate::client::write::rewrite::{Rewriter, Stamps, Unfit};
 
 pub struct Lines {

@@ -1,12 +1,14 @@
 //! `windlass subscribe`: saves the messages of an MQTT broker.
 //!
 //! All that has arrived goes out in one request, and is acknowledged to the broker once that is answered. So the broker
-//! holds whatever is not saved, and this command keeps nothing. Requests go one at a time, so the later message wins.
+//! holds whatever is not saved, and this command keeps no message. Requests go one at a time, so the later message wins.
 
 mod batch;
+mod births;
 mod broker;
 mod json;
 mod lines;
+mod reader;
 mod recent;
 mod rows;
 mod save;
@@ -14,18 +16,20 @@ mod sparkplug;
 #[cfg(test)]
 mod tests;
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use tokio::time::MissedTickBehavior;
 use windlass_line::Precision;
 
 use self::batch::Batch;
-use self::broker::{Broker, Message};
+use self::births::BirthsFile;
+use self::broker::Broker;
 use self::json::Json;
 use self::lines::Lines;
+use self::reader::Reader;
 use self::rows::Table;
 use self::save::Saver;
 use self::sparkplug::Sparkplug;
@@ -58,6 +62,10 @@ pub struct Args {
     #[arg(long, value_name = "TABLE", default_value = "mqtt_rejected")]
     rejects: String,
 
+    /// Where Sparkplug's births are kept from a stop to the next start [default: sparkplug-ID.json, with the client's ID]
+    #[arg(long, value_name = "FILE")]
+    births: Option<PathBuf>,
+
     #[command(flatten)]
     json: json::Options,
 
@@ -78,14 +86,10 @@ enum Format {
     Sparkplug,
 }
 
-trait Reader {
-    /// Appends the message's rows as lines with times in nanoseconds. An error says why some or all were left out.
-    fn read(&mut self, message: &Message, out: &mut Vec<u8>) -> Result<()>;
-}
-
 async fn reader(args: &Args) -> Result<Box<dyn Reader>> {
     let precision = Precision::from_name(&args.precision).context("the precision is unknown")?;
     ensure!(args.format == Format::Json || args.json.is_unused(), "those options need --format json");
+    ensure!(args.format == Format::Sparkplug || args.births.is_none(), "--births needs --format sparkplug");
     let table = async |name: &str| {
         let known = Load::new(args.connection.open()?).columns(&args.db, name).await?;
         Table::new(name, known)
@@ -103,7 +107,9 @@ async fn reader(args: &Args) -> Result<Box<dyn Reader>> {
                 "Sparkplug cannot be shared, since a subscriber needs all of an edge node's messages: \
                  give each subscriber its own groups or edge nodes in --topic"
             );
-            Box::new(Sparkplug::new(table(name.unwrap_or("sparkplug")).await?))
+            let usual = || format!("sparkplug-{}.json", args.broker.client_id.replace('/', "_")).into();
+            let file = BirthsFile::at(args.births.clone().unwrap_or_else(usual))?;
+            Box::new(Sparkplug::new(table(name.unwrap_or("sparkplug")).await?).resumed(file)?)
         }
     })
 }
@@ -131,16 +137,10 @@ async fn save_all(args: &Args, mut stopped: watch::Receiver<bool>) -> Result<()>
     let nodes = Nodes::discover(args.connection.open()?).await?;
     let mut saver = Saver::new(nodes, &args.db, &args.rejects, &args.broker.client_id)?;
     let (mut broker, mut count) = (Broker::connect(&args.broker)?, 0);
-    let mut renewals = tokio::time::interval(Nodes::RENEW_EVERY);
-    renewals.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let mut next = tokio::select! {
             biased;
             _ = stopped.changed() => break,
-            _ = renewals.tick() => {
-                saver.nodes.renew().await;
-                broker.try_next()
-            }
             message = broker.next() => Some(message?),
         };
         let mut batch = Batch::default();
@@ -152,10 +152,13 @@ async fn save_all(args: &Args, mut stopped: watch::Receiver<bool>) -> Result<()>
             next = if batch.text.len() < CHUNK_BYTES { broker.try_next() } else { None };
         }
         saver.save(&mut batch).await?;
+        reader.go_on()?;
         count += batch.entries.len();
         batch.entries.iter().for_each(|entry| entry.message.acknowledge());
     }
+    let kept = reader.stop();
     broker.disconnect().await;
+    kept?;
     println!("took {count} messages, of which {} were set aside", saver.set_aside);
     Ok(())
 }

@@ -23,7 +23,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const KEPT_BYTES: usize = MAX_STRING_BYTES / 4 * 3;
 
 pub struct Saver {
-    pub nodes: Nodes,
+    nodes: Nodes,
     database: String,
     rejects: (String, Table),
     client_id: String,

@@ -7,10 +7,12 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message as _;
+use serde::{Deserialize, Serialize};
 use windlass_base::ColumnKind;
 
-use super::Reader;
+use super::births::BirthsFile;
 use super::broker::Message;
+use super::reader::Reader;
 use super::rows::{Cell, Fields, Table};
 use crate::client::write::table::row::Form;
 
@@ -80,20 +82,41 @@ pub struct Template {
 
 pub struct Sparkplug {
     table: Table,
-    /// By group and name.
-    nodes: HashMap<(String, String), EdgeNode>,
+    /// By `GROUP/NAME`.
+    nodes: HashMap<String, EdgeNode>,
+    file: Option<BirthsFile>,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct EdgeNode {
-    /// The connection to the broker that its last message came by, and the number that its next must have.
-    expected: Option<(u64, u8)>,
+    /// The number that its next message must have.
+    expected: Option<u8>,
+    /// The timestamp of its last, and the connection to the broker that this came by.
+    sent: Option<u64>,
+    #[serde(skip)]
+    connection: u64,
+    /// The broker would have kept each of its messages since its birth, that one included.
+    is_queued: bool,
     /// By device. The node's own has no name.
     births: HashMap<String, Birth>,
+    #[serde(skip)]
     asked_at: Option<i64>,
 }
 
-#[derive(Default)]
+impl EdgeNode {
+    /// Whether no message is missing between its last and this one.
+    ///
+    /// The numbers repeat after 256, so after a reconnection they prove that only if the broker has kept all, and this is
+    /// no older one that comes again.
+    fn goes_on_with(&self, message: &Message, payload: &Payload) -> bool {
+        let is_kept =
+            self.is_queued && message.is_resumed && self.sent.is_some_and(|it| Some(it) <= payload.timestamp);
+        payload.seq.is_some_and(|seq| self.expected == Some(seq as u8))
+            && (self.connection == message.connection || is_kept)
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
 struct Birth {
     names: HashMap<u64, String>,
     types: HashMap<String, u32>,
@@ -111,7 +134,12 @@ struct Reading<'a> {
 impl Sparkplug {
     pub fn new(mut table: Table) -> Self {
         table.known.extend(TAGS.map(|name| (name.into(), ColumnKind::Tag)));
-        Self { table, nodes: HashMap::new() }
+        Self { table, nodes: HashMap::new(), file: None }
+    }
+
+    /// With the births that the last stop has left in `file`.
+    pub fn resumed(self, file: BirthsFile) -> Result<Self> {
+        Ok(Self { nodes: file.read()?, file: Some(file), ..self })
     }
 }
 
@@ -128,12 +156,13 @@ impl Reader for Sparkplug {
             _ => bail!("its topic is not one of Sparkplug B"),
         };
         let payload = Payload::decode(&message.payload[..]).context("it is not Sparkplug B")?;
-        let node = self.nodes.entry((group.into(), name.into())).or_default();
-        let place = |step: u8| payload.seq.map(|seq| (message.connection, (seq as u8).wrapping_add(step)));
-        if kind == "NBIRTH" || place(0).is_none() || node.expected != place(0) {
-            node.births.clear();
+        let node = self.nodes.entry(format!("{group}/{name}")).or_default();
+        if kind == "NBIRTH" || !node.goes_on_with(message, &payload) {
+            (node.births, node.is_queued) = (HashMap::new(), true);
         }
-        node.expected = place(1);
+        node.expected = payload.seq.map(|seq| (seq as u8).wrapping_add(1));
+        (node.sent, node.connection) = (payload.timestamp, message.connection);
+        node.is_queued &= message.is_queued;
         ensure!(payload.body.is_none(), "it is compressed or has a body, which is not taken");
         let is_birth = kind.ends_with("BIRTH");
         let birth = node.births.entry(device.into()).or_default();
@@ -162,6 +191,14 @@ impl Reader for Sparkplug {
             message.answer(format!("{NAMESPACE}/{group}/NCMD/{name}"), rebirth(message.arrived));
         }
         outcome
+    }
+
+    fn go_on(&mut self) -> Result<()> {
+        self.file.iter_mut().try_for_each(BirthsFile::remove)
+    }
+
+    fn stop(&mut self) -> Result<()> {
+        self.file.iter().try_for_each(|file| file.write(&self.nodes))
     }
 }
 

@@ -5,10 +5,11 @@ use rand::{RngExt, SeedableRng};
 use windlass_base::ColumnKind;
 use windlass_line::{Precision, next_line, skip_line};
 
-use super::Reader;
+use super::births::BirthsFile;
 use super::broker::Message;
 use super::json::{self, Json};
 use super::lines::Lines;
+use super::reader::Reader;
 use super::rows::Table;
 use super::sparkplug::{Metric, Payload, Sparkplug, Template, Value};
 
@@ -135,6 +136,38 @@ fn an_alias_counts_only_while_no_message_since_its_birth_is_missing() {
     assert_eq!(send("NCMD", data(9)), "");
     assert!(send("NDATA", data(2)).starts_with("! it has an alias"));
     assert!(send("NDATA", data(3)).starts_with("! it has an alias"));
+}
+
+#[test]
+fn births_outlast_a_connection_only_if_the_broker_has_kept_all_that_followed() {
+    let data = |seq, sent| {
+        let metrics = vec![metric("", 1, None, Value::Int(3))];
+        Payload { timestamp: Some(sent), seq: Some(seq), metrics, body: None }.encode_to_vec()
+    };
+    for (is_queued, is_resumed, next, is_read) in [
+        (true, true, data(0, 1), true),
+        (false, true, data(0, 1), false),
+        (true, false, data(0, 1), false),
+        (true, true, data(1, 1), false),
+        (true, true, data(0, 0), false),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        let started =
+            || Sparkplug::new(table(&[])).resumed(BirthsFile::at(folder.path().join("b")).unwrap()).unwrap();
+        let take = |reader: &mut Sparkplug, kind: &str, payload: Vec<u8>, is_queued| {
+            let (topic, payload) = (format!("spBv1.0/g/{kind}/n"), payload.into());
+            let message =
+                Message { topic, payload, connection: 1, is_queued, is_resumed, ..Message::default() };
+            reader.read(&message, &mut Vec::new()).is_ok()
+        };
+        let mut first = started();
+        assert!(take(&mut first, "NBIRTH", birth(), is_queued));
+        first.stop().unwrap();
+        let mut second = started();
+        assert_eq!(take(&mut second, "NDATA", next.clone(), true), is_read);
+        second.go_on().unwrap();
+        assert!(!take(&mut started(), "NDATA", next, true), "a crash leaves no births");
+    }
 }
 
 #[test]

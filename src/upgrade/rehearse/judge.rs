@@ -188,6 +188,12 @@ fn judge_rows(probe: &Probe, old: &[&Rows], new: &[&Rows]) -> Outcome {
             Outcome::Varies("it differs by less than a billionth, as a sum that cancels out can".into())
         }
         (Some((true, true)), _) => rows_differ(floats, one, other),
+        (Some((true, false)), _)
+            if shape(probe, one).unlimited.is_none()
+                && new.iter().any(|it| Floats::NearZero.agree(one, it) == Some(false)) =>
+        {
+            changed("its answer was steady, and now differs from run to run")
+        }
         _ => judge_steady_columns(floats, old, new),
     }
 }
@@ -242,6 +248,9 @@ fn judge_steady_columns(floats: Floats, old: &[&Rows], new: &[&Rows]) -> Outcome
     match kept(old, &steady).zip(kept(new, &steady)).filter(|_| is_steady(&steady)) {
         Some((old, new)) if floats.agree(&old[0], &new[0]) == Some(false) => {
             rows_differ(floats, &old[0], &new[0])
+        }
+        Some(_) if steady.is_empty() => {
+            Outcome::Varies("all its values differ from run to run, so none was compared".into())
         }
         Some(_) => {
             let others = Vec::from_iter(others.into_iter().map(String::as_str));
@@ -308,6 +317,22 @@ mod tests {
         let run = |a: f64, b: f64| rows(json!([{"a": a, "b": b}]));
         let old = [run(48.0, 1.0), run(48.0, 3.0)];
         assert_eq!([48.0, 46.0].map(|a| word("", &old, &[run(a, 2.0)])), ["varies", "changed"]);
+    }
+
+    #[test]
+    fn a_steady_answer_must_stay_so_unless_a_limit_leaves_the_choice() {
+        let run = |a: f64| rows(json!([{"a": a, "b": 0}]));
+        let (old, new) = ([run(1.0), run(1.0), run(1.0)], [run(1.0), run(2.0)]);
+        let words = ["", "LIMIT 1"].map(|it| word(&format!("SELECT a, b FROM t {it}"), &old, &new));
+        assert_eq!(words, ["changed", "varies"]);
+    }
+
+    #[test]
+    fn a_table_that_is_called_system_is_compared() {
+        let [old, new] = [1, 2].map(|a| [rows(json!([{"a": a}]))]);
+        let words =
+            ["SELECT system.a FROM system", "SELECT a FROM system.nodes"].map(|it| word(it, &old, &new));
+        assert_eq!(words, ["changed", "varies"]);
     }
 
     #[test]

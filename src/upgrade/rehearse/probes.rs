@@ -55,9 +55,11 @@ impl Probe {
     pub fn is_about_the_cluster(&self) -> bool {
         let text = self.definition.as_ref().unwrap_or(&self.sql).to_lowercase().replace('"', "");
         let mut words = text.split(|it: char| !it.is_alphanumeric() && !"_.(".contains(it));
+        // Telegraf has a table of this name.
+        let is_schema = !words.clone().any(|it| it == "system");
         ["view", "query", "recent query"].contains(&self.kind)
             && (text.trim_start().starts_with("explain")
-                || words.any(|it| it.starts_with("system.") || it.starts_with("version(")))
+                || words.any(|it| is_schema && it.starts_with("system.") || it.starts_with("version(")))
     }
 }
 

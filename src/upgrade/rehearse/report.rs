@@ -137,6 +137,13 @@ impl fmt::Display for Report {
             }
         }
         match (self.changes.len(), self.not_compared.len()) {
+            (0, 0) if !self.varying.is_empty() => {
+                writeln!(
+                    f,
+                    "\nNothing that was compared changes.\n{} could be compared only in part.",
+                    self.varying.len()
+                )
+            }
             (0, 0) => writeln!(f, "\nNothing that was compared changes."),
             (0, left) => writeln!(f, "\nNo change was seen, but {left} could not be compared."),
             (changes, _) => writeln!(f, "\n{changes} would change."),

@@ -1,6 +1,7 @@
 //! `windlass upgrade roll`: carries out what [`windlass_roll::step`] decides, and keeps its state in the catalog.
 
 mod args;
+mod homecoming;
 mod obstacles;
 mod twins;
 
@@ -12,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use windlass_roll::{Action, Node, Observation, Outcome, Phase, Roll, due, goes_back, judge, step};
 
 pub use self::args::Args;
+use self::homecoming::Homecoming;
 use self::obstacles::{check_order, check_site, check_soak};
 use super::fleet::Fleet;
 use super::ledger::Ledger;
@@ -354,9 +356,9 @@ impl Driver<'_> {
         Ok(Outcome::Restarted { untouched, faults })
     }
 
-    /// Waits until every other member is ready. Returns false if a node has gone down, which changes what comes next.
+    /// Waits until every other member is ready, and has its shards back. Returns false if a node has gone down, which changes what comes next.
     async fn others_are_ready(&mut self, restarting: &[String]) -> Result<bool> {
-        let began = Instant::now();
+        let (began, mut homecoming) = (Instant::now(), Homecoming::new(self.patience));
         loop {
             let looked = self.fleet.look().await;
             let is_news = |name: &String| match restarting.contains(name) {
@@ -376,7 +378,9 @@ impl Driver<'_> {
                     .iter()
                     .any(Result::is_err);
             match (looked, others.first()) {
-                (Ok(()), None) if may_be_dead => sleep(POLL).await,
+                (Ok(()), None) if may_be_dead || homecoming.goes_on(self.fleet.shards_due_home().await) => {
+                    sleep(POLL).await
+                }
                 (Ok(()), None) => return Ok(true),
                 _ if began.elapsed() < self.patience.whole => sleep(POLL).await,
                 (Err(error), _) => return Err(error),
@@ -404,6 +408,10 @@ impl Driver<'_> {
     }
 
     async fn finish(&mut self) -> Result<Vec<String>> {
+        let mut homecoming = Homecoming::new(self.patience);
+        while homecoming.goes_on(self.fleet.shards_due_home().await) {
+            sleep(POLL).await;
+        }
         self.fleet.look().await?;
         if let Some(wanted) = &self.wanted
             && let Some(node) = self.fleet.view.nodes.iter().find(|node| &node.version != wanted)

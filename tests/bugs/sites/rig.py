@@ -18,6 +18,7 @@ from typing import Any
 from urllib.parse import urlencode, urlsplit
 
 from cluster import PORT, Cluster, Process, product, verdict, wait_for
+from finding import keep_logs
 
 
 class Site(Cluster):
@@ -128,6 +129,7 @@ def site(*serve: str, number: int = 0, nodes: int = 2, flags: Sequence[str] = ("
             made.kill()
             made.parent.terminate()
             made.parent.wait()
+            keep_logs(folder)
 
 
 @contextlib.contextmanager

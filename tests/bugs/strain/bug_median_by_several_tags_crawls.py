@@ -29,6 +29,8 @@ def body(channel: int, hour: int) -> bytes:
 with watched(*ONE_NODE, serve="--memory 512MiB") as (cluster, watchdog):
     node = Lone(cluster, watchdog)
     load(cluster, "plant", (body(channel, hour) for hour in range(HOURS) for channel in range(CHANNELS)), writers=2)
+    # A load that ends with the memory for unflushed rows full has the next slow query broken off.
+    node.flush()
     began = time.monotonic()
     status, text = node.sql(QUERY("count(DISTINCT v)"), seconds=120)
     usual = time.monotonic() - began

@@ -521,6 +521,16 @@ def test_pandas_and_polars_write_and_read_by_their_own_calls(
             == frame.to_pylist()
         )
         assert len(pd.read_sql_table("by_pandas", link)) == 4
+    # An append makes the table that it lacks, as in the guide.
+    with (
+        flight(cluster, farm)
+        if driver == "flight"
+        else adbc_driver_postgresql.dbapi.connect(uri(cluster, farm), autocommit=True)
+    ) as link:
+        pl.DataFrame(frame).write_database(
+            "New", link, if_table_exists="append", engine="adbc"
+        )
+        assert len(pl.read_database(query.format('"New"'), link)) == 4
 
 
 def test_integers_are_not_saved_as_the_bits_of_floats(
@@ -536,6 +546,10 @@ def test_integers_are_not_saved_as_the_bits_of_floats(
         {"kw": ["12.5", "1500", "-1e3", "0.25"]},
         {"kw": ["good", "tripping", "good", "good"]},
         {"id": [7, 8, 7, 8]},
+        {"kw": [START_NS] * 4},
+        {"n": ["tripping"] * 4},
+        {"time": [1, 2, 3, 4]},
+        {"time": [START_NS // 1000 + it * 10**6 for it in range(4)]},
         {"time": [1_740_787_200 + it for it in range(4)]},
         {"time": [1_740_787_200_000 + 1000 * it for it in range(4)]},
     ]
@@ -548,6 +562,49 @@ def test_integers_are_not_saved_as_the_bits_of_floats(
                 readings(**columns),
             )
     assert count(cluster, db) == 1
+
+
+def test_binary_values_are_read_by_the_types_that_their_client_has_shown(
+    cluster: Cluster, db: str
+) -> None:
+    cluster.write(db, "t,id=a kw=1,n=1i,u=1u 1")
+    early = [datetime.fromisoformat(f"2000-01-02 00:00:0{it}.25") for it in range(3)]
+    odd = 4_600_000_000_000_000_000
+    with adbc_driver_postgresql.dbapi.connect(
+        uri(cluster, db), autocommit=True
+    ) as link:
+        cursor = link.cursor()
+        for at, (kw, n) in enumerate([(-3, 4.0), (5e-324, odd)]):
+            row = {"time": early[at], "id": 7, "kw": kw, "n": n, "u": 9}
+            cursor.adbc_ingest("t", pa.Table.from_pylist([row]), mode="create_append")
+        unfit: list[dict[str, Any]] = [{"n": [1e30] * 4}, {"kw": ["ABC/EFGH"] * 4}]
+        for columns in unfit:
+            with pytest.raises(link.Error, match="cannot take|not be kept exactly"):
+                cursor.adbc_ingest("t", readings(**columns), mode="create_append")
+        # Neither a person's statement nor the last frame's says what this frame has.
+        cursor.execute(
+            "CREATE TABLE IF NOT EXISTS t (time timestamp, id text, kw float8)"
+        )
+        for _ in range(2):
+            with pytest.raises(link.Error, match="another type"):
+                cursor.adbc_ingest("t", readings(kw=[1] * 4), mode="append")
+            cursor.adbc_ingest("t", readings(), mode="create_append")
+
+    async def by_asyncpg() -> None:
+        link = await asyncpg.connect(uri(cluster, db))
+        for _ in range(2):
+            await link.copy_records_to_table(
+                "t", records=[(early[2], "7", odd)], columns=["time", "id", "n"]
+            )
+        await link.close()
+
+    asyncio.run(by_asyncpg())
+    query = "SELECT kw, n, u FROM t WHERE id = '7' ORDER BY time"
+    assert cluster.sql(db, query).json() == [
+        {"kw": -3, "n": 4, "u": 9},
+        {"kw": 5e-324, "n": odd, "u": 9},
+        {"n": odd},
+    ]
 
 
 def test_a_copy_must_say_which_columns_it_has(cluster: Cluster, db: str) -> None:

@@ -174,9 +174,19 @@ impl Nodes {
 
     /// The JSON text of the result, to be decoded by [`rows`] once the clock is stopped.
     pub async fn query(&self, node: usize, database: &str, sql: &str) -> Result<Bytes, Failure> {
+        self.query_within(QUERY_TIMEOUT, node, database, sql).await
+    }
+
+    pub async fn query_within(
+        &self,
+        time: Duration,
+        node: usize,
+        database: &str,
+        sql: &str,
+    ) -> Result<Bytes, Failure> {
         let _turn = self.turns[1].acquire().await;
         let body = serde_json::json!({ "db": database, "q": sql, "format": "json" });
-        send(self.post(node, "/api/v3/query_sql").json(&body).timeout(QUERY_TIMEOUT), 200).await
+        send(self.post(node, "/api/v3/query_sql").json(&body).timeout(time), 200).await
     }
 }
 

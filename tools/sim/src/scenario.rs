@@ -74,7 +74,7 @@ pub const FIRST_COMBINED_SEED: u64 = 94_000_000_000;
 /// From this seed on, the level of such a cluster is lowered too.
 pub const FIRST_COMBINED_LOWERED_SEED: u64 = 95_000_000_000;
 
-/// From this seed on there is no undo window, so rows are kept only once a consumer has come. Some storms are lowered.
+/// From this seed on there is no undo window, so rows are kept only once a consumer has come. Half of the runs are lowered.
 pub const FIRST_WINDOWLESS_SEED: u64 = 107_000_000_000;
 
 /// Runs the scenario that `seed` selects.
@@ -96,8 +96,9 @@ pub(crate) async fn play(sim: Sim, seed: u64) {
     if is_windowless {
         sim.config.lock().cluster.undo_window = Duration::ZERO;
     }
-    let is_lowered =
-        is_from(FIRST_LOWERED_SEED) || is_from(FIRST_COMBINED_LOWERED_SEED) || is_windowless && seed % 4 == 1;
+    let is_lowered = is_from(FIRST_LOWERED_SEED)
+        || is_from(FIRST_COMBINED_LOWERED_SEED)
+        || is_windowless && seed % 16 >= 8;
     let is_homed = is_zoned || is_lowered || is_from(FIRST_HOMED_SEED);
     if is_homed {
         sim.config.lock().cluster.least_streams = world.pick(&[1, 1, 5, 15]);

@@ -1,10 +1,12 @@
 //! Making the next version of a table, which nobody sees until the catalog names it.
 //!
 //! Rows are gathered up to a size, sorted, and merged into the pages that they fall in. That is done as often as it takes,
-//! so the memory of an edit does not grow with it.
+//! so the memory of an edit does not grow with it. Rows that come in no order would have each merge store every page
+//! anew, so they wait in sorted [`runs`].
 
 mod merge;
 mod pages;
+mod runs;
 mod size;
 
 use std::ops::Range;
@@ -18,6 +20,8 @@ use windlass_catalog::{AssetFile, AssetTable};
 use self::merge::Merge;
 pub use self::merge::{OnConflict, Operation};
 use self::pages::Pages;
+use self::runs::Runs;
+pub use self::runs::Scratch;
 pub use self::size::first_oversized;
 use self::size::{check_key, put_cells};
 use crate::format::{Kind, Listed, Row, rows_of};
@@ -35,6 +39,11 @@ pub struct Edit {
     /// Rows that have yet to be merged, and the most memory that they may take.
     gathered: Gathered,
     room: usize,
+    /// Earlier rows than those.
+    runs: Runs,
+    scratch: Box<dyn Scratch>,
+    /// The last key of this operation's last merge.
+    reached: Vec<u8>,
     affected: u64,
 }
 
@@ -54,6 +63,18 @@ impl Gathered {
         self.rows.last().map(|(key, _)| &self.bytes[key.clone()])
     }
 
+    fn push(&mut self, key: &[u8], put_cells: impl FnOnce(&mut Vec<u8>)) {
+        let key_at = self.bytes.len()..self.bytes.len() + key.len();
+        self.bytes.extend_from_slice(key);
+        put_cells(&mut self.bytes);
+        self.rows.push((key_at, self.bytes.len()));
+    }
+
+    /// Whether its keys rise from `first` on.
+    fn rises_from(&self, first: &[u8]) -> bool {
+        [first].into_iter().chain(self.rows.iter().map(|(key, _)| &self.bytes[key.clone()])).is_sorted()
+    }
+
     /// Rows of one key stay in their order.
     fn sorted(&self) -> Vec<Row<'_>> {
         let rows = self.rows.iter().map(|(key, end)| (&self.bytes[key.clone()], &self.bytes[key.end..*end]));
@@ -71,10 +92,24 @@ impl Edit {
         table: Arc<AssetTable>,
         operation: Operation,
         room: usize,
+        scratch: Box<dyn Scratch>,
     ) -> Result<Self> {
         let before = shelf.index(&table).await?;
-        let (env, pages, gathered) = (env.clone(), before.to_vec(), Gathered::default());
-        Ok(Self { env, shelf, table, before, pages, operation, gathered, room, affected: 0 })
+        let ((env, pages), (gathered, runs, reached)) = ((env.clone(), before.to_vec()), Default::default());
+        Ok(Self {
+            env,
+            shelf,
+            table,
+            before,
+            pages,
+            operation,
+            gathered,
+            room,
+            runs,
+            scratch,
+            reached,
+            affected: 0,
+        })
     }
 
     /// Takes an array for each column of the table, of its [`data_type`](crate::data_type). One that is left out is NULL.
@@ -91,27 +126,26 @@ impl Edit {
             keys.iter().for_each(|column| put_key_cell(column, row, &mut key));
             check_key(&key)?;
             if self.gathered.size() >= self.room && self.gathered.last_key() != Some(&key) {
-                self.merge().await?;
+                let is_in_order = self.runs.is_empty() && self.gathered.rises_from(&self.reached);
+                if is_in_order || !self.set_aside() {
+                    self.merge_all().await?;
+                }
             }
-            let (start, bytes) = (self.gathered.bytes.len(), &mut self.gathered.bytes);
-            bytes.extend_from_slice(&key);
-            let key = start..bytes.len();
-            put_cells(&values, row, bytes);
-            self.gathered.rows.push((key, bytes.len()));
+            self.gathered.push(&key, |bytes| put_cells(&values, row, bytes));
         }
         Ok(())
     }
 
     /// Goes on with another operation, whose rows alone are counted.
     pub async fn then(&mut self, operation: Operation) -> Result<()> {
-        self.merge().await?;
-        (self.operation, self.affected) = (operation, 0);
+        self.merge_all().await?;
+        (self.operation, self.affected, self.reached) = (operation, 0, Vec::new());
         Ok(())
     }
 
     /// Gives how many rows were affected, and the index that the catalog is to name. That is the old one if no row differs.
     pub async fn finish(mut self) -> Result<(u64, Option<AssetFile>)> {
-        self.merge().await?;
+        self.merge_all().await?;
         let index = if self.pages == *self.before {
             self.table.rows.index
         } else {
@@ -120,8 +154,34 @@ impl Edit {
         Ok((self.affected, index))
     }
 
-    async fn merge(&mut self) -> Result<()> {
-        let (gathered, old) = (std::mem::take(&mut self.gathered), std::mem::take(&mut self.pages));
+    /// Makes a run of the gathered rows, and returns whether the disk had room for it.
+    fn set_aside(&mut self) -> bool {
+        let has_room = self.runs.add(&mut *self.scratch, &self.gathered.sorted());
+        if has_room {
+            self.gathered = Gathered::default();
+        }
+        has_room
+    }
+
+    async fn merge_all(&mut self) -> Result<()> {
+        if !self.runs.is_empty() {
+            self.set_aside();
+        }
+        let mut next = Gathered::default();
+        while !self.runs.is_empty() {
+            self.runs
+                .take(&*self.scratch, |(key, cells)| next.push(key, |it| it.extend_from_slice(cells)))?;
+            let is_full = next.size() >= self.room && next.last_key() != self.runs.next_key();
+            if is_full || self.runs.is_empty() {
+                self.merge(std::mem::take(&mut next)).await?;
+            }
+        }
+        let latest = std::mem::take(&mut self.gathered);
+        self.merge(latest).await
+    }
+
+    async fn merge(&mut self, gathered: Gathered) -> Result<()> {
+        let old = std::mem::take(&mut self.pages);
         let (rows, Self { shelf, table, .. }) = (gathered.sorted(), &*self);
         let (mut merge, mut pages) =
             (Merge::new(table, &self.operation), Pages::new(&self.env, shelf, table));
@@ -158,6 +218,7 @@ impl Edit {
         let (pages, affected) = (pages.finish().await?, merge.affected);
         drop(touched);
         self.pages = pages;
+        rows.last().inspect(|last| last.0.clone_into(&mut self.reached));
         self.affected += affected;
         Ok(())
     }

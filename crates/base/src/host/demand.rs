@@ -58,7 +58,26 @@ pub(super) fn time_of_loop() -> Duration {
     Duration::from_nanos(nanos_of(std::process::id(), RUNNING).unwrap_or(0))
 }
 
+/// What `/proc/stat` says that the host has taken from the mean core.
+pub(super) fn stolen(stat: &str) -> Option<Duration> {
+    const FIELD: usize = 8;
+    const TICK_MILLIS: u64 = 10;
+    let mut lines = stat.lines().take_while(|line| line.starts_with("cpu"));
+    let ticks: u64 = lines.next()?.split_whitespace().nth(FIELD)?.parse().ok()?;
+    Duration::from_millis(ticks.saturating_mul(TICK_MILLIS)).checked_div(lines.count() as u32)
+}
+
 fn nanos_of(thread: u32, fields: usize) -> Option<u64> {
     let counts = fs::read_to_string(format!("/proc/self/task/{thread}/schedstat")).ok()?;
     counts.split_whitespace().take(fields).map(|count| count.parse::<u64>().ok()).sum()
+}
+
+#[test]
+fn stolen_time_is_that_of_the_mean_core() {
+    let stat =
+        "cpu  1 2 3 4 5 6 7 300 9 10\ncpu0 0 0 0 0 0 0 0 100 0 0\ncpu1 0 0 0 0 0 0 0 200 0 0\nintr 5\n";
+    assert_eq!(
+        [stolen(stat), stolen("cpu 1 2 3 4\ncpu0 1 2 3 4\n")],
+        [Some(Duration::from_millis(1500)), None]
+    );
 }

@@ -9,20 +9,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use reqwest::header::{CONNECTION, HeaderMap, UPGRADE};
 use reqwest::{Certificate, Client, ClientBuilder, Response, Url};
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use windlass_base::metrics::Counter;
 use windlass_tls::keyed::{self, Purpose};
 
 use super::fault::{Fault, describe};
-use super::keys::{CHECKPOINTS, LANES, MANIFEST_LANE, lane};
+use super::keys::{BLOCK_LANE, CHECKPOINTS, LANES, MANIFEST_LANE};
+use super::lane::{Lane, Place};
 use super::liveness::Liveness;
 use super::lookup::wire::OFFER_HEADER;
-use super::nameless::{Nameless, Strays};
+use super::nameless::Strays;
 use super::routes::Routes;
 use super::store_name::{OwnStore, STORE_HEADER, StoreName};
 use super::way::{KEYED_HEADER, Tried, Way};
@@ -32,6 +32,8 @@ use crate::BackendError;
 /// Requests in flight to one endpoint, in each lane. Each is a connection, and when the store slows down every
 /// node fills its lanes, so this bounds the store's load and descriptors.
 const LANE_WIDTH: usize = 16;
+/// A get of a block is all round trips, so more of those are in flight.
+const BLOCK_LANE_WIDTH: usize = 48;
 
 /// The same where one endpoint stands for a whole service, such as S3.
 const SOLE_LANE_WIDTH: usize = 128;
@@ -54,7 +56,7 @@ struct Endpoint {
     url: String,
     /// As [`LEADER_HEADER`] gives it.
     address: String,
-    lanes: [Semaphore; LANES],
+    lanes: [Lane; LANES],
     /// As of its latest response. The processes of one store differ while it is upgraded or rolled back.
     takes_writes: AtomicBool,
     /// It was left after the last trial of many probes.
@@ -87,7 +89,11 @@ impl Endpoint {
         let (address, url) = url
             .and_then(|url| Some((address(&url)?, url.origin().ascii_serialization())))
             .ok_or(format!("--store takes http(s)://HOST:PORT, not {text:?}"))?;
-        let lane = |lane| Semaphore::new(if lane == MANIFEST_LANE { SOLE_LANE_WIDTH } else { width });
+        let lane = |lane| match lane {
+            MANIFEST_LANE => Lane::new(SOLE_LANE_WIDTH),
+            BLOCK_LANE => Lane::new(width.max(BLOCK_LANE_WIDTH)),
+            _ => Lane::new(width),
+        };
         Ok(Self {
             is_lossy: AtomicBool::new(false),
             way: Way::default(),
@@ -258,7 +264,12 @@ impl Endpoints {
 
     /// Makes a request of the best endpoint for `key` and, for as long as they turn out unfit, of the others.
     /// It is refused only if all are unfit.
-    pub async fn attempt<T, F>(&self, key: &str, request: impl Fn(usize) -> F) -> Result<T, BackendError>
+    pub async fn attempt<T, F>(
+        &self,
+        key: &str,
+        lane: usize,
+        request: impl Fn(usize) -> F,
+    ) -> Result<T, BackendError>
     where
         F: Future<Output = Result<T, Fault>>,
     {
@@ -268,7 +279,7 @@ impl Endpoints {
             if at != first {
                 self.count_probe();
             }
-            match self.attempt_at(at, key, request(at)).await {
+            match self.attempt_at(at, lane, request(at)).await {
                 Ok(answer) => return Ok(answer),
                 Err(Fault::Store(error)) => {
                     if matches!(error, BackendError::Unavailable(_)) {
@@ -293,13 +304,13 @@ impl Endpoints {
     async fn attempt_at<T>(
         &self,
         at: usize,
-        key: &str,
+        lane: usize,
         request: impl Future<Output = Result<T, Fault>>,
     ) -> Result<T, Fault> {
         let send = async {
-            let _place = self.place_in_lane(at, key).await?;
-            self.settle_way(at).await?;
-            request.await
+            let place = self.place_in_lane(at, lane).await?;
+            let request = pin!(request);
+            place.hold_for(self.settle_way(at).and_then(|()| request)).await
         };
         let probe = |at| self.probe(at).map(|answer| answer.is_some());
         tokio::select! {
@@ -314,11 +325,11 @@ impl Endpoints {
     }
 
     /// Waits for as long as the requests ahead are moving.
-    async fn place_in_lane(&self, at: usize, key: &str) -> Result<SemaphorePermit<'_>, Fault> {
-        let mut place = pin!(self.all[at].lanes[lane(key)].acquire());
+    async fn place_in_lane(&self, at: usize, lane: usize) -> Result<Place<'_>, Fault> {
+        let mut place = pin!(self.all[at].lanes[lane].enter());
         loop {
             match timeout(STALL_TIMEOUT, &mut place).await {
-                Ok(place) => return Ok(place.expect("lanes are never closed")),
+                Ok(place) => return Ok(place),
                 Err(_) if self.liveness.quiet_for(at) >= STALL_TIMEOUT => return Err(self.silence_of(at)),
                 Err(_) => {}
             }
@@ -382,13 +393,13 @@ impl Endpoints {
                     )),
                 });
             }
-            self.strays.note(Nameless::said_in(headers));
+            self.strays.note_a_name();
         } else {
             // The word of a lone process, or of another store's, says nothing of ours.
             let counts = |name: StoreName| self.own_store.name().map_or(!name.is_lone, |own| own == name);
             let word = |answer: Response| match store_named_in(answer.headers()) {
-                Some(name) => counts(name).then(|| Some(Nameless::said_in(answer.headers()))),
-                None => Some(None),
+                Some(name) => counts(name).then_some(true),
+                None => Some(false),
             };
             let poll = || poll().filter_map(|answer| ready(answer.and_then(word)));
             if self.strays.is_one(self.count(), poll).await {

@@ -18,13 +18,24 @@ const PREFIX_LANES: [&str; 3] = [CHECKPOINTS, CATALOG, "wal/"];
 
 /// Manifests are tiny, and a takeover claims a hundred at once while writes and queries wait.
 pub(super) const MANIFEST_LANE: usize = PREFIX_LANES.len() + 1;
-pub(super) const LANES: usize = MANIFEST_LANE + 1;
+/// A cold node's scans ask for thousands of blocks at once. Flushes and large gets would wait behind them all.
+pub(super) const BLOCK_LANE: usize = MANIFEST_LANE + 1;
+const MAX_BLOCK_BYTES: u64 = 128 << 10;
+pub(super) const LANES: usize = BLOCK_LANE + 1;
 
 pub(crate) fn lane(key: &str) -> usize {
     if key.ends_with("/manifest") {
         return MANIFEST_LANE;
     }
     PREFIX_LANES.iter().position(|prefix| key.starts_with(prefix)).unwrap_or(PREFIX_LANES.len())
+}
+
+/// The lane for a get of so many bytes of an object.
+pub(super) fn lane_of_range(key: &str, bytes: u64) -> usize {
+    match lane(key) {
+        shared if shared == PREFIX_LANES.len() && bytes <= MAX_BLOCK_BYTES => BLOCK_LANE,
+        own => own,
+    }
 }
 
 /// The unit that `windlass store` places on a group: up to two folders of a key.

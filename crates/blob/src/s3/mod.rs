@@ -10,6 +10,7 @@ mod endpoints;
 mod fault;
 mod identity;
 mod keys;
+mod lane;
 mod liveness;
 pub mod lookup;
 mod nameless;
@@ -40,7 +41,6 @@ use self::keys::CHECKPOINTS;
 pub(crate) use self::keys::lane;
 pub use self::keys::{CATALOG, MAX_KEY_BYTES, NEW_SNAPSHOT, SNAPSHOTS, directory};
 use self::lookup::{Dialer, Lookups};
-pub use self::nameless::{NAMELESS_HEADER, Nameless};
 use self::request::{Request, Sender};
 pub use self::response::Response;
 pub use self::segment_args::SegmentStoreArgs;
@@ -148,7 +148,7 @@ impl S3 {
             answer
         };
         // Boxed, or every use of a channel would have to allocate and move the kilobytes of this future.
-        let answer = Box::pin(self.endpoints.attempt(request.key, ask)).await;
+        let answer = Box::pin(self.endpoints.attempt(request.key, request.lane(), ask)).await;
         if !matches!(answer, Err(BackendError::Unavailable(_) | BackendError::Throttled(_))) {
             self.is_shut_out.store(was_unfit.load(Ordering::Relaxed), Ordering::Relaxed);
         }
@@ -169,7 +169,7 @@ impl S3 {
                 outcome => Ok(outcome),
             }
         };
-        self.endpoints.attempt(key, send).await
+        self.endpoints.attempt(key, lane(key), send).await
     }
 
     fn may_use_channels(&self) -> bool {

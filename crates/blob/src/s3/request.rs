@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::credentials::Credentials;
 use super::endpoints::{Endpoints, STALL_TIMEOUT};
 use super::fault::{Fault, describe};
+use super::keys::{lane, lane_of_range};
 use super::response::Response;
 use super::{CHECKSUM_HEADER, S3Args, STORE_HEADER};
 use crate::{BackendError, Condition, Hedge};
@@ -52,6 +53,8 @@ pub struct Request<'a> {
     pub key: &'a str,
     /// Whether the caller wants to see a successful response that breaks off. Otherwise that is silence.
     pub may_be_cut_short: bool,
+    /// The length of the range that it gets.
+    ranged_bytes: Option<u64>,
     /// What follows the bucket's name in the URL.
     target: String,
     headers: Vec<(&'static str, String)>,
@@ -61,12 +64,17 @@ pub struct Request<'a> {
 impl<'a> Request<'a> {
     fn of_object(method: Method, key: &'a str, headers: Vec<(&'static str, String)>, body: Bytes) -> Self {
         let target = format!("/{}", utf8_percent_encode(key, IN_PATH));
-        Self { method, key, may_be_cut_short: false, target, headers, body }
+        Self { method, key, may_be_cut_short: false, ranged_bytes: None, target, headers, body }
     }
 
     pub fn get(key: &'a str, range: Option<&Range<u64>>) -> Self {
+        let ranged_bytes = range.map(|range| range.end - range.start);
         let range = range.map(|range| (RANGE.as_str(), format!("bytes={}-{}", range.start, range.end - 1)));
-        Self::of_object(Method::GET, key, range.into_iter().collect(), Bytes::new())
+        Self { ranged_bytes, ..Self::of_object(Method::GET, key, range.into_iter().collect(), Bytes::new()) }
+    }
+
+    pub fn lane(&self) -> usize {
+        self.ranged_bytes.map_or(lane(self.key), |bytes| lane_of_range(self.key, bytes))
     }
 
     pub fn with_header(mut self, name: &'static str, value: String) -> Self {
@@ -96,6 +104,7 @@ impl<'a> Request<'a> {
             method: Method::POST,
             key: &keys[0],
             may_be_cut_short: false,
+            ranged_bytes: None,
             target: "?delete".into(),
             headers,
             body: body.into(),
@@ -119,6 +128,7 @@ impl<'a> Request<'a> {
             method: Method::GET,
             key: directory,
             may_be_cut_short: false,
+            ranged_bytes: None,
             target,
             headers: Vec::new(),
             body: Bytes::new(),

@@ -5,6 +5,7 @@ use windlass_shard::WATCHED_SHARE;
 
 use crate::ClusterConfig;
 use crate::loads::Loads;
+use crate::strain::FULL;
 
 /// The points a second that one core of a home parses, logs, applies and flushes, with their requests.
 const POINTS_PER_CORE: f64 = 2.5e6;
@@ -45,6 +46,11 @@ impl Policy {
         let whole = (self.capacity() * SHARD_SHARE) as u64;
         let further_cores = whole.saturating_sub((POINTS_PER_CORE * SHARD_SHARE) as u64);
         whole.min(ON_FIRST_CORE + further_cores * 5 / 4)
+    }
+
+    /// The share of a home's time that so much work should take.
+    pub fn share_of(self, work: u64) -> f64 {
+        FULL * work as f64 / self.limit().max(1) as f64
     }
 
     /// No shard is split for less work.

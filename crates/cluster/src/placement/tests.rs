@@ -1,5 +1,6 @@
 //! The planner against a model of a cluster, under recorded and made-up loads.
 
+mod absences;
 mod world;
 
 use self::world::{Traffic, World};
@@ -115,6 +116,19 @@ fn a_home_whose_link_is_full_sheds_load_and_is_seldom_given_it_back() {
 }
 
 #[test]
+fn quiet_shards_that_come_and_go_do_not_excuse_a_home_whose_link_is_full() {
+    let (mut world, mut load) = (World::new(6, 8.0, 61), [steady(0.4 * MILLION); 61]);
+    load[60] = steady(1_000.0);
+    world.run(90, &load);
+    world.nodes[2].link = 2.0 * MILLION;
+    for second in 0..25 {
+        world.give(60, 2 + second % 2);
+        world.run(1, &load);
+    }
+    assert!(!world.nodes[2].is_choked);
+}
+
+#[test]
 fn slots_that_are_slow_everywhere_or_for_a_moment_move_nothing() {
     let (mut world, load) = (World::new(6, 8.0, 60), [steady(0.4 * MILLION); 60]);
     world.run(90, &load);
@@ -123,6 +137,48 @@ fn slots_that_are_slow_everywhere_or_for_a_moment_move_nothing() {
         let during = world.run(seconds, &load);
         world.nodes.iter_mut().for_each(|it| it.slot_millis = 30);
         assert_eq!((during, world.run(10, &load)), (0, 0));
+    }
+}
+
+#[test]
+fn queues_at_one_home_count_as_its_being_full_and_queues_everywhere_do_not() {
+    let (mut world, load) = (World::new(6, 8.0, 60), [steady(0.4 * MILLION); 60]);
+    world.run(90, &load);
+    for (nodes, seconds) in [(6, 120), (1, 5)] {
+        world.nodes[..nodes].iter_mut().for_each(|it| it.queued = 600);
+        let during = world.run(seconds, &load);
+        world.nodes.iter_mut().for_each(|it| it.queued = 0);
+        assert_eq!((during, world.run(10, &load)), (0, 0));
+    }
+    world.nodes[2].queued = 600;
+    world.run(11, &load);
+    assert!(world.owned(2) < 10);
+    world.run(300, &load);
+    assert_eq!(world.run(1800, &load), 0);
+}
+
+#[test]
+fn time_that_the_host_takes_fills_a_home_once_it_has_lasted() {
+    let (mut world, load) = (World::new(6, 8.0, 60), [steady(0.4 * MILLION); 60]);
+    world.run(90, &load);
+    world.nodes[2].stolen = 0.6;
+    assert_eq!(world.run(10, &load), 0);
+    world.run(10, &load);
+    assert!(world.owned(2) < 9, "{}", world.owned(2));
+    world.run(300, &load);
+    assert_eq!(world.run(1800, &load), 0);
+}
+
+#[test]
+fn a_starved_member_gets_nothing_to_even_out_load_unless_many_starve() {
+    for (starved, gets_some) in [(1, false), (6, true)] {
+        let (mut world, mut load) = (World::new(6, 8.0, 60), [steady(0.2 * MILLION); 60]);
+        world.run(90, &load);
+        let (light, before) = (0, world.owned(0));
+        world.nodes[..starved].iter_mut().for_each(|it| it.stolen = 0.3);
+        (0..60).filter(|&it| world.owner(it) == light).for_each(|it| load[it] = steady(0.0));
+        world.run(120, &load);
+        assert_eq!(world.owned(light) > before, gets_some, "{starved}");
     }
 }
 

@@ -11,14 +11,22 @@ use serde::{Serialize, Serializer};
 use serde_json::Value;
 use serde_json::ser::Formatter;
 
-/// Each text of a client is cut to this.
+/// Each text of a client is cut to this, but for a query's.
 const MAX_TEXT_BYTES: usize = 2000;
 const HIDDEN: &str = "[hidden]";
 
-/// A scoped token, a signed one, and the password in a statement that is meant for another database.
-static SECRETS: LazyLock<Regex> = LazyLock::new(|| {
-    const PASSWORD: &str = r"(?i-u:\bpassword\s+(?:for\s+[[:graph:]]+\s*=\s*)?)'(?:[^'\\]|\\.|''){0,128}'?";
-    Regex::new(&format!(r"wl_[0-9a-f]{{16,}}|eyJ[[:word:]-]{{8,}}\.[[:word:].-]*|{PASSWORD}"))
+/// A scoped token, or a signed one.
+static TOKENS: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"wl_[0-9a-f]{16,}|eyJ[[:word:]-]{8,}\.e[wy][[:word:].-]{8,}").expect("it is well formed")
+});
+
+/// A statement that is meant for another database, up to its password. A text that has one is refused whole, so no query can hide
+/// behind it. Before it may come only what every dialect reads alike: comments with none inside, and statements of bare words.
+static UP_TO_PASSWORD: LazyLock<Regex> = LazyLock::new(|| {
+    const BEFORE: &str =
+        r"(?:[[:word:][:space:]]*;|[[:space:]]|--[^\r\n]*\r?\n|/\*(?:(?:/+|\*+)?[^*/])*\*+/)*";
+    const FOREIGN: &str = r"(?:create|alter)[[:space:]]+(?:user|role|group|login)|grant|set";
+    Regex::new(&format!(r"(?is)\A\x{{FEFF}}?{BEFORE}(?:{FOREIGN})[[:space:]].*?(?:password|identified)"))
         .expect("it is well formed")
 });
 
@@ -108,13 +116,22 @@ impl Entry {
         Self { outcome: Outcome::Ok, ..Self::new(Activity::Log, action, "") }
     }
 
-    /// A client's text as an entry keeps it. A long one ends with a whole word, since half a secret would not be recognised.
+    /// A client's text as an entry keeps it.
     pub fn text(text: &str) -> String {
-        if text.len() <= MAX_TEXT_BYTES {
-            return text.into();
+        cut(text, MAX_TEXT_BYTES)
+    }
+
+    /// All of any query that can run, since padding would otherwise hide it.
+    pub fn query(text: &str) -> String {
+        cut(text, windlass_sql::MAX_SQL_BYTES)
+    }
+
+    /// Leaves the start of a long query, and its length.
+    pub(super) fn shorten(&mut self) {
+        if self.query.len() > MAX_TEXT_BYTES {
+            self.figures.entry("query_bytes").or_insert(self.query.len().into());
+            self.query = Self::text(&self.query);
         }
-        let start = &text[..text.floor_char_boundary(MAX_TEXT_BYTES)];
-        format!("{}…", start.trim_end_matches(|it: char| it.is_ascii_graphic()))
     }
 
     /// The first outcome stands.
@@ -155,6 +172,14 @@ impl Entry {
     }
 }
 
+/// A long text ends with a whole word, since half a secret would not be recognised.
+fn cut(text: &str, bytes: usize) -> String {
+    if text.len() <= bytes {
+        return text.into();
+    }
+    format!("{}…", text[..text.floor_char_boundary(bytes)].trim_end_matches(|it: char| it.is_ascii_graphic()))
+}
+
 /// Turns entries into lines.
 pub(super) struct Wording {
     node: String,
@@ -173,14 +198,17 @@ impl Wording {
             entry: Entry,
             node: &'a str,
         }
+        if let Some(start) = UP_TO_PASSWORD.find(&entry.query) {
+            entry.query = format!("{} {HIDDEN}", start.as_str());
+        }
         for text in entry.texts().into_iter().filter(|it| !it.is_empty()) {
             for secret in &self.secrets {
                 if text.contains(secret) {
                     *text = text.replace(secret, HIDDEN);
                 }
             }
-            if SECRETS.is_match(text) {
-                *text = SECRETS.replace_all(text, HIDDEN).into();
+            if TOKENS.is_match(text) {
+                *text = TOKENS.replace_all(text, HIDDEN).into();
             }
         }
         let mut serializer = serde_json::Serializer::with_formatter(&mut *out, OneLine);
@@ -214,8 +242,8 @@ mod tests {
 
     const OWN: &str = "the-operator's-own-token";
 
-    fn line(query: &str) -> String {
-        let (entry, mut out) = (Entry { query: Entry::text(query), ..Entry::default() }, Vec::new());
+    fn line(query: String) -> String {
+        let (entry, mut out) = (Entry { query, ..Entry::default() }, Vec::new());
         Wording::new("n", &[OWN.into()]).put(entry, &mut out);
         String::from_utf8(out).unwrap()
     }
@@ -223,23 +251,49 @@ mod tests {
     #[test]
     fn any_text_is_one_line_and_reads_back_as_it_was() {
         let text = "é\"}\n{\"who\":\"x\"\r\0\u{1b}[2J\u{85}\u{2028}\u{202e}\\";
-        let line = line(text);
+        let line = line(text.into());
         assert!(line.trim_end().replace('é', "").bytes().all(|it| (b' '..=b'~').contains(&it)), "{line}");
         assert_eq!(serde_json::from_str::<Value>(&line).unwrap()["query"], text);
     }
 
+    fn kept(query: String) -> String {
+        serde_json::from_str::<Value>(&line(query)).unwrap()["query"].as_str().unwrap().into()
+    }
+
     #[test]
     fn no_part_of_a_secret_is_kept_wherever_the_text_is_cut() {
-        let scoped = crate::mint().0;
-        for secret in [OWN, &scoped, "eyJhbGciOiJSUzI1NiJ9.eyJzdWIiOiJhIn0.c2ln", "WITH PASSWORD 'pass word'"]
-        {
+        let tokens =
+            [OWN, &crate::mint().0, "eyJhbGciOiJSUzI1NiJ9.eyJzdWIiOiJhIn0.c2ln"].map(|it| format!("'{it}'"));
+        for secret in tokens.iter().map(String::as_str).chain(["CREATE USER WITH PASSWORD 'pass word'"]) {
             for before in [0].into_iter().chain(MAX_TEXT_BYTES - 60..MAX_TEXT_BYTES) {
-                let line = line(&format!("{}'{secret}'", " ".repeat(before)));
-                let kept = serde_json::from_str::<Value>(&line).unwrap()["query"].take();
-                let kept =
-                    kept.as_str().unwrap().replace(HIDDEN, "").replace("WITH", "").replace("PASSWORD", "");
-                assert!(!kept.contains(char::is_alphanumeric), "{line}");
+                let kept = kept(Entry::text(&format!("{}{secret}", " ".repeat(before))));
+                let words = [HIDDEN, "CREATE", "USER", "WITH", "PASSWORD"];
+                let rest = words.iter().fold(kept.clone(), |rest, word| rest.replace(word, ""));
+                assert!(!rest.contains(char::is_alphanumeric), "{kept}");
             }
+        }
+    }
+
+    #[test]
+    fn a_password_is_hidden_and_no_query_hides_behind_one() {
+        for start in [
+            "/* app */ -- new\r\n alter role r\nencrypted password",
+            "CREATE DATABASE d; SET PASSWORD",
+            "\u{feff}/** app=a/b **/ CREATE USER u PASSWORD",
+        ] {
+            assert_eq!(kept(format!("{start} $$it's */$$")), format!("{start} {HIDDEN}"));
+        }
+        let padding = " ".repeat(500_000);
+        for cover in [
+            "/* PASSWORD ' */",
+            "/* ; CREATE USER u PASSWORD ' */",
+            "/* /*/ CREATE USER u PASSWORD ' */ */",
+            "--\r CREATE USER u PASSWORD '\n",
+            "CREATE DATABASE password;",
+            &padding,
+        ] {
+            let query = format!("{cover} SELECT 'password ', eyJaaaaaaaa.pay, '' FROM staff eyJaaaaaaaa");
+            assert_eq!(kept(Entry::query(&query)), query);
         }
     }
 }

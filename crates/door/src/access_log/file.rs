@@ -1,14 +1,19 @@
 //! Appending whole lines to a file that may be rotated, shared with other nodes, or on a full disk.
 
-use std::fs::{File, OpenOptions};
+use std::fs::{File, OpenOptions, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 /// A collector in the node's group may read it.
 const MODE: u32 = 0o640;
 /// More than this is not kept between appends.
 const KEPT_BYTES: usize = 1 << 20;
+
+/// A node that was paused in its turn at a shared file holds up another for so many pauses, and no longer.
+const TURN_PAUSES: usize = 500;
+const TURN_PAUSE: Duration = Duration::from_millis(1);
 
 pub(super) struct LogFile {
     path: PathBuf,
@@ -26,9 +31,7 @@ fn open(path: &Path) -> io::Result<File> {
 
 impl LogFile {
     pub fn open(path: &Path) -> io::Result<Self> {
-        let (path, file) = (path.to_owned(), open(path)?);
-        let lines = if ends_within_line(&path, &file) { b"\n".into() } else { Vec::new() };
-        Ok(Self { path, file, lines, taken: 0, refused_at: None })
+        Ok(Self { path: path.into(), file: open(path)?, lines: Vec::new(), taken: 0, refused_at: None })
     }
 
     pub fn has_taken_all(&self) -> bool {
@@ -46,6 +49,7 @@ impl LogFile {
         }
         let appended = self.write_rest();
         self.refused_at = appended.is_err().then(|| self.file.metadata().map_or(0, |it| it.len()));
+        _ = self.file.unlock();
         appended?;
         self.taken = 0;
         self.lines.clear();
@@ -59,9 +63,12 @@ impl LogFile {
         if is_rotated {
             self.file = open(&self.path)?;
         }
-        // A line that the disk cut short goes on where it stopped, unless that is no longer the file's end.
-        if self.refused_at.is_some_and(|length| is_rotated || length != own.len()) {
-            let start = self.lines[..self.taken].iter().rposition(|&it| it == b'\n').map_or(0, |at| at + 1);
+        self.wait_for_turn();
+        // A line that the disk cut short goes on where it stopped, if that is still the file's end. Any other begins anew, and
+        // apart from what this node or another has left unfinished.
+        let start = self.lines[..self.taken].iter().rposition(|&it| it == b'\n').map_or(0, |at| at + 1);
+        if start == self.taken || is_rotated || self.refused_at != Some(self.file.metadata()?.len()) {
+            let start = start + self.lines[start..].iter().take_while(|&&it| it == b'\n').count();
             self.lines.splice(..start, ends_within_line(&self.path, &self.file).then_some(b'\n'));
             self.taken = 0;
         }
@@ -69,6 +76,12 @@ impl LogFile {
             self.taken += self.file.write(&self.lines[self.taken..])?;
         }
         Ok(())
+    }
+
+    /// Without it, a line that another node is just writing would look unfinished.
+    fn wait_for_turn(&self) {
+        let is_busy = |_: &usize| matches!(self.file.try_lock(), Err(TryLockError::WouldBlock));
+        (0..TURN_PAUSES).take_while(is_busy).for_each(|_| std::thread::sleep(TURN_PAUSE));
     }
 }
 
@@ -114,6 +127,20 @@ mod tests {
             (log.lines, log.taken, log.refused_at) = ("a\nbb\n".into(), 3, Some(3));
             assert!(log.append().is_ok() && log.has_taken_all());
             assert_eq!(read_to_string(&path).unwrap(), whole);
+        }
+    }
+
+    #[test]
+    fn no_line_runs_into_one_that_another_node_has_left_unfinished() {
+        // The disk has refused this node nothing, or all of its lines, or those and its end to the other's.
+        for (waiting, refused_at) in [("", None), ("a\n", Some(3)), ("\na\n", Some(3))] {
+            let folder = tempfile::tempdir().unwrap();
+            let path = folder.path().join("log");
+            let mut log = LogFile::open(&path).unwrap();
+            write(&path, "cut").unwrap();
+            (log.lines, log.refused_at) = (waiting.into(), refused_at);
+            assert!(append(&mut log, "b\n"));
+            assert_eq!(read_to_string(&path).unwrap(), format!("cut\n{}b\n", waiting.trim_start()));
         }
     }
 

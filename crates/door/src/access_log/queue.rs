@@ -6,6 +6,8 @@ use super::{Entry, Outcome};
 
 /// At 5,000 queries a second, the first lasts a few seconds. The rest is for changes.
 const ROOM_BYTES: [usize; 2] = [16 << 20, 24 << 20];
+/// Long queries are shortened once so much waits, so that they crowd out no entry.
+const ROOM_FOR_LONG_BYTES: usize = 8 << 20;
 /// Anybody can cause refusals, so they are kept from filling the disk. Those of a quiet time are saved up.
 const REFUSALS_PER_SECOND: f64 = 100.0;
 const REFUSALS_SAVED_UP: f64 = 10_000.0;
@@ -28,6 +30,9 @@ impl Queue {
 
     /// Whether it had room.
     pub fn push(&mut self, mut entry: Entry, now: Instant) -> bool {
+        if self.bytes + entry.bytes() > ROOM_FOR_LONG_BYTES {
+            entry.shorten();
+        }
         let (bytes, is_precious) = (self.bytes + entry.bytes(), entry.is_precious());
         let is_refusal = entry.outcome == Outcome::Refused;
         if bytes > ROOM_BYTES[usize::from(is_precious)] || is_refusal && !self.takes_refusal(now) {
@@ -93,5 +98,15 @@ mod tests {
         assert_eq!(figures["dropped"], 40_300 + 100_000 - reads);
         assert_eq!((&figures["dropped_refusals"], &figures["dropped_changes"]), (&40_300.into(), &0.into()));
         assert_eq!((queue.take().len(), queue.take_drops().is_none()), (11_200 + reads, true));
+    }
+
+    #[test]
+    fn long_queries_are_shortened_before_any_entry_is_dropped() {
+        let (now, long) = (Instant::now(), Entry { query: "a ".repeat(500_000), ..Entry::default() });
+        let mut queue = Queue::new(now);
+        assert!((0..100).all(|_| queue.push(long.clone(), now)));
+        let entries = queue.take();
+        assert_eq!(entries[0].query, long.query);
+        assert_eq!(entries[99].figures["query_bytes"], 1_000_000);
     }
 }

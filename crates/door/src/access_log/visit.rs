@@ -72,8 +72,11 @@ impl AccessLog {
         let Some(log) = &self.0 else { return Visit::default() };
         let mut entry = Entry::default();
         _ = VISIT.try_with(|visit| {
-            visit.only_if_amiss();
             visit.note(|whole| entry = whole.clone());
+            // One text can have thousands of steps, so only the first has all of it.
+            if visit.0.as_ref().is_some_and(|it| it.is_told.swap(true, Relaxed)) {
+                entry.shorten();
+            }
         });
         Visit::new(log.clone(), from_request(entry))
     }

@@ -38,6 +38,7 @@ use self::room::Room;
 use self::window::{Charge, Era, Window};
 use crate::body::{LARGE_BYTES, Share};
 use crate::error::{Error, Result};
+use crate::slots::Slots;
 
 /// It outlasts a failover, and leaves a second of the four that a write may take.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
@@ -53,6 +54,7 @@ pub(crate) struct Admission {
     keys: RandomState,
     queue: Arc<Mutex<Queue>>,
     lag: Lag,
+    connections: Slots,
     room: Mutex<Room>,
     /// For bodies as they were sent. The rest of the memory for requests is kept for inflating those that run.
     sent_bodies: Budget,
@@ -61,7 +63,7 @@ pub(crate) struct Admission {
 }
 
 impl Admission {
-    pub fn new(env: &Env, request_memory_bytes: usize) -> Self {
+    pub fn new(env: &Env, request_memory_bytes: usize, connections: Slots) -> Self {
         let (metrics, now) = (env.metrics(), Instant::now());
         let window = Window::new(request_memory_bytes / 4, env.parallelism(), now);
         let queue = Arc::new(Mutex::new(Queue::new(window, 2 * request_memory_bytes, now)));
@@ -76,6 +78,7 @@ impl Admission {
                 }
                 queue.needs_forgetting()
             }),
+            connections,
             room: Mutex::new(Room::new(env)),
             sent_bodies: Budget::new(request_memory_bytes / 8 * 5),
             shed: metrics.counter("writes_shed", "Writes refused because the cluster could not keep up"),
@@ -97,7 +100,8 @@ impl Admission {
             let window_bytes = queue.window.bytes();
             let tenant = queue.arrive(key, now);
             tenant.requests += 1;
-            let (is_overloaded, own) = (tenant.is_overloaded(window_bytes, now), tenant.memory.clone());
+            let is_overloaded = tenant.is_overloaded(window_bytes, self.connections.are_spent(), now);
+            let own = tenant.memory.clone();
             match bytes {
                 _ if is_overloaded => (own, (0, Entry::Refuse)),
                 Some(bytes) => (own, queue.enter_lobby(key, bytes, now)),

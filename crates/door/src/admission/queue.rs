@@ -17,6 +17,9 @@ use super::window::{Charge, Era, Fading, Window};
 /// only the time since the queue last stalled, because the rate says nothing then.
 const MOVING: (Duration, f64) = (Duration::from_secs(1), 2.8);
 const STANDING: (Duration, f64) = (Duration::from_secs(3), 2.0);
+/// Each write in a queue holds a connection, and its sender opens another for the next. So when those are spent, this
+/// stands in for the first row, even while the rate may be growing.
+const CROWDED: (Duration, f64) = (Duration::from_secs(1), 0.5);
 /// A queue has stalled if none of its writes was saved for this long.
 const STALLED_AFTER: Duration = Duration::from_millis(300);
 /// A tenant is small if it has less than this share of the bytes that are being saved, in small writes.
@@ -58,18 +61,19 @@ pub(super) struct Tenant {
 
 impl Tenant {
     /// Whether another write would only wait until it was refused.
-    pub fn is_overloaded(&self, window_bytes: usize, now: Instant) -> bool {
+    pub fn is_overloaded(&self, window_bytes: usize, lacks_connections: bool, now: Instant) -> bool {
         let exceeds = |since: Instant, (after, seconds): (Duration, f64)| {
             // The rate has had only so long to rise.
             let risen = 1.0 - (-(now - since).div_duration_f64(RATE_SPAN)).exp();
             now - since >= after && self.waiting() as f64 * risen > self.served.rate(now) * seconds
         };
         let is_growing = || self.lanes[self.foremost as usize].may_be_growing(window_bytes);
+        let moving = if lacks_connections { CROWDED } else { MOVING };
         self.waiting() > 0
             && (exceeds(self.waiting_since, STANDING)
-                || !is_growing()
+                || (lacks_connections || !is_growing())
                     && now - self.last_saved < STALLED_AFTER
-                    && exceeds(self.waiting_since.max(self.moving_since), MOVING))
+                    && exceeds(self.waiting_since.max(self.moving_since), moving))
     }
 
     fn waiting(&self) -> usize {

@@ -38,7 +38,7 @@ type Answer = (Duration, Duration, Option<Error>);
 
 impl Cluster {
     fn new(rate: usize, latency: Duration) -> Self {
-        let admission = Admission::new(&Env::seeded(0), 256 << 20);
+        let admission = Admission::new(&Env::seeded(0), 256 << 20, Slots::with_limits(1, MEGABYTE));
         let (way, slow_way, detour, work, jobs, has_jobs) = Default::default();
         let [free_at, slow_free_at] = [Instant::now(); 2].map(Mutex::new);
         Self { admission, rate, latency, free_at, way, slow_free_at, slow_way, detour, work, jobs, has_jobs }
@@ -151,6 +151,22 @@ async fn under_fivefold_load_capacity_is_saved_in_time_and_the_rest_refused_at_o
     assert!(saved(&small) == small.len() && slowest(&small) < SECOND / 8, "{:?}", slowest(&small));
     assert!(slowest(&small[100..]) < SECOND / 12, "{:?}", slowest(&small[100..]));
     cluster.assert_idle();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flood_holds_few_connections_once_they_are_spent_and_no_less_is_saved() {
+    for (taken_bytes, waiting) in [(0, 900..1500), (MEGABYTE, 100..300)] {
+        let cluster = Cluster::new(50 * MEGABYTE, 5 * MS);
+        let _taken = cluster.admission.connections.charge(taken_bytes);
+        let look = async {
+            sleep(15 * SECOND).await;
+            cluster.admission.queue.lock().waiting()
+        };
+        let (flood, small, seen) =
+            tokio::join!(cluster.offer("flood", MEGABYTE / 10, 1000), cluster.offer("small", 1000, 50), look);
+        assert!(waiting.contains(&seen), "{seen}");
+        assert!(saved(&flood) >= 20 * 500 && saved(&small) == small.len(), "{}", saved(&flood));
+    }
 }
 
 #[tokio::test(start_paused = true)]

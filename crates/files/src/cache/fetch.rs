@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 use windlass_base::DecodeError;
 use windlass_segment::{RangeReader, SegmentError};
 
@@ -16,8 +17,9 @@ use super::{BLOCK_BYTES, Reads, StoredSegment, blocks, missing};
 
 /// Fetching this much takes about as long as asking. An object up to this size is fetched whole. A larger one that is read
 /// whole is being compacted, and would only push others out.
-const SMALL_BYTES: usize = 128 << 10;
+pub(super) const SMALL_BYTES: usize = 128 << 10;
 const FETCHES_AT_ONCE: usize = 32;
+const BLOCKS_PER_LARGE_GET: usize = 256;
 
 type Get = BoxFuture<'static, Result<Bytes, SegmentError>>;
 /// A run of blocks, and its get. That lasts as long as some reader holds it, and whichever is awake drives it.
@@ -56,7 +58,10 @@ impl StoredSegment {
         let is_whole = reads.iter().any(|(range, _)| range.len() == self.size());
         let fetches = match is_whole && self.size() > SMALL_BYTES {
             true => runs.into_iter().map(|run| (run.clone(), self.get(run, false).shared())).collect(),
-            false => self.share(runs),
+            false => {
+                self.note_misses(runs.len());
+                self.share(runs)
+            }
         };
         let fetched = self.wait_for(fetches).await?;
         for (range, bytes) in reads.iter_mut().filter(|(_, bytes)| bytes.is_none()) {
@@ -65,9 +70,19 @@ impl StoredSegment {
         Ok(())
     }
 
-    /// Puts blocks in the cache.
-    pub async fn fetch(&self, blocks: Range<usize>) -> Result<(), SegmentError> {
-        self.wait_for(self.share(vec![blocks])).await.map(drop)
+    /// Puts a range in the cache, with one get at a time. After each it rests so many times as long as that took.
+    ///
+    /// It begins at the end, where the indexes are. It joins no reader's get, since those can queue for seconds.
+    pub async fn fetch(&self, range: Range<usize>, rest: u32) -> Result<(), SegmentError> {
+        let blocks = blocks(&range);
+        let gets = blocks.len().div_ceil(BLOCKS_PER_LARGE_GET);
+        let start = |get: usize| blocks.start + blocks.len() * get / gets;
+        for run in (0..gets).rev().map(|get| start(get)..start(get + 1)) {
+            let began = Instant::now();
+            self.wait_for(vec![(run.clone(), self.get(run, true).shared())]).await?;
+            sleep(began.elapsed() * rest).await;
+        }
+        Ok(())
     }
 
     pub(super) fn fetches_under_way(&self) -> Vec<Fetch> {

@@ -1,16 +1,17 @@
 //! Reading segments, through a cache on disk or in memory.
 //!
 //! Segments never change and their names never recur, so nothing here is ever stale. A node caches what
-//! it writes, and fetches what it lacks in aligned blocks.
+//! it writes, and fetches what it lacks in aligned blocks, or all of a segment that keeps being missed.
 
 pub mod disk;
 mod examine;
 mod fetch;
+mod whole;
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 
 use crate::Damage;
 use crate::layout::database_of;
@@ -50,6 +51,7 @@ pub struct Cache {
     pub disk: Option<Arc<Disk>>,
     /// Held while a shard's segments are fetched unasked.
     pub warming: tokio::sync::Mutex<()>,
+    misses: whole::Misses,
     /// Held while a whole segment is examined, which bounds the memory for that.
     examining: tokio::sync::Mutex<()>,
     /// Held while the cache is compared with the store, and whether another pass waits for that.
@@ -91,6 +93,7 @@ impl Cache {
             memory: quick_cache::sync::Cache::with_options(options, ByLength, Hasher::default(), lifecycle),
             disk: disk.map(Arc::new),
             warming: Default::default(),
+            misses: whole::Misses::new(),
             examining: Default::default(),
             scrubbing: Default::default(),
             is_scrub_due: false.into(),
@@ -170,7 +173,9 @@ pub struct StoredSegment {
     /// The part within this volume that it is suspected for.
     culprit: Mutex<Option<Part>>,
     /// The handle that has taken its place since the part got another mark, and counts as read while this one is.
-    pub successor: std::sync::OnceLock<Arc<Self>>,
+    pub successor: OnceLock<Arc<Self>>,
+    /// Itself, once it has been given to the engine.
+    me: OnceLock<Weak<Self>>,
 }
 
 /// The ranges of one read, each with its bytes once they are found.
@@ -191,11 +196,13 @@ impl StoredSegment {
             is_still_listed: false.into(),
             within: None,
             culprit: Mutex::default(),
-            successor: Default::default(),
+            successor: OnceLock::new(),
+            me: OnceLock::new(),
         }
     }
 
     pub fn for_engine(self: &Arc<Self>) -> Segment {
+        self.me.get_or_init(|| Arc::downgrade(self));
         let part = Some(&self.part).filter(|part| !part.is_whole()).cloned();
         let visible = part.map(|part| Arc::new(move |table| part.places(table)) as Keep);
         Segment {

@@ -1,6 +1,5 @@
 //! The binary format. Its values carry no types, only lengths.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -53,11 +52,11 @@ fn each<T, A: FromIterator<Option<T>>>(cells: &BinaryArray, read: impl Fn(&[u8])
     cells.iter().map(|cell| cell.map_or(Some(None), |bytes| read(bytes).map(Some))).collect()
 }
 
-fn integer(mut bytes: &[u8]) -> Option<i64> {
+pub(super) fn integer(mut bytes: &[u8]) -> Option<i64> {
     matches!(bytes.len(), 2 | 4 | 8).then(|| bytes.get_int(bytes.len()))
 }
 
-fn float(mut bytes: &[u8]) -> Option<f64> {
+pub(super) fn float(mut bytes: &[u8]) -> Option<f64> {
     match bytes.len() {
         4 => Some(bytes.get_f32().into()),
         8 => Some(bytes.get_f64()),
@@ -78,67 +77,25 @@ fn unsigned(mut bytes: &[u8]) -> Option<u64> {
     })
 }
 
-/// Whether some cells are not zero, and all of those are `odd`.
-fn all_are(cells: &BinaryArray, odd: impl Fn(&[u8]) -> bool) -> bool {
-    let mut given = cells.iter().flatten().filter(|bytes| bytes.iter().any(|&byte| byte != 0)).peekable();
-    given.peek().is_some() && given.all(odd)
-}
-
-/// As a float, an integer up to 500 million in four bytes or 4e15 in eight is all but zero.
-fn is_like_an_integer(bytes: &[u8]) -> bool {
-    let least = if bytes.len() == 4 { 1e-20 } else { f64::MIN_POSITIVE };
-    float(bytes).is_some_and(|it| it.is_sign_positive() && it < least)
-}
-
-fn is_like_a_float(bytes: &[u8]) -> bool {
-    float(bytes).is_some_and(|it| (1e-9..1e15).contains(&it.abs()))
-}
-
-fn is_like_a_numeral(bytes: &[u8]) -> bool {
-    str::from_utf8(bytes).is_ok_and(|text| text.len() > 2 && text.parse::<f64>().is_ok())
-}
-
-/// Seconds or milliseconds since 1970 would be odd fractions of a second in the first weeks of the year 2000.
-fn is_like_a_count(bytes: &[u8]) -> bool {
-    const SECONDS: Range<i64> = 631_152_000..4_102_444_800;
-    let is_likely = |count: i64| SECONDS.contains(&count) || SECONDS.contains(&(count / 1000));
-    integer(bytes).is_some_and(is_likely)
-}
-
-/// For no `kind`, those of the time. The error names the type that they should have had.
-///
-/// An integer, a float and a time have one length. PostgreSQL would save the one's bits as the other, and drivers do send a
-/// frame's columns so, whatever the table's types are. That mostly shows in the values.
-pub(super) fn values(cells: &BinaryArray, kind: Option<ColumnKind>) -> Result<ArrayRef, String> {
-    let mut widths = cells.iter().flatten().map(<[u8]>::len);
-    let is_text =
-        widths.next().is_some_and(|first| widths.any(|it| it != first)) || all_are(cells, is_like_a_numeral);
-    let are_whole_seconds = || all_are(cells, |bytes| integer(bytes).is_some_and(|it| it % 1_000_000 == 0));
-    let (name, values): (_, Option<ArrayRef>) = match kind {
-        None if all_are(cells, is_like_a_count) && !are_whole_seconds() => ("timestamp", None),
-        None => {
-            let micros = |bytes: &[u8]| i64::from_be_bytes(bytes.try_into().ok()?).checked_add(EPOCH_MICROS);
-            ("timestamp", each::<_, TimestampMicrosecondArray>(cells, micros).map(|it| Arc::new(it) as _))
-        }
-        Some(ColumnKind::Float) if is_text || all_are(cells, is_like_an_integer) => {
-            ("double precision", None)
-        }
-        Some(ColumnKind::Float) => {
-            ("double precision", each::<_, Float64Array>(cells, float).map(|it| Arc::new(it) as _))
-        }
-        Some(ColumnKind::Integer) if is_text || all_are(cells, is_like_a_float) => ("bigint", None),
-        Some(ColumnKind::Integer) => {
-            ("bigint", each::<_, Int64Array>(cells, integer).map(|it| Arc::new(it) as _))
-        }
-        Some(ColumnKind::Unsigned) => {
-            ("numeric", each::<_, UInt64Array>(cells, unsigned).map(|it| Arc::new(it) as _))
-        }
-        Some(_) => {
-            let flag = |bytes: &[u8]| (bytes.len() == 1).then(|| bytes[0] != 0);
-            ("boolean", each::<_, BooleanArray>(cells, flag).map(|it| Arc::new(it) as _))
-        }
-    };
-    values.ok_or_else(|| {
-        format!("{name}: its binary values are of another type, or out of range. Cast them first")
+/// For no `kind`, those of the time. `None` if one is of another type, or out of range.
+pub(super) fn values(cells: &BinaryArray, kind: Option<ColumnKind>) -> Option<ArrayRef> {
+    let micros = |bytes: &[u8]| i64::from_be_bytes(bytes.try_into().ok()?).checked_add(EPOCH_MICROS);
+    let flag = |bytes: &[u8]| (bytes.len() == 1).then(|| bytes[0] != 0);
+    Some(match kind {
+        None => Arc::new(each::<_, TimestampMicrosecondArray>(cells, micros)?),
+        Some(ColumnKind::Float) => Arc::new(each::<_, Float64Array>(cells, float)?),
+        Some(ColumnKind::Integer) => Arc::new(each::<_, Int64Array>(cells, integer)?),
+        Some(ColumnKind::Unsigned) => Arc::new(each::<_, UInt64Array>(cells, unsigned)?),
+        Some(_) => Arc::new(each::<_, BooleanArray>(cells, flag)?),
     })
+}
+
+pub(super) fn type_name(kind: Option<ColumnKind>) -> &'static str {
+    match kind {
+        None => "timestamp",
+        Some(ColumnKind::Float) => "double precision",
+        Some(ColumnKind::Integer) => "bigint",
+        Some(ColumnKind::Unsigned) => "numeric",
+        Some(_) => "boolean",
+    }
 }

@@ -1,6 +1,7 @@
 //! The three formats of PostgreSQL's `COPY`.
 
 mod binary;
+mod doubts;
 mod text;
 
 use std::ops::Range;
@@ -59,6 +60,8 @@ pub struct Copy {
     header: Header,
     names: Vec<String>,
     kinds: HashMap<String, ColumnKind>,
+    /// Whether `kinds` are what the sender has said of its binary values.
+    is_declared: bool,
     unread: Vec<u8>,
     /// `unread` is looked at again once it is this long, so that a long row is not read anew for each of its parts.
     enough: usize,
@@ -82,6 +85,7 @@ impl Copy {
             header,
             names,
             kinds,
+            is_declared: false,
             unread,
             enough: BATCH_BYTES,
             rows,
@@ -89,6 +93,12 @@ impl Copy {
             has_seen_mark,
             has_ended,
         }
+    }
+
+    /// Its sender has said that its time is a timestamp, and that its other binary values are of these `kinds`.
+    #[must_use]
+    pub fn declared(self, kinds: HashMap<String, ColumnKind>) -> Self {
+        Self { kinds, is_declared: true, ..self }
     }
 
     fn take_header(&mut self, cells: &Cells) -> Result<()> {
@@ -161,8 +171,14 @@ impl Copy {
         let (cells, kind) = (cells.finish(), self.kinds.get(name).copied());
         let wanted = kind.map_or(DataType::Utf8, type_of);
         if self.format == Format::Binary && wanted != DataType::Utf8View {
-            return binary::values(&cells, kind)
-                .map_err(|why| Error::Invalid(format!("column '{name}' is {why}")));
+            let is_doubted = !self.is_declared && doubts::are_of_another_type(&cells, kind);
+            return binary::values(&cells, kind).filter(|_| !is_doubted).ok_or_else(|| {
+                Error::Invalid(format!(
+                    "column '{name}' is {}: its binary values look like those of another type, or are out of range. Cast \
+                     them first. If they are right, use the mode create_append, a text format or Flight",
+                    binary::type_name(kind)
+                ))
+            });
         }
         // PostgreSQL refuses it too. In the binary format it is the sign of a number.
         if cells.values().contains(&0) {

@@ -85,7 +85,7 @@ impl Run<'_> {
                         Partial::Selected(vector(if *lowest { Function::MinAt } else { Function::MaxAt }))
                     }
                     _ if !column.is_number() => return None,
-                    Reducer::Stddev if table.view.has_formulas() && formulas.len() < MAX_FORMULAS => {
+                    Reducer::Stddev if formulas.len() < MAX_FORMULAS => {
                         let mut as_float = || {
                             Column::of_formula(position(&mut formulas, Formula(vec![Step::Field(column)])))
                         };

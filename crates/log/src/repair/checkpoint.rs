@@ -42,6 +42,8 @@ struct State {
     stage: Stage,
     /// The run that the last failed repair was about.
     lost: Option<RunId>,
+    /// Whether another node waits for the repair that is running.
+    is_asked: bool,
 }
 
 #[derive(Clone, Default)]
@@ -67,6 +69,12 @@ impl Repairs {
             }
             idle
         });
+    }
+
+    /// Has this node make its repair itself. The member that it would wait for may be the one that waits for it, since
+    /// the role moves, and a restarted node answers at the address of its earlier run.
+    pub fn note_asked(&self) {
+        self.state.send_modify(|state| state.is_asked = true);
     }
 
     pub fn is_running(&self) -> bool {
@@ -110,7 +118,7 @@ pub(crate) async fn repair_checkpoints(replica: Arc<Replica>) {
             // An operator may have put a missing pack back.
             replica.blocks.forget_missing();
         }
-        state.send_modify(|state| state.stage = Stage::Idle);
+        state.send_modify(|state| (state.stage, state.is_asked) = (Stage::Idle, false));
     }
 }
 
@@ -131,8 +139,12 @@ impl Replica {
     async fn replace_checkpoint(&self, damage: Damage, why: &str) -> Result<(), LogError> {
         let catalog = self.chain.current();
         if let Some(coordinator) = self.route(&catalog).to {
-            ask(&*self.network, &catalog, &coordinator, damage, COORDINATORS_TURN).await;
-            sleep(self.env.jitter(STAGGER * catalog.members().len() as u32)).await;
+            let mut state = self.repairs.state.subscribe();
+            let turn = async {
+                ask(&*self.network, &catalog, &coordinator, damage, COORDINATORS_TURN).await;
+                sleep(self.env.jitter(STAGGER * catalog.members().len() as u32)).await;
+            };
+            tokio::select! { biased; _ = state.wait_for(|it| it.is_asked) => {}, () = turn => {} }
         }
         let mut replay = Replay::default();
         for _ in 0..MAX_ATTEMPTS {

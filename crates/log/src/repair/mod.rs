@@ -52,7 +52,10 @@ impl Replica {
     pub async fn repair_for_peer(&self, damage: Damage) {
         let _ = match damage {
             Damage::Entry(sequence) => self.restore_entry(sequence).await,
-            Damage::Root | Damage::Run(_) => self.repair(damage, "another node cannot read it".into()).await,
+            Damage::Root | Damage::Run(_) => {
+                self.repairs.note_asked();
+                self.repair(damage, "another node cannot read it".into()).await
+            }
         };
     }
 

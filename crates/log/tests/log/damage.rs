@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use windlass_base::Sequence;
 use windlass_blob::{Backend, BackendError, Bucket, Condition, Listed, Object, Version};
-use windlass_catalog::SUPPORTED_LEVEL;
 use windlass_catalog::records::RETIRE_DELETES;
+use windlass_catalog::{Change, SUPPORTED_LEVEL};
 use windlass_log::stored::{PACK_DIRECTORY, ROOT_KEY, entry_key, read_root};
 use windlass_log::{Halt, LogConfig, LogError, audit};
 
@@ -99,6 +99,24 @@ async fn a_damaged_checkpoint_is_rebuilt_and_stops_nobody() {
     }
 }
 
+/// One has not heard that the role has passed to it, as after a cold start.
+#[tokio::test(start_paused = true)]
+async fn nodes_that_ask_each_other_for_a_repair_do_not_wait_for_each_other() {
+    let (cluster, nodes) = with_history(LogConfig::default()).await;
+    let (former, heir) = (&nodes[0], cluster.join("cold").await);
+    harm(&cluster, &checkpoint_keys(&cluster).await[1], Harm::FlipLast).await;
+    cluster.isolate(&heir, &nodes);
+    former.commit(Change::Drain { member: former.incarnation() }).await.unwrap();
+    cluster.hub.heal();
+    assert_eq!(
+        [&heir, former].map(|it| it.acting_coordinator()),
+        [former, &heir].map(|it| Some(it.incarnation()))
+    );
+    let (began, database) = (Instant::now(), heir.current().database_named("db").unwrap().id);
+    assert!(heir.table(database, "t3").await.unwrap().is_some());
+    assert!(began.elapsed() < Duration::from_secs(5), "it took {:?}", began.elapsed());
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_starting_node_has_running_ones_put_a_damaged_entry_back() {
     for how in HARMS {
@@ -158,7 +176,7 @@ async fn tables_with_no_good_copy_fail_by_name_and_the_rest_goes_on() {
     assert!(why.contains(&pack) && why.contains(&entry_key(Sequence(7))), "{why}");
     for index in 0..70 {
         let (table, columns) = (format!("t{index}"), Vec::new());
-        let change = windlass_catalog::Change::EnsureTable { database: "other".into(), table, columns };
+        let change = Change::EnsureTable { database: "other".into(), table, columns };
         node.commit(change).await.unwrap();
     }
     assert!(checkpointed(&cluster).await.0 > 70);

@@ -1,5 +1,5 @@
 use windlass_base::{DatabaseId, Env, TableId};
-use windlass_catalog::Part;
+use windlass_catalog::{Change, Part};
 use windlass_ingest::Outcome;
 use windlass_node::NodeConfig;
 
@@ -17,6 +17,37 @@ async fn a_rolling_restart_leaves_placement_as_it_found_it() {
         seconds(0.5).await;
         assert_eq!(fleet.owners(), before);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn shards_come_home_without_waiting_for_another_owners_flush_or_for_a_move_that_is_outdated() {
+    let mut fleet = Fleet::of(4, 24).await;
+    let before = fleet.owners();
+    fleet.stop(1).await;
+    seconds(7.0).await;
+    for database in 0..24 {
+        assert_eq!(fleet.write(0, database, "t v=2 2".into()).await, Outcome::Saved);
+    }
+    let away = |fleet: &Fleet| {
+        Vec::from_iter(fleet.owners().into_iter().zip(&before).filter(|it| it.0 != *it.1).map(|it| it.0))
+    };
+    fleet.slow_store(3, 300);
+    let log = fleet.start(1, |_| {}).joined().await.unwrap().log.clone();
+    seconds(0.2).await;
+    assert_eq!((away(&fleet), windlass_cluster::shards_due_home(&fleet.catalog())), (vec![3, 3], 2));
+
+    let catalog = fleet.catalog();
+    let [slow, other] = ["3", "2"].map(|name| catalog.member_named(name).unwrap().incarnation);
+    let shard = catalog.shards_of(slow).find(|it| it.home == "1").unwrap();
+    log.commit(Change::Assign { shard: shard.id, expected: shard.epoch, owner: other, home: None })
+        .await
+        .unwrap();
+    while away(&fleet).len() == 2 {
+        seconds(0.01).await;
+    }
+    assert_eq!(away(&fleet), [2], "the move that was still valid came first");
+    seconds(1.0).await;
+    assert_eq!(fleet.owners(), before);
 }
 
 #[tokio::test(start_paused = true)]

@@ -73,11 +73,17 @@ pub(super) async fn add_settled(
     tables: &[TableId],
     parts: &mut Vec<Part>,
 ) -> Result<BTreeSet<Arc<str>>, Error> {
-    let Some(database) = now.database(state.database) else { return Ok(BTreeSet::new()) };
-    let (divided, mut lacking) = settle::seams::figures(state, tables, database).await?;
-    let (lagging, unknown) = settle::states::figures(state, tables, database).await?;
-    lacking.extend(unknown);
-    for kept in [divided, lagging].into_iter().filter(|it| !it.is_empty()) {
+    let mut lacking = BTreeSet::new();
+    let [Some(then), Some(database)] = [state.catalog, now].map(|it| it.database(state.database)) else {
+        return Ok(lacking);
+    };
+    let divided = settle::seams::figures(state, tables, [then, database], &mut lacking).await?;
+    let lagging = settle::states::figures(state, tables, [then, database], &mut lacking).await?;
+    for mut kept in [divided, lagging] {
+        kept.retain(|it| state.table.is_none_or(|table| it.summary.tables.contains(&table)));
+        if kept.is_empty() {
+            continue;
+        }
         let rank = parts.iter().map(|it| it.rank).fold(Rank::NONE, Rank::max).next(Epoch(0));
         let (keeper, id) = (state.keeper, database.id);
         let clean = scrub::for_a_copy(keeper, now, id, tables, kept).await?;

@@ -90,14 +90,14 @@ impl Divided {
     }
 }
 
-/// The parts that go above a state's own, for a copy of some `tables`, and the rollups that lack some.
+/// The parts that go above a state's own, for a copy of some `tables`. The rollups that lack some are added to `lacking`.
 pub(crate) async fn figures(
     state: &State<'_>,
     tables: &[TableId],
-    now: &Database,
-) -> Result<(Vec<Part>, BTreeSet<Arc<str>>), Error> {
-    let (mut parts, mut lacking) = (Vec::new(), BTreeSet::new());
-    let Some(then) = state.catalog.database(state.database) else { return Ok((parts, lacking)) };
+    [then, now]: [&Database; 2],
+    lacking: &mut BTreeSet<Arc<str>>,
+) -> Result<Vec<Part>, Error> {
+    let mut parts = Vec::new();
     for settlement in Vec::from_iter(now.settlements()) {
         for bucket in Vec::from_iter(Divided::all(now, &settlement)) {
             let was_open = |rollup: &&Arc<Rollup>| {
@@ -129,8 +129,7 @@ pub(crate) async fn figures(
             }
         }
     }
-    parts.retain(|it| state.table.is_none_or(|table| it.summary.tables.contains(&table)));
-    Ok((parts, lacking))
+    Ok(parts)
 }
 
 impl Settling<'_> {

@@ -52,14 +52,14 @@ async fn lag(state: &State<'_>, settlement: &Settlement, now: &Database) -> Resu
     Ok((!behind.is_empty()).then_some(bytes))
 }
 
-/// The parts that go above a state's own, for a copy of some `tables`, and the rollups that lack some.
+/// The parts that go above a state's own, for a copy of some `tables`. The rollups that lack some are added to `lacking`.
 pub(crate) async fn figures(
     state: &State<'_>,
     tables: &[TableId],
-    now: &Database,
-) -> Result<(Vec<Part>, BTreeSet<Arc<str>>), Error> {
-    let (mut parts, mut lacking) = (Vec::new(), BTreeSet::new());
-    let Some(then) = state.catalog.database(state.database) else { return Ok((parts, lacking)) };
+    [then, now]: [&Database; 2],
+    lacking: &mut BTreeSet<Arc<str>>,
+) -> Result<Vec<Part>, Error> {
+    let mut parts = Vec::new();
     for settlement in Vec::from_iter(now.settlements()) {
         let was_open = |rollup: &&Arc<Rollup>| {
             let was_open = |&table| {
@@ -82,8 +82,7 @@ pub(crate) async fn figures(
             None => {}
         }
     }
-    parts.retain(|it| state.table.is_none_or(|table| it.summary.tables.contains(&table)));
-    Ok((parts, lacking))
+    Ok(parts)
 }
 
 pub(super) async fn lags(state: &State<'_>, settlement: &Settlement, now: &Database) -> Result<bool, Error> {

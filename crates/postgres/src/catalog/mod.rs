@@ -18,7 +18,7 @@ use datafusion::sql::sqlparser::ast::{Expr, MacroDefinition, Query, Statement};
 use parking_lot::Mutex;
 use windlass_base::HashMap;
 use windlass_door::Reading;
-use windlass_sql::{Dialect, Request, Source};
+use windlass_sql::{Dialect, Param, Request, Source};
 
 use self::rewrite::{Rewriter, Stop};
 pub(crate) use self::shape::shown_name;
@@ -191,6 +191,12 @@ pub(crate) fn simplified(sql: &str) -> &str {
             NULL AS range_subtype_name
         FROM pg_type WHERE oid = ANY($1::oid[]) OR typarray = ANY($1::oid[]) ORDER BY depth DESC";
     if sql.starts_with("WITH RECURSIVE typeinfo_tree(") { TYPES_OF_ASYNCPG } else { sql }
+}
+
+/// The table whose columns ADBC asks for. By its refusal polars knows to create one, and here a name has an OID with or without a table.
+pub(crate) fn table_sought(bound: &Bound) -> Option<&str> {
+    let is_adbcs = bound.sql.ends_with("cls.oid = $1::regclass::oid ORDER BY attr.attnum");
+    if let (true, [(_, Param::Text(table))]) = (is_adbcs, &bound.values[..]) { Some(table) } else { None }
 }
 
 async fn rewriter_for(reading: &Reading, settings: &Settings, sql: &str) -> Result<Rewriter> {

@@ -131,10 +131,12 @@ impl Session<'_> {
             }
         }
         let (code, width) = (i16::from(*format == Format::Binary), names.len().min(i16::MAX as usize));
+        let declared = self.declared_kinds(table, &names, &known).filter(|_| *format == Format::Binary);
+        let decoder = copy::Copy::new(format.clone(), header, names, known.clone());
         let load = Load {
             caller: &caller,
             database,
-            decoder: Box::new(copy::Copy::new(format.clone(), header, names, known.clone())),
+            decoder: Box::new(if let Some(kinds) = declared { decoder.declared(kinds) } else { decoder }),
             naming: Naming {
                 table: table.into(),
                 time: TIME.into(),

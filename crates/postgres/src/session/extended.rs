@@ -104,6 +104,11 @@ impl Portal {
 }
 
 impl Prepared {
+    /// Its columns, if it has been described and not run since.
+    pub fn only_described(&self) -> Option<Arc<Columns>> {
+        self.told.lock().as_ref().filter(|_| self.awaits_values.load(Relaxed)).map(|it| it.columns.clone())
+    }
+
     fn new(name: &str, sql: Arc<str>, oids: &[u32], kept: Option<Kept>) -> Result<Arc<Self>> {
         let (command, named) = (Command::of(&sql)?, Arc::<[_]>::from(declared(&sql, oids)?));
         Ok(Arc::new(Self {

@@ -2,6 +2,7 @@
 
 mod commands;
 mod copy;
+mod declared;
 mod extended;
 mod pooled;
 mod queries;
@@ -56,6 +57,8 @@ pub(crate) struct Session<'a> {
     is_midway: bool,
     /// By which a `COPY` gets its data.
     asks: mpsc::Sender<copy::Ask>,
+    /// Its last change, if that declared the types of a `COPY` that is yet to come.
+    created: Option<declared::Created>,
 }
 
 impl<'a> Session<'a> {
@@ -82,6 +85,7 @@ impl<'a> Session<'a> {
             transaction: None,
             is_midway: false,
             asks: mpsc::channel(1).0,
+            created: None,
         }
     }
 

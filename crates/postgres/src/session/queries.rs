@@ -9,9 +9,10 @@ use windlass_door::{Activity, Entry, Kind, StatusCode, Visit};
 use windlass_sql::Param;
 
 use super::Session;
+use super::declared::Created;
 use super::extended::Told;
 use super::pooled::Expected;
-use crate::catalog::ask;
+use crate::catalog::{ask, table_sought};
 use crate::error::{Error, Result};
 use crate::params::{Bound, with_some_text};
 use crate::rows::{Columns, Naming, Rows};
@@ -26,7 +27,7 @@ impl Session<'_> {
         self.reading.door.log.visit(self.reading.address, || Entry {
             who: self.reading.caller.name().into(),
             database: Entry::text(&self.settings.database),
-            query: Entry::text(sql),
+            query: Entry::query(sql),
             ..Entry::new(kind, "query", crate::PROTOCOL)
         })
     }
@@ -56,12 +57,13 @@ impl Session<'_> {
     pub(super) async fn change(&mut self, bound: Bound) -> Result {
         let began = self.begin_change().await?;
         self.presence.is_changing.store(true, Relaxed);
-        let visit = self.visit(Activity::Change, &bound.sql);
+        let (visit, created) = (self.visit(Activity::Change, &bound.sql), Created::by(&bound.sql));
         let done = ask(&self.reading, &self.settings, bound, |request| self.reading.execute(request));
         let done = visit.around(done, Error::for_log).await;
         self.presence.is_changing.store(false, Relaxed);
         let may_be_done = done.as_ref().err().is_none_or(|it| it.status == StatusCode::GATEWAY_TIMEOUT);
         self.transaction().changes += usize::from(may_be_done);
+        self.created = created.filter(|_| done.is_ok());
         let done = done?;
         self.reading.door.traffic.answered(Kind::Query, StatusCode::OK, began.elapsed());
         self.complete(match done.command {
@@ -98,6 +100,9 @@ impl Session<'_> {
         formats: &Formats,
     ) -> Result<Rows> {
         let (began, sql, has_parameters) = (self.begin_work()?, bound.sql.clone(), !bound.values.is_empty());
+        if let Some(table) = table_sought(&bound) {
+            Box::pin(self.plan(&format!("SELECT 1 FROM {table}").into(), &[])).await?;
+        }
         let (reading, door) = (&self.reading.for_statement(), &self.reading.door);
         let engine = door.engine.for_drivers();
         let answer = async {

@@ -54,7 +54,9 @@ impl Remains {
                         }
                 }
                 (_, Some((stream, slots))) => {
-                    found.packed.push(StreamPosition { stream, slot: slots.end });
+                    // One without an end says that its stream was about to be closed at its start.
+                    let slot = if slots.end == u64::MAX { slots.start } else { slots.end };
+                    found.packed.push(StreamPosition { stream, slot });
                     is_unborn_stream(stream)
                 }
                 _ => stream_of_folder(&key).is_some_and(is_unborn_stream),

@@ -44,7 +44,6 @@ struct State {
     erase: Option<Erase>,
     /// From the lowest of the inputs to that of the outputs.
     stamps: RangeInclusive<Sequence>,
-    segment_bytes: usize,
     /// Of one output.
     expected_bytes: usize,
     /// Oldest first.
@@ -111,13 +110,13 @@ impl Compaction {
             unread.sort_by_key(|(_, segment)| segment.summary.id.part);
             InputSet { unread: unread.into(), input: None, resorted: None, source: None }
         };
+        let output_bytes = layout.sizes.segment_bytes;
         let state = State {
             cluster: engine.cluster,
             keep,
             erase: engine.erase.clone(),
             stamps: stamps().min().unwrap_or_default()..=stamp,
-            segment_bytes,
-            expected_bytes: (input_bytes as usize).min(segment_bytes + segment_bytes / 8),
+            expected_bytes: (input_bytes as usize).min(output_bytes + output_bytes / 8),
             sets: sets.iter().map(input_set).collect(),
             pass_room: None,
             holds_sources: false,
@@ -208,7 +207,8 @@ impl State {
         let passes = resorted().count();
         self.holds_sources = passes == 1 || resorted().sum::<u64>() <= RESORTED_AT_ONCE;
         self.pass_room = Some(
-            self.segment_bytes.saturating_mul(RESORT_SEGMENTS.min(engine.jobs_at_once())) / passes.max(2),
+            engine.sizes.segment_bytes.saturating_mul(RESORT_SEGMENTS.min(engine.jobs_at_once()))
+                / passes.max(2),
         );
         self.sets = sets;
         Ok(())
@@ -261,9 +261,10 @@ impl State {
             timely.reserve(self.expected_bytes);
         }
         self.rewriter.weight = 0;
+        let segment_bytes = self.rewriter.layout.sizes.segment_bytes;
         while self.rewriter.weight < STEP_WEIGHT {
             if let Some(full) =
-                self.rewriter.writers.iter().position(|writer| writer.bytes() >= self.segment_bytes)
+                self.rewriter.writers.iter().position(|writer| writer.bytes() >= segment_bytes)
             {
                 return Ok(Step::Output(self.finish(full)));
             }

@@ -105,6 +105,12 @@ fn seal(cluster: ClusterId, format: SegmentFormat) -> Seal {
 }
 
 impl Root {
+    /// About how many series a table has. Only the segment's are counted, so it is given its index's share of those.
+    pub fn series_of(&self, entry: &TableEntry, summary: &Summary) -> u64 {
+        let bytes = |entry: &TableEntry| (entry.index.end - entry.index.start) as f64;
+        (summary.series as f64 * bytes(entry) / self.tables.iter().map(bytes).sum::<f64>()) as u64
+    }
+
     pub fn encode(&self, cluster: ClusterId, id: SegmentId, format: SegmentFormat) -> Vec<u8> {
         seal(cluster, format).wrap(|out| {
             out.put_u64(id.set);

@@ -62,7 +62,8 @@ impl Rewriter {
                 text_bytes += cells.texts.data.len();
             }
         })?;
-        let new_rows = self.timeline.retain(&has_value);
+        let mut new_rows = Vec::new();
+        self.timeline.retain(&has_value, &mut new_rows);
 
         let mut chunks = Vec::new();
         for (writer, rows) in self.rows_by_writer().into_iter().enumerate().filter(|it| !it.1.is_empty()) {

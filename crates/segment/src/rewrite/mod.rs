@@ -167,7 +167,8 @@ impl Rewriter {
             }
             cells.rows.iter().for_each(|&row| has_value[row as usize] = true);
         }
-        let new_rows = self.timeline.retain(&has_value);
+        let mut new_rows = Vec::new();
+        self.timeline.retain(&has_value, &mut new_rows);
         self.sheet.cells_mut().for_each(|cells| cells.renumber(0, |row| new_rows[row as usize]));
     }
 }

@@ -13,46 +13,52 @@ pub fn apply(view: &mut View<'_>) -> Result<(), DecodeError> {
         if view.times().is_empty() {
             break;
         }
-        let passing = evaluate(view, filter)?;
+        let mut passing = std::mem::take(&mut view.passing);
+        evaluate(view, filter, &mut passing)?;
         if index + 1 == view.query.filters.len() && passing.contains(&false) {
             view.unload_filter_columns();
         }
         view.retain(&passing);
+        view.passing = passing;
     }
     Ok(())
 }
 
-fn evaluate(view: &mut View<'_>, predicate: &Predicate) -> Result<Vec<bool>, DecodeError> {
+/// Leaves in `passing` whether each row does.
+fn evaluate(view: &mut View<'_>, predicate: &Predicate, passing: &mut Vec<bool>) -> Result<(), DecodeError> {
     let rows = view.times().len();
+    passing.clear();
     match predicate {
         Predicate::Test(column, test) => {
             let column = view.query.position(*column);
             view.load(column)?;
-            let (cells, mut passing) = (view.cells(column), vec![test.accepts(Datum::Null); rows]);
+            let cells = view.cells(column);
+            passing.resize(rows, test.accepts(Datum::Null));
             if cells.rows.len() == rows && !cells.is_text() {
                 vectorised(
                     rows,
                     #[inline(always)]
-                    || test.accepts_each(&cells.words, &mut passing),
+                    || test.accepts_each(&cells.words, passing),
                 );
-                return Ok(passing);
+                return Ok(());
             }
             for (index, &row) in cells.rows.iter().enumerate() {
                 passing[row as usize] = test.accepts(cells.datum(index));
             }
-            Ok(passing)
         }
         Predicate::And(parts) | Predicate::Or(parts) => {
             let all = matches!(predicate, Predicate::And(_));
-            let mut passing = vec![all; rows];
+            let mut of_part = Vec::new();
+            passing.resize(rows, all);
             for part in parts {
-                for (so_far, passes) in passing.iter_mut().zip(evaluate(view, part)?) {
+                evaluate(view, part, &mut of_part)?;
+                for (so_far, &passes) in passing.iter_mut().zip(&of_part) {
                     *so_far = if all { *so_far & passes } else { *so_far | passes };
                 }
             }
-            Ok(passing)
         }
     }
+    Ok(())
 }
 
 /// Whether statistics show that every row of the chunk passes all `filters` (true), or that none does.

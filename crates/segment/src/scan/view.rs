@@ -53,8 +53,10 @@ pub struct View<'a> {
     kept_rows: Vec<u32>,
     columns: Vec<Cells>,
     loaded: Vec<bool>,
-    /// Scratch space for formulas.
+    /// Scratch space for formulas and filters. A short series would spend much of its time on allocating it.
     stack: Vec<f64>,
+    new_rows: Vec<u32>,
+    pub passing: Vec<bool>,
     /// The most text that may be loaded of one row.
     pub row_bytes: usize,
     /// How much more may be loaded before that is looked into.
@@ -76,6 +78,8 @@ impl<'a> View<'a> {
             columns: query.columns.iter().map(|column| Cells::new(column.kind)).collect(),
             loaded: vec![false; query.columns.len()],
             stack: Vec::new(),
+            new_rows: Vec::new(),
+            passing: Vec::new(),
             row_bytes,
             unchecked_bytes: row_bytes,
             has_too_large_row: false,
@@ -261,12 +265,13 @@ impl<'a> View<'a> {
         if !keep.contains(&true) {
             return self.timeline.times.clear();
         }
-        let new_rows = self.timeline.retain(keep);
+        let new_rows = &mut self.new_rows;
+        self.timeline.retain(keep, new_rows);
         for (cells, _) in self.columns.iter_mut().zip(&self.loaded).filter(|(_, loaded)| **loaded) {
             cells.renumber(0, |row| new_rows[row as usize]);
         }
         if self.kept_rows.is_empty() {
-            self.kept_rows = new_rows;
+            std::mem::swap(&mut self.kept_rows, new_rows);
         } else {
             self.kept_rows
                 .iter_mut()

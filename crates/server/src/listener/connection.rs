@@ -47,6 +47,8 @@ pub(crate) struct Connection {
 struct State {
     /// When it opened, or a request last began or ended.
     since: Instant,
+    /// How long it was idle between its last two requests.
+    pause: Duration,
     /// That of its last request.
     version: Option<Version>,
     requests: usize,
@@ -76,6 +78,7 @@ impl Connection {
     pub(super) fn new(env: &Env, slots: &Slots, tcp: TcpStream, client: SocketAddr) -> Arc<Self> {
         let state = State {
             since: Instant::now(),
+            pause: Duration::ZERO,
             version: None,
             requests: 0,
             arriving: 0,
@@ -104,6 +107,7 @@ impl Connection {
             self.buffers.hold(CONNECTION_BUFFER_BYTES);
         }
         let mut state = self.state.lock();
+        state.pause = state.version.map_or(Duration::ZERO, |_| arrived - state.since);
         (state.since, state.version, state.is_streaming) = (arrived, Some(request.version()), false);
         (state.is_harmless, state.has_turn) = (is_harmless, false);
         state.order.take_if(|order| *order == Order::Close);
@@ -126,12 +130,21 @@ impl Connection {
         spread.is_over(&mut self.state.lock().stay)
     }
 
+    /// Whether the node has room to keep it alive after this answer.
+    pub fn has_room(&self, slots: &Slots) -> bool {
+        slots.keep(self.state.lock().pause)
+    }
+
     /// Wakes the reader only for so many bytes, which the client must be certain to send. HTTP/2 never is: its
     /// client waits to hear that earlier ones were read.
     pub fn wake_at(&self, bytes: u64) {
         if self.state.lock().version < Some(Version::HTTP_2) {
             self.stream.lock().wake_at(bytes as i32);
         }
+    }
+
+    pub fn sent_bytes(&self) -> u64 {
+        self.stream.lock().sent_bytes
     }
 
     /// Call this once for each request that had a body.
@@ -301,7 +314,7 @@ impl Occupant for Connection {
         match (blocked_since, state.version) {
             (Some(since), _) => Some((Wait::Slow, since)),
             (None, None) => Some((Wait::Silent, state.since)),
-            _ if state.requests == 0 => Some((Wait::BetweenRequests, state.since)),
+            _ if state.requests == 0 => Some((Wait::after(state.pause), state.since)),
             _ => (state.arriving == state.requests).then_some((Wait::Slow, state.since)),
         }
     }

@@ -44,6 +44,7 @@ pub(super) struct Stream {
     served_by: EventLoop,
     /// Since when the client has not been taking what is sent to it.
     pub blocked_since: Option<Instant>,
+    pub sent_bytes: u64,
     /// How many bytes of the next answer have gone out already.
     ahead: usize,
     resets: bool,
@@ -60,6 +61,7 @@ impl Stream {
             tcp,
             served_by,
             blocked_since: None,
+            sent_bytes: 0,
             ahead: 0,
             resets: false,
             last_read: None,
@@ -147,7 +149,10 @@ impl Stream {
         }
         let sent = send(Pin::new(&mut self.tcp));
         self.blocked_since = sent.is_pending().then(|| self.blocked_since.unwrap_or_else(Instant::now));
-        sent
+        sent.map_ok(|bytes| {
+            self.sent_bytes += bytes as u64;
+            bytes
+        })
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::{Body, Bytes};
-use axum::extract::{Request, State};
+use axum::extract::{Extension, Request, State};
 use axum::response::IntoResponse;
 use futures::StreamExt;
 use windlass_door::{Confirm, Reading};
@@ -13,11 +13,16 @@ use super::Shared;
 use super::input::parameters;
 use crate::auth::identify;
 use crate::error::ApiResult;
+use crate::listener::Connection;
 
 /// A longer answer is put into words as its client takes it.
 const CHUNK_BYTES: usize = 64 << 10;
 
-pub(super) async fn follow(State(server): Shared, request: Request) -> ApiResult {
+pub(super) async fn follow(
+    State(server): Shared,
+    Extension(connection): Extension<Arc<Connection>>,
+    request: Request,
+) -> ApiResult {
     let (head, _) = request.into_parts();
     let caller = identify(&server.door, &head, Confirm::WhenReading).await?;
     let reading = Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() }
@@ -27,6 +32,7 @@ pub(super) async fn follow(State(server): Shared, request: Request) -> ApiResult
         reading.check_token_after(status).await?;
     }
     let (page, mut done) = (Arc::new(page?), 0);
+    super::stall::watch(&server.door.env, &connection, &page);
     let caught_up = if page.has_caught_up { "true" } else { "false" };
     let first = chunk(&page, &mut done);
     let left = page.lines(done).len();

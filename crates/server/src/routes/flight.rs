@@ -19,6 +19,7 @@ use windlass_frame::{Ipc, Naming, Precision};
 
 use super::Shared;
 use crate::auth::identify;
+use crate::listener::Connection;
 
 pub(super) const PATH: &str = "/arrow.flight.protocol.FlightService/{method}";
 
@@ -30,7 +31,11 @@ pub(super) fn is_for(path: &str) -> bool {
 }
 
 /// Checks the token, and counts each `DoGet` as a query.
-pub(super) async fn call(State(server): Shared, request: Request) -> Response {
+pub(super) async fn call(
+    State(server): Shared,
+    axum::Extension(connection): axum::Extension<Arc<Connection>>,
+    request: Request,
+) -> Response {
     let (started, (head, body)) = (Instant::now(), request.into_parts());
     let caller = match identify(&server.door, &head, Confirm::Now)
         .await
@@ -50,7 +55,7 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     let service = windlass_flight::service(
         server.door.engine.clone(),
         reading.clone(),
-        Some(feed(reading.clone())),
+        Some(feed(reading.clone(), connection)),
         Some(windlass_flight::Changes { statements: server.door.statements.clone(), host: reading, loader }),
     );
     let service = service.max_decoding_message_size(server.door.bodies.max_bytes.max(MAX_BODY_BYTES));
@@ -75,13 +80,15 @@ pub(super) async fn call(State(server): Shared, request: Request) -> Response {
     response.map(Body::new)
 }
 
-fn feed(reading: Arc<Reading>) -> windlass_flight::Feed {
+fn feed(reading: Arc<Reading>, connection: Arc<Connection>) -> windlass_flight::Feed {
     Box::new(move |parameters| {
-        let reading = reading.clone();
+        let (reading, connection) = (reading.clone(), connection.clone());
         Box::pin(async move {
             let follow = serde_json::from_value(parameters)
                 .map_err(|error| Status::invalid_argument(format!("bad parameters for the feed: {error}")))?;
-            reading.follow(&follow).await.map_err(status)
+            let page = reading.follow(&follow).await.map_err(status)?;
+            super::stall::watch(&reading.door.env, &connection, &page);
+            Ok(page)
         })
     })
 }

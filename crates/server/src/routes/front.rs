@@ -62,7 +62,7 @@ impl Routes {
                 head.extensions.insert(client);
                 let is_sql =
                     head.uri.path() == query::PATH && matches!(head.method, Method::GET | Method::POST);
-                if head.uri.path() == legacy::PATH {
+                if !is_sql {
                     head.extensions.insert(exchange.connection.clone());
                 }
                 let request = Request::from_parts(head, Body::new(body));
@@ -98,7 +98,7 @@ impl Routes {
                 if should_move {
                     connection.order(Order::Finish);
                 }
-            } else if should_move || door.is_draining() || is_shunned || door.slots.are_scarce() {
+            } else if should_move || door.is_draining() || is_shunned || !connection.has_room(&door.slots) {
                 response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
             if response.body().size_hint().exact().is_some() {

@@ -19,6 +19,7 @@ mod queries;
 mod query;
 mod rejoin;
 mod senders;
+mod stall;
 mod standby;
 mod upgrade;
 mod visits;

@@ -3,14 +3,13 @@
 //! A cold scan of one device waits for the store three times in a row and then decodes the index of all its
 //! table's series, for each segment. That is a hundred times the cost of the scan itself.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
+use windlass_files::cache::StoredSegment;
 use windlass_files::cache::disk::Disk;
-use windlass_files::cache::{StoredSegment, blocks};
-use windlass_segment::{Built, Keep, SegmentError};
+use windlass_segment::{Built, Keep};
 
 use crate::owner::Owner;
 use crate::tenure::Tenure;
@@ -22,7 +21,8 @@ const MAX_BYTES: u64 = 128 << 20;
 const SHARE_OF_CACHE: u64 = 64;
 /// This much is fetched at once, even of a lent shard. Its queries would fetch most of that, a block at a time.
 const LENT_BYTES: u64 = 4 << 20;
-const BLOCKS_PER_GET: usize = 256;
+/// Resting as long as each get took leaves the store and this node to the queries.
+const REST: u32 = 1;
 
 /// The tables of a tenure's shard.
 fn tables_of(tenure: &Tenure) -> Keep {
@@ -63,19 +63,9 @@ async fn fetch_newest(owner: &Owner, tenure: &Tenure, disk: &Disk, mut room: u64
         let Ok(range) = owner.engine.prepare(&segment.for_engine(), &keep).await else { return };
         let Some(left) = room.checked_sub(range.end - range.start) else { return };
         room = left;
-        if !disk.has_all_of(segment.name, segment.size()) && fetch(&segment, range).await.is_err() {
+        let range = range.start as usize..range.end as usize;
+        if !disk.has_all_of(segment.name, segment.size()) && segment.fetch(range, REST).await.is_err() {
             return;
         }
     }
-}
-
-/// Rests as long as each get took, which leaves the store and this node to the queries.
-async fn fetch(segment: &StoredSegment, range: Range<u64>) -> Result<(), SegmentError> {
-    let blocks = blocks(&(range.start as usize..range.end as usize));
-    for first in blocks.clone().step_by(BLOCKS_PER_GET) {
-        let began = Instant::now();
-        segment.fetch(first..blocks.end.min(first + BLOCKS_PER_GET)).await?;
-        sleep(began.elapsed()).await;
-    }
-    Ok(())
 }

@@ -48,12 +48,13 @@ fn plan_step(
 pub(crate) fn is_due(owner: &Owner, tenure: &Tenure) -> bool {
     let (segments, order) = (tenure.segments(), tenure.shard.order.id());
     segments.iter().any(|it| is_unsorted(it, order))
-        && plan_step(&segments, Effort::Routine, held_bytes(owner), order).is_some()
+        && plan_step(&segments, Effort::Routine, held_bytes(&owner.config), order).is_some()
 }
 
 /// Takes one step for a merge of this `effort`, if that needs any. Returns whether it did.
 pub(crate) async fn step(owner: &Arc<Owner>, tenure: &Arc<Tenure>, effort: Effort) -> Result<bool, Error> {
-    let plan = |segments: &[_]| plan_step(segments, effort, held_bytes(owner), tenure.shard.order.id());
+    let plan =
+        |segments: &[_]| plan_step(segments, effort, held_bytes(&owner.config), tenure.shard.order.id());
     Ok(run(owner, tenure, plan, u64::MAX).await?.is_some())
 }
 

@@ -185,8 +185,9 @@ impl Follower {
         {
             former.end();
             if let Some(buffer) = former.contents.lock().live.take() {
-                let (owner, env, shard) = (owner.clone(), &owner.env, self.shard.id);
-                env.spawn(async move { crate::scan::release(&owner, shard, buffer).await });
+                let (owner, env, database, shard) =
+                    (owner.clone(), &owner.env, self.shard.database, self.shard.id);
+                env.spawn(async move { crate::scan::release(&owner, database, shard, buffer).await });
             }
         }
     }

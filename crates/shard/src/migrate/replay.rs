@@ -253,7 +253,7 @@ impl Replay<'_> {
         if let Some(heir) = going.max_by_key(|heir| heir.bytes()).filter(|it| it.bytes() >= MIN_SPILL_BYTES) {
             heir.is_spoiled |= heir.flush(self.owner).await.is_err();
         }
-        self.owner.relieve_memory();
+        self.owner.relieve_node();
     }
 }
 

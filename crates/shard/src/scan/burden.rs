@@ -3,6 +3,9 @@
 //! An asker sees only that it waits, which it also does for an owner that is paused or swamped with writes. Each follower
 //! applies all the rows again, so there followers would add to the cause. Only the node that answers can tell the two apart.
 //! It counts work and not time, since a crowded machine stretches all times.
+//!
+//! A follower also fetches the segments that it reads, and again after each merge, whereas the owner caches what it writes. An
+//! owner that only waits for the store would so get rivals that wait for it too.
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -17,6 +20,9 @@ const BYTES_PER_POINT: usize = 10;
 const OVER_WRITES: f64 = 4.0;
 /// A follower has only its share of the scans, and goes on until that has halved.
 const FOLLOWER_SHARE: f64 = 1.0 / 16.0;
+/// A follower is taken to fetch a shard's newest segments, up to this much of them, this often.
+const MAX_FETCHED_BYTES: u64 = 512 << 20;
+const FETCHED_EVERY_SECONDS: f64 = 30.0;
 
 pub(crate) struct Burden {
     share: f64,
@@ -38,10 +44,18 @@ impl Burden {
         self.rates.lock()[1].add(Instant::now(), plain_bytes / BYTES_PER_POINT);
     }
 
+    /// With the parts of one long scan, of which each follower fetches only its own.
     pub fn is_worth_sharing(&self) -> bool {
+        self.is_worth_following(0)
+    }
+
+    /// For a shard that has `stored_bytes` in segments.
+    pub fn is_worth_following(&self, stored_bytes: u64) -> bool {
+        let fetches =
+            stored_bytes.min(MAX_FETCHED_BYTES) as f64 / BYTES_PER_POINT as f64 / FETCHED_EVERY_SECONDS;
         let now = Instant::now();
         let [scans, rows] = self.rates.lock().each_ref().map(|rate| rate.at(now));
-        scans > self.share * OVER_WRITES * rows
+        scans > self.share * (OVER_WRITES * rows + fetches)
     }
 }
 
@@ -62,4 +76,19 @@ async fn only_scans_that_outweigh_the_writes_are_worth_sharing() {
     assert!(!is_worth(false, 2000, 100, 3_000_000).await, "a flood of writes");
     assert!(!is_worth(true, 2000 / 8, 100, 3_000_000).await, "the same at a follower");
     assert!(!is_worth(false, 50, 100, 100_000).await, "a few queries");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_shard_is_worth_following_only_for_scans_that_outweigh_its_fetching() {
+    let is_worth = async |scans: usize, stored_bytes| {
+        let burden = Burden::new(false);
+        for _ in 0..20 {
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            (0..scans).for_each(|_| burden.note_scan(100));
+        }
+        burden.is_worth_following(stored_bytes)
+    };
+    assert!(!is_worth(1100, 600 << 20).await, "lookups among millions of meters");
+    assert!(is_worth(1100, 60 << 20).await, "the same in a small shard");
+    assert!(is_worth(3000, 1 << 40).await, "dashboards over a long history");
 }

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use windlass_base::{
-    Budget, DatabaseId, Env, Epoch, HashMap, Incarnation, ShardId, TableId, Turns, step_aside,
+    Budget, DatabaseId, Env, Epoch, HashMap, Incarnation, ShardId, TableId, Turns, has_place, step_aside,
 };
 use windlass_gather::message::{
     CURSOR_LIFETIME, CursorId, HEARTBEAT, Open, Page, QueryId, Reply, Request, Terms,
@@ -28,8 +28,9 @@ pub(crate) use self::linger::release;
 use crate::Config;
 use crate::owner::Owner;
 
-/// Past this many, only a database that has few gets another, and past twice as many none does.
+/// What one database may have, and half of what all may.
 const MAX_CURSORS: usize = 512;
+/// A database with more is a flood.
 const FEW_CURSORS: usize = 16;
 /// The jobs that one database's scans keep with each compute thread: one running, and one ready.
 const JOBS_PER_THREAD: usize = 2;
@@ -278,8 +279,7 @@ where
     if owner.scans.is_shut.load(Ordering::Relaxed) {
         return Some(Reply::Retry("its owner is leaving".into()).into());
     }
-    if cursors.len() >= 2 * MAX_CURSORS || cursors.len() >= MAX_CURSORS && count_own(&cursors) >= FEW_CURSORS
-    {
+    if !has_place(MAX_CURSORS, cursors.len(), || count_own(&cursors)) {
         return Some(Reply::Busy.into());
     }
     if owner.scans.closed_early.lock().contains(&id) {

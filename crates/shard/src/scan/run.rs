@@ -172,7 +172,8 @@ pub(super) async fn open(
         None => Box::pin(pin(owner, &open, terms)).await?,
     };
     let burden = pin.pin.burden.clone();
-    let is_burdened = terms.is_some() && burden.is_worth_sharing();
+    let is_burdened = terms.is_some()
+        && burden.is_worth_following(pin.pin.segments.iter().map(|it| it.part.summary.bytes).sum());
     let (mut run, stamp) = Run::of(owner, &open.scan, pin)?;
     run.learn_time(owner).await?;
     let pager = Pager { owner, cursor: open.cursor, outlet, run: owner.env.random(), stamp, is_burdened };

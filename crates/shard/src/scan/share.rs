@@ -7,6 +7,8 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use windlass_base::ColumnKind;
+use windlass_gather::named_values;
 use windlass_scan::{Output, TimeRange};
 use windlass_segment::{Progress, Summary};
 
@@ -37,7 +39,7 @@ pub(super) async fn when_worth_it(
     loop {
         let (taken, useful) = (began.elapsed(), pace.get().map_or(1, |it| parts.min(it.1.ranges())));
         let saves = pace.get().map(|(since, progress)| saved(since.elapsed(), progress.slices(), useful));
-        let parts = if taken >= stalls_after && is_huge(owner, run) {
+        let parts = if taken >= stalls_after && has_stalled_for_its_size(owner, run) {
             parts
         } else if saves >= Some(LEAST_SAVED) && burden.is_worth_sharing() {
             // Each follower applies all the shard's writes, so those go first.
@@ -70,6 +72,18 @@ pub(super) fn cuts_of_heavy(owner: &Owner, run: &Run, parts: usize) -> Vec<i64> 
 /// raw rows are gone.
 fn is_divisible(run: &Run) -> bool {
     !matches!(run.scan.output, Output::Rows(_)) && run.scan.rollup.is_none()
+}
+
+/// A scan that names its series reads little of its segments. If it is slow to begin, it waits for the store or for its
+/// owner, and followers would add to that: each would take all the shard's writes.
+fn has_stalled_for_its_size(owner: &Owner, run: &Run) -> bool {
+    let (filters, mut names_series) = (&run.scan.filters, false);
+    for filter in filters {
+        filter.for_each_column(&mut |it| {
+            names_series |= it.kind == ColumnKind::Tag && named_values(filters, it.id).is_some();
+        });
+    }
+    if names_series { owner.config.shared_scan_points == 0 } else { is_huge(owner, run) }
 }
 
 fn is_huge(owner: &Owner, run: &Run) -> bool {

@@ -23,8 +23,6 @@ use crate::view::{Contents, View};
 const BYTES_PER_TURN: usize = 64 << 10;
 /// After this many bytes, more have surely come meanwhile, and are fetched without waiting to be told.
 const BUSY_BYTES: usize = 1 << 20;
-/// The share of the memory for unflushed rows that is kept for fetches on which a query waits.
-const KEPT_FOR_QUERIES: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(10);
 /// Between looks at a stream whose writer is about to end its generation. Each reply brings news of the catalog.
 const END_PAUSE: Duration = Duration::from_millis(3);
@@ -165,7 +163,7 @@ pub(crate) async fn catch_up_from(
                 let flushed = view.contents.lock().places.flushed_ahead();
                 // Rows that go into the memory that is kept for queries are fetched as by a follower, so that they still
                 // count as waiting. The writer then refuses writes before that memory is spent and queries wait for a flush.
-                match barrier || !flushed.is_empty() || has_memory(owner, false, Goal::Upkeep) {
+                match barrier || !flushed.is_empty() || has_memory(owner, view, Goal::Upkeep) {
                     true => owner.streams.fetch_unflushed(&catalog, stream, &wants, barrier, &flushed).await,
                     false => owner.streams.follow(&catalog, stream, &wants).await,
                 }
@@ -173,7 +171,7 @@ pub(crate) async fn catch_up_from(
         };
         let Ok(fetched) = fetched else { continue };
         has_rows = fetched.runs.iter().flatten().any(|run| !run.pieces.is_empty());
-        if has_rows && !has_memory(owner, view.follows, Goal::Query) {
+        if has_rows && !has_memory(owner, view, Goal::Query) {
             continue;
         }
         if !has_rows && owner.log.current().route(&view.shard).is_some_and(|it| it.awaits_end_of(stream.id)) {
@@ -208,12 +206,10 @@ pub(crate) async fn catch_up_from(
 
 /// Fetches once for several serving tenures. Those that need more, or another stream, go on by themselves.
 pub(super) async fn fetch_together(owner: Arc<Owner>, stream: StreamId, tenures: Vec<Arc<Tenure>>) {
-    if !has_memory(&owner, false, Goal::Upkeep) {
-        return tenures.iter().for_each(|tenure| tenure.fetching.poked.notify_one());
-    }
     let (catalog, mut joined, mut wants) = (owner.log.current(), Vec::new(), Vec::new());
     for tenure in &tenures {
-        match tenure.fetching.try_turn().map(|turn| (turn, next_wants(&owner, &catalog, tenure))) {
+        let turn = tenure.fetching.try_turn().filter(|_| has_memory(&owner, tenure, Goal::Upkeep));
+        match turn.map(|turn| (turn, next_wants(&owner, &catalog, tenure))) {
             Some((turn, Ok((next, own)))) if next == stream && own.len() == 1 => {
                 joined.push((tenure, turn));
                 wants.extend(own);
@@ -301,29 +297,29 @@ async fn apply(owner: &Owner, view: &View, stream: StreamId, want: &Want, run: R
     }
     let end = StreamPosition { stream, slot: run.through };
     poison::guard_apply(owner, view, end, |contents| advance(contents, &[], end))?;
-    owner.relieve_memory();
+    owner.relieve_memory(view.shard.database);
     Ok(bytes)
 }
 
 /// Followers have only what the node's own shards leave.
-fn has_memory(owner: &Owner, follows: bool, goal: Goal) -> bool {
+fn has_memory(owner: &Owner, view: &View, goal: Goal) -> bool {
     let (limit, followed) = (owner.unflushed.limit(), &owner.followers.memory);
-    if follows {
+    if view.follows {
         return followed.used() < followed.limit().min(limit.saturating_sub(owner.unflushed.used()));
     }
-    owner.unflushed.used() < if goal == Goal::Upkeep { limit - limit / KEPT_FOR_QUERIES } else { limit }
+    owner.has_memory_for(view.shard.database, goal)
 }
 
 /// An owner that is short of memory just leaves its rows in the stream, whose writer then refuses more. A tenure that
 /// has ended does not wait: its own memtables may be what takes the memory.
 async fn wait_for_memory(owner: &Owner, view: &View, goal: Goal) -> Result<(), Stuck> {
     while !view.has_ended() || !obeys("Only a tenure that lasts passes over a floor") {
-        if has_memory(owner, view.follows, goal) {
+        if has_memory(owner, view, goal) {
             return Ok(());
         } else if view.follows {
             return Err(Stuck::Full);
         }
-        owner.relieve_memory();
+        owner.relieve_memory(view.shard.database);
         sleep(RETRY_PAUSE).await;
     }
     Err(Stuck::Moved)

@@ -7,8 +7,11 @@ use std::sync::Arc;
 use windlass_base::Env;
 use windlass_blob::{Backend, Bucket};
 use windlass_catalog::Position;
+use windlass_log::landmark::Landmarks;
+use windlass_log::stored::entry_key;
 use windlass_repair::{Depth, Outcome, Repair, Report, Rivals, verify};
 use windlass_shard::Config;
+use windlass_stream::slot::landmark::Landmark;
 
 use crate::harness::{Cluster, Node, Point, Table, add_table, fleet, pass};
 use crate::past::Past;
@@ -288,6 +291,37 @@ async fn a_lost_folder_comes_back_from_a_backup_and_is_in_doubt_once_rows_have_f
         cluster.hand(table, &b).await;
         assert_eq!(cluster.read(table).await, fleet(1, 1));
     }
+}
+
+/// The past says that the stream has no slot from some number on, by a run that never ends.
+#[tokio::test(start_paused = true)]
+async fn a_stream_whose_closing_is_lost_with_the_end_of_the_log_goes_on_from_its_last_slot() {
+    let cluster = Cluster::with_window(3600).await;
+    let (a, b) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &a).await;
+    cluster.write(table, &fleet(1, 1)).await;
+    a.shards.flush_all().await;
+    pass(120).await;
+    let (kept, bucket) = (cluster.client.log.fresh().await.unwrap(), &cluster.bucket());
+    let (stream, past) =
+        (kept.streams().next().unwrap(), windlass_cuts::Past { bucket, cluster: kept.cluster() });
+    cluster.hand(table, &b).await;
+    pass(5).await;
+    let end = past.packed_to(stream.id, stream.floor).await.unwrap();
+    past.put_contents(stream.id, end..u64::MAX, kept.sequence(), Vec::new()).await.unwrap();
+    cluster.env.cancel();
+    let mut lost = cluster.keys("catalog/log/").await;
+    lost.retain(|key| *key > entry_key(kept.sequence()));
+    cluster.store.delete_many(&lost).await.unwrap();
+
+    let (env, set_aside) = (&Env::seeded(1), &|_: Rivals| panic!("no value has been written twice"));
+    let bucket = &Bucket::new(env, cluster.store.clone());
+    let repair = Repair { env, bucket, backup: None, depth: Depth::Contents, accept_loss: true, set_aside };
+    let mut keys = Vec::new();
+    let report = repair.run(|key, _, _| keys.push(key.to_owned())).await.unwrap();
+    assert!(keys.contains(&lost[0]) && report.is_sound(), "{keys:?} {report:?}");
+    let landmark = Landmark::of(&Landmarks::new(bucket, kept.cluster()), stream).await.unwrap();
+    assert!((end..end + 10).contains(&landmark.end(bucket, 0).await));
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,9 +1,11 @@
 //! What a new owner fetches before it is asked.
 
+use windlass_base::ColumnId;
 use windlass_catalog::Change;
+use windlass_scan::{Column, Comparison, Literal, Predicate, Scan, Test};
 use windlass_shard::Config;
 
-use crate::harness::{Cluster, fleet, pass};
+use crate::harness::{Cluster, Table, fleet, pass, points, scan};
 
 #[tokio::test(start_paused = true)]
 async fn a_lent_shard_has_its_newest_segments_fetched_and_one_that_stays_the_rest() {
@@ -65,4 +67,45 @@ async fn the_disk_keeps_only_segments_that_are_listed_or_read() {
         pass(seconds).await;
         assert_eq!(folder.path().read_dir().unwrap().count(), 2 * files, "each has a label");
     }
+}
+
+/// The readings of one device.
+async fn look_up(cluster: &Cluster, table: Table, device: u32) -> Vec<i64> {
+    let test = Test::Compare(Comparison::Equal, Literal::Text(device.to_string()));
+    let scan = Scan { filters: vec![Predicate::Test(Column::tag(ColumnId(0)), test)], ..scan(table) };
+    let frames = cluster.reader().read(async |query| query.scan(table.database, scan.clone()).await).await;
+    points(frames.unwrap().unwrap()).await.unwrap().into_iter().map(|point| point.2).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_is_fetched_whole_once_lookups_have_missed_it_often() {
+    const DEVICES: u32 = 200_000;
+    let (mut cluster, folder) = (Cluster::new().await, tempfile::tempdir().unwrap());
+    let a = cluster.node("a").await;
+    // Too small to be filled at a takeover.
+    (cluster.config.cache_dir, cluster.config.disk_cache_bytes) = (Some(folder.path().into()), 128 << 20);
+    let b = cluster.node("b").await;
+    let table = cluster.table("db", &a).await;
+    let readings: Vec<_> = (0..DEVICES).map(|device| (device, 1, a.env.random() as i64)).collect();
+    cluster.write(table, &readings).await;
+    a.shards.flush_all().await;
+    cluster.hand(table, &b).await;
+    pass(10).await;
+    let [size] = b.shards.segment_infos().iter().map(|it| it.bytes).collect::<Vec<_>>()[..] else { panic!() };
+    let fetched = b.env.metrics().counter("segment_fetched_bytes", "");
+    let gets_for = async |devices: std::ops::Range<u32>, pause| {
+        let before = b.link.count("get shard/");
+        for device in devices {
+            assert_eq!(look_up(&cluster, table, device).await, [readings[device as usize].2]);
+            pass(pause).await;
+        }
+        b.link.count("get shard/") - before
+    };
+
+    let seldom = gets_for(0..20, 30).await;
+    assert!(seldom >= 40 && fetched.get() < size / 2, "{seldom} gets, {} of {size} bytes", fetched.get());
+    let often = gets_for(20..520, 0).await;
+    assert!(often < 100, "{often} gets for a segment of {size} bytes");
+    pass(1).await;
+    assert_eq!(gets_for(520..1000, 0).await, 0);
 }

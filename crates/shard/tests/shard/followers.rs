@@ -7,7 +7,9 @@ use windlass_base::{ColumnId, ColumnKind};
 use windlass_catalog::records::QUERY_ROLE;
 use windlass_catalog::{Change, Position};
 use windlass_gather::{Frames, Reader};
-use windlass_scan::{Aggregate, Column, Datum, Function, Merger, Output, Scan};
+use windlass_scan::{
+    Aggregate, Column, Comparison, Datum, Function, Literal, Merger, Output, Predicate, Scan, Test,
+};
 use windlass_shard::Config;
 
 use crate::erasing::delete_device;
@@ -219,6 +221,39 @@ async fn a_heavy_scan_leaves_its_owner_in_parts_that_count_each_row_once() {
     assert_eq!(merger.finish().vectors[0].get(0), Datum::Word(500 + 10 + 100));
     let pins = |node: &Node| node.log.current().pins_of(node.id()).count();
     assert_eq!(([&it.follower, &other].map(pins), followed(cluster)), ([1, 1], 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_that_waits_for_the_store_starts_no_follower_but_a_scan_of_everything_does() {
+    let config =
+        Config { shared_scan_points: 1, memory_cache_bytes: 1, index_cache_bytes: 1, ..Config::default() };
+    let cluster = Cluster::at(QUERY_ROLE.level(), config).await;
+    let (owner, _other) = (cluster.node("a").await, cluster.node("b").await);
+    let table = cluster.table("db", &owner).await;
+    for time in 0..5 {
+        cluster.write(table, &fleet(time * 1000, 1)).await;
+        owner.shards.flush_all().await;
+    }
+    let device = Test::Compare(Comparison::Equal, Literal::Text("7".into()));
+    let sum = Aggregate::Of(Function::Sum, Column { id: ColumnId(1), kind: ColumnKind::Integer });
+    let output = Output::Aggregate { group_by: Vec::new(), bucket: None, aggregates: vec![sum] };
+    let gets = format!("get shard/{}/", table.database);
+    for (filters, total, follows) in
+        [(vec![Predicate::Test(Column::tag(ColumnId(0)), device)], 5, false), (Vec::new(), 500, true)]
+    {
+        owner.link.hold(&gets);
+        let (mut merger, query) = (Merger::new(&output), cluster.reader().begin().await.unwrap());
+        let asked = query.scan(table.database, Scan { output: output.clone(), filters, ..scan(table) });
+        let release = async {
+            pass(2).await;
+            owner.link.release(&gets);
+        };
+        for frame in tokio::join!(asked, release).0.unwrap().collect::<Vec<_>>().await {
+            merger.push(&frame.unwrap()).unwrap();
+        }
+        assert_eq!(merger.finish().vectors[0].get(0), Datum::Word(total));
+        assert_eq!(followed(&cluster) > 0, follows);
+    }
 }
 
 #[tokio::test(start_paused = true)]

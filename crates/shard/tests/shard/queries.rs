@@ -148,17 +148,23 @@ async fn frames_that_are_handed_over_within_a_node_come_whole() {
 
 #[tokio::test(start_paused = true)]
 async fn an_unread_scan_keeps_a_flushed_memtable_only_while_writes_can_spare_the_memory() {
-    for (unflushed_bytes, is_spared) in [(512 << 20, true), (8 << 20, false)] {
-        let cluster = Cluster::with_config(Config { unflushed_bytes, ..Config::default() }).await;
+    // The last leaves no room for rows, so that those that wait cannot show by taking more.
+    let cases = [(512, true, true), (8, true, false), (8, false, true), (7, false, false)];
+    for (mebibytes, do_rows_come, is_spared) in cases {
+        let config = Config { unflushed_bytes: mebibytes << 20, ..Config::default() };
+        let cluster = Cluster::with_config(config).await;
         let a = cluster.node("a").await;
         let table = cluster.table("db", &a).await;
         cluster.write(table, &many_points()).await;
         let frames = cluster.reader().begin().await.unwrap().scan(table.database, scan(table)).await.unwrap();
         a.shards.flush_all().await;
+        if do_rows_come {
+            cluster.write(table, &[(0, -1, 1)]).await;
+        }
         pass(10).await;
         match points(frames).await {
-            Ok(points) => assert!(is_spared && points == many_points()),
-            Err(error) => assert!(!is_spared && matches!(error, Error::Unavailable(_))),
+            Ok(points) => assert!(is_spared && points == many_points(), "{mebibytes} MiB"),
+            Err(error) => assert!(!is_spared && matches!(error, Error::Unavailable(_)), "{mebibytes} MiB"),
         }
     }
 }

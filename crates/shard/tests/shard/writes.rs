@@ -81,6 +81,76 @@ async fn memory_is_bounded_while_flushes_are_stuck_and_comes_back_after() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_database_whose_flush_is_stuck_leaves_memory_in_which_another_goes_on() {
+    let cluster = Cluster::with_config(Config { unflushed_bytes: 1 << 20, ..Config::default() }).await;
+    let a = cluster.node("a").await;
+    let (burst, steady) = (cluster.table("burst", &a).await, cluster.table("steady", &a).await);
+    let segments = windlass_shard::manifest_key(burst.database, cluster.shard(burst).id);
+    a.link.hold(&format!("put {}", segments.trim_end_matches("manifest")));
+    let mut time = 0;
+    while cluster.append(burst, &fleet(time, 1)).await.unwrap() == Verdict::Saved {
+        time += 1;
+        assert!(time < 10_000);
+    }
+    // Its queries take what they may, too.
+    let _reading = cluster.try_read(burst);
+    for time in 0..600 {
+        assert_eq!(cluster.append(steady, &fleet(time, 1)).await.unwrap(), Verdict::Saved);
+        settle().await;
+    }
+    assert_eq!(cluster.read(steady).await.len(), 60_000);
+    assert_eq!(cluster.append(burst, &fleet(time, 1)).await.unwrap(), Verdict::Refused(Cause::Overloaded));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_gets_no_slot_once_a_later_one_shows_that_it_was_given_up() {
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let [first, given_up, later] =
+        [1, 2, 3].map(|it| cluster.batch(table, &cluster.shard(table), &[(it, 1, 1)]));
+    a.link.hold("put wal/");
+    let first = cluster.send(&first);
+    pass(1).await;
+    let verdicts = [first, cluster.send(&given_up), cluster.send_above(&later, later.id)];
+    settle().await;
+    a.link.release("put wal/");
+    let verdicts = futures::future::try_join_all(verdicts).await.unwrap();
+    assert_eq!(verdicts, [Verdict::Saved, Verdict::Refused(Cause::Overloaded), Verdict::Saved]);
+    assert_eq!(cluster.read(table).await, [(1, 1, 1), (3, 1, 1)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_text_is_not_parsed_if_the_one_behind_it_shows_that_it_was_given_up() {
+    use windlass_stream::{Batch, Content, Parsing, Sender};
+
+    let cluster = Cluster::new().await;
+    let a = cluster.node("a").await;
+    let table = cluster.table("db", &a).await;
+    let (seen, mut parsed) = tokio::sync::mpsc::unbounded_channel();
+    for node in [&a, &cluster.client] {
+        let seen = seen.clone();
+        node.shards.streams().parse_with(std::sync::Arc::new(move |referred| {
+            seen.send(referred.text).unwrap();
+            Box::pin(async { Parsing { rows: Err(Cause::Stale), remark: None } })
+        }));
+    }
+    let (catalog, streams) = (cluster.client.log.current(), cluster.client.shards.streams());
+    let (stream, database) = (catalog.route(&cluster.shard(table)).unwrap().stream, table.database);
+    let send = async |id, text: &str| {
+        let (turn, id) = (streams.turn(stream, database, 0, false).await, windlass_batch::BatchId(id));
+        let (waited, premise, author, remark) = Default::default();
+        let batch = Batch { database, content: Content::Text { text: text.as_bytes(), remark: &remark } };
+        streams
+            .append(&catalog, stream, batch, Sender { turn, id, low_water: id, waited, premise, author })
+            .await
+    };
+    futures::join!(send(1, "given up"), send(2, "awaited"));
+    assert_eq!(parsed.try_recv().unwrap(), "awaited");
+    assert!(parsed.is_empty());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_drop_overtakes_batches_before_and_after_their_put() {
     let cluster = Cluster::new().await;
     let a = cluster.node("a").await;

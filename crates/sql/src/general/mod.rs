@@ -9,6 +9,7 @@ mod hints;
 mod joins;
 mod latest;
 mod names;
+mod null_safe;
 mod optimize;
 mod orders;
 mod origins;
@@ -196,7 +197,7 @@ fn complete(plan: LogicalPlan, session: &Arc<Session>, rollups: &Rollups) -> Res
     let plan = ragged::fit(analyse(plan, session)?, rollups, constants)?;
     let plan = mend::regroup(gapfill::rewrite(plan, constants)?)?;
     let plan = courses::rewrite(plan, constants, !rollups.is_empty())?;
-    let plan = optimize::optimize(plan, &session.engine.state, constants.now)?;
+    let plan = null_safe::add_keys(optimize::optimize(plan, &session.engine.state, constants.now)?)?;
     let plan = scans::rewrite(plan, session.must_spill.load(Relaxed))?;
     for fetch in if rollups.is_empty() { Vec::new() } else { scans::of_rollups(&plan) } {
         let read = fetch.scan.rollup.and_then(|id| rollups.get(&(fetch.table.database, id)));

@@ -36,7 +36,7 @@ use crate::courses::Want;
 use crate::fetch::Fetch;
 use crate::functions::{finisher, merging_moments};
 use crate::mend::{CHECKED_PRODUCT, estimate, estimated, unaliased};
-use crate::push::{FieldKeys, Pick, Pusher, Wanted};
+use crate::push::{FieldKeys, Pick, Wanted};
 use crate::table::TIME;
 
 /// Enough for any change of unit. A constant beyond these is likely there to keep a sum in range.
@@ -122,7 +122,7 @@ fn branch(
     let shown: Vec<_> = keys.iter().filter_map(|key| unaliased(key).try_as_col().cloned()).collect();
     let mut tests =
         Vec::from_iter(keys.iter_mut().chain(&mut filters).chain(cases.iter_mut().flat_map(Cases::tests)));
-    let by_fields = by_fields && pusher.has_pushed_scans() && read.source.rollup.is_none();
+    let by_fields = by_fields && read.source.rollup.is_none();
     for test in tests.iter_mut().filter(|_| by_fields) {
         **test = fields.of(test)?;
     }
@@ -203,7 +203,7 @@ impl Columns<'_> {
         if let Some(state) = of_constant(call, rows) {
             return Some(state);
         } else if let Some((value, _)) = estimated(call) {
-            let pusher = Some(self.read.source.pusher()).filter(Pusher::has_pushed_scans)?;
+            let pusher = self.read.source.pusher();
             let sketch = self.wanted.state(State::Sketch(pusher.float(value)?))?;
             return Some(vec![self.add(Pick::Vector(sketch))]);
         }
@@ -215,7 +215,7 @@ impl Columns<'_> {
             pieces @ Pick::Pieces(_) => {
                 // Where series overlap in time, their points are fetched, but only within one group of the scan.
                 let are_apart = self.keeps_tags_apart || matches!(want_of(call)?, Want::End { .. });
-                (source.has_courses && (are_apart || source.rollup.is_some())).then_some(())?;
+                (are_apart || source.rollup.is_some()).then_some(())?;
                 self.must_merge = true;
                 vec![pieces]
             }

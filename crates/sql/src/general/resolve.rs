@@ -187,7 +187,6 @@ impl<'a> Resolver<'a> {
             constants: session.admitted.constants,
             push_down: push_down || rollup.is_some(),
             formulas: Formulas::at_owners_of(&*session.view, table),
-            has_courses: session.view.has_courses(),
             rollup,
         })
     }

@@ -30,15 +30,13 @@ pub(super) struct Source {
     pub constants: Constants,
     /// False only for comparing answers: DataFusion then computes everything from whole rows.
     pub push_down: bool,
-    pub formulas: Option<Formulas>,
-    /// Whether every owner can compute `increase` and its like.
-    pub has_courses: bool,
+    pub formulas: Formulas,
     pub rollup: Option<RollupId>,
 }
 
 impl Source {
     pub fn pusher(&self) -> Pusher<'_> {
-        Pusher { table: &self.table, constants: self.constants, formulas: self.formulas.as_ref() }
+        Pusher { table: &self.table, constants: self.constants, formulas: Some(&self.formulas) }
     }
 }
 
@@ -116,9 +114,6 @@ fn groups(aggregate: &Aggregate, must_spill: bool) -> Option<LogicalPlan> {
     }
     let mut wanted = Wanted::groups(read.source.pusher(), &keys)?;
     let picks: Vec<_> = keys.iter().chain(&values).map(|expr| wanted.add(expr)).collect::<Option<_>>()?;
-    if !read.source.has_courses && picks.iter().any(|pick| matches!(pick, Pick::Pieces(_))) {
-        return None;
-    }
     let fetch = Fetch::new(read.source.table.clone(), read.scan()?, wanted, picks);
     // A rollup has no rows to go back to.
     let may_guess = !must_spill && read.source.rollup.is_none();
@@ -134,7 +129,7 @@ fn top(sort: &Sort) -> Option<LogicalPlan> {
             let columns = read.table_scan.projected_schema.columns().into_iter().map(Expr::Column);
             *columns.zip(&fetch.picks).find(|(column, _)| pusher.stored(column) == Some(key))?.1
         }
-        (None, Output::Rows(columns)) if pusher.has_pushed_scans() => {
+        (None, Output::Rows(columns)) => {
             columns.push(pusher.float(&key)?);
             let by = Pick::Vector(columns.len() - 1);
             pusher.list_formulas(&mut fetch.scan);

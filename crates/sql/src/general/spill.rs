@@ -215,6 +215,14 @@ impl MemoryPool for Pools {
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
         let consumer = reservation.consumer();
         self.sorts.check(reservation, bytes)?;
+        // A sorter that holds nothing has nothing to spill, and would fail its query.
+        if reservation.size() == 0
+            && bytes <= self.sorts.bytes
+            && consumer.name().starts_with("ExternalSorter[")
+        {
+            self.grow(reservation, bytes);
+            return Ok(());
+        }
         self.of(consumer).try_grow(reservation, bytes).inspect_err(|_| self.sorts.note_refusal(consumer.id()))
     }
 

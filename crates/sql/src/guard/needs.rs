@@ -9,6 +9,7 @@ use datafusion::logical_expr::Operator::{RegexIMatch, RegexMatch, RegexNotIMatch
 use datafusion::physical_expr::expressions::{BinaryExpr, Column, InListExpr, Literal};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use parking_lot::Mutex;
 
@@ -32,6 +33,8 @@ pub(super) struct Needs {
     per_row: usize,
     compiles_patterns: bool,
     repeats: Repeats,
+    /// A sort counts all of the buffers that its rows are a slice of, and cannot spill those.
+    pub is_of_sort: bool,
     /// For each input.
     seen: Mutex<[Seen; 2]>,
 }
@@ -76,7 +79,7 @@ impl Needs {
             None if is_join(operator) => Repeats::Join,
             None => Self::of_windows(operator)?,
         };
-        let mut needs = Self { repeats, ..Self::default() };
+        let mut needs = Self { repeats, is_of_sort: operator.is::<SortExec>(), ..Self::default() };
         operator.apply_expressions(&mut |expr| needs.add(expr).map(|()| TreeNodeRecursion::Continue))?;
         Ok(needs)
     }

@@ -4,7 +4,8 @@ use std::fmt;
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
@@ -19,6 +20,8 @@ use crate::pool::give_way;
 
 /// A batch is halved until its operator needs no more than this for it, or it is one row.
 const STEP_BYTES: usize = 4 << 20;
+/// Buffers that are no more than this too large are not worth a copy.
+const SLACK_BYTES: usize = 256 << 10;
 const NAME: &str = "Guard";
 
 type Plan = Arc<dyn ExecutionPlan>;
@@ -69,11 +72,22 @@ fn pieces(batch: RecordBatch, needs: Arc<Needs>, side: usize) -> impl Iterator<I
             if bytes <= STEP_BYTES || rows <= 1 {
                 let claimed =
                     check().and_then(|()| claim(bytes.saturating_add(needs.of_history(side, &batch))));
-                return Some(claimed.map(|()| batch).map_err(Into::into));
+                let keep = |()| if needs.is_of_sort { by_itself(batch) } else { Ok(batch) };
+                return Some(claimed.map_err(Into::into).and_then(keep));
             }
             left.extend([batch.slice(rows / 2, rows - rows / 2), batch.slice(0, rows / 2)]);
         }
     })
+}
+
+/// A copy of `batch` if it is a small slice of large buffers, as the groups of an aggregate are.
+fn by_itself(batch: RecordBatch) -> Result<RecordBatch> {
+    let own: usize = batch.columns().iter().map(|column| super::bytes(column)).sum();
+    if batch.get_array_memory_size() <= 2 * own + SLACK_BYTES {
+        return Ok(batch);
+    }
+    claim(own)?;
+    Ok(take_record_batch(&batch, &UInt32Array::from_iter_values(0..batch.num_rows() as u32))?)
 }
 
 impl fmt::Debug for Guard {

@@ -15,22 +15,16 @@ use crate::mend::unaliased;
 /// Those that the plan has needed of one table so far.
 pub(crate) struct Formulas {
     listed: Mutex<Vec<Formula>>,
-    has_pushed_scans: bool,
     has_rollups: bool,
 }
 
 impl Formulas {
-    /// `None` while some owner may not know formulas.
-    pub fn at_owners_of(view: &dyn View, table: &TableSchema) -> Option<Self> {
+    pub fn at_owners_of(view: &dyn View, table: &TableSchema) -> Self {
         let has_rollups = view
             .catalog()
             .database(table.database)
             .is_some_and(|it| it.rollups_of(table.id).next().is_some());
-        view.has_formulas().then(|| Self {
-            listed: Mutex::default(),
-            has_pushed_scans: view.has_pushed_scans(),
-            has_rollups,
-        })
+        Self { listed: Mutex::default(), has_rollups }
     }
 }
 
@@ -51,14 +45,9 @@ fn is_never_negative(value: &Expr) -> bool {
 }
 
 impl Pusher<'_> {
-    /// See [`View::has_pushed_scans`].
-    pub fn has_pushed_scans(&self) -> bool {
-        self.formulas.is_some_and(|it| it.has_pushed_scans)
-    }
-
     /// Whether to ask for pieces, and not for the figures that a rollup could give without reading the rows.
     pub(super) fn asks_for_pieces(&self) -> bool {
-        self.formulas.is_some_and(|it| it.has_pushed_scans && !it.has_rollups)
+        self.formulas.is_some_and(|it| !it.has_rollups)
     }
 
     /// A column that holds the float `expr` without its fraction.
@@ -141,7 +130,6 @@ impl Pusher<'_> {
                     {
                         Operation::Power
                     }
-                    _ if !self.has_pushed_scans() => return None,
                     ("round", [_]) => Operation::Round,
                     ("round", [value, Expr::Literal(ScalarValue::Int32(Some(places @ -15..=15)), _)]) => {
                         let scale = lit(10f64.powi(*places));

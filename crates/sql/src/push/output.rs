@@ -231,7 +231,7 @@ impl<'a> Wanted<'a> {
         if params.filter.is_some() {
             return None;
         } else if params.distinct {
-            let ("count", [value], true) = (name, &params.args[..], self.pusher.has_pushed_scans()) else {
+            let ("count", [value], Some(_)) = (name, &params.args[..], self.pusher.formulas) else {
                 return None;
             };
             let column =

@@ -62,10 +62,6 @@ pub struct State {
     pub ending: Mutex<Ending>,
     /// Views that have not been dropped.
     pub open_views: AtomicUsize,
-    /// Whether some owners are of a release that has no formulas.
-    pub is_mixed: AtomicBool,
-    /// Whether the level is below `PUSHED_SCANS`.
-    pub lacks_pushed_scans: AtomicBool,
     /// Whether the level is that of `HELP`.
     pub has_stripes: AtomicBool,
     pub helpers: Mutex<Vec<Arc<dyn Helper>>>,
@@ -222,18 +218,6 @@ impl View for FakeView {
         CATALOG.clone()
     }
 
-    fn has_formulas(&self) -> bool {
-        !self.0.is_mixed.load(Ordering::SeqCst)
-    }
-
-    fn has_courses(&self) -> bool {
-        self.has_formulas()
-    }
-
-    fn has_pushed_scans(&self) -> bool {
-        self.has_formulas() && !self.0.lacks_pushed_scans.load(Ordering::SeqCst)
-    }
-
     fn has_stripes(&self) -> bool {
         self.0.has_stripes.load(Ordering::SeqCst)
     }
@@ -264,7 +248,6 @@ impl View for FakeView {
         }
         let tables = self.0.tables.lock();
         let (_, rows) = tables.values().find(|(schema, _)| schema.id == scan.table).unwrap();
-        assert!(self.has_formulas() || scan.formulas.is_empty());
         let computed: Vec<_>;
         let rows = match scan.formulas.is_empty() {
             true => rows,

@@ -91,8 +91,6 @@ async fn check_until(database: &Database, sql: &str, has_happened: impl Fn() -> 
 #[tokio::test]
 async fn helpers_plan_each_part_as_the_asker_does() {
     let (database, mut helped) = (Database::with_limits(&lines(16, 40), eager()), 0);
-    // Owners that know formulas would answer some of these without sending rows.
-    database.state.is_mixed.store(true, SeqCst);
     let node = hire(&database, &database, Fault::None);
     let counted = |sql: &String| format!("SELECT count(*) FROM ({sql})");
     let others = [

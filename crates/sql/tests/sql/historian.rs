@@ -230,10 +230,9 @@ async fn several_ranges_and_local_keys() {
 #[tokio::test]
 async fn the_points_outside_a_range_are_found_without_reading_rows() {
     let database = Database::new(PLANT);
-    database.state.lacks_pushed_scans.store(true, std::sync::atomic::Ordering::SeqCst);
     for (source, value, raw_scans) in [
         ("m", "kwh", 0),
-        ("m", "kwh / 1000", 1),
+        ("m", "kwh / 1000", 0),
         ("m JOIN (SELECT DISTINCT id FROM asset) USING (id)", "kwh", 1),
     ] {
         let sql = format!("EXPLAIN SELECT id, integral({value}) FROM {source} WHERE {RANGE} GROUP BY id");

@@ -1,7 +1,5 @@
 //! Queries that run in parts, or in files, give the answers of those that do not.
 
-use std::sync::atomic::Ordering::SeqCst;
-
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use windlass_base::TableId;
@@ -48,16 +46,16 @@ pub fn queries() -> Vec<String> {
         "SELECT n, rank() OVER (PARTITION BY time ORDER BY v) FROM t0",
         "SELECT n, time, sum(v) OVER (ORDER BY time, n) FROM t0 WHERE v * n > 9",
         "SELECT id, median(v), count(DISTINCT v), sum(v * n) FROM t0 GROUP BY id",
-        "SELECT site, count(DISTINCT v * n), max(v + n) FROM t0 GROUP BY site",
+        "SELECT site, count(DISTINCT v * n % 99), max(v + n % 7) FROM t0 GROUP BY site",
         "SELECT id, site, sum(v * n) FROM t0 GROUP BY ROLLUP (id, site)",
         "SELECT v, count(*), percentile_cont(0.5) WITHIN GROUP (ORDER BY n) FROM t0 GROUP BY v",
         "SELECT n, increase(v), integral(v), time_weighted_avg(v) FROM t0 GROUP BY n",
-        "SELECT id, sum(v * n) FROM (SELECT id, v, n FROM t0 UNION ALL SELECT site, v, n FROM t1) GROUP BY id",
+        "SELECT id, sum(v * n % 99) FROM (SELECT id, v, n FROM t0 UNION ALL SELECT site, v, n FROM t1) GROUP BY id",
         "SELECT n, time FROM t0 WHERE v * n > (SELECT avg(v * n) FROM t1)",
         "SELECT n, time FROM t0 WHERE id NOT IN (SELECT id FROM t1 WHERE v + n > 30) OR v + n = 9",
         "SELECT n, time FROM t0 WHERE EXISTS (SELECT 1 FROM t1 WHERE t1.id = t0.id AND t1.v > t0.v + 7)",
         "SELECT id, v FROM t0 EXCEPT ALL SELECT id, v FROM t1",
-        "SELECT n, time, v * n FROM t0 ORDER BY 3, 1, 2 LIMIT 20",
+        "SELECT n, time, v * n % 99 FROM t0 ORDER BY 3, 1, 2 LIMIT 20",
         "SELECT a.n, a.time, b.time FROM t0 a ASOF JOIN t1 b MATCH_CONDITION (a.time > b.time) ON a.id = b.id",
         "SELECT t0.n, v - top FROM t0 JOIN (SELECT id, max(v) AS top FROM t1 GROUP BY id) USING (id)",
         "SELECT n, time, sum(v) OVER w, min(v) OVER w, max(nullif(v, 8)) OVER (PARTITION BY n ORDER BY time ROWS 1 PRECEDING) \
@@ -67,7 +65,7 @@ pub fn queries() -> Vec<String> {
          sum(v) OVER (w RANGE BETWEEN INTERVAL '30 seconds' PRECEDING AND INTERVAL '11 seconds' PRECEDING), \
          sum(v) OVER (w RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) FROM t0 WINDOW w AS (PARTITION BY id ORDER BY time)",
         "SELECT n, time, sum(v) OVER (PARTITION BY id ORDER BY time DESC), max(v) OVER (PARTITION BY id ORDER BY time) FROM t0",
-        "SELECT floor(v / 2), ceil(v / 4), site, v > 4, count(*), sum(n) FROM t0 GROUP BY 1, 2, 3, 4",
+        "SELECT floor(v / 2), ceil(v / 4), site, v > 4, count(*), sum(n % 7) FROM t0 GROUP BY 1, 2, 3, 4",
         "SELECT id, time, nullif(v, 3), count(*) FILTER (WHERE n > 4), median(v) FILTER (WHERE n > 4) FROM t0 GROUP BY 1, 2, 3",
         "SELECT median(nullif(v, 3)), median(DISTINCT v), count(*) FROM t0",
         "SELECT id, v, max(step) FROM (SELECT id, v, v - lag(v) OVER (PARTITION BY id ORDER BY time, n) AS step FROM t0) GROUP BY 1, 2",
@@ -119,15 +117,10 @@ async fn parts_together_give_the_whole_answer() {
     for (devices, steps, queries) in [(16, 40, &queries[..]), (9000, 2, &queries[..1])] {
         let database = Database::with_limits(&lines(devices, steps), limits);
         for sql in queries {
-            // Owners that know formulas would answer some of these without sending rows.
-            database.state.is_mixed.store(true, SeqCst);
             let is_divided = database.rows(&format!("EXPLAIN {sql}")).await.concat().contains("Parts");
             assert!(is_divided || sql.contains("> (SELECT"), "{sql}");
             let whole = sorted(&database, Route::Unassisted, sql).await;
-            for is_mixed in [true, false] {
-                database.state.is_mixed.store(is_mixed, SeqCst);
-                assert_eq!(sorted(&database, Route::Best, sql).await, whole, "{sql}");
-            }
+            assert_eq!(sorted(&database, Route::Best, sql).await, whole, "{sql}");
         }
     }
 }

@@ -96,7 +96,4 @@ async fn owners_compute_formulas_and_moments_once_all_of_them_can() {
     check(&database, sql, "general", &pushed).await;
     assert_eq!(database.rows(&sql.replace("corr(kw, \"Rpm\")", "stddev_pop(kw)")).await, ["a,74.0,1.0,2.0"]);
     assert_eq!(database.rows(r#"SELECT count(*) FROM t WHERE kw / "Rpm" > 1"#).await, ["3"]);
-    database.state.is_mixed.store(true, std::sync::atomic::Ordering::SeqCst);
-    check(&database, sql, "general", &["rows=["]).await;
-    assert_eq!(database.rows(&sql.replace("corr(kw, \"Rpm\")", "stddev_pop(kw)")).await, ["a,74.0,1.0,2.0"]);
 }

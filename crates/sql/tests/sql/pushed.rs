@@ -1,6 +1,4 @@
-//! What owners do from the level of `PUSHED_SCANS` gives the answers of the plain plan, as does the level below.
-
-use std::sync::atomic::Ordering::SeqCst;
+//! What owners compute by fields, with sets and with sketches gives the answers of the plain plan.
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -58,8 +56,7 @@ fn lines(rng: &mut StdRng) -> String {
 /// The answer, or `None` for a refusal, and which of [`NEW`] it used.
 async fn compare(database: &Database, sql: &str) -> (Option<String>, [bool; 7]) {
     let mut outcomes = Vec::new();
-    for (route, is_below) in [(Route::Unassisted, false), (Route::Best, true), (Route::Best, false)] {
-        database.state.lacks_pushed_scans.store(is_below, SeqCst);
+    for route in [Route::Unassisted, Route::Best] {
         let database = Database { engine: database.engine.with_route(route), ..database.clone() };
         let answer = match database.send(request(sql), Format::Csv).await {
             Err(Error::Invalid(_)) => None,
@@ -68,9 +65,8 @@ async fn compare(database: &Database, sql: &str) -> (Option<String>, [bool; 7]) 
         let asked = format!("{:?}", std::mem::take(&mut *database.state.asked.lock()));
         outcomes.push((answer, NEW.map(|name| asked.contains(name))));
     }
-    assert_eq!(outcomes[1], (outcomes[0].0.clone(), [false; 7]), "{sql}");
-    assert_eq!(outcomes[2].0, outcomes[0].0, "{sql}");
-    outcomes.remove(2)
+    assert_eq!(outcomes[1].0, outcomes[0].0, "{sql}");
+    outcomes.remove(1)
 }
 
 #[tokio::test]

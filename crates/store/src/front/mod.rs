@@ -37,7 +37,7 @@ use tokio::time::timeout;
 use windlass_blob::s3::lookup::wire as lookup_wire;
 use windlass_blob::s3::writes::wire as write_wire;
 use windlass_blob::s3::{
-    Identity, KEYED_HEADER, KeyPair, LEADER_HEADER, NAMELESS_HEADER, ROOM_HEADER, STORE_HEADER, StoreName,
+    Identity, KEYED_HEADER, KeyPair, LEADER_HEADER, ROOM_HEADER, STORE_HEADER, StoreName,
 };
 use windlass_tls::Complaints;
 
@@ -212,8 +212,8 @@ impl Front {
         if let Some(name) = self.name() {
             headers.insert(STORE_HEADER, name.clone());
         }
-        let nameless = self.router.peers.nameless();
-        headers.insert(NAMELESS_HEADER, HeaderValue::from_static(nameless.word()));
+        // Without this, a node of 0.8.1 would believe an endpoint that names no store.
+        headers.insert("x-windlass-nameless", HeaderValue::from_static("never"));
         headers.insert(ROOM_HEADER, self.router.peers.room().into());
         let keyed = (is_exposed && self.router.peers.level() >= KEYED_LEVEL).then_some(KEYED_HEADER);
         let offers = [lookup_wire::OFFER_HEADER, write_wire::OFFER_HEADER].into_iter().chain(keyed);

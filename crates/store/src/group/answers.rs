@@ -17,7 +17,7 @@ impl Group {
             ToGroup::Meet(theirs) => return Reply::Met(self.welcome(from.slot, &theirs).into()),
             _ if !counts() => None,
             ToGroup::Survey => {
-                self.note_survey(from);
+                self.note_survey();
                 self.answers_surveys().then(|| self.standing())
             }
             ToGroup::Ask(ask @ (Ask::Ticket | Ask::Keep(..) | Ask::Vouch(_))) => {

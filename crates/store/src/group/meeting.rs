@@ -5,20 +5,8 @@ use futures::future::join_all;
 use super::Group;
 use super::runs::Stage;
 use crate::layout::Slot;
-use crate::peer::message::{Ask, Introduction, Reply, Request, ToGroup};
+use crate::peer::message::{Introduction, Reply, Request, ToGroup};
 use crate::peer::{CallError, Sender};
-
-/// Binaries below this level give no tickets.
-const TICKETS_LEVEL: u16 = 3;
-
-/// How a replica took this one's introduction.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Met {
-    Listens,
-    Declines,
-    /// It is of 0.8.0 or earlier, and listens to any run.
-    TooOld,
-}
 
 impl Group {
     pub(super) fn listens_to(&self, sender: Sender) -> bool {
@@ -35,14 +23,14 @@ impl Group {
         self.peers.members_digest(&self.peers.replicas(self.id))
     }
 
-    pub(super) async fn meet(&self, slot: Slot) -> Option<Met> {
+    /// Returns whether the other listens to this run.
+    pub(super) async fn meet(&self, slot: Slot) -> Option<bool> {
         let (stage, ours) = {
             let mut runs = self.runs.lock();
             (runs.stage, runs.introduction(slot, self.members()))
         };
         let theirs = match self.peers.call(slot, Request::Group(self.id, ToGroup::Meet(ours.into()))).await {
             Ok(Reply::Met(theirs)) => theirs,
-            Err(CallError::TooOld) => return Some(Met::TooOld),
             _ => return None,
         };
         self.hear(slot, &theirs);
@@ -53,7 +41,7 @@ impl Group {
                 self.peers.me
             ));
         }
-        Some(if listens { Met::Listens } else { Met::Declines })
+        Some(listens)
     }
 
     /// The other end of [`Self::meet`].
@@ -74,27 +62,17 @@ impl Group {
         self.write_memo(runs);
     }
 
-    /// The asker may be new in its seat, so what was vouched for among other members ends here. A process that names no
-    /// run shows only by this that it has started.
-    pub(super) fn note_survey(&self, from: Sender) {
+    /// The asker may be new in its seat, so what was vouched for among other members ends here.
+    pub(super) fn note_survey(&self) {
         let runs = &mut *self.runs.lock();
-        let (members, started) = (self.members(), from.run.is_none().then_some(from.slot));
+        let members = self.members();
         runs.note_members(members);
-        started.into_iter().for_each(|slot| runs.forget_tickets(slot));
-        self.strike_tickets(|company, giver| company.members != members || Some(giver) == started);
+        self.strike_tickets(|company, _| company.members != members);
     }
 
     /// Meets the other replicas, and returns those that answered. Their tickets are then up to date.
     pub(super) async fn meet_all(&self) -> Vec<Slot> {
-        let meet = |slot| async move {
-            if self.meet(slot).await? == Met::TooOld && self.peers.health(slot)?.level >= TICKETS_LEVEL {
-                let Reply::Ticket(ticket) = self.peers.ask(slot, self.id, Ask::Ticket).await? else {
-                    return None;
-                };
-                self.runs.lock().note_ticket(slot, ticket);
-            }
-            Some(slot)
-        };
+        let meet = |slot| async move { self.meet(slot).await.map(|_| slot) };
         join_all(self.others().map(meet)).await.into_iter().flatten().collect()
     }
 }

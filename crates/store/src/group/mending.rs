@@ -144,7 +144,7 @@ impl Group {
     async fn gather_remains(&self) -> Option<Remains> {
         let (mut state, mut heads) = self.storage.remains();
         let ask = |slot| self.peers.ask(slot, self.id, Ask::Remains);
-        for reply in join_all(self.sources().filter(|slot| self.peers.takes_asks(*slot)).map(ask)).await {
+        for reply in join_all(self.sources().filter(|slot| self.peers.is_up(*slot)).map(ask)).await {
             let (theirs, more) = match reply? {
                 Reply::Remains(theirs, more) => (theirs, more),
                 // It has no replica of the group.

@@ -82,7 +82,7 @@ impl Group {
         for slot in self.others().filter(|_| self.own_account().forgetful) {
             match self.account_of(slot).await {
                 Some(account) => others.push((slot, account)),
-                None if self.peers.takes_asks(slot) => return false,
+                None if self.peers.is_up(slot) => return false,
                 None => {}
             }
         }

@@ -77,10 +77,9 @@ impl Runs {
         self.stage == Stage::Settled
     }
 
-    /// A process that names no run cannot be told from its copy.
-    pub fn listens_to(&self, slot: Slot, id: Option<RunId>) -> bool {
+    pub fn listens_to(&self, slot: Slot, id: RunId) -> bool {
         let known = self.neighbours.get(&slot).map(|it| it.run).filter(|run| *run != Run::default());
-        known.zip(id).is_none_or(|(known, id)| known.id == id)
+        known.is_none_or(|known| known.id == id)
     }
 
     /// Whether the sender of `theirs` listens to this run.
@@ -127,7 +126,7 @@ impl Runs {
         }
         let has_listened = is_granted && self.is_named_in(theirs);
         if has_listened || self.stage == Stage::Looking {
-            self.note_ticket(from, theirs.ticket);
+            self.neighbour(from).ticket = Some(theirs.ticket);
         }
         self.neighbour(from).has_listened |= has_listened;
         succeeded
@@ -168,16 +167,6 @@ impl Runs {
     /// Nothing that was kept among other members holds again, even if the seats pass back to those.
     pub fn note_members(&mut self, members: u128) {
         self.neighbours.values_mut().for_each(|it| _ = it.parting.take_if(|it| it.members != members));
-    }
-
-    /// From now on this replica and the earlier holders of the seat of `slot` do not vouch for each other.
-    pub fn forget_tickets(&mut self, slot: Slot) {
-        let neighbour = self.neighbour(slot);
-        (neighbour.parting, neighbour.ticket) = (None, None);
-    }
-
-    pub fn note_ticket(&mut self, slot: Slot, ticket: u64) {
-        self.neighbour(slot).ticket = Some(ticket);
     }
 
     /// The last ticket that this replica had from the one in `slot`.
@@ -228,7 +217,7 @@ mod tests {
         let [third, away] = &mut peers;
         meet(away, third);
         assert!(tickets(away)[0] != before[0] && tickets(away)[1] == before[1]);
-        assert!(!meet(&mut first, away) && !away.listens_to(Slot(0), Some(RunId(1))));
+        assert!(!meet(&mut first, away) && !away.listens_to(Slot(0), RunId(1)));
     }
 
     #[test]
@@ -264,7 +253,7 @@ mod tests {
                 }
                 order.sort();
                 for run in order.iter().rev().skip(1) {
-                    prop_assert!(peers.iter().all(|peer| !peer.listens_to(Slot(0), Some(run.id))));
+                    prop_assert!(peers.iter().all(|peer| !peer.listens_to(Slot(0), run.id)));
                 }
             }
         }

@@ -12,7 +12,6 @@
 use futures::future::join_all;
 
 use super::Group;
-use super::meeting::Met;
 use crate::layout::Slot;
 pub use crate::peer::message::Account;
 use crate::peer::message::{Ask, Reply, ToGroup};
@@ -56,19 +55,12 @@ impl Group {
     pub(super) async fn account_of(&self, slot: Slot) -> Option<Account> {
         // A witness that has restarted claims no seat.
         let counts = |sender| self.listens_to(sender) || !self.replicas().contains(&slot);
-        let account = match self.peers.ask_whom(slot, self.id, Ask::Account).await {
-            Some((sender, Reply::Account(account))) if counts(sender) => account,
-            _ if self.peers.takes_asks(slot) => return None,
-            // A binary of level 1 tells only where its log ends, and only a process that has joined.
-            _ if !self.peers.has_joined(slot) && self.peers.is_up(slot) => self.storage.blank_account(),
-            _ => match self.call(slot, ToGroup::Survey).await {
-                Ok(Reply::Standing { vote, last }) => {
-                    Account { vote, last, had: last, committed: ORIGIN, forgetful: false }
-                }
-                _ => return None,
-            },
-        };
-        Some(account.of(self.peers.is_replacement(slot)))
+        match self.peers.ask_whom(slot, self.id, Ask::Account).await? {
+            (sender, Reply::Account(account)) if counts(sender) => {
+                Some(account.of(self.peers.is_replacement(slot)))
+            }
+            _ => None,
+        }
     }
 
     pub(super) async fn witness_account(&self) -> Option<Account> {
@@ -105,7 +97,7 @@ impl Group {
     }
 
     pub(super) async fn standing_of(&self, slot: Slot) -> Option<(Vote, LogId)> {
-        self.meet(slot).await.filter(|met| *met != Met::Declines)?;
+        self.meet(slot).await.filter(|listens| *listens)?;
         match self.call(slot, ToGroup::Survey).await {
             Ok(Reply::Standing { vote, last }) => Some((vote, last)),
             _ => None,

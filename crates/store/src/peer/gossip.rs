@@ -250,9 +250,8 @@ impl Peers {
         };
         let (Sender { generation, .. }, roster, health, profile) = match self.exchange(slot, greeting).await?
         {
-            (sender, Reply::Greeted(roster, health)) => (sender, roster, health, None),
             (sender, Reply::GreetedSeated(theirs, health, profile)) => {
-                (sender, Roster { seating: theirs.1, ..theirs.0 }, health, Some(*profile))
+                (sender, Roster { seating: theirs.1, ..theirs.0 }, health, *profile)
             }
             _ => bail!("it declined our greeting"),
         };
@@ -263,7 +262,7 @@ impl Peers {
         );
         self.note_snapshots(slot, health);
         self.first_seatings.lock().entry(slot).or_insert(roster.seating.version);
-        self.profiles.lock().extend(profile.map(|profile| (slot, profile)));
+        self.profiles.lock().insert(slot, profile);
         self.pools.lock().entry(slot).or_default().small_put_bytes = small_put_bytes;
         match generation {
             Generation(0) => self.newcomers.lock().insert(slot),
@@ -289,9 +288,6 @@ impl Peers {
             }
         }
         let (roster, own) = (self.roster(), *self.health.lock());
-        if health.level == 1 {
-            return Reply::Greeted(roster, own);
-        }
         let profile = self.profile(self.me).unwrap_or_default();
         Reply::GreetedSeated((roster.clone(), roster.seating).into(), own, profile.into())
     }

@@ -5,8 +5,6 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use windlass_blob::s3::Nameless;
-
 use super::Peers;
 use super::message::{Health, Profile};
 use crate::disk::room;
@@ -153,17 +151,6 @@ impl Peers {
 
     pub fn health(&self, slot: Slot) -> Option<Health> {
         if slot == self.me { Some(*self.health.lock()) } else { self.up.borrow().get(&slot).copied() }
-    }
-
-    /// Whether a process of this store could answer without naming it, as a binary of level 1 does.
-    pub fn nameless(&self) -> Nameless {
-        if self.level() > 1 {
-            Nameless::Never
-        } else if self.up.borrow().values().any(|health| health.level == 1) {
-            Nameless::Some
-        } else {
-            Nameless::NoneNow
-        }
     }
 
     pub fn report_profile(&self, change: impl FnOnce(&mut Profile)) {

@@ -41,7 +41,7 @@ pub type Stream = BufReader<Box<dyn Io>>;
 type Nonce = [u8; 16];
 type Proof = [u8; 32];
 
-/// If both nonces begin with this, each proof is followed by a [`RunId`]. To 0.8.0 and earlier it is a nonce like any other.
+/// Begins every nonce since 0.8.1, and says that the proofs are followed by a [`RunId`].
 const NAMES_ITS_RUN: [u8; 5] = *b"WLRUN";
 
 pub static THIS_RUN: LazyLock<RunId> = LazyLock::new(|| RunId(rand::random()));
@@ -50,8 +50,8 @@ pub struct Link {
     stream: Stream,
     /// If this end dialed, the store's level at that time, which says how it is encrypted.
     level: u16,
-    /// Of the process at the other end, unless that is of 0.8.0 or earlier.
-    pub run: Option<RunId>,
+    /// Of the process at the other end, once the handshake is over.
+    pub run: RunId,
 }
 
 fn nonce() -> Nonce {
@@ -98,7 +98,7 @@ impl Link {
     ) -> io::Result<Self> {
         let mut secrets = secrets.all().iter().peekable();
         loop {
-            let link = Self { stream: tls.connect(address, level).await?, level, run: None };
+            let link = Self { stream: tls.connect(address, level).await?, level, run: RunId::default() };
             match link.prove(secrets.next().expect("there is a secret"), me, expected).await {
                 Err(error) if error.kind() == io::ErrorKind::InvalidInput && secrets.peek().is_some() => {}
                 dialed => return dialed,
@@ -122,16 +122,19 @@ impl Link {
     }
 
     async fn trade_runs(mut self, theirs: Nonce) -> io::Result<Self> {
-        if theirs.starts_with(&NAMES_ITS_RUN) {
-            self.send(&*THIS_RUN).await?;
-            self.run = Some(self.receive_within(MAX_HANDSHAKE_FRAME).await?);
+        if !theirs.starts_with(&NAMES_ITS_RUN) {
+            return Err(invalid(
+                "it runs a release before 0.8.1; roll the store to 0.8.1 first, or stop all its processes and upgrade them",
+            ));
         }
+        self.send(&*THIS_RUN).await?;
+        self.run = self.receive_within(MAX_HANDSHAKE_FRAME).await?;
         Ok(self)
     }
 
     /// Returns the link and the slot of the process that dialed.
     pub async fn accept(stream: Stream, secrets: &Secrets, me: Slot) -> io::Result<(Self, Slot)> {
-        let mut link = Self { stream, level: 0, run: None };
+        let mut link = Self { stream, level: 0, run: RunId::default() };
         if link.stream.read_u64().await?.to_be_bytes() != PREAMBLE {
             return Err(invalid("it is not a store process"));
         }
@@ -198,4 +201,12 @@ impl Link {
         };
         if len > LARGE_FRAME { blocking(open).await } else { open() }
     }
+}
+
+#[tokio::test]
+async fn a_process_from_before_0_8_1_is_refused_with_the_remedy() {
+    let (ours, _theirs) = tokio::io::duplex(MAX_HANDSHAKE_FRAME);
+    let link = Link { stream: BufReader::new(Box::new(ours)), level: 3, run: RunId::default() };
+    let refusal = link.trade_runs(Nonce::default()).await.err().unwrap();
+    assert!(refusal.to_string().contains("roll the store to 0.8.1"), "{refusal}");
 }

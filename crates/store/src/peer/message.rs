@@ -122,11 +122,6 @@ impl Request {
         matches!(self, Self::Group(_, ToGroup::Snapshot { .. }))
     }
 
-    /// Whether only a process that names its run understands it.
-    pub fn is_about_runs(&self) -> bool {
-        matches!(self, Self::Group(_, ToGroup::Meet(_)))
-    }
-
     /// The group whose log it adds to. Such requests have a link of their own, which that log's thread can serve.
     pub fn feeds(&self) -> Option<GroupId> {
         match self {
@@ -185,8 +180,7 @@ impl ToGroup {
     }
 }
 
-/// Questions about a replica's disk. These leave nothing on a disk, so they go to
-/// any process whose binary has level 2, whatever the store's level.
+/// Questions about a replica's disk. These leave nothing on a disk, so they are asked whatever the store's level.
 #[derive(Debug)]
 pub enum Ask {
     Account,
@@ -195,7 +189,7 @@ pub enum Ask {
     /// The body of an entry that it has not applied.
     Body(LogId),
     Sizes,
-    /// These three are `group::parting`'s. A process of 0.6.0 or earlier closes the link, which counts as a no.
+    /// These three are `group::parting`'s.
     Ticket,
     Keep(u64, Word),
     Vouch(Word),

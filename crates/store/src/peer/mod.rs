@@ -85,8 +85,6 @@ pub enum CallError {
     NotSent(io::Error),
     #[error("no reply: {0}")]
     NoReply(io::Error),
-    #[error("its release does not know the request")]
-    TooOld,
 }
 
 /// The process that a request or a reply came from.
@@ -94,7 +92,7 @@ pub enum CallError {
 pub struct Sender {
     pub slot: Slot,
     pub generation: Generation,
-    pub run: Option<RunId>,
+    pub run: RunId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -238,11 +236,6 @@ impl Peers {
         generation > u32::from(self.has_joined(slot))
     }
 
-    /// Whether the process in `slot` is up, and knows what an [`Ask`] is.
-    pub fn takes_asks(&self, slot: Slot) -> bool {
-        self.health(slot).is_some_and(|health| health.level >= 2)
-    }
-
     /// Asks a process about its disk, even if it or this one has not joined yet.
     pub async fn ask(&self, slot: Slot, group: GroupId, ask: Ask) -> Option<Reply> {
         Some(self.ask_whom(slot, group, ask).await?.1)
@@ -250,7 +243,7 @@ impl Peers {
 
     /// The same, and tells who answered.
     pub async fn ask_whom(&self, slot: Slot, group: GroupId, ask: Ask) -> Option<(Sender, Reply)> {
-        let request = self.takes_asks(slot).then_some(Request::Group(group, ToGroup::Ask(ask)))?;
+        let request = Request::Group(group, ToGroup::Ask(ask));
         let (sender, reply) = self.exchange_while_up(slot, request).await.ok()?;
         let is_as_greeted = match self.has_joined(slot) {
             true => sender.generation == self.roster.lock().generation(slot),
@@ -340,21 +333,17 @@ impl Peers {
         let _turn = self.wait_turn(slot, &request).await;
         let (feeds, is_large) = (request.feeds(), request.holds_a_state());
         let (address, mut link) = self.link_to(slot, feeds).await.map_err(CallError::NotSent)?;
-        let reply = if request.is_about_runs() && link.run.is_none() {
-            Err(CallError::TooOld)
-        } else {
-            // A frame that was not sent whole fails its checksum, so it has no effect.
-            link.send_message((self.generation(), request), is_large).await.map_err(CallError::NotSent)?;
-            let (generation, reply) = link.receive().await.map_err(CallError::NoReply)?;
-            Ok((Sender { slot, generation, run: link.run }, reply))
-        };
+        // A frame that was not sent whole fails its checksum, so it has no effect.
+        link.send_message((self.generation(), request), is_large).await.map_err(CallError::NotSent)?;
+        let (generation, reply) = link.receive().await.map_err(CallError::NoReply)?;
+        let sender = Sender { slot, generation, run: link.run };
         if let Some(pool) = self.pools.lock().get_mut(&slot).filter(|pool| pool.address == address) {
-            pool.heard = reply.is_ok().then(Instant::now).or(pool.heard);
+            pool.heard = Some(Instant::now());
             if pool.idle.len() < MAX_IDLE_LINKS {
                 pool.idle.push((feeds, link));
             }
         }
-        reply
+        Ok((sender, reply))
     }
 
     async fn wait_turn(&self, slot: Slot, request: &Request) -> Option<OwnedSemaphorePermit> {

@@ -133,6 +133,10 @@ impl Writer {
         }
     }
 
+    pub(super) fn is_given_up(&self, append: &Append<'_>) -> bool {
+        self.intake.lock().ledger.is_given_up(append.receiver, BatchId(append.id))
+    }
+
     /// Every ID in `parts` is live at `stamp`.
     pub(super) fn enqueue(
         &self,
@@ -281,6 +285,12 @@ impl Writer {
                         continue;
                     }
                     let mut batches = intake.queue.take(now, MAX_SLOT_BYTES);
+                    let given_up =
+                        batches.extract_if(.., |it| intake.ledger.is_given_up(it.receiver, BatchId(it.id)));
+                    given_up.for_each(|batch| self.refuse(batch.judge, Cause::Overloaded));
+                    if batches.is_empty() {
+                        continue;
+                    }
                     written.fenced = intake.fence.line_up();
                     written.line_up(&mut batches, intake.next_slot);
                     pace.pacing = self.pacing();

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 use windlass_base::{DatabaseId, HashSet, Incarnation, ShardId};
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Catalog, Destination, Handoff, Homes, ShardRange};
+use windlass_catalog::{Catalog, Destination, Handoff, Homes, Shard, ShardRange};
 
 use super::{Retirement, Writer};
 use crate::link::ask;
@@ -35,9 +35,8 @@ impl Writer {
     /// Returns when this generation should end.
     pub(super) async fn follow_owners(&self) -> Retirement {
         let (mut topology, mut strayed) = (self.node.log.subscribe_topology(), None);
-        let [least_wait, most_wait] =
-            [if self.generation.follows_seal { AFTER_SEAL } else { GATHER_MOVES }, FEW_STRAYS_STAY]
-                .map(|it| self.env.jitter(it));
+        let [least_wait, wait_of_sealed, most_wait] =
+            [GATHER_MOVES, AFTER_SEAL, FEW_STRAYS_STAY].map(|it| self.env.jitter(it));
         let mut strays = None;
         loop {
             let catalog = self.node.log.current();
@@ -54,6 +53,8 @@ impl Writer {
             };
             self.node.note_backlog(self.stream.id, waiting);
             strayed = (!known.is_empty()).then(|| strayed.unwrap_or_else(Instant::now));
+            let least_wait =
+                if known.keys().any(|&it| self.may_have_sealed(it)) { wait_of_sealed } else { least_wait };
             let is_due = |since: &mut Instant| {
                 since.elapsed() >= least_wait
                     && (since.elapsed() >= most_wait || self.are_many(&catalog, known, &loads))
@@ -76,6 +77,12 @@ impl Writer {
         }
     }
 
+    /// Whether this generation may have begun by sealing that member's.
+    fn may_have_sealed(&self, member: Incarnation) -> bool {
+        let before = self.stream.generations.iter().find(|it| it.number + 1 == self.generation.number);
+        self.generation.follows_seal && before.is_none_or(|it| it.writer == member)
+    }
+
     /// Whether strays are a good part of this stream, by their number or by its latest bytes.
     fn are_many(&self, catalog: &Catalog, strays: &Strays, loads: &[(DatabaseId, ShardRange, u64)]) -> bool {
         let strays: HashSet<_> = strays.values().flatten().collect();
@@ -92,8 +99,19 @@ impl Writer {
     fn strays(&self, catalog: &Catalog, homes: &Homes) -> Strays {
         let (me, mut strays) = (self.node.me, Strays::new());
         let has_newer = catalog.carrying_streams().any(|it| it.writer() == me && it.id > self.stream.id);
+        // Where every home logs, so does a further stand-in, which is there to share the parsing.
+        let plan =
+            catalog.home_plan().filter(|plan| plan.loggers as usize == plan.names.len()).unwrap_or_default();
+        let stands_in = |shard: &Shard, owner| {
+            plan.names.contains(&shard.home)
+                && catalog
+                    .member(owner)
+                    .is_some_and(|it| catalog.takes_work(it) && !catalog.is_unfit_writer(owner))
+        };
         for shard in catalog.shards_on(self.stream.id) {
-            if let Some(logger) = shard.owner.and_then(|owner| homes.logger_for(owner))
+            if let Some(owner) = shard.owner
+                && let Some(logger) =
+                    homes.logger_for(owner).or_else(|| stands_in(shard, owner).then_some(owner))
                 && (logger != me || has_newer)
             {
                 strays.entry(logger).or_default().push(shard.id);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use tokio::task::yield_now;
 use windlass_base::{DatabaseId, Sequence};
 use windlass_batch::{Cause, Rows, Verdict};
 use windlass_catalog::{ShardRange, TokenHash};
@@ -52,9 +53,13 @@ impl Writer {
         let (judge, verdict) = self.sight(&append)?;
         let Some(judge) = judge else { return Some((verdict.await.ok()?, None)) };
         let Append { database, stamp: seen, waited, .. } = append;
+        // A home that is behind has more from this receiver in its socket, which tells whether the client still waits.
+        yield_now().await;
         let Parsing { rows, remark } = match self.node.parser.get() {
             // Before any work is spent on it. Only the rows can tell whether they are for a shard that is damaged.
-            _ if self.is_behind_with(database) => Parsing { rows: Err(Cause::Overloaded), remark: None },
+            _ if self.is_given_up(&append) || self.is_behind_with(database) => {
+                Parsing { rows: Err(Cause::Overloaded), remark: None }
+            }
             Some(parser) => self.env.run(parser(Referred { database, seen, waited, text })).await?,
             None => Parsing { rows: Err(Cause::Stale), remark: None },
         };

@@ -143,6 +143,8 @@ impl Upgrade<'_> {
 
     /// The cluster's own judgement may hold the level until the restarts have worn off.
     async fn finalize(&self) -> Result<()> {
+        // At the higher level that would have a lowering refused, and then wait for the undo window to pass.
+        *self.driver.workload.may_divide_buckets.write().await = false;
         let (rig, mut outcome) = (&self.driver.rig, Ok(()));
         let finalize = async || {
             if !self.driver.timely {
@@ -170,8 +172,14 @@ impl Upgrade<'_> {
 
     async fn begin_lowering(&self) -> Result<Child> {
         self.driver.workload.history.record(Event::Lowering(Lowering::Ordered));
-        let command = self.lowering_command()?.stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        self.reach(Step::Ordered).await?;
+        let mut command = self.lowering_command()?.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+        tokio::select! {
+            reached = self.reach(Step::Ordered) => reached?,
+            Ok(false) = async { command.wait().await.map(|it| it.success()) } => {
+                let output = command.wait_with_output().await?;
+                anyhow::bail!("the lowering failed: {}", String::from_utf8_lossy(&output.stderr));
+            }
+        }
         Ok(command)
     }
 
@@ -191,6 +199,7 @@ impl Upgrade<'_> {
         ensure!(output.status.success(), "the lowering failed: {}", String::from_utf8_lossy(&output.stderr));
         ensure!(self.status().await["committed_level"] == self.old_level, "the level has not fallen");
         history.record(Event::Lowering(Lowering::Done));
+        *self.driver.workload.may_divide_buckets.write().await = true;
         history.note(format!("the level is lowered after {:.1?}", began.elapsed()));
         self.verify_with_old_binary().await
     }

@@ -94,8 +94,13 @@ impl Workload {
     /// Plays one round. The error is the status and text of the request that ended it early.
     pub async fn erase_through(&self, operator: usize, erasure: Erasure) -> Result<(), String> {
         let number = self.new_id();
+        let may_divide = match erasure {
+            Erasure::Retention => Some(self.may_divide_buckets.read().await),
+            _ => None,
+        };
         let database = match erasure {
             Erasure::DropDatabase => format!("erase_{number}"),
+            _ if may_divide.as_deref() == Some(&false) => "erase".into(),
             _ if self.rng.lock().below(2) == 0 => ROLLED_UP.into(),
             _ => "erase".into(),
         };

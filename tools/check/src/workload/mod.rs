@@ -54,6 +54,8 @@ pub struct Workload {
     pub history: Arc<History>,
     /// The requests in flight.
     pub tasks: TaskTracker,
+    /// Whether a round may give `retain --now` under a rollup. One that does keeps this locked.
+    pub may_divide_buckets: tokio::sync::RwLock<bool>,
     /// The same nodes, reached with a scoped token.
     scoped: OnceLock<Nodes>,
     rng: Mutex<Rng>,
@@ -72,6 +74,7 @@ impl Workload {
             nodes,
             history,
             tasks: TaskTracker::new(),
+            may_divide_buckets: true.into(),
             scoped: OnceLock::new(),
             rng,
             next_id: 1.into(),

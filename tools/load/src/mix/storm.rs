@@ -1,6 +1,7 @@
 //! A schema storm: new columns on Zipf tables, with several writers racing to add each one.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -56,6 +57,10 @@ impl Run {
             let race = Race { number, table, writers, read_back: rng.chance(READ_BACK_SHARE) };
             if number % self.args.parts == self.args.part {
                 sleep_until(due(number)).await;
+                if self.is_storm_paused.load(Relaxed) {
+                    gained[table] -= columns;
+                    continue;
+                }
                 let turn = turns.clone().acquire_owned().await;
                 let (run, due) = (self.clone(), due(number));
                 self.tasks.spawn(async move {

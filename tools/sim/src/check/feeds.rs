@@ -51,10 +51,15 @@ pub(super) fn check(table: Table, facts: &Facts<'_>, feed: &Feed, reads: &[&Read
                         .maybe_between(sent, end)
                         .any(|it| matches!(it.what, Target::Field(dropped) if dropped == name))
             };
+            // A line that got 504 may take effect after later ones of its series, but never after one of its own point.
+            let must_precede = |other: &Sent<'_>| {
+                let is_ordered = sent.fate == Fate::Saved || sent.span.start == other.span.start;
+                sent.precedes(other) && (is_ordered || other.line.place == *place)
+            };
             let fault = match sent.fate {
                 Fate::Refused | Fate::Voided | Fate::NotSaved => "was not saved",
                 _ if earlier.iter().any(|it| it.line.id == sent.line.id) => "came twice",
-                _ if earlier.iter().any(|it| sent.precedes(it)) => "came after a later one",
+                _ if earlier.iter().any(|it| must_precede(it)) => "came after a later one",
                 _ if fields.iter().any(|it| is_erased(&it.0)) => "had been erased",
                 _ if sent.line.fields.iter().any(|it| is_missing(&it.name)) => "came in part",
                 _ => "",

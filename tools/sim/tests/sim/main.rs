@@ -1,5 +1,6 @@
 //! Staged races, and a few hundred random runs.
 
+mod batches;
 mod copies;
 mod erasing;
 mod feed;
@@ -20,6 +21,7 @@ mod stage;
 mod streams;
 mod terms;
 mod tiers;
+mod writers;
 mod zones;
 
 use std::time::Duration;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use windlass_base::{Level, Seal};
 use windlass_blob::Backend;
 use windlass_catalog::Change;
@@ -55,6 +55,32 @@ fn without_an_undo_window_rows_are_kept_only_from_the_first_cursor_on() {
         stage.trim(A).await;
         assert_eq!(times_after(&stage, &cursor).await, Ok(vec![2]));
     });
+}
+
+/// Each takes three requests if it is read by itself. With no cache to speak of, a table of contents has a reel for each slot.
+#[test]
+fn a_consumer_reads_small_reels_in_less_time_than_a_request_for_each_would_take() {
+    const ROWS: i64 = 200;
+    const ONE_WAY_MILLIS: u64 = 20;
+    for reels_per_table in [1, 7, 100] {
+        play(async |sim| {
+            sim.config.lock().shards.streams.cache_bytes = 1;
+            let stage = Stage::new(sim, NEW_LEVEL).await;
+            let cursor = new_cursor(&stage).await;
+            for time in 1..=ROWS {
+                stage.save(RECEIVER, time).await;
+                if time % reels_per_table == 0 || time == ROWS {
+                    stage.trim(A).await;
+                }
+            }
+            assert!(reels(&stage).await.len() >= ROWS as usize);
+            stage.world.weather().store_latency = ONE_WAY_MILLIS..=ONE_WAY_MILLIS;
+            let began = Instant::now();
+            assert_eq!(times_after(&stage, &cursor).await, Ok(Vec::from_iter(1..=ROWS)));
+            let took = began.elapsed();
+            assert!(took < Duration::from_millis(2 * ONE_WAY_MILLIS) * ROWS as u32, "it took {took:?}");
+        });
+    }
 }
 
 #[test]

@@ -34,6 +34,13 @@ fn random_runs_keep_every_promise() {
 }
 
 #[test]
+fn a_feed_may_give_a_line_that_got_504_after_a_later_one_of_another_time() {
+    for seed in [94_632_679_213, 94_632_679_283] {
+        assert_eq!(run_seed(seed).violations, [""; 0], "seed {seed}");
+    }
+}
+
+#[test]
 fn random_runs_with_followers_keep_every_promise() {
     let mut followed = 0;
     for seed in (FIRST_FOLLOWED_SEED..).take(40) {

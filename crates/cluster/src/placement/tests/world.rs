@@ -1,9 +1,11 @@
 //! A real catalog, whose members report what a load would make of them. Each step of the planner takes effect at once.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use windlass_base::{ClusterId, ColumnId, ColumnKind, Env, Incarnation, TableId};
+use windlass_base::{ClusterId, ColumnId, ColumnKind, Env, Epoch, Incarnation, ShardId, TableId};
 use windlass_catalog::records::SUPPORTED_LEVEL;
 use windlass_catalog::{
     Author, Change, Database, Draft, Entry, HomePlan, Limits, Manifested, Member, NodeInfo, Part, Shard,
@@ -14,12 +16,13 @@ use windlass_shard::{Profile, RowSample, Samples, TagSample, WATCHED_SHARE};
 use crate::ClusterConfig;
 use crate::homes::Demand;
 use crate::loads::{Load, Loads, Report, Survey};
-use crate::placement::{Planner, Policy, Scope, Step};
+use crate::placement::{Arrivals, Planner, Policy, Scope, Step};
 use crate::strain::Running;
 use crate::tags::Schemas;
 
 const CLUSTER: ClusterId = ClusterId(1);
 const SECONDS_PER_ROUND: u64 = 5;
+const COLD_SECONDS: u64 = 4;
 const DEVICES: u32 = 256;
 /// The points a second that fill one of a home's first five cores.
 const POINTS_PER_CORE: f64 = 2.5e6;
@@ -51,6 +54,10 @@ pub struct Node {
     pub other_work: f64,
     /// The share of its time in which its event loop waits for a core.
     pub waits: f64,
+    /// The share of its cores' time that its host takes.
+    pub stolen: f64,
+    /// The thousandths of its verdicts that report a queue.
+    pub queued: u64,
     pub is_silent: bool,
     /// Whether it reports as release 0.8.1 does.
     pub is_old: bool,
@@ -59,11 +66,14 @@ pub struct Node {
     /// What its slots take while that has room.
     pub slot_millis: u64,
     pub is_choked: bool,
+    /// For some seconds, a shard that it has been given costs it this many times more.
+    pub coldness: f64,
     fullness: f64,
 }
 
 pub struct World {
     pub policy: Policy,
+    pub scope: Scope,
     pub nodes: Vec<Node>,
     /// How many shards have been split or put in another order.
     pub cuts: usize,
@@ -72,6 +82,9 @@ pub struct World {
     whole: WholeCatalog,
     loads: Loads,
     demand: Demand,
+    arrivals: Arrivals,
+    /// When each tenure was first seen.
+    tenures: BTreeMap<(ShardId, Epoch), u64>,
     /// The same for each table.
     rows: Vec<RowSample>,
     began: Instant,
@@ -88,6 +101,7 @@ impl World {
         };
         let mut world = Self {
             policy: Policy { config: ClusterConfig::default(), cores, is_store_billed: false },
+            scope: Scope::Free,
             nodes: vec![
                 Node { slowness: 1.0, link: f64::INFINITY, slot_millis: 30, ..Node::default() };
                 nodes
@@ -97,17 +111,14 @@ impl World {
             whole: WholeCatalog::empty(CLUSTER),
             loads: Loads::default(),
             demand: Demand::default(),
+            arrivals: Arrivals::default(),
+            tenures: BTreeMap::new(),
             rows: (0..DEVICES).map(row).collect(),
             began: Instant::now(),
             second: 0,
         };
         world.whole.apply(&Entry::genesis(CLUSTER, SUPPORTED_LEVEL, 1), SUPPORTED_LEVEL).unwrap();
-        for number in 0..nodes {
-            let name = number.to_string();
-            let node = NodeInfo { url: name.clone(), peer_address: name.clone(), version: "v".into(), name };
-            let join = Change::Join { node, follows: None, level: SUPPORTED_LEVEL, joined_at: 1, nonce: 1 };
-            world.commit_as(None, vec![join]);
-        }
+        (0..nodes).for_each(|number| world.start(number));
         world.choose_homes();
         for number in 0..databases {
             let columns = ["region", "device"].map(|it| (it.into(), ColumnKind::Tag)).into();
@@ -118,6 +129,61 @@ impl World {
             }]);
         }
         world
+    }
+
+    pub fn start(&mut self, number: usize) {
+        let name = number.to_string();
+        let follows = self.whole.catalog.roster().find(|it| it.name == name).map(|it| it.incarnation);
+        let node = NodeInfo { url: name.clone(), peer_address: name.clone(), version: "v".into(), name };
+        let join = Change::Join { node, follows, level: SUPPORTED_LEVEL, joined_at: 1, nonce: 1 };
+        self.commit_as(None, vec![join]);
+    }
+
+    fn member(&self, number: usize) -> Incarnation {
+        self.whole.catalog.member_named(&number.to_string()).unwrap().incarnation
+    }
+
+    pub fn drain(&mut self, number: usize) {
+        let member = self.member(number);
+        self.commit(vec![Change::Drain { member }]);
+        self.commit(Planner::new(&self.whole.catalog, &self.loads).evacuation());
+        self.commit(vec![Change::Leave { member }]);
+    }
+
+    pub fn evict(&mut self, numbers: &[usize]) {
+        self.commit(numbers.iter().map(|&it| Change::Evict { member: self.member(it) }).collect());
+        self.commit(Planner::new(&self.whole.catalog, &self.loads).rescue());
+    }
+
+    /// Deals the nodes to three zones, and returns those that would be heirs.
+    pub fn heirs(&mut self) -> Vec<usize> {
+        for number in 0..self.nodes.len() {
+            self.commit(self.whole.catalog.note_zone(&number.to_string(), Some(["a", "b", "c"][number % 3])));
+        }
+        let plan = crate::heirs::plan(&self.whole.catalog, &self.loads, self.policy.config.heir_above);
+        plan.iter().map(|it| it.0.name.parse().unwrap()).collect()
+    }
+
+    /// Moves a database's first shard, and its home.
+    pub fn give(&mut self, database: usize, number: usize) {
+        let (shard, owner) = (self.database(database).shards()[0].clone(), self.member(number));
+        self.commit(vec![Change::Assign {
+            shard: shard.id,
+            expected: shard.epoch,
+            owner,
+            home: Some(number.to_string()),
+        }]);
+    }
+
+    /// The owner of each shard.
+    pub fn owners(&self) -> Vec<usize> {
+        let catalog = &self.whole.catalog;
+        catalog.shards().map(|it| catalog.member(it.owner.unwrap()).unwrap().name.parse().unwrap()).collect()
+    }
+
+    /// How many shards a node has.
+    pub fn owned(&self, number: usize) -> usize {
+        self.whole.catalog.shards_of(self.member(number)).count()
     }
 
     /// Returns how many changes were made meanwhile. The steward looks each second, as if there were always a surge.
@@ -139,7 +205,7 @@ impl World {
         let schema =
             |(database, table)| (table, self.whole.part(Part::table(database, table)).into_table().unwrap());
         let schemas: Schemas = planner.untagged(policy).into_iter().map(schema).collect();
-        let mut count = match planner.next(policy, &schemas, Scope::Free) {
+        let mut count = match planner.next(policy, &schemas, self.scope) {
             Step::Cut(changes, _) => {
                 self.cuts += changes.len();
                 self.commit(changes)
@@ -154,6 +220,12 @@ impl World {
         self.loads.inherit(&self.whole.catalog, self.began + Duration::from_secs(self.second));
         count += self.choose_homes();
         count += self.commit(Planner::new(&self.whole.catalog, &self.loads).evacuation());
+        let (planner, now) =
+            (Planner::new(&self.whole.catalog, &self.loads), self.began + Duration::from_secs(self.second));
+        for wave in planner.homecoming(policy, &self.arrivals, &Default::default(), now) {
+            self.arrivals.end(&wave, now);
+            count += self.commit(wave.moves);
+        }
         if catalog.shards().any(|it| !catalog.manifested().contains(it.id)) {
             self.commit(vec![Manifested::all_but(&catalog, Vec::new()).change()]);
         }
@@ -161,7 +233,7 @@ impl World {
     }
 
     fn choose_homes(&mut self) -> usize {
-        let plan = self.demand.plan(&self.whole.catalog, self.policy, true);
+        let plan = self.demand.plan(&self.whole.catalog, self.policy, self.scope == Scope::Free);
         self.commit(Vec::from_iter(
             (self.whole.catalog.home_plan().as_ref() != Some(&plan)).then(|| plan.change()),
         ))
@@ -172,8 +244,13 @@ impl World {
         let of = |shard: &Shard| &traffic[shard.database.0 as usize - 1];
         let mut shards =
             Vec::from_iter(catalog.shards_of(member.incarnation).map(|it| (it, self.load(it, of(it)))));
-        let work = shards.iter().map(|(shard, load)| load.work() as f64 * of(shard).cost).sum::<f64>();
         let node = &mut self.nodes[number];
+        let cost = |(shard, load): &(&Arc<Shard>, Load)| {
+            let is_cold = self.second
+                < *self.tenures.entry((shard.id, shard.epoch)).or_insert(self.second) + COLD_SECONDS;
+            load.work() as f64 * of(shard).cost * if is_cold { 1.0 + node.coldness } else { 1.0 }
+        };
+        let work = shards.iter().map(cost).sum::<f64>();
         node.fullness = node.other_work + work * node.slowness / POINTS_PER_CORE / self.policy.cores.min(5.0);
 
         let points = shards.iter().map(|(_, load)| load.points_per_second as f64).sum::<f64>();
@@ -184,8 +261,10 @@ impl World {
         let slot_millis = if node.is_choked { 200 } else { node.slot_millis };
 
         let thousandths = |share: f64| (share.min(1.0) * 1e3) as u64;
-        let on_loop = (node.fullness * ON_LOOP).min(1.0 - node.waits);
-        let running = Running { tasks: thousandths(node.fullness), event_loop: thousandths(on_loop) };
+        let on_loop = (node.fullness * ON_LOOP).min((1.0 - node.waits) * (1.0 - node.stolen));
+        let [tasks, event_loop, stolen] =
+            [node.fullness.min(1.0 - node.stolen), on_loop, node.stolen].map(thousandths);
+        let running = Running { tasks, event_loop, stolen };
         let running = Some(running).filter(|_| !node.is_old);
         let is_full = running.is_some_and(Running::is_full);
         let floor = if is_full { 0 } else { self.policy.sample_floor(catalog, &self.loads, member) };
@@ -203,6 +282,7 @@ impl World {
             loop_pressure: is_round.then(|| thousandths(on_loop + node.waits)),
             running,
             slot_millis: Some(slot_millis).filter(|_| points > 0.0 && !node.is_old),
+            queued: node.queued,
         };
         (!node.is_silent).then_some(report)
     }

@@ -127,7 +127,9 @@ impl Planner {
         room: &mut usize,
     ) -> Result<Vec<(Path, Found)>, SegmentError> {
         let Query { table, places, tags, .. } = &*self.query;
-        let sought = Sought { table: *table, places, time, probes: &tags.probes };
+        // The upkeep of rollups has nobody to refuse.
+        let may_fail = matches!(self.query.role, Role::Answer);
+        let sought = Sought { table: *table, places, time, probes: &tags.probes, may_fail };
         let taken: SmallVec<[_; 1]> = unopened.drain(unopened.len().saturating_sub(count)..).collect();
         let (mut segments, mut sources) = (SmallVec::<[_; 1]>::new(), Vec::new());
         for set in taken.iter().filter(|set| !sought.needs_guide(&set.segments)) {

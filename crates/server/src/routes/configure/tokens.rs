@@ -136,6 +136,11 @@ pub(super) async fn create(
         );
         return Err(ApiError::invalid(message));
     }
+    if new.token_name.starts_with("sso:") {
+        return Err(ApiError::invalid(
+            "the audit trail calls those who sign on sso:NAME: choose another name",
+        ));
+    }
     let ((secret, hash), session) = (windlass_door::mint(), server.door.session().await?);
     let grants = new.permissions.into_iter().flat_map(Permission::grants).collect();
     let created_at = windlass_door::token_time(&session).await;

@@ -1,6 +1,7 @@
 //! The utility's final audit: for every sender, the number of its lines and the sum of each field.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 
@@ -8,6 +9,9 @@ use super::Supply;
 use crate::answer::{Total, compare, row};
 use crate::client::{Row, rows};
 use crate::mix::{Run, background};
+
+/// Every part of a run reads a whole fleet at once. A node allows a query this long.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 impl Run {
     /// Audits one region of a fleet, and returns the number of points found.
@@ -24,8 +28,12 @@ impl Run {
         );
         let totals = move || supply.senders_in(region).map(|sender| supply.totals(sender)).unzip();
         let (expected, lines): (Vec<_>, Vec<_>) = background::run(totals).await;
-        let verdict =
-            async { compare(&rows(&self.nodes.query(self.nodes.pick(), table, &sql).await?)?, &expected) };
+        let verdict = async {
+            compare(
+                &rows(&self.nodes.query_within(PATIENCE, self.nodes.pick(), table, &sql).await?)?,
+                &expected,
+            )
+        };
         verdict.await.with_context(|| format!("region {region} of {table}"))?;
         Ok(lines.iter().sum::<u64>() * fields)
     }
