@@ -7,7 +7,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use windlass_base::HashMap;
 use windlass_catalog::Member;
-use windlass_catalog::records::HOME_REMARKS;
+use windlass_catalog::records::WORKER_MEANS;
 use windlass_log::Log;
 
 use crate::{Membership, survey};
@@ -23,7 +23,7 @@ pub(crate) async fn keep_to_smallest(node: Arc<Membership>, log: Log) {
         let catalog = log.current();
         let mut lacks_some = false;
         if catalog.coordinator() == Some(log.incarnation())
-            && catalog.level() >= HOME_REMARKS.level()
+            && catalog.level() >= WORKER_MEANS.level()
             && catalog.databases().len() > FEW_DATABASES
         {
             let unknown = catalog.workers().filter(|it| !known.contains_key(&it.incarnation));

@@ -1,7 +1,7 @@
 //! The order of releases.
 
 /// Each release up to this one, with the highest feature level and store level that it supports.
-const LEVELS: [(&str, u16, u16); 10] = [
+const LEVELS: [(&str, u16, u16); 11] = [
     ("0.1.0", 22, 1),
     ("0.2.0", 31, 1),
     ("0.3.0", 32, 1),
@@ -12,6 +12,7 @@ const LEVELS: [(&str, u16, u16); 10] = [
     ("0.8.0", 94, 3),
     ("0.8.1", 94, 3),
     ("0.9.0", 109, 3),
+    ("0.9.1", 110, 3),
 ];
 
 /// The feature level of a release, unless it is later than this one.

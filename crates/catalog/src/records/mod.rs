@@ -200,6 +200,8 @@ registry! {
     107 FORGONE_ROWS   Format                  "trimming rows without keeping them" => Undo::Nothing;
     108 GROUP          Setting                 "a group for sign-on" => Undo::Clearing("`windlass group remove`");
     109 HELP           Format                  "a query that other nodes help with" => Undo::Waiting;
+    // Release 0.9.0 ends here.
+    110 WORKER_MEANS   Format                  "reports of a member's capacity, queue and stolen time" => Undo::Waiting;
 }
 
 /// The ID of a named hold on the level.
@@ -361,7 +363,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = HELP.level();
+const FINISHED_LEVEL: Level = WORKER_MEANS.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {

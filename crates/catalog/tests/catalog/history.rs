@@ -37,6 +37,7 @@ pub fn histories() -> Vec<History> {
         release_0_8_0(),
         sites_of_0_8_0(),
         release_0_9_0(),
+        release_0_9_1(),
     ]
 }
 
@@ -387,7 +388,7 @@ fn release_0_8_0() -> History {
 }
 
 fn release_0_9_0() -> History {
-    let level = windlass_catalog::SUPPORTED_LEVEL;
+    let level = Level(109);
     let mut model = Model::new(Level(94), &[("a", level), ("b", level)]);
     let mut changes = Vec::new();
     let mut commit = |model: &mut Model, change: Change| {
@@ -419,6 +420,19 @@ fn release_0_9_0() -> History {
     commit(&mut model, note);
     changes.push(PastChange::ForgoRows.into());
     History { release: "0.9.0", level, model, changes, refusals: Vec::new() }
+}
+
+fn release_0_9_1() -> History {
+    let level = windlass_catalog::SUPPORTED_LEVEL;
+    let mut model = Model::new(Level(109), &[("a", level), ("b", level)]);
+    let changes = vec![
+        ensure("wind", "turbine", &[("site", ColumnKind::Tag), ("kw", ColumnKind::Float)]),
+        Change::Raise { level, despite_hold: true },
+    ];
+    for change in &changes {
+        model.commit(change.clone()).unwrap();
+    }
+    History { release: "0.9.1", level, model, changes, refusals: Vec::new() }
 }
 
 fn stop_a_sender(model: &mut Model, commit: &mut impl FnMut(&mut Model, Change)) {
