@@ -19,32 +19,17 @@ mod client {
         pub mod births;
         pub mod json;
         pub mod lines;
+        pub mod message;
         pub mod reader;
         pub mod recent;
         pub mod rows;
         pub mod sparkplug;
-
-        pub mod broker {
-            #[derive(Default)]
-            pub struct Message {
-                pub topic: String,
-                pub payload: bytes::Bytes,
-                pub arrived: i64,
-                pub connection: u64,
-                pub is_queued: bool,
-                pub is_resumed: bool,
-            }
-
-            impl Message {
-                pub fn answer(&self, _topic: String, _payload: Vec<u8>) {}
-            }
-        }
     }
 }
 
-use client::subscribe::broker::Message;
 use client::subscribe::json::{Json, Options};
 use client::subscribe::lines::Lines;
+use client::subscribe::message::Message;
 use client::subscribe::reader::Reader;
 use client::subscribe::rows::Table;
 use client::subscribe::sparkplug::{Metric, Payload, Sparkplug, Template, Value};

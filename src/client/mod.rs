@@ -154,12 +154,16 @@ impl Client {
         has_tls(url) || !self.needs_tls
     }
 
+    /// Gives up soon, since another node may answer.
+    async fn view(&self) -> Result<ClusterView> {
+        let request = self.request(Method::GET, "/api/cluster").timeout(CONNECT_TIMEOUT);
+        Ok(self.send(request).await?.json().await?)
+    }
+
     /// Whether this URL leads to the cluster of `view`. From another machine, a node's own URL may lead anywhere.
     /// A cluster that was restored from a backup has the same ID, so a run of some node must be common to both.
     pub async fn is_of(&self, view: &ClusterView) -> bool {
-        let request = self.request(Method::GET, "/api/cluster").timeout(CONNECT_TIMEOUT);
-        let Ok(response) = self.send(request).await else { return false };
-        let Ok(other) = response.json::<ClusterView>().await else { return false };
+        let Ok(other) = self.view().await else { return false };
         let run = |node: &NodeView| (node.incarnation, node.joined_at.clone());
         let runs: BTreeSet<_> = view.nodes.iter().map(run).collect();
         other.cluster_id == view.cluster_id && other.nodes.iter().any(|node| runs.contains(&run(node)))

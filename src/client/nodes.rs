@@ -1,16 +1,18 @@
 //! Turning to a cluster's other nodes while one does not answer.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::Result;
-use reqwest::Method;
+use futures::{StreamExt, stream};
 use tokio::sync::watch;
 use windlass_server::api::ClusterView;
 
-use super::{CONNECT_TIMEOUT, Client};
+use super::Client;
 
 /// Less than a roll takes. A node is known for one of this cluster only by a run that both lists have.
 const RENEW_EVERY: Duration = Duration::from_secs(2);
+const TRIED_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
 pub struct Nodes {
@@ -18,26 +20,49 @@ pub struct Nodes {
     pub current: Client,
     first: Client,
     view: watch::Receiver<ClusterView>,
+    /// The URLs that have led to this cluster. They are as good as the first, also once all its runs have ended.
+    proven: watch::Receiver<BTreeSet<String>>,
     turns: usize,
 }
 
 impl Nodes {
-    /// A task keeps the list of nodes new until the command ends.
+    /// Tasks keep the list of nodes new until the command ends.
     pub async fn discover(first: Client) -> Result<Self> {
         let (renewed, view) = watch::channel(first.get("/api/cluster").await?);
-        let nodes = Self { current: first.clone(), first, view, turns: 0 };
+        let (proofs, proven) = watch::channel(BTreeSet::new());
+        let nodes = Self { current: first.clone(), first, view, proven, turns: 0 };
         tokio::spawn(nodes.clone().keep_renewing(renewed));
+        tokio::spawn(nodes.clone().keep_proving(proofs));
         Ok(nodes)
     }
 
     async fn keep_renewing(mut self, renewed: watch::Sender<ClusterView>) {
         loop {
             tokio::time::sleep(RENEW_EVERY).await;
-            let request = self.current.request(Method::GET, "/api/cluster").timeout(CONNECT_TIMEOUT);
-            match async { anyhow::Ok(self.current.send(request).await?.json().await?) }.await {
+            match self.current.view().await {
                 Ok(view) => _ = renewed.send_replace(view),
                 Err(_) => self.turn().await,
             }
+        }
+    }
+
+    /// Tries the URL of each run of a node once.
+    async fn keep_proving(mut self, proofs: watch::Sender<BTreeSet<String>>) {
+        let mut tried = BTreeSet::new();
+        loop {
+            let view = self.view.borrow_and_update().clone();
+            let runs =
+                BTreeSet::from_iter(view.nodes.iter().map(|it| (it.url.clone(), it.joined_at.clone())));
+            let is_open = |url: &String| self.first.may_tell(url) && !proofs.borrow().contains(url);
+            let urls = Vec::from_iter(runs.difference(&tried).map(|it| it.0.clone()).filter(is_open));
+            let prove = async |url: String| {
+                if self.first.at(&url).is_of(&view).await {
+                    proofs.send_modify(|proven| _ = proven.insert(url));
+                }
+            };
+            stream::iter(urls).for_each_concurrent(TRIED_AT_ONCE, prove).await;
+            tried = runs;
+            _ = self.view.changed().await;
         }
     }
 
@@ -47,8 +72,16 @@ impl Nodes {
         let next = view.nodes.iter().cycle().nth(self.turns);
         self.turns = (self.turns + 1) % view.nodes.len().max(1);
         self.current = match next.filter(|it| self.first.may_tell(&it.url)).map(|it| self.first.at(&it.url)) {
-            Some(other) if other.is_of(&view).await => other,
+            Some(other) if self.leads_to(&other, &view).await => other,
             _ => self.first.clone(),
         };
+    }
+
+    async fn leads_to(&self, node: &Client, view: &ClusterView) -> bool {
+        let is_proven = self.proven.borrow().contains(&node.url);
+        match is_proven {
+            true => node.view().await.is_ok_and(|it| it.cluster_id == view.cluster_id),
+            false => node.is_of(view).await,
+        }
     }
 }

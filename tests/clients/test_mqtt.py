@@ -218,7 +218,7 @@ def test_bad_messages_are_set_aside_and_hold_up_no_other(cluster, db, broker):
     stopped(broker.subscriber(cluster, db, "--topic a --topic old"))
     # A node names only 100 refused lines, and takes no request of this size.
     mistyped = [f't v="text\n{n}" {n}' for n in range(250)]
-    huge = f't s="{"x" * 1_000_000}" 0\n' * 34
+    huge = "t " + ",".join(f's{n}="{"x" * 1_000_000}"' for n in range(34))
     bad = [*mistyped, 't s="open 1', b"\xff", huge]
     mixed = (it for n, one in enumerate(bad, 1) for it in (one, f"t v={n} {n}"))
     device = broker.device()

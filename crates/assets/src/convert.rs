@@ -10,6 +10,7 @@ use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use windlass_catalog::AssetType;
 
+use crate::zones::with_certain_zones;
 use crate::{Error, Result};
 
 /// A float of this size or more may have been rounded from the integer that was meant.
@@ -71,6 +72,7 @@ fn convert(values: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError>
             convert(&cast(values, &Utf8)?, wanted)
         }
         (Timestamp(..) | Date64, Date32) => exactly(values, wanted),
+        (Utf8, Timestamp(..)) if let Some(texts) = with_certain_zones(values)? => cast(&texts, wanted),
         (Utf8, _) | (Timestamp(..) | Date32 | Date64, Timestamp(..)) => cast(values, wanted),
         (given, _) if given.is_numeric() && wanted.is_numeric() => cast(values, wanted),
         (given, Utf8) if !given.is_nested() => cast(values, wanted),

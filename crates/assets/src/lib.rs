@@ -18,6 +18,7 @@ mod place;
 mod row;
 mod shelf;
 mod sweep;
+mod zones;
 
 pub use cache::Cache;
 pub use convert::{is_exact_float, to_type};

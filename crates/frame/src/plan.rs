@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimeUnit};
+use chrono::NaiveDate;
 use windlass_assets::to_type;
 use windlass_base::{ColumnKind, HashMap, HashSet};
 use windlass_line::{MAX_LINE_COLUMNS, MAX_NAME_BYTES, Precision, SyntaxError, spell};
@@ -13,6 +14,7 @@ use crate::{Error, Result, invalid};
 
 /// InfluxDB 3 and Windlass's own Flight results mark their columns with it.
 const LABEL: &str = "iox::column::type";
+const EXTENSION: &str = "ARROW:extension:name";
 
 /// What the sender and the catalog say about the columns of a load.
 pub struct Naming {
@@ -87,6 +89,29 @@ fn check_name(name: &str, spell: fn(&str, &mut Vec<u8>) -> Result<(), spell::Uns
     spell(name, &mut Vec::new()).or_else(|why| invalid(why.to_string()))
 }
 
+/// Only text says by itself what it means. The numbers of an extension may count periods, or stand for true and false.
+fn check_extension(field: &Field) -> Result<()> {
+    let is_plain = field.data_type().is_null() || kind_of(field.data_type()) == Some(ColumnKind::Tag);
+    match field.metadata().get(EXTENSION).filter(|_| !is_plain) {
+        Some(extension) => invalid(format!(
+            "column '{:.200}' is of the extension type {extension:.100}, whose values cannot be read: cast it",
+            field.name()
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Whether a number reads as 20250301, with or without a time of day. As a count it would fall in the 1970s.
+fn spells_date(number: i64) -> bool {
+    let date = match number {
+        19_000_101..21_000_000 => number,
+        190_001_010_000..210_000_000_000 => number / 10_000,
+        19_000_101_000_000..21_000_000_000_000 => number / 1_000_000,
+        _ => return false,
+    } as u32;
+    NaiveDate::from_ymd_opt((date / 10_000) as i32, date / 100 % 100, date % 100).is_some()
+}
+
 impl Naming {
     /// `None` for a column that has nothing but NULL by its type.
     fn plan(&self, field: &Field, source: usize) -> Result<Option<Planned>> {
@@ -135,6 +160,7 @@ impl Plan {
         }
         for (source, field) in fields.iter().enumerate() {
             let name = field.name();
+            check_extension(field)?;
             if !seen.insert(name) {
                 return invalid(format!("column '{name:.200}' is named twice"));
             } else if source == time {
@@ -189,8 +215,16 @@ impl Plan {
         let scale = |count: i64| {
             count.checked_mul(self.precision.unit(count)).ok_or(SyntaxError::TimestampOutOfRange)
         };
-        let times: Result<Int64Array, _> =
-            exactly(times, &DataType::Int64, name)?.as_primitive::<Int64Type>().try_unary(scale);
+        let counts = exactly(times, &DataType::Int64, name)?;
+        let counts = counts.as_primitive::<Int64Type>();
+        if self.precision == Precision::Auto
+            && let Some(number) = counts.iter().flatten().find(|it| spells_date(*it))
+        {
+            return invalid(format!(
+                "column '{name}' has {number}, which may be a date or a count since 1970: cast it to a timestamp"
+            ));
+        }
+        let times: Result<Int64Array, _> = counts.try_unary(scale);
         Ok(Arc::new(times.or_else(|why| invalid(why.to_string()))?))
     }
 }

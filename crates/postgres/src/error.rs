@@ -69,6 +69,10 @@ impl Error {
         Self::new("08P01", message)
     }
 
+    pub fn cancelled() -> Self {
+        Self::new("57014", "canceling statement due to user request")
+    }
+
     pub fn changed_result() -> Self {
         Self::new("0A000", CHANGED_RESULT)
     }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use windlass_base::HashMap;
 use windlass_door::slots::{Occupant, Order, Wait};
-use windlass_door::{Caller, Door};
+use windlass_door::{Caller, Client, Door};
 
 use crate::error::{Error, Result};
 
@@ -21,9 +21,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct Presence {
     state: Mutex<State>,
     changed: Notify,
-    /// It keeps no permit, so a request to cancel reaches only the statement that is running.
-    pub cancelled: Notify,
-    /// A statement that changes something is not broken off while its client waits to hear its outcome.
+    /// A statement that changes something is not broken off from outside, since only it can tell what it has done.
     pub is_changing: AtomicBool,
 }
 
@@ -32,6 +30,8 @@ struct State {
     /// Since when the node is stopping.
     finishing: Option<Instant>,
     ended: Option<Error>,
+    /// In doubt once the client has cancelled what it last sent. Some drivers then wait for no answer, and write elsewhere.
+    awaited: windlass_ingest::Presence,
 }
 
 /// The node waits for the client until this is dropped.
@@ -45,8 +45,8 @@ impl Drop for Waiting<'_> {
 
 impl Presence {
     pub fn new() -> Self {
-        let state = Mutex::new(State { wait: None, finishing: None, ended: None });
-        Self { state, changed: Notify::new(), cancelled: Notify::new(), is_changing: false.into() }
+        let state = State { wait: None, finishing: None, ended: None, awaited: Default::default() };
+        Self { state: state.into(), changed: Notify::new(), is_changing: false.into() }
     }
 
     pub fn waits(&self, wait: Wait) -> Waiting<'_> {
@@ -56,6 +56,32 @@ impl Presence {
     fn end(&self, why: Error) {
         self.state.lock().ended.get_or_insert(why);
         self.changed.notify_waiters();
+    }
+
+    fn cancel(&self) {
+        self.state.lock().awaited.doubt(Instant::now().into());
+        self.changed.notify_waiters();
+    }
+
+    /// The client has sent something anew, which no earlier request to cancel was meant for.
+    pub fn forget_cancel(&self) {
+        if self.is_cancelled() {
+            self.state.lock().awaited = Default::default();
+        }
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.state.lock().awaited.in_doubt_since().is_some()
+    }
+
+    pub async fn cancelled(&self) -> Error {
+        loop {
+            let changed = self.changed.notified();
+            if self.is_cancelled() {
+                return Error::cancelled();
+            }
+            changed.await;
+        }
     }
 
     /// Runs `work` until `interruption` comes, or until the change that it is making then is over.
@@ -102,6 +128,16 @@ impl Presence {
 
 fn stopping() -> Error {
     Error::new("57P01", "this node is stopping: connect again, to another")
+}
+
+impl Client for Presence {
+    fn presence(&self) -> windlass_ingest::Presence {
+        self.state.lock().awaited.clone()
+    }
+
+    async fn is_abandoned(&self, _has_turn: bool) -> bool {
+        self.is_cancelled()
+    }
 }
 
 impl Occupant for Presence {
@@ -158,7 +194,7 @@ impl Register {
 
     pub fn cancel(&self, key: Key) {
         if let Some((presence, _)) = self.0.lock().get(&key) {
-            presence.cancelled.notify_waiters();
+            presence.cancel();
         }
     }
 

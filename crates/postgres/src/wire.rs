@@ -26,20 +26,37 @@ pub(crate) struct Inbox {
     buffer: BytesMut,
     /// From the start of a `COPY` until its last message: how much of a `CopyData` is yet to be taken.
     left_of_copy: Option<usize>,
+    /// Set once its client has signed in.
+    pub passes_over_copy: bool,
 }
 
 impl Inbox {
     pub fn new(stream: impl AsyncRead + Send + Unpin + 'static, socket: Socket, read: &[u8]) -> Self {
-        Self { stream: Box::new(stream), socket, buffer: read.into(), left_of_copy: None }
+        Self {
+            stream: Box::new(stream),
+            socket,
+            buffer: read.into(),
+            left_of_copy: None,
+            passes_over_copy: false,
+        }
     }
 
     /// The next message's bytes. A connection's first has no tag before its length.
     pub async fn frame(&mut self, is_tagged: bool, max_bytes: usize, room: &Room) -> Result<BytesMut> {
-        // The client of a `COPY` that has failed sends the rest all the same.
-        while self.left_of_copy.is_some() && self.part_of_copy().await?.is_some() {}
         let tag = usize::from(is_tagged);
-        while self.buffer.len() < tag + 4 {
-            self.read(READ_BYTES).await?;
+        loop {
+            // The client of a `COPY` that has failed sends the rest all the same, and some do not wait for it to start.
+            while self.left_of_copy.is_some() && self.part_of_copy().await?.is_some() {}
+            while self.buffer.len() < tag + 4 {
+                self.read(READ_BYTES).await?;
+            }
+            if !(self.passes_over_copy && matches!(self.buffer[0], b'd' | b'c' | b'f')) {
+                break;
+            }
+            match (self.buffer[0], (&self.buffer[1..]).get_u32() as usize) {
+                (b'd', 4..) | (_, 4..BUFFER_BYTES) => self.left_of_copy = Some(0),
+                _ => return Err(Error::violation("a message of COPY has a wrong length")),
+            }
         }
         let length = (&self.buffer[tag..]).get_u32() as usize;
         if !(4..=max_bytes).contains(&length) {

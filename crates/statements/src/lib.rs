@@ -16,7 +16,7 @@ mod turns;
 mod values;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use arrow::array::{Int64Array, RecordBatch};
@@ -127,7 +127,17 @@ impl Statements {
 
     /// Runs a statement for which [`windlass_sql::is_change`] holds.
     pub async fn execute(&self, host: Arc<dyn Host>, request: Request) -> Result<Done> {
-        self.run(host, request, None).await
+        self.execute_watched(host, request, &AtomicBool::default()).await
+    }
+
+    /// The same for a caller that may drop it. It has then changed nothing, unless `may_have_acted` is set.
+    pub async fn execute_watched(
+        &self,
+        host: Arc<dyn Host>,
+        request: Request,
+        may_have_acted: &AtomicBool,
+    ) -> Result<Done> {
+        self.run(host, request, None, may_have_acted).await
     }
 
     /// Adds rows to a table without time, or sets the given columns of those that have their keys. Each line of `rows` is a
@@ -140,7 +150,7 @@ impl Statements {
         rows: Bytes,
     ) -> Result<Done> {
         let request = Request { database, sql: format!("(a load of {table})"), ..Request::default() };
-        self.run(host, request, Some((table, rows))).await
+        self.run(host, request, Some((table, rows)), &AtomicBool::default()).await
     }
 
     /// The columns of the table that an `INSERT` on `database` calls `table`, if there is one.
@@ -167,6 +177,7 @@ impl Statements {
         host: Arc<dyn Host>,
         request: Request,
         load: Option<(String, Bytes)>,
+        may_have_acted: &AtomicBool,
     ) -> Result<Done> {
         let (env, database) = (self.engine.env(), request.database.clone());
         host.check_clock().await?;
@@ -198,7 +209,9 @@ impl Statements {
             let Effect { command, target, rows, mut changes, points } = effect;
             if !changes.is_empty() || points.is_some() {
                 changes.push(Change::Record(deed.clone()));
+                may_have_acted.store(true, Relaxed);
                 if !host.commit(changes, job.permit()).await? {
+                    may_have_acted.store(false, Relaxed);
                     contender.lost_after(began.elapsed()).await;
                     continue;
                 }

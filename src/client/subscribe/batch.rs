@@ -2,14 +2,20 @@
 
 use std::ops::Range;
 
-use anyhow::Result;
+use super::broker::{Delivery, Receipt};
+use super::filters::Fate;
+use super::message::Message;
+use super::reader::Reader;
 
-use super::broker::Message;
+const RETAINED: &str =
+    "it is the broker's retained copy of an older message, which may have been saved and corrected since";
 
 #[derive(Default)]
 pub struct Batch {
     pub text: Vec<u8>,
     pub entries: Vec<Entry>,
+    /// Also of the copies that were passed over.
+    pub receipts: Vec<Receipt>,
 }
 
 pub struct Entry {
@@ -21,9 +27,16 @@ pub struct Entry {
 }
 
 impl Batch {
-    pub fn add(&mut self, message: Message, read: impl FnOnce(&Message, &mut Vec<u8>) -> Result<()>) {
+    pub fn add(&mut self, Delivery { message, fate, receipt }: Delivery, reader: &mut dyn Reader) {
+        self.receipts.push(receipt);
         let start = self.text.len();
-        let fault = read(&message, &mut self.text).err().map(|error| format!("{error:#}"));
+        let fault = match fate {
+            Fate::PassedOver => return,
+            _ if reader.passes_over(&message.topic) => None,
+            Fate::SetAside(why) => Some(why.into()),
+            Fate::Read if message.is_retained => Some(RETAINED.into()),
+            Fate::Read => reader.read(&message, &mut self.text).err().map(|error| format!("{error:#}")),
+        };
         self.entries.push(Entry { message, lines: start..self.text.len(), fault });
     }
 

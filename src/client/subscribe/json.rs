@@ -10,9 +10,9 @@ use serde_json::value::RawValue;
 use windlass_base::ColumnKind;
 use windlass_line::{BYTE_ORDER_MARK, Precision};
 
-use super::broker::Message;
+use super::message::{Message, Stamp};
 use super::reader::Reader;
-use super::recent::Recent;
+use super::recent::{POINTS, Recent};
 use super::rows::{Cell, Fields, Table};
 use crate::client::write::table::row::Form;
 use crate::client::write::table::time::{self, DateOrder, Written};
@@ -61,10 +61,33 @@ pub struct Json {
     table: Table,
     /// A date counts only if it is the same with the day first and with the month first.
     times: [time::Reader; 2],
-    /// The time of the last row that had none.
-    last_stamp: i64,
-    /// While nothing but the topic tells devices apart, and nobody has said that this is enough.
+    stamp: Stamp,
+    /// While nothing but the topic tells devices apart, and `--tags` has not said that this is enough.
     recent: Option<Recent>,
+}
+
+#[derive(Default)]
+struct Row<'a> {
+    tags: BTreeMap<&'a str, Cow<'a, str>>,
+    fields: Fields,
+    /// Those of the fields.
+    names: Vec<&'a str>,
+}
+
+impl<'a> Row<'a> {
+    fn add(&mut self, table: &Table, name: &'a str, cell: &Cell) -> Result<()> {
+        table.add(name, cell, &mut self.fields).map(|()| self.names.push(name))
+    }
+
+    /// Whether it overwrites no row that may be another device's. If its `topic` is given, a new number is taken for a
+    /// correction unless it comes by another topic. Other text may be a device's name.
+    fn enter(&self, recent: &mut Recent, time: i64, topic: Option<&str>, offset: usize) -> bool {
+        let tags = Vec::from_iter(self.tags.iter().filter(|(_, value)| !value.is_empty()));
+        let values = self.names.iter().zip(self.fields.each()).map(|(name, value)| {
+            ((&tags, time, name), topic.filter(|_| !value.ends_with(b"\"")).map_or(value, str::as_bytes))
+        });
+        recent.admits(offset, values)
+    }
 }
 
 impl Json {
@@ -81,19 +104,57 @@ impl Json {
         if table.known.values().all(|kind| *kind != ColumnKind::Tag) {
             table.known.entry(TOPIC.into()).or_insert(ColumnKind::Tag);
         }
-        let has_own_tags = table.known.iter().any(|(name, kind)| *kind == ColumnKind::Tag && name != TOPIC);
+        let is_of_topic = |name: &str| name == TOPIC || options.topic_tags.iter().any(|it| it.trim() == name);
+        let has_own_tags =
+            table.known.iter().any(|(name, kind)| *kind == ColumnKind::Tag && !is_of_topic(name));
         let recent = (!has_own_tags && options.tags.is_empty()).then(Recent::default);
         let times = [DateOrder::Dmy, DateOrder::Mdy].map(|order| time::Reader::new(order, precision));
-        Ok(Self { options, table, times, last_stamp: i64::MIN, recent })
+        Ok(Self { options, table, times, stamp: Stamp::default(), recent })
+    }
+
+    /// Whether only its memory of recent points stands between two devices on one topic.
+    pub fn has_no_named_tags(&self) -> bool {
+        self.recent.is_some() && self.options.topic_tags.is_empty()
+    }
+
+    /// How many of the table's latest rows it should [recall](Self::recall).
+    pub fn rows_to_recall(&self) -> usize {
+        let fields = self.table.known.values().filter(|kind| **kind != ColumnKind::Tag);
+        let is_compared = |kind: &ColumnKind| self.has_no_named_tags() || *kind == ColumnKind::String;
+        if self.recent.is_some() && fields.clone().any(is_compared) {
+            POINTS.div_ceil(fields.count())
+        } else {
+            0
+        }
+    }
+
+    /// Takes a row of the table, as an object whose `time` is in nanoseconds.
+    pub fn recall(&mut self, object: &str) -> Result<()> {
+        let object: BTreeMap<String, &RawValue> = serde_json::from_str(object)?;
+        let (mut row, mut time) = (Row::default(), 0);
+        for (name, value) in &object {
+            match (plain(value)?, self.table.known.get(name)) {
+                (Some((text, ..)), _) if name == TIME => time = text.parse()?,
+                (Some((text, ..)), Some(ColumnKind::Tag)) => drop(row.tags.insert(name, text)),
+                (Some((text, form, kind)), Some(_))
+                    if kind == ColumnKind::String || self.has_no_named_tags() =>
+                {
+                    row.add(&self.table, name, &Cell { text: &text, form, kind })?
+                }
+                _ => {}
+            }
+        }
+        self.recent.iter_mut().for_each(|recent| _ = row.enter(recent, time, None, 0));
+        self.go_on(&[])
     }
 
     fn row(&mut self, object: &str, message: &Message, out: &mut Vec<u8>) -> Result<()> {
         let object: BTreeMap<String, &RawValue> =
             serde_json::from_str(object).context("it is not a JSON object")?;
-        let (mut tags, mut fields, mut time) = (BTreeMap::new(), Fields::default(), None);
+        let (mut row, mut time) = (Row::default(), None);
         let is_tag = |name: &str| self.table.known.get(name) == Some(&ColumnKind::Tag);
         if is_tag(TOPIC) {
-            tags.insert(TOPIC, Cow::from(&message.topic));
+            row.tags.insert(TOPIC, Cow::from(&message.topic));
         }
         for (name, value) in &object {
             let Some((text, form, kind)) = plain(value).with_context(|| format!("{name:.100}"))? else {
@@ -102,39 +163,39 @@ impl Json {
             if name == self.options.time.as_deref().unwrap_or(TIME) {
                 time = Some(text);
             } else if is_tag(name) {
-                tags.insert(name, text);
+                row.tags.insert(name, text);
             } else {
-                self.table.add(name, &Cell { text: &text, form, kind }, &mut fields)?;
+                row.add(&self.table, name, &Cell { text: &text, form, kind })?;
             }
         }
         let mut levels = message.topic.split('/');
         for name in &self.options.topic_tags {
             let level = levels.next().context("its topic has fewer levels than --topic-tags")?;
-            let other = (name != "_").then(|| tags.insert(name.trim(), level.into())).flatten();
+            let other = (name != "_").then(|| row.tags.insert(name.trim(), level.into())).flatten();
             ensure!(
                 other.is_none_or(|it| it == level) || name == TOPIC,
                 "its {name} is not that of its topic"
             );
         }
-        ensure!(tags.values().any(|it| !it.is_empty()), "it has none of the tags that tell devices apart");
+        ensure!(
+            row.tags.values().any(|it| !it.is_empty()),
+            "it has none of the tags that tell devices apart"
+        );
+        let (has_own_time, start) = (time.is_some(), out.len());
         let time = match (time, &self.options.time) {
             (Some(text), _) => instant(&mut self.times, self.options.zone, &text)?,
             (None, Some(key)) => bail!("it has no time in {key}"),
-            // Each has its own, so that none overwrites another.
-            (None, None) => {
-                self.last_stamp = message.arrived.max(self.last_stamp + 1);
-                self.last_stamp
-            }
+            (None, None) => self.stamp.next(message.arrived),
         };
-        if let Some(recent) = &mut self.recent {
-            let values = object.iter().map(|(name, value)| ((&tags, time, name), value.get()));
-            ensure!(
-                recent.admits(values),
-                "it would overwrite another row of its topic and time: name the --tags"
-            );
+        let tags = Vec::from_iter(row.tags.iter().map(|(name, value)| (*name, &**value)));
+        self.table.line(&tags, &row.fields, time, out)?;
+        let topic = Some(&*message.topic).filter(|_| !self.options.topic_tags.is_empty());
+        let compared = self.recent.as_mut().filter(|_| has_own_time);
+        if compared.is_some_and(|recent| !row.enter(recent, time, topic, start)) {
+            out.truncate(start);
+            bail!("it would overwrite another row of its topic and time: name the --tags");
         }
-        let tags = Vec::from_iter(tags.iter().map(|(name, value)| (*name, &**value)));
-        self.table.line(&tags, &fields, time, out)
+        Ok(())
     }
 }
 
@@ -151,6 +212,11 @@ impl Reader for Json {
             }
             object => self.row(object, message, out),
         }
+    }
+
+    fn go_on(&mut self, refused: &[usize]) -> Result<()> {
+        self.recent.iter_mut().for_each(|it| it.settle(refused));
+        Ok(())
     }
 }
 

@@ -3,7 +3,7 @@
 use anyhow::{Result, anyhow, bail};
 use windlass_line::{Precision, first_line, next_line, skip_line};
 
-use super::broker::Message;
+use super::message::Message;
 use super::reader::Reader;
 use crate::client::write::rewrite::{Rewriter, Stamps, Unfit};
 

@@ -6,8 +6,12 @@
 mod batch;
 mod births;
 mod broker;
+mod dial;
+mod filters;
 mod json;
+mod ledger;
 mod lines;
+mod message;
 mod reader;
 mod recent;
 mod rows;
@@ -15,30 +19,36 @@ mod save;
 mod sparkplug;
 #[cfg(test)]
 mod tests;
+mod wire;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use reqwest::{Method, StatusCode};
+use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
+use tokio::time::MissedTickBehavior;
 use windlass_line::Precision;
 
 use self::batch::Batch;
 use self::births::BirthsFile;
-use self::broker::Broker;
+use self::broker::{Broker, Receipt};
 use self::json::Json;
 use self::lines::Lines;
 use self::reader::Reader;
 use self::rows::Table;
 use self::save::Saver;
 use self::sparkplug::Sparkplug;
-use super::Connection;
 use super::nodes::Nodes;
 use super::write::{CHUNK_BYTES, Load, precision_name};
+use super::{Client, Connection, reason};
 
 /// How long a stop waits for the request in flight, and then for the broker to take its acknowledgements.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
+/// How often a reader is asked whether it has something to publish.
+const REQUESTS_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -70,7 +80,7 @@ pub struct Args {
     json: json::Options,
 
     #[command(flatten)]
-    broker: broker::Options,
+    broker: dial::Options,
 
     #[command(flatten)]
     connection: Connection,
@@ -96,10 +106,20 @@ async fn reader(args: &Args) -> Result<Box<dyn Reader>> {
     };
     Ok(match (args.format, args.table.as_deref()) {
         (Format::Line, None) => Box::new(Lines::new(precision)),
-        (Format::Line, Some(_)) => anyhow::bail!("lines name their own tables; --table needs --format json"),
+        (Format::Line, Some(_)) => bail!("lines name their own tables; --table needs --format json"),
         (Format::Json, name) => {
-            let table = table(name.context("--format json needs --table")?).await?;
-            Box::new(Json::new(args.json.clone(), table, precision)?)
+            let name = name.context("--format json needs --table")?;
+            let mut json = Json::new(args.json.clone(), table(name).await?, precision)?;
+            ensure!(
+                !(args.broker.is_shared() && json.has_no_named_tags()),
+                "subscribers that share a topic cannot notice if its devices overwrite each other's rows: name the \
+                 --tags or --topic-tags, or pass --tags topic if each device has its own topic"
+            );
+            let recalled = recall(&mut json, &args.connection.open()?, &args.db, name).await;
+            recalled.with_context(|| {
+                format!("cannot read the latest rows of {name}, which --tags would make needless")
+            })?;
+            Box::new(json)
         }
         (Format::Sparkplug, name) => {
             ensure!(
@@ -112,6 +132,29 @@ async fn reader(args: &Args) -> Result<Box<dyn Reader>> {
             Box::new(Sparkplug::new(table(name.unwrap_or("sparkplug")).await?).resumed(file)?)
         }
     })
+}
+
+/// Shows `json` what earlier runs have saved, if there is such a table and the token may read it.
+async fn recall(json: &mut Json, client: &Client, database: &str, table: &str) -> Result<()> {
+    let rows @ 1.. = json.rows_to_recall() else { return Ok(()) };
+    let latest =
+        format!("SELECT * FROM {} ORDER BY time DESC LIMIT {rows}", windlass_statements::quoted(table));
+    let query = format!("SELECT * REPLACE (CAST(time AS BIGINT) AS time) FROM ({latest})");
+    let request = client.request(Method::POST, "/api/v3/query_sql");
+    let request = request.json(&json!({"db": database, "q": query, "format": "jsonl"}));
+    let mut response = request.send().await.map_err(|error| client.unreachable(error))?;
+    if !response.status().is_success() {
+        let (status, (message, _)) = (response.status(), reason(response).await);
+        let is_new = status.is_client_error() && message.contains("not found");
+        return if is_new || status == StatusCode::FORBIDDEN { Ok(()) } else { bail!(message) };
+    }
+    let mut text = Vec::new();
+    while let Some(chunk) = response.chunk().await? {
+        text.extend(chunk);
+        let whole = memchr::memrchr(b'\n', &text).map_or(0, |at| at + 1);
+        str::from_utf8(text.drain(..whole).as_slice())?.lines().try_for_each(|row| json.recall(row))?;
+    }
+    Ok(())
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -137,24 +180,28 @@ async fn save_all(args: &Args, mut stopped: watch::Receiver<bool>) -> Result<()>
     let nodes = Nodes::discover(args.connection.open()?).await?;
     let mut saver = Saver::new(nodes, &args.db, &args.rejects, &args.broker.client_id)?;
     let (mut broker, mut count) = (Broker::connect(&args.broker)?, 0);
+    let mut requests = tokio::time::interval(REQUESTS_EVERY);
+    requests.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
         let mut next = tokio::select! {
             biased;
             _ = stopped.changed() => break,
-            message = broker.next() => Some(message?),
+            _ = requests.tick() => {
+                if let Some(open) = broker.open() {
+                    reader.requests(open.link, Instant::now()).into_iter().for_each(|it| open.publish(it.0, it.1));
+                }
+                continue;
+            }
+            delivery = broker.next() => Some(delivery?),
         };
         let mut batch = Batch::default();
-        while let Some(message) = next {
-            batch.add(message, |message, out| {
-                args.broker.check_topic(&message.topic)?;
-                reader.read(message, out)
-            });
+        while let Some(delivery) = next {
+            batch.add(delivery, &mut *reader);
             next = if batch.text.len() < CHUNK_BYTES { broker.try_next() } else { None };
         }
-        saver.save(&mut batch).await?;
-        reader.go_on()?;
+        reader.go_on(&saver.save(&mut batch).await?)?;
         count += batch.entries.len();
-        batch.entries.iter().for_each(|entry| entry.message.acknowledge());
+        batch.receipts.into_iter().for_each(Receipt::acknowledge);
     }
     let kept = reader.stop();
     broker.disconnect().await;

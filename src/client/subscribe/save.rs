@@ -9,11 +9,13 @@ use bytes::Bytes;
 use reqwest::StatusCode;
 use serde_json::Value;
 use windlass_base::ColumnKind;
-use windlass_line::MAX_STRING_BYTES;
+use windlass_line::{MAX_STRING_BYTES, skip_line};
 
 use super::batch::{Batch, Entry};
+use super::message::Stamp;
 use super::rows::{Cell, Fields, Table};
 use crate::client::nodes::Nodes;
+use crate::client::write::CHUNK_BYTES;
 use crate::client::write::table::Known;
 use crate::client::write::table::row::Form;
 use crate::client::{WRITE_PATH, reason};
@@ -27,8 +29,7 @@ pub struct Saver {
     database: String,
     rejects: (String, Table),
     client_id: String,
-    /// The time of the last message that was set aside. Each has its own.
-    last_stamp: i64,
+    stamp: Stamp,
     pub set_aside: usize,
 }
 
@@ -43,16 +44,21 @@ impl Saver {
     pub fn new(nodes: Nodes, database: &str, rejects: &str, client_id: &str) -> Result<Self> {
         let rejects = (rejects.into(), Table::new(rejects, Known::new())?);
         let (database, client_id) = (database.into(), client_id.into());
-        Ok(Self { nodes, database, rejects, client_id, last_stamp: i64::MIN, set_aside: 0 })
+        Ok(Self { nodes, database, rejects, client_id, stamp: Stamp::default(), set_aside: 0 })
     }
 
-    /// An error is one that no message is to blame for, such as a revoked token.
-    pub async fn save(&mut self, batch: &mut Batch) -> Result<()> {
+    /// Gives the offsets of lines that were refused, in their order. An error is one that no message is to blame for, such as
+    /// a revoked token.
+    pub async fn save(&mut self, batch: &mut Batch) -> Result<Vec<usize>> {
         let text = Bytes::from(std::mem::take(&mut batch.text));
         let starts = Vec::from_iter(batch.entries.iter().map(|entry| entry.lines.start));
-        for (offset, reason) in self.send(text, &starts).await? {
-            batch.blame(offset, &reason);
-        }
+        let refused = self.send(text, &starts).await?;
+        refused.iter().for_each(|(offset, reason)| batch.blame(*offset, reason));
+        self.put_aside(batch).await?;
+        Ok(refused.into_iter().map(|it| it.0).collect())
+    }
+
+    async fn put_aside(&mut self, batch: &Batch) -> Result<()> {
         let bad = Vec::from_iter(batch.entries.iter().filter(|entry| entry.fault.is_some()));
         let Some(first) = bad.first() else { return Ok(()) };
         let (mut text, mut starts) = (Vec::new(), Vec::new());
@@ -92,8 +98,7 @@ impl Saver {
             Ok(text) => add("payload", text, ColumnKind::String)?,
             Err(_) => add("payload_base64", &BASE64_STANDARD.encode(kept), ColumnKind::String)?,
         }
-        self.last_stamp = message.arrived.max(self.last_stamp + 1);
-        table.line(&[("client_id", &self.client_id)], &fields, self.last_stamp, out)
+        table.line(&[("client_id", &self.client_id)], &fields, self.stamp.next(message.arrived), out)
     }
 
     /// Saves `text`, whose messages begin at `starts`. Returns the offsets of lines that were refused, and why.
@@ -109,6 +114,12 @@ impl Saver {
             let next_after = |offset| {
                 starts.get(starts.partition_point(|it| *it <= offset)).map_or(end, |it| end.min(*it))
             };
+            if end - start > 2 * CHUNK_BYTES
+                && let Some(cut) = cut(&text, start..end, CHUNK_BYTES)
+            {
+                left.extend([cut..end, start..cut]);
+                continue;
+            }
             match self.request(text.slice(start..end)).await? {
                 Verdict::Refused { lines, has_more } => {
                     let breaks = memchr::memchr_iter(b'\n', &text[start..end - 1]).map(|at| start + at + 1);
@@ -118,14 +129,13 @@ impl Saver {
                     refused.extend(lines.into_iter().map(|(number, reason)| (offset(number), reason)));
                     left.extend(has_more.then(|| next_after(last)..end));
                 }
-                Verdict::TooLarge(reason) if next_after(start) == end => refused.push((start, reason)),
-                Verdict::TooLarge(_) => {
-                    let middle = Some(next_after(start.midpoint(end))).filter(|it| *it < end);
-                    let middle = middle.unwrap_or_else(|| starts[starts.partition_point(|it| *it < end) - 1]);
-                    left.extend([middle..end, start..middle]);
-                }
+                Verdict::TooLarge(reason) => match cut(&text, start..end, (end - start) / 2) {
+                    Some(cut) => left.extend([cut..end, start..cut]),
+                    None => refused.push((start, reason)),
+                },
             }
         }
+        refused.sort_by_key(|it| it.0);
         Ok(refused)
     }
 
@@ -155,6 +165,15 @@ impl Saver {
         }
         unreachable!("the attempts never end")
     }
+}
+
+/// The start of a line that has about `bytes` of `lines` before it, unless those are only one.
+fn cut(text: &[u8], lines: Range<usize>, bytes: usize) -> Option<usize> {
+    let starts =
+        std::iter::successors(Some(lines.start), |&at| (at < lines.end).then(|| skip_line(text, at)));
+    let mut inner = starts.skip(1).take_while(|&at| at < lines.end);
+    let first = inner.next()?;
+    inner.take_while(|&at| at <= lines.start + bytes).last().or(Some(first))
 }
 
 /// A refusal that names no line is about the request, as for a database's name, and no message's fault.

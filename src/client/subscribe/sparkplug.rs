@@ -4,6 +4,7 @@
 //! else after another birth. So births are forgotten whenever a message may have been missed, and the edge node is asked for them again.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use prost::Message as _;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use windlass_base::ColumnKind;
 
 use super::births::BirthsFile;
-use super::broker::Message;
+use super::message::{Link, Message};
 use super::reader::Reader;
 use super::rows::{Cell, Fields, Table};
 use crate::client::write::table::row::Form;
@@ -21,8 +22,10 @@ const TAGS: [&str; 3] = ["group_id", "edge_node", "device"];
 const REBIRTH: &str = "Node Control/Rebirth";
 const BOOLEAN: u32 = 11;
 const NANOS_PER_MILLI: i64 = 1_000_000;
-/// Between two requests to one edge node for its births, in nanoseconds.
-const REBIRTH_PAUSE: u64 = 5_000_000_000;
+/// Between two requests to one edge node for its births.
+const REBIRTH_PAUSE: Duration = Duration::from_secs(5);
+/// The metric that numbers an edge node's sessions.
+const SESSION: &str = "bdSeq";
 
 #[derive(Clone, PartialEq, prost::Message)]
 pub struct Payload {
@@ -85,6 +88,10 @@ pub struct Sparkplug {
     /// By `GROUP/NAME`.
     nodes: HashMap<String, EdgeNode>,
     file: Option<BirthsFile>,
+    /// [`Link::losses`], as of the last message.
+    losses: u64,
+    /// The same, as of the last requests.
+    asked_for_losses: u64,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -99,8 +106,18 @@ struct EdgeNode {
     is_queued: bool,
     /// By device. The node's own has no name.
     births: HashMap<String, Birth>,
+    /// The [`SESSION`] of its birth.
+    #[serde(default)]
+    session: Option<u8>,
+    /// A message may have been missed since its birth, so some metric's last value may be out of date.
+    #[serde(default)]
+    owes_birth: bool,
+    /// It has yet to be asked for that, since it last showed that it owes it.
+    #[serde(default)]
+    is_to_be_asked: bool,
+    /// When it was last asked, and by which connection.
     #[serde(skip)]
-    asked_at: Option<i64>,
+    asked: Option<(Instant, u64)>,
 }
 
 impl EdgeNode {
@@ -109,10 +126,43 @@ impl EdgeNode {
     /// The numbers repeat after 256, so after a reconnection they prove that only if the broker has kept all, and this is
     /// no older one that comes again.
     fn goes_on_with(&self, message: &Message, payload: &Payload) -> bool {
-        let is_kept =
-            self.is_queued && message.is_resumed && self.sent.is_some_and(|it| Some(it) <= payload.timestamp);
+        let is_kept = self.is_queued && self.sent.is_some_and(|it| Some(it) <= payload.timestamp);
         payload.seq.is_some_and(|seq| self.expected == Some(seq as u8))
-            && (self.connection == message.connection || is_kept)
+            && (self.connection == message.link.connection || is_kept)
+    }
+
+    /// Notes that some of its messages may be missing.
+    fn miss(&mut self) {
+        (self.births, self.owes_birth, self.is_to_be_asked) = (HashMap::new(), true, true);
+    }
+
+    /// A broker may publish the death of one session after the birth of the next.
+    fn die(&mut self, session: Option<u8>) {
+        if !self.session.zip(session).is_some_and(|(born, dead)| born.wrapping_sub(dead) as i8 > 0) {
+            *self = Self { asked: self.asked, ..Self::default() };
+        }
+    }
+
+    /// Whether to ask it for its births now. One that is silent must be asked too, since it reports only what changes.
+    fn is_due(&mut self, link: Link, now: Instant) -> bool {
+        let is_unasked = self.asked.is_none_or(|(_, connection)| connection != link.connection);
+        let may_be_unheard = self.owes_birth || !self.is_queued && self.connection != link.connection;
+        let is_wanted = self.is_to_be_asked || self.expected.is_some() && may_be_unheard && is_unasked;
+        let is_due = is_wanted && self.asked.is_none_or(|(at, _)| now >= at + REBIRTH_PAUSE);
+        if is_due {
+            (self.is_to_be_asked, self.asked) = (false, Some((now, link.connection)));
+        }
+        is_due
+    }
+}
+
+impl Payload {
+    fn session(&self) -> Option<u8> {
+        match self.metrics.iter().find(|it| it.name.as_deref() == Some(SESSION))?.value {
+            Some(Value::Int(number)) => Some(number as u8),
+            Some(Value::Long(number)) => Some(number as u8),
+            _ => None,
+        }
     }
 }
 
@@ -134,41 +184,61 @@ struct Reading<'a> {
 impl Sparkplug {
     pub fn new(mut table: Table) -> Self {
         table.known.extend(TAGS.map(|name| (name.into(), ColumnKind::Tag)));
-        Self { table, nodes: HashMap::new(), file: None }
+        Self { table, nodes: HashMap::new(), file: None, losses: 0, asked_for_losses: 0 }
     }
 
     /// With the births that the last stop has left in `file`.
     pub fn resumed(self, file: BirthsFile) -> Result<Self> {
         Ok(Self { nodes: file.read()?, file: Some(file), ..self })
     }
+
+    /// The numbers of an edge node's messages can pass over a birth without a gap, since that sets them back.
+    fn note_losses(&mut self, link: Link) {
+        if std::mem::replace(&mut self.losses, link.losses) != link.losses {
+            self.nodes.values_mut().filter(|node| node.expected.is_some()).for_each(EdgeNode::miss);
+        }
+    }
 }
 
 impl Reader for Sparkplug {
+    fn passes_over(&self, topic: &str) -> bool {
+        let levels = Vec::from_iter(topic.split('/'));
+        matches!(levels[..], [NAMESPACE, "STATE", ..] | ["STATE", _] | [NAMESPACE, _, "NCMD" | "DCMD", ..])
+    }
+
     fn read(&mut self, message: &Message, out: &mut Vec<u8>) -> Result<()> {
+        self.note_losses(message.link);
         let (group, kind, name, device) = match Vec::from_iter(message.topic.split('/'))[..] {
-            [NAMESPACE, "STATE", ..] | ["STATE", _] | [NAMESPACE, _, "NCMD" | "DCMD" | "NDEATH", ..] => {
-                return Ok(());
-            }
-            [NAMESPACE, group, kind @ ("NBIRTH" | "NDATA"), node] => (group, kind, node, ""),
+            _ if self.passes_over(&message.topic) => return Ok(()),
+            [NAMESPACE, group, kind @ ("NBIRTH" | "NDATA" | "NDEATH"), node] => (group, kind, node, ""),
             [NAMESPACE, group, kind @ ("DBIRTH" | "DDATA" | "DDEATH"), node, device] => {
                 (group, kind, node, device)
             }
             _ => bail!("its topic is not one of Sparkplug B"),
         };
-        let payload = Payload::decode(&message.payload[..]).context("it is not Sparkplug B")?;
+        let payload = Payload::decode(&message.payload[..]).context("it is not Sparkplug B");
         let node = self.nodes.entry(format!("{group}/{name}")).or_default();
-        if kind == "NBIRTH" || !node.goes_on_with(message, &payload) {
-            (node.births, node.is_queued) = (HashMap::new(), true);
+        if kind == "NDEATH" {
+            node.die(payload.ok().and_then(|it| it.session()));
+            return Ok(());
+        }
+        let payload = payload.inspect_err(|_| node.miss())?;
+        if kind == "NBIRTH" {
+            let (session, asked) = (payload.session(), node.asked);
+            *node = EdgeNode { is_queued: true, session, asked, ..EdgeNode::default() };
+        } else if !node.goes_on_with(message, &payload) {
+            node.miss();
         }
         node.expected = payload.seq.map(|seq| (seq as u8).wrapping_add(1));
-        (node.sent, node.connection) = (payload.timestamp, message.connection);
+        (node.sent, node.connection) = (payload.timestamp, message.link.connection);
         node.is_queued &= message.is_queued;
-        ensure!(payload.body.is_none(), "it is compressed or has a body, which is not taken");
+        node.is_to_be_asked |= node.owes_birth;
         let is_birth = kind.ends_with("BIRTH");
-        let birth = node.births.entry(device.into()).or_default();
-        if is_birth {
-            *birth = Birth::default();
+        if is_birth || kind == "DDEATH" {
+            node.births.remove(device);
         }
+        ensure!(payload.body.is_none(), "it is compressed or has a body, which is not taken");
+        let birth = node.births.entry(device.into()).or_default();
         let mut reading = Reading { birth, is_birth, values: BTreeMap::new(), lacks_birth: false };
         let sent = payload.timestamp.map_or(Ok(message.arrived), nanos)?;
         let mut outcome = reading.all(&payload.metrics, "", sent);
@@ -185,19 +255,29 @@ impl Reader for Sparkplug {
             }
             outcome = outcome.and(self.table.line(&tags, &fields, *time, out));
         }
-        if reading.lacks_birth && node.asked_at.is_none_or(|at| at.abs_diff(message.arrived) >= REBIRTH_PAUSE)
-        {
-            node.asked_at = Some(message.arrived);
-            message.answer(format!("{NAMESPACE}/{group}/NCMD/{name}"), rebirth(message.arrived));
-        }
+        node.is_to_be_asked |= reading.lacks_birth;
         outcome
     }
 
-    fn go_on(&mut self) -> Result<()> {
+    fn go_on(&mut self, _refused: &[usize]) -> Result<()> {
         self.file.iter_mut().try_for_each(BirthsFile::remove)
     }
 
+    fn requests(&mut self, link: Link, now: Instant) -> Vec<(String, Vec<u8>)> {
+        // Messages from before a loss may still wait, and need their births.
+        let is_lost = link.losses > self.losses.max(self.asked_for_losses);
+        self.asked_for_losses = link.losses;
+        let due = self.nodes.iter_mut().filter_map(|(name, node)| {
+            node.is_to_be_asked |= is_lost && node.expected.is_some();
+            node.is_due(link, now).then(|| name.replacen('/', "/NCMD/", 1))
+        });
+        due.map(|name| (format!("{NAMESPACE}/{name}"), rebirth())).collect()
+    }
+
     fn stop(&mut self) -> Result<()> {
+        if self.asked_for_losses > self.losses {
+            self.nodes.clear();
+        }
         self.file.iter().try_for_each(|file| file.write(&self.nodes))
     }
 }
@@ -218,7 +298,7 @@ impl Reading<'_> {
             self.birth.types.extend(metric.datatype.map(|datatype| (name.clone(), datatype)));
         }
         let is_control = ["Node Control/", "Device Control/"].iter().any(|it| name.starts_with(it));
-        if metric.is_null || metric.is_transient || is_control || name == "bdSeq" {
+        if metric.is_null || metric.is_transient || is_control || name == SESSION {
             return Ok(());
         }
         let time = metric.timestamp.map_or(Ok(time), nanos)?;
@@ -268,9 +348,9 @@ fn nanos(millis: u64) -> Result<i64> {
     nanos.with_context(|| format!("{millis} is no time in milliseconds"))
 }
 
-fn rebirth(now: i64) -> Vec<u8> {
+fn rebirth() -> Vec<u8> {
     let (name, value) = (Some(REBIRTH.into()), Some(Value::Boolean(true)));
-    let timestamp = Some((now / NANOS_PER_MILLI) as u64);
+    let timestamp = Some(chrono::Utc::now().timestamp_millis() as u64);
     let metric = Metric { name, timestamp, datatype: Some(BOOLEAN), value, ..Metric::default() };
     Payload { timestamp, metrics: vec![metric], ..Payload::default() }.encode_to_vec()
 }

@@ -6,9 +6,9 @@ use windlass_base::ColumnKind;
 use windlass_line::{Precision, next_line, skip_line};
 
 use super::births::BirthsFile;
-use super::broker::Message;
 use super::json::{self, Json};
 use super::lines::Lines;
+use super::message::{Link, Message};
 use super::reader::Reader;
 use super::rows::Table;
 use super::sparkplug::{Metric, Payload, Sparkplug, Template, Value};
@@ -156,8 +156,8 @@ fn births_outlast_a_connection_only_if_the_broker_has_kept_all_that_followed() {
             || Sparkplug::new(table(&[])).resumed(BirthsFile::at(folder.path().join("b")).unwrap()).unwrap();
         let take = |reader: &mut Sparkplug, kind: &str, payload: Vec<u8>, is_queued| {
             let (topic, payload) = (format!("spBv1.0/g/{kind}/n"), payload.into());
-            let message =
-                Message { topic, payload, connection: 1, is_queued, is_resumed, ..Message::default() };
+            let link = Link { connection: 1, losses: u64::from(!is_resumed) };
+            let message = Message { topic, payload, link, is_queued, ..Message::default() };
             reader.read(&message, &mut Vec::new()).is_ok()
         };
         let mut first = started();
@@ -165,7 +165,7 @@ fn births_outlast_a_connection_only_if_the_broker_has_kept_all_that_followed() {
         first.stop().unwrap();
         let mut second = started();
         assert_eq!(take(&mut second, "NDATA", next.clone(), true), is_read);
-        second.go_on().unwrap();
+        second.go_on(&[]).unwrap();
         assert!(!take(&mut started(), "NDATA", next, true), "a crash leaves no births");
     }
 }

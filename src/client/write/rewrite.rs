@@ -12,6 +12,8 @@ use windlass_line::{Clock, Line, Precision, SyntaxError};
 const MAX_STAMPED_READINGS: usize = 1_000_000;
 /// A smaller timestamp is in the first years after 1970 in any unit up to seconds, so it tells nothing.
 const LEAST_TELLING_IN_IMPORT: u64 = 100_000_000;
+/// Stamps run ahead of the clock by a nanosecond for each reading, and so never by this many.
+const MAX_LEAD: u64 = 1_000_000_000;
 
 pub struct Rewriter<'a> {
     floats: &'a [String],
@@ -76,7 +78,7 @@ impl<'a> Rewriter<'a> {
 
     /// Says when the next lines arrived. Cut to the precision, that would be the time of another command's lines too.
     pub fn set_time(&mut self, now: i64) {
-        if now > self.stamps.time {
+        if supersedes(now, self.stamps.time) {
             self.stamps.time = now;
             self.stamps.readings.clear();
         }
@@ -141,6 +143,11 @@ impl<'a> Rewriter<'a> {
         self.stamps.readings.extend(readings);
         self.stamps.time
     }
+}
+
+/// Whether the clock has passed the last stamp, or has been set back since.
+pub fn supersedes(now: i64, stamp: i64) -> bool {
+    now > stamp || now.abs_diff(stamp) > MAX_LEAD
 }
 
 /// The last word of a line, if it is an integer. No field ends in a space and digits, so this needs no parsing.

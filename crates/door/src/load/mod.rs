@@ -71,6 +71,8 @@ impl Client for () {}
 pub struct Loaded {
     /// So many of its first rows are saved, but for those that are refused.
     pub rows: u64,
+    /// So many of those had no field, and so nothing to save.
+    empty: u64,
     /// Each by its number in the whole load.
     pub refused: Option<Refused>,
     /// Why it stopped before its end. Its message says how much was saved.
@@ -211,9 +213,9 @@ impl<C: Client> Sender for Part<'_, C> {
 }
 
 impl Loaded {
-    /// How many rows are known to be saved. One without a field counts.
+    /// How many rows are known to be saved.
     pub fn saved(&self) -> u64 {
-        self.rows - self.refused.as_ref().map_or(0, |it| it.count as u64)
+        self.rows - self.empty - self.refused.as_ref().map_or(0, |it| it.count as u64)
     }
 
     /// Notes the answer to the next frame. Without `accept_partial`, a refusal ends the load.
@@ -230,6 +232,7 @@ impl Loaded {
             all.count += count;
         }
         self.rows += frame.len() as u64;
+        self.empty += (frame.len() - frame.rows().count()) as u64;
         Ok(())
     }
 
@@ -237,8 +240,9 @@ impl Loaded {
         if self.rows > 0 {
             let cause = error.message.split("; nothing was saved").next().unwrap_or_default();
             let refused = self.refused.as_ref().map(|it| format!(", but for {} that were refused", it.count));
-            error.message =
-                format!("{cause}; the first {} rows were saved{}", self.rows, refused.unwrap_or_default());
+            let empty = (self.empty > 0).then(|| format!(", but for {} without a field", self.empty));
+            let others = String::from_iter(refused.into_iter().chain(empty));
+            error.message = format!("{cause}; the first {} rows were saved{others}", self.rows);
             if error.status == StatusCode::SERVICE_UNAVAILABLE {
                 error.status = StatusCode::GATEWAY_TIMEOUT;
             }

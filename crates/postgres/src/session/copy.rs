@@ -152,14 +152,20 @@ impl Session<'_> {
         let is_unknown = loaded.failure.as_ref().is_some_and(|it| it.status == StatusCode::GATEWAY_TIMEOUT);
         let state = own_failure.filter(|_| !is_unknown);
         self.transaction().changes += usize::from(loaded.rows > 0 || is_unknown);
+        let saved = loaded.saved();
         match loaded.failure.map(Error::from) {
             Some(failure) if failure.state == "42000" => {
                 Err(Error { state: state.unwrap_or("22P04"), ..failure })
             }
+            Some(failure)
+                if failure.status == StatusCode::SERVICE_UNAVAILABLE && self.presence.is_cancelled() =>
+            {
+                Err(Error::cancelled())
+            }
             Some(failure) => Err(failure),
             None => {
                 door.traffic.answered(Kind::Write, StatusCode::NO_CONTENT, began.elapsed());
-                Ok(loaded.rows)
+                Ok(saved)
             }
         }
     }
@@ -193,7 +199,7 @@ impl Session<'_> {
             Ok(next.map(|data| (data, (None, outbox, interruption))))
         });
         presence.is_changing.store(true, Relaxed);
-        let loaded = self.reading.door.load(load, body.boxed(), &()).await;
+        let loaded = self.reading.door.load(load, body.boxed(), presence).await;
         presence.is_changing.store(false, Relaxed);
         (loaded, *own_failure.lock())
     }

@@ -91,9 +91,10 @@ impl<'a> Session<'a> {
 
     pub async fn run(mut self, inbox: &mut Inbox) -> Result {
         // After an error in the extended protocol, messages are passed over until `Sync`.
-        let (mut is_ready, mut has_failed) = (true, false);
+        let (mut is_ready, mut has_failed, mut has_flushed) = (true, false, false);
         let (mut worked, mut asked);
         (worked, (self.asks, asked)) = (Duration::ZERO, mpsc::channel(1));
+        inbox.passes_over_copy = true;
         loop {
             if is_ready {
                 has_failed = false;
@@ -107,6 +108,9 @@ impl<'a> Session<'a> {
                 }
             }
             let frame = self.next_frame(inbox, is_ready).await?;
+            if std::mem::replace(&mut has_flushed, frame[0] == b'H') || is_ready {
+                self.presence.forget_cancel();
+            }
             is_ready = frame[0] == b'S' || frame[0] == b'Q' && !has_failed;
             match frame[0] {
                 b'X' => return Ok(()),
@@ -186,7 +190,7 @@ impl<'a> Session<'a> {
                 self.is_midway = false;
                 self.outbox.flush(self.presence).await
             }
-            _ => Err(Error::violation("a message of COPY or of signing in is out of place")),
+            _ => Err(Error::violation("a message of signing in is out of place")),
         }
     }
 
@@ -236,14 +240,11 @@ impl<'a> Session<'a> {
 }
 
 /// Resolves once the statement that is running now must end.
-fn cancelled(presence: &Presence) -> impl Future<Output = Error> {
-    let cancelled = presence.cancelled.notified();
-    async {
-        tokio::select! {
-            biased;
-            () = cancelled => Error::new("57014", "canceling statement due to user request"),
-            why = presence.ended(false) => why,
-        }
+async fn cancelled(presence: &Presence) -> Error {
+    tokio::select! {
+        biased;
+        why = presence.cancelled() => why,
+        why = presence.ended(false) => why,
     }
 }
 

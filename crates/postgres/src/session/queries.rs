@@ -1,7 +1,7 @@
 //! What a session asks of the engine.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -20,6 +20,8 @@ use crate::types::{Formats, Type};
 
 /// At a node that stops, a transaction has this long to make the rest of its changes, since nothing undoes the first.
 const GRACE_AFTER_CHANGE: Duration = Duration::from_secs(10);
+const CANCELLED_LATE: &str =
+    "the statement was cancelled while it was being saved, so it may have taken effect";
 
 impl Session<'_> {
     /// The access log's entry for a statement.
@@ -58,7 +60,25 @@ impl Session<'_> {
         let began = self.begin_change().await?;
         self.presence.is_changing.store(true, Relaxed);
         let (visit, created) = (self.visit(Activity::Change, &bound.sql), Created::by(&bound.sql));
-        let done = ask(&self.reading, &self.settings, bound, |request| self.reading.execute(request));
+        let (reading, may_have_acted) = (&self.reading, AtomicBool::default());
+        let execute = |request| {
+            Box::pin(reading.door.statements.execute_watched(
+                Arc::new(reading.clone()),
+                request,
+                &may_have_acted,
+            ))
+        };
+        // It is dropped as for a client that has gone, and so undoes nothing that is sent afterwards.
+        let done = async {
+            tokio::select! {
+                biased;
+                why = self.presence.cancelled() => Err(match may_have_acted.load(Relaxed) {
+                    true => windlass_door::Error::unknown_outcome(CANCELLED_LATE).into(),
+                    false => why,
+                }),
+                done = ask(reading, &self.settings, bound, execute) => done,
+            }
+        };
         let done = visit.around(done, Error::for_log).await;
         self.presence.is_changing.store(false, Relaxed);
         let may_be_done = done.as_ref().err().is_none_or(|it| it.status == StatusCode::GATEWAY_TIMEOUT);

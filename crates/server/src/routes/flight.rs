@@ -142,7 +142,8 @@ impl Loads {
         };
         self.has_begun.store(true, Relaxed);
         let loaded = door.load(load, body.map_err(cut), &()).await;
-        loaded.failure.map_or(Ok(loaded.rows), Err)
+        let saved = loaded.saved();
+        loaded.failure.map_or(Ok(saved), Err)
     }
 }
 

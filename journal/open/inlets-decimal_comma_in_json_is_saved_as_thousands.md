@@ -1,11 +1,0 @@
-# Decimal comma in json is saved as thousands
-
-Found by an independent tester of 0.9.0.
-
-**How it showed.** A reading that a device sends as the JSON text "1,250", with a decimal comma, is saved as 1250, and nothing is set aside.
-
-**Cause, as the tester read it.** src/client/subscribe/rows.rs, `Table::add`, calls the loader's `value::read` with `Decimal::Point`, which takes commas for marks of thousands. The loader does so only after it has surveyed the file.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/inlets/bug_decimal_comma_in_json_is_saved_as_thousands.py`.

@@ -1,11 +1,0 @@
-# Gap in sparkplug asks for no rebirth
-
-Found by an independent tester of 0.9.0.
-
-**How it showed.** After a gap in Sparkplug's `seq`, no rebirth is asked for if the metrics carry names, so a missed change stays missing and unreported.
-
-**Cause, as the tester read it.** src/client/subscribe/sparkplug.rs, `Sparkplug::read`, forgets the births at a gap, but asks only if `lacks_birth` is set, which takes an alias or an integer without a type.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/inlets/bug_gap_in_sparkplug_asks_for_no_rebirth.py`.

@@ -1,11 +1,0 @@
-# Large message loses its sound rows
-
-Found by an independent tester of 0.9.0.
-
-**How it showed.** A JSON message of 11 MB with nothing wrong in it is acknowledged, though none of its 300,000 rows is saved and only 768 KiB are set aside.
-
-**Cause, as the tester read it.** src/client/subscribe/save.rs, `Saver::send`, halves a request that got 413 only between messages. One message that is too large by itself is blamed as a whole, although each of its lines would be taken.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/inlets/bug_large_message_loses_its_sound_rows.py`.

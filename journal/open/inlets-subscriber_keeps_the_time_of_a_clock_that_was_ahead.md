@@ -1,11 +1,0 @@
-# Subscriber keeps the time of a clock that was ahead
-
-Found by an independent tester of 0.9.0.
-
-**How it showed.** Once the subscriber's clock has been ahead for one message, all later messages without a time are saved at that wrong moment, nanoseconds apart.
-
-**Cause, as the tester read it.** src/client/subscribe/json.rs, `Json::row`, takes `message.arrived.max(self.last_stamp + 1)`, however far back `arrived` is. `Rewriter::set_time` in src/client/write/rewrite.rs likewise never goes back.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/inlets/bug_subscriber_keeps_the_time_of_a_clock_that_was_ahead.py`.
