@@ -138,7 +138,7 @@ impl EdgeNode {
 
     /// A broker may publish the death of one session after the birth of the next.
     fn die(&mut self, session: Option<u8>) {
-        if !self.session.zip(session).is_some_and(|(born, dead)| born.wrapping_sub(dead) as i8 > 0) {
+        if self.session.zip(session).is_none_or(|(born, dead)| born.wrapping_sub(dead) as i8 <= 0) {
             *self = Self { asked: self.asked, ..Self::default() };
         }
     }
