@@ -202,6 +202,8 @@ registry! {
     109 HELP           Format                  "a query that other nodes help with" => Undo::Waiting;
     // Release 0.9.0 ends here.
     110 WORKER_MEANS   Format                  "reports of a member's capacity, queue and stolen time" => Undo::Waiting;
+    111 CLAIMS         Format                  "a claim on a limit, and giving it back" => Undo::Waiting;
+    112 REPRIEVE       Setting                 "rows that a promotion has hidden" => Undo::Clearing("`windlass undelete` or `--now`, for each that `windlass standby status` lists");
 }
 
 /// The ID of a named hold on the level.
@@ -363,7 +365,7 @@ pub const NOTES: &[RecordType] = &[
 pub const BASE_LEVEL: Level = PEER_V1.level();
 
 /// The last row whose format is final. Rows after it may still change, so no default build writes them.
-const FINISHED_LEVEL: Level = WORKER_MEANS.level();
+const FINISHED_LEVEL: Level = REPRIEVE.level();
 
 /// This binary's level. Tests and benchmarks reach unfinished rows by building with `WINDLASS_UNFINISHED_FORMATS` set.
 pub const SUPPORTED_LEVEL: Level = match option_env!("WINDLASS_UNFINISHED_FORMATS") {
