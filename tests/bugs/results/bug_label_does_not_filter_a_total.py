@@ -11,7 +11,8 @@ Cause: DataFusion's `push_down_filter` puts the label's constant into the condit
     each condition all of whose columns are keys, and that holds of one with none. Without `GROUP BY`, an aggregate gives a row of no rows.
 Fix: keep every condition above an aggregate that has no keys, or has the empty grouping set.
 Siblings: the total's row of `ROLLUP` and `CUBE`; one branch alone, with no union; `NULL AS site`; an outer join whose other side is known to
-    be empty.
+    be empty; a condition of nothing but a subquery, as `HAVING (SELECT max(kw) FROM north) > 1000`. A `DELETE` that picks its rows by such a
+    query takes too many.
 """
 
 from finding import CONTROL, conclude
