@@ -87,8 +87,8 @@ impl Fleet {
         outcome
     }
 
-    /// How many shards have yet to go back to nodes that have returned. Release 0.8.1 cannot say, but as long as a roll from it
-    /// or to it has a step behind it and one ahead, some member is of a higher level.
+    /// How many shards have yet to go back to nodes that have returned. Earlier releases cannot say, but as long as a roll from one
+    /// or to one has a step behind it and one ahead, some member is of a higher level.
     pub async fn shards_due_home(&self) -> usize {
         let Some(node) = self.view.nodes.iter().max_by_key(|node| node.level) else { return 0 };
         match timeout(PATIENCE, self.at(node).get::<ClusterView>("/api/cluster")).await {

@@ -184,7 +184,7 @@ def main() -> None:
     if args.build:
         return build_faulty(args.binary)
     old = os.environ.get("WINDLASS_PREVIOUS_BINARY") or upgrades.build(
-        upgrades.previous()
+        upgrades.OLDEST
     )
     with tempfile.TemporaryDirectory() as folder:
         if not args.faulty:

@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
 """Builds the binaries that upgrades are tested with, and upgrades between them under the history checker.
 
-    upgrades.py BINARY_FOLDER [FLAGS]          every story, with a new seed and with those of failed_seeds.txt
-    upgrades.py --quick BINARY_FOLDER [FLAGS]  rolls from the previous release and back, with a fixed seed
-    upgrades.py --build                        builds the previous release, which this checkout rolls from
-    upgrades.py --env                          builds it, and prints the shell's line that names it to the tests
-    upgrades.py --binary VERSION               builds any release, and prints its path
+    upgrades.py VERSION BINARY_FOLDER [FLAGS]          every story from that release, with a new seed and those of failed_seeds.txt
+    upgrades.py --quick VERSION BINARY_FOLDER [FLAGS]  rolls from that release and back, with a fixed seed
+    upgrades.py --env                                  prints the shell's line that names the oldest release to the tests
+    upgrades.py --binary VERSION                       builds any release, and prints its path
 
 BINARY_FOLDER holds this checkout's windlass and windlass-check. FLAGS go to `windlass-check upgrade`.
 A release is built once from its commit, and kept as target/releases/COMMIT/windlass.
@@ -26,6 +25,8 @@ from queue import SimpleQueue
 ROOT = Path(__file__).resolve().parents[2]
 TARGET = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")).resolve()
 RELEASES = TARGET / "releases"
+# The oldest that this checkout rolls from. Tests and bug scripts use it, since many need what it lacks.
+OLDEST = "0.8.1"
 # A story is a cluster under load. It mostly waits, but needs this much to answer in time.
 CORES_PER_STORY = 4
 # These have at least 12 nodes, which keep over three cores busy.
@@ -46,12 +47,6 @@ def commits() -> dict[str, str]:
     """Of each release, by version, oldest first."""
     listed = tomllib.loads((ROOT / "releases.toml").read_text())["release"]
     return {it["version"]: it["commit"] for it in listed}
-
-
-def previous() -> str:
-    """The release that this checkout rolls from."""
-    package = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]
-    return [it for it in commits() if it != package["version"]][-1]
 
 
 def share_dependencies(target: Path) -> None:
@@ -142,20 +137,20 @@ def tell(run: Run, old: Path, new: Path, flags: list[str], cores: list[int]) -> 
     return ran.returncode == 0
 
 
-def tell_all(runs: list[Run], folder: str, flags: list[str]) -> bool:
+def tell_all(runs: list[Run], old: Path, folder: str, flags: list[str]) -> bool:
     large = [run for run in runs if run.story in LARGE_STORIES]
     small = [run for run in runs if run not in large]
-    passed = tell_side_by_side(large, CORES_PER_LARGE_STORY, folder, flags)
-    passed += tell_side_by_side(small, CORES_PER_STORY, folder, flags)
+    passed = tell_side_by_side(large, CORES_PER_LARGE_STORY, old, folder, flags)
+    passed += tell_side_by_side(small, CORES_PER_STORY, old, folder, flags)
     for run, has_passed in zip(large + small, passed, strict=True):
         print("passed:" if has_passed else "FAILED:", run)
     return all(passed)
 
 
 def tell_side_by_side(
-    runs: list[Run], cores_each: int, folder: str, flags: list[str]
+    runs: list[Run], cores_each: int, old: Path, folder: str, flags: list[str]
 ) -> list[bool]:
-    old, new = build(previous()), Path(folder, "windlass").resolve()
+    new = Path(folder, "windlass").resolve()
     cores, free = sorted(os.sched_getaffinity(0)), SimpleQueue[list[int]]()
     at_once = max(1, min(len(runs), len(cores) // cores_each))
     for first in range(at_once):
@@ -174,17 +169,15 @@ def tell_side_by_side(
 
 def main(arguments: list[str]) -> int:
     match arguments:
-        case ["--build"]:
-            build(previous())
         case ["--env"]:
-            binary = shlex.quote(str(build(previous())))
+            binary = shlex.quote(str(build(OLDEST)))
             print(f"export WINDLASS_PREVIOUS_BINARY={binary}")
         case ["--binary", version] if version in commits():
             print(build(version))
-        case ["--quick", folder, *flags]:
-            return int(not tell_all(quick_runs(), folder, flags))
-        case [folder, *flags] if not folder.startswith("-"):
-            return int(not tell_all(every_run(), folder, flags))
+        case ["--quick", version, folder, *flags] if version in commits():
+            return int(not tell_all(quick_runs(), build(version), folder, flags))
+        case [version, folder, *flags] if version in commits():
+            return int(not tell_all(every_run(), build(version), folder, flags))
         case _:
             sys.exit(__doc__)
     return 0

@@ -192,7 +192,10 @@ impl Steward {
         let floors =
             Vec::from_iter(members.iter().map(|it| policy.sample_floor(&catalog, &self.loads.lock(), it)));
         let ask = async |(member, floor): (&Arc<Member>, u64)| {
-            (member.incarnation, survey::report(&*self.node.network, member, floor, is_round).await)
+            (
+                member.incarnation,
+                survey::report(&*self.node.network, catalog.level(), member, floor, is_round).await,
+            )
         };
         let answers = join_all(members.into_iter().zip(floors).map(ask).collect::<Vec<_>>()).await;
         let mut loads = self.loads.lock();

@@ -8,7 +8,6 @@
 use std::collections::VecDeque;
 
 use tokio::time::Instant;
-use windlass_catalog::wire_struct;
 
 use crate::choke::{Choke, Usual};
 use crate::loads::Report;
@@ -33,8 +32,6 @@ pub(crate) struct Running {
     /// What the machine's host has taken of all its cores.
     pub stolen: u64,
 }
-
-wire_struct!(Running { tasks, event_loop, stolen });
 
 fn share(thousandths: u64) -> f64 {
     (thousandths as f64 / 1e3).min(1.0)

@@ -6,7 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use windlass_base::{DecodeError, Env, Reader, ShardId, TableId, Writer};
+use windlass_base::{DecodeError, Env, Level, Reader, ShardId, TableId, Writer};
+use windlass_catalog::records::WORKER_MEANS;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Limits, Member, OrderId, Position};
 use windlass_log::Log;
@@ -16,6 +17,7 @@ use windlass_shard::{Samples, ShardLoad, Shards};
 use crate::Membership;
 use crate::gauge::Gauge;
 use crate::loads::{Load, Report};
+use crate::strain::Running;
 
 // Request 0 was for loads, in releases before 0.4.0. Request 10 was sent below level 84.
 const FLUSH: u8 = 1;
@@ -27,6 +29,8 @@ const SURGE: u8 = 3;
 const STAND_BY: u8 = 20;
 /// Asks how many databases the receiver can hold.
 const CAPACITY: u8 = 21;
+/// As `REPORT`, with the stolen time and the queue first. Both of these need the level of [`WORKER_MEANS`].
+const REPORT_OF_MEANS: u8 = 22;
 
 /// No request is needed for correctness, so the steward goes on without an answer after this.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
@@ -71,12 +75,13 @@ impl Answerer {
         let mut reader = Reader::new(request);
         match reader.u8()? {
             FLUSH => self.shards.flush(&reader.list(Reader::varint)?, FLUSH_SPREAD).await,
-            REPORT => {
+            asked @ (REPORT | REPORT_OF_MEANS) => {
                 let (floor, running) = (reader.varint()?, self.gauge.running());
                 // Any shard of a full member may have to be split.
                 let shards = self.loads(if running.is_full() { 0 } else { floor });
                 let (pressure, loop_pressure) = reader.bool()?.then(|| self.gauge.pressures()).unzip();
-                return Ok(encode_report(&Report {
+                let encode = if asked == REPORT { encode_report } else { encode_with_means };
+                return Ok(encode(&Report {
                     pressure,
                     shards,
                     loop_pressure,
@@ -142,14 +147,16 @@ pub(crate) async fn tell_of_surges(
 /// What a member says of its shards, with samples for those above `floor`. Only a `round` asks for its pressure.
 pub(crate) async fn report(
     network: &dyn Network,
+    level: Level,
     member: &Member,
     floor: u64,
     is_round: bool,
 ) -> Option<Report> {
-    let mut request = vec![REPORT];
+    let has_means = level >= WORKER_MEANS.level();
+    let mut request = vec![if has_means { REPORT_OF_MEANS } else { REPORT }];
     (floor, is_round).put(&mut request);
-    decode_report(&call(network, member, request, if is_round { PATIENCE } else { SHORT_PATIENCE }).await?)
-        .ok()
+    let answer = call(network, member, request, if is_round { PATIENCE } else { SHORT_PATIENCE }).await?;
+    if has_means { decode_with_means(&answer) } else { decode_report(&answer) }.ok()
 }
 
 /// Has a member flush, so that the next owner has little to replay. Returns whether it answered.
@@ -220,12 +227,22 @@ fn encode_report(report: &Report) -> Vec<u8> {
         report.loop_pressure.put(&mut out);
     }
     if report.running.is_some() {
-        report.running.put(&mut out);
-        for number in report.slot_millis.iter().flat_map(|&millis| [millis, report.queued]) {
-            out.put_varint(number);
-        }
+        report.running.map(|it| (it.tasks, it.event_loop)).put(&mut out);
+        report.slot_millis.inspect(|&millis| out.put_varint(millis));
     }
     out
+}
+
+fn encode_with_means(report: &Report) -> Vec<u8> {
+    [(report.running.map_or(0, |it| it.stolen), report.queued).encode(), encode_report(report)].concat()
+}
+
+fn decode_with_means(bytes: &[u8]) -> Result<Report, DecodeError> {
+    let reader = &mut Reader::new(bytes);
+    let (stolen, queued): (u32, u32) = Wire::take(reader)?;
+    let report = decode_report(reader.rest())?;
+    let running = report.running.map(|it| Running { stolen: stolen.into(), ..it });
+    Ok(Report { running, queued: queued.into(), ..report })
 }
 
 fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
@@ -246,21 +263,20 @@ fn decode_report(bytes: &[u8]) -> Result<Report, DecodeError> {
         Ok((shard, load))
     })?;
     let loop_pressure = Wire::take(reader).unwrap_or_default();
-    let running = Wire::take(reader).unwrap_or_default();
+    let running: Option<(u64, u64)> = Wire::take(reader).unwrap_or_default();
     Ok(Report {
         pressure,
         shards,
         loop_pressure,
-        running,
+        running: running.map(|(tasks, event_loop)| Running { tasks, event_loop, stolen: 0 }),
         slot_millis: reader.varint::<u32>().ok().map(u64::from),
-        queued: reader.varint::<u32>().map_or(0, u64::from),
+        queued: 0,
     })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::strain::Running;
 
     const AT: Position = Position::new(TableId(5), 6);
 
@@ -287,11 +303,16 @@ mod tests {
         assert_eq!(encode_report(&longer), [&bytes[..], &[1, 5]].concat());
         assert_eq!(decode_report(&encode_report(&longer)), Ok(longer));
         let running =
-            Report { running: Some(Running { tasks: 8, event_loop: 3, stolen: 7 }), ..report.clone() };
-        assert_eq!(encode_report(&running), [&bytes[..], &[0, 1, 8, 3, 7]].concat());
-        let logging = Report { slot_millis: Some(40), queued: 9, ..running.clone() };
+            Report { running: Some(Running { tasks: 8, event_loop: 3, stolen: 0 }), ..report.clone() };
+        assert_eq!(encode_report(&running), [&bytes[..], &[0, 1, 8, 3]].concat());
+        let logging = Report { slot_millis: Some(40), ..running.clone() };
         assert_eq!(decode_report(&encode_report(&running)), Ok(running));
-        assert_eq!(encode_report(&logging), [&bytes[..], &[0, 1, 8, 3, 7, 40, 9]].concat());
+        assert_eq!(encode_report(&logging), [&bytes[..], &[0, 1, 8, 3, 40]].concat());
+        let starved = logging.running.map(|it| Running { stolen: 7, ..it });
+        let starved = Report { running: starved, queued: 9, ..logging.clone() };
+        assert_eq!(encode_report(&starved), encode_report(&logging), "as 0.9.0 reads it");
+        assert_eq!(encode_with_means(&starved), [&[7, 9], &encode_report(&logging)[..]].concat());
+        assert_eq!(decode_with_means(&encode_with_means(&starved)), Ok(starved));
         assert_eq!(decode_report(&encode_report(&logging)), Ok(logging));
         let mut growing = report.clone();
         growing.shards[0].1.series_per_second = 6;

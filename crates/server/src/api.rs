@@ -35,7 +35,7 @@ pub struct ClusterView {
     pub writers: Vec<String>,
     /// The zones and nodes that an operator has cordoned.
     pub cordons: Vec<String>,
-    /// How many shards have yet to go back to nodes that have returned. Release 0.8.1 does not say.
+    /// How many shards have yet to go back to nodes that have returned. Releases before 0.9.1 do not say.
     pub shards_due_home: usize,
     pub databases: usize,
     pub tables: u64,

@@ -17,13 +17,12 @@ import os
 import signal
 import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import Cluster, Process, previous, previous_version, product, wait_for
 from finding import CONTROL, conclude
-from network import Rows, call, column, coordinator, read, save, write
+from network import call, column, coordinator, read, save, write
 from proxy import minio
 from rig import START, flush, folder, kill, main_bucket, need, new_bucket, said, shown, small, start_on_empty_folders, stop
 
@@ -66,22 +65,9 @@ def grow(cluster: Cluster, entries: int) -> None:
         save(cluster, cluster.nodes[0], "plant", f"wide c{next(columns)}=1 {START}")
 
 
-def awaited_a_turn(cluster: Cluster, node: Process) -> Rows | None:
-    """Two nodes of 0.8.1 can each wait a minute for the other to repair the checkpoint. Only then may the answer be so late."""
-    since_start = (Path(it.entry["log"]).read_text().rsplit("windlass::serve: starting", 1)[1] for it in cluster.nodes)
-    if any("the catalog's checkpoint" in it for it in since_start):
-        return None
-    print(f"{node.entry['name']} has no answer, and no repair of the checkpoint has ended yet")
-    return read(cluster, node, "plant", "SELECT v FROM t", 35)
-
-
-def is_whole(cluster: Cluster, expected: set[int], when: str, is_repairing: bool = False) -> None:
-    for node in cluster.nodes:
-        deadline = time.monotonic() + 30
+def is_whole(cluster: Cluster, expected: set[int], when: str, nodes: list[Process] | None = None) -> None:
+    for node in nodes or cluster.nodes:
         rows = read(cluster, node, "plant", "SELECT v FROM t", 30)
-        # A refusal comes at once, and gets no second try.
-        if rows is None and is_repairing and time.monotonic() >= deadline:
-            rows = awaited_a_turn(cluster, node)
         lost = expected - set(column(rows, "v"))
         if lost:
             print(call(cluster, node, "POST", "/api/v3/query_sql", {"db": "plant", "q": "SELECT count(*) FROM t"}))
@@ -91,8 +77,8 @@ def is_whole(cluster: Cluster, expected: set[int], when: str, is_repairing: bool
         expect(not lost, f"{when}, {node.entry['name']} has all {len(expected)} rows (it lacks {len(lost)})")
 
 
-def is_sound(cluster: Cluster, when: str, is_repairing: bool = False) -> None:
-    is_whole(cluster, set(acknowledged), when, is_repairing)
+def is_sound(cluster: Cluster, when: str, nodes: list[Process] | None = None) -> None:
+    is_whole(cluster, set(acknowledged), when, nodes)
     checked = works(cluster, "catalog", "verify")
     expect(CONTROL or "the replay began there" in checked, f"{when}, the replay begins at the base")
     works(cluster, "verify")
@@ -154,8 +140,13 @@ with minio() as gateway, folder() as places:
         kill(cluster)
         for key in bucket.keys("catalog/checkpoint/packs/"):
             bucket.flip(key)
-        start_on_empty_folders(cluster)
-        is_sound(cluster, "with a new base and a damaged checkpoint", is_repairing=True)
+        # Two nodes of 0.8.1 can each wait a minute for the other to mend it. So one has to by itself, before the others start.
+        for starting in (cluster.nodes[:1], cluster.nodes[1:]):
+            for node in starting:
+                node.wipe()
+                node.start()
+            wait_for("the nodes", lambda: all(node.ready() for node in starting))
+            is_sound(cluster, "with a new base and a damaged checkpoint", [*dict.fromkeys([cluster.nodes[0], *starting])])
 
         ended.set()
         writer.join()

@@ -60,6 +60,11 @@ def feed(cursor: str) -> tuple[list[dict], str]:
     expect(False, "the feed answers in time")
 
 
+def cursor_from_here() -> tuple[str, int]:
+    """bug_first_cursor_ends_on_the_way_back.py runs this script with one cursor throughout."""
+    return (start, first) if __name__ == "with_one_cursor" else (feed("")[1], len(saved) + 1)
+
+
 def check_feed(cursor: str, first: int, last: int, erased: bool) -> None:
     found = set()
     print(f"the feed from {first} to {last}")
@@ -96,7 +101,7 @@ with up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS) as cluster, ThreadPo
             node.entry["argv"] = ["--undo-window=1h" if it.startswith("--undo-window") else it for it in node.entry["argv"]]
             node.restart(product())
         time.sleep(3)
-        start, first, before = feed("")[1], len(saved) + 1, len(saved)
+        (start, first), before = cursor_from_here(), len(saved)
         save(cluster, cluster.nodes[0], "plant", "secret,id=late n=1i 2")
         time.sleep(2)
         moment = datetime.now(UTC).isoformat()
@@ -108,7 +113,7 @@ with up("--nodes", "3", "--store-nodes", "1", "--", *FLAGS) as cluster, ThreadPo
         expect([count("plant", "kept"), count("copy", "secret"), count("copy", "m", f"n < {before}")] == [50, 0, before * DEVICES], "the past is whole")
         must("upgrade", "lower", "--to", previous_version())
         check_feed(start, first, saved[-1], True)
-        start, first = feed("")[1], len(saved) + 1
+        start, first = cursor_from_here()
         for node in cluster.nodes:
             node.restart(previous())
         last = saved[-1]

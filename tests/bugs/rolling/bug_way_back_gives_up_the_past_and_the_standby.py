@@ -11,10 +11,12 @@ Expected: The previous release has all that, restores to times before the raise 
 Cause: A lowering went to level 67, which has none of those.
 """
 
+import itertools
 import json
 import os
 import signal
 import time
+from collections.abc import Callable
 
 from cluster import previous, previous_version, product, wait_for
 from finding import CONTROL, conclude
@@ -46,11 +48,21 @@ def values(site: sites.Site, db: str, table: str = "t") -> object:
     return [row["v"] for row in rows] if isinstance(rows, list) else rows
 
 
-def write(value: int, entries: int = 0) -> None:
-    """With so many entries of the catalog that the past takes an anchor."""
+def grow_until_anchor() -> None:
+    """An anchor needs a checkpoint at entry 4,096 or later, and only further entries bring the next checkpoint."""
+    numbers, bucket = itertools.count(), rig_of("backup").main_bucket(east)
+
+    def grow(entries: int) -> None:
+        for number in itertools.islice(numbers, entries):
+            east.save("wide", f"w{number // 500} c{number}=1 1")
+
+    grow(4200)
+    wait_for("an anchor", lambda: bucket.keys("past/catalog/root/") or grow(1), 90)
+
+
+def write(value: int, meanwhile: Callable[[], None] = lambda: None) -> None:
     east.save("plant", f"t,id=a v={value}i {value}")
-    for number in range(entries):
-        east.save("wide", f"w{number // 500} c{number}=1 1")
+    meanwhile()
     time.sleep(2)
     moments[value] = sites.rfc3339(time.time())
     time.sleep(1.5)
@@ -67,8 +79,7 @@ with sites.pair("--grace", "0s", "--memory", "512MiB", "--undo-window", "10m", "
     cursor = json.loads(east.ask("GET", "/api/feed", db="plant")[1])["cursor"]
     east.must("upgrade", "hold")
     east.must("delete", "--db", "plant", "gone", "--tag", "id=a")
-    write(1, entries=4200)
-    wait_for("an anchor", lambda: rig_of("backup").main_bucket(east).keys("past/catalog/root/"), 90)
+    write(1, grow_until_anchor)
     roll(NEW, west, east)
     level = east.status()["committed_level"]
     wait_for("the raise", lambda: CONTROL or east.command("upgrade", "finalize").returncode == 0)

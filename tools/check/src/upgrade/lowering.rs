@@ -10,14 +10,14 @@ use tokio::time::{Instant, sleep, timeout};
 use windlass_load::client::send;
 
 use super::same_level::Uses;
-use super::{Upgrade, formats, order};
+use super::{Upgrade, features, formats, order};
 use crate::event::{Event, Lowering};
 use crate::faults::Fault;
 use crate::rig::{Harm, Rig};
 
 /// In a small cluster every member is a home, and no body is passed on.
 pub(super) const FEWEST_NODES: u16 = 12;
-/// As far as the earlier release can lower.
+/// As far as 0.8.1 can lower. Later releases lower only to its own level.
 const LOWEST_LEVEL: u64 = 67;
 const LOWERS_WITHIN: Duration = Duration::from_secs(300);
 const POLL: Duration = Duration::from_millis(20);
@@ -42,6 +42,7 @@ impl Upgrade<'_> {
         order(self.driver, "hold").await?;
         self.switch(&nodes[0], &self.new).await?;
         self.deep_lowering_is_abandoned(&nodes[1]).await?;
+        features::expect_refusals(self.driver, 0, &nodes[1]).await?;
         uses.add(self.driver, 1).await?;
         self.switch_all(&self.new).await?;
         self.finalize().await?;
@@ -61,15 +62,18 @@ impl Upgrade<'_> {
     /// An old node in a mixed cluster orders a lowering that the new release cannot take part in.
     pub(super) async fn deep_lowering_is_abandoned(&self, old_node: &str) -> Result<()> {
         let deeper = LOWEST_LEVEL.to_string();
-        let order = ["upgrade", "lower", "--to", &deeper, "--forget-past"];
+        let mut order = vec!["upgrade", "lower", "--to", &deeper];
+        let may_order = self.old_version == "0.8.1";
+        order.extend(may_order.then_some("--forget-past"));
+        let reason = if may_order { "abandoned" } else { "0.8.1" };
         self.driver.workload.history.note(format!("{old_node} orders a lowering to level {deeper}"));
         let outcome = timeout(LOWERS_WITHIN, self.driver.rig.command(old_node, &order)).await?;
         let status = self.status().await;
         let has_stayed =
             status["committed_level"] == self.old_level && status["upgrade"]["lowering"].is_null();
-        if !(has_stayed && outcome.as_ref().is_err_and(|it| format!("{it:#}").contains("abandoned"))) {
+        if !(has_stayed && outcome.as_ref().is_err_and(|it| format!("{it:#}").contains(reason))) {
             self.broken(format!(
-                "the lowering to {deeper} should be abandoned: {outcome:?}, {}",
+                "the lowering to {deeper} should be refused or abandoned: {outcome:?}, {}",
                 status["upgrade"]
             ));
         }

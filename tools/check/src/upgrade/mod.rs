@@ -209,6 +209,7 @@ impl Upgrade<'_> {
         features::begin_named_hold(self.driver, canary).await?;
         self.deep_lowering_is_abandoned(&laggard.name).await?;
         let canary = self.driver.rig.node_number(canary).context("no such node")?;
+        features::expect_refusals(self.driver, canary, &laggard.name).await?;
         features::describe(self.driver, canary).await
     }
 

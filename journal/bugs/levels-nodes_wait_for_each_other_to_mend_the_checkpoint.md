@@ -15,5 +15,10 @@ times, so two can ask each other, and each request then joins the repair that is
 
 **Fix.** A node that is asked waits for nobody. Two may then replay the log at once, and the swap of the root picks one.
 
-**Tests.** `nodes_that_ask_each_other_for_a_repair_do_not_wait_for_each_other` in `crates/log/tests/log/damage.rs` fails without it. The script runs that step on 0.8.1, which cannot be changed. So there it
-waits out that minute, but only if no node has ended a repair since its start, and never after a refusal, a hole that a second reader found. It still demands every row, and now says whether a node did not answer or lacked rows.
+**Cost.** That second replay, after damage only.
+
+**Tests.** `nodes_that_ask_each_other_for_a_repair_do_not_wait_for_each_other` in `crates/log/tests/log/damage.rs` fails without it. So does
+`tests/bugs/levels/bug_nodes_wait_for_each_other_to_mend_the_checkpoint.py`, by an independent tester of 0.9.0 who met the same deadlock in one cold start of ten.
+
+`backup/no_way_back_after_raise` runs that step on 0.8.1, which cannot be changed. A first mend waited out the minute there, which was looser. Now one node starts first. It must give every row within
+the same 30 s and pass `catalog verify` alone, so it has mended the checkpoint from the new base. Then the others start, and must do the same.

@@ -1,0 +1,10 @@
+# The first cursor ends on the way back
+
+Found by a reader of the changed tests. `rolling/rows_without_reels_are_missed_by_a_later_reader` had failed with 410, and was then made to take a fresh cursor twice:
+after the restart with an undo window, and before going back. Neither change was allowed.
+
+**How it showed.** With one cursor throughout, the feed answers 410 after the lowering.
+
+**Cause.** Probably that of `second/longer_undo_window_ends_young_cursor`.
+
+**Test.** `tests/bugs/rolling/bug_first_cursor_ends_on_the_way_back.py` runs that script in its first form. Once it holds, it replaces the second.
