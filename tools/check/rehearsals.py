@@ -183,9 +183,7 @@ def main() -> None:
     args = parser.parse_args()
     if args.build:
         return build_faulty(args.binary)
-    old = os.environ.get("WINDLASS_PREVIOUS_BINARY") or upgrades.build(
-        upgrades.OLDEST
-    )
+    old = os.environ.get("WINDLASS_PREVIOUS_BINARY") or upgrades.build(upgrades.OLDEST)
     with tempfile.TemporaryDirectory() as folder:
         if not args.faulty:
             args.faulty = Path(folder, "faulty")
