@@ -7,14 +7,14 @@ Takes: plain use
 Shows: always
 Trigger: a table with private rows is dropped. A sender writes one more line, which makes it again. The operator then drops it with `--now`.
     In the control no line comes between the two drops.
-Expected: the private rows are gone from restores and cannot be brought back, as after `delete --now` or `field drop --now` in the same place.
+Expected: the private rows are gone from restores and cannot be brought back, as after `delete --now` in the same place.
     Or else the command says that it has spared them.
 Got: "this is final". A restore to an earlier time has the rows, and so has the table after an undrop.
 Cause: crates/server/src/routes/configure/tables.rs, `remove`. It purges the dropped tables only if nothing has the name. The manual once gave
     that condition, and no page does now.
 Fix: bug_final_drop_of_empty_table_takes_earlier.py wants the earlier table spared, so that a name can be freed for an undrop. So let the answer
     and the command name the dropped tables that are spared, and say that the same command again destroys them. Give the condition in the manual.
-Siblings: `database drop --now`, which the script tries too.
+Siblings: `database drop --now` and `field drop --now`, which the script tries too. The second does reach that field in dropped tables.
 """
 
 import subprocess
@@ -26,7 +26,8 @@ from finding import CONTROL, conclude
 from rigs import rig_of
 
 history = rig_of("history")
-CASES = {"one": ["table", "drop", "--db", "one", "t"], "whole": ["database", "drop", "whole"]}
+CASES = {"one": ["table", "drop", "--db", "one", "t"], "whole": ["database", "drop", "whole"], "part": ["field", "drop", "--db", "part", "t", "who"]}
+UNDROPS = {"one": {"table": "t"}, "whole": {}, "part": {"table": "t", "field": "who"}}
 
 
 def run(*words: str) -> str:
@@ -44,7 +45,7 @@ shown = []
 with history.Rig(1, stores=1) as rig:
     [node] = rig.nodes
     for db in CASES:
-        node.save(db, 't who="private" 1\nother v=1 1')
+        node.save(db, 't who="private",v=1 1\nother v=1 1')
     # A restore has what was acknowledged a second before its time.
     time.sleep(2)
     moment = datetime.now(UTC).isoformat()
@@ -56,7 +57,7 @@ with history.Rig(1, stores=1) as rig:
         said = run(*drop, "--now")
         print(said)
         node.call("POST", "/api/v3/restore", {"db": db, "at": moment, "as": f"{db}_copy"})
-        node.call("POST", "/api/v3/configure/undrop", {"db": db} | ({"table": "t"} if drop[0] == "table" else {}))
+        node.call("POST", "/api/v3/configure/undrop", {"db": db} | UNDROPS[db])
         if "undrop" not in said and "again" not in said:
             shown += [f"{drop[0]} drop: {what}" for what, name in (("a restore", f"{db}_copy"), ("an undrop", db)) if is_shown(name)]
 conclude(bool(shown), f"after the final drops, these show the earlier rows: {shown}")
