@@ -245,6 +245,10 @@ pub struct Tuning {
     #[arg(long, hide = true)]
     pub share_every_scan: bool,
 
+    /// For checking answers: small queries are divided, shuffled, spilled and lent as large ones are
+    #[arg(long, hide = true)]
+    pub low_thresholds: bool,
+
     /// Threads that requests spread over when one cannot keep up [default: one for each core and 128MiB of --memory]
     #[arg(long, env = "WINDLASS_THREADS")]
     pub threads: Option<NonZeroUsize>,
@@ -284,6 +288,7 @@ impl Tuning {
         let disk = self.disk.map_or(u64::MAX, |size| size.as_u64());
         let usual = config.shards.disk_cache_bytes.min(disk / 4 * 3);
         config.shards.disk_cache_bytes = self.disk_cache.map_or(usual, |size| size.as_u64().min(disk));
+        config.shards.slice_cost = self.low_thresholds.then_some(1 << 11);
         if self.share_every_scan {
             (config.shards.shared_scan_points, config.shards.scan_stalls_after) = (0, Duration::ZERO);
         }

@@ -33,7 +33,8 @@ def with_oracle(sql: str) -> tuple[str, str]:
 
 
 class Fleet:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, meters: int = METERS, samples: int = SAMPLES) -> None:
+        self.meters, self.samples = meters, samples
         self.random = random.Random(seed)
         self.duck: Any = duckdb.connect(
             config={"autoinstall_known_extensions": False, "threads": 1}
@@ -47,9 +48,9 @@ class Fleet:
     def write(self, percent: int) -> Iterator[str]:
         """That share of all devices and times, in no order. So rows come late, and some overwrite a part of another."""
         for table, devices, steps in (
-            ("m", METERS, READINGS),
-            ("lone", METERS, 2),
-            ("t", TURBINES, SAMPLES),
+            ("m", self.meters, READINGS),
+            ("lone", self.meters, 2),
+            ("t", TURBINES, self.samples),
         ):
             salt = self.random.randrange(1 << 30)
             draw = [f"hash(n, {salt + index})" for index in range(7)]

@@ -46,6 +46,8 @@ pub struct Config {
     /// hold this many points. One that names values of a tag counts as holding none.
     pub scan_stalls_after: Duration,
     pub shared_scan_points: u64,
+    /// For checking answers: scans are cut into slices of so many values, whatever the memory.
+    pub slice_cost: Option<usize>,
     pub binding: windlass_segment::Binding,
     /// Where rows are tried that may have felled a shard's earlier owners.
     pub sandbox: Option<Arc<dyn Sandbox>>,
@@ -75,6 +77,7 @@ impl Config {
             past_bytes: u64::MAX,
             sweep_delay: Duration::from_secs(30),
             scan_stalls_after: Duration::from_millis(500),
+            slice_cost: None,
             shared_scan_points: 1 << 30,
             binding: Default::default(),
             sandbox: None,

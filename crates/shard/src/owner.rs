@@ -104,6 +104,7 @@ impl Owner {
             clock: Clock::start(env, bucket.clone(), log.clone()),
             engine: Engine::new(env.clone(), cluster, config.index_cache_bytes)
                 .with_scans_of(Scans::bytes_each(&config))
+                .with_slices_of(config.slice_cost)
                 .with_merges_of(crate::compact::held_bytes(&config) as usize)
                 .with_rows_of(config.row_bytes)
                 .within(config.process_bytes),

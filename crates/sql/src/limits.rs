@@ -17,6 +17,10 @@ pub struct Limits {
     pub values_for_parts: u64,
     /// Other nodes help with one that reads this many for each of this node's threads.
     pub values_for_help: u64,
+    /// Parts, passes and spills are sized for a query's memory over this.
+    pub working_share: usize,
+    /// To learn whether a tag has very many values, one series in so many is counted.
+    pub sampled_one_in: u32,
     /// A query that takes this long is logged.
     pub slow: Duration,
     /// Queries that one database may run at once, and half of what all may. Past it the answer is 503.
@@ -33,9 +37,23 @@ impl Limits {
             time: Duration::from_secs(120),
             values_for_parts: 200_000,
             values_for_help: 1_000_000,
+            working_share: 1,
+            sampled_one_in: 1 << 8,
             slow: Duration::from_secs(1),
             concurrent: 512,
         }
+    }
+
+    /// For checking answers: a few thousand series are divided, shuffled, spilled and lent as millions are.
+    pub fn with_low_thresholds(self) -> Self {
+        const WORKING_BYTES: usize = 4 << 20;
+        let working_share = self.query_memory_bytes.div_ceil(WORKING_BYTES);
+        Self { values_for_parts: 500, values_for_help: 0, working_share, sampled_one_in: 4, ..self }
+    }
+
+    /// What a query counts on when it chooses to divide or to spill.
+    pub(crate) fn working_bytes(&self) -> usize {
+        self.query_memory_bytes / self.working_share
     }
 }
 

@@ -140,7 +140,7 @@ impl Query {
             let mut batches = batches.fuse();
             let first = tokio::select! {
                 biased;
-                () = physical.outgrown.notified() => {
+                () = physical.room.outgrown.notified() => {
                     self.session.must_spill.store(true, Relaxed);
                     continue;
                 }
@@ -234,7 +234,7 @@ impl Session {
             (schemas.0.clone(), direct.fetches().map(|fetch| fetch.table.clone()).collect());
         let batches = if let Some(rest) = rest {
             let may_outgrow = direct.holds_all() && self.can_spill();
-            let room = may_outgrow.then(|| self.engine.limits.query_memory_bytes / HELD_SHARE);
+            let room = may_outgrow.then(|| self.engine.limits.working_bytes() / HELD_SHARE);
             let mut batches =
                 self.on_pool(direct.run(schemas, head.chain(rest).boxed(), room, session)).fuse();
             // By its first batch it has held all that it will, and until then it can take the other route.

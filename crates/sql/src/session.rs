@@ -136,7 +136,7 @@ impl Session {
     }
 
     pub fn runtime(&self) -> Arc<RuntimeEnv> {
-        let new = || self.engine.spills.lock().runtime(self.engine.limits.query_memory_bytes);
+        let new = || self.engine.spills.lock().runtime(self.engine.limits.working_bytes());
         self.runtime.get_or_init(new).clone()
     }
 }

@@ -79,6 +79,13 @@ impl Engine {
         self
     }
 
+    /// An engine whose slices have this `cost`, if one is given.
+    #[must_use]
+    pub fn with_slices_of(mut self, cost: Option<usize>) -> Self {
+        self.sizes.slice_cost = cost.unwrap_or(self.sizes.slice_cost);
+        self
+    }
+
     /// How many slices, bands or searches one scan runs side by side.
     pub(crate) fn jobs_at_once(&self) -> usize {
         (MAX_SLICES_IN_FLIGHT * self.sizes.slice_cost / SLICE_COST).clamp(2, MAX_SLICES_IN_FLIGHT)

@@ -137,8 +137,12 @@ impl Stash {
         stream::iter(std::iter::from_fn(move || next().transpose())).boxed()
     }
 
-    /// In the order in which they came, unless it has spilled.
+    /// In the order in which they came, unless it has keys and has spilled.
+    pub fn rows(&self) -> Batches {
+        self.read(0..BINS).chain(stream::iter(self.held.clone()).map(Ok)).boxed()
+    }
+
     pub fn into_rows(self) -> Batches {
-        self.read(0..BINS).chain(stream::iter(self.held).map(Ok)).boxed()
+        self.rows()
     }
 }

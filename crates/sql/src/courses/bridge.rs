@@ -40,7 +40,7 @@ pub(super) async fn run(
     session: Arc<Session>,
 ) -> Result<Batches> {
     const PURPOSE: &str = "following devices";
-    let (most, session) = (session.engine.limits.query_memory_bytes / HELD_SHARE, &session);
+    let (most, session) = (session.engine.limits.working_bytes() / HELD_SHARE, &session);
     let devices = Vec::from_iter((0..spec.roles.len()).filter(|&at| spec.roles[at] == Role::Device));
     let schemas = Arc::new(Vec::from_iter(inputs.iter().map(|input| input.schema())));
     let take_in = |(input, mut rows): (usize, SendableRecordBatchStream)| {

@@ -16,7 +16,7 @@ use windlass_scan::{
 };
 
 use super::Fetch;
-use super::merge::merge;
+use super::merge::{Made, merge};
 use crate::courses::{Course, Measure, Piece, Point, Rule, Want, end_of, sort};
 use crate::rollup::needs_expired_rows;
 use crate::session::{Session, unsettled};
@@ -406,7 +406,8 @@ impl Settler<'_> {
         };
         let time = narrower.containing(batch.time.min).union(narrower.containing(batch.time.max));
         let scan = self.scan(batch, time, output);
-        let mut frame = merge(self.session.scan_alike(&self.fetch.table, &scan).await?, &scan.output).await?;
+        let frames = self.session.scan_alike(&self.fetch.table, &scan).await?;
+        let mut frame = merge(frames, Made::Merged, &scan.output).await?;
         let owners = self.finder(batch, wider)(&mut frame);
         let mut rows: Vec<_> = (0..frame.len()).filter(|&row| owners[row] < batch.groups.len()).collect();
         let parts = self.pieces(&frame, &aggregates, Some(narrower), rows.clone()).await?;

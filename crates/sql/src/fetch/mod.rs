@@ -197,7 +197,7 @@ impl Fetch {
             .boxed()
     }
 
-    /// Whether [`Self::complete`] would leave a scan's only frame as it is.
+    /// Whether [`Self::complete`] would leave the only frame that the owners have sent as it is.
     pub fn is_whole(&self, only: &Frame) -> bool {
         self.extra_tags == 0
             && self.ties_after.is_none()

@@ -107,7 +107,7 @@ async fn start(
     let side =
         |(rest, keys): (SendableRecordBatchStream, _)| Side { head: Stash::new(keys), rest: rest.fuse() };
     let mut sides = Vec::from_iter(inputs.into_iter().zip(keys).map(side));
-    let memory = session.engine.limits.query_memory_bytes;
+    let memory = session.engine.limits.working_bytes();
     let may_hold = || {
         let left = memory.saturating_sub(session.admitted.memory.used());
         (left / 5 * HELD_FIFTHS / (1 + room.others)).max(memory / READ_AHEAD_SHARE)

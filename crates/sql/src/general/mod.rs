@@ -10,6 +10,7 @@ mod joins;
 mod latest;
 mod names;
 mod null_safe;
+mod once;
 mod optimize;
 mod orders;
 mod origins;
@@ -56,7 +57,8 @@ pub(crate) use ties::{may_have_ties, tied};
 use windlass_base::{ColumnKind, Sequence};
 use windlass_catalog::StoredView;
 
-use self::resolve::{Resolver, Rollups};
+use self::resolve::{Reached, Resolver, Rollups};
+use self::room::Room;
 use crate::functions::{self, Buckets};
 use crate::home::Home;
 use crate::parse::{Misread, Parsed, read_only, read_otherwise, with_series_named};
@@ -102,7 +104,7 @@ pub(crate) fn shared_state() -> SessionState {
 
 /// Loads the tables that `statement` names, and plans it.
 pub(crate) async fn plan(parsed: &Parsed, session: &Arc<Session>) -> Result<LogicalPlan> {
-    plan_and(parsed, session, |plan, rollups| complete(plan, session, rollups)).await
+    plan_and(parsed, session, |plan, reached| complete(plan, session, reached)).await
 }
 
 /// For each column of the result, the kind of the fields that it holds, if they are strings or unsigned.
@@ -118,18 +120,18 @@ pub(crate) async fn field_kinds(parsed: &Parsed, session: &Arc<Session>) -> Resu
 pub(crate) async fn plan_and(
     parsed: &Parsed,
     session: &Arc<Session>,
-    complete: impl Fn(LogicalPlan, &Rollups) -> Result<LogicalPlan>,
+    complete: impl Fn(LogicalPlan, &Reached) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {
     let (mut resolver, home) = (Resolver::new(session), Home::own(session));
     let mut resolved = resolver.resolve(parsed, &home).await?;
     if parsed.survey.uses_every_column {
         *session.shown_whole.lock() = Vec::from_iter(resolved.places(parsed, 0).result.tables.into_keys());
     }
-    let complete = |plan| complete(plan, &resolver.rollups);
+    let complete = |plan| complete(plan, &resolver.reached);
     match resolved.plan(parsed, &home, session).await.and_then(complete) {
         Err(refusal @ Error::Invalid(_)) => {
             let plan = |statement: &Statement| complete(first_plan(statement, &resolved.names)?);
-            let named = || plan(&with_series_named(&parsed.statement)?).ok();
+            let named = || read_otherwise(&with_series_named(&parsed.statement)?, plan).ok()?;
             read_otherwise(&parsed.statement, plan)?.or_else(named).ok_or(refusal)
         }
         planned => planned,
@@ -156,7 +158,7 @@ pub(crate) fn plan_over(
     let mut names = Names::new(session);
     names.tables.insert(name.into(), Ok(provider_as_source(Arc::new(EmptyTable::new(columns)))));
     let written = first_plan(&parsed.statement, &names)?;
-    Ok([written.clone(), complete(written, session, &Rollups::new())?])
+    Ok([written.clone(), complete(written, session, &Reached::default())?])
 }
 
 /// Checks what the SQL planner has made, and settles its types.
@@ -192,18 +194,24 @@ fn reads_clock(plan: &LogicalPlan) -> Result<bool> {
 }
 
 /// Analyses, mends and optimises what the SQL planner has made.
-fn complete(plan: LogicalPlan, session: &Arc<Session>, rollups: &Rollups) -> Result<LogicalPlan> {
-    let constants = session.admitted.constants;
+fn complete(plan: LogicalPlan, session: &Arc<Session>, reached: &Reached) -> Result<LogicalPlan> {
+    let (constants, rollups) = (session.admitted.constants, &reached.rollups);
     let plan = ragged::fit(analyse(plan, session)?, rollups, constants)?;
     let plan = mend::regroup(gapfill::rewrite(plan, constants)?)?;
     let plan = courses::rewrite(plan, constants, !rollups.is_empty())?;
+    once::finished(plan, &reached.named, &|plan| finish(plan, session, rollups))
+}
+
+/// Optimises a plan, and has the owners compute what they can of it.
+fn finish(plan: LogicalPlan, session: &Arc<Session>, rollups: &Rollups) -> Result<LogicalPlan> {
+    let constants = session.admitted.constants;
     let plan = null_safe::add_keys(optimize::optimize(plan, &session.engine.state, constants.now)?)?;
     let plan = scans::rewrite(plan, session.must_spill.load(Relaxed))?;
     for fetch in if rollups.is_empty() { Vec::new() } else { scans::of_rollups(&plan) } {
         let read = fetch.scan.rollup.and_then(|id| rollups.get(&(fetch.table.database, id)));
         read.map_or(Ok(()), |rollup| check_exact(&fetch.scan, rollup, constants.now))?;
     }
-    let memory = session.engine.limits.query_memory_bytes;
+    let memory = session.engine.limits.working_bytes();
     // The state of a part goes to another node, where a place in this one's file would mean nothing.
     let disk = || match session.admitted.is_part.load(Relaxed) {
         true => Spills::default().disk(),
@@ -235,10 +243,22 @@ pub(crate) async fn physical(
     parsed: &Arc<Parsed>,
     session: &Arc<Session>,
 ) -> Result<Physical> {
-    // Parts are cut by the raw rows, at any time.
-    let stays_whole = session.route == Route::Unassisted || !scans::of_rollups(&plan).is_empty();
-    let plan = if stays_whole { plan } else { parts::divide(plan, parsed, session).await? };
-    Ok(Physical::new(&plan, Arc::default(), session).await?)
+    let (room, mut tables) = (Arc::<Room>::default(), Vec::new());
+    let ready = async |plan: LogicalPlan, once| {
+        // Parts are cut by the raw rows, at any time.
+        let stays_whole = session.route == Route::Unassisted || !scans::of_rollups(&plan).is_empty();
+        let plan = if stays_whole { plan } else { parts::divide(plan, once, parsed, session).await? };
+        Result::<_>::Ok(Physical::new(&plan, room.clone(), session).await?)
+    };
+    let steps = once::all_in(&plan)?;
+    for step in &steps {
+        let physical = ready(step.plan.clone(), Some(step.number)).await?;
+        tables.extend(step.physical.get_or_init(|| physical).tables.iter().cloned());
+    }
+    let mut whole = ready(plan, None).await?;
+    whole.tables.extend(tables);
+    whole.once = steps;
+    Ok(whole)
 }
 
 /// Grafana sends a width of zero when zoomed far in. DataFusion objects only once there is a row to bin.

@@ -1,12 +1,19 @@
 //! The `ORDER BY` of a subquery or a `WITH` query. It holds wherever the query around it can tell, and is dropped
 //! elsewhere, since a sort would keep owners from aggregating the rows below it.
+//!
+//! Rows lose their order of arrival in a join, which a subquery in a condition becomes, and in groups that spill. So past
+//! those the order travels as [keys](with_keys).
 
 use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::config::ConfigOptions;
-use datafusion::logical_expr::{Distinct, Expr, LogicalPlan, Sort, SortExpr};
+use datafusion::functions_window::expr_fn::row_number;
+use datafusion::logical_expr::{
+    Aggregate, Distinct, DistinctOn, Expr, Filter, LogicalPlan, Projection, Sort, SortExpr, SubqueryAlias,
+    Window,
+};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
 use datafusion::physical_optimizer::output_requirements::OutputRequirementExec;
@@ -15,8 +22,13 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{Distribution, ExecutionPlan};
 
-use super::lower;
-use crate::mend::unaliased;
+use super::once::is_volatile;
+use super::parts::has_subquery;
+use crate::mend::{columns_of, unaliased};
+
+/// How the names of the added columns begin.
+const KEY: &str = "__order_";
+const NUMBER: &str = "__arrival_";
 
 pub(super) fn drop_unseen_sorts(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(visit(plan, true)?.data)
@@ -24,6 +36,7 @@ pub(super) fn drop_unseen_sorts(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// `is_seen` says whether the order of the rows of `plan` bears on the answer.
 fn visit(plan: LogicalPlan, is_seen: bool) -> Result<Transformed<LogicalPlan>> {
+    let Transformed { data: plan, transformed, .. } = with_order_stated(plan, is_seen)?;
     let sees_input = match &plan {
         LogicalPlan::Sort(Sort { input, fetch: None, .. }) if !is_seen => {
             return Ok(Transformed::yes(visit((**input).clone(), false)?.data));
@@ -32,19 +45,11 @@ fn visit(plan: LogicalPlan, is_seen: bool) -> Result<Transformed<LogicalPlan>> {
         LogicalPlan::Aggregate(by) => by.aggr_expr.iter().any(goes_by_arrival),
         LogicalPlan::Window(window) => window.window_expr.iter().all(goes_by_arrival),
         LogicalPlan::Distinct(Distinct::On(on)) => on.sort_expr.is_none(),
-        LogicalPlan::Projection(_)
-        | LogicalPlan::Filter(_)
-        | LogicalPlan::SubqueryAlias(_)
-        | LogicalPlan::Subquery(_)
-        | LogicalPlan::Unnest(_)
-        | LogicalPlan::Union(_) => is_seen,
-        _ => false,
+        // Its uses must stay alike, to be computed once.
+        _ => hands_order_on(&plan) && (is_seen || is_volatile(&plan) && !has_subquery(&plan)),
     };
-    let plan = match plan {
-        LogicalPlan::Aggregate(_) if sees_input => plan.map_children(sort_before_matching)?,
-        _ => Transformed::no(plan),
-    };
-    plan.transform_data(|plan| plan.map_expressions(|expr| expr.transform_up(unsorted_in_exists)))?
+    Transformed::new_transformed(plan, transformed)
+        .transform_data(|plan| plan.map_expressions(|expr| expr.transform_up(unsorted_in_exists)))?
         .transform_data(|plan| plan.map_subqueries(|subquery| visit(subquery, false)))?
         .transform_data(|plan| plan.map_children(|input| visit(input, sees_input)))
 }
@@ -57,36 +62,112 @@ fn unsorted_in_exists(mut expr: Expr) -> Result<Transformed<Expr>> {
     Ok(Transformed::yes(expr))
 }
 
-/// DataFusion makes no join of a subquery that sorts the rows which match the outer one. So they are sorted first.
-fn sort_before_matching(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    match &plan {
-        LogicalPlan::Sort(Sort { expr, input, fetch: None }) => {
-            Ok(sorted_below_match(input, expr.clone()).map_or(Transformed::no(plan), Transformed::yes))
+/// Whether an `ORDER BY` gives the rows of `plan` their order.
+fn is_sorted(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Sort(_) => true,
+        LogicalPlan::Distinct(Distinct::On(on)) => on.sort_expr.is_some(),
+        LogicalPlan::Window(window) => {
+            window.window_expr.iter().all(goes_by_arrival) && is_sorted(&window.input)
         }
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
-            plan.map_children(sort_before_matching)
+        _ => {
+            (hands_order_on(plan) || matches!(plan, LogicalPlan::Limit(_)))
+                && plan.inputs().into_iter().any(is_sorted)
         }
-        _ => Ok(Transformed::no(plan)),
     }
 }
 
-fn sorted_below_match(plan: &LogicalPlan, mut keys: Vec<SortExpr>) -> Option<LogicalPlan> {
-    let input = match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
-            plan.inputs()[0]
-        }
-        _ => return None,
+fn hands_order_on(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{Filter, Projection, Subquery, SubqueryAlias, Union, Unnest};
+    matches!(plan, Projection(_) | Filter(_) | SubqueryAlias(_) | Subquery(_) | Unnest(_) | Union(_))
+}
+
+/// `plan` with the order that it needs of its input spelled out, if arrival cannot be trusted with that.
+fn with_order_stated(plan: LogicalPlan, is_seen: bool) -> Result<Transformed<LogicalPlan>> {
+    let takes_keys = |call: &Expr| {
+        goes_by_arrival(call) && matches!(unaliased(call), Expr::AggregateFunction(it) if !it.params.distinct)
     };
-    for key in &mut keys {
-        key.expr = lower(key.expr.clone(), plan, input)?;
-    }
-    let sorted = match plan {
-        LogicalPlan::Filter(filter) if filter.predicate.contains_outer() => {
-            LogicalPlan::Sort(Sort { expr: keys, input: filter.input.clone(), fetch: None })
+    Ok(Transformed::yes(match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::Filter(_)
+            if is_seen && has_subquery(&plan) && is_sorted(&plan) =>
+        {
+            let (rows, keys) = with_keys(&plan)?;
+            let sorted = LogicalPlan::Sort(Sort { expr: keys, input: rows.into(), fetch: None });
+            LogicalPlan::Projection(Projection::try_new(columns_of(&plan), sorted.into())?)
         }
-        _ => sorted_below_match(input, keys)?,
+        // A correlated subquery is grouped by what it is matched on.
+        LogicalPlan::Aggregate(by)
+            if by.aggr_expr.iter().any(takes_keys)
+                && is_sorted(&by.input)
+                && (!by.group_expr.is_empty()
+                    || !by.input.all_out_ref_exprs().is_empty()
+                    || has_subquery(&LogicalPlan::Aggregate(by.clone()))) =>
+        {
+            let (rows, keys) = with_keys(&by.input)?;
+            let in_order = |written: &Expr| match unaliased(written).clone() {
+                Expr::AggregateFunction(mut call) if takes_keys(written) => {
+                    call.params.order_by.clone_from(&keys);
+                    let (table, name) = written.qualified_name();
+                    Expr::AggregateFunction(call).alias_qualified(table, name)
+                }
+                _ => written.clone(),
+            };
+            let calls = by.aggr_expr.iter().map(in_order).collect();
+            LogicalPlan::Aggregate(Aggregate::try_new(rows.into(), by.group_expr, calls)?)
+        }
+        LogicalPlan::Distinct(Distinct::On(on)) if on.sort_expr.is_none() && is_sorted(&on.input) => {
+            let (rows, keys) = with_keys(&on.input)?;
+            let order = on.on_expr.iter().map(|it| it.clone().sort(true, false)).chain(keys).collect();
+            LogicalPlan::Distinct(Distinct::On(DistinctOn {
+                sort_expr: Some(order),
+                input: rows.into(),
+                ..on
+            }))
+        }
+        other => return Ok(Transformed::no(other)),
+    }))
+}
+
+/// `plan` with further columns at its end, and the keys over those that give its order. They are those of its sort, or
+/// past other steps a number for each row. Nothing changes beneath a step that is [computed once](super::once).
+fn with_keys(plan: &LogicalPlan) -> Result<(LogicalPlan, Vec<SortExpr>)> {
+    crate::guard::check()?;
+    let width = plan.schema().fields().len();
+    let named = |keys: &[SortExpr], prefix: &str| {
+        let numbers = (0..).map(|at| format!("{prefix}{at}"));
+        let free = numbers.filter(|name| !plan.schema().has_column_with_unqualified_name(name));
+        Vec::from_iter(keys.iter().zip(free).map(|(key, name)| key.expr.clone().alias(name)))
     };
-    Some(plan.clone().map_children(|_| Ok(Transformed::yes(sorted.clone()))).ok()?.data)
+    let (rows, keys) = match plan {
+        LogicalPlan::Sort(sort) if !sort.expr.iter().any(|key| key.expr.is_volatile()) => {
+            let all = [columns_of(plan), named(&sort.expr, KEY)].concat();
+            (LogicalPlan::Projection(Projection::try_new(all, plan.clone().into())?), sort.expr.clone())
+        }
+        LogicalPlan::Projection(select) if !is_volatile(plan) || has_subquery(plan) => {
+            let (input, keys) = with_keys(&select.input)?;
+            let all = [select.expr.clone(), named(&keys, KEY)].concat();
+            (LogicalPlan::Projection(Projection::try_new(all, input.into())?), keys)
+        }
+        LogicalPlan::Filter(Filter { input, .. })
+        | LogicalPlan::SubqueryAlias(SubqueryAlias { input, .. })
+            if !is_volatile(plan) || has_subquery(plan) =>
+        {
+            let (input, keys) = with_keys(input)?;
+            (plan.with_new_exprs(plan.expressions(), vec![input])?, keys)
+        }
+        _ => {
+            let keys = vec![row_number().sort(true, false)];
+            (LogicalPlan::Window(Window::try_new(named(&keys, NUMBER), plan.clone().into())?), keys)
+        }
+    };
+    let keys = keys.iter().zip(columns_of(&rows).split_off(width)).map(|(key, column)| key.with_expr(column));
+    let keys = keys.collect();
+    Ok((rows, keys))
+}
+
+/// Whether `window` only stands for the order of its input.
+pub(super) fn is_numbering(window: &Window) -> bool {
+    matches!(&window.window_expr[..], [Expr::Alias(only)] if only.name.starts_with(NUMBER))
 }
 
 /// Whether a call takes its rows in the order in which they come.

@@ -14,10 +14,10 @@ use datafusion::prelude::SessionConfig;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use windlass_catalog::TableSchema;
 use windlass_scan::Frame;
 
+use super::once::Once;
 use super::parts::Leaf;
 use super::room::Room;
 use super::scans::ScanNode;
@@ -37,8 +37,9 @@ pub(crate) struct Physical {
     pub plan: Arc<dyn ExecutionPlan>,
     scans: Vec<Arc<PlannedScan>>,
     pub tables: Vec<Arc<TableSchema>>,
-    /// Is told when a scan has more groups to merge than it should hold.
-    pub outgrown: Arc<Notify>,
+    pub room: Arc<Room>,
+    /// For a statement, all the steps that it computes once. They have the same room.
+    pub(super) once: Vec<Arc<Once>>,
 }
 
 struct PlannedScan {
@@ -59,19 +60,27 @@ impl Physical {
         let plan = guard_operators(plan)?;
         let (scans, tables) =
             (std::mem::take(&mut *ours.scans.lock()), std::mem::take(&mut *ours.tables.lock()));
-        Ok(Self { plan, scans, tables, outgrown: ours.outgrown.clone() })
+        Ok(Self { plan, scans, tables, room, once: Vec::new() })
+    }
+
+    /// Those that it computes once, with their numbers.
+    pub fn steps(&self) -> impl DoubleEndedIterator<Item = (usize, &Self)> {
+        self.once.iter().filter_map(|it| Some((it.number, it.physical.get()?)))
     }
 
     /// Whether a scan outside its parts is better planned otherwise if it has very many groups.
     pub fn may_be_outgrown(&self) -> bool {
-        self.scans.iter().any(|scan| scan.fetch.is_a_guess() || scan.fetch.picks_among_series())
+        let mut scans = self.steps().map(|it| it.1).chain([self]).flat_map(|it| &it.scans);
+        scans.any(|scan| scan.fetch.is_a_guess() || scan.fetch.picks_among_series())
     }
 
     /// Starts the query, or gives `None` if it must be planned again. Every scan is opened first, because
     /// once a row has been sent it is too late for that.
     pub async fn start(&self, session: &Session) -> crate::Result<Option<Batches>> {
-        let opened = try_join_all(self.scans.iter().map(|scan| session.view.scan(&scan.fetch.scan))).await?;
-        for (scan, frames) in self.scans.iter().zip(opened) {
+        let waiting = self.once.iter().filter(|it| !it.has_begun()).filter_map(|it| it.physical.get());
+        let scans = Vec::from_iter(waiting.chain([self]).flat_map(|it| &it.scans));
+        let opened = try_join_all(scans.iter().map(|scan| session.view.scan(&scan.fetch.scan))).await?;
+        for (scan, frames) in scans.into_iter().zip(opened) {
             let Some(frames) = frames else { return Ok(None) };
             *scan.opened.lock() = Some(frames);
         }
@@ -101,7 +110,6 @@ struct OurNodes {
     session: Arc<Session>,
     scans: Mutex<Vec<Arc<PlannedScan>>>,
     tables: Mutex<Vec<Arc<TableSchema>>>,
-    outgrown: Arc<Notify>,
 }
 
 /// The first stage of the aggregate that `plan` is, if it has stages. It is not for running.
@@ -118,8 +126,8 @@ impl OurNodes {
         room: Arc<Room>,
         session: &Arc<Session>,
     ) -> Result<(Arc<dyn ExecutionPlan>, Arc<Self>)> {
-        let (scans, tables, outgrown) = Default::default();
-        let ours = Arc::new(Self { session: session.clone(), room, scans, tables, outgrown });
+        let (scans, tables) = Default::default();
+        let ours = Arc::new(Self { session: session.clone(), room, scans, tables });
         let planner = DefaultPhysicalPlanner::with_extension_planners(vec![ours.clone()]);
         Ok((planner.create_physical_plan(plan, &session.engine.state).await?, ours))
     }
@@ -129,11 +137,9 @@ impl OurNodes {
         self.scans.lock().push(planned.clone());
         self.tables.lock().push(node.fetch.table.clone());
         let (session, room, schema) = (self.session.clone(), self.room.clone(), node.schema.inner().clone());
-        let outgrown = self.outgrown.clone();
         Operator::plan("Scan", node.fetch.clone(), schema.clone(), Vec::new(), move |_| {
             let (opened, fetch) = (planned.opened.lock().take(), Fetch::clone(&planned.fetch));
             let (session, room, schema) = (session.clone(), room.clone(), schema.clone());
-            let outgrown = outgrown.clone();
             let batches = async move {
                 let frames = match (opened, &fetch.shuffled) {
                     (Some(frames), _) => frames,
@@ -142,8 +148,8 @@ impl OurNodes {
                 };
                 let frames = if room.most_values.is_some() { counted(room.clone(), frames) } else { frames };
                 let frames = match fetch.is_merged() {
-                    true => held_in(room, frames, &fetch, &session, outgrown),
-                    false if fetch.is_a_guess() => watched(fetch.clone(), frames, outgrown),
+                    true => held_in(room, frames, &fetch, &session),
+                    false if fetch.is_a_guess() => watched(fetch.clone(), frames, room),
                     false => frames,
                 };
                 crate::Result::<_>::Ok(fetch.batches(frames, schema, session))
@@ -153,24 +159,18 @@ impl OurNodes {
     }
 }
 
-/// Makes room for all the frames so far before each is passed on, and tells `outgrown` once they are too many to merge.
-fn held_in(
-    room: Arc<Room>,
-    frames: Frames,
-    fetch: &Fetch,
-    session: &Session,
-    outgrown: Arc<Notify>,
-) -> Frames {
-    let most = session.engine.limits.query_memory_bytes / HELD_SHARE;
+/// Makes room for all the frames so far before each is passed on, and tells it once they are too many to merge.
+fn held_in(room: Arc<Room>, frames: Frames, fetch: &Fetch, session: &Session) -> Frames {
+    let most = session.engine.limits.working_bytes() / HELD_SHARE;
     let (memory, are_small, mut bytes) = (session.admitted.memory.clone(), fetch.has_small_groups(), 0);
     let make_room = move |frame: Frame| {
         bytes += frame.bytes();
         // Merged, small groups take several times the bytes of their frames. But the memory may also be another operator's.
         let has_outgrown = bytes > most || are_small && bytes > most / HELD_SHARE && memory.used() > 2 * most;
-        let (room, outgrown) = (room.clone(), outgrown.clone());
+        let room = room.clone();
         async move {
             if has_outgrown {
-                outgrown.notify_one();
+                room.outgrown.notify_one();
                 tokio::task::yield_now().await;
             }
             Ok(room.make_for(bytes).map(|()| frame).await)
@@ -195,13 +195,13 @@ fn counted(room: Arc<Room>, frames: Frames) -> Frames {
     frames.and_then(count).boxed()
 }
 
-/// Tells `outgrown` if the groups of `fetch` turn out to have few rows each.
-fn watched(fetch: Fetch, frames: Frames, outgrown: Arc<Notify>) -> Frames {
+/// Tells `room` if the groups of `fetch` turn out to have few rows each.
+fn watched(fetch: Fetch, frames: Frames, room: Arc<Room>) -> Frames {
     let watch = move |frame: Frame| {
-        let outgrown = fetch.groups_too_finely(&frame).then(|| outgrown.clone());
+        let outgrown = fetch.groups_too_finely(&frame).then(|| room.clone());
         async move {
-            if let Some(outgrown) = outgrown {
-                outgrown.notify_one();
+            if let Some(room) = outgrown {
+                room.outgrown.notify_one();
                 tokio::task::yield_now().await;
             }
             Ok(frame)

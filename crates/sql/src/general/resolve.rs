@@ -19,7 +19,7 @@ use super::places::{Growing, Growth, Places, Reliance, check_sets};
 use super::{Names, first_plan, hints, origins, scans, ties};
 use crate::assets::AssetSource;
 use crate::home::Home;
-use crate::parse::{Parsed, Survey, Tokens};
+use crate::parse::{Parsed, Survey, Tokens, with_series_named};
 use crate::push::Formulas;
 use crate::session::Session;
 use crate::table::{PUBLIC, full_schema, is_plain_schema, named_schema};
@@ -31,10 +31,18 @@ const MAX_VIEWS: usize = 256;
 
 pub(super) type Rollups = BTreeMap<(DatabaseId, RollupId), Arc<Rollup>>;
 
+/// What a statement and its views have named.
+#[derive(Default)]
+pub(crate) struct Reached {
+    pub(super) rollups: Rollups,
+    /// The `WITH` queries and the views.
+    pub(super) named: BTreeSet<String>,
+}
+
 /// The planning of one statement, with all its views.
 pub(crate) struct Resolver<'a> {
     session: &'a Arc<Session>,
-    pub(super) rollups: Rollups,
+    pub(super) reached: Reached,
     /// The views that are being planned, the innermost last.
     within: Vec<TableReference>,
     views: usize,
@@ -68,7 +76,7 @@ impl<'a> Resolver<'a> {
     pub fn new(session: &'a Arc<Session>) -> Self {
         Self {
             session,
-            rollups: Rollups::new(),
+            reached: Reached::default(),
             within: Vec::new(),
             views: 0,
             growing: BTreeMap::new(),
@@ -78,6 +86,7 @@ impl<'a> Resolver<'a> {
 
     pub(super) async fn resolve(&mut self, parsed: &Parsed, home: &Home) -> Result<Resolved<'a>> {
         let (session, survey) = (self.session, &parsed.survey);
+        self.reached.named.extend(survey.with_queries().cloned());
         let mut wanted: Vec<_> = survey.names.iter().map(|name| (name.clone(), None)).collect();
         for text in &survey.latest {
             let name = match text.split_once(&format!(".{PUBLIC}.")) {
@@ -141,7 +150,7 @@ impl<'a> Resolver<'a> {
             name.schema().zip(table).map(|(schema, table)| rollup_of(&session.view.catalog(), schema, table));
         let source: Arc<dyn TableSource> = match (table, rollup.transpose()?.flatten()) {
             (Some(table), Some(rollup)) => {
-                self.rollups.insert((table.database, rollup.id), rollup.clone());
+                self.reached.rollups.insert((table.database, rollup.id), rollup.clone());
                 Arc::new(self.measurement(table, survey, Some(rollup.id))?)
             }
             _ if !is_plain_schema(schema) => match system::table(schema, name.table(), home, session)? {
@@ -151,6 +160,7 @@ impl<'a> Resolver<'a> {
             _ if let Some((since, view)) = home.database().and_then(|it| it.view(name.table())) => {
                 let PlannedView { plan, references, .. } =
                     self.view(home, name.table(), &view, Some(since)).await?;
+                self.reached.named.insert(name.table().into());
                 *weight = references.max(*weight);
                 Arc::new(Query(plan))
             }
@@ -269,6 +279,18 @@ impl Resolved<'_> {
                 self.names.latest.insert(text, current::of(name, source, survey, true)?);
             }
             plan = first_plan(statement, &self.names);
+        }
+        if plan.is_err()
+            && let Some(named) = with_series_named(statement)
+        {
+            plan = first_plan(&named, &self.names).or(plan);
+        } else if let Some((named, alias)) = parsed.with_doubtful_series_named()
+            && first_plan(&named, &self.names).is_ok()
+        {
+            return Err(Error::Invalid(format!(
+                "in a subquery, either {alias} or value may be the series {alias}, and the other the outer row's: name \
+                 the series' column, as in AS {alias}(n)"
+            )));
         }
         match plan {
             Ok(plan) => Ok(plan),

@@ -21,6 +21,8 @@ pub(crate) struct Room {
     values: AtomicU64,
     /// Is told once they have read more.
     pub overfull: Notify,
+    /// Is told when a scan has more groups to merge than it should hold.
+    pub outgrown: Notify,
     turn: Option<Turn>,
 }
 

@@ -21,6 +21,8 @@ use parking_lot::Mutex;
 
 /// Operators that can spill share a query's memory over this. They count less than they allocate.
 const SPILLING_SHARE: usize = 3;
+/// A sorter that holds less copies it into one batch, and cannot be refused the room for that.
+const SORTED_IN_PLACE_BYTES: usize = 1 << 20;
 /// A merge holds up to four batches of each, and takes fewer if those are large.
 const FILES_AT_ONCE: usize = 12;
 /// Unless they are given a bound, a node's queries together write no more than this, nor more than the disk's free space over the second.
@@ -215,11 +217,10 @@ impl MemoryPool for Pools {
     fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> Result<()> {
         let consumer = reservation.consumer();
         self.sorts.check(reservation, bytes)?;
-        // A sorter that holds nothing has nothing to spill, and would fail its query.
-        if reservation.size() == 0
-            && bytes <= self.sorts.bytes
-            && consumer.name().starts_with("ExternalSorter[")
-        {
+        // An operator that holds little has nothing to spill, and would fail its query.
+        let is_sorter = consumer.name().starts_with("ExternalSorter[");
+        let holds_little = reservation.size() < if is_sorter { SORTED_IN_PLACE_BYTES } else { 1 };
+        if holds_little && consumer.can_spill() && bytes <= self.sorts.bytes {
             self.grow(reservation, bytes);
             return Ok(());
         }

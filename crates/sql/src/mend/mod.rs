@@ -69,7 +69,7 @@ pub(crate) use numbers::BareNumeric;
 pub(crate) use one_row::subquery_of;
 pub(crate) use operators::Operators;
 pub(crate) use percentile::{Overflow, estimate, estimated};
-pub(crate) use sets::is_set_operation;
+pub(crate) use sets::{columns_of, is_set_operation};
 pub(crate) use sliding::Wrapped;
 pub(crate) use times::is_epoch;
 pub(crate) use using::{FILTERED, MERGED_KEYS, UsingJoins};

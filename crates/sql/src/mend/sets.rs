@@ -31,6 +31,6 @@ pub(super) fn count_copies(node: LogicalPlan) -> Result<Transformed<LogicalPlan>
     LogicalPlanBuilder::new(counted).project(columns_of(&node))?.build().map(Transformed::yes)
 }
 
-pub(super) fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
+pub(crate) fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
     plan.schema().columns().into_iter().map(Expr::Column).collect()
 }

@@ -85,6 +85,9 @@ impl VisitorMut for Rewriter<'_> {
         if let Some(select) = query.body.as_select() {
             flow(counts::check(&mut query.order_by, &select.from))?;
         }
+        if self.outer_rows > 0 {
+            super::series::name_in_subquery(query);
+        }
         sorting::in_order_by(query, self.functions);
         branches::tell_branches_apart(&mut query.body);
         spellings::keep_codes_in_values(&mut query.body);

@@ -80,6 +80,11 @@ impl Survey {
         }
     }
 
+    /// The names that its `WITH` clauses define.
+    pub fn with_queries(&self) -> impl Iterator<Item = &String> {
+        self.definitions.iter().map(|(_, name)| name)
+    }
+
     /// The planner would go by the table's name alone, and could take the column from its namesake.
     fn check_qualifiers(&self) -> Result<()> {
         let is_shared =

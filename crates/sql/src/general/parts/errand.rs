@@ -27,11 +27,19 @@ use super::node::{Terms, restricted};
 use super::small::Found;
 use crate::assets::AssetSource;
 use crate::fetch::Fetch;
+use crate::general::once;
 use crate::session::Session;
 use crate::{Error, Result};
 
 /// The way down a plan, by the position of an input at each step.
 pub(super) type Path = Vec<u32>;
+
+/// No input has this position. A path that begins with it and a number leads into the step that is computed once.
+const INTO_ONCE: u32 = u32::MAX;
+
+pub(super) fn path_to(once: Option<usize>) -> Path {
+    once.map_or_else(Path::new, |number| vec![INTO_ONCE, number as u32])
+}
 
 #[derive(Debug, PartialEq)]
 pub(crate) struct Errand {
@@ -87,8 +95,14 @@ impl Errand {
 
     /// Gives the result of the part. `plan` is what this node has made of the text.
     pub async fn run(&self, plan: &LogicalPlan, session: &Arc<Session>) -> Result<Vec<u8>> {
-        let piece =
-            self.path.iter().try_fold(plan, |plan, &input| plan.inputs().get(input as usize).copied());
+        let steps = once::all_in(plan)?;
+        let (plan, path) = match &self.path[..] {
+            &[INTO_ONCE, number, ref rest @ ..] => {
+                (&steps.iter().find(|it| it.number == number as usize).ok_or_else(differs)?.plan, rest)
+            }
+            path => (plan, path),
+        };
+        let piece = path.iter().try_fold(plan, |plan, &input| plan.inputs().get(input as usize).copied());
         let mut part = piece.ok_or_else(differs)?.clone();
         for (path, given) in &self.leaves {
             part = put(part, path, given)?;

@@ -181,7 +181,7 @@ pub(super) fn bytes_per_value(
     Some(own.max(below))
 }
 
-pub(super) fn has_subquery(node: &LogicalPlan) -> bool {
+pub(in crate::general) fn has_subquery(node: &LogicalPlan) -> bool {
     node.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop)).is_ok_and(|end| end == TreeNodeRecursion::Stop)
 }
 

@@ -12,6 +12,7 @@ use windlass_catalog::TableSchema;
 
 use super::node::Parts;
 use super::small::Found;
+use crate::general::once::Use;
 use crate::session::Session;
 
 /// These are made after optimisation, so nothing gains by finding two of them equal.
@@ -19,15 +20,16 @@ use crate::session::Session;
 pub(in crate::general) enum Leaf {
     Parts(Arc<Parts>),
     Found(Arc<Found>),
+    Once(Arc<Use>),
 }
 
 impl Leaf {
-    pub(super) fn of(plan: &LogicalPlan) -> Option<&Self> {
+    pub fn of(plan: &LogicalPlan) -> Option<&Self> {
         let LogicalPlan::Extension(extension) = plan else { return None };
         extension.node.as_any().downcast_ref()
     }
 
-    pub(super) fn plan(self) -> LogicalPlan {
+    pub fn plan(self) -> LogicalPlan {
         LogicalPlan::Extension(Extension { node: Arc::new(self) })
     }
 
@@ -35,6 +37,8 @@ impl Leaf {
         match self {
             Self::Parts(parts) => tables_of(&parts.plan),
             Self::Found(found) => tables_of(&found.plan),
+            // The statement lists those of each such step once.
+            Self::Once(_) => Vec::new(),
         }
     }
 
@@ -42,6 +46,7 @@ impl Leaf {
         match self {
             Self::Parts(parts) => parts.physical(session),
             Self::Found(found) => Ok(found.physical()),
+            Self::Once(rows) => Ok(rows.physical(session)),
         }
     }
 
@@ -49,6 +54,7 @@ impl Leaf {
         match self {
             Self::Parts(parts) => Arc::as_ptr(parts).addr(),
             Self::Found(found) => Arc::as_ptr(found).addr(),
+            Self::Once(rows) => Arc::as_ptr(rows).addr(),
         }
     }
 }
@@ -83,7 +89,11 @@ impl Hash for Leaf {
 
 impl UserDefinedLogicalNodeCore for Leaf {
     fn name(&self) -> &str {
-        if let Self::Parts(_) = self { "Parts" } else { "Found" }
+        match self {
+            Self::Parts(_) => "Parts",
+            Self::Found(_) => "Found",
+            Self::Once(_) => "Once",
+        }
     }
 
     fn inputs(&self) -> Vec<&LogicalPlan> {
@@ -94,6 +104,7 @@ impl UserDefinedLogicalNodeCore for Leaf {
         match self {
             Self::Parts(parts) => parts.plan.schema(),
             Self::Found(found) => found.plan.schema(),
+            Self::Once(rows) => &rows.schema,
         }
     }
 
@@ -105,6 +116,7 @@ impl UserDefinedLogicalNodeCore for Leaf {
         match self {
             Self::Parts(parts) => write!(f, "Parts: {parts}"),
             Self::Found(found) => write!(f, "Found: {found}"),
+            Self::Once(rows) => write!(f, "Once: {rows}"),
         }
     }
 

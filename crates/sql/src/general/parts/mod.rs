@@ -42,8 +42,10 @@ use futures::future::BoxFuture;
 use self::crew::Crew;
 pub(crate) use self::errand::Errand;
 use self::errand::Path;
+pub(super) use self::keys::has_subquery;
 pub(super) use self::leaf::Leaf;
 use self::node::Parts;
+pub(super) use self::node::as_planned;
 use self::piece::{Cut, Piece};
 use self::sizes::Spread;
 use crate::Result;
@@ -79,15 +81,17 @@ struct Divider<'a> {
     session: &'a Arc<Session>,
 }
 
-/// Divides the largest pieces of `plan` that read many rows. It is the plan of `parsed`.
+/// Divides the largest pieces of `plan` that read many rows. It is the plan of `parsed`, or of the step of that which is
+/// computed `once` and has this number.
 pub(super) async fn divide(
     plan: LogicalPlan,
+    once: Option<usize>,
     parsed: &Parsed,
     session: &Arc<Session>,
 ) -> Result<LogicalPlan> {
-    let divider = Divider { parsed, session };
-    let visited = divider.visit(small::find(plan, session).await?, Above::default(), Path::new()).await?;
-    Ok(divider.close(visited, &Path::new()))
+    let (divider, path) = (Divider { parsed, session }, errand::path_to(once));
+    let visited = divider.visit(small::find(plan, session).await?, Above::default(), path.clone()).await?;
+    Ok(divider.close(visited, &path))
 }
 
 /// Whether the groups of `fetch` are so many that merging them in parts makes up for beginning again.

@@ -115,7 +115,7 @@ impl Terms {
         turns: Option<Arc<Semaphore>>,
         session: &Arc<Session>,
     ) -> Result<Batches> {
-        let (plan, memory) = (deal(plan)?, session.engine.limits.query_memory_bytes);
+        let (plan, memory) = (deal(plan)?, session.engine.limits.working_bytes());
         loop {
             let plan = if self.fits {
                 hold_right_sides(over_whole_partitions(plan.clone())?)?
@@ -142,7 +142,7 @@ impl Terms {
 }
 
 /// A physical plan may know more about NULLs than the logical one did.
-pub(super) fn as_planned(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+pub(in crate::general) fn as_planned(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
     let (_, columns, rows) = batch.into_parts();
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)

@@ -94,7 +94,7 @@ impl Piece {
             (self, &session.engine.limits);
         let threads = session.threads().min(limits.query_memory_bytes / THREAD_BYTES).max(1) as u64;
         // Half is left for the rest of the plan.
-        let room = limits.query_memory_bytes as u64 / 2;
+        let room = limits.working_bytes() as u64 / 2;
         let stripes = if let Spread::Stripes(stripes) = spread { Some(stripes) } else { None };
         let each = if stripes.is_some_and(|it| it.is_across) { 1 } else { PARTS_PER_THREAD };
         let parts = (nodes * threads * each).min(work / limits.values_for_parts.max(1)).max(threads * each);

@@ -154,6 +154,9 @@ enum Effort {
 
 impl Effort {
     fn of(plan: &LogicalPlan) -> Self {
+        if let Some(Leaf::Once(_)) = Leaf::of(plan) {
+            return Self::Groups;
+        }
         let Some(ScanNode { fetch, .. }) = scan_of(plan) else {
             return plan.inputs().into_iter().map(Self::of).max().unwrap_or(Self::NoSeries);
         };
@@ -177,6 +180,8 @@ fn is_one_read(plan: &LogicalPlan) -> bool {
             matches!(node, Filter(_)) && reads_rows
         }
         Aggregate(_) | Sort(_) => reads_rows,
+        // Its rows are kept for the other uses. But a guess can be taken back only once the statement runs.
+        _ if let Some(Leaf::Once(it)) = Leaf::of(node) => it.once.may_be_outgrown(),
         _ => scan_of(node)
             .is_none_or(|it| matches!(it.fetch.scan.output, Output::Aggregate { bucket: Some(_), .. })),
     })
@@ -191,7 +196,7 @@ impl Found {
         loop {
             let batch = tokio::select! {
                 biased;
-                () = physical.outgrown.notified() => return None,
+                () = physical.room.outgrown.notified() => return None,
                 batch = batches.next() => batch,
             };
             let Some(batch) = batch else { return Some(Self { plan: plan.clone(), rows }) };

@@ -15,8 +15,8 @@ use crate::bins::BINS;
 use crate::fetch::Fetch;
 use crate::session::Session;
 
-/// A sample is one of so many stripes, or of the second number if that has too many series to count.
-const SAMPLED: [u32; 2] = [1 << 8, 1 << 16];
+/// A sample is one of so many stripes, if the usual one has too many series to count.
+const SPARSELY_SAMPLED: u32 = 1 << 16;
 /// A sample with fewer values says too little, and its table is quick to count.
 const FEWEST_VALUES: usize = 64;
 /// If the values have more series than one for each, but for one in so many, they may be all that there are.
@@ -49,11 +49,12 @@ pub(super) enum Sample {
 }
 
 pub(super) async fn sample(plan: &LogicalPlan, way: &Way, session: &Session) -> Result<Sample> {
+    let usual = session.engine.limits.sampled_one_in;
     let of_scan = async |(fetch, key): &(Arc<Fetch>, Key)| {
         let (by, Some(tag)) = (stored_by(fetch, session), key.tag().or(fetch.tags().min())) else {
             return Result::<_>::Ok((false, Counts::new()));
         };
-        for scale in SAMPLED {
+        for scale in [usual, SPARSELY_SAMPLED] {
             let stripe = Some(Stripe::nth(by, 0, scale));
             let Some(mut counts) = count(plan, fetch, Key::Tag(tag), stripe, session).await? else {
                 continue;
@@ -79,7 +80,7 @@ pub(super) async fn sample(plan: &LogicalPlan, way: &Way, session: &Session) -> 
     let series = samples.iter().flat_map(|it| it.1.values()).map(|it| it.series).sum::<u64>();
     Ok(match samples.iter().any(|it| it.0) {
         true => Sample::Many(samples.into_iter().map(|it| it.1).collect()),
-        false if series < FEWEST_VALUES as u64 * u64::from(SAMPLED[0]) => Sample::FewSeries,
+        false if series < FEWEST_VALUES as u64 * u64::from(usual) => Sample::FewSeries,
         false => Sample::FewValues,
     })
 }
