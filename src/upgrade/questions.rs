@@ -1,5 +1,6 @@
 //! The test queries: cheap ones about the cluster's own newest rows, which every release must answer alike.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::time::Duration;
 
@@ -17,6 +18,9 @@ use crate::client::Client;
 pub const PATIENCE: Duration = Duration::from_secs(3);
 /// A query that takes longer would be a burden to ask many times a second.
 const CHEAP: Duration = Duration::from_millis(250);
+/// Questions about more values than this are narrowed to a few series. All of a window's then take a small share of one core.
+const MOST_VALUES: u64 = 10_000;
+const FEW_SERIES: usize = 16;
 const DATABASES: &str = "/api/v3/configure/database?format=json";
 /// How many databases are looked at to find those with shards on given nodes.
 const MOST_SEARCHED: usize = 256;
@@ -150,9 +154,13 @@ async fn about_table(client: &Client, database: &str, table: &str) -> Option<Vec
     for (is_float, test) in [(true, "="), (false, "<>")] {
         for field in columns(&format!("column_kind = 'field' AND data_type {test} 'Float64'")).await {
             let Some(end) = end_of_span(client, database, table, &field, newest).await else { continue };
-            let tag = columns("column_kind = 'tag'").await.pop();
-            let subject = Subject { database, table, field, is_float, tag, end };
-            return Some(cheap_ones(client, compose(subject)).await).filter(|it| !it.is_empty());
+            let tags = columns("column_kind = 'tag'").await;
+            let mut subject = Subject { database, table, field, is_float, tags, series: Vec::new(), end };
+            let values = put(client, &compose(&subject)[0]).await.rows.as_ref().and_then(counted);
+            if values.is_none_or(|it| it > MOST_VALUES) {
+                subject.series = few_series(client, &subject).await;
+            }
+            return Some(cheap_ones(client, compose(&subject)).await).filter(|it| !it.is_empty());
         }
     }
     None
@@ -176,31 +184,83 @@ struct Subject<'a> {
     table: &'a str,
     field: String,
     is_float: bool,
-    tag: Option<String>,
+    tags: Vec<String>,
+    /// The values of `tags` in each series that is asked about. If there are none, all are.
+    series: Vec<Vec<Option<String>>>,
     end: NaiveDateTime,
 }
 
+impl Subject<'_> {
+    /// The end of a query of its rows.
+    fn rows(&self) -> String {
+        let start = self.end - TimeDelta::seconds(SPAN_SECONDS);
+        let span = format!(
+            "FROM {} WHERE time >= {} AND time <= {}",
+            quoted(self.table),
+            stamp(start),
+            stamp(self.end)
+        );
+        // A list for each tag, which an owner can look up. A tag that one of the series lacks is left free.
+        let lists = self.narrowed_tags().map(|(tag, values)| {
+            format!(
+                " AND {} IN ({})",
+                quoted(tag),
+                Vec::from_iter(values.into_iter().map(literal)).join(", ")
+            )
+        });
+        span + &String::from_iter(lists)
+    }
+
+    fn narrowed_tags(&self) -> impl Iterator<Item = (&String, BTreeSet<&str>)> {
+        self.tags.iter().enumerate().filter_map(|(at, tag)| {
+            let values: BTreeSet<_> =
+                self.series.iter().map(|it| it[at].as_deref()).collect::<Option<_>>()?;
+            (!values.is_empty()).then_some((tag, values))
+        })
+    }
+}
+
+/// Some that have a value in the span's last second. They are in no tag's order, so that they lie in many shards.
+async fn few_series(client: &Client, subject: &Subject<'_>) -> Vec<Vec<Option<String>>> {
+    let (tags, field) =
+        (Vec::from_iter(subject.tags.iter().map(|it| quoted(it))).join(", "), quoted(&subject.field));
+    let sql = format!(
+        "SELECT {tags} {} AND time > {} AND {field} IS NOT NULL GROUP BY {tags} \
+         ORDER BY reverse(concat({tags})) LIMIT {FEW_SERIES}",
+        subject.rows(),
+        stamp(subject.end - TimeDelta::seconds(1))
+    );
+    let reply = ask(client, subject.database, &sql).await;
+    let values = |row: &Value| subject.tags.iter().map(|tag| row[tag].as_str().map(String::from)).collect();
+    reply.rows.iter().filter_map(Value::as_array).flatten().map(values).collect()
+}
+
 /// Aggregates, groups and plain rows.
-fn compose(Subject { database, table, field: name, is_float, tag, end }: Subject<'_>) -> Vec<Question> {
-    let (from, field) = (quoted(table), quoted(&name));
-    let start = end - TimeDelta::seconds(SPAN_SECONDS);
-    let rows = format!("FROM {from} WHERE time >= {} AND time <= {}", stamp(start), stamp(end));
+fn compose(subject: &Subject<'_>) -> Vec<Question> {
+    let &Subject { database, table, field: ref name, is_float, ref tags, end, .. } = subject;
+    let (rows, field, start) = (subject.rows(), quoted(name), end - TimeDelta::seconds(SPAN_SECONDS));
+    let narrowed = Vec::from_iter(subject.narrowed_tags().map(|it| it.0.clone()));
     let mean = if is_float { format!(", avg({field}) AS mean") } else { String::new() };
     let aggregates = format!("count({field}) AS n, min({field}) AS least, max({field}) AS most{mean}");
-    let question = |sql: String, tag: Option<String>| Question {
+    let question = |sql: String, tag: Option<&String>| Question {
         database: database.into(),
         table: table.into(),
-        columns: [name.clone()].into_iter().chain(tag).collect(),
+        columns: [name]
+            .into_iter()
+            .chain(&narrowed)
+            .chain(tag.filter(|it| !narrowed.contains(it)))
+            .cloned()
+            .collect(),
         from: start.and_utc().timestamp(),
         sql,
     };
     let plain =
         format!("SELECT time, {field} {rows} AND {field} IS NOT NULL ORDER BY time DESC, {field} LIMIT 20");
     let mut questions = vec![question(format!("SELECT {aggregates} {rows}"), None), question(plain, None)];
-    if let Some(tag) = tag {
+    if let Some(tag) = tags.last() {
         let sql = format!(
             "SELECT {} AS \"group\", {aggregates} {rows} GROUP BY 1 ORDER BY 1 LIMIT 20",
-            quoted(&tag)
+            quoted(tag)
         );
         questions.push(question(sql, Some(tag)));
     }

@@ -22,6 +22,7 @@ mod audit;
 pub mod body;
 mod error;
 mod follow;
+pub mod handshakes;
 mod help;
 mod load;
 mod meter;

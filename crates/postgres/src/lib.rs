@@ -28,8 +28,8 @@ use std::sync::Arc;
 
 use rustls::ServerConfig;
 use tokio::net::TcpStream;
-use tokio_rustls::TlsAcceptor;
 use windlass_door::Door;
+use windlass_door::handshakes::Handshakes;
 use windlass_door::slots::Occupant;
 
 use crate::described::Described;
@@ -44,7 +44,7 @@ const MEMORY_SHARE: usize = 4;
 /// What the connections of one node share.
 pub struct Postgres {
     door: Arc<Door>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Handshakes>,
     register: Register,
     rooms: Rooms,
     described: Described,
@@ -55,7 +55,7 @@ impl Postgres {
     pub fn new(door: Arc<Door>, tls: Option<ServerConfig>) -> Arc<Self> {
         let tls = tls.map(|mut config| {
             config.alpn_protocols = vec![b"postgresql".to_vec()];
-            Arc::new(config).into()
+            Handshakes::new(config, door.env.parallelism())
         });
         catalog::load();
         let rooms = Rooms::new(door.bodies.budget.limit() / MEMORY_SHARE);

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Sent;
 use pgwire::messages::startup::{
     Authentication, BackendKeyData, GssEncRequest, NegotiateProtocolVersion, SecretKey, SslRequest, Startup,
@@ -75,7 +76,10 @@ async fn secure(service: &Postgres, mut stream: TcpStream) -> Result<(Inbox, Out
         if let Some(tls) = tls {
             let (read, write) = stream.into_split();
             let socket = Socket::new(read);
-            let (read, write) = tokio::io::split(tls.accept(tokio::io::join(socket.clone(), write)).await?);
+            let watched = socket.clone();
+            let has_left = move || watched.closed().now_or_never().is_some();
+            let (read, write) =
+                tokio::io::split(tls.accept(tokio::io::join(socket.clone(), write), has_left).await?);
             return Ok((Inbox::new(read, socket, &[]), Outbox::new(write), true));
         }
         stream.read_exact(&mut head).await?;

@@ -26,8 +26,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::yield_now;
 use tokio::time::sleep;
-use tokio_rustls::TlsAcceptor;
 use windlass_base::Env;
+use windlass_door::handshakes::Handshakes;
 use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Occupant, Order};
 use windlass_door::{Door, Proxies};
 use windlass_postgres::Postgres;
@@ -35,7 +35,7 @@ use windlass_postgres::Postgres;
 use self::buffers::{PLAIN_BYTES, SECURE_BYTES};
 pub(crate) use self::connection::{Connection, Exchange};
 use self::secure::Secure;
-use self::socket::Socket;
+use self::socket::{Peer, Socket};
 use crate::routes::Routes;
 
 const BACKLOG: u32 = 4096;
@@ -81,7 +81,7 @@ impl Listener {
         http.http1().half_close(true).max_buf_size(CONNECTION_BUFFER_BYTES);
         let tls = self.tls.map(|mut config| {
             config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-            Arc::new(config).into()
+            Handshakes::new(config, env.parallelism())
         });
         let bytes = if tls.is_some() { SECURE_BYTES } else { PLAIN_BYTES };
         let port = Arc::new(Port { http, tls, routes });
@@ -150,7 +150,7 @@ impl Listener {
 
 struct Port {
     http: Builder<Tasks>,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Handshakes>,
     routes: Routes,
 }
 
@@ -160,8 +160,9 @@ impl Port {
         let Some(tls) = &self.tls else { return self.serve(connection, socket).await };
         // Boxed, so that a plain connection does not carry the room for it.
         Box::pin(async {
+            let watched = connection.clone();
             let stream = tokio::select! {
-                stream = tls.accept(socket) => Secure::new(stream?),
+                stream = tls.accept(socket, move || watched.stream.lock().peer() != Peer::Open) => Secure::new(stream?),
                 () = connection.ordered() => return Ok(()),
             };
             connection.tls.get_or_init(|| Arc::downgrade(&stream.0));
