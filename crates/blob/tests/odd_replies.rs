@@ -276,23 +276,32 @@ async fn only_a_request_that_can_take_effect_once_is_sent_again_while_it_hangs()
     assert_eq!(answered, [true, true, true, true, false]);
 }
 
-#[tokio::test]
-async fn a_put_and_a_large_get_pass_any_number_of_gets_of_blocks() {
+/// Sends 300 gets of `bytes` each, then a put of `b` and a large get of `c`. None is answered, and the `awaited` must arrive.
+async fn pass_gets_of(bytes: u64, mut awaited: Vec<&str>) {
     let (env, listener) = (Env::system(), TcpListener::bind("127.0.0.1:0").await.unwrap());
     let s3 = Arc::new(client(&[&format!("http://{}", listener.local_addr().unwrap())]));
-    // In this order, and none is answered.
     let requests = env.spawn(async move {
-        let blocks = futures::future::join_all((0..300).map(|_| s3.get("shard/1/2/a", Some(0..8192))));
+        let gets = futures::future::join_all((0..300).map(|_| s3.get("shard/1/2/a", Some(0..bytes))));
         let put = s3.put("shard/1/2/b", "rows".into(), Condition::Always);
-        _ = futures::join!(blocks, put, s3.get("shard/1/2/c", Some(0..2 << 20)));
+        _ = futures::join!(gets, put, s3.get("shard/1/2/c", Some(0..2 << 20)));
     });
-    let (mut awaited, mut held) = (vec!["/b ", "/c "], Vec::new());
+    let (own, mut held) = (awaited.len(), Vec::new());
     while !awaited.is_empty() {
         let (mut stream, mut line) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
         stream.read_line(&mut line).await.unwrap();
         awaited.retain(|key| !line.contains(key));
         held.push(stream);
     }
-    assert!(held.len() <= 128 + 2, "they waited for {} others", held.len() - 2);
+    assert!(held.len() <= 128 + own, "they waited for {} others", held.len() - own);
     drop(requests);
+}
+
+#[tokio::test]
+async fn a_put_and_a_large_get_pass_any_number_of_gets_of_blocks() {
+    pass_gets_of(8192, vec!["/b ", "/c "]).await;
+}
+
+#[tokio::test]
+async fn a_put_passes_any_number_of_large_gets() {
+    pass_gets_of(1 << 20, vec!["/b "]).await;
 }

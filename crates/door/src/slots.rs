@@ -105,6 +105,7 @@ struct Shared {
     /// By their addresses in memory.
     open: Mutex<HashMap<usize, Arc<dyn Occupant>>>,
     count: AtomicUsize,
+    passing: AtomicUsize,
     freed: Notify,
 }
 
@@ -113,6 +114,15 @@ pub struct Slot {
     slots: Slots,
     key: usize,
     _memory: Reservation,
+}
+
+/// Counts a connection that has not been kept alive yet, until this is dropped.
+pub struct Passing(Slots);
+
+impl Drop for Passing {
+    fn drop(&mut self) {
+        self.0.0.passing.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Slots {
@@ -125,8 +135,8 @@ impl Slots {
     }
 
     pub(crate) fn with_limits(limit: usize, bytes: usize) -> Self {
-        let (open, count, freed, crowded) = Default::default();
-        Self(Arc::new(Shared { limit, memory: Budget::new(bytes), crowded, open, count, freed }))
+        let (open, count, passing, freed, crowded) = Default::default();
+        Self(Arc::new(Shared { limit, memory: Budget::new(bytes), crowded, open, count, passing, freed }))
     }
 
     /// What the connections hold.
@@ -144,14 +154,29 @@ impl Slots {
         lacks(self.open(), self.0.limit) || lacks(self.bytes(), self.0.memory.limit())
     }
 
-    /// Whether even busy connections are closed after their answers.
+    /// Whether only the room for passing connections is left.
     pub(crate) fn are_spent(&self) -> bool {
         self.lack(PASSING_ONE_IN)
     }
 
+    /// For a new connection of HTTP.
+    pub fn passing(&self) -> Passing {
+        self.0.passing.fetch_add(1, Relaxed);
+        Passing(self.clone())
+    }
+
     /// Whether to keep a connection alive after answering a request that came after `pause`.
-    pub fn keep(&self, pause: Duration) -> bool {
-        !self.lack(if pause < BUSY_WITHIN { PASSING_ONE_IN } else { SCARCE_ONE_IN })
+    ///
+    /// Clients that queue for a place fill the last part of the room at once, however many are closed. So a busy connection
+    /// stays if enough others are passing. Otherwise each request would cost a new connection for as long as that queue stood.
+    pub fn keep(&self, pause: Duration, own: &mut Option<Passing>) -> bool {
+        let others = || self.0.passing.load(Relaxed) - usize::from(own.is_some());
+        let is_kept = match Wait::after(pause) {
+            Wait::Spare => !self.are_spent() || others() * PASSING_ONE_IN >= self.open(),
+            _ => !self.lack(SCARCE_ONE_IN),
+        };
+        own.take_if(|_| is_kept);
+        is_kept
     }
 
     /// Whether those that were let in have grown so far that no connection may grow its buffers.

@@ -18,10 +18,12 @@ const PREFIX_LANES: [&str; 3] = [CHECKPOINTS, CATALOG, "wal/"];
 
 /// Manifests are tiny, and a takeover claims a hundred at once while writes and queries wait.
 pub(super) const MANIFEST_LANE: usize = PREFIX_LANES.len() + 1;
-/// A cold node's scans ask for thousands of blocks at once. Flushes and large gets would wait behind them all.
+/// A cold node's scans ask for thousands of blocks at once. Large gets would wait behind them all.
 pub(super) const BLOCK_LANE: usize = MANIFEST_LANE + 1;
 const MAX_BLOCK_BYTES: u64 = 128 << 10;
-pub(super) const LANES: usize = BLOCK_LANE + 1;
+/// Flushes and trimming wait for puts, and writes for those. So no read is ahead of one.
+const PUT_LANE: usize = BLOCK_LANE + 1;
+pub(super) const LANES: usize = PUT_LANE + 1;
 
 pub(crate) fn lane(key: &str) -> usize {
     if key.ends_with("/manifest") {
@@ -34,6 +36,13 @@ pub(crate) fn lane(key: &str) -> usize {
 pub(super) fn lane_of_range(key: &str, bytes: u64) -> usize {
     match lane(key) {
         shared if shared == PREFIX_LANES.len() && bytes <= MAX_BLOCK_BYTES => BLOCK_LANE,
+        own => own,
+    }
+}
+
+pub(super) fn lane_of_put(key: &str) -> usize {
+    match lane(key) {
+        shared if shared == PREFIX_LANES.len() => PUT_LANE,
         own => own,
     }
 }

@@ -169,7 +169,7 @@ impl S3 {
                 outcome => Ok(outcome),
             }
         };
-        self.endpoints.attempt(key, lane(key), send).await
+        self.endpoints.attempt(key, keys::lane_of_put(key), send).await
     }
 
     fn may_use_channels(&self) -> bool {

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::credentials::Credentials;
 use super::endpoints::{Endpoints, STALL_TIMEOUT};
 use super::fault::{Fault, describe};
-use super::keys::{lane, lane_of_range};
+use super::keys::{lane, lane_of_put, lane_of_range};
 use super::response::Response;
 use super::{CHECKSUM_HEADER, S3Args, STORE_HEADER};
 use crate::{BackendError, Condition, Hedge};
@@ -74,7 +74,11 @@ impl<'a> Request<'a> {
     }
 
     pub fn lane(&self) -> usize {
-        self.ranged_bytes.map_or(lane(self.key), |bytes| lane_of_range(self.key, bytes))
+        match self.ranged_bytes {
+            Some(bytes) => lane_of_range(self.key, bytes),
+            None if self.method == Method::PUT => lane_of_put(self.key),
+            None => lane(self.key),
+        }
     }
 
     pub fn with_header(mut self, name: &'static str, value: String) -> Self {

@@ -19,7 +19,7 @@ use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 use windlass_base::Env;
-use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Occupant, Order, Slots, Wait};
+use windlass_door::slots::{CONNECTION_BUFFER_BYTES, Occupant, Order, Passing, Slots, Wait};
 use windlass_door::spread::{Spread, Stay};
 use windlass_ingest::Presence;
 
@@ -49,6 +49,7 @@ struct State {
     since: Instant,
     /// How long it was idle between its last two requests.
     pause: Duration,
+    passing: Option<Passing>,
     /// That of its last request.
     version: Option<Version>,
     requests: usize,
@@ -79,6 +80,7 @@ impl Connection {
         let state = State {
             since: Instant::now(),
             pause: Duration::ZERO,
+            passing: Some(slots.passing()),
             version: None,
             requests: 0,
             arriving: 0,
@@ -132,7 +134,8 @@ impl Connection {
 
     /// Whether the node has room to keep it alive after this answer.
     pub fn has_room(&self, slots: &Slots) -> bool {
-        slots.keep(self.state.lock().pause)
+        let mut state = self.state.lock();
+        slots.keep(state.pause, &mut state.passing)
     }
 
     /// Wakes the reader only for so many bytes, which the client must be certain to send. HTTP/2 never is: its
