@@ -12,6 +12,6 @@ The door's queue held up to 5,000 more.
 | A bound on the number of waiting writes | Would refuse the writes of a failover on a node with 10,000 devices. Not built |
 | **A shorter queue once connections are spent** | Only a queue that has moved for a second is cut, to half a second of work |
 
-The last sixteenth of the room still closes every connection with its answer, so that a probe gets in. Closing a spare can race with its next request, which closing by the answer could not.
+The last sixteenth of the room still closes every connection with its answer, so that a probe gets in, [until a sixteenth are passing](bugs/limits-reconnects_hold_node_at_its_limit_of_connections.md). Closing a spare can race with its next request, which closing by the answer could not.
 
 In the model of the door, a flood of twice the capacity has over 900 writes waiting, and under 300 once connections are spent. Both save the full capacity.
