@@ -61,7 +61,5 @@ To measure it, run `windlass-load mix --utility` with a named operator's token, 
 
 ## What is left
 
-- While both keepers of a large database are counting it, as after a cold start, a flood passes the limit.
-- The two keepers tell each other after they have answered. So what one admits just before it falls silent, or while they cannot reach each other, can be admitted twice over.
-- A line that adds a column is judged before it asks for that, and taken whatever the count has become by then. So the limit can be passed by the lines that are adding columns at that moment.
+- Refusals by a stale count, and series past the limit, led to [claims](claims-on-series.md).
 - The figures name the busiest token and the table that grows, but not which token makes which series.

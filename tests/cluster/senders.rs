@@ -64,8 +64,7 @@ async fn a_database_takes_its_limit_of_series_and_refuses_only_new_ones() {
     };
     assert!(flood(0).await.iter().all(|it| [204, 400].contains(&it.status)));
     let stored = cluster.count(0, "db", "t").await;
-    // Each request has one line that asks for the new tag, and is then taken in any case.
-    assert!((5000..=5012).contains(&stored), "{stored}");
+    assert_eq!(stored, 5000);
 
     // Neither a new tag, nor a new table or field, is left behind by a line that is refused.
     let lines =
@@ -121,6 +120,8 @@ async fn no_series_passes_the_limit_while_a_node_is_silent() {
             flood(silent + 1, batch).await;
         }
         cluster.resume(name).unwrap();
+        // If it was a keeper, the last of the room was given out only once it had been evicted.
+        while cluster.write(silent, "db", "t,id=d0,msg=m v=1 1").await.status >= 500 {}
         cluster.wait_ready(name).await.unwrap();
         let stored = cluster.count(silent + 1, "db", "t").await;
         assert!((limit - 100..=limit + 100).contains(&stored), "{stored} of {limit}, without {name}");

@@ -12,6 +12,7 @@ use windlass_stream::{Author, stale_rows};
 
 use crate::Outcome;
 use crate::refusals::Refusals;
+use crate::resolve::Places;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -45,7 +46,7 @@ impl Obstacle {
             Self::Retention => "how long the table keeps its rows was changed during the write",
             Self::Forbidden => "the token lost its grant on the database during the write",
             Self::SeriesKeeper => {
-                "the database is at its limit of series, and the node that counts them does not answer"
+                "the database has a limit on series, and it is not known yet whether there is room"
             }
             Self::NoOwner => "a shard or its stream is moving to another node",
             Self::WriterSilent => {
@@ -79,6 +80,7 @@ struct State {
     tail: Option<Sequence>,
     /// The catalog by which it was first referred to a home that may have made columns for it.
     referred: Option<(DatabaseId, Sequence)>,
+    places: Option<Box<Places>>,
     obstacle: Obstacle,
     backoff: Backoff,
 }
@@ -91,6 +93,7 @@ impl Progress {
             untouched: Vec::new(),
             tail: None,
             referred: None,
+            places: None,
             obstacle: Obstacle::ReceiverOverloaded,
             backoff: Backoff::new(FIRST_PAUSE, LONGEST_PAUSE),
         };
@@ -137,6 +140,17 @@ impl Progress {
 
     pub fn has_added_schema(&self) -> bool {
         self.state.lock().added_schema
+    }
+
+    pub fn take_places(&self) -> Option<Box<Places>> {
+        self.state.lock().places.take()
+    }
+
+    /// For the next attempt.
+    pub fn keep_places(&self, places: Option<Box<Places>>) {
+        if places.is_some() {
+            self.state.lock().places = places;
+        }
     }
 
     pub fn note_untouched(&self, lines: Vec<usize>) {

@@ -390,6 +390,11 @@ impl Shared {
                 Some(parcel) => deliver(self, parcel, &is_allowed, progress).await,
                 None => Delivered::Saved,
             };
+            match (resolved.saving, &delivered) {
+                (Some(saving), Delivered::Saved) => saving.saved(),
+                (Some(saving), Delivered::Stale(_)) if !progress.is_exposed() => saving.give_back(),
+                _ => {}
+            }
             match delivered {
                 Delivered::InDoubt => return progress.fail(Obstacle::InDoubt),
                 // With nothing saved, the lines that were refused are judged again too.

@@ -18,9 +18,11 @@ use tokio::time::sleep;
 use windlass_base::{ColumnId, Reservation, Sequence, TableId};
 use windlass_batch::{Row, Rows, RowsBuilder};
 use windlass_catalog::{AnnouncementId, Catalog, Database, Quota, Refusal, TableSchema};
+use windlass_limits::Saving;
 use windlass_line::{Layout, Layouts, Line, first_line, next_line, skip_line};
 use windlass_log::LogError;
 
+pub(crate) use self::series::Places;
 use crate::cache::{Cached, Pinned, Scope, WIDE};
 use crate::deliver::Parcel;
 use crate::expiry::{self, Unexpired};
@@ -55,6 +57,8 @@ pub(crate) struct Resolved {
     pub parcel: Option<Parcel>,
     pub points: u64,
     pub refusals: Refusals,
+    /// Their places, if the database limits its series.
+    pub saving: Option<Box<Saving>>,
 }
 
 /// Resolves a request, beginning with `catalog`. Gives up only if a change voids the work so far.
@@ -64,7 +68,10 @@ pub(crate) async fn resolve(
     request: &Request<'_>,
     progress: &Progress,
 ) -> Result<Resolved, Dropped> {
-    Resolution::new(shared, catalog, request, progress).run().await
+    let mut resolution = Resolution::new(shared, catalog, request, progress);
+    let resolved = resolution.run().await;
+    progress.keep_places(resolution.places);
+    resolved
 }
 
 /// IDs that were already used may have changed their meaning, or the database's terms have. Or the request was
@@ -84,6 +91,8 @@ struct Deferred {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum State {
     Waiting,
+    /// There is no place for its series so far.
+    Benched,
     /// Its row is at this offset among the late rows.
     Encoded(usize),
     Refused,
@@ -95,6 +104,8 @@ enum Doubt {
     Catalog,
     Clock,
     Drop(AnnouncementId),
+    /// It needs columns, and passes only by the cluster's time. Whoever parses it after this home might read a later one.
+    Edge,
 }
 
 struct Resolution<'a> {
@@ -126,6 +137,8 @@ struct Resolution<'a> {
     refusals: Refusals,
     /// The line of each row of the first pass, if the database limits its series.
     starts: Option<Vec<usize>>,
+    /// There on the same condition.
+    places: Option<Box<Places>>,
 }
 
 impl<'a> Resolution<'a> {
@@ -135,8 +148,10 @@ impl<'a> Resolution<'a> {
         request: &'a Request<'a>,
         progress: &'a Progress,
     ) -> Self {
+        let is_limited = series::is_limited(&catalog, request);
         Self {
-            starts: series::is_limited(&catalog, request, progress).then(Vec::new),
+            starts: is_limited.then(Vec::new),
+            places: is_limited.then(|| progress.take_places().unwrap_or_default()),
             shared,
             request,
             progress,
@@ -157,7 +172,7 @@ impl<'a> Resolution<'a> {
         }
     }
 
-    async fn run(mut self) -> Result<Resolved, Dropped> {
+    async fn run(&mut self) -> Result<Resolved, Dropped> {
         self.first_pass().await;
         let settled = if self.deferred.is_empty() { Ok(()) } else { Box::pin(self.settle_deferred()).await };
         let untouched =
@@ -166,12 +181,12 @@ impl<'a> Resolution<'a> {
         settled?;
         self.advance()?;
         let [early, late] = [&mut self.rows, &mut self.late_rows].map(|it| std::mem::take(it).finish());
-        let (rows, points) = self.screen_rows(splice(early, &late, &self.deferred)).await?;
+        let (rows, points, saving) = self.screen_rows(splice(early, &late, &self.deferred)).await?;
         let void = self.is_void();
-        let database = self.database.filter(|_| !void && !rows.is_empty());
+        let database = self.database.take().filter(|_| !void && !rows.is_empty());
         let stamp = self.catalog.sequence();
         let parcel = database.map(|database| Parcel { database: database.id, stamp, rows });
-        Ok(Resolved { parcel, points, refusals: self.refusals })
+        Ok(Resolved { parcel, points, refusals: std::mem::take(&mut self.refusals), saving })
     }
 
     async fn first_pass(&mut self) {
@@ -236,9 +251,17 @@ impl<'a> Resolution<'a> {
     }
 
     async fn settle_deferred(&mut self) -> Result<(), Dropped> {
-        while !self.is_void() && self.waiting().next().is_some() {
+        while !self.is_void() {
             self.progress.note(Obstacle::Catalog);
-            if let Err(error) = self.round().await? {
+            let is_any_waiting = self.waiting().next().is_some();
+            let step = match is_any_waiting {
+                true => self.round().await?,
+                false if self.deferred.iter().any(|it| it.state == State::Benched) => {
+                    self.clear_bench().await?
+                }
+                false => break,
+            };
+            if let Err(error) = step {
                 tracing::debug!(%error, "a write is waiting for the catalog");
                 sleep(self.progress.next_pause(&self.shared.env)).await;
             }
@@ -262,7 +285,7 @@ impl<'a> Resolution<'a> {
         }
         let (mut asks, doubt) = self.judge(layouts).await;
         if doubt.is_none()
-            && let Err(error) = self.screen_asks(&mut asks).await
+            && let Err(error) = self.screen_asks(&mut asks).await?
         {
             return Ok(Err(error));
         }
@@ -272,6 +295,7 @@ impl<'a> Resolution<'a> {
         }
         Ok(match doubt {
             _ if self.is_void() => Ok(()),
+            Some(Doubt::Edge) => return Err(Dropped),
             Some(Doubt::Catalog) => self.read_tail().await,
             Some(Doubt::Clock) => self.read_time().await,
             Some(Doubt::Drop(id)) => {
@@ -358,10 +382,11 @@ impl<'a> Resolution<'a> {
         let Request { database, clock, accept_partial, first_catalog, .. } = *self.request;
         let (mut plan, mut asks) = (Plan::default(), Asks::new(database, !accept_partial));
         let lines = self.lines_per_round();
-        let now = self.cluster_time.unwrap_or(clock.now);
-        let ahead = self.future_limit();
-        let layouts =
-            &mut Unexpired::new(layouts, self.database.as_deref(), now).ahead_by(ahead, now.max(clock.now));
+        // A line that the request's own clock lets pass is never refused, so every attempt takes it.
+        let (now, ahead) = (self.cluster_time.unwrap_or(clock.now), self.future_limit());
+        let by_clock = Unexpired::new((), self.database.as_deref(), clock.now).ahead_by(ahead, clock.now);
+        let layouts = &mut Unexpired::new(layouts, self.database.as_deref(), now.min(clock.now))
+            .ahead_by(ahead, now.max(clock.now));
         let is_dropped = |table| {
             let scope = self.database.as_ref().map(|it| windlass_catalog::Scope::Table(it.id, table));
             scope.is_some_and(|scope| self.catalog.hidden(scope).is_some())
@@ -425,6 +450,13 @@ impl<'a> Resolution<'a> {
                          {MAX_COLUMNS_PER_ROUND} tags and fields in all, may add columns"
                     ))
                 }
+                Need::Rival(_) | Need::Covered | Need::Columns
+                    if self.request.referred.is_some()
+                        && (by_clock.exceeded(table, line.time).is_some()
+                            || by_clock.is_too_far_ahead(line.time)) =>
+                {
+                    return (asks, Some(Doubt::Edge));
+                }
                 Need::Rival(_) | Need::Covered | Need::Columns => {
                     asks.add(deferred.start, &line);
                     deferred.has_begun = true;
@@ -470,11 +502,13 @@ impl<'a> Resolution<'a> {
         let mut behind = false;
         for (start, answer) in starts.into_iter().zip(answers) {
             match answer {
-                Ok(()) => self.progress.note_added_schema(),
+                Ok(()) => {
+                    self.progress.note_added_schema();
+                    self.places.iter_mut().for_each(|it| _ = it.lines.insert(start));
+                }
                 Err(Refusal::Limit(_)) if may_have_room => {}
                 Err(refusal @ (Refusal::Invalid(_) | Refusal::Limit(_))) => {
-                    let index = self.deferred.partition_point(|line| line.start < start);
-                    self.deferred[index].state = State::Refused;
+                    self.line_at(start).state = State::Refused;
                     let scope = if self.request.accept_partial { "" } else { "from this line on: " };
                     self.refusals.add(start, format_args!("{scope}{refusal}"));
                     self.ask_for_each = true;
@@ -538,6 +572,11 @@ impl<'a> Resolution<'a> {
 
     fn lines_per_round(&self) -> usize {
         if self.request.accept_partial { MAX_LINES_PER_ROUND } else { usize::MAX }
+    }
+
+    fn line_at(&mut self, start: usize) -> &mut Deferred {
+        let index = self.deferred.partition_point(|line| line.start < start);
+        &mut self.deferred[index]
     }
 
     fn waiting(&self) -> impl Iterator<Item = &Deferred> {

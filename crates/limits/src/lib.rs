@@ -34,7 +34,7 @@ pub use self::growth::{FUTURE_BEYOND, TableGrowth};
 use self::message::Ask;
 pub use self::seats::Seat;
 pub use self::series::census::{for_each_series, tags_of};
-pub use self::series::{Admission, KeeperSilent, SeriesHash};
+pub use self::series::{Claim, Edition, InDoubt, Saving, SeriesHash, Wanted};
 pub use self::sketch::Sketch;
 pub use self::survey::Survey;
 pub use self::usage::{Account, TokenUsage, WriteCost};
@@ -85,7 +85,10 @@ async fn answer(shared: Weak<Shared>, request: Bytes) -> Bytes {
             limits.grant_seat(token, limit, (holder, seat)).await.encode()
         }
         Ask::Seats { token } => limits.0.seats.held(&token).encode(),
-        Ask::Series(ask) => limits.grant_series(ask).await.encode(),
+        Ask::Series(ask) => limits.answer_previous(ask).await.map_or_else(Vec::new, |it| Some(it).encode()),
+        Ask::Claim { database, seen, request } => limits.judge_claim(database, seen, &request).await.encode(),
+        Ask::News { database, seen, from, news } => limits.hear((database, seen), from, news).await.encode(),
+        Ask::Page { database, page } => limits.page_of(database, page).encode(),
         Ask::Count { database, seen } => limits.count_anew(database, seen).await.encode(),
         Ask::Survey => limits.own_figures().encode(),
     })

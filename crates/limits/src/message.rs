@@ -1,7 +1,11 @@
 //! What nodes ask each other. All of it is sent only from the level of `WRITE_LIMIT`, or to members that support that.
+//! The asks after `Survey` go only to those that support `CLAIMS`.
 
 use windlass_base::{DatabaseId, Incarnation, Sequence};
-use windlass_catalog::{TokenHash, wire_enum, wire_struct};
+use windlass_catalog::{TokenHash, wire_enum};
+
+use crate::series::message::{News, Request};
+use crate::series::previous::SeriesAsk;
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Ask<'a> {
@@ -22,7 +26,7 @@ pub(crate) enum Ask<'a> {
     Seats {
         token: TokenHash,
     },
-    /// Gives a [`SeriesReply`], unless the keeper has not counted yet.
+    /// As release 0.9.0 asks. Gives a reply, unless the keeper has not counted yet.
     Series(SeriesAsk<'a>),
     /// Has the series counted anew, and gives their number.
     Count {
@@ -30,29 +34,25 @@ pub(crate) enum Ask<'a> {
         seen: Sequence,
     },
     Survey,
-}
-
-/// The hashes are eight bytes each, least first.
-#[derive(Debug, PartialEq)]
-pub(crate) struct SeriesAsk<'a> {
-    pub database: DatabaseId,
-    /// The asker's catalog.
-    pub seen: Sequence,
-    /// These are admitted whatever the limit.
-    pub forced: &'a [u8],
-    pub hashes: &'a [u8],
-    /// So many further series are wanted that have no hash yet.
-    pub unnamed: u64,
-    /// Whether none is to be admitted unless all are.
-    pub is_whole: bool,
-}
-
-#[derive(Debug, PartialEq)]
-pub(crate) struct SeriesReply {
-    /// Rising places among the hashes.
-    pub refused: Vec<u32>,
-    /// How many more would be admitted.
-    pub room: u64,
+    /// Gives a verdict. `seen` is the asker's catalog.
+    Claim {
+        database: DatabaseId,
+        seen: Sequence,
+        request: Request,
+    },
+    /// Gives a receipt, if it is from the keeper's fellow.
+    News {
+        database: DatabaseId,
+        seen: Sequence,
+        /// `None` for a write's report.
+        from: Option<Incarnation>,
+        news: News,
+    },
+    /// Gives the edition of the keeper's book and one page, if it has counted.
+    Page {
+        database: DatabaseId,
+        page: u32,
+    },
 }
 
 wire_enum!(Ask<'a> {
@@ -62,15 +62,57 @@ wire_enum!(Ask<'a> {
     4 => Series(ask),
     5 => Count { database, seen },
     6 => Survey,
+    7 => Claim { database, seen, request },
+    8 => News { database, seen, from, news },
+    9 => Page { database, page },
 });
-wire_struct!(SeriesAsk<'a> { database, seen, forced, hashes, unnamed, is_whole });
-wire_struct!(SeriesReply { refused, room });
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use windlass_catalog::wire::Wire;
 
     use super::*;
+    use crate::series::message::{Promise, Receipt, Saved, Verdict};
+    use crate::series::previous::SeriesReply;
+    use crate::{Edition, SeriesHash};
+
+    fn claims() -> [Ask<'static>; 3] {
+        let (database, seen, lasts, series) =
+            (DatabaseId(1), Sequence(2), Duration::from_secs(3), vec![SeriesHash(9)]);
+        let forced = Promise { claim: (Incarnation(4), 5), turn: 6, lasts, series: Vec::new() };
+        let saved = vec![Saved { edition: Edition::decode(&[8]).unwrap(), lasts, series: series.clone() }];
+        let news = News { saved, promises: vec![forced.clone()], unseen_since: None };
+        [
+            Ask::Claim {
+                database,
+                seen,
+                request: Request { forced, wanted: series, is_whole: true, waited: lasts },
+            },
+            Ask::News { database, seen, from: Some(Incarnation(4)), news },
+            Ask::Page { database, page: 3 },
+        ]
+    }
+
+    #[test]
+    fn the_messages_of_claims_keep_their_bytes() {
+        let pinned: [&[u8]; 3] = [
+            b"\x07\x01\x02\x04\x05\x06\x03\0\0\x01\x09\0\0\0\0\0\0\0\x01\x03\0",
+            b"\x08\x01\x02\x01\x04\x01\x08\x03\0\x01\x09\0\0\0\0\0\0\0\x01\x04\x05\x06\x03\0\0\0",
+            b"\x09\x01\x03",
+        ];
+        assert_eq!(claims().map(|it| it.encode()), pinned);
+        let verdicts = vec![
+            Verdict::Decided { promised: Vec::new(), refused: vec![5] },
+            Verdict::InDoubt,
+            Verdict::Uncounted,
+        ];
+        assert_eq!(
+            (verdicts, Receipt { untold: 6, unseen_since: None }).encode(),
+            [3, 1, 0, 1, 5, 2, 3, 6, 0]
+        );
+    }
 
     fn asks() -> [Ask<'static>; 6] {
         let (token, database, seen) = ([7; 32], DatabaseId(1), Sequence(2));
@@ -96,7 +138,7 @@ mod tests {
 
     #[test]
     fn no_damaged_message_panics() {
-        for whole in asks().map(|it| it.encode()) {
+        for whole in asks().into_iter().chain(claims()).map(|it| it.encode()) {
             for (at, byte) in (0..whole.len()).flat_map(|at| [0, 1, 127, 255].map(|byte| (at, byte))) {
                 assert!(Ask::decode(&whole[..at]).is_err());
                 _ = Ask::decode(&[&whole[..at], &[byte], &whole[at + 1..]].concat());

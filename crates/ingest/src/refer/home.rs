@@ -39,7 +39,10 @@ pub(crate) fn parser(shared: Weak<Shared>) -> Parser {
                 Ok(resolved) if resolved.refusals.is_empty() => {
                     (divide(&shared, database, resolved).ok_or(Cause::Stale), Refusals::default())
                 }
-                Ok(resolved) => (Err(Cause::Stale), resolved.refusals),
+                Ok(Resolved { refusals, saving, .. }) => {
+                    saving.into_iter().for_each(|it| it.give_back());
+                    (Err(Cause::Stale), refusals)
+                }
                 Err(cause) => (Err(cause), Refusals::default()),
             };
             let remark = takes_remark.then(|| Remark::new(progress.has_added_schema(), &refusals).encode());
@@ -104,6 +107,9 @@ fn divide(shared: &Shared, database: DatabaseId, resolved: Resolved) -> Option<P
     Some(Parsed {
         stamp: parcel.stamp,
         parts: parts.into_iter().map(|(shard, piece)| (shard.range, piece.rows)).collect(),
-        on_saved: Box::new(move || _ = counter.inc_by(resolved.points)),
+        on_saved: Box::new(move || {
+            counter.inc_by(resolved.points);
+            resolved.saving.into_iter().for_each(|it| it.saved());
+        }),
     })
 }

@@ -3,10 +3,9 @@
 use windlass_base::cpu::prefetch_item;
 
 use super::SeriesHash;
-use crate::message::SeriesReply;
 
 /// The book is in so many pages, so that none takes long to grow.
-const PAGES: usize = 256;
+pub(super) const PAGES: usize = 256;
 /// A series is fetched from memory so many ahead of its turn.
 const AHEAD: usize = 16;
 
@@ -62,7 +61,7 @@ impl Book {
     }
 
     #[inline]
-    fn has(&self, hash: SeriesHash) -> bool {
+    pub fn has(&self, hash: SeriesHash) -> bool {
         let (page, print) = split(hash);
         let page = &self.pages[page];
         page.find(print).is_some_and(|at| page.prints[at] == print)
@@ -90,18 +89,17 @@ impl Book {
         (0..hashes.len()).filter(is_new).map(|at| at as u32).collect()
     }
 
-    /// Judges the hashes at the places `new`, first come first served, and returns those to add.
-    pub fn judge(&self, hashes: &[SeriesHash], new: &[u32], limit: u64) -> (SeriesReply, Vec<SeriesHash>) {
-        let (room, mut admitted) = (limit.saturating_sub(self.count), windlass_base::HashSet::default());
-        let mut is_refused = |&at: &u32| {
-            let hash = hashes[at as usize];
-            if (admitted.len() as u64) < room {
-                admitted.insert(hash);
-            }
-            !admitted.contains(&hash)
-        };
-        let refused = new.iter().copied().filter(&mut is_refused).collect();
-        (SeriesReply { refused, room: room - admitted.len() as u64 }, admitted.into_iter().collect())
+    /// The fingerprints on one of its pages.
+    pub fn page(&self, page: usize) -> Option<Vec<u32>> {
+        Some(self.pages.get(page)?.prints.iter().copied().filter(|&it| it != 0).collect())
+    }
+
+    /// Copies another book's page into this one's, which must be empty.
+    pub fn fill_page(&mut self, page: usize, prints: &[u32]) {
+        // They come nearly in order, so in a page that grew meanwhile they would crowd its start.
+        self.pages[page].prints = vec![0; (prints.len() * 3 / 2).max(4)];
+        prints.iter().for_each(|&it| self.pages[page].insert(it));
+        self.count += prints.len() as u64;
     }
 }
 
@@ -124,11 +122,15 @@ mod tests {
     }
 
     #[test]
-    fn at_its_limit_it_refuses_only_new_series_and_counts_a_repeat_once() {
-        let mut book = Book::new();
-        hashes(0..8).into_iter().for_each(|it| _ = book.add(it));
-        let asked = [8, 8, 0, 9, 10, 9, 1, 10].map(|it| hashes(it..it + 1)[0]);
-        let (reply, admitted) = book.judge(&asked, &book.lacking(&asked), 10);
-        assert_eq!((reply, admitted.len()), (SeriesReply { refused: vec![4, 7], room: 0 }, 2));
+    fn a_copy_has_the_same_series_and_can_grow() {
+        let (mut book, mut copy) = (Book::new(), Book::new());
+        hashes(0..50_000).into_iter().for_each(|it| _ = book.add(it));
+        (0..PAGES).for_each(|page| copy.fill_page(page, &book.page(page).unwrap()));
+        hashes(40_000..90_000).into_iter().for_each(|it| _ = copy.add(it));
+        assert_eq!(
+            (copy.count(), copy.lacking(&hashes(0..90_010))),
+            (90_000, Vec::from_iter(90_000..90_010))
+        );
+        assert!(book.page(PAGES).is_none());
     }
 }

@@ -1,274 +1,289 @@
-//! A keeper's side: when it takes a census, and what it answers meanwhile.
-//!
-//! A book gains what its keeper admits. Only a census shows what has been deleted or has expired, and what was written
-//! without asking. So one is taken before a refusal that may be out of date, and now and then.
-//!
-//! Each of a database's two keepers tells the other of the series that are new to its own book.
+//! A keeper's side: it holds requests until its [`Ledger`] can answer them, takes censuses, and talks to its fellow.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use windlass_base::{DatabaseId, Sequence, step_aside};
-use windlass_catalog::WriteLimit;
+use windlass_base::{DatabaseId, Incarnation, Sequence, step_aside};
+use windlass_catalog::records::CLAIMS;
+use windlass_catalog::{Member, WriteLimit};
 
-use super::book::Book;
-use super::{COUNT_PATIENCE, PATIENCE, SeriesHash, census};
+use super::book::{Book, PAGES};
+use super::ledger::{Count, Ledger, Step, Terms};
+use super::message::{News, Receipt, Request, Verdict};
+use super::{COUNT_PATIENCE, Edition, census};
 use crate::Limits;
-use crate::message::{Ask, SeriesAsk, SeriesReply};
+use crate::message::Ask;
 
-/// Writes wait for a census until it has run this long.
-const AWAITED_FOR: Duration = Duration::from_secs(2);
-/// A book is counted anew after these times, while it refuses series and otherwise.
-const COUNTED_EVERY: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(600)];
-/// But not before so many times as long as the last census took. After a deletion, the second number holds.
-const RESTS: [u32; 2] = [50, 4];
-/// A series that was admitted this long before a census began has been saved by then, or never will be.
-const UNDER_WAY_FOR: Duration = Duration::from_secs(6);
+/// A request is held for this long, and judged again within these times.
+const HELD_FOR: Duration = Duration::from_secs(2);
+const JUDGED_EVERY: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(100)];
+const FELLOW_PATIENCE: Duration = Duration::from_secs(1);
+/// A census that takes less follows the last after as long again, if a write waits for it.
+const QUICK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// How soon a node frees a book that it no longer keeps, and has a new fellow keeper take a census.
+/// How soon a node frees a book that it no longer keeps, and has a new fellow make one.
 const LOOK_EVERY: Duration = Duration::from_secs(2);
-const TOLD_AT_ONCE: usize = 1 << 16;
 const TELL_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const WORTH_A_COPY: usize = 20_000;
 
-#[derive(Default)]
-pub(super) struct Kept {
-    state: Mutex<State>,
-    counted: Notify,
-    has_news: Notify,
-}
-
-#[derive(Default)]
-struct State {
-    book: Option<(Book, Census)>,
-    /// When the census that is under way began.
-    counting_since: Option<Instant>,
-    /// What was admitted lately, and the last entry that had taken anything out of the database then.
-    admitted: VecDeque<(Instant, Sequence, Vec<SeriesHash>)>,
-    /// Whether series have passed unseen since the last census began.
-    has_gaps: bool,
-    /// What the other keeper has yet to hear of, with the last entry that had taken anything out of the database then.
-    news: (Sequence, Vec<SeriesHash>),
-}
-
+/// How much a census is needed.
 #[derive(Clone, Copy)]
-struct Census {
-    /// The last entry that had taken anything out of the database, or brought it back.
-    invalidated: Sequence,
-    began: Instant,
-    took: Duration,
+enum Need {
+    Ordered,
+    Awaited,
+    Outdated,
+    Routine,
 }
 
-enum Step {
-    Answer(Option<SeriesReply>),
-    WaitUntil(Instant),
-}
-
-impl Census {
-    fn is_due(self, invalidated: Sequence, is_doubted: bool) -> bool {
-        let age = self.began.elapsed();
-        match self.invalidated < invalidated {
-            true => self.took < AWAITED_FOR && is_doubted || age > COUNTED_EVERY[0].max(self.took * RESTS[1]),
-            false => age > COUNTED_EVERY[usize::from(!is_doubted)].max(self.took * RESTS[0]),
+impl Need {
+    /// The least time between two censuses.
+    fn rest(self, took: Duration) -> Duration {
+        match self {
+            Self::Ordered => Duration::ZERO,
+            Self::Awaited if took < QUICK => took,
+            Self::Awaited => took * 4,
+            Self::Outdated => (took * 4).max(Duration::from_secs(5)),
+            Self::Routine => (took * 50).max(Duration::from_secs(600)),
         }
     }
 }
 
-impl State {
-    fn admit(&mut self, hashes: Vec<SeriesHash>, invalidated: Sequence) {
-        let oldest = self.counting_since.unwrap_or_else(Instant::now);
-        while self.admitted.pop_front_if(|it| it.0 + UNDER_WAY_FOR < oldest).is_some() {}
-        if self.news.0 < invalidated {
-            self.news = (invalidated, Vec::new());
-        }
-        if let Some((book, _)) = &mut self.book {
-            self.news.1.extend(hashes.iter().filter(|&&it| book.add(it)));
-        }
-        if !hashes.is_empty() {
-            self.admitted.push_back((Instant::now(), invalidated, hashes));
-        }
-    }
+pub(super) struct Kept {
+    database: DatabaseId,
+    pub ledger: Mutex<Ledger>,
+    /// When the last census ended, and how long it took.
+    last_census: Mutex<Option<(Instant, Duration)>>,
+    changed: Notify,
+    pub wants_fellow: Notify,
+}
 
-    /// A write that was admitted before a deletion is deleted, or resolved and admitted again.
-    fn replace_book(&mut self, mut book: Book, census: Census) -> Option<(Book, Census)> {
-        self.admitted.retain(|it| it.0 + UNDER_WAY_FOR >= census.began && it.1 >= census.invalidated);
-        self.admitted.iter().flat_map(|it| &it.2).for_each(|&it| _ = book.add(it));
-        self.counting_since = None;
-        self.book.replace((book, census))
-    }
+/// What a node is to a database.
+pub(super) enum Duty {
+    Keeper(Arc<Kept>, Terms),
+    Bystander,
+    Unlimited,
 }
 
 impl Limits {
-    /// `None` if it cannot tell yet.
-    pub(crate) async fn grant_series(&self, ask: SeriesAsk<'_>) -> Option<SeriesReply> {
-        let catalog = self.0.reader.log().catch_up(ask.seen).await.ok()?;
-        let database = catalog.database(ask.database)?;
-        let terms = (database.write_limit(WriteLimit::Series)?, database.invalidated);
-        let read = |bytes: &[u8]| {
-            Vec::from_iter(bytes.as_chunks().0.iter().map(|&it| SeriesHash(u64::from_le_bytes(it))))
-        };
-        let (kept, hashes, deadline) =
-            (self.kept(ask.database), [read(ask.forced), read(ask.hashes)], Instant::now() + AWAITED_FOR);
-        loop {
-            let counted = kept.counted.notified();
-            match self.judge(&kept, &ask, &hashes, terms, deadline) {
-                Step::Answer(reply) => {
-                    if !kept.state.lock().news.1.is_empty() {
-                        kept.has_news.notify_one();
-                    }
-                    return reply;
-                }
-                Step::WaitUntil(time) => _ = timeout_at(time, counted).await,
-            }
+    pub(super) async fn duty_since(&self, database: DatabaseId, seen: Sequence) -> Duty {
+        match self.0.reader.log().catch_up(seen).await {
+            Ok(_) => self.duty(database),
+            Err(_) => Duty::Bystander,
         }
     }
 
-    fn judge(
-        &self,
-        kept: &Arc<Kept>,
-        ask: &SeriesAsk<'_>,
-        [forced, hashes]: &[Vec<SeriesHash>; 2],
-        (limit, invalidated): (u64, Sequence),
-        deadline: Instant,
-    ) -> Step {
-        let state = &mut *kept.state.lock();
-        let verdict = state
-            .book
-            .as_ref()
-            .map(|(book, census)| (book.judge(hashes, &book.lacking(hashes), limit), *census));
-        let refuses =
-            verdict.as_ref().is_some_and(|((it, _), _)| !it.refused.is_empty() || it.room < ask.unnamed);
-        let census = verdict.as_ref().map(|it| it.1);
-        if census.is_none_or(|it| it.is_due(invalidated, refuses || state.has_gaps)) {
-            self.begin_census(ask.database, kept, state);
+    fn duty(&self, database: DatabaseId) -> Duty {
+        let catalog = self.0.reader.log().current();
+        let terms = catalog.database(database).and_then(|it| {
+            Some(Terms { limit: it.write_limit(WriteLimit::Series)?, edition: Edition::of(it) })
+        });
+        let Some(terms) = terms else { return Duty::Unlimited };
+        let (own, other): (Vec<_>, Vec<_>) =
+            self.keepers_of(database.0.into()).map(|it| it.incarnation).partition(|&it| it == self.me());
+        if own.is_empty() {
+            return Duty::Bystander;
         }
-        if hashes.is_empty() && ask.unnamed == 0 {
-            state.admit(forced.clone(), invalidated);
-            return Step::Answer(Some(SeriesReply { refused: Vec::new(), room: 0 }));
-        }
-        let needs_census = census.is_none_or(|it| refuses && it.invalidated < invalidated);
-        let awaited = state.counting_since.map(|since| deadline.min(since + AWAITED_FOR));
-        if let Some(time) = awaited.filter(|&time| needs_census && Instant::now() < time) {
-            return Step::WaitUntil(time);
-        }
-        let Some(((reply, admitted), _)) = verdict else {
-            state.has_gaps = true;
-            return Step::Answer(None);
+        let keep = || {
+            let (ledger, (last_census, changed, wants_fellow)) =
+                (Ledger::new(Instant::now()), Default::default());
+            let kept = Arc::new(Kept { database, ledger: ledger.into(), last_census, changed, wants_fellow });
+            self.0.env.spawn(self.clone().keep(kept.clone()));
+            kept
         };
-        if !(ask.is_whole && refuses) {
-            state.admit([&admitted[..], forced].concat(), invalidated);
+        let kept = self.0.series.kept.lock().entry(database).or_insert_with(keep).clone();
+        kept.ledger.lock().set_fellow(other.first().copied(), terms.limit, Instant::now());
+        Duty::Keeper(kept, terms)
+    }
+
+    pub(crate) async fn judge_claim(
+        &self,
+        database: DatabaseId,
+        seen: Sequence,
+        request: &Request,
+    ) -> Verdict {
+        let arrived = Instant::now();
+        let sent = arrived.checked_sub(request.waited).unwrap_or(arrived);
+        let mut duty = self.duty_since(database, seen).await;
+        loop {
+            let (kept, terms) = match duty {
+                Duty::Keeper(kept, terms) => (kept, terms),
+                Duty::Bystander => return Verdict::Uncounted,
+                Duty::Unlimited => return Verdict::Decided { promised: Vec::new(), refused: Vec::new() },
+            };
+            let (changed, now) = (kept.changed.notified(), Instant::now());
+            let (step, has_news) = {
+                let ledger = &mut *kept.ledger.lock();
+                let step = match ledger.judge(request, terms, sent, now) {
+                    Step::Wait { .. } if now >= arrived + HELD_FOR => {
+                        ledger.withdraw(request, now);
+                        Step::Answer(Verdict::InDoubt)
+                    }
+                    step => step,
+                };
+                (step, ledger.has_news())
+            };
+            if has_news || matches!(step, Step::Wait { fellow: true, .. }) {
+                kept.wants_fellow.notify_one();
+            }
+            match step {
+                Step::Answer(verdict) => {
+                    if let Verdict::Decided { refused, .. } = &verdict {
+                        self.0.series.refused.inc_by(refused.len() as u64);
+                    }
+                    return verdict;
+                }
+                Step::Wait { census: true, .. } => self.count_if_rested(&kept, terms.edition, Need::Awaited),
+                Step::Wait { .. } => {}
+            }
+            sleep(JUDGED_EVERY[0].max(now.elapsed() * 10).min(JUDGED_EVERY[1])).await;
+            _ = timeout_at(now + JUDGED_EVERY[1], changed).await;
+            duty = self.duty(database);
         }
-        self.0.series.refused.inc_by(reply.refused.len() as u64);
-        Step::Answer(Some(reply))
+    }
+
+    /// Takes a write's report, or the news of the keeper `from`. `None` if that is not its fellow.
+    pub(crate) async fn hear(
+        &self,
+        (database, seen): (DatabaseId, Sequence),
+        from: Option<Incarnation>,
+        news: News,
+    ) -> Option<Receipt> {
+        let Duty::Keeper(kept, _) = self.duty_since(database, seen).await else { return None };
+        let (ledger, has_news) =
+            (&mut *kept.ledger.lock(), !news.promises.is_empty() || !news.saved.is_empty());
+        if has_news {
+            kept.changed.notify_waiters();
+        }
+        if from.is_none() {
+            ledger.report(news, Instant::now());
+            kept.wants_fellow.notify_one();
+            return None;
+        }
+        (from == ledger.fellow()).then(|| ledger.hear(news, Instant::now()))
+    }
+
+    /// One page of its book, with the book's edition.
+    pub(crate) fn page_of(&self, database: DatabaseId, page: u32) -> Option<(Edition, Vec<u32>)> {
+        let kept = self.0.series.kept.lock().get(&database)?.clone();
+        let ledger = kept.ledger.lock();
+        ledger.book().and_then(|(book, count)| Some((count.edition, book.page(page as usize)?)))
     }
 
     pub(crate) async fn count_anew(&self, database: DatabaseId, seen: Sequence) -> Option<u64> {
-        self.0.reader.log().catch_up(seen).await.ok()?;
-        let (kept, asked) = (self.kept(database), Instant::now());
+        let Duty::Keeper(kept, terms) = self.duty_since(database, seen).await else { return None };
+        let asked = Instant::now();
+        kept.ledger.lock().note_new_limit(asked);
         loop {
-            let counted = kept.counted.notified();
-            {
-                let state = &mut *kept.state.lock();
-                match state.book.as_ref().filter(|it| it.1.began >= asked) {
-                    Some((book, _)) => return Some(book.count()),
-                    None => self.begin_census(database, &kept, state),
-                }
+            let changed = kept.changed.notified();
+            let counted =
+                kept.ledger.lock().book().filter(|it| it.1.began >= Some(asked)).map(|it| it.0.count());
+            match counted {
+                Some(count) => return Some(count),
+                None => self.count_if_rested(&kept, terms.edition, Need::Ordered),
             }
-            timeout_at(asked + COUNT_PATIENCE, counted).await.ok()?;
+            timeout_at(asked + COUNT_PATIENCE, changed).await.ok()?;
         }
     }
 
-    fn kept(&self, database: DatabaseId) -> Arc<Kept> {
-        let keep = || {
-            let kept = Arc::<Kept>::default();
-            self.0.env.spawn(self.clone().keep(database, kept.clone()));
-            kept
-        };
-        self.0.series.kept.lock().entry(database).or_insert_with(keep).clone()
-    }
-
-    async fn keep(self, database: DatabaseId, kept: Arc<Kept>) {
-        loop {
-            match self.tell_fellow(database, &kept).await {
-                true => _ = timeout(LOOK_EVERY, kept.has_news.notified()).await,
+    async fn keep(self, kept: Arc<Kept>) {
+        while let Duty::Keeper(_, terms) = self.duty(kept.database) {
+            let is_outdated = kept.ledger.lock().is_outdated(terms.edition, Instant::now());
+            self.count_if_rested(
+                &kept,
+                terms.edition,
+                if is_outdated { Need::Outdated } else { Need::Routine },
+            );
+            match self.tell_fellow(&kept).await {
+                true if kept.ledger.lock().has_news() => {}
+                true => _ = timeout(LOOK_EVERY, kept.wants_fellow.notified()).await,
                 false => sleep(TELL_AGAIN_AFTER).await,
             }
-            if !self.keeps(database) {
-                return drop(self.0.series.kept.lock().remove(&database));
-            }
         }
+        self.0.series.kept.lock().remove(&kept.database);
     }
 
-    /// Whether it has now heard all. It is called even without news, upon which it takes a census that is due.
-    async fn tell_fellow(&self, database: DatabaseId, kept: &Kept) -> bool {
-        let catalog = self.0.reader.log().current();
-        let (since, news) = {
-            let (since, news) = &mut kept.state.lock().news;
-            if catalog.database(database).is_none_or(|it| *since < it.invalidated) {
-                news.clear();
-            }
-            (*since, news.split_off(news.len().saturating_sub(TOLD_AT_ONCE)))
+    fn fellow_of(&self, kept: &Kept) -> Option<Arc<Member>> {
+        let fellow = kept.ledger.lock().fellow()?;
+        self.keepers_of(kept.database.0.into()).find(|it| it.incarnation == fellow)
+    }
+
+    /// Whether it has heard, or there is none. It is told even without news, which has a new one make its book.
+    async fn tell_fellow(&self, kept: &Kept) -> bool {
+        let Some(fellow) = self.fellow_of(kept) else { return true };
+        let (database, seen, sent) =
+            (kept.database, self.0.reader.log().current().sequence(), Instant::now());
+        let news = kept.ledger.lock().take_news(sent);
+        let receipt = if fellow.level >= CLAIMS.level() {
+            let ask = Ask::News { database, seen, from: Some(self.me()), news: news.clone() };
+            self.ask(&fellow, &ask, FELLOW_PATIENCE).await.flatten()
+        } else {
+            self.tell_previous(&fellow, (database, seen), &news).await
         };
-        let forced = Vec::from_iter(news.iter().flat_map(|it| it.0.to_le_bytes()));
-        let seen = catalog.sequence();
-        let ask = Ask::Series(SeriesAsk {
-            database,
-            seen,
-            forced: &forced,
-            hashes: &[],
-            unnamed: 0,
-            is_whole: false,
-        });
-        let has_heard = match self.keepers_of(database.0.into()).find(|it| it.incarnation != self.me()) {
-            Some(fellow) => self.ask::<Option<SeriesReply>>(&fellow, &ask, PATIENCE).await.is_some(),
-            None => true,
-        };
-        let (now_since, left) = &mut kept.state.lock().news;
-        if !has_heard && *now_since == since {
-            left.extend(news);
+        let ledger = &mut *kept.ledger.lock();
+        if ledger.fellow() == Some(fellow.incarnation) {
+            ledger.told(news, receipt, sent, Instant::now());
         }
-        left.shrink_to(TOLD_AT_ONCE);
-        left.is_empty()
+        kept.changed.notify_waiters();
+        receipt.is_some()
     }
 
-    fn keeps(&self, database: DatabaseId) -> bool {
-        let limit = self
-            .0
-            .reader
-            .log()
-            .current()
-            .database(database)
-            .and_then(|it| it.write_limit(WriteLimit::Series));
-        limit.is_some() && self.keepers_of(database.0.into()).any(|it| it.incarnation == self.me())
-    }
-
-    /// Unless one is under way.
-    fn begin_census(&self, database: DatabaseId, kept: &Arc<Kept>, state: &mut State) {
-        if state.counting_since.is_some() {
+    fn count_if_rested(&self, kept: &Arc<Kept>, edition: Edition, need: Need) {
+        let (last, began) = (*kept.last_census.lock(), Instant::now());
+        if last.is_some_and(|(ended, took)| began < ended + need.rest(took))
+            || !kept.ledger.lock().begin_census(edition, began)
+        {
             return;
         }
-        (state.counting_since, state.has_gaps) = (Some(Instant::now()), false);
         let (limits, kept) = (self.clone(), kept.clone());
         self.0.env.spawn(async move {
             let _aside = step_aside().await;
-            // Without any other holder, nobody waits for it.
-            while Arc::strong_count(&kept) > 1 {
-                let (reader, began) = (&limits.0.reader, Instant::now());
-                let invalidated =
-                    reader.log().current().database(database).map_or(Sequence(0), |it| it.invalidated);
-                match census::take(reader, database).await {
-                    Ok(book) => {
-                        let census = Census { invalidated, began, took: began.elapsed() };
-                        let _old = kept.state.lock().replace_book(book, census);
-                        return kept.counted.notify_waiters();
-                    }
-                    Err(error) => tracing::warn!(%database, %error, "cannot count a database's series yet"),
-                }
-                sleep(RETRY_PAUSE.max(began.elapsed() * RESTS[1])).await;
-            }
+            let is_first = kept.ledger.lock().book().is_none();
+            let copy = if is_first { limits.copy_book(&kept).await } else { None };
+            let counted = match copy {
+                Some(copy) => Some(copy),
+                None => limits.take_census(&kept, edition, began).await,
+            };
+            // A copy is followed by a census as soon as one is needed.
+            *kept.last_census.lock() =
+                counted.as_ref().and_then(|it| it.1.began).map(|began| (Instant::now(), began.elapsed()));
+            let _old = kept.ledger.lock().end_census(counted, Instant::now());
+            kept.changed.notify_waiters();
         });
+    }
+
+    /// `None` after a pause, if it fails.
+    async fn take_census(&self, kept: &Kept, edition: Edition, began: Instant) -> Option<(Book, Count)> {
+        let (database, found) = (kept.database, |series: &[_]| kept.ledger.lock().found(series));
+        match census::take(&self.0.reader, database, self.0.env.present_nanos(), &found).await {
+            Ok((book, lasts)) => {
+                Some((book, Count { edition, began: Some(began), lasts_until: began + lasts }))
+            }
+            Err(error) => {
+                tracing::warn!(%database, %error, "cannot count a database's series yet");
+                sleep(RETRY_PAUSE.max(began.elapsed() * 4)).await;
+                None
+            }
+        }
+    }
+
+    /// It is much quicker than a census of a large database, so a roll never leaves both keepers without a book.
+    async fn copy_book(&self, kept: &Kept) -> Option<(Book, Count)> {
+        let fellow = self.fellow_of(kept).filter(|it| it.level >= CLAIMS.level())?;
+        let (mut book, mut editions) = (Book::new(), Vec::new());
+        for page in 0..PAGES {
+            let ask = Ask::Page { database: kept.database, page: page as u32 };
+            let (edition, prints): (_, Vec<u32>) =
+                self.ask::<Option<_>>(&fellow, &ask, FELLOW_PATIENCE).await??;
+            book.fill_page(page, &prints);
+            editions.push(edition);
+            // A small database is counted sooner than it is copied.
+            if page == 0 && prints.len() < WORTH_A_COPY / PAGES {
+                return None;
+            }
+        }
+        Some((book, Count { edition: editions[0], began: None, lasts_until: Instant::now() }))
     }
 }

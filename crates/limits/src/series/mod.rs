@@ -1,15 +1,28 @@
 //! A database's series.
 //!
-//! Its keeper has a fingerprint of each, so at the limit it refuses new series and no others. It gets them by a *census*, which
-//! is a scan, and adds those that it admits. Each node remembers the series that were admitted, and asks only about the rest.
+//! Its keeper has a *book* of those that are stored, which it gets by a *census*, a scan. A write *claims* places for its new
+//! series before it changes anything, and afterwards says whether they were saved. A line is refused only if the stored
+//! series and its own request's fill the limit, by a book that is known to be current. In any doubt the write waits.
 //!
-//! A census of a large database takes long, so the keeper's successor has the fingerprints too, and answers when it does not.
+//! A census of a large database takes long, so a second keeper, the first one's *fellow*, has a book too.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `claim`, `known` | A write's side, and the series that it need not ask about |
+//! | `ledger`, `book` | What a keeper knows and answers, without any I/O |
+//! | `keeping`, `census` | A keeper's waiting, counting and talking |
+//! | `message`, `previous` | What is sent, and what is sent to and by release 0.9.0 |
 
 mod book;
 pub(crate) mod census;
+mod claim;
 mod keeping;
 mod known;
+mod ledger;
+pub(crate) mod message;
+pub(crate) mod previous;
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -18,16 +31,21 @@ use parking_lot::Mutex;
 use windlass_base::metrics::Counter;
 use windlass_base::{DatabaseId, Env, HashMap, TableId};
 use windlass_batch::series_hash;
+use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Database, Member};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+pub use self::claim::{Claim, InDoubt, Saving, Wanted};
 use self::known::Known;
 use crate::Limits;
-use crate::message::{Ask, SeriesAsk, SeriesReply};
+use crate::message::Ask;
 
 /// It covers the keeper's wait for a census, and leaves a write time to be saved.
 const PATIENCE: Duration = Duration::from_millis(2600);
 /// Within the time that an operator's command waits for an answer.
 const COUNT_PATIENCE: Duration = Duration::from_secs(20);
+/// A write that was let in this long ago has been saved, or never will be.
+const UNDER_WAY_FOR: Duration = Duration::from_secs(6);
 
 /// Tells a series from the others of its database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,24 +56,33 @@ impl SeriesHash {
     pub fn of(table: TableId, key: &[u8]) -> Self {
         Self(series_hash(key) ^ u64::from(table.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
+
+    /// Stands for a series whose table or tags have no IDs yet. The tags may come in any order.
+    pub fn of_names<'a>(table: &str, tags: impl Iterator<Item = (&'a str, &'a str)>) -> Self {
+        let each = tags.map(|(name, value)| xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes())));
+        Self(xxh3_64_with_seed(table.as_bytes(), each.fold(0, u64::wrapping_add)))
+    }
 }
 
-/// What a limit makes of some series.
-#[derive(Debug, PartialEq)]
-pub struct Admission {
-    /// Rising places among those that were asked about.
-    pub refused: Vec<u32>,
-    /// So many of the unnamed ones may be made.
-    pub room: u64,
-}
+/// Changes with every order that can take series out of a database, or bring them back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Edition(u64);
 
-/// No keeper says which of some series are new. Ask again.
-#[derive(Debug)]
-pub struct KeeperSilent;
+impl Edition {
+    pub fn of(database: &Database) -> Self {
+        let mut terms = (database.invalidated, database.shown_retention()).encode();
+        let own = database.tables_with_rules().filter(|it| it.1.retention.is_some()).map(|it| it.0);
+        for table in own.chain(database.shortenings().filter_map(|it| it.0)) {
+            (table, database.shown_retention_of(table)).put(&mut terms);
+        }
+        Self(xxh3_64_with_seed(&terms, database.id.0.into()))
+    }
+}
 
 pub(crate) struct Series {
     known: OnceLock<Known>,
     kept: Mutex<HashMap<DatabaseId, Arc<keeping::Kept>>>,
+    claims: AtomicU64,
     refused: Counter,
 }
 
@@ -63,58 +90,11 @@ impl Series {
     pub fn new(env: &Env) -> Self {
         let refused =
             env.metrics().counter("refused_series", "Lines that this node refused as a keeper of series");
-        Self { known: OnceLock::new(), kept: Mutex::default(), refused }
+        Self { known: OnceLock::new(), kept: Mutex::default(), claims: AtomicU64::default(), refused }
     }
 }
 
 impl Limits {
-    /// Admits the series of some lines to a database that has a limit, as far as it has room. Those at the places `forced`
-    /// are admitted in any case, and with `is_whole` none is unless all are. `unnamed` further ones have no hash yet.
-    ///
-    /// Writes go on while both keepers of a large database are still counting it.
-    pub async fn admit_series(
-        &self,
-        (catalog, database): (&Catalog, &Database),
-        (hashes, forced): (&[SeriesHash], &[u32]),
-        unnamed: u64,
-        is_whole: bool,
-    ) -> Result<Admission, KeeperSilent> {
-        let (series, all) = (&self.0.series, Admission { refused: Vec::new(), room: unnamed });
-        let known = series.known.get_or_init(Known::new).of(database);
-        let mut unknown = known.lacking(hashes);
-        if unknown.is_empty() && unnamed == 0 {
-            return Ok(all);
-        }
-        let forced = Vec::from_iter(unknown.extract_if(.., |at| forced.binary_search(at).is_ok()));
-        let bytes =
-            |places: &[u32]| Vec::from_iter(places.iter().map(|&at| hashes[at as usize].0.to_le_bytes()));
-        let (sure, asked, seen) = (bytes(&forced), bytes(&unknown), catalog.sequence());
-        let (forced_bytes, asked) = (sure.as_flattened(), asked.as_flattened());
-        let ask =
-            SeriesAsk { database: database.id, seen, forced: forced_bytes, hashes: asked, unnamed, is_whole };
-        let Some(SeriesReply { refused, room }) = self.ask_keepers(ask).await? else { return Ok(all) };
-        let refused = Vec::from_iter(refused.iter().filter_map(|&at| unknown.get(at as usize).copied()));
-        if !is_whole || refused.is_empty() && room >= unnamed {
-            let admitted = unknown.iter().filter(|at| refused.binary_search(at).is_err());
-            admitted.chain(&forced).for_each(|&at| known.add(hashes[at as usize]));
-        }
-        Ok(Admission { refused, room })
-    }
-
-    /// The word of the first that has counted. `None` if each says that it has not.
-    async fn ask_keepers(&self, ask: SeriesAsk<'_>) -> Result<Option<SeriesReply>, KeeperSilent> {
-        let (keepers, ask, mut outcome) =
-            (self.keepers_of(ask.database.0.into()), Ask::Series(ask), Ok(None));
-        for keeper in keepers {
-            match self.ask(&keeper, &ask, PATIENCE).await {
-                Some(Some(reply)) => return Ok(Some(reply)),
-                Some(None) => {}
-                None => outcome = Err(KeeperSilent),
-            }
-        }
-        outcome
-    }
-
     /// Has the keepers count the series of a database that has just been given a limit. `None` if that takes long.
     pub async fn count_series(&self, catalog: &Catalog, database: DatabaseId) -> Option<u64> {
         let ask = Ask::Count { database, seen: catalog.sequence() };
