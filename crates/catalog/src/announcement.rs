@@ -263,7 +263,7 @@ impl Catalog {
                     dropped.into_iter().flat_map(|(policy, hidden)| Taken::with(policy, hidden.until));
                 let default = |taken| match taken {
                     Taken::DefaultOf { database } => Some(Reach::Default { database }),
-                    Taken::Grant { .. } => None,
+                    Taken::Grant { .. } | Taken::Forfeit { .. } => None,
                 };
                 return taken.filter_map(default).collect();
             }

@@ -29,13 +29,23 @@ pub(crate) enum Taken {
     Grant { token: TokenHash, grant: Grant },
     /// The dropped policy was the default of this database.
     DefaultOf { database: DatabaseId },
+    /// This group has been set since the drop. It has the hash of the one that lost grants, but none of them is its own.
+    Forfeit { group: TokenHash },
 }
 
-wire_enum!(Taken { 1 => Grant { token, grant }, 2 => DefaultOf { database } });
+wire_enum!(Taken { 1 => Grant { token, grant }, 2 => DefaultOf { database }, 3 => Forfeit { group } });
 
 impl Taken {
     pub fn note(self, scope: Scope, until: i64, number: u64) -> Record {
-        let (key, body) = ((until, number).encode().into(), (until, self).encode().into());
+        self.note_under(scope, until, (until, number).encode())
+    }
+
+    pub fn forfeit(scope: Scope, until: i64, group: TokenHash) -> Record {
+        Self::Forfeit { group }.note_under(scope, until, (until, group).encode())
+    }
+
+    fn note_under(self, scope: Scope, until: i64, key: Vec<u8>) -> Record {
+        let (key, body) = (key.into(), (until, self).encode().into());
         Record { id: DROPPED_WITH, skip_safe: true, tombstone: false, scope, key, body }
     }
 

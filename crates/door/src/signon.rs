@@ -44,6 +44,6 @@ impl Door {
         let terms = Terms { expires_at: Some(person.expires_at), ..Terms::default() };
         let token =
             Token { name: person.name.clone(), hash: person.id, grants: Vec::new(), created_at: 0, terms };
-        Ok(Caller::Scoped(Permit::of_member(token, person.groups.clone())))
+        Ok(Caller::Scoped(Permit::of_member(token, person.groups.clone(), person.is_withdrawn.clone())))
     }
 }

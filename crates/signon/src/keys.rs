@@ -1,8 +1,8 @@
 //! Checking a token against the keys that an issuer has published.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Result, ensure};
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Validation, decode, decode_header};
 use quick_cache::Weighter;
@@ -20,7 +20,7 @@ const USUAL_BYTES: u64 = 512;
 const MAX_NAME_BYTES: usize = 255;
 
 /// The bearer of a signed token.
-#[derive(Debug, PartialEq)]
+#[derive(Debug)]
 pub struct Person {
     /// `sso:SUBJECT`, and after it the user's name or address, if the token has one.
     pub name: String,
@@ -30,14 +30,16 @@ pub struct Person {
     /// In nanoseconds since 1970.
     pub not_before: i64,
     pub expires_at: i64,
+    /// Is set, for good, once the issuer no longer publishes the key that signed the token.
+    pub is_withdrawn: Arc<AtomicBool>,
 }
 
 #[derive(Debug, PartialEq)]
 pub(crate) enum Mismatch {
     /// No keys would make it pass.
     Invalid(&'static str),
-    NoKey,
-    Signature,
+    /// None of these keys has signed it. A new one may have, with any ID or none.
+    Unsigned,
 }
 
 pub(crate) struct Keys {
@@ -52,6 +54,9 @@ struct Key {
     /// The only one that it is for, if it says.
     algorithm: Option<Algorithm>,
     key: DecodingKey,
+    /// Its two numbers, by which it is known again in a later set.
+    numbers: [String; 2],
+    is_withdrawn: Arc<AtomicBool>,
 }
 
 #[derive(Clone)]
@@ -81,24 +86,37 @@ impl Key {
     /// `None` for one of another kind or use, which a set may also hold.
     fn read(key: &Value) -> Option<Self> {
         let text = |name: &str| key[name].as_str();
-        let decoding = match (text("kty")?, text("use").unwrap_or("sig")) {
-            ("RSA", "sig") => DecodingKey::from_rsa_components(text("n")?, text("e")?),
-            ("EC", "sig") => DecodingKey::from_ec_components(text("x")?, text("y")?),
+        let (decoding, numbers) = match (text("kty")?, text("use").unwrap_or("sig")) {
+            ("RSA", "sig") => {
+                (DecodingKey::from_rsa_components as fn(&str, &str) -> Result<_, _>, [text("n")?, text("e")?])
+            }
+            ("EC", "sig") => (DecodingKey::from_ec_components as _, [text("x")?, text("y")?]),
             _ => return None,
         };
-        let algorithm = text("alg").map(str::parse).transpose().ok()?;
-        Some(Self { id: text("kid").map(Into::into), algorithm, key: decoding.ok()? })
+        let (algorithm, key) =
+            (text("alg").map(str::parse).transpose().ok()?, decoding(numbers[0], numbers[1]).ok()?);
+        let (id, numbers) = (text("kid").map(Into::into), numbers.map(Into::into));
+        Some(Self { id, algorithm, key, numbers, is_withdrawn: Arc::default() })
     }
 }
 
 impl Keys {
-    pub fn new(published: Published, audience: &str) -> Result<Self> {
+    /// Those of `earlier` that are not among them are withdrawn, even if none of the new ones can be used.
+    pub fn new(published: Published, audience: &str, earlier: Option<&Self>) -> Self {
         crate::signatures::install();
-        let keys = Vec::from_iter(published.keys.iter().filter_map(Key::read));
-        ensure!(
-            !keys.is_empty() || published.keys.is_empty(),
-            "none of its keys is of RSA or an elliptic curve, and for signing"
-        );
+        let mut keys = Vec::from_iter(published.keys.iter().filter_map(Key::read));
+        if keys.is_empty() && !published.keys.is_empty() {
+            tracing::warn!("none of the issuer's keys is of RSA or an elliptic curve, and for signing");
+        }
+        let earlier = earlier.map_or(&[][..], |it| &it.keys);
+        for old in earlier.iter().filter(|old| keys.iter().all(|it| it.numbers != old.numbers)) {
+            old.is_withdrawn.store(true, Relaxed);
+        }
+        // A set may have one key under several IDs.
+        for at in 0..keys.len() {
+            let first = earlier.iter().chain(&keys).find(|it| it.numbers == keys[at].numbers);
+            keys[at].is_withdrawn = first.expect("it is among them").is_withdrawn.clone();
+        }
         let mut validation = Validation::default();
         validation.set_issuer(&[&published.issuer]);
         validation.set_audience(&[audience]);
@@ -106,7 +124,7 @@ impl Keys {
         // It would go by this machine's clock, and not by the cluster's.
         validation.validate_exp = false;
         let checked = Cache::with_weighter((CHECKED_BYTES / USUAL_BYTES) as usize, CHECKED_BYTES, ByBytes);
-        Ok(Self { published, keys, validation, checked })
+        Self { published, keys, validation, checked }
     }
 
     pub fn recall(&self, token: &[u8]) -> Option<Arc<Person>> {
@@ -126,17 +144,16 @@ pub(crate) fn check(keys: Option<&Keys>, token: &[u8]) -> Result<Arc<Person>, Mi
     let header = header
         .filter(|it| is_taken(it.alg))
         .ok_or(Mismatch::Invalid("it is not signed with RSA or an elliptic curve"))?;
-    let keys = keys.ok_or(Mismatch::NoKey)?;
-    let (mut validation, mut mismatch) = (keys.validation.clone(), Mismatch::NoKey);
+    let keys = keys.ok_or(Mismatch::Unsigned)?;
+    let mut validation = keys.validation.clone();
     validation.algorithms = vec![header.alg];
     for key in keys.keys.iter().filter(|it| header.kid.is_none() || it.id == header.kid) {
-        mismatch = Mismatch::Signature;
         if key.algorithm.is_some_and(|it| it != header.alg) {
             continue;
         }
         let why = match decode::<Claims>(token, &key.key, &validation).map_err(|it| it.into_kind()) {
             Ok(signed) if (1..=MAX_NAME_BYTES).contains(&signed.claims.sub.len()) => {
-                let person = Arc::new(Person::from(signed.claims));
+                let person = Arc::new(Person::new(signed.claims, key));
                 keys.checked.insert(Sha256::digest(token).into(), person.clone());
                 return Ok(person);
             }
@@ -147,11 +164,11 @@ pub(crate) fn check(keys: Option<&Keys>, token: &[u8]) -> Result<Arc<Person>, Mi
         };
         return Err(Mismatch::Invalid(why));
     }
-    Err(mismatch)
+    Err(Mismatch::Unsigned)
 }
 
-impl From<Claims> for Person {
-    fn from(Claims { iss, sub, exp, nbf, groups, preferred_username, email }: Claims) -> Self {
+impl Person {
+    fn new(Claims { iss, sub, exp, nbf, groups, preferred_username, email }: Claims, key: &Key) -> Self {
         let known_as = preferred_username
             .as_str()
             .or(email.as_str())
@@ -166,6 +183,7 @@ impl From<Claims> for Person {
             groups: groups.iter().filter_map(|it| Some(it.as_str()?.into())).collect(),
             not_before: nbf.map_or(i64::MIN, nanos),
             expires_at: nanos(exp),
+            is_withdrawn: key.is_withdrawn.clone(),
         }
     }
 }
@@ -189,7 +207,7 @@ mod tests {
             [json!({"alg": "ES256"}).to_string(), claims.to_string()].map(|it| BASE64.encode(it)).join(".");
         let signature = BASE64.encode(pair.sign(&SystemRandom::new(), message.as_bytes()).unwrap());
         (
-            Keys::new(Published { issuer: "i".into(), keys }, "a").unwrap(),
+            Keys::new(Published { issuer: "i".into(), keys }, "a", None),
             format!("{message}.{signature}").into(),
         )
     }
@@ -215,6 +233,21 @@ mod tests {
                 assert!(matches!(check(Some(&keys), &token), Err(Mismatch::Invalid(_))), "{claims}");
             }
         }
+    }
+
+    #[test]
+    fn a_key_is_withdrawn_by_the_first_set_that_lacks_it() {
+        let (first, token) = signed(&json!({"iss": "i", "aud": "a", "sub": "7", "exp": 2}));
+        let person = check(Some(&first), &token).unwrap();
+        let after =
+            |earlier: &Keys, keys| Keys::new(Published { issuer: "i".into(), keys }, "a", Some(earlier));
+        let mut renamed = first.published.keys[2].clone();
+        renamed["kid"] = "new".into();
+        let second = after(&first, vec![renamed.clone(), first.published.keys[2].clone()]);
+        assert!(!person.is_withdrawn.load(Relaxed) && check(Some(&second), &token).is_ok());
+        renamed["use"] = "enc".into();
+        let third = after(&second, vec![renamed]);
+        assert!(person.is_withdrawn.load(Relaxed) && check(Some(&third), &token).is_err());
     }
 
     #[test]

@@ -71,11 +71,10 @@ impl Issuer {
             env.metrics().gauge("oidc_issuer_away", "1 if the last fetch of the issuer's keys failed");
         loop {
             let (began, mut keys) = (Instant::now(), self.latest.borrow().keys.clone());
-            let fetched = discovery.fetch().await.and_then(|published| {
+            let fetched = discovery.fetch().await.map(|published| {
                 if keys.as_ref().is_none_or(|it| it.published != published) {
-                    keys = Some(Arc::new(Keys::new(published, &self.audience)?));
+                    keys = Some(Arc::new(Keys::new(published, &self.audience, keys.as_deref())));
                 }
-                Ok(())
             });
             if let (Err(why), 0) = (&fetched, is_away.set(fetched.is_err().into())) {
                 tracing::warn!(
@@ -91,27 +90,23 @@ impl Issuer {
     /// Who `token` says its bearer is, if the issuer has signed it for this audience. It may have expired.
     pub async fn check(&self, token: &[u8]) -> Result<Arc<Person>, Refusal> {
         let (arrived, keys) = (Instant::now(), self.latest.borrow().keys.clone());
-        let mismatch = match keys::check(keys.as_deref(), token) {
+        match keys::check(keys.as_deref(), token) {
             Ok(person) => return Ok(person),
             Err(Mismatch::Invalid(why)) => return Err(Refusal::Invalid(why)),
-            Err(mismatch) => mismatch,
-        };
+            Err(Mismatch::Unsigned) => {}
+        }
         // A new key must not be refused, since Telegraf would drop the batch. So it takes a fetch that began after the token came.
         let mut latest = self.latest.subscribe();
         self.is_wanted.notify_one();
         let is_later = |it: &Fetched| it.last.is_some_and(|(began, _)| began >= arrived);
         let fetched =
             timeout(PATIENCE, latest.wait_for(is_later)).await.ok().and_then(|it| Some(it.ok()?.clone()));
-        let checked = match fetched {
-            Some(Fetched { keys, last: Some((_, true)) }) => keys::check(keys.as_deref(), token),
-            _ if mismatch == Mismatch::NoKey => return Err(Refusal::IssuerIsAway),
-            _ => Err(mismatch),
+        let Some(Fetched { keys, last: Some((_, true)) }) = fetched else {
+            return Err(Refusal::IssuerIsAway);
         };
-        checked.map_err(|mismatch| match mismatch {
+        keys::check(keys.as_deref(), token).map_err(|mismatch| match mismatch {
             Mismatch::Invalid(why) => Refusal::Invalid(why),
-            Mismatch::NoKey | Mismatch::Signature => {
-                Refusal::Invalid("it is not signed by a key of the issuer")
-            }
+            Mismatch::Unsigned => Refusal::Invalid("it is not signed by a key of the issuer"),
         })
     }
 

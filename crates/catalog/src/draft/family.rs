@@ -108,8 +108,12 @@ impl Draft<'_> {
             );
         }
         self.write(Scope::Database(id), &Unhide { name, kind: None });
-        grants.iter().try_for_each(|(token, grant)| self.return_grant(token, grant, name.into()))?;
+        let taken = Vec::from_iter(Taken::with(&database, hidden.until));
+        let is_due = |&group: &TokenHash| !taken.contains(&Taken::Forfeit { group });
+        let mut grants = grants.iter().filter(|it| is_due(&it.0));
+        grants.try_for_each(|(token, grant)| self.return_grant(token, grant, name.into()))?;
         Taken::with(&database, hidden.until)
+            .filter(|it| !matches!(it, Taken::Grant { token, .. } if !is_due(token)))
             .try_for_each(|taken| self.return_taken(taken, &hidden.name, name))?;
         for note in database.attachments.of_type(DROPPED_WITH) {
             self.attach(&Record { tombstone: true, body: Bytes::new(), ..note.clone() }.as_raw())?;
@@ -126,10 +130,30 @@ impl Draft<'_> {
                 let renamed = policy.map(|policy| format!("{name}{policy}")).filter(is_free);
                 renamed.map_or(Ok(()), |renamed| self.return_grant(&token, &grant, renamed))
             }
+            Taken::Forfeit { .. } => Ok(()),
             Taken::DefaultOf { database } => {
                 self.catalog.return_default(database, former, name).map_or(Ok(()), |it| self.change(&it))
             }
         }
+    }
+
+    /// A group's new grants replace all that it had, also those that an undrop would have returned.
+    pub(super) fn set_group(&mut self, record: &Record) -> Step {
+        self.attach(&record.as_raw())?;
+        let forfeit = |database: &Arc<Database>| {
+            let (scope, group) = (Scope::Database(database.id), *record.key.first_chunk()?);
+            let Hidden { until, belongings: Belongings::Database { grants }, .. } =
+                self.catalog.hidden(scope)?
+            else {
+                return None;
+            };
+            let is_its_grant = |taken| matches!(taken, Taken::Grant { token, .. } if token == group);
+            let has_lost =
+                grants.iter().any(|it| it.0 == group) || Taken::with(database, *until).any(is_its_grant);
+            has_lost.then(|| Taken::forfeit(scope, *until, group))
+        };
+        let notes = Vec::from_iter(self.catalog.databases.values().filter_map(forfeit));
+        notes.iter().try_for_each(|note| self.attach(&note.as_raw()))
     }
 
     fn return_grant(&mut self, token: &TokenHash, grant: &Grant, name: String) -> Step {

@@ -349,6 +349,7 @@ impl<'a> Draft<'a> {
             Change::Past(ref change) => self.change_past(change),
             Change::Hold => self.set_hold(true),
             Change::Resume => self.set_hold(false),
+            Change::Attach(ref record) if record.id == crate::records::GROUP => self.set_group(record),
             Change::Attach(ref record) => self.attach(&record.as_raw()),
             Change::SetRetention { database, table, retention, now } => {
                 self.set_retention(database, table, retention, now)

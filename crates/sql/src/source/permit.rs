@@ -6,6 +6,7 @@
 use std::cell::OnceCell;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use windlass_base::DatabaseId;
@@ -17,10 +18,18 @@ use crate::{Error, Result};
 #[derive(Clone, Debug)]
 pub struct Permit {
     token: Arc<Token>,
-    /// Those that an issuer's token names. The catalog does not list such a token, and it has their grants.
-    groups: Option<Arc<[String]>>,
+    member: Option<Member>,
     /// `None` for that of a connection, which outlives the loss of any grant.
     opened: Option<Arc<Mutex<Vec<Opened>>>>,
+}
+
+/// What an issuer's token rests on. The catalog does not list such a token.
+#[derive(Clone, Debug)]
+struct Member {
+    /// It has the grants of those that it names.
+    groups: Arc<[String]>,
+    /// Of the key that signed it.
+    is_withdrawn: Arc<AtomicBool>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -42,23 +51,23 @@ enum Access {
 
 impl Permit {
     pub fn new(token: Token) -> Self {
-        Self { token: token.into(), groups: None, opened: None }
+        Self { token: token.into(), member: None, opened: None }
     }
 
     /// That of somebody who has signed on with an issuer's token.
-    pub fn of_member(token: Token, groups: Arc<[String]>) -> Self {
-        Self { groups: Some(groups), ..Self::new(token) }
+    pub fn of_member(token: Token, groups: Arc<[String]>, is_withdrawn: Arc<AtomicBool>) -> Self {
+        Self { member: Some(Member { groups, is_withdrawn }), ..Self::new(token) }
     }
 
     /// The hash by which other nodes can find the token, unless it is an issuer's.
     pub fn listed_hash(&self) -> Option<TokenHash> {
-        self.groups.is_none().then_some(self.hash)
+        self.member.is_none().then_some(self.hash)
     }
 
     /// One of the same token, under which nothing is open yet.
     #[must_use]
     pub fn for_statement(&self) -> Self {
-        Self { token: self.token.clone(), groups: self.groups.clone(), opened: Some(Arc::default()) }
+        Self { token: self.token.clone(), member: self.member.clone(), opened: Some(Arc::default()) }
     }
 
     /// [`Self::for_statement`], unless it is a statement's already.
@@ -123,7 +132,12 @@ impl Permit {
     }
 
     pub(crate) fn token_in(&self, catalog: &Catalog) -> Result<Token> {
-        if let Some(groups) = &self.groups {
+        if let Some(Member { groups, is_withdrawn }) = &self.member {
+            if is_withdrawn.load(Relaxed) {
+                return Err(Error::Unauthenticated(
+                    "the issuer has withdrawn the key that signed the token".into(),
+                ));
+            }
             let grants =
                 groups.iter().filter_map(|name| catalog.group(name)).flat_map(|it| it.grants).collect();
             return Ok(Token { grants, ..Token::clone(self) });
