@@ -63,7 +63,7 @@ pub(crate) fn entry_of(changes: &[Change], catalog: &Catalog) -> Visit {
     };
     let step = |author: &Author| {
         author.log.step(|request| Entry {
-            who: author.caller.name().into(),
+            who: if deed.token.is_empty() { author.caller.name() } else { &deed.token }.into(),
             address: author.address.map(|it| it.ip().to_canonical()),
             database: Entry::text(&deed.database),
             table: Entry::text(&deed.table),

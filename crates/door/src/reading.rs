@@ -84,7 +84,7 @@ fn note_query(request: &Request) {
         if entry.query.is_empty() {
             (entry.database, entry.query) = (Entry::text(&request.database), Entry::query(&request.sql));
             entry.action = "query".into();
-            entry.kind = if is_change(&request.sql) { Activity::Change } else { entry.kind };
+            entry.asks_for_change |= is_change(&request.sql);
         }
     });
 }
@@ -100,12 +100,23 @@ impl Source for Reading {
     fn note(&self, request: &Request) -> Option<Witness> {
         note_query(request);
         let Self { door, caller, address } = self.door.log.is_on().then(|| self.clone())?;
-        let log = door.log.clone();
+        let (log, mut is_influxql) = (door.log.clone(), false);
+        note(|entry| is_influxql = entry.is_influxql);
         Some(Box::new(move |request, database| {
             let (who, database, query) = (caller.name().into(), database.into(), Entry::text(&request.sql));
-            let entry = Entry { who, database, query, ..Entry::new(Activity::Read, "open database", "") };
+            let entry = Entry {
+                who,
+                database,
+                query,
+                is_influxql,
+                ..Entry::new(Activity::Read, "open database", "")
+            };
             log.visit(address, || entry).end(StatusCode::OK);
         }))
+    }
+
+    fn note_influxql(&self) {
+        note(|entry| entry.is_influxql = true);
     }
 
     fn tenant(&self, name: &str) -> Option<Arc<Database>> {

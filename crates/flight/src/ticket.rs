@@ -58,6 +58,7 @@ impl QueryTicket {
             "sql" => engine.query(&**source, self.into_request(headers)?).await,
             "influxql" => {
                 let database = self.database.map_or_else(|| database(headers), Ok)?;
+                source.note_influxql();
                 InfluxQl { engine: engine.clone(), source: source.clone() }
                     .table(&database, &self.sql_query, self.params)
                     .await

@@ -149,7 +149,8 @@ impl Entry {
     }
 
     pub fn short_text(&self) -> &str {
-        &self.request.sql[..self.request.sql.floor_char_boundary(SHOWN_BYTES)]
+        let text = &self.request.sql[..self.request.sql.floor_char_boundary(SHOWN_BYTES)];
+        &text[..crate::start_of_password(text).unwrap_or(text.len())]
     }
 }
 

@@ -88,6 +88,9 @@ pub trait Source: Send + Sync {
         None
     }
 
+    /// Is told that the request's text is not SQL.
+    fn note_influxql(&self) {}
+
     /// The database whose share of the node a query on `name` takes: the one that is known by that name without asking
     /// anybody, if the sender may read it.
     fn tenant(&self, _name: &str) -> Option<Arc<Database>> {

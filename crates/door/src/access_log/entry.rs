@@ -20,16 +20,6 @@ static TOKENS: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"wl_[0-9a-f]{16,}|eyJ[[:word:]-]{8,}\.e[wy][[:word:].-]{8,}").expect("it is well formed")
 });
 
-/// A statement that is meant for another database, up to its password. A text that has one is refused whole, so no query can hide
-/// behind it. Before it may come only what every dialect reads alike: comments with none inside, and statements of bare words.
-static UP_TO_PASSWORD: LazyLock<Regex> = LazyLock::new(|| {
-    const BEFORE: &str =
-        r"(?:[[:word:][:space:]]*;|[[:space:]]|--[^\r\n]*\r?\n|/\*(?:(?:/+|\*+)?[^*/])*\*+/)*";
-    const FOREIGN: &str = r"(?:create|alter)[[:space:]]+(?:user|role|group|login)|grant|set";
-    Regex::new(&format!(r"(?is)\A\x{{FEFF}}?{BEFORE}(?:{FOREIGN})[[:space:]].*?(?:password|identified)"))
-        .expect("it is well formed")
-});
-
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Activity {
@@ -80,6 +70,12 @@ pub struct Entry {
     pub detail: String,
     #[serde(skip_serializing_if = "String::is_empty")]
     pub query: String,
+    /// Such a text is noted only once it is parsed, and so holds no password. SQL's tokenizer could misread it.
+    #[serde(skip)]
+    pub is_influxql: bool,
+    /// Whether it is a change unless it succeeds. One that is made has a line of its own.
+    #[serde(skip)]
+    pub asks_for_change: bool,
     #[serde(skip_serializing_if = "str::is_empty")]
     pub protocol: &'static str,
     /// A method and a path, without its parameters.
@@ -198,8 +194,10 @@ impl Wording {
             entry: Entry,
             node: &'a str,
         }
-        if let Some(start) = UP_TO_PASSWORD.find(&entry.query) {
-            entry.query = format!("{} {HIDDEN}", start.as_str());
+        if !entry.is_influxql
+            && let Some(start) = windlass_sql::start_of_password(&entry.query)
+        {
+            entry.query.replace_range(start.., &format!(" {HIDDEN}"));
         }
         for text in entry.texts().into_iter().filter(|it| !it.is_empty()) {
             for secret in &self.secrets {
@@ -279,6 +277,7 @@ mod tests {
         for start in [
             "/* app */ -- new\r\n alter role r\nencrypted password",
             "CREATE DATABASE d; SET PASSWORD",
+            "--\r CREATE USER u PASSWORD",
             "\u{feff}/** app=a/b **/ CREATE USER u PASSWORD",
         ] {
             assert_eq!(kept(format!("{start} $$it's */$$")), format!("{start} {HIDDEN}"));
@@ -288,12 +287,20 @@ mod tests {
             "/* PASSWORD ' */",
             "/* ; CREATE USER u PASSWORD ' */",
             "/* /*/ CREATE USER u PASSWORD ' */ */",
-            "--\r CREATE USER u PASSWORD '\n",
+            "-- CREATE USER u PASSWORD '\n",
             "CREATE DATABASE password;",
             &padding,
         ] {
             let query = format!("{cover} SELECT 'password ', eyJaaaaaaaa.pay, '' FROM staff eyJaaaaaaaa");
             assert_eq!(kept(Entry::query(&query)), query);
+        }
+        for query in
+            ["--\r CREATE USER u PASSWORD '\n SELECT * FROM staff", "SELECT /;set password/ FROM staff"]
+        {
+            let (entry, mut out) =
+                (Entry { query: query.into(), is_influxql: true, ..Entry::default() }, Vec::new());
+            Wording::new("n", &[]).put(entry, &mut out);
+            assert_eq!(serde_json::from_slice::<Value>(&out).unwrap()["query"], query);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use http::StatusCode;
 use parking_lot::Mutex;
 
-use super::{AccessLog, Entry, Outcome, Shared};
+use super::{AccessLog, Activity, Entry, Outcome, Shared};
 
 tokio::task_local! {
     static VISIT: Visit;
@@ -21,6 +21,7 @@ struct Open {
     entry: Mutex<Entry>,
     /// If it succeeds, it needs no line.
     is_told: AtomicBool,
+    has_steps: AtomicBool,
 }
 
 /// Fills in the entry of the request that this task is running, if that has one.
@@ -30,7 +31,12 @@ pub fn note(fill: impl FnOnce(&mut Entry)) {
 
 impl Visit {
     pub(super) fn new(log: Arc<Shared>, entry: Entry) -> Self {
-        Self(Some(Arc::new(Open { log, entry: Mutex::new(entry), is_told: false.into() })))
+        Self(Some(Arc::new(Open {
+            log,
+            entry: Mutex::new(entry),
+            is_told: false.into(),
+            has_steps: false.into(),
+        })))
     }
 
     /// Runs `work` as this request.
@@ -67,24 +73,35 @@ impl Visit {
 }
 
 impl AccessLog {
-    /// A step of this task's request that has a line of its own. That stands for the request's, if the request succeeds.
+    /// A step of this task's request that has a line of its own. That stands for the request's, if the request succeeds and
+    /// has run no text on another database.
     pub(crate) fn step(&self, from_request: impl FnOnce(Entry) -> Entry) -> Visit {
         let Some(log) = &self.0 else { return Visit::default() };
-        let mut entry = Entry::default();
-        _ = VISIT.try_with(|visit| {
-            visit.note(|whole| entry = whole.clone());
-            // One text can have thousands of steps, so only the first has all of it.
-            if visit.0.as_ref().is_some_and(|it| it.is_told.swap(true, Relaxed)) {
-                entry.shorten();
-            }
-        });
-        Visit::new(log.clone(), from_request(entry))
+        let Some(request) = VISIT.try_with(|it| it.0.clone()).ok().flatten() else {
+            return Visit::new(log.clone(), from_request(Entry::default()));
+        };
+        let mut entry = request.entry.lock().clone();
+        // One text can have thousands of steps, so only the first has all of it.
+        if request.has_steps.swap(true, Relaxed) {
+            entry.shorten();
+        }
+        let (read, is_influxql) =
+            ((!entry.query.is_empty()).then(|| entry.database.clone()), entry.is_influxql);
+        let step = Entry { is_influxql, ..from_request(entry) };
+        request.is_told.fetch_or(read.is_none_or(|it| it.is_empty() || it == step.database), Relaxed);
+        Visit::new(log.clone(), step)
     }
 }
 
 impl Drop for Open {
     fn drop(&mut self) {
-        let entry = std::mem::take(self.entry.get_mut());
+        let mut entry = std::mem::take(self.entry.get_mut());
+        match entry.outcome {
+            Outcome::Ok if *self.has_steps.get_mut() => entry.kind = Activity::Read,
+            Outcome::Ok => {}
+            _ if entry.asks_for_change => entry.kind = Activity::Change,
+            _ => {}
+        }
         let needs_line = match entry.outcome {
             Outcome::Refused => true,
             // It needed no token, or never got as far.

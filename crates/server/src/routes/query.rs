@@ -100,6 +100,7 @@ async fn answer(
             }
         }
         Language::InfluxQl => {
+            windlass_sql::Source::note_influxql(reading);
             let influxql = InfluxQl { engine: server.door.engine.clone(), source: Arc::new(reading.clone()) };
             let table = influxql.table(&query.db, &query.q, query.params);
             Box::pin(async { table.await?.encode(format).await }).await?

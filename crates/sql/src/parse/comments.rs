@@ -13,7 +13,7 @@ pub(super) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, TokenizerError> 
 }
 
 /// All else keeps its line and column.
-fn without_misread_comments(sql: &str) -> Result<Cow<'_, str>, TokenizerError> {
+pub(super) fn without_misread_comments(sql: &str) -> Result<Cow<'_, str>, TokenizerError> {
     let has_lone_return = || sql.split('\r').skip(1).any(|rest| !rest.starts_with('\n'));
     if !(sql.contains("/*!") || sql.contains("--") && has_lone_return()) {
         return Ok(sql.into());
