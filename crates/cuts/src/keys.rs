@@ -85,7 +85,7 @@ pub fn stand_ins(database: DatabaseId) -> String {
     format!("{ROOT}{database}/instead/")
 }
 
-pub(crate) fn contents_of(stream: StreamId) -> String {
+pub fn contents_of(stream: StreamId) -> String {
     format!("{ROOT}s{stream}/")
 }
 

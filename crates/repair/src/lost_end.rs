@@ -5,6 +5,7 @@
 //! put last, so a run that is cut short leaves nothing misfiled, and the next goes on.
 
 mod reshaped;
+mod stream_ends;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +17,7 @@ use windlass_files::wal::format::Identity;
 use windlass_files::{Damage, Error};
 use windlass_log::stored::entry_key;
 use windlass_manifest::{Manifest, Part};
-use windlass_stream::slot::{Head, SEAL_BYTES, SlotId, SlotIndex};
+use windlass_stream::slot::{Head, SEAL_BYTES, SlotId, SlotIndex, landmark};
 
 use self::reshaped::Remains;
 use super::census::Census;
@@ -80,11 +81,25 @@ pub(super) async fn give_up(
     if accept_loss {
         check_end(census, end).await?;
         remains.delete(census).await?;
-        remains.return_to_routes(census).await?;
+        stream_ends::fit(census, &Vec::from_iter(census.catalog.streams().map(|it| &**it))).await?;
         fill(census, last).await?;
     }
     tell(&first, None, &outcome(vec![UNDONE.into()]));
     Ok(())
+}
+
+/// Finishes the work of an earlier release's repair, which took the close of a stream for its last slot.
+pub(super) async fn mend_endless(
+    census: &mut Census,
+    tell: &mut impl FnMut(&str, Option<&Finding>, &Outcome),
+) -> Result<(), Error> {
+    let endless = stream_ends::endless(census).await?;
+    if endless.is_empty() || census.is_behind {
+        return Ok(());
+    }
+    stream_ends::fit(census, &endless).await?;
+    endless.iter().for_each(|it| tell(&landmark::key((it.id, it.current().number)), None, &Outcome::Derived));
+    census.refresh().await
 }
 
 fn outcome_of(accept_loss: bool) -> fn(Vec<String>) -> Outcome {

@@ -70,6 +70,7 @@ impl Repair<'_> {
             lost_end::give_up(&mut census, self.accept_loss, &mut tell).await?;
             census = Census::take(self.env, self.bucket).await?;
         }
+        lost_end::mend_endless(&mut census, &mut tell).await?;
         if let Some(copies) = &copies {
             for key in
                 [copies.mend_stream_ends(&census).await?, copies.mend_wal_ends(&census).await?].concat()

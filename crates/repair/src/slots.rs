@@ -12,7 +12,7 @@ use windlass_catalog::{Shard, ShardRange, Stream};
 use windlass_files::{Damage, Error, Files, Places};
 use windlass_log::{Halt, LogError};
 use windlass_stream::history::Holes;
-use windlass_stream::slot::landmark::Landmark;
+use windlass_stream::slot::landmark::{Landmark, NO_END};
 use windlass_stream::slot::{self, Head, Part, SlotId, SlotIndex};
 
 use super::census::{Census, READS_AT_ONCE};
@@ -21,8 +21,8 @@ use super::{Finding, Object, Report, Rows, add_rows};
 
 /// The end of a stream's settled slots is taken from the heads of this many of its last.
 const LAST_HEADS: usize = 4;
-/// No stream has so many slots that are not trimmed, and a check holds a key for each.
-const MOST_SLOTS: u64 = 1 << 24;
+/// A number that would leave more of a stream's slots missing is not believed, since a check holds a finding for each.
+const MOST_MISSING: u64 = 1 << 20;
 
 pub(super) async fn check(
     census: &Census,
@@ -32,10 +32,10 @@ pub(super) async fn check(
     for stream in census.catalog.streams() {
         let ids = stream.kept(known_end(census, stream).await?).map(|slot| SlotId::of(stream, slot));
         let ids = ids.filter(|id| only.is_none_or(|only| only.contains(&id.key())));
-        let ids = ids.inspect(|id| _ = report.needed.insert(id.key()));
-        let checks: Vec<_> = ids.map(|id| check_slot(census, id, only.is_some())).collect();
-        report.wal_objects += checks.len();
-        let findings: Vec<_> = stream::iter(checks).buffered(READS_AT_ONCE).try_collect().await?;
+        let ids = Vec::from_iter(ids.inspect(|id| _ = report.needed.insert(id.key())));
+        report.wal_objects += ids.len();
+        let checks = stream::iter(ids).map(|id| check_slot(census, id, only.is_some()));
+        let findings: Vec<_> = checks.buffered(READS_AT_ONCE).try_collect().await?;
         report.findings.extend(findings.into_iter().flatten());
         for pair in stream.generations.windows(2).filter(|pair| pair[1].follows_seal) {
             let key =
@@ -54,22 +54,36 @@ pub(super) async fn check(
 
 /// Every slot before this must exist: those that a later one, a manifest or its landmark says have settled, and those that follow with no gap.
 pub(super) async fn known_end(census: &Census, stream: &Stream) -> Result<u64, Error> {
-    let open = stream.current();
-    let listed = census.bucket.list(&slot::directory(stream.id), None).await?;
+    end_after(census, stream, named_ends(census, stream).await?.into_iter().max().unwrap_or(0)).await
+}
+
+/// Where the settled slots end by the stream's landmark, and by each manifest.
+pub(super) async fn named_ends(census: &Census, stream: &Stream) -> Result<Vec<u64>, Error> {
+    let landmark = Landmark::of(&census.landmarks, stream).await?;
+    let named = landmark.end(&census.bucket, stream.current().first_slot.max(stream.trimmed_to())).await;
+    let places = census.sound().flat_map(|(_, manifest)| &manifest.streamed).map(|(_, place)| place);
+    Ok(places.filter(|it| it.stream == stream.id).map(|it| it.slot).chain([named]).collect())
+}
+
+/// The same as [`known_end`], given that the slots before `named` have settled.
+pub(super) async fn end_after(census: &Census, stream: &Stream, named: u64) -> Result<u64, Error> {
+    let (open, listed) = (stream.current(), census.bucket.list(&slot::directory(stream.id), None).await?);
     let slots =
         listed.iter().filter(|it| it.size != slot::SEAL_BYTES).filter_map(|it| SlotId::parse(&it.key));
     let slots: Vec<_> = slots.filter(|id| id.generation == open.number).collect();
-    let landmark = Landmark::of(&census.landmarks, stream).await?;
-    let mut end = landmark.end(&census.bucket, open.first_slot.max(stream.trimmed_to())).await;
-    let places = census.sound().flat_map(|(_, manifest)| &manifest.streamed).map(|(_, place)| place);
-    end = places.filter(|place| place.stream == stream.id).fold(end, |end, place| end.max(place.slot));
+    let mut end = named.max(open.first_slot).max(stream.trimmed_to());
     for id in slots.iter().rev().take(LAST_HEADS) {
         let head = id.read_head(&census.bucket, census.catalog.cluster()).await?;
         end = end.max(head.map_or(0, |head| head.own.settled));
     }
-    if end.saturating_sub(stream.trimmed_to()) > MOST_SLOTS {
+    if end - stream.trimmed_to() > listed.len() as u64 + MOST_MISSING {
+        let remedy = if end == NO_END {
+            "; an earlier repair has left that, and `windlass repair` mends it"
+        } else {
+            ""
+        };
         let why = format!(
-            "a manifest or a landmark says that stream {} has {end} slots, which cannot be",
+            "a manifest or a landmark says that stream {} has {end} slots, which cannot be{remedy}",
             stream.id
         );
         return Err(LogError::from(Halt::Damaged(why)).into());

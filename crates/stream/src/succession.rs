@@ -14,7 +14,7 @@ use windlass_blob::{Created, StoreError};
 use windlass_catalog::{Catalog, Change, Progress, Stream};
 use windlass_log::landmark::Landmarks;
 
-use crate::slot::landmark::Landmark;
+use crate::slot::landmark::{Landmark, NO_END};
 use crate::slot::{self, SEAL_BYTES, SlotId, directory};
 use crate::streams::Node;
 use crate::writer::MAX_IN_FLIGHT;
@@ -165,8 +165,13 @@ async fn seal(node: &Node, catalog: &Catalog, stream: &Stream, settled: u64) -> 
         last.into_iter().zip(are_denied).filter_map(|(slot, is_denied)| (!is_denied).then_some(slot)),
     );
     let first_hole = |from| (from..).find(|slot| slots.binary_search(slot).is_err()).expect("the list ends");
-    next = first_hole(next.max(flushed));
-    next = first_hole(Box::pin(named.end(&node.bucket.with_patience(LANDMARK_PATIENCE), next)).await);
+    let named = Box::pin(named.end(&node.bucket.with_patience(LANDMARK_PATIENCE), next)).await;
+    if named.max(flushed) == NO_END {
+        let why = format!("an earlier repair has left stream {} no end; run `windlass repair`", stream.id);
+        tracing::error!("{why}");
+        return Err(StoreError::Refused(why));
+    }
+    next = first_hole(named.max(flushed));
     // A slot that the store has lost looks like a hole, and a seal there would cut off all that came after it.
     let beyond = slots.iter().rev().take_while(|&&slot| slot > next && obeys("A lost slot is no end"));
     for &slot in beyond.take(HEADS_TRIED).collect::<Vec<_>>() {

@@ -1,4 +1,4 @@
-//! Fitting the shards and the streams to a catalog that has lost a split, a merge, a new order or a change of stream.
+//! Fitting the shards to a catalog that has lost a split, a merge or a new order.
 //!
 //! The IDs of those shards, orders and streams will be given out again, so nothing may keep one. But their segments may be
 //! all that is left of older rows. So each shard that the catalog has is made the heir of its own heirs.
@@ -6,19 +6,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use windlass_base::{DatabaseId, Sequence, ShardId, StreamId, StreamPosition};
+use windlass_base::{DatabaseId, Sequence, ShardId, StreamId};
 use windlass_blob::LANDMARKS;
-use windlass_catalog::{Catalog, Region, Shard};
+use windlass_catalog::{Region, Shard};
 use windlass_cuts::keys::{self, Kept};
 use windlass_files::layout::NO_SHARD;
 use windlass_files::layout::{SHARD_ROOT, WAL_ROOT, database_of, manifest_key, shard_of};
-use windlass_files::{Error, is_off_route, is_reshaped, is_unborn, is_unborn_shard};
+use windlass_files::{Error, is_unborn, is_unborn_shard};
 use windlass_manifest::{FileId, Inheritance, Manifest, Part};
 use windlass_stream::slot::SlotId;
-use windlass_stream::slot::landmark::{self, Landmark};
+use windlass_stream::slot::landmark;
 
 use crate::census::Census;
-use crate::{give_up, slots};
+use crate::give_up;
 
 /// What the bucket has of the time of the lost entries.
 pub(super) struct Remains {
@@ -26,8 +26,6 @@ pub(super) struct Remains {
     heirs: BTreeMap<DatabaseId, BTreeSet<ShardId>>,
     /// The objects that bear IDs which they gave out.
     unborn: Vec<String>,
-    /// For each open stream, the end of the slots that were packed for the past.
-    packed: Vec<StreamPosition>,
     /// The newest entry under which anything was kept for the past. No later cut may find that.
     pub kept_until: Sequence,
 }
@@ -35,13 +33,12 @@ pub(super) struct Remains {
 impl Remains {
     pub async fn find(census: &Census) -> Result<Self, Error> {
         let (catalog, tiers) = (&census.catalog, census.bucket.segments());
-        let (heirs, unborn, packed) = Default::default();
-        let mut found = Self { heirs, unborn, packed, kept_until: Sequence(0) };
+        let mut found = Self { heirs: BTreeMap::new(), unborn: Vec::new(), kept_until: Sequence(0) };
         let is_unborn_stream = |id| catalog.stream(id).is_none() && !catalog.has_closed(id);
         // The past comes first, since only the other objects show a later run that there is work left.
         for key in tiers.list(keys::ROOT).await?.into_iter().map(|it| it.key) {
-            let is_lost = match (Kept::parse(&key), keys::parse_contents(&key)) {
-                (Some((database, kept)), _) => {
+            let is_lost = match Kept::parse(&key) {
+                Some((database, kept)) => {
                     found.kept_until = found.kept_until.max(kept.until().unwrap_or_default());
                     is_unborn(catalog, database)
                         || match kept {
@@ -53,13 +50,7 @@ impl Remains {
                             Kept::Parts { .. } | Kept::Instead { .. } => false,
                         }
                 }
-                (_, Some((stream, slots))) => {
-                    // One without an end says that its stream was about to be closed at its start.
-                    let slot = if slots.end == u64::MAX { slots.start } else { slots.end };
-                    found.packed.push(StreamPosition { stream, slot });
-                    is_unborn_stream(stream)
-                }
-                _ => stream_of_folder(&key).is_some_and(is_unborn_stream),
+                None => stream_of_folder(&key).is_some_and(is_unborn_stream),
             };
             found.unborn.extend(is_lost.then_some(key));
         }
@@ -130,41 +121,10 @@ impl Remains {
         }
         Ok(())
     }
-
-    /// Has each shard that has flushed a stream to which the catalog does not send it go on from the end of its own. It had
-    /// flushed all its rows in that one before.
-    pub async fn return_to_routes(&self, census: &Census) -> Result<(), Error> {
-        let (catalog, mut ends) = (&census.catalog, BTreeMap::new());
-        for stream in catalog.streams() {
-            let used = noted_places(catalog).chain(self.packed.iter().copied());
-            let used = used.filter(|it| it.stream == stream.id).map(|it| it.slot).max().unwrap_or(0);
-            let end = slots::known_end(census, stream).await?.max(used);
-            // Those numbers must not be used again, though their slots may have been trimmed.
-            Landmark::new(catalog, end).put(&census.landmarks, (stream.id, stream.current().number)).await?;
-            ends.insert(stream.id, StreamPosition { stream: stream.id, slot: end });
-        }
-        for (shard, _) in Vec::from_iter(census.sound().filter(|(shard, it)| is_reshaped(catalog, shard, it)))
-        {
-            let Some(stored) = census.manifests(shard.database).read(shard.id).await? else { continue };
-            let (mut next, end) = (stored.manifest, catalog.route(shard).and_then(|it| ends.get(&it.stream)));
-            let fit = |place: &mut StreamPosition| {
-                !is_off_route(catalog, shard, *place) || end.map(|&end| *place = end).is_some()
-            };
-            next.streamed.retain_mut(|(_, place)| fit(place));
-            next.ahead.retain_mut(|(_, place)| fit(place));
-            give_up::put_manifest(census, shard.database, Some(stored.version), next).await?;
-        }
-        Ok(())
-    }
 }
 
 fn stream_of_folder(key: &str) -> Option<StreamId> {
     key.strip_prefix(keys::ROOT)?.strip_prefix('s')?.split_once('/')?.0.parse().ok().map(StreamId)
-}
-
-fn noted_places(catalog: &Catalog) -> impl Iterator<Item = StreamPosition> {
-    let notes = catalog.shards().filter_map(|shard| catalog.progress(shard.database, shard.id));
-    notes.flat_map(|noted| noted.places).map(|(_, place)| place)
 }
 
 /// A region without its bounds in the orders that came after a shard's.

@@ -22,6 +22,9 @@ use crate::streams::Node;
 const PUT_EVERY: Duration = Duration::from_millis(750);
 const BILLED_PUT_EVERY: Duration = Duration::from_secs(2);
 
+/// The end of a closed stream's last table of contents. It is no slot, and only a repair by 0.9.0 or 0.8.1 has named it as one.
+pub const NO_END: u64 = u64::MAX;
+
 /// The slot after the last with rows, and the stamp of that.
 pub type End = (u64, Sequence);
 
@@ -35,7 +38,7 @@ pub struct Landmark {
     end: End,
 }
 
-fn key((stream, generation): Id) -> String {
+pub fn key((stream, generation): Id) -> String {
     format!("{LANDMARKS}s{stream}-{generation}")
 }
 

@@ -19,6 +19,7 @@ use windlass_cuts::{Past, Piece, Reel, ReelId};
 use super::lost::Lost;
 use crate::gaps::Remains;
 use crate::slot::SlotId;
+use crate::slot::landmark::NO_END;
 use crate::writer::Writer;
 
 const REEL_BYTES: usize = 8 << 20;
@@ -95,7 +96,7 @@ impl Packer {
     /// Says that a stream which is about to be closed has no slot from `end` on.
     pub async fn close(writer: &Writer, end: u64) -> bool {
         let catalog = writer.node.log.current();
-        let put = writer.past().put_contents(writer.stream.id, end..u64::MAX, catalog.sequence(), Vec::new());
+        let put = writer.past().put_contents(writer.stream.id, end..NO_END, catalog.sequence(), Vec::new());
         !is_wanted(&catalog) || put.await.err().is_none_or(|error| error.is_full())
     }
 
