@@ -3,12 +3,17 @@
 //! Release 0.8.1 takes one for a deletion of nothing. So the level must not fall while one is in force, nor while the past
 //! has a state in which one was. A *mark* stands for those until then.
 
-use windlass_base::Sequence;
+use std::collections::BTreeSet;
+
+use windlass_base::{DatabaseId, Sequence};
 
 use crate::past::setting;
-use crate::records::ANY_VALUE;
+use crate::records::{ANY_VALUE, DELETE_ROWS, DeleteRows, GRAFT};
 use crate::wire::Wire;
-use crate::{Catalog, Change, Record, RowDelete, Scope};
+use crate::{Catalog, Change, Database, Entry, RawRecord, Record, Records, RowDelete, Scope};
+
+/// In place of a graft's ID, which is random.
+const FENCE: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AnyValueMark {
@@ -29,6 +34,26 @@ impl AnyValueMark {
 
     pub fn forget(self) -> Change {
         Change::Attach(self.record(false))
+    }
+
+    /// Ends a database's earlier cursors at 0.8.1, whose feed would tell of such a deletion as one of nothing. It is the end of
+    /// a graft that never began, so it changes no catalog, and that feed answers 410 when it finds no beginning.
+    pub fn fence(database: DatabaseId) -> Change {
+        Change::Attach(setting(GRAFT, Scope::Database(database), &FENCE.encode(), None))
+    }
+
+    /// Brings the databases that have had such a deletion since their last fence past the next entry.
+    pub fn follow_fences(entry: &Entry, unfenced: &mut BTreeSet<DatabaseId>) {
+        for record in Records::new(&entry.records).flatten() {
+            let Some(database) = record.scope.database() else { continue };
+            if record.id == DELETE_ROWS
+                && DeleteRows::decode(record.body).is_ok_and(|it| it.rows.takes_any_value())
+            {
+                unfenced.insert(database);
+            } else if is_fence(&record) {
+                unfenced.remove(&database);
+            }
+        }
     }
 }
 
@@ -51,11 +76,20 @@ impl Catalog {
 
     /// Whether a final one is on record, since some of the past may have its rows.
     pub fn scrubs_any_value(&self) -> bool {
-        self.databases().any(|database| {
-            let echoes = database.echoes().map(|it| it.delete);
-            database.finals().map(|it| it.delete).chain(echoes).any(|it| takes_any_value(&it))
-        })
+        self.databases().any(|it| it.last_final_by_any_value().is_some())
     }
+}
+
+impl Database {
+    /// The entry of the last such deletion that is on record as final.
+    pub fn last_final_by_any_value(&self) -> Option<Sequence> {
+        let finals = self.finals().map(|it| it.delete).chain(self.echoes().map(|it| it.delete));
+        finals.filter(takes_any_value).map(|it| it.sequence).max()
+    }
+}
+
+pub(crate) fn is_fence(record: &RawRecord<'_>) -> bool {
+    record.id == GRAFT && record.tombstone && u64::decode(record.key) == Ok(FENCE)
 }
 
 fn takes_any_value(delete: &RowDelete) -> bool {

@@ -136,6 +136,7 @@ impl Happening {
             {
                 Self::UndeleteFailed
             }
+            records::GRAFT if crate::any_value::is_fence(record) => return Ok(None),
             records::GRAFT if record.tombstone => Self::Grafted(Wire::decode(record.key)?),
             records::GRAFT => match Graft::decode(record.body)? {
                 Graft { id, kind: GraftKind::Restore, .. } => Self::Restoring(id),

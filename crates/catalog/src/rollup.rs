@@ -217,11 +217,6 @@ impl Rollup {
         self.closed.latest()
     }
 
-    /// The last entry that made any of its buckets final.
-    pub fn last_sealing(&self) -> Sequence {
-        self.sealed_at
-    }
-
     /// Whether some time is closed and not yet sealed.
     pub fn awaits_seal(&self) -> bool {
         self.closed.passes(&self.sealed)

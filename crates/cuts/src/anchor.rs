@@ -27,6 +27,23 @@ const READS_AT_ONCE: usize = 32;
 const KNOWN: Level = TYPES[TYPES.len() - 1].id.level();
 const SHELF: Shelf = Shelf { root: ANCHORS, packs: ANCHOR_PACKS };
 
+/// The records of one database's tables.
+struct Tables {
+    database: Option<DatabaseId>,
+    parts: BTreeMap<Part, Vec<u8>>,
+}
+
+/// What a replay begins with.
+type Start = (Arc<Catalog>, Tables);
+
+impl Tables {
+    fn add(&mut self, part: Part, more: &[u8]) {
+        if Some(part.database) == self.database && part.table.is_some() {
+            self.parts.entry(part).or_default().extend_from_slice(more);
+        }
+    }
+}
+
 impl Past<'_> {
     /// The catalog at an entry, with the tables that `database` then listed, by rising ID.
     pub async fn catalog_at(
@@ -34,27 +51,50 @@ impl Past<'_> {
         sequence: Sequence,
         database: Option<DatabaseId>,
     ) -> Result<(Arc<Catalog>, Vec<Arc<TableSchema>>), PastError> {
-        let (root, shelf) = self.root_before(sequence).await?;
-        let mut records = BTreeMap::<Part, Vec<u8>>::new();
-        let mut add = |part: Part, more: &[u8]| {
-            if Some(part.database) == database && part.table.is_some() {
-                records.entry(part).or_default().extend_from_slice(more);
+        for anchor in self.anchors().await?.into_iter().rev().filter(|&it| it <= sequence) {
+            let found = async { self.begin_at(&self.anchor(anchor).await?, SHELF, database).await };
+            match found.await {
+                Ok(start) => return self.go_on_from(start, sequence).await,
+                // The log has all that it had. Release 0.8.1 deletes the packs of one that 0.9.0 has left it.
+                Err(PastError::Lost { .. }) => {}
+                Err(error) => return Err(error),
             }
-        };
+        }
+        let base = BASE.read_root(self.bucket, KNOWN).await?.map(|(root, _)| root);
+        let first = || Root::unwritten(Catalog::empty(self.cluster)).into();
+        let root = base.filter(|it| it.sequence() <= sequence).unwrap_or_else(first);
+        self.go_on_from(self.begin_at(&root, BASE, database).await?, sequence).await
+    }
+
+    async fn begin_at(
+        self,
+        root: &Root,
+        shelf: Shelf,
+        database: Option<DatabaseId>,
+    ) -> Result<Start, PastError> {
+        let mut records = Tables { database, parts: BTreeMap::new() };
         for (run, database) in root.runs.iter().filter_map(|run| Some((run, database?))) {
             let places =
                 run.blocks_between(Part::directory(database), Part::table(database, TableId(u32::MAX)));
             let blocks = shelf.read_blocks(self.bucket, self.cluster, run.id, places).await?;
             let blocks = blocks.ok_or_else(|| PastError::missing(&shelf.pack_key(run.id, places[0].pack)))?;
-            blocks.iter().flat_map(|block| block.iter()).for_each(|(part, more)| add(part, more));
+            blocks.iter().flat_map(|block| block.iter()).for_each(|(part, more)| records.add(part, more));
         }
-        let catalog = self.replay(root.catalog.clone(), sequence, add).await?;
+        Ok((root.catalog.clone(), records))
+    }
+
+    async fn go_on_from(
+        self,
+        (catalog, mut records): Start,
+        sequence: Sequence,
+    ) -> Result<(Arc<Catalog>, Vec<Arc<TableSchema>>), PastError> {
+        let catalog = self.replay(catalog, sequence, |part, more| records.add(part, more)).await?;
         let mut tables = Vec::new();
-        for (part, records) in records {
+        for (part, records) in records.parts {
             let is_listed = |table| catalog.hidden(Scope::Table(part.database, table)).is_none();
             if part.may_exist_in(&catalog) && part.table.is_some_and(is_listed) {
                 let mut state = PartState::empty(part);
-                state.apply([&records[..]], sequence).map_err(|why| PastError::lost(shelf.root, why))?;
+                state.apply([&records[..]], sequence).map_err(|why| PastError::lost(ANCHORS, why))?;
                 tables.extend(state.into_table());
             }
         }
@@ -98,19 +138,6 @@ impl Past<'_> {
         Ok(catalog)
     }
 
-    async fn root_before(self, sequence: Sequence) -> Result<(Arc<Root>, Shelf), PastError> {
-        for anchor in self.anchors().await?.into_iter().rev().filter(|&it| it <= sequence) {
-            match self.anchor(anchor).await {
-                Ok(root) => return Ok((root.into(), SHELF)),
-                Err(PastError::Lost { .. }) => {}
-                Err(error) => return Err(error),
-            }
-        }
-        let base = BASE.read_root(self.bucket, KNOWN).await?.map(|(root, _)| root);
-        let first = || Root::unwritten(Catalog::empty(self.cluster)).into();
-        Ok((base.filter(|it| it.sequence() <= sequence).unwrap_or_else(first), BASE))
-    }
-
     async fn anchors(self) -> Result<Vec<Sequence>, PastError> {
         let listed = self.bucket.list(ANCHORS, None).await?;
         Ok(listed.iter().filter_map(|it| it.key.strip_prefix(ANCHORS)?.parse().ok().map(Sequence)).collect())
@@ -127,7 +154,10 @@ impl Past<'_> {
         let anchors = self.anchors().await?;
         let due = anchors.last().map_or(0, |last| last.0) + ENTRIES_BETWEEN;
         let spent = anchors.partition_point(|&it| it <= oldest_wanted).saturating_sub(1);
-        if spent == 0 && catalog.sequence().0 < due {
+        // The first anchor after a lowering says that the older release may join.
+        let awaits_first =
+            catalog.is_lowered_since(oldest_wanted.max(anchors.last().copied().unwrap_or_default()));
+        if spent == 0 && catalog.sequence().0 < due || awaits_first {
             return Ok(());
         }
         let mut packs: BTreeSet<_> =
@@ -151,20 +181,31 @@ impl Past<'_> {
 
     /// Sees to an anchor from after the last lowering, and returns whether there is one by now. A binary of the lower level
     /// would otherwise reach every later state from an earlier anchor, through entries that it cannot apply.
-    pub async fn anchor_lowering(self, catalog: &Catalog) -> Result<bool, PastError> {
-        if !catalog.is_lowered_since(self.anchors().await?.last().copied().unwrap_or_default()) {
+    ///
+    /// `before` is done once its checkpoint has been chosen, and before it is there.
+    pub async fn anchor_lowering<E: From<PastError>, F: Future<Output = Result<(), E>>>(
+        self,
+        catalog: &Catalog,
+        before: impl FnOnce() -> F,
+    ) -> Result<bool, E> {
+        if self.has_anchored_lowering(catalog).await? {
             return Ok(true);
         }
-        match NEWEST.read_root(self.bucket, KNOWN).await? {
+        match NEWEST.read_root(self.bucket, KNOWN).await.map_err(PastError::from)? {
             Some((newest, _)) if !catalog.is_lowered_since(newest.sequence()) => {
-                self.copy_anchor(&newest, catalog, packs_of(&newest)).await
+                before().await?;
+                Ok(self.copy_anchor(&newest, catalog, packs_of(&newest)).await?)
             }
             _ => Ok(false),
         }
     }
 
+    pub async fn has_anchored_lowering(self, catalog: &Catalog) -> Result<bool, PastError> {
+        Ok(!catalog.is_lowered_since(self.anchors().await?.last().copied().unwrap_or_default()))
+    }
+
     /// The last step before the level falls. A binary of that level would take these for damaged and delete their packs,
-    /// which no later release could do without while their roots are there.
+    /// which 0.9.0 could not do without while their roots are there.
     pub async fn delete_anchors_above(self, level: Level) -> Result<(), PastError> {
         for anchor in self.anchors().await? {
             match self.anchor(anchor).await {

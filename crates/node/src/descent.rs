@@ -25,9 +25,8 @@ impl Session {
     /// Whether the older release can do without this one since the last lowering, if there was one.
     pub async fn settle_lowering(&self) -> Result<bool, LogError> {
         let catalog = self.log.current();
-        let past = Past { bucket: self.log.bucket(), cluster: catalog.cluster() };
         let anchored = async {
-            past.anchor_lowering(&catalog).await.map_err(|error| LogError::Unavailable(error.to_string()))
+            self.shards.past().settle_lowering().await.map_err(|it| LogError::Unavailable(it.to_string()))
         };
         Ok(catalog.lowering().is_none() || self.log.has_base().await? && anchored.await?)
     }
@@ -82,8 +81,9 @@ async fn take_part(session: &Session) {
     }
 }
 
-async fn finish(Session { log, .. }: &Session, to: Level, since: Sequence) -> Result<(), String> {
+async fn finish(Session { log, shards, .. }: &Session, to: Level, since: Sequence) -> Result<(), String> {
     let past = Past { bucket: log.bucket(), cluster: log.current().cluster() };
+    shards.past().fence_cursors().await.map_err(|it| it.to_string())?;
     past.delete_anchors_above(to).await.map_err(|it| it.to_string())?;
     log.commit(DescentStep::Finish { since }).await.map(drop).map_err(|it| it.to_string())
 }

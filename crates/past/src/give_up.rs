@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use windlass_base::Sequence;
-use windlass_catalog::records::{ANY_VALUE, SEAM};
+use windlass_catalog::records::SEAM;
 use windlass_catalog::{Catalog, Database, PastChange};
 use windlass_files::Error;
 
@@ -12,18 +12,16 @@ use crate::Keeper;
 /// [`further`] gives up a flush interval at a time, and at least this.
 const LEAST_STEP: Duration = Duration::from_secs(60);
 
-/// Whether a lowering may be waiting for final deletions from before the horizon to go off the record. Only a whole pass does that.
+/// Whether a lowering may be waiting for final deletions beside a seam to go off the record. Only a whole pass does that.
 pub(crate) fn awaits_finals(catalog: &Catalog) -> bool {
     let is_awaited = |database: &Database| {
-        let has_seams =
-            catalog.is_undoing(SEAM) && database.rollups().iter().any(|it| !it.seams().is_empty());
         let mut finals = database.finals().map(|it| it.delete).chain(database.echoes().map(|it| it.delete));
-        finals.any(|it| {
-            !catalog.keeps(it.sequence)
-                && (has_seams || catalog.is_undoing(ANY_VALUE) && it.rows.takes_any_value())
-        })
+        database.rollups().iter().any(|it| !it.seams().is_empty())
+            && finals.any(|it| !catalog.keeps(it.sequence))
     };
-    catalog.have_members_descended() && catalog.databases().any(|it| is_awaited(it))
+    catalog.is_undoing(SEAM)
+        && catalog.have_members_descended()
+        && catalog.databases().any(|it| is_awaited(it))
 }
 
 /// For those that a whole pass has left. They stay while the horizon is from before their retirement, or needs a reel that

@@ -7,6 +7,7 @@
 mod begin;
 mod clean;
 mod scrubs;
+mod way_back;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -92,7 +93,7 @@ struct Janitor<'a> {
     metrics: Metrics,
     /// The catalog at the horizon, whose floors tell which reels are needed.
     at_horizon: Option<Arc<Catalog>>,
-    /// Those of the last passes, for the reels of a short window.
+    /// Those of the last passes, for the reels that are spared.
     recent: VecDeque<(Instant, Arc<Catalog>)>,
     /// What the last whole pass left, and the store's room then.
     left: Option<(Tally, Option<u64>)>,
@@ -170,10 +171,10 @@ impl<'a> Janitor<'a> {
         Box::pin(unrecorded::before_the_past(self.keeper)).await
     }
 
-    /// Whether a lowering has moved the horizon so near that a feed's cursor may lie before it.
+    /// Whether a feed's cursor may lie before the horizon, as under a short window or after a lowering has moved that.
     fn spares_reels(&self, catalog: &Catalog) -> bool {
         let recent = self.keeper.clock.for_undoing().saturating_sub(REELS_KEPT_FOR.as_nanos() as i64);
-        catalog.descent().is_some() && catalog.horizon().is_some_and(|it| it.time > recent)
+        catalog.horizon().is_some_and(|it| it.time > recent)
     }
 
     /// All that the store has lost of its room since the last count may have gone to the past.
@@ -363,8 +364,8 @@ impl<'a> Janitor<'a> {
         if self.at_horizon.as_ref().is_none_or(|it| it.sequence() != horizon.sequence) {
             self.at_horizon = Some(past.catalog_after(self.at_horizon.clone(), horizon.sequence).await?);
         }
-        if is_pressed || window(self.keeper, catalog) >= REELS_KEPT_FOR {
-            return Ok(self.at_horizon.clone().filter(|_| is_pressed || !self.spares_reels(catalog)));
+        if is_pressed || window(self.keeper, catalog) >= REELS_KEPT_FOR && !self.spares_reels(catalog) {
+            return Ok(self.at_horizon.clone());
         }
         if self.recent.back().is_none_or(|(at, _)| at.elapsed() > REELS_KEPT_FOR / PASSES_PER_WINDOW) {
             self.recent.extend(self.at_horizon.clone().map(|it| (Instant::now(), it)));

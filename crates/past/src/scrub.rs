@@ -133,11 +133,11 @@ impl Scrub {
                     continue;
                 }
                 Kept::Reel(reel) => {
-                    if reel.stamp < self.below
-                        && self.reels.get(&listed.key) != Some(&listed.version)
-                        && !self.reel(keeper, catalog, id, reel).await?
-                    {
-                        self.reels.insert(listed.key, listed.version);
+                    if reel.stamp < self.below && self.reels.get(&listed.key) != Some(&listed.version) {
+                        match scrub_reel(keeper, catalog, id, reel).await? {
+                            true => self.busy_at = Instant::now(),
+                            false => _ = self.reels.insert(listed.key, listed.version),
+                        }
                     }
                     continue;
                 }
@@ -189,28 +189,6 @@ impl Scrub {
         }
     }
 
-    /// Returns whether it was written again.
-    async fn reel(
-        &mut self,
-        keeper: &Keeper,
-        catalog: &Arc<Catalog>,
-        database: DatabaseId,
-        id: ReelId,
-    ) -> Result<bool, Error> {
-        let mut reel = match keeper.past().reel(database, id).await {
-            Ok(Some(reel)) => reel,
-            Ok(None) | Err(PastError::Lost { .. }) => return Ok(false),
-            Err(error) => return Err(error.into()),
-        };
-        // In the oldest form, since this put may land after a lowering.
-        let (catalog, key, level) = (catalog.clone(), reel.key(), windlass_catalog::records::CUTS.level());
-        let scrub = move || Erased::scrub(&catalog, &mut reel).then(|| reel.encode(catalog.cluster(), level));
-        let Some(object) = keeper.env.compute(scrub).await else { return Ok(false) };
-        keeper.bucket.segments().put(&key, object).await?;
-        self.busy_at = Instant::now();
-        Ok(true)
-    }
-
     async fn part(
         &mut self,
         keeper: &Keeper,
@@ -235,6 +213,26 @@ impl Scrub {
         }
         Ok(())
     }
+}
+
+/// Returns whether it was written again.
+pub(super) async fn scrub_reel(
+    keeper: &Keeper,
+    catalog: &Arc<Catalog>,
+    database: DatabaseId,
+    id: ReelId,
+) -> Result<bool, Error> {
+    let mut reel = match keeper.past().reel(database, id).await {
+        Ok(Some(reel)) => reel,
+        Ok(None) | Err(PastError::Lost { .. }) => return Ok(false),
+        Err(error) => return Err(error.into()),
+    };
+    // In the oldest form, since this put may land after a lowering.
+    let (catalog, key, level) = (catalog.clone(), reel.key(), windlass_catalog::records::CUTS.level());
+    let scrub = move || Erased::scrub(&catalog, &mut reel).then(|| reel.encode(catalog.cluster(), level));
+    let Some(object) = keeper.env.compute(scrub).await else { return Ok(false) };
+    keeper.bucket.segments().put(&key, object).await?;
+    Ok(true)
 }
 
 fn taken_over(database: &Database) -> Vec<i64> {

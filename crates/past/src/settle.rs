@@ -94,12 +94,18 @@ pub(crate) async fn unsettle(keeper: &Keeper) -> Result<(), Error> {
 }
 
 /// The same for seams, whose buckets are all final by then. The past from before that is given up.
-pub(crate) async fn unseam(keeper: &Keeper) -> Result<(), Error> {
+///
+/// `found` keeps the lowering that it has searched for, and what it found.
+pub(crate) async fn unseam(
+    keeper: &Keeper,
+    found: &mut Option<(Sequence, Option<Sequence>)>,
+) -> Result<(), Error> {
     let seen = keeper.log.fresh().await?;
-    let rollups = seen.databases().flat_map(|it| it.rollups());
-    let last = rollups.filter(|it| !it.seams().is_empty()).map(|it| it.last_sealing()).max();
-    // They were final when the lowering began, and sealings go on.
-    let last = last.min(seen.descent().map(|it| it.since).or(last));
+    let Some(descent) = seen.descent() else { return Ok(()) };
+    let last = match *found {
+        Some((since, last)) if since == descent.since => last,
+        _ => found.insert((descent.since, last_with_open_seam(keeper, &seen).await?)).1,
+    };
     if let Some(last) = last.filter(|&it| seen.keeps(it)) {
         give_up::through(keeper, &seen, last, "the end of a bucket that a final retention has divided")
             .await?;
@@ -110,6 +116,24 @@ pub(crate) async fn unseam(keeper: &Keeper) -> Result<(), Error> {
         keeper.log.commit(spent).await?;
     }
     Ok(())
+}
+
+/// The last entry from the horizon on at which the bucket of a seam that `now` has was not final yet.
+async fn last_with_open_seam(keeper: &Keeper, now: &Catalog) -> Result<Option<Sequence>, Error> {
+    let has_seams = now.databases().flat_map(|it| it.rollups()).any(|it| !it.seams().is_empty());
+    let Some(horizon) = now.horizon().filter(|_| has_seams) else { return Ok(None) };
+    let (mut open, mut past) = (keeper.past().catalog_after(None, horizon.sequence).await?, now.sequence());
+    if now.were_seams_past_in(&open) {
+        return Ok(None);
+    }
+    while open.sequence().next() < past {
+        let middle = Sequence(open.sequence().0.midpoint(past.0));
+        match keeper.past().catalog_after(Some(open.clone()), middle).await? {
+            then if now.were_seams_past_in(&then) => past = middle,
+            then => open = then,
+        }
+    }
+    Ok(Some(open.sequence()))
 }
 
 /// An erasure does not wait for what is lost. Whoever needs the extract is told.

@@ -168,6 +168,17 @@ impl Catalog {
             && rollup.samples(seam).into_iter().all(is_final)
     }
 
+    /// Whether the buckets of all its seams were final in the catalog `then`.
+    pub fn were_seams_past_in(&self, then: &Self) -> bool {
+        self.databases().all(|database| {
+            database.rollups().iter().all(|rollup| {
+                let former = then.database(database.id).and_then(|it| Some((it, it.rollup(rollup.id)?)));
+                let was_past = |seam| former.is_some_and(|(it, former)| then.is_past_seam(it, former, seam));
+                rollup.seams().iter().all(was_past)
+            })
+        })
+    }
+
     /// The changes that take those seams of a database off the record that no state needs, from the catalog `oldest` to
     /// this one. Those of one bucket must go in one intent, since each divides what the older ones have left.
     pub fn spent_seams(&self, id: DatabaseId, oldest: &Self) -> Vec<Change> {

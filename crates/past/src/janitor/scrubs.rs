@@ -19,7 +19,7 @@ pub(super) async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
     let (interval, mut scrubs) =
         (keeper.config.flush_interval, BTreeMap::<DatabaseId, (Scrub, Instant)>::new());
     let (mut last, mut dropped) = (keeper.log.current(), BTreeMap::<DatabaseId, [Instant; 2]>::new());
-    let mut settlements = BTreeMap::new();
+    let (mut settlements, mut last_seamed) = (BTreeMap::new(), None);
     let look_every = (interval / SCRUBS_PER_INTERVAL).min(5 * LOOK_EVERY);
     loop {
         keeper.env.doze(look_every).await;
@@ -49,7 +49,7 @@ pub(super) async fn keep_scrubbing(keeper: &Keeper, scrubbed: &Scrubbed) {
             tracing::warn!(%error, "cannot give up the figures of final retentions yet");
         }
         if catalog.is_undoing(SEAM)
-            && let Err(error) = Box::pin(settle::unseam(keeper)).await
+            && let Err(error) = Box::pin(settle::unseam(keeper, &mut last_seamed)).await
         {
             tracing::warn!(%error, "cannot give up the seams of final retentions yet");
         }
