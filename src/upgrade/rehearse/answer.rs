@@ -1,6 +1,6 @@
 //! Asking a fork one query, and holding its answer within a bound.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::time::Duration;
 
@@ -8,11 +8,13 @@ use anyhow::{Result, bail};
 use arrow::datatypes::DataType;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use reqwest::{Method, Response};
+use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep};
 
 use super::probes::Probe;
 use crate::client::{Client, reason};
+use crate::upgrade::questions::quoted;
 
 /// Of an answer's text. A longer one is held only as its digest.
 const KEPT_BYTES: usize = 8 << 20;
@@ -43,6 +45,9 @@ pub struct Rows {
     pub digests: [u64; 2],
     /// Of each column's values, in their order.
     pub sequences: BTreeMap<String, u64>,
+    /// The columns that have a null, and how many of those are NaN or infinite.
+    pub with_nulls: BTreeSet<String>,
+    pub unspelt: Row,
     pub took: Duration,
 }
 
@@ -64,6 +69,7 @@ impl Rows {
         for (name, value) in &row {
             let mut hasher = DefaultHasher::new();
             (self.count, value).hash(&mut hasher);
+            self.with_nulls.extend(value.is_null().then(|| name.clone()));
             let sequence = self.sequences.entry(name.clone()).or_default();
             *sequence = sequence.wrapping_add(hasher.finish());
         }
@@ -97,7 +103,18 @@ async fn send(client: &Client, (database, sql, params): Query<'_>, format: &str)
     }
 }
 
-async fn read(mut response: Response) -> Result<Rows> {
+/// A row of an answer with these `columns`. A decimal becomes its text, which has all its digits and gets no allowance for rounding.
+fn typed(row: BTreeMap<String, &RawValue>, columns: &[(String, String)]) -> serde_json::Result<Row> {
+    let value = |(name, raw): (String, &RawValue)| {
+        let value: Value = serde_json::from_str(raw.get())?;
+        let is_decimal =
+            value.is_f64() && columns.iter().any(|it| it.0 == name && it.1.starts_with("Decimal"));
+        Ok((name, if is_decimal { raw.get().into() } else { value }))
+    };
+    row.into_iter().map(value).collect()
+}
+
+async fn read(mut response: Response, columns: &[(String, String)]) -> Result<Rows> {
     let (mut rows, mut rest, mut bytes) = (Rows::of([]), Vec::new(), 0);
     while let Some(chunk) = response.chunk().await? {
         bytes += chunk.len();
@@ -106,19 +123,23 @@ async fn read(mut response: Response) -> Result<Rows> {
         let Some(last) = memchr::memrchr(b'\n', &chunk) else { continue };
         let whole = rest.len() - chunk.len() + last + 1;
         for row in serde_json::Deserializer::from_slice(&rest[..whole]).into_iter() {
-            rows.push(row?);
+            rows.push(typed(row?, columns)?);
         }
         rest.drain(..whole);
     }
-    serde_json::Deserializer::from_slice(&rest)
-        .into_iter()
-        .try_for_each(|row| row.map(|row| rows.push(row)))?;
+    for row in serde_json::Deserializer::from_slice(&rest).into_iter() {
+        rows.push(typed(row?, columns)?);
+    }
     Ok(rows)
 }
 
-async fn ask_for_rows(client: &Client, query: Query<'_>) -> Result<Rows, Answer> {
+async fn ask_for_rows(
+    client: &Client,
+    query: Query<'_>,
+    columns: &[(String, String)],
+) -> Result<Rows, Answer> {
     let began = Instant::now();
-    let rows = read(send(client, query, "jsonl").await?).await;
+    let rows = read(send(client, query, "jsonl").await?, columns).await;
     Ok(Rows {
         took: began.elapsed(),
         ..rows.map_err(|why| Answer::Failed(format!("the answer broke off: {why:#}")))?
@@ -126,11 +147,9 @@ async fn ask_for_rows(client: &Client, query: Query<'_>) -> Result<Rows, Answer>
 }
 
 /// Rows do not show their types, nor a column that is always NULL.
-async fn columns(
-    client: &Client,
-    (database, sql, params): Query<'_>,
-) -> Result<Vec<(String, String)>, Answer> {
-    let empty = format!("SELECT * FROM ({}\n) LIMIT 0", sql.trim_end().trim_end_matches(';'));
+async fn columns(client: &Client, query: Query<'_>) -> Result<Vec<(String, String)>, Answer> {
+    let (database, _, params) = query;
+    let empty = format!("SELECT * FROM {} LIMIT 0", subquery(query));
     let body = async |format| {
         send(client, (database, &empty, params), format)
             .await?
@@ -147,15 +166,45 @@ async fn columns(
             .collect());
     }
     // Parquet lacks some types, and a statement such as `SHOW` cannot be a subquery.
-    match body("csv").await {
-        Ok(header) => Ok(String::from_utf8_lossy(&header)
-            .trim_end()
-            .split(',')
-            .map(|it| (it.into(), String::new()))
-            .collect()),
-        Err(Answer::Refused(..)) => Ok(Vec::new()),
-        Err(failure) => Err(failure),
+    let header = match body("csv").await {
+        Err(Answer::Refused(..)) => return Ok(Vec::new()),
+        header => header?,
+    };
+    let names = arrow::csv::reader::Format::default().with_header(true).infer_schema(&*header, Some(0));
+    let names =
+        names.map(|it| Vec::from_iter(it.0.fields().iter().map(|it| it.name().clone()))).unwrap_or_default();
+    let types = Vec::from_iter(names.iter().map(|it| format!("arrow_typeof(q.{0}) AS {0}", quoted(it))));
+    let sql = format!("SELECT {} FROM (SELECT 1) LEFT JOIN ({empty}) AS q ON true", types.join(", "));
+    let types = first_row(client, (database, &sql, params)).await?;
+    let type_of = |name| types.get(name)?.as_str()?.parse().ok().map(|it| type_name(&it));
+    Ok(names.iter().map(|name| (name.clone(), type_of(name).unwrap_or_default())).collect())
+}
+
+fn subquery((_, sql, _): Query<'_>) -> String {
+    format!("({}\n)", sql.trim_end().trim_end_matches(';'))
+}
+
+/// It is empty if the query is refused.
+async fn first_row(client: &Client, query: Query<'_>) -> Result<Row, Answer> {
+    match ask_for_rows(client, query, &[]).await {
+        Err(Answer::Refused(..)) => Ok(Row::new()),
+        rows => Ok(rows?.kept.into_iter().flatten().next().unwrap_or_default()),
     }
+}
+
+/// JSON spells NaN and both infinities as null. This counts them, in the columns of floats that have a null.
+async fn unspelt(client: &Client, query: Query<'_>, rows: &Rows) -> Result<Row, Answer> {
+    let floats =
+        rows.columns.iter().filter(|it| it.1.starts_with("Float") && rows.with_nulls.contains(&it.0));
+    let count = |(name, _): &(String, _)| {
+        ["NaN", "inf", "-inf"].map(|value| {
+            let (column, alias) = (quoted(name), quoted(&format!("{value} in {name}")));
+            format!("count(*) FILTER (WHERE CAST({column} AS TEXT) = '{value}') AS {alias}")
+        })
+    };
+    let counts = Vec::from_iter(floats.flat_map(count));
+    let sql = format!("SELECT {} FROM {}", counts.join(", "), subquery(query));
+    if counts.is_empty() { Ok(Row::new()) } else { first_row(client, (query.0, &sql, query.2)).await }
 }
 
 /// Which of Arrow's layouts holds a text is no part of an answer.
@@ -170,15 +219,17 @@ fn type_name(kind: &DataType) -> String {
 pub async fn ask(client: &Client, probe: &Probe) -> Answer {
     let query = (&*probe.database, &*probe.sql, &probe.params);
     let whole = async {
-        let rows = ask_for_rows(client, query).await?;
-        Ok(Answer::Rows(Rows { columns: columns(client, query).await?, ..rows }))
+        let columns = columns(client, query).await?;
+        let rows = ask_for_rows(client, query, &columns).await?;
+        let rows = Rows { columns, ..rows };
+        Ok(Answer::Rows(Rows { unspelt: unspelt(client, query, &rows).await?, ..rows }))
     };
     whole.await.unwrap_or_else(|other| other)
 }
 
 /// For finding out what to compare.
 pub async fn look_up(client: &Client, database: &str, sql: &str) -> Result<Vec<Row>> {
-    match ask_for_rows(client, (database, sql, &Value::Null)).await {
+    match ask_for_rows(client, (database, sql, &Value::Null), &[]).await {
         Ok(Rows { kept: Some(rows), .. }) => Ok(rows),
         Err(Answer::Refused(_, why) | Answer::Failed(why)) => bail!("{why}"),
         _ => bail!("the list is too long"),

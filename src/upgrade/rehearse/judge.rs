@@ -4,11 +4,12 @@
 //! present release. What goes by the time or by chance then differs within a release, and is told apart from a change.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use serde_json::Value;
 
 use super::answer::{Answer, Row, Rows, ask};
+use super::inputs::{self, OfCluster};
 use super::probes::Probe;
 use super::rows::{Floats, narrowed};
 use super::shape::Shape;
@@ -20,6 +21,9 @@ const SLOW: Duration = Duration::from_secs(1);
 /// The new release's quickest run must take so many times the present one's slowest but one, and this much more.
 const SLOWER: (u32, Duration) = (3, Duration::from_millis(250));
 const SHOWN_ROWS: usize = 3;
+
+const AGREES_IF_FIXED: &str = "it goes by the time or by chance; with those fixed it agrees";
+const AGREES_IF_UNLIMITED: &str = "its LIMIT may keep any of several rows; without that it agrees";
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Outcome {
@@ -63,28 +67,39 @@ pub async fn at_a_glance([old, new]: Pair<'_>, probe: &Probe) -> Option<Outcome>
     Some(judge(probe, &[old], &[new])).filter(|it| matches!(it, Outcome::Same { .. } | Outcome::Refused(_)))
 }
 
-/// Nothing else may be asked meanwhile.
+/// Nothing else may be asked meanwhile. What the answers leave open is settled by a query that does not leave it so.
 pub async fn in_turns(pair: Pair<'_>, probe: &Probe) -> Outcome {
     let [old, new] = turns(pair, probe).await;
     let outcome = judge(probe, &old, &new);
-    let (Outcome::Changed(_), Answer::Rows(one), Answer::Rows(other)) = (&outcome, &old[0], &new[0]) else {
-        return outcome;
-    };
-    let Shape { order, unlimited } = shape(probe, one);
+    let (Answer::Rows(one), Answer::Rows(other)) = (&old[0], &new[0]) else { return outcome };
+    let Shape { order, unlimited, with_keys, .. } = shape(probe, one);
     let keys = |it: &Rows| Some(Rows::of(narrowed(it.kept.as_ref()?, &Vec::from_iter(&order))));
     let may_be_ties = one.columns == other.columns
         && probe.floats.agree(one, other) == Some(false)
         && keys(one)
             .zip(keys(other))
             .is_some_and(|(one, other)| probe.floats.agree(&one, &other) == Some(true));
-    let Some(sql) = unlimited.filter(|_| may_be_ties) else { return outcome };
-    let whole = Probe { sql, definition: None, ..probe.clone() };
-    let [old, new] = turns(pair, &whole).await;
-    match judge(&whole, &old, &new) {
-        Outcome::Same { .. } | Outcome::Varies(_) => {
-            Outcome::Varies("its LIMIT may keep any of several rows; without that it agrees".into())
-        }
-        _ => outcome,
+    let now = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+    let fixed = inputs::fixed(probe.text(), &now).map(|it| (it, Some(AGREES_IF_FIXED)));
+    let unlimited = unlimited.map(|it| (it, Some(AGREES_IF_UNLIMITED)));
+    let restated = match &outcome {
+        _ if probe.of_cluster() != OfCluster::Nothing => None,
+        Outcome::Same { .. } | Outcome::Refused(_) => None,
+        Outcome::Varies(_) => fixed,
+        Outcome::Unknown(_) => fixed.or(with_keys.map(|it| (it, None))).or(unlimited),
+        Outcome::Changed(_) => unlimited.filter(|_| may_be_ties),
+    };
+    let Some((text, why)) = restated else { return outcome };
+    let probe = probe.restated(text);
+    let settled = match at_a_glance(pair, &probe).await {
+        Some(settled) => settled,
+        None => Box::pin(in_turns(pair, &probe)).await,
+    };
+    match (settled, why) {
+        (Outcome::Same { .. }, Some(why)) => Outcome::Varies(why.into()),
+        (Outcome::Refused(_), _) => outcome,
+        (Outcome::Changed(_) | Outcome::Unknown(_), _) if matches!(outcome, Outcome::Changed(_)) => outcome,
+        (settled, _) => settled,
     }
 }
 
@@ -102,7 +117,7 @@ async fn turns([old, new]: Pair<'_>, probe: &Probe) -> [Vec<Answer>; 2] {
 
 fn shape(probe: &Probe, answer: &Rows) -> Shape {
     let names = Vec::from_iter(answer.columns.iter().map(|it| it.0.as_str()));
-    Shape::of(probe.definition.as_ref().unwrap_or(&probe.sql), &names)
+    Shape::of(probe.text(), &names)
 }
 
 fn all_rows(answers: &[Answer]) -> Option<Vec<&Rows>> {
@@ -146,7 +161,7 @@ fn judge(probe: &Probe, old: &[Answer], new: &[Answer]) -> Outcome {
 }
 
 fn judge_rows(probe: &Probe, old: &[&Rows], new: &[&Rows]) -> Outcome {
-    let (one, other, floats) = (old[0], new[0], probe.floats);
+    let (one, other) = (old[0], new[0]);
     if one.columns != other.columns {
         let only = |these: &Rows, those: &Rows| {
             Vec::from_iter(
@@ -164,11 +179,23 @@ fn judge_rows(probe: &Probe, old: &[&Rows], new: &[&Rows]) -> Outcome {
         let first =
             |it: &Rows| Vec::from_iter(it.kept.iter().flatten().take(1).map(|it| serde_json::json!(it)));
         return Outcome::Changed(Change { what, rows: [one, other].map(first) });
-    } else if probe.is_about_the_cluster() {
-        return Outcome::Varies(
-            "it describes the cluster or its release, so only its columns are compared".into(),
-        );
     }
+    match probe.of_cluster() {
+        OfCluster::Nothing => judge_values(probe, old, new),
+        OfCluster::Some => match judge_values(probe, old, new) {
+            Outcome::Changed(Change { what, .. }) => {
+                Outcome::Unknown(format!("{what}, which may be because it also describes the cluster"))
+            }
+            outcome => outcome,
+        },
+        OfCluster::All => Outcome::Varies(
+            "it describes the cluster or its release, so only its columns are compared".into(),
+        ),
+    }
+}
+
+fn judge_values(probe: &Probe, old: &[&Rows], new: &[&Rows]) -> Outcome {
+    let (one, other, floats) = (old[0], new[0], probe.floats);
     let is_steady = |runs: &[&Rows]| {
         runs[1..]
             .iter()
@@ -181,17 +208,13 @@ fn judge_rows(probe: &Probe, old: &[&Rows], new: &[&Rows]) -> Outcome {
             "its floats are not all equal, and its {} rows are too many to tell whether by rounding",
             one.count
         )),
+        (Some((true, true)), Some(true)) if one.unspelt != other.unspelt => Outcome::Changed(Change {
+            what: "other values of it are NaN or infinite".into(),
+            rows: [one, other].map(|it| vec![serde_json::json!(it.unspelt)]),
+        }),
         (Some((true, true)), Some(true)) => order_or_speed(probe, old, new),
-        (Some((true, true)), _)
-            if floats == Floats::Computed && Floats::NearZero.agree(one, other) == Some(true) =>
-        {
-            Outcome::Varies("it differs by less than a billionth, as a sum that cancels out can".into())
-        }
         (Some((true, true)), _) => rows_differ(floats, one, other),
-        (Some((true, false)), _)
-            if shape(probe, one).unlimited.is_none()
-                && new.iter().any(|it| Floats::NearZero.agree(one, it) == Some(false)) =>
-        {
+        (Some((true, false)), _) if shape(probe, one).unlimited.is_none() => {
             changed("its answer was steady, and now differs from run to run")
         }
         _ => judge_steady_columns(floats, old, new),
@@ -200,19 +223,26 @@ fn judge_rows(probe: &Probe, old: &[&Rows], new: &[&Rows]) -> Outcome {
 
 fn order_or_speed(probe: &Probe, old: &[&Rows], new: &[&Rows]) -> Outcome {
     // A query of a view need not keep the view's order.
-    let order = if probe.definition.is_none() { shape(probe, old[0]).order } else { Vec::new() };
-    let keys = |it: &Rows| narrowed(it.kept.as_deref().unwrap_or_default(), &Vec::from_iter(&order));
+    let Shape { order, hides_keys, .. } =
+        if probe.definition.is_none() { shape(probe, old[0]) } else { Shape::default() };
     let mut times = Vec::from_iter(old.iter().map(|it| it.took));
     times.sort();
     let (usual, least) =
         (times[times.len().saturating_sub(2)], new.iter().map(|it| it.took).min().unwrap_or_default());
-    let is_in_order = match old[0].kept.is_some() && new[0].kept.is_some() {
-        true => keys(old[0]).iter().zip(&keys(new[0])).all(|(one, other)| probe.floats.is_same(one, other)),
+    let is_in_order = |keys: &[&String]| match old[0].kept.as_ref().zip(new[0].kept.as_ref()) {
+        Some((one, other)) => narrowed(one, keys)
+            .iter()
+            .zip(&narrowed(other, keys))
+            .all(|(one, other)| probe.floats.is_same(one, other)),
         // These agree only if each float is equal.
-        false => order.iter().all(|it| old[0].sequences.get(it) == new[0].sequences.get(it)),
+        None => keys.iter().all(|&it| old[0].sequences.get(it) == new[0].sequences.get(it)),
     };
-    if !is_in_order {
+    if !is_in_order(&Vec::from_iter(&order)) {
         changed("its rows come in another order")
+    } else if hides_keys && !is_in_order(&Vec::from_iter(old[0].sequences.keys())) {
+        Outcome::Unknown(
+            "its rows come in another order, and it does not show the keys that may be tied".into(),
+        )
     } else if least > usual * SLOWER.0 + SLOWER.1 {
         changed(format!("it takes {least:.2?}, and took {usual:.2?}"))
     } else {
@@ -250,7 +280,7 @@ fn judge_steady_columns(floats: Floats, old: &[&Rows], new: &[&Rows]) -> Outcome
             rows_differ(floats, &old[0], &new[0])
         }
         Some(_) if steady.is_empty() => {
-            Outcome::Varies("all its values differ from run to run, so none was compared".into())
+            Outcome::Unknown("all its values differ from run to run, so none was compared".into())
         }
         Some(_) => {
             let others = Vec::from_iter(others.into_iter().map(String::as_str));
@@ -259,7 +289,7 @@ fn judge_steady_columns(floats: Floats, old: &[&Rows], new: &[&Rows]) -> Outcome
                 others.join(", ")
             ))
         }
-        None => Outcome::Varies("one release gives other rows from run to run".into()),
+        None => Outcome::Unknown("one release gives other rows from run to run".into()),
     }
 }
 
@@ -328,11 +358,20 @@ mod tests {
     }
 
     #[test]
+    fn no_float_is_too_small_or_too_large_to_change() {
+        for values in [[0.0, 1e-11], [1.7e9, 1.7e9 + 1.0]] {
+            let [old, new] = values.map(|a| [rows(json!([{"a": a}]))]);
+            assert_eq!(word("", &old, &new), "changed");
+        }
+    }
+
+    #[test]
     fn a_table_that_is_called_system_is_compared() {
         let [old, new] = [1, 2].map(|a| [rows(json!([{"a": a}]))]);
         let words =
-            ["SELECT system.a FROM system", "SELECT a FROM system.nodes"].map(|it| word(it, &old, &new));
-        assert_eq!(words, ["changed", "varies"]);
+            ["SELECT system.a FROM system", "SELECT a FROM system.nodes", "SELECT a FROM t, system.nodes"]
+                .map(|it| word(it, &old, &new));
+        assert_eq!(words, ["changed", "varies", "unknown"]);
     }
 
     #[test]
@@ -342,6 +381,7 @@ mod tests {
         let words =
             ["", "ORDER BY a", "ORDER BY a, b"].map(|it| word(&format!("SELECT * FROM t {it}"), &old, &new));
         assert_eq!(words, ["same", "same", "changed"]);
+        assert_eq!(word("SELECT * FROM t ORDER BY a, -b", &old, &new), "unknown");
         let [old, new] = [old, new].map(|[it]| match it {
             Answer::Rows(rows) => [Answer::Rows(Rows { kept: None, ..rows })],
             other => [other],

@@ -1,6 +1,7 @@
 //! `windlass upgrade rehearse`: the whole upgrade and the way back, on one fork, beside another that stays as it is.
 
 mod answer;
+mod inputs;
 mod judge;
 mod probes;
 mod recent;
@@ -31,7 +32,7 @@ use self::samples::Samples;
 use self::twin::{Release, Twin};
 use crate::bucket::WhichBuckets;
 use crate::client::Connection;
-use crate::up::fork::{Source, check_flags};
+use crate::up::fork::{Source, check_flags, check_ports};
 
 /// The exit status that says neither that nothing changes nor that something does.
 const CANNOT_TELL: i32 = 2;
@@ -144,7 +145,7 @@ async fn rehearse(args: &Args, connection: &Connection) -> Result<Report> {
         old.version,
         Vec::from_iter(running).join(" and ")
     );
-    let port = free_ports(args.port, &source.ports(Some(seed)))?;
+    let port = free_ports(args.port, &seed.lineage().addresses).await?;
     let twin = |name, port, release: &Release| {
         Twin::plan(&folder.path().join(name), port, &release.binary, &args.serve_flags)
     };
@@ -190,13 +191,15 @@ fn running_binary(args: &Args, source: &Source, folder: &Path) -> Result<PathBuf
 }
 
 /// The first of two clusters' that lie side by side.
-fn free_ports(given: Option<u16>, sources: &[u16]) -> Result<u16> {
-    let is_free = |first: &u16| {
-        Layout::ports(*first, 2)
-            .all(|it| !sources.contains(&it) && !is_taken((Ipv4Addr::LOCALHOST, it).into()))
-    };
-    let mut tried = (0..PORT_TRIES).map(|_| given.unwrap_or_else(|| rand::random_range(FIRST_PORTS)));
-    tried.find(is_free).context("the forks' ports are taken; give another --port")
+async fn free_ports(given: Option<u16>, sources: &[String]) -> Result<u16> {
+    for first in (0..PORT_TRIES).map(|_| given.unwrap_or_else(|| rand::random_range(FIRST_PORTS))) {
+        if !Layout::ports(first, 2).any(|it| is_taken((Ipv4Addr::LOCALHOST, it).into()))
+            && check_ports(Layout::ports(first, 2), sources).await.is_ok()
+        {
+            return Ok(first);
+        }
+    }
+    bail!("the forks' ports are taken; give another --port")
 }
 
 struct Rehearsal {

@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::answer::{Row, look_up};
+use super::inputs::{self, OfCluster};
 use super::rows::Floats;
 use crate::client::Client;
 use crate::upgrade::questions::{quoted, schema_of, stamp};
@@ -51,15 +52,21 @@ impl Probe {
         }
     }
 
-    /// Its rows differ between any two clusters.
-    pub fn is_about_the_cluster(&self) -> bool {
-        let text = self.definition.as_ref().unwrap_or(&self.sql).to_lowercase().replace('"', "");
-        let mut words = text.split(|it: char| !it.is_alphanumeric() && !"_.(".contains(it));
-        // Telegraf has a table of this name.
-        let is_schema = !words.clone().any(|it| it == "system");
-        ["view", "query", "recent query"].contains(&self.kind)
-            && (text.trim_start().starts_with("explain")
-                || words.any(|it| is_schema && it.starts_with("system.") || it.starts_with("version(")))
+    /// The query, or the view that it reads.
+    pub fn text(&self) -> &str {
+        self.definition.as_ref().unwrap_or(&self.sql)
+    }
+
+    /// The same with another [text](Self::text).
+    pub fn restated(&self, text: String) -> Self {
+        Self { definition: self.definition.as_ref().map(|_| text.clone()), sql: text, ..self.clone() }
+    }
+
+    pub fn of_cluster(&self) -> OfCluster {
+        match ["view", "query", "recent query"].contains(&self.kind) {
+            true => inputs::of_cluster(self.text()),
+            false => OfCluster::Nothing,
+        }
     }
 }
 

@@ -9,6 +9,8 @@ use super::answer::{Row, Rows};
 
 /// The share by which a float may differ, since its terms can be added in any order. Rollups promise as many digits.
 const ROUNDING: f64 = 1e-9;
+/// Rounding does not turn one whole number below this into another, as it might seem to for a time in seconds.
+const SURELY_WHOLE: f64 = (1_u64 << 44) as f64;
 /// Rows that sorting has not paired are tried against each other, up to so many.
 const MOST_UNPAIRED: usize = 2000;
 
@@ -20,8 +22,6 @@ pub enum Floats {
     Computed,
     /// They are figures of values between the row's `least` and `most`, which may cancel out.
     Figures,
-    /// Both are so small that they may be all that rounding has left of a zero.
-    NearZero,
 }
 
 /// The rows that only the first answer has, and those that only the second has.
@@ -38,9 +38,11 @@ impl Floats {
             let is_near = |(one, other): (f64, f64)| {
                 let scale = match self {
                     Self::Exact => return false,
+                    _ if [one, other].iter().all(|it| it.fract() == 0.0 && it.abs() < SURELY_WHOLE) => {
+                        return false;
+                    }
                     Self::Computed => 0.0,
                     Self::Figures => size("least").max(size("most")),
-                    Self::NearZero => 1.0,
                 };
                 (one - other).abs() <= ROUNDING * one.abs().max(other.abs()).max(scale)
             };

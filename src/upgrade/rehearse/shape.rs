@@ -1,6 +1,6 @@
 //! What a query's text leaves open: the order of its rows, and which of them a limit keeps.
 
-use datafusion::sql::sqlparser::ast::{Expr, OrderByKind, Query, SelectItem, SetExpr, Statement};
+use datafusion::sql::sqlparser::ast::{Expr, Ident, OrderByKind, Query, SelectItem, SetExpr, Statement};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
@@ -11,6 +11,10 @@ pub struct Shape {
     pub order: Vec<String>,
     /// The same query without its limit, if `order` has all that decides which rows that keeps.
     pub unlimited: Option<String>,
+    /// Whether it may sort by more than `order`.
+    pub hides_keys: bool,
+    /// The same query with those keys as further columns.
+    pub with_keys: Option<String>,
 }
 
 impl Shape {
@@ -19,7 +23,7 @@ impl Shape {
         let Ok([Statement::Query(mut query)]) =
             <[_; 1]>::try_from(Parser::parse_sql(&GenericDialect, sql).unwrap_or_default())
         else {
-            return Self::default();
+            return Self { hides_keys: sql.to_lowercase().contains("order"), ..Self::default() };
         };
         let keys = match query.order_by.as_ref().map(|it| &it.kind) {
             Some(OrderByKind::Expressions(keys)) => {
@@ -28,12 +32,31 @@ impl Shape {
             Some(OrderByKind::All(_)) => columns.iter().map(|&it| Some(it.into())).collect(),
             None => Vec::new(),
         };
-        let is_open = keys.iter().all(Option::is_some) && query.limit_clause.take().is_some();
+        let hides_keys = keys.contains(&None);
+        let is_open = !hides_keys && query.limit_clause.take().is_some();
         Self {
+            hides_keys,
+            with_keys: hides_keys.then(|| with_keys(Query::clone(&query), &keys)).flatten(),
             order: keys.into_iter().map_while(|it| it).collect(),
             unlimited: is_open.then(|| query.to_string()),
         }
     }
+}
+
+fn with_keys(mut query: Query, shown: &[Option<String>]) -> Option<String> {
+    let (SetExpr::Select(select), OrderByKind::Expressions(keys)) =
+        (&mut *query.body, &mut query.order_by.as_mut()?.kind)
+    else {
+        return None;
+    };
+    for (at, key) in keys.iter_mut().enumerate().filter(|it| shown[it.0].is_none()) {
+        // A constant is the place of a column that the answer lacks.
+        (!matches!(key.expr, Expr::Value(_))).then_some(())?;
+        let alias = Ident::new(format!("sort_key_{}", at + 1));
+        let expr = std::mem::replace(&mut key.expr, Expr::Identifier(alias.clone()));
+        select.projection.push(SelectItem::ExprWithAlias { expr, alias });
+    }
+    Some(query.to_string())
 }
 
 fn column_of(query: &Query, key: &Expr, columns: &[&str]) -> Option<String> {
@@ -53,13 +76,17 @@ fn column_of(query: &Query, key: &Expr, columns: &[&str]) -> Option<String> {
 #[test]
 fn a_limit_is_open_only_if_all_keys_of_the_order_are_in_the_answer() {
     let of = |sql: &str| {
-        let Shape { order, unlimited } = Shape::of(sql, &["id", "s"]);
+        let Shape { order, unlimited, .. } = Shape::of(sql, &["id", "s"]);
         (order.join(","), unlimited)
     };
     let top = "SELECT id, sum(v) AS s FROM t GROUP BY 1 ORDER BY sum(v) DESC, 1";
     assert_eq!(of(&format!("{top} LIMIT 3")), ("s,id".into(), Some(top.into())));
     assert_eq!(of("SELECT * FROM t LIMIT 3"), (String::new(), Some("SELECT * FROM t".into())));
     assert_eq!(of("SELECT id, s FROM t ORDER BY s, time, id LIMIT 3"), ("s".into(), None));
+    assert_eq!(
+        Shape::of("SELECT id, s FROM t ORDER BY s, t.time DESC", &["id", "s"]).with_keys.unwrap(),
+        "SELECT id, s, t.time AS sort_key_2 FROM t ORDER BY s, sort_key_2 DESC"
+    );
     for odd in ["", "SHOW TABLES", "SELECT (", "SELECT 1 ORDER BY 0 LIMIT 1", "SELECT 1 ORDER BY 9 LIMIT 1"] {
         assert_eq!(of(odd), (String::new(), None), "{odd}");
     }
