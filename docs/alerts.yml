@@ -9,7 +9,7 @@ groups:
           summary: "{{ $labels.instance }} is down, or cannot reach the store"
 
       - alert: WindlassCertificateExpires
-        expr: '{__name__=~"windlass_.*tls_certificate_expiry_seconds"} < time() + 14 * 86400'
+        expr: 'min by (job, instance) ({__name__=~"windlass_.*tls_certificate_expiry_seconds"}) < time() + 14 * 86400'
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires within two weeks; replace its files"
 
