@@ -1,64 +1,31 @@
 //! How the commands that need no node find the bucket, and the segment store if there is one.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use clap::parser::ValueSource;
-use clap::{ArgMatches, Command, FromArgMatches};
 use futures::TryStreamExt;
 use windlass_base::{ClusterId, Env, Level, Sequence};
 use windlass_blob::Bucket;
 use windlass_blob::s3::{S3, S3Args, SegmentStoreArgs};
 use windlass_catalog::SUPPORTED_LEVEL;
+use windlass_fork::Folder;
 use windlass_local::{Cluster, Process, Role};
 use windlass_log::stored::{read_entries, read_root};
 use windlass_standby::Head;
 
 use crate::up::fork::Source;
+use crate::which_cluster::WhichCluster;
 
 const ENTRIES_AT_ONCE: usize = 32;
 
 #[derive(clap::Args)]
 #[command(mut_arg("store", |store| store.required(false)))]
 pub struct WhichBucket {
-    // Before the others, whose parsers take their values out of the matches.
     #[command(flatten)]
-    given: Given,
-    /// The folder of a cluster started by `windlass up`, used if --store is not given
-    #[arg(long, default_value = ".windlass")]
-    dir: PathBuf,
+    pub local: WhichCluster,
     #[command(flatten)]
     store: S3Args,
-}
-
-/// What was not left to its default.
-struct Given {
-    dir: bool,
-    /// A flag that the bucket of a local cluster would not follow.
-    of_another_store: Option<&'static str>,
-}
-
-impl FromArgMatches for Given {
-    fn from_arg_matches(matches: &ArgMatches) -> Result<Self, clap::Error> {
-        let given = |id: &&str| matches.value_source(id).is_some_and(|it| it != ValueSource::DefaultValue);
-        let of_another_store = ["store-bucket", "store-region", "store-ca"].into_iter().find(given);
-        Ok(Self { dir: given(&"dir"), of_another_store })
-    }
-
-    fn update_from_arg_matches(&mut self, matches: &ArgMatches) -> Result<(), clap::Error> {
-        Self::from_arg_matches(matches).map(|it| *self = it)
-    }
-}
-
-impl clap::Args for Given {
-    fn augment_args(command: Command) -> Command {
-        command
-    }
-
-    fn augment_args_for_update(command: Command) -> Command {
-        command
-    }
 }
 
 #[derive(clap::Args)]
@@ -70,24 +37,16 @@ pub struct WhichBuckets {
 }
 
 impl WhichBucket {
-    /// The local cluster that --dir names, if that was given.
-    pub fn named_cluster(&self) -> Option<Cluster> {
-        self.given.dir.then(|| Cluster::read(&self.dir).ok()).flatten()
-    }
-
     pub fn store(&self) -> Result<S3Args> {
-        match self.given.of_another_store {
-            _ if !self.store.endpoints.is_empty() => {
-                if let Some(local) = self.given.dir.then(|| local_store(&self.dir).ok()).flatten() {
-                    ensure!(
-                        self.store.endpoints.iter().any(|it| local.endpoints.contains(it)),
-                        "--dir names one cluster, and --store or WINDLASS_STORE another; leave one out"
-                    );
-                }
-                Ok(self.store.clone())
-            }
+        if !self.store.endpoints.is_empty() {
+            let is_its_store =
+                |_: &_| local_store(&self.local.dir).is_ok_and(|it| is_same_bucket(&it, &self.store));
+            return self.local.beside("store", is_its_store).map(|_| self.store.clone());
+        }
+        // The bucket of a local cluster would not follow these.
+        match ["store-bucket", "store-region", "store-ca"].into_iter().find(|it| self.local.is_given(it)) {
             Some(flag) => bail!("--{flag}, given as a flag or a variable, needs --store"),
-            None => local_store(&self.dir),
+            None => local_store(&self.local.dir),
         }
     }
 
@@ -98,17 +57,23 @@ impl WhichBucket {
 
 impl WhichBuckets {
     pub fn segment_store(&self) -> Result<SegmentStoreArgs> {
-        if self.segments.store().is_some() || !self.main.store.endpoints.is_empty() {
+        if !self.main.store.endpoints.is_empty() {
+            return Ok(self.segments.clone());
+        }
+        let dir = &self.main.local.dir;
+        if self.segments.store().is_some() {
+            // A cluster's nodes may have got theirs from the same variable, but a fork has none.
+            self.main.local.beside("segment_store", |_| !Folder::of(dir).is_begun())?;
             return Ok(self.segments.clone());
         }
         ensure!(self.segments.segment_store_bucket.is_none(), "--segment-store-bucket needs --segment-store");
-        local_segment_store(&self.main.dir)
+        local_segment_store(dir)
     }
 
     pub fn for_fork(&self) -> Result<Source> {
         let (store, segment_store) = (self.main.store()?, self.segment_store()?);
         let local =
-            self.main.store.endpoints.is_empty().then(|| Cluster::read(&self.main.dir)).transpose()?;
+            self.main.store.endpoints.is_empty().then(|| Cluster::read(&self.main.local.dir)).transpose()?;
         Ok(Source { store, segment_store, local })
     }
 
@@ -116,6 +81,10 @@ impl WhichBuckets {
     pub fn connect(&self) -> Result<Bucket> {
         Ok(self.segment_store()?.beside(&Env::system(), &self.main.store()?)?)
     }
+}
+
+pub fn is_same_bucket(one: &S3Args, other: &S3Args) -> bool {
+    one.bucket == other.bucket && one.endpoints.iter().any(|url| other.endpoints.contains(url))
 }
 
 fn local_node(dir: &Path) -> Result<Process> {

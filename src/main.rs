@@ -18,6 +18,7 @@ mod stores;
 mod up;
 mod upgrade;
 mod verify;
+mod which_cluster;
 
 use std::io::Write;
 use std::process::ExitCode;

@@ -30,6 +30,8 @@ const QUERY_MEMORY: usize = 1 << 30;
 const LONGEST_TABLE: Duration = Duration::from_secs(30 * 24 * 3600);
 /// The node on the backup lets rows expire by this machine's clock, which may be this far ahead of the cluster's.
 const CLOCK_TOLERANCE: Duration = Duration::from_secs(60);
+const LOST_ENTRIES: &str =
+    "whatever the catalog's lost or damaged entries changed, so it may have rows that were erased";
 
 pub async fn restore(
     backup: Backup,
@@ -39,6 +41,7 @@ pub async fn restore(
     accept_loss: bool,
 ) -> Result<()> {
     let (env, started) = (Env::system(), Instant::now());
+    let has_gap = backup.has_gap_in_catalog();
     let session = open(&env, backup).await?;
     let catalog = session.log.current();
     let (members, mut left_out) = match without_autogen(database) {
@@ -50,6 +53,7 @@ pub async fn restore(
         }
         _ => members(&catalog, database, name)?,
     };
+    left_out.extend(has_gap.then(|| LOST_ENTRIES.into()));
     for other in catalog.databases().filter(|other| members.iter().all(|(source, _)| source.id != other.id)) {
         session.log.commit(Change::DropDatabase { database: other.id }).await?;
     }
@@ -63,9 +67,10 @@ pub async fn restore(
     }
     let listed = |all: Vec<String>| String::from_iter(all.iter().map(|it| format!("\n  {it}")));
     let mut left_out = listed(left_out);
+    let other_way = if has_gap { "" } else { "A restore of the whole cluster has all of that. " };
     ensure!(
         left_out.is_empty() || accept_loss,
-        "the copy would lack:{left_out}\nA restore of the whole cluster has all of that. To do without it, give --accept-loss"
+        "the copy would lack:{left_out}\n{other_way}To do without it, give --accept-loss"
     );
 
     let mut load = Load::new(client.clone());

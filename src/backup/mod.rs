@@ -9,27 +9,26 @@ mod one_database;
 mod pin;
 mod sandbox;
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use bytesize::ByteSize;
 use chrono::{DateTime, FixedOffset};
-use windlass_backup::{Backup, BackupArgs, Contents, Copied, Needs, OldBucket, Place};
+use windlass_backup::{Backup, BackupArgs, Beside, Contents, Copied, IsLater, Needs, OldBucket, Place};
 use windlass_base::{ClusterId, Env, Incarnation, Level, Reader};
 use windlass_blob::Bucket;
 use windlass_blob::s3::{S3Args, SegmentStoreArgs};
 use windlass_catalog::records::SEGMENT_STORE;
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Entry, RawRecord, RecordId};
-use windlass_repair::{self as audit, Kinship};
+use windlass_repair::{self as audit, Kinship, Replay};
 
-use crate::bucket::{WhichBuckets, cluster_in, refuse_standby};
+use crate::bucket::{WhichBuckets, cluster_in, is_same_bucket, refuse_standby};
 use crate::client::Connection;
 use crate::verify::backup::BackupBackend;
 
-const CONTENTS: Contents = Contents {
+pub const CONTENTS: Contents = Contents {
     cluster_after: |last, bucket| Box::pin(cluster_after(last, bucket)),
     fault_shown_by: |last, bucket| Box::pin(fault_shown_by(last, bucket)),
     stands_alone,
@@ -40,7 +39,8 @@ const CONTENTS: Contents = Contents {
     marked_segment: audit::marked_segment,
     fault_in: audit::fault_in,
     old_manifests: |bucket, keys| Box::pin(async move { Ok(audit::old_manifests(&bucket, keys).await?) }),
-    needs: |backup, landmarks| Box::pin(needs(backup, landmarks)),
+    cut_of: |backup| Box::pin(cut_of(backup)),
+    needs: |backup, beside| Box::pin(needs(backup, beside)),
     pairing_of: |backup| Box::pin(pairing_of(backup)),
     last_run: |backup| Box::pin(last_run(backup)),
     time_passed: |bucket, cluster| Box::pin(async move { Ok(audit::time_passed(&bucket, cluster).await?) }),
@@ -213,16 +213,14 @@ async fn cluster_after(last: Option<Backup>, bucket: Bucket) -> Result<ClusterId
     let cluster =
         audit::cluster_of(&bucket).await?.context("the bucket holds no cluster, so nothing is backed up")?;
     let Some(last) = last else { return Ok(cluster) };
-    let (last, parting) = (as_bucket(last), windlass_fork::parted_at(&bucket).await?);
-    let why = match audit::kinship(&bucket, &last).await? {
-        Kinship::Continues if parting.is_some() && audit::end_of_log(&last).await? < parting => {
-            "this is a fork, and the backup is of its source"
-        }
+    let why = match audit::kinship(&bucket, &as_bucket(last)).await? {
         Kinship::Continues => return Ok(cluster),
         Kinship::Behind => {
             "the backup is newer than the bucket, which has been put back or has lost its last entries"
         }
-        Kinship::Forked => "the backup is of another cluster, or of a history that a restore has left",
+        Kinship::Forked => {
+            "the backup is of another cluster or of a history that a restore has left, or this is a fork of that one"
+        }
         Kinship::Stranger => "the backup is of another cluster",
     };
     bail!("{why}; back up to a new place")
@@ -234,10 +232,17 @@ async fn fault_shown_by(last: Backup, bucket: Bucket) -> Result<Option<String>> 
     Ok(look.find_cut_off_slot().await?.map(|finding| finding.to_string()))
 }
 
-async fn needs(backup: Backup, landmarks: BTreeMap<String, Bytes>) -> Result<Needs> {
-    let env = Env::system();
+async fn cut_of(backup: Backup) -> Result<Box<IsLater>> {
+    let catalog = audit::last_catalog(&as_bucket(backup)).await?.context("the bucket holds no cluster")?;
+    Ok(Box::new(move |key, object| audit::is_after_cut(&catalog, key, object)))
+}
+
+async fn needs(backup: Backup, beside: Beside) -> Result<Needs> {
+    // An outline has none of the log's older entries, which may be most of a year's.
+    let (env, replay) =
+        (Env::system(), if beside.lender.is_some() { Replay::FromCheckpoint } else { Replay::Whole });
     let audit::Needs { keys, faults, catalog_fault, unknown, lent, has_members } =
-        audit::needs(&env, &Bucket::new(&env, BackupBackend::with(backup, landmarks))).await?;
+        audit::needs(&env, &Bucket::new(&env, BackupBackend::with(backup, beside)), replay).await?;
     Ok(Needs { keys, faults, catalog_fault, unknown, lent, has_members })
 }
 
@@ -272,7 +277,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         let (database, name) =
             args.db.zip(args.new_name).context("without a backup, --at needs --db and --as")?;
         return crate::admin::past::restore(
-            args.connection.at(args.ends.bucket.main.named_cluster())?,
+            args.connection.at(&args.ends.bucket.main.local)?,
             &database,
             args.table.as_deref(),
             &at.to_rfc3339(),
@@ -290,7 +295,7 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
         Backup::open_at(&args.ends.place_alone()?, at).await?,
         args.new_name.unwrap_or_else(|| database.clone()),
     );
-    let client = args.connection.at(args.ends.bucket.main.named_cluster())?.open()?;
+    let client = args.connection.at(&args.ends.bucket.main.local)?.open()?;
     let restored = family::restore(backup.clone(), &database, &name, client, args.ends.accept_loss).await;
     if let (Err(error), None) = (&restored, at) {
         backup.check_not_replaced().await.with_context(|| format!("{error:#}"))?;
@@ -337,10 +342,6 @@ pub fn place(name: &Path, own: &S3Args) -> Result<Place> {
     let store = S3Args { bucket: bucket.into(), ..store_in_environment(own).unwrap_or_else(|| own.clone()) };
     ensure!(!is_same_bucket(&store, own), "a backup cannot be kept in the cluster's own bucket");
     Ok(Place::Bucket { store: store.into(), prefix })
-}
-
-fn is_same_bucket(one: &S3Args, other: &S3Args) -> bool {
-    one.bucket == other.bucket && one.endpoints.iter().any(|url| other.endpoints.contains(url))
 }
 
 /// The store that the usual variables of S3 tools name, if they name one.

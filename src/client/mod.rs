@@ -8,11 +8,11 @@ pub mod subscribe;
 pub mod write;
 
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
@@ -20,7 +20,8 @@ use serde_json::Value;
 use windlass_local::{Cluster, Role};
 use windlass_server::api::{ClusterView, NodeView};
 
-use crate::up::DEFAULT_DIR;
+use crate::up::usual_dir;
+use crate::which_cluster::WhichCluster;
 
 const DEFAULT_URL: &str = "http://127.0.0.1:8181";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -56,18 +57,13 @@ impl Connection {
     }
 
     /// For a command whose --dir may name a local cluster, which is then the one that is meant.
-    pub fn at(self, named: Option<Cluster>) -> Result<Self> {
-        if let Some((url, cluster)) = self.url().zip(named.as_ref()) {
-            ensure!(
-                cluster.with_role(Role::Node).any(|node| node.url == url),
-                "--dir names one cluster, and --url or WINDLASS_URL another; leave one out"
-            );
-        }
-        Ok(Self { named, ..self })
+    pub fn at(self, local: &WhichCluster) -> Result<Self> {
+        let is_its_node = |it: &Cluster| it.with_role(Role::Node).any(|node| self.url() == Some(&node.url));
+        Ok(Self { named: local.beside("url", is_its_node)?, ..self })
     }
 
     pub fn open(&self) -> Result<Client> {
-        let local = self.named.clone().or_else(|| Cluster::read(Path::new(DEFAULT_DIR)).ok());
+        let local = self.named.clone().or_else(|| Cluster::read(&usual_dir()).ok());
         let nodes = || local.iter().flat_map(|cluster| cluster.with_role(Role::Node));
         // During a roll, a node's process outlives its port.
         let listens = |url: &&str| {

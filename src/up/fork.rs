@@ -1,9 +1,11 @@
 //! What `up --fork-of` and a rehearsal do beyond starting a cluster, and the store process that they start.
 
+use std::collections::BTreeSet;
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tempfile::TempDir;
 use windlass_backup::Place;
 use windlass_base::Env;
@@ -60,26 +62,42 @@ impl Source {
         let objects = TempDir::with_prefix_in(SEED, within)?;
         let args =
             crate::backup::args(Place::Folder(objects.path().into()), &self.store, &self.segment_store);
-        Ok(Taken { seed: Seed::take(&args).await.context("cannot fork the source")?, _objects: objects })
+        Ok(Taken {
+            seed: Seed::take(&args, self.addresses()).await.context("cannot fork the source")?,
+            _objects: objects,
+        })
     }
 
-    /// The ports of this machine that are the source's. Its clients would take a fork on one of them for it.
-    pub fn ports(&self, seed: Option<&Seed>) -> Vec<u16> {
+    /// As far as they are known without its catalog.
+    pub fn addresses(&self) -> Vec<String> {
         let processes = self.local.iter().flat_map(|it| &it.processes);
         let own =
             processes.flat_map(|it| [Some(&*it.url), it.flag("--peer-listen"), it.pg_address.as_deref()]);
-        let known = seed.map_or_else(Vec::new, Seed::addresses);
-        let all = own.flatten().chain(known.iter().chain(&self.store.endpoints).map(String::as_str));
-        all.filter_map(port_here).collect()
+        own.flatten().map(String::from).chain(self.store.endpoints.clone()).collect()
     }
 }
 
 const SEED: &str = "seed-";
 
-/// Of a URL or a `HOST:PORT` on loopback.
-pub fn port_here(address: &str) -> Option<u16> {
-    let (host, port) = address.rsplit("://").next()?.trim_end_matches('/').rsplit_once(':')?;
-    (host.starts_with("127.") || ["localhost", "[::1]"].contains(&host)).then(|| port.parse().ok())?
+/// Refuses a fork these `ports` if one is among the source's `addresses`, whose clients would take the fork for it.
+pub async fn check_ports(ports: impl Iterator<Item = u16>, addresses: &[String]) -> Result<()> {
+    let ports = BTreeSet::from_iter(ports);
+    let places = addresses.iter().filter_map(|it| it.rsplit("://").next()).map(|it| it.trim_end_matches('/'));
+    for place in BTreeSet::from_iter(places) {
+        let port = place.rsplit_once(':').and_then(|it| it.1.parse().ok()).filter(|it| ports.contains(it));
+        if let Some(port) = port
+            && is_here(place).await
+        {
+            bail!("the source uses port {port}; give the fork another --port");
+        }
+    }
+    Ok(())
+}
+
+/// Whether a `HOST:PORT` is of this machine, which can bind only its own addresses.
+async fn is_here(place: &str) -> bool {
+    let found = tokio::net::lookup_host(place).await;
+    found.is_ok_and(|mut all| all.any(|it| UdpSocket::bind((it.ip(), 0)).is_ok()))
 }
 
 pub fn check_flags(serve_flags: &[String]) -> Result<()> {
@@ -90,14 +108,32 @@ pub fn check_flags(serve_flags: &[String]) -> Result<()> {
     refused.map_or(Ok(()), |flag| Err(anyhow::anyhow!("a fork's nodes cannot be given {flag}")))
 }
 
-/// Removes what an interrupted run has left of a fork that was never whole.
-pub fn clear_unfinished(dir: &Path, earlier: Option<&Cluster>) -> Result<()> {
+/// A fork begins only in a folder that is empty, so that all which it later finds there under its own names is its own.
+pub fn check_empty(dir: &Path) -> Result<()> {
+    let mut entries = dir.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let Some(other) = entries.find(|it| *it != Cluster::pid_of_up(dir)) else { return Ok(()) };
+    match Cluster::path(dir).exists() {
+        true => bail!("{} holds a cluster; give the fork a --dir and a --port of its own", dir.display()),
+        false => bail!("there is {}; give the fork a --dir that is new or empty", other.display()),
+    }
+}
+
+/// Makes the folder ready for a fork that is not whole yet. That removes what an interrupted run has left of it.
+pub fn make_way(dir: &Path, earlier: Option<&Cluster>, plan: &Cluster) -> Result<()> {
+    let folder = Folder::of(dir);
+    if !folder.was_empty() {
+        return check_empty(dir).and_then(|()| folder.begin());
+    }
     let stores = earlier.iter().flat_map(|it| it.with_role(Role::Store)).map(|it| dir.join(&it.name));
-    let seeds = dir.read_dir()?.flatten().filter(|it| it.file_name().to_string_lossy().starts_with(SEED));
+    let own = folder.path("").read_dir()?.flatten();
+    let seeds = own.filter(|it| it.file_name().to_string_lossy().starts_with(SEED));
     for path in stores.chain(seeds.map(|it| it.path())).filter(|it| it.exists()) {
         std::fs::remove_dir_all(&path).with_context(|| format!("cannot remove {}", path.display()))?;
     }
-    Ok(())
+    let taken = plan.processes.iter().find(|it| it.dir.read_dir().is_ok_and(|mut it| it.next().is_some()));
+    taken.map_or(Ok(()), |it| {
+        bail!("there is {}; give the fork a --dir that is new or empty", it.dir.display())
+    })
 }
 
 /// Starts a new fork's store, and fills it.

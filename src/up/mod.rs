@@ -21,7 +21,14 @@ use crate::client::Client;
 use crate::serve::identity;
 
 pub const DEFAULT_DIR: &str = ".windlass";
+pub const DIR_VARIABLE: &str = "WINDLASS_CLUSTER_DIR";
+const DEFAULT_PORT: u16 = 8181;
 const DEFAULT_STORES: u16 = 3;
+
+/// For a command that has no --dir.
+pub fn usual_dir() -> PathBuf {
+    std::env::var_os(DIR_VARIABLE).unwrap_or(DEFAULT_DIR.into()).into()
+}
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,12 +49,12 @@ pub struct Args {
     zones: Option<u8>,
 
     /// Where the data, the logs and cluster.json are kept
-    #[arg(long, env = "WINDLASS_CLUSTER_DIR", default_value = DEFAULT_DIR)]
+    #[arg(long, env = DIR_VARIABLE, default_value = DEFAULT_DIR)]
     dir: PathBuf,
 
-    /// The first node's port. Every other port lies in the 1,000 from here
-    #[arg(long, default_value_t = 8181, value_parser = clap::value_parser!(u16).range(1..=(u16::MAX - PORTS) as i64))]
-    port: u16,
+    /// The first node's port. Every other port lies in the 1,000 from here [default: 8181, or the one that a fork had]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=(u16::MAX - PORTS) as i64))]
+    port: Option<u16>,
 
     /// Slow the store down to stand in for S3, for example 50,15
     #[arg(long, value_name = "PUT_MS,GET_MS")]
@@ -141,11 +148,9 @@ pub async fn run(args: Args) -> Result<()> {
     );
     let dir = std::path::absolute(&args.dir)?;
     let is_fork = Folder::of(&dir).is_begun();
-    ensure!(
-        args.fork_of.is_none() || is_fork || !Cluster::path(&dir).exists(),
-        "{} holds a cluster; give the fork a --dir and a --port of its own",
-        args.dir.display()
-    );
+    if args.fork_of.is_some() && !is_fork {
+        fork::check_empty(&dir)?;
+    }
     let is_fork = is_fork || args.fork_of.is_some();
     DirBuilder::new()
         .recursive(true)
@@ -165,7 +170,7 @@ pub async fn run(args: Args) -> Result<()> {
     let mut layout = Layout {
         binary: std::env::current_exe()?,
         dir: dir.clone(),
-        port: args.port,
+        port: args.port.or(earlier.as_ref().filter(|_| is_fork).and_then(first_port)).unwrap_or(DEFAULT_PORT),
         nodes: args.nodes,
         query_nodes: args.query_nodes,
         zones: args.zones,
@@ -257,29 +262,23 @@ impl Args {
         );
         ensure!(self.standby_of.is_none(), "{} holds a fork, and cannot be a standby", self.dir.display());
         let (folder, source) = (Folder::of(&layout.dir), self.source()?);
-        match (&source, folder.as_of()) {
-            (Some(_), Some(_)) => {}
+        let own = layout.binary.clone();
+        layout.binary = self.binary.as_deref().map_or(Ok(own.clone()), std::path::absolute)?;
+        let (mut token, ports) = (None, || Layout::ports(layout.port, self.nodes + self.query_nodes));
+        fork::check_ports(ports(), &source.as_ref().map(Source::addresses).unwrap_or_default()).await?;
+        match (source, folder.as_of()) {
+            (Some(source), Some(_)) => folder.follow(&source.origin()).await?,
             (Some(source), None) => {
-                fork::clear_unfinished(&layout.dir, earlier)?;
-                *taken = Some(source.take(&layout.dir).await?);
+                fork::make_way(&layout.dir, earlier, &layout.plan(earlier))?;
+                *taken = Some(source.take(&folder.path("")).await?);
+                let variable = std::env::var("WINDLASS_TOKEN").ok().filter(|it| !it.is_empty());
+                token = source.local.map(|it| it.token).or(variable);
             }
             (None, as_of) => ensure!(as_of.is_some(), "this fork was not finished; give --fork-of again"),
         }
-        let sources = source.as_ref().map_or_else(Vec::new, |it| it.ports(taken.as_ref().map(|it| &it.seed)));
-        if let Some(port) =
-            Layout::ports(self.port, self.nodes + self.query_nodes).find(|it| sources.contains(it))
-        {
-            anyhow::bail!("the source uses port {port}; give the fork another --port");
-        }
-        // Its keys or addresses may have changed.
-        source.iter().filter(|_| taken.is_none()).try_for_each(|it| folder.set_origin(&it.origin()))?;
-        let token = match source.as_ref().filter(|_| taken.is_some()).map(|it| &it.local) {
-            Some(Some(local)) => Some(local.token.clone()),
-            Some(None) => std::env::var("WINDLASS_TOKEN").ok().filter(|it| !it.is_empty()),
-            None => None,
-        };
-        let own = layout.binary.clone();
-        layout.binary = self.binary.as_deref().map_or(Ok(own.clone()), std::path::absolute)?;
+        let lineage =
+            taken.as_ref().map_or_else(|| folder.lineage(), |it| Ok(Some(it.seed.lineage().clone())))?;
+        fork::check_ports(ports(), &lineage.map(|it| it.addresses).unwrap_or_default()).await?;
         Ok(layout.plan_fork(earlier, token.as_deref(), &own))
     }
 
@@ -344,6 +343,10 @@ impl Args {
     }
 }
 
+fn first_port(cluster: &Cluster) -> Option<u16> {
+    cluster.with_role(Role::Node).next()?.url.rsplit(':').next()?.parse().ok()
+}
+
 fn first_node(cluster: &Cluster) -> Client {
     Client::local(&cluster.with_role(Role::Node).next().expect("a cluster has a node").url, &cluster.token)
 }
@@ -368,10 +371,15 @@ fn welcome(cluster: &Cluster, dir: &Path, console: &str, demo: bool) -> String {
     } else {
         String::new()
     };
+    // The commands that need no node would go on taking the source's folder.
+    let of_fork = match std::path::absolute(dir).ok().filter(|it| Folder::of(it).is_begun()) {
+        Some(dir) => format!(" {DIR_VARIABLE}='{}'", dir.to_string_lossy().replace('\'', r"'\''")),
+        None => String::new(),
+    };
     format!(
         r#"ready: {nodes} nodes and {stores} store processes, with data and logs in {dir}
 
-  export WINDLASS_URL={first} WINDLASS_TOKEN={token}
+  export WINDLASS_URL={first} WINDLASS_TOKEN={token}{of_fork}
 
 Write to one node:
   curl -H "Authorization: Bearer $WINDLASS_TOKEN" '{first}/api/v3/write_lp?db=plant' -d 'turbine,id=WT01 kw=1500.5'

@@ -49,8 +49,9 @@ pub struct Contents {
     pub fault_in: fn(ClusterId, &str, &Bytes) -> Option<String>,
     /// Those of a bucket's manifests that are old copies, each with what shows it.
     pub old_manifests: fn(Bucket, Vec<String>) -> Later<Faults>,
-    /// It also goes by the given objects of the bucket, which say how far that had come before the copy.
-    pub needs: fn(Backup, BTreeMap<String, Bytes>) -> Later<Needs>,
+    /// Which objects of the WAL lie outside the cut at a backup's last entry.
+    pub cut_of: fn(Backup) -> Later<Box<crate::IsLater>>,
+    pub needs: fn(Backup, Beside) -> Later<Needs>,
     /// The cluster, and the level of its pairing. It fails if that cluster can have no segment store.
     pub pairing_of: fn(Backup) -> Later<(ClusterId, Level)>,
     pub last_run: fn(Backup) -> Later<LastRun>,
@@ -58,6 +59,15 @@ pub struct Contents {
     pub time_passed: fn(Bucket, ClusterId) -> Later<Option<i64>>,
     /// Gives a bucket the landmarks of a backup, for the restore of this name.
     pub mark_ends: fn(Backup, Bucket, String) -> Later<()>,
+}
+
+/// What the check of a backup also goes by.
+#[derive(Default)]
+pub struct Beside {
+    /// Objects of the bucket that say how far that had come before the copy.
+    pub landmarks: BTreeMap<String, Bytes>,
+    /// For an outline, the bucket that has the objects which are only listed.
+    pub lender: Option<Bucket>,
 }
 
 /// What a cluster would need of a backup.
@@ -207,7 +217,11 @@ impl Run {
     }
 
     async fn needs(&self, index: &Index) -> Result<Needs> {
-        (self.contents.needs)(self.view(index), self.landmarks.clone()).await
+        (self.contents.needs)(
+            self.view(index),
+            Beside { landmarks: self.landmarks.clone(), lender: self.lender.clone() },
+        )
+        .await
     }
 
     pub(crate) fn view(&self, index: &Index) -> Backup {

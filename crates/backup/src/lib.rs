@@ -41,11 +41,11 @@ use windlass_blob::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
-pub use self::contents::{Contents, Needs};
+pub use self::contents::{Beside, Contents, Needs};
 use self::index::{Entry, Index};
 pub use self::moving::{OldBucket, note_attempt, note_reopening};
 pub use self::outline::{Outline, outline};
-pub use self::pinned::{Pin, Renewal};
+pub use self::pinned::{IsLater, Pin, Renewal};
 use self::place::Files;
 pub use self::place::Place;
 pub use self::rest::has_heartbeat;
@@ -123,6 +123,11 @@ impl Backup {
             .get(key)
             .filter(|_| !key.starts_with(LANDMARKS))
             .map(|entry| entry.map_or(0, |entry| entry.size))
+    }
+
+    /// Whether its catalog was not whole when it was taken. No node that runs on it would notice that of a lost end.
+    pub fn has_gap_in_catalog(&self) -> bool {
+        self.index.0.contains_key(contents::WHOLE_CATALOG)
     }
 
     /// An intact object, checked against the index.

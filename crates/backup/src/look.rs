@@ -14,9 +14,11 @@
 //! manifest may change until the WAL has been listed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
 use windlass_blob::s3::{CATALOG, directory};
 
 use crate::CONCURRENT_COPIES;
@@ -31,6 +33,9 @@ const STREAMS: &str = "wal/s";
 
 /// How often in one look a database that keeps changing is listed and copied.
 const TRIES_FOR_A_DATABASE: usize = 10;
+/// A cluster that takes writes makes an entry every second.
+const ENTRY_PATIENCE: Duration = Duration::from_secs(2);
+const ENTRY_POLL: Duration = Duration::from_millis(100);
 
 fn within<'a>(
     listing: &'a Listing,
@@ -71,21 +76,62 @@ pub(crate) async fn list_wal(source: &Source) -> Result<Listing> {
     Ok(wal)
 }
 
+/// Whether there is an index, and the WAL has not grown since.
+pub(crate) async fn has_all_slots(source: &Source, index: Option<&Index>) -> Result<bool> {
+    let Some(index) = index else { return Ok(false) };
+    Ok(source.list(WAL).await?.keys().all(|key| index.0.contains_key(key)))
+}
+
+/// An entry that is made after the call. `None` if the log rests.
+async fn next_entry(source: &Source) -> Result<Option<u64>> {
+    let last =
+        async || anyhow::Ok(source.list(CATALOG_LOG).await?.keys().filter_map(|it| number_of(it)).max());
+    let (first, began) = (last().await?, Instant::now());
+    while began.elapsed() < ENTRY_PATIENCE {
+        sleep(ENTRY_POLL).await;
+        if let Some(later) = last().await?.filter(|&it| Some(it) > first) {
+            return Ok(Some(later));
+        }
+    }
+    Ok(None)
+}
+
 impl Run {
+    /// A [look](Self::look) that is cut as [under a pin](crate::pinned), at an entry that the cluster makes by itself.
+    pub(crate) async fn look_for_a_cut(&mut self, source: &Source, state: Listing) -> Result<Option<Index>> {
+        let Some((mut index, cut)) = self.look(source, state, true).await? else { return Ok(None) };
+        let Some(cut) = cut else { return Ok(has_all_slots(source, Some(&index)).await?.then_some(index)) };
+        index.0.retain(|key, _| number_of(key) <= Some(cut));
+        let is_later = (self.contents.cut_of)(self.view(&index)).await?;
+        let wal = Vec::from_iter(index.0.keys().filter(|key| key.starts_with(WAL)).cloned());
+        for key in self.slots_after_cut(wal.iter(), &*is_later).await? {
+            index.0.remove(key);
+        }
+        Ok(Some(index))
+    }
+
     /// Goes on from a listing of the whole bucket that has just been copied. `None` if too much changed meanwhile.
-    pub(crate) async fn look(&mut self, source: &Source, mut state: Listing) -> Result<Option<Index>> {
+    ///
+    /// If it `awaits_entry`, it also gives one that came after all which the manifests have, and before the WAL was listed.
+    pub(crate) async fn look(
+        &mut self,
+        source: &Source,
+        mut state: Listing,
+        awaits_entry: bool,
+    ) -> Result<Option<(Index, Option<u64>)>> {
         let had_only_streams = has_only_streams(&state);
         if !self.catch_catalog(source, &mut state).await? || !self.catch_databases(source, &mut state).await?
         {
             return Ok(None);
         }
+        let entry = if awaits_entry { next_entry(source).await? } else { None };
         replace(&mut state, WAL, &list_wal(source).await?);
         let must_rest = !had_only_streams || !has_only_streams(&state);
         if must_rest && !within(&state, SHARDS).eq(&source.list(SHARDS).await?) {
             return Ok(None);
         }
         let Some(last) = within(&state, CATALOG_LOG).filter_map(|(key, _)| number_of(key)).max() else {
-            return self.copy(source, &state).await;
+            return Ok(self.copy(source, &state).await?.map(|it| (it, None)));
         };
         let mut added = source.list(CATALOG_LOG).await?;
         added.retain(|key, _| number_of(key) > Some(last));
@@ -101,7 +147,7 @@ impl Run {
                 return Ok(None);
             }
         }
-        Ok(index)
+        Ok(index.map(|it| (it, entry)))
     }
 
     /// Brings the catalog in `state` to a form that is copied, and that gained only entries from one listing to the next.

@@ -27,22 +27,21 @@ pub trait Pin {
     fn end(&self) -> LocalBoxFuture<'_, Result<()>>;
 }
 
-type IsLater = dyn Fn(&str, &[u8]) -> bool;
+/// Whether an object of the WAL lies outside a cut.
+pub type IsLater = dyn Fn(&str, &[u8]) -> bool;
 
 /// A catalog from during [`Pin::renew`], up to which the pin has stood.
 pub struct Renewal {
     pub last_entry: u64,
-    /// Whether an object of the WAL lies outside the cut at that entry.
+    /// For the cut at that entry.
     pub is_later: Box<IsLater>,
 }
 
 impl Run {
-    /// `None` if the cluster's level has no pins, or the keys may only read.
-    pub(crate) async fn copy_under_a_pin(&mut self, source: &Source) -> Result<Option<Index>> {
-        let Some(pin) = self.pin(source).await else { return Ok(None) };
+    pub(crate) async fn copy_under(&mut self, source: &Source, pin: &dyn Pin) -> Result<Index> {
         let copy = async {
             for _ in 0..MAX_ROUNDS {
-                if let Some(index) = self.look_under(source, &*pin).await? {
+                if let Some(index) = self.look_under(source, pin).await? {
                     // What had gone when it was asked for was then not needed.
                     return pin.renew().await.map(|_| index);
                 }
@@ -50,14 +49,33 @@ impl Run {
             }
             bail!("the catalog was checkpointed or packed during each of {MAX_ROUNDS} looks")
         };
-        kept_during(&*pin, copy).await.map(Some)
+        kept_during(pin, copy).await
     }
 
-    /// `None` in the same cases.
-    pub(crate) async fn pin(&self, source: &Source) -> Option<Box<dyn Pin>> {
+    /// `None` if the cluster's level has no pins. It says why if it fails, as it does with keys that may only read.
+    pub(crate) async fn pin(&self, source: &Source) -> Result<Option<Box<dyn Pin>>, ()> {
         let pinned = (self.contents.pin)(source.main_bucket().clone()).await;
-        let warn = |why: &_| eprintln!("cannot pin the bucket, so a quiet moment is waited for: {why}");
-        pinned.inspect_err(warn).ok()?
+        pinned.map_err(|why| eprintln!("cannot pin the bucket, so a quiet moment is waited for: {why}"))
+    }
+
+    /// Those of the held objects of the WAL that lie outside a cut.
+    pub(crate) async fn slots_after_cut<'a>(
+        &self,
+        wal: impl DoubleEndedIterator<Item = &'a String>,
+        is_later: &IsLater,
+    ) -> Result<Vec<&'a String>> {
+        // Stamps never fall within a generation, so only the last slots of each are looked at.
+        let (held, mut within, mut later) = (self.view(&self.held), "", Vec::new());
+        for key in wal.rev() {
+            let generation = key.rsplit_once('-').map_or(folder_of(key), |(start, _)| start);
+            match generation != within && held.try_read(key).await?.is_ok_and(|object| is_later(key, &object))
+            {
+                true => later.push(key),
+                false if self.held.get(key).is_some_and(|it| !it.is_damaged) => within = generation,
+                false => {}
+            }
+        }
+        Ok(later)
     }
 
     /// `None` if the catalog was checkpointed or packed at the wrong moment.
@@ -93,16 +111,8 @@ impl Run {
         }
         state.extend(rest.into_iter().chain(wal.clone()));
         self.copy(source, &state).await?;
-        // Stamps never fall within a generation, so only the last slots of each are looked at.
-        let (held, mut within) = (self.view(&self.held), "");
-        for key in wal.keys().rev() {
-            let generation = key.rsplit_once('-').map_or(folder_of(key), |(start, _)| start);
-            match generation != within && held.try_read(key).await?.is_ok_and(|object| is_later(key, &object))
-            {
-                true => _ = state.remove(key),
-                false if self.held.get(key).is_some_and(|it| !it.is_damaged) => within = generation,
-                false => {}
-            }
+        for key in self.slots_after_cut(wal.keys(), &*is_later).await? {
+            state.remove(key);
         }
         let line = |key: String| match self.failures.contains_key(&key) {
             true => Some((key, None)),

@@ -9,14 +9,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use windlass_base::ClusterId;
 use windlass_blob::pairing::MARK;
 use windlass_blob::s3::CATALOG;
-use windlass_blob::{LANDMARKS, Listed, RESTORED_KEY, StoreError, Version, is_being_restored};
+use windlass_blob::{Bucket, LANDMARKS, Listed, RESTORED_KEY, StoreError, Version, is_being_restored};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::contents::{Candidate, WHOLE_CATALOG};
 use crate::dated::{self, Terms};
 use crate::fetch::{Fetched, Fetcher};
 use crate::index::{Entry, Index, stamp};
-use crate::look::WAL;
+use crate::look::has_all_slots;
 use crate::moving::OldBucket;
 use crate::place::{Files, is_full};
 use crate::rest::STILL_RUNNING;
@@ -55,8 +55,8 @@ pub(crate) struct Run {
     /// The bucket's, as the run began, and the mark by which they count.
     pub landmarks: BTreeMap<String, Bytes>,
     pub copied: Copied,
-    /// Whether it is for an [`Outline`](crate::Outline).
-    pub is_outline: bool,
+    /// For an [`Outline`](crate::Outline), the bucket that keeps the objects which are only listed.
+    pub lender: Option<Bucket>,
 }
 
 /// Copies what the backup lacks of the bucket, while the cluster runs, and then drops what the cluster no longer
@@ -151,7 +151,7 @@ async fn back_up_to(files: &Files, args: &BackupArgs, live: &Source) -> Result<C
     Ok(Copied { unchanged, rescued, old_bucket, ..run.copied })
 }
 
-async fn landmarks(live: &Source) -> Result<BTreeMap<String, Bytes>> {
+pub(crate) async fn landmarks(live: &Source) -> Result<BTreeMap<String, Bytes>> {
     let listed = live.main_bucket().list(LANDMARKS, None).await?;
     let read = async |key: String| match live.get(&key).await {
         Err(_) if live.answers().await => Ok(None),
@@ -208,7 +208,7 @@ impl Run {
             failures: BTreeMap::new(),
             landmarks: BTreeMap::new(),
             copied: Copied::default(),
-            is_outline: false,
+            lender: None,
         }
     }
 
@@ -246,7 +246,7 @@ impl Run {
     }
 
     /// A gap may be the fault of a copy that was believed unread, so those are taken anew before it counts.
-    async fn take(&mut self, args: &BackupArgs, live: &Source) -> Result<Candidate> {
+    pub(crate) async fn take(&mut self, args: &BackupArgs, live: &Source) -> Result<Candidate> {
         let candidate = self.take_once(args, live).await?;
         let is_suspect = |key: &&String| {
             let is_blamed = candidate.gaps.contains_key(*key)
@@ -287,6 +287,7 @@ impl Run {
 
     /// Copies until one whole state of the bucket is held, and returns its index.
     pub(crate) async fn catch_up(&mut self, source: &Source) -> Result<Index> {
+        let mut is_pin_refused = false;
         for round in 0..MAX_ROUNDS {
             let listing = source.list("").await?;
             let has_log = |key: &String| key.starts_with(CATALOG_LOG);
@@ -298,12 +299,19 @@ impl Run {
             if source.is_snapshot() {
                 return index.context("the store's snapshot changed while it was read");
             }
-            let mut index = self.look(source, listing).await?;
-            // Streams that grow are listed at different moments, so only a pin gives a cut of them. The backup of a
-            // cluster that rests writes nothing to it.
-            let is_held = |key: &String| index.as_ref().is_some_and(|it| it.0.contains_key(key));
-            if round == 0 && (index.is_none() || !source.list(WAL).await?.keys().all(is_held)) {
-                index = self.copy_under_a_pin(source).await?.or(index);
+            let mut index = match is_pin_refused {
+                true => self.look_for_a_cut(source, listing).await?,
+                false => self.look(source, listing, false).await?.map(|it| it.0),
+            };
+            // Streams that grow are listed at different moments, so they must be cut. The backup of a cluster that rests
+            // writes nothing to it.
+            if round == 0 && !has_all_slots(source, index.as_ref()).await? {
+                match self.pin(source).await {
+                    Ok(Some(pin)) => index = Some(self.copy_under(source, &*pin).await?),
+                    // The cluster's level has neither pins nor cuts.
+                    Ok(None) => {}
+                    Err(()) => (index, is_pin_refused) = (None, true),
+                }
             }
             if let Some(index) = index {
                 return Ok(index);
@@ -331,7 +339,9 @@ impl Run {
     /// Copies what is new in `listing`, and returns its index unless an object changed or went meanwhile.
     pub(crate) async fn copy(&mut self, source: &Source, listing: &Listing) -> Result<Option<Index>> {
         self.listed.extend(listing.keys().cloned());
-        for (key, it) in listing.iter().filter(|it| self.is_outline && self.contents.is_only_listed(it.0)) {
+        for (key, it) in
+            listing.iter().filter(|it| self.lender.is_some() && self.contents.is_only_listed(it.0))
+        {
             self.held.0.insert(key.clone(), Some(Entry { size: it.size, ..Entry::of(&[], &it.version) }));
         }
         let keys = listing.iter().filter(|(key, listed)| !self.has_dealt_with(key, listed));
@@ -364,7 +374,7 @@ impl Run {
             }
             self.suspects.remove(key);
             self.fetched.insert(key.to_owned());
-            if noted.elapsed() >= NOTE_PROGRESS_EVERY && !self.is_outline {
+            if noted.elapsed() >= NOTE_PROGRESS_EVERY && self.lender.is_none() {
                 self.files.commit(PARTIAL_INDEX, self.held.encode()).await?;
                 noted = Instant::now();
             }

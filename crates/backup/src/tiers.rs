@@ -30,7 +30,8 @@ impl Run {
         self.copy(live, &live.list_far(far).await?).await?;
         let mut missed_before = BTreeSet::new();
         for tries in 0..MAX_SNAPSHOTS {
-            let pin = if tries < UNPINNED_SNAPSHOTS { None } else { self.pin(live).await };
+            let pin =
+                if tries < UNPINNED_SNAPSHOTS { None } else { self.pin(live).await.unwrap_or_default() };
             let attempt = self.try_snapshot(args, live, far);
             let tried = match &pin {
                 Some(pin) => kept_during(&**pin, attempt).await?,

@@ -5,10 +5,13 @@ use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
 
-use crate::Origin;
+use crate::{Lineage, Origin};
 
+const BEGUN: &str = "begun";
+const LINEAGE: &str = "lineage.json";
 const ORIGIN: &str = "origin.json";
 const PLANTED: &str = "planted";
 
@@ -28,7 +31,17 @@ impl Folder {
 
     /// Whether a fork has been begun here.
     pub fn is_begun(&self) -> bool {
-        self.path(ORIGIN).exists()
+        self.was_empty() || self.path(ORIGIN).exists()
+    }
+
+    /// Call this before anything else is put in the cluster's folder, which must be empty.
+    pub fn begin(&self) -> Result<()> {
+        self.write(BEGUN, &[])
+    }
+
+    /// Whether the cluster's folder had nothing else when the fork began. Release 0.9.0 did not look.
+    pub fn was_empty(&self) -> bool {
+        self.path(BEGUN).exists()
     }
 
     /// When the source was as the fork began, once that is whole.
@@ -40,13 +53,41 @@ impl Folder {
         self.write(PLANTED, as_of.as_bytes())
     }
 
-    pub fn set_origin(&self, origin: &Origin) -> Result<()> {
+    pub(crate) fn set_origin(&self, origin: &Origin) -> Result<()> {
         self.write(ORIGIN, &serde_json::to_vec_pretty(origin)?)
     }
 
     pub(crate) fn origin(&self) -> Result<Origin> {
-        serde_json::from_str(&self.read(ORIGIN)?)
-            .with_context(|| format!("{} is damaged", self.path(ORIGIN).display()))
+        self.parse(ORIGIN)
+    }
+
+    pub(crate) fn set_lineage(&self, lineage: &Lineage) -> Result<()> {
+        self.write(LINEAGE, &serde_json::to_vec_pretty(lineage)?)
+    }
+
+    /// `None` for a fork that 0.9.0 has begun.
+    pub fn lineage(&self) -> Result<Option<Lineage>> {
+        self.path(LINEAGE).exists().then(|| self.parse(LINEAGE)).transpose()
+    }
+
+    /// Takes the source's new keys or address. The bucket there must be the one that the fork began from.
+    pub async fn follow(&self, origin: &Origin) -> Result<()> {
+        let known = self.origin()?;
+        let is_source = match self.lineage()? {
+            Some(lineage) => match lineage.is_of(origin).await {
+                // Nothing changes, and the fork says so itself once it needs its source.
+                Err(_) if known.is_same_as(origin)? => return Ok(()),
+                asked => asked.context("cannot tell whether that is this fork's source")?,
+            },
+            None => known.has_address_of(origin),
+        };
+        ensure!(is_source, "this folder holds a fork of another cluster; delete it, or give another --dir");
+        self.set_origin(origin)
+    }
+
+    fn parse<T: DeserializeOwned>(&self, name: &str) -> Result<T> {
+        serde_json::from_str(&self.read(name)?)
+            .with_context(|| format!("{} is damaged", self.path(name).display()))
     }
 
     pub(crate) fn read(&self, name: &str) -> Result<String> {

@@ -6,17 +6,21 @@
 //!
 //! | File in a fork's [`Folder`] | Holds |
 //! |---|---|
+//! | `begun` | Nothing. The cluster's folder was empty before this |
+//! | `lineage.json` | The last entry that it shares with its source, and the addresses of that |
 //! | `origin.json` | Where the source's buckets are, and their keys |
 //! | `loans` | The size and key of each object that is read from there |
 //! | `returned` | The keys of those that the fork has deleted since |
 //! | `planted` | When the seed was taken. It is written last |
 
 mod folder;
+mod lineage;
 mod loans;
 mod origin;
 mod seed;
 
 pub use self::folder::Folder;
+pub use self::lineage::Lineage;
 pub use self::loans::Loans;
 pub use self::origin::Origin;
-pub use self::seed::{Seed, parted_at};
+pub use self::seed::Seed;

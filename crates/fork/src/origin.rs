@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use windlass_base::Env;
 use windlass_blob::s3::{S3, S3Args};
-use windlass_blob::{Backend, BackendError};
+use windlass_blob::{Backend, BackendError, Bucket};
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "S3Args")]
@@ -35,6 +36,20 @@ impl Origin {
         let tier =
             |it: S3Args| Tier(S3Args { ca: it.ca.map(|it| std::path::absolute(&it).unwrap_or(it)), ..it });
         Self([main].into_iter().chain(segment_store).map(tier).collect())
+    }
+
+    pub(crate) fn is_same_as(&self, other: &Self) -> Result<bool> {
+        Ok(serde_json::to_value(self)? == serde_json::to_value(other)?)
+    }
+
+    pub(crate) fn has_address_of(&self, other: &Self) -> bool {
+        let address = |it: &Self| it.0.first().map(|main| (main.0.endpoints.clone(), main.0.bucket.clone()));
+        address(self) == address(other)
+    }
+
+    pub(crate) fn main_bucket(&self) -> Result<Bucket> {
+        let main = self.0.first().context("the fork's origin names no bucket")?;
+        Ok(Bucket::new(&Env::system(), Arc::new(S3::new(&main.0)?)))
     }
 
     pub(crate) fn connect(&self) -> Result<Lender> {

@@ -13,10 +13,10 @@ use windlass_files::is_unborn;
 use windlass_files::layout::{FileId, database_of, manifest_key};
 use windlass_log::stored::{ROOT_KEY, entry_key, read_entries, read_root};
 
-use crate::{Folder, Origin, loans};
+use crate::{Folder, Lineage, Origin, loans};
 
 const REQUESTS_AT_ONCE: usize = 16;
-/// A fork's bucket counts as restored. The name of that restore is this, the entry that parts it from its source, and a random number.
+/// A fork's bucket counts as restored. The name of that restore is this and a random number.
 const NAME: &str = "fork-";
 const LOG: &str = "catalog/log/";
 /// It would say that the source's nodes run on the fork.
@@ -26,6 +26,7 @@ pub struct Seed {
     /// It has all that was acknowledged before this.
     pub as_of: SystemTime,
     origin: Origin,
+    lineage: Lineage,
     copied: Backup,
     loans: BTreeMap<String, u64>,
     /// The source's.
@@ -35,8 +36,9 @@ pub struct Seed {
 }
 
 impl Seed {
-    /// The place of `args` must be empty, and holds the copy for as long as the result is used.
-    pub async fn take(args: &BackupArgs) -> Result<Self> {
+    /// The place of `args` must be empty, and holds the copy for as long as the result is used. The source has
+    /// these `addresses` besides those that its catalog knows.
+    pub async fn take(args: &BackupArgs, mut addresses: Vec<String>) -> Result<Self> {
         let (env, as_of) = (Env::system(), SystemTime::now());
         let Outline { copied, listed: mut loans } = windlass_backup::outline(args).await?;
         let catalog = catalog_in(&env, &copied).await?;
@@ -45,7 +47,9 @@ impl Seed {
         let author = Author { nonce: env.random(), wall_time: env.wall_nanos(), ..Author::default() };
         let parting = catalog.forked(author).map_err(|why| anyhow!("the catalog cannot be forked: {why}"))?;
         let origin = Origin::new(args.store.clone(), args.segment_store.store());
-        Ok(Self { as_of, origin, copied, loans, catalog, parting })
+        addresses.extend(addresses_in(&catalog));
+        let lineage = Lineage { entry: catalog.sequence().0, hash: catalog.hash(), addresses };
+        Ok(Self { as_of, origin, lineage, copied, loans, catalog, parting })
     }
 
     pub fn level(&self) -> Level {
@@ -57,12 +61,8 @@ impl Seed {
         self.catalog.members().map(|it| &*it.version).collect()
     }
 
-    /// The URLs and the peer addresses of the source's members and of its standbys' nodes.
-    pub fn addresses(&self) -> Vec<String> {
-        let members = self.catalog.members().map(|it| [it.url.clone(), it.peer_address.clone()]);
-        let others =
-            self.catalog.standbys().flat_map(|it| it.nodes).map(|it| [it.info.url, it.info.peer_address]);
-        members.chain(others).flatten().collect()
+    pub fn lineage(&self) -> &Lineage {
+        &self.lineage
     }
 
     /// How many bytes stay at the source.
@@ -72,6 +72,7 @@ impl Seed {
 
     /// Writes what a fork's store needs to start.
     pub fn lend_to(&self, folder: &Folder) -> Result<()> {
+        folder.set_lineage(&self.lineage)?;
         folder.set_origin(&self.origin)?;
         loans::write(folder, &self.loans)
     }
@@ -79,7 +80,7 @@ impl Seed {
     /// Fills the bucket of that store, which must be new. No node starts on it before it has forgotten the source's.
     pub async fn plant(&self, bucket: &Bucket) -> Result<()> {
         ensure!(!bucket.has_any(LOG).await?, "the fork's store is not empty");
-        let name = format!("{NAME}{}-{:016x}", self.parting.sequence.0, Env::system().random());
+        let name = format!("{NAME}{:016x}", Env::system().random());
         let marked = bucket.create(RESTORE_MARKER, name.clone().into()).await?;
         ensure!(matches!(marked, Created::Won(_)), "the fork's store is in use");
         let put = async |key| anyhow::Ok(bucket.put(key, self.copied.read(key).await?).await?);
@@ -91,11 +92,11 @@ impl Seed {
     }
 }
 
-/// The first entry that a fork does not share with its source. `None` for a bucket that is no fork's.
-pub async fn parted_at(bucket: &Bucket) -> Result<Option<Sequence>> {
-    let mark = bucket.get(RESTORED_KEY).await?;
-    let number = |name: &[u8]| str::from_utf8(name).ok()?.strip_prefix(NAME)?.split_once('-')?.0.parse().ok();
-    Ok(mark.and_then(|it| number(&it.body)).map(Sequence))
+/// The URLs and the peer addresses of the members, and of the standbys' nodes.
+fn addresses_in(catalog: &Catalog) -> Vec<String> {
+    let members = catalog.members().map(|it| [it.url.clone(), it.peer_address.clone()]);
+    let others = catalog.standbys().flat_map(|it| it.nodes).map(|it| [it.info.url, it.info.peer_address]);
+    members.chain(others).flatten().collect()
 }
 
 async fn catalog_in(env: &Env, copied: &Backup) -> Result<Catalog> {
@@ -110,13 +111,7 @@ async fn catalog_in(env: &Env, copied: &Backup) -> Result<Catalog> {
         let before = catalog.unwrap_or_else(|| Catalog::empty(entry.cluster));
         catalog = Some(before.apply(&entry, SUPPORTED_LEVEL)?);
     }
-    let catalog = catalog.context("the bucket holds no cluster")?;
-    let next = entry_key(catalog.sequence().next());
-    ensure!(
-        !copied.keys().any(|key| key.starts_with(LOG) && *key > *next),
-        "{next} is missing; run `windlass verify` at the source"
-    );
-    Ok(catalog)
+    catalog.context("the bucket holds no cluster")
 }
 
 /// Whether a segment was written after the state that was `copied`. It would pass for a sign that something is lost.

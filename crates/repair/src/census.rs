@@ -55,32 +55,48 @@ pub(super) struct Census {
     contents: Vec<Contents>,
 }
 
+/// How much of the log a check reads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Replay {
+    Whole,
+    /// Its findings then name no tables.
+    FromCheckpoint,
+}
+
 impl Census {
     pub async fn take(env: &Env, bucket: &Bucket) -> Result<Self, Error> {
-        Self::take_as(env, bucket, false).await
+        Self::take_by(env, bucket, Replay::Whole).await
+    }
+
+    pub async fn take_by(env: &Env, bucket: &Bucket, replay: Replay) -> Result<Self, Error> {
+        Self::take_as(env, bucket, replay, false).await
     }
 
     /// One in which a manifest that the store does not give at once counts as damaged. Nothing may be changed by it.
     pub async fn take_for_start(env: &Env, bucket: &Bucket) -> Result<Self, Error> {
-        Self::take_as(env, bucket, true).await
+        Self::take_as(env, bucket, Replay::Whole, true).await
     }
 
-    async fn take_as(env: &Env, bucket: &Bucket, is_for_start: bool) -> Result<Self, Error> {
-        let (catalog, catalog_fault, tables) = match windlass_log::audit(bucket).await {
-            Ok(audit) => {
-                let mut tables = BTreeMap::<_, Vec<_>>::new();
-                let states = audit.whole.parts.into_iter().filter(|(part, _)| part.table.is_some());
-                for table in states.filter_map(|(_, state)| PartState::into_table(state)) {
-                    tables.entry(table.database).or_default().push(table);
+    async fn take_as(env: &Env, bucket: &Bucket, replay: Replay, is_for_start: bool) -> Result<Self, Error> {
+        let near = if replay == Replay::FromCheckpoint { history::checkpointed(bucket).await? } else { None };
+        let (catalog, catalog_fault, tables) = match near {
+            Some(catalog) => (catalog, None, None),
+            None => match windlass_log::audit(bucket).await {
+                Ok(audit) => {
+                    let mut tables = BTreeMap::<_, Vec<_>>::new();
+                    let states = audit.whole.parts.into_iter().filter(|(part, _)| part.table.is_some());
+                    for table in states.filter_map(|(_, state)| PartState::into_table(state)) {
+                        tables.entry(table.database).or_default().push(table);
+                    }
+                    tables.values_mut().for_each(|tables| tables.sort_by_key(|it| it.id));
+                    (audit.whole.catalog, None, Some(tables))
                 }
-                tables.values_mut().for_each(|tables| tables.sort_by_key(|it| it.id));
-                (audit.whole.catalog, None, Some(tables))
-            }
-            Err(LogError::Halted(Halt::Damaged(why))) => {
-                let root = history::checkpointed(bucket).await?;
-                (root.ok_or_else(|| LogError::from(Halt::Damaged(why.clone())))?, Some(why), None)
-            }
-            Err(error) => return Err(error.into()),
+                Err(LogError::Halted(Halt::Damaged(why))) => {
+                    let root = history::checkpointed(bucket).await?;
+                    (root.ok_or_else(|| LogError::from(Halt::Damaged(why.clone())))?, Some(why), None)
+                }
+                Err(error) => return Err(error.into()),
+            },
         };
         let (env, bucket) = (env.clone(), bucket.clone());
         let (was_tiered, intact, contents) = (bucket.segments().are_tiered(), Mutex::default(), Vec::new());

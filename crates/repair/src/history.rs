@@ -21,7 +21,7 @@ pub enum Kinship {
     Continues,
     /// Its log is the start of the backup's.
     Behind,
-    /// They have gone different ways, as after the restore of an older backup.
+    /// They have gone different ways, as after the restore of an older backup, or one is a fork of the other.
     Forked,
     /// It is of another cluster, or nothing shows that it is not.
     Stranger,
@@ -36,6 +36,11 @@ pub async fn cluster_of(bucket: &Bucket) -> Result<Option<ClusterId>, Unfinished
 pub async fn last_run(bucket: &Bucket) -> Result<Option<(ClusterId, Incarnation)>, Unfinished> {
     let last = |it: Catalog| Some((it.cluster(), it.roster().map(|node| node.incarnation).max()?));
     Ok(replayed(bucket).await?.and_then(last))
+}
+
+/// The catalog as far as the log can be read.
+pub async fn last_catalog(bucket: &Bucket) -> Result<Option<Catalog>, Unfinished> {
+    Ok(replayed(bucket).await?)
 }
 
 /// The catalog from the checkpoint on, as far as the log can be read.
@@ -57,14 +62,40 @@ pub(super) async fn replayed(bucket: &Bucket) -> Result<Option<Catalog>, Error> 
     Ok(Some(catalog))
 }
 
-/// The last sound entry of the bucket's log.
-pub async fn end_of_log(bucket: &Bucket) -> Result<Option<Sequence>, Unfinished> {
-    Ok(newest(bucket).await?.map(|entry| entry.sequence))
-}
-
 /// Entries that are missing or damaged on either side are passed over.
 pub async fn kinship(bucket: &Bucket, backup: &Bucket) -> Result<Kinship, Unfinished> {
     let Some(last) = newest(backup).await? else { return Ok(Kinship::Continues) };
+    let kinship = by_hashes(bucket, backup, &last).await?;
+    // A fork's log goes on from its source's, for as long as that stands still.
+    let has_parted = match kinship {
+        Kinship::Continues => parts_after(bucket, last.sequence).await?,
+        Kinship::Behind => parts_after(backup, listed(bucket).await?.pop().unwrap_or_default()).await?,
+        Kinship::Forked | Kinship::Stranger => false,
+    };
+    Ok(if has_parted { Kinship::Forked } else { kinship })
+}
+
+/// Whether a log has the first entry of a fork after the entry `last`.
+async fn parts_after(bucket: &Bucket, mut last: Sequence) -> Result<bool, Error> {
+    let end = listed(bucket).await?.pop().unwrap_or_default();
+    while last < end {
+        let mut entries = read_entries(bucket, last.next(), READS_AT_ONCE).boxed();
+        while let Some(Ok(entry)) = entries.next().await {
+            if entry.begins_a_fork() {
+                return Ok(true);
+            }
+            last = entry.sequence;
+        }
+        // This tells an entry that is lost from a store that does not answer.
+        last = last.next();
+        if entry(bucket, last).await?.is_some_and(|it| it.begins_a_fork()) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+async fn by_hashes(bucket: &Bucket, backup: &Bucket, last: &Entry) -> Result<Kinship, Error> {
     let judge = |own: &Entry, is_shared: bool, shared: Kinship| match is_shared {
         _ if own.cluster != last.cluster => Kinship::Stranger,
         true => shared,

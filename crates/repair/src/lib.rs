@@ -42,7 +42,8 @@ pub use windlass_segment::Rival;
 use windlass_stream::slot::SlotId;
 
 use self::census::Census;
-pub use self::history::{Kinship, cluster_of, end_of_log, kinship, last_run};
+pub use self::census::Replay;
+pub use self::history::{Kinship, cluster_of, kinship, last_catalog, last_run};
 pub use self::logs::ends::has_unvouched_wals;
 pub use self::logs::front::mark_lost_wal_objects;
 pub use self::needs::{Needs, dropped_folders, fault_in, is_after_cut, needs, old_manifests};

@@ -18,7 +18,7 @@ use windlass_log::{Halt, LogError};
 use windlass_manifest::{FileId, Manifest};
 use windlass_stream::slot::{self, SlotId};
 
-use super::census::{Census, READS_AT_ONCE};
+use super::census::{Census, READS_AT_ONCE, Replay};
 use super::{Depth, Object, Unfinished, check, history, is_segment, logs, slots};
 
 #[derive(Debug, Default)]
@@ -36,10 +36,10 @@ pub struct Needs {
 }
 
 /// For a bucket that does not change. Segments are taken to be intact if they have their sizes.
-pub async fn needs(env: &Env, bucket: &Bucket) -> Result<Needs, Unfinished> {
+pub async fn needs(env: &Env, bucket: &Bucket, replay: Replay) -> Result<Needs, Unfinished> {
     let unknown =
         |why: String| Needs { catalog_fault: Some(why), unknown: [String::new()].into(), ..Needs::default() };
-    let census = match Census::take(env, bucket).await {
+    let census = match Census::take_by(env, bucket, replay).await {
         Err(Error::Log(LogError::Halted(why @ (Halt::Damaged(_) | Halt::WrongBucket(_))))) => {
             return Ok(Needs { lent: [String::new()].into(), ..unknown(why.to_string()) });
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use windlass_roll::{Plan, Stage};
 
-use crate::up::DEFAULT_DIR;
+use crate::up::{DEFAULT_DIR, DIR_VARIABLE};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,7 +38,7 @@ pub struct Args {
     pub(super) check: Option<String>,
 
     /// The folder of a cluster started with `up`
-    #[arg(long, default_value = DEFAULT_DIR)]
+    #[arg(long, env = DIR_VARIABLE, default_value = DEFAULT_DIR)]
     pub(super) dir: PathBuf,
 
     /// The binary that such a cluster is to run [default: each process's present path]

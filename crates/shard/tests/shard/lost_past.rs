@@ -4,7 +4,7 @@ use futures::TryStreamExt;
 use windlass_blob::Backend;
 use windlass_catalog::{Change, PastDeletes, RowFilter};
 use windlass_cuts::keys::marked_segment;
-use windlass_repair::{is_segment, needs};
+use windlass_repair::{Replay, is_segment, needs};
 
 use crate::erasing::{SECOND, delete_device, retain};
 use crate::harness::{Cluster, Point, Table, fleet, pass};
@@ -192,7 +192,7 @@ async fn a_slot_that_is_lost_before_it_is_packed_costs_only_its_own_past_until_a
             Ok::<_, String>(cluster.read(copy).await)
         };
         assert!(!cluster.keys("wal/").await.contains(&key));
-        assert_eq!(needs(&cluster.env, &cluster.bucket()).await.unwrap().faults, [].into());
+        assert_eq!(needs(&cluster.env, &cluster.bucket(), Replay::Whole).await.unwrap().faults, [].into());
         assert_eq!(restored("other", at).await, Ok(all.clone()));
         assert_eq!(restored("db", before).await, Ok(Vec::new()));
         assert_eq!(
@@ -241,7 +241,7 @@ async fn a_copy_without_its_manifest_may_need_all_that_its_lender_has_replaced()
     let scene = Scene::new().await;
     let (cluster, shard) = (&scene.cluster, scene.cluster.shard(scene.copy));
     cluster.lose(&windlass_shard::manifest_key(shard.database, shard.id)).await;
-    let needs = needs(&cluster.env, &cluster.bucket()).await.unwrap();
+    let needs = needs(&cluster.env, &cluster.bucket(), Replay::Whole).await.unwrap();
     let replaced = Vec::from_iter(cluster.keys("past/").await.iter().filter_map(|key| marked_segment(key)));
     for folders in [needs.unknown, needs.lent] {
         assert!(

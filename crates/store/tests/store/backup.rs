@@ -28,6 +28,7 @@ const CONTENTS: Contents = Contents {
     old_manifests: |_, _| Box::pin(async { Ok(Default::default()) }),
     fault_in: |_, _, _| None,
     needs: |_, _| Box::pin(async { Ok(Default::default()) }),
+    cut_of: |_| unreachable!(),
     pairing_of: |_| unreachable!(),
     mark_ends: |_, _, _| Box::pin(async { Ok(()) }),
     time_passed: |_, _| Box::pin(async { Ok(None) }),
