@@ -111,7 +111,11 @@ pub fn check_flags(serve_flags: &[String]) -> Result<()> {
 /// A fork begins only in a folder that is empty, so that all which it later finds there under its own names is its own.
 pub fn check_empty(dir: &Path) -> Result<()> {
     let mut entries = dir.read_dir().into_iter().flatten().flatten().map(|it| it.path());
-    let Some(other) = entries.find(|it| *it != Cluster::pid_of_up(dir)) else { return Ok(()) };
+    // A shell makes the file for this command's output before it starts.
+    let output = Path::new("/dev/stdout").canonicalize().ok();
+    let is_own =
+        |it: &PathBuf| *it == Cluster::pid_of_up(dir) || output.is_some() && it.canonicalize().ok() == output;
+    let Some(other) = entries.find(|it| !is_own(it)) else { return Ok(()) };
     match Cluster::path(dir).exists() {
         true => bail!("{} holds a cluster; give the fork a --dir and a --port of its own", dir.display()),
         false => bail!("there is {}; give the fork a --dir that is new or empty", other.display()),

@@ -1,11 +1,0 @@
-# Fork deletes folders that it did not make
-
-Found by an independent tester of 0.9.0.
-
-**How it showed.** `up --fork-of` silently deletes every folder `seed-*` in its `--dir`, and on a second try one named `store1`, even the source's running store.
-
-**Cause, as the tester read it.** `clear_unfinished` in src/up/fork.rs takes whatever has the name of a seed, or of a store process in the fork's own cluster.json, for the leftover of an interrupted run, and calls `remove_dir_all`. It runs at a fork's first start too, and does not ask whether the folder is locked. `run` in src/up/mod.rs refuses a `--dir` only if it has a cluster.json.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/forks/bug_fork_deletes_folders_that_it_did_not_make.py`.

@@ -1,11 +1,0 @@
-# Lowering ends young cursors
-
-Found by an independent tester of 0.9.0.
-
-**How it showed.** A lowering that gives up some of the undo history ends the feed's cursors within seconds, also those of other databases.
-
-**Cause, as the tester read it.** crates/past/src/give_up.rs moves the horizon to the present. `Janitor::floors` in janitor.rs keeps the reels of the last six minutes only if the undo *window* is shorter than that, so with the default window they go with the horizon at the next pass.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/levels/bug_lowering_ends_young_cursors.py`.
