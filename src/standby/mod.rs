@@ -2,6 +2,8 @@
 
 pub mod discover;
 mod rejoin;
+mod rest;
+mod row_file;
 mod tenants;
 
 use anyhow::{Context, Result};
@@ -60,15 +62,25 @@ async fn take_over(client: &Client, path: &str) -> Result<()> {
         println!("Nothing was lost. The other site is its standby.");
     } else {
         println!("Have senders send again all that was acknowledged from {} on.", promotion.as_of);
-        println!(
-            "What was erased for good after that is hidden here, but still stored. If a client had copied such rows first, and \
-             the other site is lost, take the erasure back: see `windlass database dropped`, and `windlass undelete`."
-        );
+        if !view.hidden.is_empty() {
+            println!(
+                "These final erasures came after that. Their rows are hidden here, and still stored:{}",
+                listed(&view.hidden)
+            );
+            println!(
+                "If the other site is lost for good, settle each: take it back with `undrop`, `undelete` or a longer `retain` if a \
+                 client had copied its rows first, and else repeat it with `--now`. Until a delete is settled, no undo history expires."
+            );
+        }
         println!(
             "When the other site is back, run `windlass standby rejoin --of URL` there, with a URL of this one."
         );
     }
     Ok(())
+}
+
+fn listed(items: &[String]) -> String {
+    items.iter().map(|item| format!("\n  {}", item.replace(char::is_control, " "))).collect()
 }
 
 fn describe(view: &SiteView) -> String {
@@ -93,6 +105,7 @@ fn describe(view: &SiteView) -> String {
             format!("as of {}", promotion.as_of),
         );
     }
+    view.hidden.iter().for_each(|it| add("hidden", it.replace(char::is_control, " ")));
     view.problem.iter().for_each(|problem| add("problem", problem.clone()));
     match view.role.as_str() {
         "superseded" => add("next", "windlass standby rejoin --of URL, with a URL of the primary".into()),

@@ -4,12 +4,9 @@
 //! and only then given up. Each step can be made again.
 
 use std::fmt;
-use std::fs::{File, OpenOptions};
-use std::io::Write;
 use std::iter::successors;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail};
@@ -18,11 +15,12 @@ use serde::de::DeserializeOwned;
 use windlass_door::body::READ_TIMEOUT;
 use windlass_line::{Clock, Line, Precision, first_line, next_line};
 use windlass_server::api::sites::{
-    LinesView, MergedView, SiteView, StrandedDatabase, StrandedView, WithdrawnView,
+    LinesView, MergedView, SiteView, StrandedDatabase, StrandedView, UNREADABLE_WITHDRAWALS, WithdrawnView,
 };
 
+use super::row_file::RowFile;
 use super::tenants::Tenants;
-use crate::client::write::OWN_HEADING;
+use super::{listed, rest};
 use crate::client::{Client, reason};
 
 /// The primary reads its feed since the promotion once for each so many bytes of lines.
@@ -45,7 +43,7 @@ pub struct Args {
     #[arg(long)]
     no_merge: bool,
 
-    /// Go on even if this site can no longer tell which rows those are
+    /// Go on even if some of what only this site has can be neither merged nor kept in a file
     #[arg(long)]
     accept_loss: bool,
 
@@ -60,13 +58,6 @@ enum Erasures {
     Repeat,
     /// Leave them undone, so that their rows show at both sites
     Skip,
-}
-
-/// A file that `windlass write` loads. It is made with its first rows.
-struct RowFile {
-    path: PathBuf,
-    file: Option<File>,
-    length: u64,
 }
 
 #[derive(Debug)]
@@ -96,10 +87,26 @@ pub async fn run(args: &Args, client: &Client) -> Result<()> {
     let met = ask::<Option<StrandedView>>(|| order("/api/standby/meet")).await?;
     match &met {
         Ok(Some(stranded)) => {
-            withdraw(args, &client.at(&args.of), stranded).await?;
-            hand_over(args, client, stranded).await?;
-            if !args.no_merge && !args.accept_loss {
-                end_reprieves(&client.at(&args.of), stranded).await?;
+            let primary = client.at(&args.of);
+            let is_repeating = args.erasures == Some(Erasures::Repeat);
+            let checked = match args.accept_loss {
+                true => Ok(()),
+                false => rest::check(client, &primary, stranded, is_repeating).await,
+            };
+            // No revocation waits for that.
+            let choice = if checked.is_ok() { args.erasures } else { None };
+            let withdrawn = withdraw(choice, &primary, stranded).await;
+            checked.and(withdrawn)?;
+            let is_all_merged = hand_over(args, client, stranded).await?;
+            if is_all_merged && !args.accept_loss {
+                end_reprieves(&primary, stranded).await?;
+            } else if let Ok(SiteView { hidden, .. }) = primary.get("/api/standby").await
+                && !hidden.is_empty()
+            {
+                println!(
+                    "The primary may lack a copy of these, so it keeps their rows hidden until you take them back or erase them:{}",
+                    listed(&hidden)
+                );
             }
         }
         Err(why) if !args.accept_loss => bail!("{why}"),
@@ -155,17 +162,38 @@ async fn ask<T: DeserializeOwned>(request: impl Fn() -> RequestBuilder) -> Resul
     }
 }
 
-async fn withdraw(args: &Args, primary: &Client, stranded: &StrandedView) -> Result<()> {
-    let Some(withdrawals) = &stranded.withdrawals else { return Ok(()) };
-    let request = || {
-        let request =
-            primary.request(Method::POST, "/api/standby/withdraw").query(&[("term", stranded.term)]);
-        request.query(&[("erase", args.erasures == Some(Erasures::Repeat))]).body(withdrawals.clone())
+/// Hands the primary this site's withdrawals. Also returns whether its release has kept them from having the periods.
+async fn send(
+    primary: &Client,
+    stranded: &StrandedView,
+    keys: &[(&str, bool)],
+) -> Result<(WithdrawnView, bool)> {
+    let send = async |body: &String| {
+        let request = || {
+            let request = primary.request(Method::POST, "/api/standby/withdraw");
+            request.query(&[("term", stranded.term)]).query(keys).body(body.clone())
+        };
+        ask(request).await?.map_err(anyhow::Error::msg)
     };
-    let answer = ask(request).await.and_then(|it| it.map_err(anyhow::Error::msg));
+    let Some(withdrawals) = &stranded.withdrawals else { return Ok(Default::default()) };
+    match (send(withdrawals).await, &stranded.older_withdrawals) {
+        (Err(why), Some(older)) if why.to_string().contains(UNREADABLE_WITHDRAWALS) => {
+            Ok((send(&older.withdrawals).await?, older.lack_periods))
+        }
+        (answer, _) => Ok((answer?, false)),
+    }
+}
+
+async fn withdraw(choice: Option<Erasures>, primary: &Client, stranded: &StrandedView) -> Result<()> {
+    let answer = match send(primary, stranded, &[("erase", choice == Some(Erasures::Repeat))]).await {
+        Ok((_, true)) if choice != Some(Erasures::Skip) => {
+            Err(anyhow::Error::msg(Unknown("its release cannot take what a period has erased".into())))
+        }
+        answer => answer.map(|it| it.0),
+    };
     let WithdrawnView { revoked, erasures } = match answer {
         Ok(view) => view,
-        Err(why) if args.erasures == Some(Erasures::Skip) && why.is::<Unknown>() => return Ok(()),
+        Err(why) if choice == Some(Erasures::Skip) && why.is::<Unknown>() => return Ok(()),
         Err(why) => {
             let advice = match why.is::<Unknown>() {
                 true => "Upgrade it, or repeat them there and pass `--erasures skip`",
@@ -180,7 +208,7 @@ async fn withdraw(args: &Args, primary: &Client, stranded: &StrandedView) -> Res
     if !revoked.is_empty() {
         println!("These tokens were revoked only here, and are now at the primary too:{}", listed(&revoked));
     }
-    match args.erasures {
+    match choice {
         _ if erasures.is_empty() => {}
         Some(Erasures::Repeat) => {
             println!("These final erasures are repeated at the primary:{}", listed(&erasures))
@@ -195,16 +223,10 @@ async fn withdraw(args: &Args, primary: &Client, stranded: &StrandedView) -> Res
     Ok(())
 }
 
-/// The primary now has any copy that a client made before a final drop, and need not keep the dropped rows.
+/// The primary now has any copy that a client made before a final erasure, and need not keep the erased rows.
 async fn end_reprieves(primary: &Client, stranded: &StrandedView) -> Result<()> {
-    let Some(withdrawals) = &stranded.withdrawals else { return Ok(()) };
-    let request = || {
-        let request =
-            primary.request(Method::POST, "/api/standby/withdraw").query(&[("term", stranded.term)]);
-        request.query(&[("erase", true), ("reprieved", true)]).body(withdrawals.clone())
-    };
-    match ask(request).await.and_then(|it| it.map_err(anyhow::Error::msg)) {
-        Ok(WithdrawnView { erasures, .. }) if !erasures.is_empty() => {
+    match send(primary, stranded, &[("erase", true), ("reprieved", true)]).await {
+        Ok((WithdrawnView { erasures, .. }, _)) if !erasures.is_empty() => {
             println!("The primary had hidden these, and now destroys them:{}", listed(&erasures))
         }
         Err(why) if !why.is::<Unknown>() => {
@@ -215,15 +237,13 @@ async fn end_reprieves(primary: &Client, stranded: &StrandedView) -> Result<()> 
     Ok(())
 }
 
-fn listed(items: &[String]) -> String {
-    items.iter().map(|item| format!("\n  {}", item.replace(char::is_control, " "))).collect()
-}
-
-async fn hand_over(args: &Args, client: &Client, stranded: &StrandedView) -> Result<()> {
+/// Returns whether the primary now has all that only this site had.
+async fn hand_over(args: &Args, client: &Client, stranded: &StrandedView) -> Result<bool> {
     let name = format!("stranded-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
-    let file = |end| RowFile { path: args.keep_in.join(format!("{name}{end}")), file: None, length: 0 };
+    let file = |end: &str| RowFile::new(args.keep_in.join(format!("{name}{end}")));
     let (mut all, mut chunks) = (file(".lp"), Vec::new());
-    for database in &stranded.databases {
+    // Those that had a name first come first.
+    for database in stranded.dropped.iter().chain(&stranded.databases) {
         match save(client, database, &mut all, &mut chunks).await? {
             Err(why) if args.accept_loss => {
                 eprintln!("warning: rows of {} are given up: {why}", database.name)
@@ -242,14 +262,24 @@ async fn hand_over(args: &Args, client: &Client, stranded: &StrandedView) -> Res
             stranded.since,
             path.display()
         ),
-        None => println!("This site has no rows that the primary lacks."),
+        None if stranded.whole_tables.is_empty() && !args.accept_loss => {
+            println!("This site has no rows that the primary lacks.")
+        }
+        None => {}
     }
+    match rest::export(client, &stranded.whole_tables, file).await {
+        Err(why) if args.accept_loss => eprintln!("warning: rows are given up: {why:#}"),
+        exported => {
+            exported.context("run this again, or take a backup of this site and pass --accept-loss")?
+        }
+    }
+    let mut is_all_merged = !args.no_merge && stranded.whole_tables.is_empty();
     if !args.no_merge && !chunks.is_empty() {
         let primary = client.at(&args.of);
         let tenants = Tenants::of(client, stranded, &primary)
             .await
             .context("the sites' tokens cannot be compared; run this again")?;
-        merge(&primary, &tenants, stranded.term, &all, chunks, file("-unplaced.lp")).await?;
+        is_all_merged &= merge(&primary, &tenants, stranded.term, &all, chunks, file("-unplaced.lp")).await?;
     }
     if !stranded.changes.is_empty() {
         println!(
@@ -257,7 +287,7 @@ async fn hand_over(args: &Args, client: &Client, stranded: &StrandedView) -> Res
             listed(&stranded.changes)
         );
     }
-    Ok(())
+    Ok(is_all_merged)
 }
 
 async fn save<'a>(
@@ -269,15 +299,16 @@ async fn save<'a>(
     let mut from = None;
     loop {
         let keys = [("db", Some(&database.name)), ("cursor", from.as_ref())];
+        let request = || client.request(Method::GET, "/api/standby/stranded").query(&keys);
         let LinesView { lines, cursor } =
-            match ask(|| client.request(Method::GET, "/api/standby/stranded").query(&keys)).await? {
+            match ask(|| request().query(&[("dropped_id", database.dropped_id)])).await? {
                 Ok(found) => found,
                 Err(why) => return Ok(Err(why)),
             };
         let place = file.append(&database.name, &lines)?;
         match chunks
             .last_mut()
-            .filter(|(of, last)| of.name == database.name && place.end - last.start <= CHUNK_BYTES)
+            .filter(|(of, last)| std::ptr::eq(*of, database) && place.end - last.start <= CHUNK_BYTES)
         {
             Some((_, last)) => last.end = place.end,
             None => chunks.extend((!place.is_empty()).then_some((database, place))),
@@ -289,6 +320,7 @@ async fn save<'a>(
     }
 }
 
+/// Returns whether all could be placed.
 async fn merge(
     primary: &Client,
     tenants: &Tenants<'_>,
@@ -296,18 +328,20 @@ async fn merge(
     all: &RowFile,
     chunks: Vec<Chunk<'_>>,
     mut unplaced: RowFile,
-) -> Result<()> {
+) -> Result<bool> {
     let (mut written, mut first_reason, mut too_large) = (0, None, usize::MAX);
     // Each ranks below those that were sent before it.
-    for (StrandedDatabase { name, shared_id, is_copy }, place) in chunks.into_iter().rev() {
+    for (StrandedDatabase { name, shared_id, is_copy, dropped_id }, place) in chunks.into_iter().rev() {
         let chunk = all.read(place)?;
         let is_anothers = shared_id.is_none() && tenants.may_differ(name);
-        if *is_copy || is_anothers {
+        let is_passing = shared_id.is_none() && dropped_id.is_some();
+        if *is_copy || is_passing || is_anothers {
             unplaced.append(name, &chunk)?;
             first_reason.get_or_insert_with(|| match is_copy {
                 true => format!(
                     "only this site has restored {name}, and these are but the rows that came after that"
                 ),
+                false if is_passing => format!("only this site has had {name}, and has dropped it"),
                 false => "the sites have given a new database's name to different tokens".into(),
             });
             continue;
@@ -353,8 +387,9 @@ async fn merge(
         println!(
             "Some could not be placed: {why}. They are in {path}, which `windlass write` loads over what is there."
         );
+        return Ok(false);
     }
-    Ok(())
+    Ok(true)
 }
 
 /// `None` for a single line. A string may hold line breaks, so the lines are read from the first on.
@@ -362,44 +397,6 @@ fn halves(lines: &str) -> Option<[&str; 2]> {
     let (text, clock) = (lines.as_bytes(), Clock { precision: Precision::Nanoseconds, now: 0 });
     let starts = successors(first_line(text), |&at| next_line(text, Line::parse(text, at, clock).ok()?.end));
     Some(lines.split_at(starts.skip(1).min_by_key(|at| at.abs_diff(text.len() / 2))?).into())
-}
-
-impl RowFile {
-    /// Returns where the lines are, with the comment that names their database.
-    fn append(&mut self, database: &str, lines: &str) -> Result<Range<u64>> {
-        if lines.is_empty() {
-            return Ok(self.length..self.length);
-        }
-        let heading = if self.length == 0 { format!("{OWN_HEADING}\n") } else { String::new() };
-        let exact = match database.trim() == database {
-            true => String::new(),
-            false => format!("# CONTEXT-DATABASE-JSON: {}\n", serde_json::Value::from(database)),
-        };
-        let (text, start) = (format!("{heading}# CONTEXT-DATABASE: {database}\n{exact}{lines}"), self.length);
-        let mut write = || {
-            let open =
-                || OpenOptions::new().read(true).write(true).create_new(true).mode(0o600).open(&self.path);
-            let file = self.file.take().map_or_else(open, Ok)?;
-            self.file.insert(file).write_all(text.as_bytes())
-        };
-        write().with_context(|| format!("cannot write {}", self.path.display()))?;
-        self.length += text.len() as u64;
-        Ok(start..self.length)
-    }
-
-    fn read(&self, place: Range<u64>) -> Result<String> {
-        let mut text = vec![0; (place.end - place.start) as usize];
-        self.file.as_ref().context("nothing was written")?.read_exact_at(&mut text, place.start)?;
-        Ok(String::from_utf8(text)?)
-    }
-
-    /// Makes it durable. `None` if it has no rows.
-    fn finish(&self) -> Result<Option<&Path>> {
-        let Some(file) = &self.file else { return Ok(None) };
-        file.sync_all()?;
-        File::open(self.path.parent().context("it is in no folder")?)?.sync_all()?;
-        Ok(Some(&self.path))
-    }
 }
 
 #[test]

@@ -100,7 +100,7 @@ pub use quota::Quota;
 pub use record::{RawRecord, Record, RecordId, Records, Scope};
 pub use records::{BASE_LEVEL, ColumnSet, SUPPORTED_LEVEL};
 pub use region::Region;
-pub use reprieve::{SinceCut, UNTIL_TOLD};
+pub use reprieve::{Reprieve, SinceCut, UNTIL_TOLD};
 pub use rollup::{MAX_ROLLUPS, ROLLUP_WIDTHS, Rollup, RollupChange, RollupTerms};
 pub use rules::{
     MAX_DELETE_TAG_BYTES, MAX_DELETES_PER_DATABASE, MAX_DELETES_PER_TABLE, RowDelete, RowFilter, TableRules,
@@ -115,4 +115,4 @@ pub use token::{Grant, MAX_TOKENS, Terms, Token, TokenHash};
 pub use undo::{Hidden, MAX_UNDOABLE, MAX_UNDOABLE_FIELDS, Shortening};
 pub use whole::WholeCatalog;
 pub use windlass_batch::{PlaceBy, Places};
-pub use withdrawal::{Withdrawal, Withdrawals, Withdrawn};
+pub use withdrawal::{Expired, Withdrawal, Withdrawals, Withdrawn};

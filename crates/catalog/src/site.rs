@@ -156,6 +156,19 @@ impl Promotion {
 }
 
 impl Reach {
+    pub(crate) fn generation_of(&self, stream: StreamId) -> u64 {
+        self.generations.iter().find(|it| it.0 == stream).map_or(0, |it| it.1)
+    }
+
+    /// Whether it has an ID that `catalog` may yet give out, or a generation that this has not ended.
+    pub(crate) fn passes(&self, catalog: &Catalog) -> bool {
+        let is_open = |&(id, number): &_| catalog.stream(id).is_some_and(|it| it.current().number <= number);
+        self.next_database > catalog.next.database
+            || self.next_shard > catalog.next.shard
+            || self.last_stream > catalog.streams.last
+            || self.generations.iter().any(is_open)
+    }
+
     /// What this and `newer` reach, for a standby that has come as far as `shown`.
     #[must_use]
     pub fn with(&self, shown: Option<&Catalog>, newer: &Catalog) -> Self {

@@ -3,20 +3,17 @@
 //! Another site that shares the history before that must follow, though it lacks the entries between. A standby that is behind
 //! [hides](Catalog::without) all of it, and [makes it](crate::SinceCut) when it is promoted. A primary is handed it by the site that it has superseded.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod gather;
+mod periods;
+
 use std::time::Duration;
 
-use bytes::Bytes;
-use windlass_base::{ColumnId, DatabaseId, DecodeError, RollupId, Sequence, TableId};
+use windlass_base::{ColumnId, DecodeError, RollupId, Sequence, TableId};
 
-use crate::records::{
-    self, AddColumns, DeleteRows, DropDatabase, DropFields, DropRollup, Event, PutRollup, SetRetention,
-};
-use crate::wire::Wire;
-use crate::{
-    Catalog, Change, ColumnSet, Deed, Entry, Graft, GraftKind, RawRecord, Record, RollupChange, RowDelete,
-    RowFilter, Scope, TokenHash, wire_enum, wire_struct,
-};
+pub use self::gather::Withdrawals;
+pub use self::periods::Expired;
+use crate::records::{DeleteRows, DropDatabase, DropFields, DropRollup, Event};
+use crate::{Catalog, Change, ColumnSet, RollupChange, RowFilter, Scope, TokenHash, wire_enum, wire_struct};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Withdrawal {
@@ -24,7 +21,7 @@ pub struct Withdrawal {
     pub sequence: Sequence,
     pub scope: Scope,
     pub what: Withdrawn,
-    /// It is a drop or a period that followed a copy of its database's rows, or a new rollup of them, so it may have been the end of a move.
+    /// It is a drop or a period that followed a copy of its rows, or a new rollup of them, so it may have been the end of a move.
     pub may_have_moved: bool,
 }
 
@@ -36,11 +33,17 @@ pub enum Withdrawn {
     Fields(ColumnSet),
     Rows(RowFilter),
     Rollup(RollupId),
-    /// Longer periods are listed too, since they bound what a shorter one takes.
+    /// A record, which takes nothing by itself. [`Catalog::as_taken`] tells what a run of them has.
     Period {
         retention: Option<Duration>,
         now: i64,
     },
+    /// This and the following need the level of [`crate::records::REPRIEVE`].
+    Expired(Expired),
+    /// The database, whose name stays in the tokens and groups.
+    AllButGrants,
+    /// It follows one of a database, and says that only these of its tables may have moved.
+    OnlyMoved(Vec<TableId>),
 }
 
 wire_struct!(Withdrawal { sequence, scope, what, may_have_moved });
@@ -51,147 +54,46 @@ wire_enum!(Withdrawn {
     4 => Rows(rows),
     5 => Rollup(id),
     6 => Period { retention, now },
+    7 => Expired(rows),
+    8 => AllButGrants,
+    9 => OnlyMoved(tables),
 });
 
-/// Gathers them from a log's entries, in their order.
-#[derive(Debug, Default)]
-pub struct Withdrawals {
-    pub all: Vec<Withdrawal>,
-    /// The databases that restores and statements have read, and the names of those that have had an `INSERT`.
-    copied: (BTreeSet<DatabaseId>, BTreeSet<String>),
-    /// Those that have got a rollup.
-    rolled_up: BTreeSet<DatabaseId>,
-    /// What those entries have created, and the first column that they have added to each table.
-    born: BTreeSet<Scope>,
-    born_rollups: BTreeSet<RollupId>,
-    first_columns: BTreeMap<TableId, ColumnId>,
-    /// The last entry that was a promotion.
-    promotion: Option<Sequence>,
-}
-
-impl Withdrawals {
-    /// For the entries after `catalog`. A site that takes over from there calls off the restores that are under way.
-    pub fn after(catalog: &Catalog) -> Self {
-        let restores = catalog.grafts().map(|it| it.1).filter(|it| it.kind == GraftKind::Restore);
-        Self { copied: (restores.map(|it| it.source).collect(), BTreeSet::new()), ..Self::default() }
-    }
-
-    /// `names` is any catalog of about that time.
-    pub fn take(&mut self, entry: &Entry, names: &Catalog) -> Result<(), DecodeError> {
-        entry.for_each_record(|record, _| {
-            self.note(entry.sequence, record)?;
-            let Some((scope, what)) = Withdrawn::by(record)? else { return Ok(()) };
-            let is_copied = |id| {
-                self.copied.0.contains(&id)
-                    || names.database(id).is_some_and(|it| self.copied.1.contains(&*it.name))
-            };
-            let may_have_moved = scope.database().is_some_and(|id| match what {
-                Withdrawn::Token(_) | Withdrawn::Rows(_) => false,
-                // These take the figures of every rollup too.
-                Withdrawn::All | Withdrawn::Fields(_) => is_copied(id),
-                Withdrawn::Rollup(_) | Withdrawn::Period { .. } => {
-                    is_copied(id) || self.rolled_up.contains(&id)
-                }
-            });
-            // A period that was carried out without a later one could go on taking rows that the other site keeps.
-            if may_have_moved && matches!(what, Withdrawn::Period { .. }) {
-                let periods = self.all.iter_mut().filter(|it| matches!(it.what, Withdrawn::Period { .. }));
-                periods
-                    .filter(|it| it.scope.database() == scope.database())
-                    .for_each(|it| it.may_have_moved = true);
-            }
-            self.all.push(Withdrawal { sequence: entry.sequence, scope, what, may_have_moved });
-            Ok(())
-        })
-    }
-
-    fn note(&mut self, sequence: Sequence, record: &RawRecord<'_>) -> Result<(), DecodeError> {
-        match record.id {
-            records::COPIED => _ = self.copied.0.insert(Wire::decode(record.key)?),
-            _ if record.tombstone => {}
-            records::CREATE_DATABASE | records::CREATE_TABLE => _ = self.born.insert(record.scope),
-            records::ADD_COLUMNS if let Some((_, table)) = record.scope.table() => {
-                self.first_columns.entry(table).or_insert(AddColumns::decode(record.body)?.first);
-            }
-            records::PUT_ROLLUP => {
-                let PutRollup { rollup } = PutRollup::decode(record.body)?;
-                if rollup.since == sequence {
-                    self.born_rollups.insert(rollup.id);
-                    self.rolled_up.extend(record.scope.database());
-                }
-            }
-            records::GRAFT
-                if let Graft { source, kind: GraftKind::Restore, .. } = Graft::decode(record.body)? =>
-            {
-                self.copied.0.insert(source);
-            }
-            records::DEED => {
-                let deed = Deed::take(&mut windlass_base::Reader::new(record.body))?;
-                self.copied.1.extend(deed.action.starts_with("insert").then_some(deed.database));
-            }
-            records::PROMOTION => self.promotion = Some(sequence),
-            // This follows the record of a deletion that can be taken back. A promotion's stands for a final one.
-            records::UNDOABLE_DELETE if self.promotion != Some(sequence) => {
-                let RowDelete { sequence: made, rows, .. } = RowDelete::decode(record.body)?;
-                let what = Withdrawn::Rows(rows);
-                self.all.pop_if(|it| {
-                    (made, it.sequence, it.scope, &it.what) == (sequence, made, record.scope, &what)
-                });
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// Those that concern what was there before the first entry. Another history has given the newer IDs to other things.
-    pub fn of_older_things(&self) -> Vec<Withdrawal> {
-        let narrowed = |it: &Withdrawal| {
-            let within = [it.scope.database().map(Scope::Database), Some(it.scope)];
-            within.iter().flatten().all(|scope| !self.born.contains(scope)).then_some(())?;
-            let first = it.scope.table().and_then(|(_, table)| self.first_columns.get(&table));
-            let is_old = |id: &ColumnId| first.is_none_or(|first| id < first);
-            let what = match &it.what {
-                Withdrawn::Fields(columns) => {
-                    let old: ColumnSet = columns.ids().ok()?.filter(is_old).collect();
-                    (!old.is_empty()).then_some(Withdrawn::Fields(old))?
-                }
-                Withdrawn::Rows(rows) if !rows.tags.iter().all(|tag| is_old(&tag.0)) => return None,
-                Withdrawn::Rollup(id) if self.born_rollups.contains(id) => return None,
-                what => what.clone(),
-            };
-            Some(Withdrawal { what, ..*it })
-        };
-        self.all.iter().filter_map(narrowed).collect()
-    }
-}
-
-impl Withdrawn {
-    fn by(record: &RawRecord<'_>) -> Result<Option<(Scope, Self)>, DecodeError> {
-        let what = match (record.id, record.scope) {
-            (records::TOKEN | records::TOKEN_V2 | records::GROUP, _) if record.tombstone => {
-                Self::Token(Wire::decode(record.key)?)
-            }
-            (records::DROP_FIELD | records::PURGE, Scope::Column(database, table, column)) => {
-                return Ok(Some((
-                    Scope::Table(database, table),
-                    Self::Fields([column].into_iter().collect()),
-                )));
-            }
-            (records::DROP_DATABASE | records::DROP_TABLE | records::PURGE, _) => Self::All,
-            (records::DROP_FIELDS, _) => Self::Fields(DropFields::decode(record.body)?.columns),
-            (records::DELETE_ROWS, _) => Self::Rows(DeleteRows::decode(record.body)?.rows),
-            (records::DROP_ROLLUP, _) => Self::Rollup(DropRollup::decode(record.body)?.id),
-            (records::SET_RETENTION, _) => {
-                let SetRetention { retention, now } = SetRetention::decode(record.body)?;
-                Self::Period { retention, now }
-            }
-            _ => return Ok(None),
-        };
-        Ok(Some((record.scope, what)))
-    }
-}
-
 impl Withdrawal {
+    /// What release 0.9.0 can read of a list. It replays periods, so none of a database may come without those that followed.
+    pub fn in_older_form(all: &[Self]) -> Vec<Self> {
+        let is_period = |it: &Self| matches!(it.what, Withdrawn::Period { .. });
+        let older = |(at, it): (usize, &Self)| match it.what {
+            Withdrawn::Expired(_) | Withdrawn::OnlyMoved(_) => None,
+            Withdrawn::AllButGrants => Some(Self { what: Withdrawn::All, ..*it }),
+            Withdrawn::Period { .. } => {
+                let mut later =
+                    all[at..].iter().filter(|later| later.scope.database() == it.scope.database());
+                Some(Self {
+                    may_have_moved: later.any(|it| is_period(it) && it.may_have_moved),
+                    ..it.clone()
+                })
+            }
+            _ => Some(it.clone()),
+        };
+        all.iter().enumerate().filter_map(older).collect()
+    }
+
+    /// The tables within its scope that may have moved, by the list that it is from. `None` if all may have.
+    pub(crate) fn moved<'a>(&self, all: &'a [Self]) -> Option<&'a [TableId]> {
+        let named = |it: &'a Self| match &it.what {
+            Withdrawn::OnlyMoved(tables) if (it.sequence, it.scope) == (self.sequence, self.scope) => {
+                Some(&tables[..])
+            }
+            _ => None,
+        };
+        if self.may_have_moved { all.iter().find_map(named) } else { Some(&[]) }
+    }
+
+    pub(crate) fn drops_all(&self) -> bool {
+        matches!(self.what, Withdrawn::All | Withdrawn::AllButGrants)
+    }
+
     pub(crate) fn table(&self) -> Option<TableId> {
         self.scope.table().map(|it| it.1)
     }
@@ -203,7 +105,7 @@ impl Withdrawal {
             database.filter(|it| self.table().is_none_or(|table| catalog.may_hold_table(it.id, table)));
         match (&self.what, database, self.table()) {
             (Withdrawn::Token(hash), ..) => catalog.token_as_listed(hash).is_some(),
-            (Withdrawn::All | Withdrawn::Period { .. }, Some(_), _)
+            (Withdrawn::All | Withdrawn::AllButGrants | Withdrawn::Expired(_), Some(_), _)
             | (Withdrawn::Rows(_), Some(_), Some(_)) => true,
             (Withdrawn::Fields(columns), Some(database), Some(table)) => {
                 columns.ids().into_iter().flatten().any(|id| !database.rules(table).is_field_dropped(id))
@@ -219,7 +121,8 @@ impl Withdrawal {
             && matches!((&self.what, &other.what), (Withdrawn::Rows(own), Withdrawn::Rows(rows)) if own.covers(rows))
     }
 
-    /// The changes that carry it out in `catalog`. They are meant to be [final](crate::Hint::Final).
+    /// The changes that carry it out in `catalog`. They are meant to be [final](crate::Hint::Final). A period has
+    /// [some for each table](Expired::changes).
     pub fn changes(
         &self,
         catalog: &Catalog,
@@ -232,6 +135,9 @@ impl Withdrawal {
             (&Withdrawn::Token(hash), _) => Some(Change::RevokeToken { hash }),
             (Withdrawn::All, Scope::Database(database)) => {
                 purge(self.scope).or(Some(Change::DropDatabaseAndGrants { database }))
+            }
+            (Withdrawn::AllButGrants, Scope::Database(database)) => {
+                purge(self.scope).or(Some(Change::DropDatabase { database }))
             }
             (Withdrawn::All, Scope::Table(database, table)) => Some(Change::DropTable { database, table }),
             (Withdrawn::Fields(columns), Scope::Table(database, table)) => {
@@ -251,9 +157,6 @@ impl Withdrawal {
             (&Withdrawn::Rollup(id), Scope::Database(database)) => {
                 Some(Change::Rollup { database, change: RollupChange::Destroy { id, until: None } })
             }
-            (&Withdrawn::Period { retention, now }, scope) => scope
-                .database()
-                .map(|database| Change::SetRetention { database, table: self.table(), retention, now }),
             _ => None,
         };
         Vec::from_iter(change)
@@ -265,51 +168,29 @@ impl Withdrawal {
             (Withdrawn::Token(hash), _) => catalog
                 .token_as_listed(&hash)
                 .map_or(Ok(()), |token| catalog.apply_record(&token.revocation().as_raw())),
-            (Withdrawn::All, None) => DropDatabase {}.apply(scope, catalog),
+            (Withdrawn::All | Withdrawn::AllButGrants, None) => DropDatabase {}.apply(scope, catalog),
             (Withdrawn::All, Some((database, table))) => catalog.forget_table(database, table),
             (Withdrawn::Fields(columns), _) => DropFields { columns }.apply(scope, catalog),
             (Withdrawn::Rows(rows), _) => DeleteRows { rows, nonce: 0 }.apply(scope, catalog),
             (Withdrawn::Rollup(id), _) => DropRollup { id }.apply(scope, catalog),
-            (Withdrawn::Period { retention, now }, _) => {
-                SetRetention { retention, now }.apply(scope, catalog)
-            }
+            (Withdrawn::Expired(rows), _) => rows.hide_in(scope, catalog),
+            (Withdrawn::Period { .. } | Withdrawn::AllButGrants | Withdrawn::OnlyMoved(_), _) => Ok(()),
         }
     }
 }
 
 impl Catalog {
-    /// What a statement commits once it has saved rows that it read from `sources`, so that a standby which lacks any of
-    /// those rows also lacks this. Each deletes a note that was never set.
-    pub fn notes_of_copy(&self, sources: &[DatabaseId]) -> Vec<Change> {
-        let note = |id: &DatabaseId| {
-            let (scope, key, body) = (Scope::Cluster, id.encode().into(), Bytes::new());
-            Change::Attach(Record { id: records::COPIED, skip_safe: true, tombstone: true, scope, key, body })
-        };
-        self.standbys().next().map_or_else(Vec::new, |_| sources.iter().map(note).collect())
-    }
-
-    /// Those of `withdrawals` that may take something from it. Periods count only in a database where one of them is shorter.
+    /// Those of `withdrawals` that may take something from it.
     pub fn outstanding<'a>(&self, withdrawals: impl Iterator<Item = &'a Withdrawal>) -> Vec<&'a Withdrawal> {
-        let mut all = Vec::from_iter(withdrawals.filter(|it| it.concerns(self)));
-        let shortened = |it: &&Withdrawal| {
-            let Withdrawn::Period { retention, .. } = it.what else { return None };
-            it.scope
-                .database()
-                .filter(|&id| self.database(id).is_some_and(|of| of.would_shorten(it.table(), retention)))
-        };
-        let shortened = BTreeSet::from_iter(all.iter().filter_map(shortened));
-        all.retain(|it| {
-            !matches!(it.what, Withdrawn::Period { .. })
-                || it.scope.database().is_some_and(|id| shortened.contains(&id))
-        });
-        all
+        withdrawals.filter(|it| it.concerns(self)).collect()
     }
 
     /// What queries may see of it, after those of `withdrawals` that came later. No entry can be applied to the result.
     pub fn without(&self, withdrawals: &[Withdrawal]) -> Self {
         // As the next entry, so that they reach all that this one has stamped.
         let mut rest = Self { sequence: self.sequence.next(), ..self.clone() };
-        let later = self.outstanding(withdrawals.iter().filter(|it| it.sequence > self.sequence));
+        let taken = self.as_taken(withdrawals);
+        let later = self.outstanding(taken.iter());
         for withdrawal in &later {
             if withdrawal.concerns(&rest) {
                 _ = withdrawal.hide_in(&mut rest);

@@ -53,7 +53,7 @@ pub(crate) async fn run(chores: Arc<Chores>) {
 }
 
 fn awaits_seal(database: &Database) -> bool {
-    database.rollups().iter().any(|rollup| rollup.awaits_seal())
+    database.rollups().iter().any(|rollup| rollup.awaits_seal()) && !database.has_reprieved_time()
 }
 
 async fn retire(chores: &Chores, database: DatabaseId) -> Outcome {

@@ -83,6 +83,12 @@ impl Erased {
         self.gone(table, stamp, expired.chain(shortened.map(|it| it.before)))
     }
 
+    /// The same without what has merely expired, and so lives on in a rollup's figures.
+    pub fn for_rollups(&self, table: TableId, stamp: Sequence) -> Gone<'_> {
+        let shortened = self.expiries.iter().filter(|it| stamp < it.sequence && it.covers(table));
+        self.gone(table, stamp, shortened.map(|it| it.before))
+    }
+
     /// The time before which such rows are [veiled](windlass_catalog::Database::veils_in_force).
     pub fn veiled_before(&self, table: TableId, stamp: Sequence) -> i64 {
         let veils = self.veils.iter().filter(|it| stamp < it.sequence && it.covers(table));

@@ -54,7 +54,9 @@ impl Host for Reading {
     async fn note_copy(&self, sources: &[DatabaseId]) -> Result<()> {
         let commit = async {
             let log = &self.door.session().await.ok()?.log;
-            let notes = log.current().notes_of_copy(sources);
+            let notes = log
+                .current()
+                .notes_of_copy(&sources.iter().copied().map(windlass_catalog::Scope::Database).collect());
             (notes.is_empty() || log.commit(notes).await.is_ok()).then_some(())
         };
         let unnoted =

@@ -119,6 +119,12 @@ pub trait Consumer: Sync {
     /// Checks that it may read the database. This is asked in every catalog by which anything is delivered.
     fn admit(&self, catalog: &Catalog) -> Result<(), Self::Error>;
 
+    /// Whether it saves what a site is about to give up. It then also gets the rows of a database that is dropped and can be
+    /// brought back, and those that have merely expired into a rollup.
+    fn is_salvaging(&self) -> bool {
+        false
+    }
+
     /// Is asked a few times a second while a request waits.
     fn may_wait(&self) -> impl Future<Output = Result<bool, Self::Error>> + Send {
         async { Ok(true) }

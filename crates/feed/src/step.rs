@@ -220,7 +220,10 @@ impl<C: Consumer> Walk<'_, C> {
         let (now, catalog) = (clock.for_destroying(), log.current());
         self.consumer.admit(&catalog).map_err(Stop::Consumer)?;
         check_level(&catalog)?;
-        let database = database_of(cursor, self.request.database, &catalog)?.clone();
+        let salvaged =
+            catalog.database(cursor.database).filter(|it| it.is_hidden() && self.consumer.is_salvaging());
+        let database =
+            salvaged.map_or_else(|| database_of(cursor, self.request.database, &catalog), Ok)?.clone();
         let ahead = history.between(database.id, cursor.sequence, catalog.sequence()).await?;
         if ahead.hashes[0] != cursor.hash {
             return Err(Error::forked().into());
@@ -307,7 +310,11 @@ impl<C: Consumer> Walk<'_, C> {
                 let numbers = run.start.max(rows.start)..run.end.min(rows.end);
                 let Some(table) = self.names.get(*id).filter(|_| !numbers.is_empty()) else { continue };
                 // Not even the condition sees what is gone, since its errors quote values.
-                let gone = erased.for_readers(*id, piece.stamp, outlook.now);
+                let gone =
+                    match self.consumer.is_salvaging() && outlook.database.rollups_of(*id).next().is_some() {
+                        true => erased.for_rollups(*id, piece.stamp),
+                        false => erased.for_readers(*id, piece.stamp, outlook.now),
+                    };
                 let is_left = |&Found { row, .. }: &Found<'_>| {
                     !gone.takes(row)
                         && row.fields().any(|(field, _)| table.schema.column_by_id(field).is_some())

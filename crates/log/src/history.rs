@@ -34,6 +34,8 @@ use crate::{Halt, LogError};
 /// How many entries one pack holds. It is part of the format, since a pack's key follows from it.
 pub(crate) const STRETCH: u64 = 128;
 const DIRECTORY: &str = "catalog/history/";
+/// Names the first entry of the last stretch whose pack has ever been deleted from this bucket.
+const UNPACKED_KEY: &str = "cluster/unpacked";
 const MAGIC: [u8; 4] = *b"WHIS";
 /// Each round asks every member for a promise.
 const PACK_EVERY: Duration = Duration::from_secs(20);
@@ -75,6 +77,22 @@ pub(crate) async fn read_packed(
 
 pub(crate) async fn is_packed(bucket: &Bucket, sequence: Sequence) -> Result<bool, LogError> {
     Ok(bucket.get_range(&history_key(sequence), 0..1).await?.is_some())
+}
+
+/// Call this before deleting `keys`. The delete of a pack may land after its stretch has been packed anew, so the entries up to
+/// there keep their own keys for good.
+pub async fn keep_keys_of_packs(bucket: &Bucket, keys: &[String]) -> Result<(), LogError> {
+    let last = keys.iter().filter_map(|key| key.strip_prefix(DIRECTORY)?.parse().ok()).max().map(Sequence);
+    match last {
+        Some(last) if last > last_unpacked(bucket).await? => {
+            Ok(bucket.put(UNPACKED_KEY, last.encode().into()).await?)
+        }
+        _ => Ok(()),
+    }
+}
+
+async fn last_unpacked(bucket: &Bucket) -> Result<Sequence, LogError> {
+    Ok(bucket.get(UNPACKED_KEY).await?.and_then(|it| Sequence::decode(&it.body).ok()).unwrap_or_default())
 }
 
 /// Packs while this node is the coordinator.
@@ -143,8 +161,10 @@ impl Replica {
         {
             return Err(LogError::Unavailable("a member has not promised to do without them".into()));
         }
+        let unpacked = last_unpacked(&self.bucket).await?;
         while first < kept {
-            let may_free = first > last_loss || !obeys("Keys stay for a member that was lost");
+            let may_free =
+                first > unpacked && (first > last_loss || !obeys("Keys stay for a member that was lost"));
             match self.pack(&catalog, first, may_free).await {
                 Err(LogError::Halted(Halt::Damaged(why))) => {
                     tracing::warn!(%first, why, "a stretch of the catalog's old entries is damaged, and stays unpacked")

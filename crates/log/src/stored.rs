@@ -9,7 +9,7 @@ use windlass_blob::{Bucket, Object, RESTORE_MARKER, Version, is_being_restored};
 use windlass_catalog::checkpoint::{Block, BlockRef, Root, RunId, Sections};
 use windlass_catalog::{Entry, ReplayError};
 
-pub use crate::history::history_key;
+pub use crate::history::{history_key, keep_keys_of_packs};
 use crate::history::{is_packed, read_packed, stretch_of};
 use crate::{Halt, LogError};
 
@@ -42,6 +42,11 @@ pub const BASE: Shelf = Shelf { root: BASE_KEY, packs: "catalog/base/packs/" };
 /// The key of an entry. Keys sort as sequences do.
 pub fn entry_key(sequence: Sequence) -> String {
     format!("{LOG_DIRECTORY}{:020}", sequence.0)
+}
+
+/// The entry whose own key this is.
+pub fn sequence_of_entry(key: &str) -> Option<Sequence> {
+    key.strip_prefix(LOG_DIRECTORY)?.parse().ok().map(Sequence)
 }
 
 /// Whether `key` is that of an entry, of a pack of entries or of a root. Each has a seal of its own.

@@ -144,7 +144,10 @@ impl Keeper {
         let last =
             table.undoable_deletes().last().filter(|it| catalog.keeps(it.sequence)).ok_or_else(none)?;
         let expired = keeper.lapsed_cut(&catalog).await?;
-        if expired.is_some_and(|cut| cut.sequence > last.sequence) {
+        // The way to one that a promotion has made leads through the later ones.
+        let mut reprieves = catalog.database(database).into_iter().flat_map(|it| it.reprieves());
+        let is_reprieved = reprieves.any(|it| it.table == table.id && it.was_open_from.is_none());
+        if expired.is_some_and(|cut| cut.sequence > last.sequence) && !is_reprieved {
             return Err(none());
         }
         let (then, _) = keeper.past().catalog_at(Sequence(last.sequence.0 - 1), None).await?;

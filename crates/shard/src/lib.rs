@@ -61,7 +61,7 @@ pub use shards::profile::{POINTS_PER_SCAN, Profile, SPLIT_BYTES, SPLIT_SERIES, W
 pub use shards::{CompactionFailed, ShardLoad, Shards, TimeUnknown};
 pub use stream::poison::{Sandbox, try_rows};
 pub use traffic::{RowSample, ScanSample, TagSample, Traffic};
-pub use windlass_files::layout::{manifest_key, wal_key};
+pub use windlass_files::layout::{manifest_key, shard_of_manifest, wal_key};
 pub use windlass_files::wal::format::{Identity as WalIdentity, Logged, encode as encode_wal_object};
 pub use windlass_files::wal::trim::delete_departed_wals;
 pub use windlass_files::{Error, Files};

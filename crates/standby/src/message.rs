@@ -12,7 +12,7 @@ pub use crate::cut::Cut;
 pub enum Request {
     /// To any node. Answered with [`Reply::Report`].
     Report,
-    /// To the primary, as are the next eight. Answered with [`Reply::Offer`] or [`Reply::HandedOver`].
+    /// To the primary, as are the next nine. Answered with [`Reply::Offer`] or [`Reply::HandedOver`].
     Cut(Wish),
     /// Answered with [`Reply::Entries`], which may stop short.
     Entries { first: Sequence, last: Sequence },
@@ -30,6 +30,8 @@ pub enum Request {
     HandOverFor { to: SiteId, after: Sequence, ends: Vec<StreamPosition>, author: Deed },
     /// Names a standby's last entry, and that one's hash. Answered with [`Reply::Entries`], which is empty if it has them all.
     EntriesAfter((Sequence, u64)),
+    /// The same from the level of `REPRIEVE` on, answered with [`Reply::Skimmed`].
+    Skim((Sequence, u64)),
     /// From a standby's leader to one of its nodes: fetch these and store them. Answered with [`Reply::Gone`].
     Copy { from: String, keys: Vec<String> },
     /// From such a node to the leader, with the number of the oldest cut that it reads. Answered with [`Reply::Report`].
@@ -58,6 +60,16 @@ pub struct Offer {
     pub nodes: Vec<SiteNode>,
 }
 
+/// Of some entries, the records that tell of withdrawals.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Skimmed {
+    /// Those that have any, each with its sequence and wall time.
+    pub entries: Vec<((Sequence, i64), Bytes)>,
+    /// The last that was read, and its hash.
+    pub last: (Sequence, u64),
+    pub is_end: bool,
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub struct Report {
     /// `None` at a primary.
@@ -84,10 +96,12 @@ pub enum Reply {
     Gone(Vec<String>),
     Unavailable(String),
     Refused(String),
+    Skimmed(Skimmed),
 }
 
 wire_struct!(Wish { standby, has, base, is_thorough });
 wire_struct!(Offer { cut, entries, manifests, nodes });
+wire_struct!(Skimmed { entries, last, is_end });
 wire_struct!(Report { standby, promotions, lag });
 wire_enum!(Request {
     1 => Report,
@@ -102,6 +116,7 @@ wire_enum!(Request {
     10 => Reels(since),
     11 => HandOverFor { to, after, ends, author },
     12 => EntriesAfter(has),
+    13 => Skim(has),
 });
 wire_enum!(Reply {
     1 => Done,
@@ -115,6 +130,7 @@ wire_enum!(Reply {
     9 => Unavailable(why),
     10 => Refused(why),
     11 => Reels(runs),
+    12 => Skimmed(skimmed),
 });
 
 /// The contents of a reply, if it is of this kind.

@@ -9,7 +9,7 @@ use windlass_catalog::{Closure, Deed, NodeInfo, Promotion, Reach, SiteChange, Si
 use windlass_shard::{AsOf, ManifestCopy};
 
 use crate::head::{Ahead, Annex, Head, Held, Order, Seat, Source, Stage, Standing};
-use crate::message::{Cut, Offer, Reply, Report, Request, Wish};
+use crate::message::{Cut, Offer, Reply, Report, Request, Skimmed, Wish};
 
 const SITE: SiteId = SiteId(7);
 const END: StreamPosition = StreamPosition { stream: StreamId(1), slot: 8 };
@@ -157,4 +157,12 @@ fn what_came_with_withdrawals() {
     let standby = Some(Standing { annex, ..Standing::default() });
     let head = Head { cluster: ClusterId(1), site: SITE, counter: 2, standby };
     assert_eq!(Head::decode(&head.encode(3)), Ok(head));
+}
+
+#[test]
+fn what_came_with_reprieves() {
+    assert_bytes(vec![Request::Skim((Sequence(9), 4))], "010d0904");
+    let skimmed =
+        Skimmed { entries: vec![((Sequence(8), 1), "r".into())], last: (Sequence(9), 4), is_end: true };
+    assert_bytes(vec![Reply::Skimmed(skimmed)], "010c0108020172090401");
 }

@@ -12,7 +12,7 @@ use crate::records::{CUTS, SETTLEMENT, SetRules, TOLD_AT_END};
 use crate::wire::Wire;
 use crate::{
     Borrower, Change, Cut, Database, Final, FinalExpiry, Graft, GraftKind, PastChange, Record, Refusal,
-    RollupChange, RowDelete, Scope, Settlement,
+    Reprieve, RollupChange, RowDelete, Scope, Settlement,
 };
 
 /// Each deletion takes away this many notes of those that can no longer be undone.
@@ -43,7 +43,8 @@ impl Draft<'_> {
                     it.below < cut.sequence && now.is_some_and(|now| self.catalog.holds_past_for(&it, now))
                 };
                 let moves = self.catalog.horizon().is_some_and(|it| it.sequence < cut.sequence)
-                    && !self.catalog.grafts().any(|(_, graft)| holds(graft));
+                    && !self.catalog.grafts().any(|(_, graft)| holds(graft))
+                    && (now.is_none() || self.catalog.reprieved_since().is_none_or(|it| cut.sequence <= it));
                 if moves { self.set_horizon(Some(cut)) } else { Ok(()) }
             }
             PastChange::Forget { .. } if !self.catalog.is_undoing(CUTS) => Ok(()),
@@ -130,6 +131,10 @@ impl Draft<'_> {
             let ids = given_up.first().map(|_| Vec::from_iter(given_up.iter().map(|it| it.id)).encode());
             records
                 .extend(ids.map(|ids| setting(CUTS, Scope::Database(database.id), LAST_GIVEN_UP, Some(ids))));
+            let lost = database
+                .reprieves()
+                .filter(|it| it.was_open_from.is_none() && !self.catalog.keeps(it.delete.sequence));
+            records.extend(lost.map(|it| tombstone(&it.record(database.id))));
         }
         self.put_all(&records)
     }
@@ -238,7 +243,8 @@ impl Draft<'_> {
             |key| found.is_some_and(|it| it.attachments.get(CUTS, scope, key).is_none_or(|it| *it != body));
         let notes =
             keys.iter().filter(|key| is_news(key)).map(|key| setting(CUTS, scope, key, Some(body.clone())));
-        self.put_all(&Vec::from_iter(notes))
+        self.put_all(&Vec::from_iter(notes))?;
+        self.end_spent_reprieves(database)
     }
 
     fn graft(&mut self, database: DatabaseId, graft: &Graft) -> Step {
@@ -310,6 +316,13 @@ impl Draft<'_> {
             self.write(Scope::Table(database, table), &SetRules::Table(found.rules(table).clone()));
         }
         self.put_all(&Vec::from_iter(ended.iter().map(|graft| tombstone(&graft.record(database)))))?;
+        let is_back = |it: &Reprieve| {
+            let took = |graft: &Graft| matches!(&graft.kind, GraftKind::Undelete { deletes, .. } if deletes.contains(&it.delete));
+            it.was_open_from.is_none() && ended.iter().any(took)
+        };
+        self.put_all(&Vec::from_iter(
+            found.reprieves().filter(is_back).map(|it| tombstone(&it.record(database))),
+        ))?;
         let is_restored = ended.iter().any(|graft| graft.kind == GraftKind::Restore);
         let Some(borrower) = found.borrower().filter(|_| is_restored) else { return Ok(()) };
         self.put_all(&[Borrower { whole_since: Some(self.catalog.sequence), ..borrower }.record(database)])?;

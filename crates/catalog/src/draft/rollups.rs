@@ -40,6 +40,7 @@ impl Draft<'_> {
                 Some(table) => self.close_table(&database, table, now),
                 None => self.close_rollups(&database, |closed| closed.advance(&database, now)),
             },
+            RollupChange::Seal { .. } if database.has_reprieved_time() => {}
             RollupChange::Seal { through } => {
                 let sequence = self.catalog.sequence;
                 self.edit_rollups(&database, |rollup| {
@@ -189,7 +190,11 @@ impl Draft<'_> {
     }
 
     fn close_table(&mut self, database: &Database, table: TableId, now: i64) {
-        let (expired, sequence) = (database.kept_from(table, now), self.catalog.sequence);
+        self.close_table_before(database, table, database.kept_from(table, now));
+    }
+
+    pub(super) fn close_table_before(&mut self, database: &Database, table: TableId, expired: i64) {
+        let sequence = self.catalog.sequence;
         self.edit_rollups(database, |rollup| {
             if rollup.covers(table) && rollup.closed.of(table) < expired {
                 rollup.closed.set(table, expired);

@@ -49,6 +49,7 @@ impl Draft<'_> {
         }
         let heirs = self.rolled_up_heirs(&found)?;
         self.end_shortening(database, table)?;
+        table.map_or(Ok(()), |table| self.reopen_reprieved_time(database, table, retention, now))?;
         if retention != before {
             self.before_retention_changes(database, table, retention, now)?;
             let as_it_is = SetRetention { retention: Some(before.unwrap_or(Duration::MAX)), now };

@@ -1,15 +1,17 @@
 //! The rules for [sites](crate::site).
 
-use std::time::Duration;
+mod reprieves;
+
+use windlass_base::Sequence;
 
 use super::pins::relies_on_a_flush;
 use super::{Draft, Loaded, Step, Stop, Verdict};
-use crate::records::{CLOSURE, CORDON, DeleteRows, OpenGeneration, PROMOTION, STANDBY, SkipIds};
+use crate::records::{CLOSURE, CORDON, OpenGeneration, PROMOTION, STANDBY, SkipIds};
 use crate::site::record;
 use crate::wire::Wire;
 use crate::{
     Author, Catalog, Change, Closure, Deed, Departure, Entry, Generation, Limits, PastChange, Promotion,
-    Reach, Refusal, SinceCut, SiteChange, SiteId, SiteNode, Standby, UNTIL_TOLD, Withdrawal, Withdrawn,
+    Reach, Refusal, SUPPORTED_LEVEL, Scope, SinceCut, SiteChange, SiteId, SiteNode, Standby, Stream,
 };
 
 impl Draft<'_> {
@@ -54,6 +56,11 @@ impl Draft<'_> {
             (SiteChange::Close(_), None) if self.catalog.grafts().next().is_some() => {
                 Err(Refusal::Invalid("a restore or an undelete is under way".into()).into())
             }
+            (SiteChange::Close(_), None) if self.catalog.reprieved_since().is_some() => {
+                let why = "only the primary has the rows that its promotion has hidden: take back or erase those that \
+                           `windlass standby status` lists there";
+                Err(Refusal::Invalid(why.into()).into())
+            }
             (SiteChange::Close(closure), None) => self.set_closure(Some(closure)),
             (&SiteChange::Forget(site), None) => self.set_standby(site, None),
         }
@@ -96,16 +103,13 @@ impl Draft<'_> {
         self.check_promotion(promotion)?;
         let before = self.catalog.clone();
         for (stream, end) in before.streams().zip(&promotion.ends) {
-            let open = *stream.current();
-            let reached = reach.generations.iter().find(|it| it.0 == stream.id).map_or(0, |it| it.1);
-            for ended in open.number..=open.number.max(reached) {
-                let generation =
-                    Generation { number: ended + 1, first_slot: end.slot, follows_seal: false, ..open };
-                self.write(crate::Scope::Cluster, &OpenGeneration { stream: stream.id, generation });
-            }
+            self.end_generations(
+                stream,
+                stream.current().number.max(reach.generation_of(stream.id)),
+                end.slot,
+            );
         }
-        let &Reach { next_database, next_shard, last_stream, .. } = reach;
-        self.write(crate::Scope::Cluster, &SkipIds { next_database, next_shard, last_stream });
+        self.skip_ids(reach);
         self.dismiss_nodes()?;
         self.restart_past_elsewhere(promotion.as_of)?;
         self.detach()?;
@@ -116,6 +120,19 @@ impl Draft<'_> {
         self.attach(
             &record(PROMOTION, promotion.term.to_be_bytes().into(), Some(promotion.encode())).as_raw(),
         )
+    }
+
+    /// Opens generations at the slot `end`, until one is later than `last`.
+    fn end_generations(&mut self, stream: &Stream, last: u64, end: u64) {
+        let open = *stream.current();
+        for ended in open.number..=last {
+            let generation = Generation { number: ended + 1, first_slot: end, follows_seal: false, ..open };
+            self.write(Scope::Cluster, &OpenGeneration { stream: stream.id, generation });
+        }
+    }
+
+    fn skip_ids(&mut self, &Reach { next_database, next_shard, last_stream, .. }: &Reach) {
+        self.write(Scope::Cluster, &SkipIds { next_database, next_shard, last_stream });
     }
 
     fn check_promotion(&self, Promotion { term, site, from, after, ends, .. }: &Promotion) -> Step {
@@ -142,70 +159,19 @@ impl Draft<'_> {
     }
 }
 
-impl Draft<'_> {
-    /// The old primary has judged it, so no limit holds it up. What that took from namesakes is listed by itself.
-    /// With a `reprieve`, which is a window and the time of its end, it can be taken back where the catalog has a form for that.
-    fn withdraw(&mut self, withdrawal: &Withdrawal, nonce: u64, reprieve: Option<(Duration, i64)>) -> Step {
-        let schema =
-            withdrawal.scope.table().map_or(Ok(None), |(database, table)| self.table(database, table))?;
-        let has_column = |id| schema.as_ref().is_some_and(|it| it.column_by_id(id).is_some());
-        let offer = reprieve.filter(|it| !it.0.is_zero());
-        for change in withdrawal.changes(&self.catalog, has_column, nonce) {
-            let until = match change {
-                Change::SetRetention { .. } => offer.map(|it| it.1),
-                _ => reprieve.map(|_| UNTIL_TOLD),
-            };
-            if let Some(undoable) = until.and_then(|until| self.catalog.undoable(&change, until)) {
-                undoable.iter().try_for_each(|it| self.make_unless_refused(it))?;
-                continue;
-            }
-            match change {
-                Change::DeleteRows { database, table, rows, nonce } => {
-                    let offer = offer.filter(|_| self.check_no_undelete(database, table).is_ok());
-                    self.write(withdrawal.scope, &DeleteRows { rows, nonce });
-                    self.note_delete(database, table, offer.is_none())?;
-                    offer.map_or(Ok(()), |(window, until)| self.make(&Change::offer_undo(window, until)))?;
-                }
-                Change::DropFields { database, table, columns } => {
-                    let schema = self.existing_table(database, table)?;
-                    self.write_drop_of_fields(schema, columns);
-                }
-                change => self.make_unless_refused(&change)?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Nothing may keep a site from taking over, and `rejoin` brings it up again.
-    fn make_unless_refused(&mut self, change: &Change) -> Step {
-        match self.make(change) {
-            Err(Stop::Refused(_)) => Ok(()),
-            made => made,
-        }
-    }
-}
-
 impl Catalog {
     /// The entry by which a standby that has come this far takes over without the primary. It also takes away what the
     /// primary is known to have since. An error is [`Verdict::Refused`] or [`Verdict::Needs`].
     pub fn promoted(
         &self,
         (promotion, reach): (&Promotion, &Reach),
-        (SinceCut { withdrawn, given_up, undo_window }, deed): (SinceCut<'_>, Option<&Deed>),
+        (since_cut, deed): (SinceCut<'_>, Option<&Deed>),
         loaded: Loaded<'_>,
         author: Author,
     ) -> Result<Entry, Verdict> {
         let mut draft = Draft::new(self, Limits::default(), loaded);
-        // This site lacks the place to which rows may have moved, so it keeps them where they were.
-        let due =
-            self.outstanding(withdrawn.iter().filter(|it| it.sequence > self.sequence && !it.may_have_moved));
-        let until = author.wall_time.saturating_add(undo_window.as_nanos().try_into().unwrap_or(i64::MAX));
         let made = draft.promote(promotion, reach).and_then(|()| {
-            given_up.iter().try_for_each(|it| draft.withdraw(it, author.nonce, None))?;
-            for (at, it) in due.iter().enumerate() {
-                let reprieve = self.may_reprieve(it, &due[at + 1..]).then_some((undo_window, until));
-                draft.withdraw(it, author.nonce, reprieve)?;
-            }
+            draft.hide_withdrawn(self, since_cut, author)?;
             deed.map_or(Ok(()), |deed| draft.make(&Change::Record(deed.clone())))
         });
         match made {
@@ -215,13 +181,29 @@ impl Catalog {
         }
     }
 
-    /// What this cut has dropped already was copied before it, if at all. And a later period would take a shorter one back.
-    fn may_reprieve(&self, withdrawal: &Withdrawal, later: &[&Withdrawal]) -> bool {
-        let database = withdrawal.scope.database();
-        let is_period = |it: &Withdrawal| matches!(it.what, Withdrawn::Period { .. });
-        let is_changed_again = |it: &&Withdrawal| is_period(it) && it.scope == withdrawal.scope;
-        let mut scopes = database.map(crate::Scope::Database).into_iter().chain([withdrawal.scope]);
-        scopes.all(|it| self.hidden(it).is_none())
-            && !(is_period(withdrawal) && later.iter().any(is_changed_again))
+    /// The entries that follow a promotion's so that the log has the entry `last`, and gives out no ID within `reach`. They depend
+    /// on nothing else, so each leader puts the same bytes. Also returns the catalog after them.
+    pub fn passing_over(&self, reach: &Reach, last: Sequence, author: Author) -> (Self, Vec<Entry>) {
+        let author = Author { nonce: author.nonce, wall_time: author.wall_time, ..Author::default() };
+        let (mut catalog, mut entries) = (self.clone(), Vec::new());
+        while catalog.sequence < last || reach.passes(&catalog) {
+            let mut loaded = |_| None;
+            let mut draft = Draft::new(&catalog, Limits::default(), &mut loaded);
+            if reach.passes(&catalog) {
+                for stream in catalog.streams() {
+                    draft.end_generations(
+                        stream,
+                        reach.generation_of(stream.id),
+                        stream.current().first_slot,
+                    );
+                }
+                draft.skip_ids(reach);
+            }
+            let entry = draft.seal(author);
+            catalog =
+                catalog.apply(&entry, SUPPORTED_LEVEL).expect("a draft follows the catalog that made it");
+            entries.push(entry);
+        }
+        (catalog, entries)
     }
 }

@@ -79,7 +79,7 @@ impl Draft<'_> {
         };
         self.existing_table(database, table)?;
         self.write(scope, &Purge {});
-        Ok(())
+        self.end_spent_reprieves(database)
     }
 
     pub(super) fn shorten(

@@ -219,7 +219,7 @@ pub(crate) fn tombstone(record: &Record) -> Record {
 }
 
 /// Such keys sort in the log's order. The deletions of one statement have one nonce.
-fn key_of(delete: &RowDelete) -> Vec<u8> {
+pub(crate) fn key_of(delete: &RowDelete) -> Vec<u8> {
     [delete.sequence.0, delete.nonce, xxh3_64(&delete.rows.encode())].map(u64::to_be_bytes).concat()
 }
 

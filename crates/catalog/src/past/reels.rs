@@ -37,6 +37,7 @@ impl Catalog {
             && self.has_no_undo_window()
             && !self.is_feed_noted_within(FEED_NOTE_LASTS)
             && self.grafts().next().is_none()
+            && self.reprieved_since().is_none()
     }
 
     /// What must be committed before a feed gives out a cursor.

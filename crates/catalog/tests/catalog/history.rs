@@ -423,11 +423,18 @@ fn release_0_9_0() -> History {
 }
 
 fn release_0_9_1() -> History {
+    let reprieve = |was_open_from| {
+        let rows = RowFilter { first: i64::MIN, last: 7, tags: Vec::new() };
+        let delete = windlass_catalog::RowDelete { sequence: windlass_base::Sequence(4), rows, nonce: 9 };
+        windlass_catalog::Reprieve { table: TableId(1), delete, was_open_from }
+    };
     let level = windlass_catalog::SUPPORTED_LEVEL;
     let mut model = Model::new(Level(109), &[("a", level), ("b", level)]);
     let changes = vec![
         ensure("wind", "turbine", &[("site", ColumnKind::Tag), ("kw", ColumnKind::Float)]),
         Change::Raise { level, despite_hold: true },
+        Change::Attach(reprieve(None).record(DatabaseId(1))),
+        Change::Attach(reprieve(Some(-5)).record(DatabaseId(1))),
     ];
     for change in &changes {
         model.commit(change.clone()).unwrap();

@@ -68,7 +68,7 @@ fn a_veil_and_a_promotion_take_just_what_the_primary_has_taken_for_good() {
             }
         }
         let (cut, mut found) = (standby.clone(), Withdrawals::default());
-        primary.entries[cut.entries.len()..].iter().for_each(|it| found.take(it, &cut.catalog).unwrap());
+        primary.entries[cut.entries.len()..].iter().for_each(|it| found.take(it).unwrap());
         kinds.extend(found.of_older_things().iter().map(|it| it.what.encode()[0]));
 
         let ends = cut
@@ -116,7 +116,7 @@ fn a_veil_and_a_promotion_take_just_what_the_primary_has_taken_for_good() {
         }
         standby.join("b", SUPPORTED_LEVEL).unwrap();
         for it in found.of_older_things() {
-            for end in it.ends_of_reprieve(&standby.catalog) {
+            for end in it.ends_of_reprieve(&standby.catalog, 0) {
                 // It may lie within what an earlier one has destroyed.
                 _ = standby.commit(end);
             }
@@ -187,7 +187,7 @@ fn no_period_of_a_database_is_carried_out_once_one_has_followed_a_new_rollup() {
     for change in [keep(1, 1), keep(2, 1), create_rollup("ten", 600, &[], 0), keep(1, 365), keep(2, 365)] {
         model.commit(change).unwrap();
     }
-    model.entries[cut..].iter().for_each(|it| found.take(it, &model.catalog).unwrap());
+    model.entries[cut..].iter().for_each(|it| found.take(it).unwrap());
     let of = |id| found.all.iter().filter(move |it| it.scope == Scope::Database(DatabaseId(id)));
     assert_eq!([1, 2].map(|id| Vec::from_iter(of(id).map(|it| it.may_have_moved))), [[true; 2], [false; 2]]);
 }

@@ -355,7 +355,7 @@ async fn a_promoted_site_passes_over_copies_that_land_late_and_the_old_one_stops
     assert_eq!(sites.fleets[1].write(10, 0, line).await, Outcome::Saved);
     let (mut text, mut cursor) = (Vec::new(), None);
     while text.is_empty() || cursor.is_some() {
-        let lines = stranded::lines(&old.log, &old.feeds, "db0", cursor).await.unwrap();
+        let lines = stranded::lines(&old.log, &old.feeds, ("db0", None), cursor).await.unwrap();
         assert!(lines.next.is_some() || text.len() + lines.text.len() > 0, "no row is stranded");
         text.extend(lines.text);
         cursor = lines.next;

@@ -18,6 +18,9 @@ pub struct SiteView {
     pub primary_urls: Vec<String>,
     /// Why a standby is not following.
     pub problem: Option<String>,
+    /// For people, and only for an operator: the erasures that a promotion has made, and whose rows are still stored.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hidden: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,10 +68,51 @@ pub struct StrandedView {
     /// Its revocations and final erasures, as the primary takes them. Null if there are none.
     #[serde(default)]
     pub withdrawals: Option<String>,
+    /// The same for a primary of release 0.9.0, if that differs.
+    #[serde(default)]
+    pub older_withdrawals: Option<OlderWithdrawals>,
+    /// The databases that it has dropped since, and could bring back.
+    #[serde(default)]
+    pub dropped: Vec<StrandedDatabase>,
+    /// The tables with rows that no feed has.
+    #[serde(default)]
+    pub whole_tables: Vec<WholeTable>,
+    #[serde(default)]
+    pub figures: Vec<StrandedFigures>,
+    /// The dropped databases that have such tables or figures.
+    #[serde(default)]
+    pub out_of_reach: Vec<String>,
 }
 
-/// Which of those the primary had not made too.
 #[derive(Serialize, Deserialize)]
+pub struct OlderWithdrawals {
+    pub withdrawals: String,
+    /// They lack what a period has erased.
+    pub lack_periods: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct WholeTable {
+    pub database: String,
+    pub table: String,
+    pub has_time: bool,
+}
+
+/// The buckets of a rollup up to `until`, whose raw rows are gone before the time `before`.
+#[derive(Serialize, Deserialize)]
+pub struct StrandedFigures {
+    pub database: String,
+    pub table: String,
+    pub rollup: String,
+    pub before: i64,
+    pub until: i64,
+}
+
+/// What a primary says of [`StrandedView::withdrawals`] that its release cannot read.
+pub const UNREADABLE_WITHDRAWALS: &str = "the body is not as `standby rejoin` sends it";
+
+/// Which of those the primary had not made too.
+#[derive(Default, Serialize, Deserialize)]
 pub struct WithdrawnView {
     /// The names of the tokens that it has now revoked.
     pub revoked: Vec<String>,
@@ -84,6 +128,9 @@ pub struct StrandedDatabase {
     /// A restore has made it since, so its stranded rows are only a part of it.
     #[serde(default)]
     pub is_copy: bool,
+    /// Its ID at the old site, if it is dropped there.
+    #[serde(default)]
+    pub dropped_id: Option<u32>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -10,15 +10,21 @@ use axum::{Extension, Json, Router};
 use serde::Deserialize;
 use windlass_base::DatabaseId;
 use windlass_catalog::wire::Wire;
-use windlass_catalog::{Change, Deed};
+use windlass_catalog::{Change, Deed, Withdrawal, Withdrawn};
 use windlass_door::{Caller, commit_unsigned, new_deed, note_deed, timestamp};
-use windlass_standby::stranded::{self, Due, Merge, Owed, REPEAT_ERASURE, REPEAT_REVOCATION, Stranded};
+use windlass_standby::stranded::{
+    self, Due, Figures, Merge, Owed, REPEAT_ERASURE, REPEAT_REVOCATION, Stranded, Whole,
+};
 
 use super::Shared;
+use super::configure::retention::settled_time;
 use super::input::Parameters;
 use super::standby::failed;
 use crate::Server;
-use crate::api::sites::{LinesView, MergedView, StrandedDatabase, StrandedView, WithdrawnView};
+use crate::api::sites::{
+    LinesView, MergedView, OlderWithdrawals, StrandedDatabase, StrandedFigures, StrandedView,
+    UNREADABLE_WITHDRAWALS, WholeTable, WithdrawnView,
+};
 use crate::error::{ApiError, ApiResult};
 
 /// Every node holds the latest deeds.
@@ -51,13 +57,15 @@ async fn meet(
         return Ok(Json(None));
     }
     let session = server.door.session().await?;
-    let Stranded { fork, databases, copies, deeds, changed_assets, withdrawals } =
+    let Stranded { fork, databases, dropped, copies, deeds, rest, withdrawals } =
         stranded::survey(&session.log, session.shards.streams()).await.map_err(failed)?;
     let order = |Deed { time, token, action, database, table, detail, .. }| {
         let words = [action, database, table, detail].into_iter().filter(|word| !word.is_empty());
         format!("{} by {token}: {}", timestamp(time), Vec::from_iter(words).join(" "))
     };
-    let assets = changed_assets.into_iter().map(|table| format!("rows of {table}, a table without time"));
+    let assets = rest.tables.iter().filter(|it| !it.has_time);
+    let assets = assets.map(|it| format!("rows of {}.{}, a table without time", it.database, it.table));
+    let older = Withdrawal::in_older_form(&withdrawals);
     Ok(Json(Some(StrandedView {
         term: fork.term,
         since: timestamp(fork.as_of),
@@ -67,6 +75,7 @@ async fn meet(
                 is_copy: copies.contains(&name),
                 name,
                 shared_id: id.map(|it| it.0),
+                dropped_id: None,
             })
             .collect(),
         new_tokens: deeds
@@ -76,6 +85,33 @@ async fn meet(
             .collect(),
         changes: deeds.into_iter().map(order).chain(assets).collect(),
         withdrawals: (!withdrawals.is_empty()).then(|| hex::encode(withdrawals.encode())),
+        older_withdrawals: (older != withdrawals).then(|| OlderWithdrawals {
+            withdrawals: hex::encode(older.encode()),
+            lack_periods: older.len() < withdrawals.len(),
+        }),
+        dropped: Vec::from_iter(dropped.into_iter().map(|(name, id, is_shared)| StrandedDatabase {
+            name,
+            shared_id: is_shared.then_some(id.0),
+            is_copy: false,
+            dropped_id: Some(id.0),
+        })),
+        whole_tables: Vec::from_iter(
+            rest.tables.into_iter().map(|Whole { database, table, has_time }| WholeTable {
+                database,
+                table,
+                has_time,
+            }),
+        ),
+        figures: Vec::from_iter(rest.figures.into_iter().map(
+            |Figures { database, table, rollup, before, until }| StrandedFigures {
+                database,
+                table,
+                rollup,
+                before,
+                until,
+            },
+        )),
+        out_of_reach: rest.out_of_reach,
     })))
 }
 
@@ -83,15 +119,18 @@ async fn meet(
 #[serde(deny_unknown_fields)]
 struct Since {
     db: String,
+    dropped_id: Option<u32>,
     cursor: Option<String>,
 }
 
 async fn lines(
     State(server): Shared,
-    Parameters(Since { db, cursor }): Parameters<Since>,
+    Parameters(Since { db, dropped_id, cursor }): Parameters<Since>,
 ) -> ApiResult<Json<LinesView>> {
     let session = server.door.session().await?;
-    let found = stranded::lines(&session.log, &session.feeds, &db, cursor).await.map_err(failed)?;
+    let found = stranded::lines(&session.log, &session.feeds, (&db, dropped_id.map(DatabaseId)), cursor)
+        .await
+        .map_err(failed)?;
     Ok(Json(LinesView { lines: String::from_utf8_lossy(&found.text).into(), cursor: found.next }))
 }
 
@@ -112,27 +151,29 @@ async fn withdraw(
 ) -> ApiResult<Json<WithdrawnView>> {
     let body = server.door.bodies.read(false, request.into_body()).await?;
     let withdrawals = hex::decode(&*body).ok().and_then(|bytes| Vec::decode(&bytes).ok());
-    let withdrawals =
-        withdrawals.ok_or_else(|| ApiError::invalid("the body is not as `standby rejoin` sends it"))?;
+    let withdrawals: Vec<Withdrawal> =
+        withdrawals.ok_or_else(|| ApiError::invalid(UNREADABLE_WITHDRAWALS))?;
     let (session, _) = server.door.before_change().await?;
     let owed = if reprieved { Owed::Reprieved } else { Owed::Unmade };
-    let mut due = stranded::due(&session.log, term, &withdrawals, owed, server.door.env.random())
+    // No revocation waits for the clocks.
+    let has_periods =
+        withdrawals.iter().any(|it| matches!(it.what, Withdrawn::Period { .. } | Withdrawn::Expired(_)));
+    let now = if has_periods { settled_time(&session).await? } else { 0 };
+    let mut due = stranded::due(&session.log, term, withdrawals, owed, (server.door.env.random(), now))
         .await
         .map_err(failed)?;
     // So that no erasure which is refused keeps a token alive.
     due.sort_by_key(|it| !it.is_revocation);
     let mut view = WithdrawnView { revoked: Vec::new(), erasures: Vec::new() };
-    for Due { is_revocation, mut changes, database, table, detail } in due {
-        let (list, text, action) = match is_revocation {
-            true => (&mut view.revoked, detail.clone(), REPEAT_REVOCATION),
-            false => (
-                &mut view.erasures,
-                format!("{}: {detail}", format!("{database} {table}").trim_end()),
-                REPEAT_ERASURE,
-            ),
+    for it in due {
+        let (list, text, action) = match it.is_revocation {
+            true => (&mut view.revoked, it.detail.clone(), REPEAT_REVOCATION),
+            false => (&mut view.erasures, it.to_string(), REPEAT_ERASURE),
         };
         list.push(text);
-        if is_revocation || erase {
+        let Due { is_revocation, intents, database, table, detail } = it;
+        for mut changes in intents.into_iter().filter(|_| is_revocation || erase) {
+            let (database, table) = (database.clone(), table.clone());
             let detail = detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)].into();
             changes.push(Change::Record(Deed { database, table, detail, ..new_deed(action) }));
             match commit_unsigned(&session, changes).await {

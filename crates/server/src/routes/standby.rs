@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::routing::post;
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use prometheus_client::metrics::gauge::Gauge;
 use serde::Deserialize;
 use tokio::time::{sleep, timeout};
 use windlass_base::metrics::Metrics;
 use windlass_catalog::{Catalog, Deed, Promotion, SiteId, SiteNode};
-use windlass_door::{commit_deed, new_deed, note_deed, timestamp};
-use windlass_standby::{Error, Follower, Role, Status, deed_of};
+use windlass_door::{Caller, commit_deed, new_deed, note_deed, timestamp};
+use windlass_standby::{Error, Follower, Role, Status, deed_of, stranded};
 
 use super::Shared;
 use super::input::Parameters;
@@ -53,8 +53,21 @@ async fn once<T>(patience: Duration, look: impl Fn() -> Option<T>) -> ApiResult<
         .map_err(|_| ApiError::unavailable("this node is starting, or changing its role"))
 }
 
-pub(super) async fn view(State(server): Shared) -> ApiResult<Json<SiteView>> {
-    once(CHANGE_PATIENCE, || server.door.node.site().status()).await.map(describe).map(Json)
+pub(super) async fn view(
+    State(server): Shared,
+    Extension(caller): Extension<Caller>,
+) -> ApiResult<Json<SiteView>> {
+    view_for(&server, caller.check_operator().is_ok()).await
+}
+
+async fn view_for(server: &Server, is_operator: bool) -> ApiResult<Json<SiteView>> {
+    let mut view = describe(once(CHANGE_PATIENCE, || server.door.node.site().status()).await?);
+    if let Some(session) =
+        server.door.node.session().filter(|_| is_operator && view.role == Role::Primary.as_str())
+    {
+        view.hidden = stranded::reprieved(&session.log).await.map_err(failed)?;
+    }
+    Ok(Json(view))
 }
 
 /// It needs no token, so that none crosses between the sites. A peer port tells as much to any caller.
@@ -104,7 +117,7 @@ async fn take_over(
         commit_deed(&session.log, deed_of(&promotion, deed)).await;
     }
     let _ = once(CHANGE_PATIENCE / 2, || catalog().filter(|it| it.members().len() >= expected)).await;
-    view(State(server.clone())).await
+    view_for(server, true).await
 }
 
 #[derive(Deserialize)]
@@ -124,7 +137,7 @@ async fn forget(server: Shared, Parameters(Which { site }): Parameters<Which>) -
         .await
         .map_err(failed)?;
     note_deed(&server.door.session().await?.log, "forget standby", "", detail).await;
-    view(server).await
+    view_for(&server, true).await
 }
 
 fn describe(status: Status) -> SiteView {
@@ -154,6 +167,7 @@ fn describe(status: Status) -> SiteView {
         }),
         primary_urls: status.primary_urls,
         problem: status.problem,
+        hidden: Vec::new(),
     }
 }
 

@@ -1,6 +1,7 @@
 //! Reading the primary's log ahead of the cuts, so that what it revokes or erases for good reaches a standby that is behind.
 //!
-//! That goes into the head, which a full store still lets be replaced. Each node hides it, and so does a promotion.
+//! That goes into the head, which a full store still lets be replaced. Each node hides it, and so does a promotion. A list
+//! that is too long for the head is [`bounded`] there, and whole in an object that only a promotion reads.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -8,14 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use windlass_catalog::records::WITHDRAWALS;
+use windlass_base::Sequence;
+use windlass_catalog::records::{REPRIEVE, WITHDRAWALS};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{Catalog, Entry, Scope, Withdrawal, Withdrawals, Withdrawn};
 use windlass_log::Log;
 
 use super::{Mirror, Shown};
 use crate::head::{Ahead, Standing};
-use crate::message::{Request, contents};
+use crate::message::{Request, Skimmed, contents};
 use crate::primary::REPLY_BYTES;
 use crate::{Error, Result};
 
@@ -27,15 +29,27 @@ const MAX_CUTS_PER_LOOK: u64 = 8;
 /// Each query reads the head, and a full store takes twice this.
 const MAX_BYTES: usize = 128 << 10;
 
-/// How far one leader has read.
-struct Lookout {
-    catalog: Catalog,
+pub(super) const WHOLE_LIST: &str = "site/ahead";
+
+/// How far one leader has read, and what it has found.
+struct Lookout<T> {
+    read: T,
     found: Withdrawals,
+}
+
+#[derive(Default)]
+struct Lookouts {
+    /// By its last entry, and that one's hash.
+    skimming: Option<Lookout<(Sequence, u64)>>,
+    /// For a primary below the level of [`REPRIEVE`], which gives only whole entries.
+    replaying: Option<Lookout<Catalog>>,
+    /// The number of the last cut for whose successor the store's reserve was opened.
+    opened_at: u64,
 }
 
 impl Mirror {
     pub(super) async fn look_ahead(self: &Arc<Self>) -> Infallible {
-        let mut lookout = None;
+        let mut lookouts = Lookouts::default();
         loop {
             sleep(LOOK_EVERY).await;
             let is_behind = self.lag().is_none_or(|(lag, _)| lag > BEHIND);
@@ -43,15 +57,17 @@ impl Mirror {
                 self.tell_if_full().await;
             }
             if self.standing(|it| it.shown.is_none() || !is_behind && it.annex.ahead == Ahead::default()) {
-                lookout = None;
+                lookouts = Lookouts::default();
                 continue;
             }
             let number = |it: &Standing| it.shown.as_ref().map_or(0, |it| it.number);
             let last = self.standing(number) + MAX_CUTS_PER_LOOK;
             tokio::select! {
                 biased;
-                looked = self.look(&mut lookout) => if let Err(error) = looked {
-                    lookout.take_if(|_| matches!(error, Error::Refused(_)));
+                looked = self.look(&mut lookouts) => if let Err(error) = looked {
+                    if matches!(error, Error::Refused(_)) {
+                        lookouts = Lookouts::default();
+                    }
                     tracing::debug!(%error, "cannot read the primary's log ahead");
                 },
                 () = self.wait_for(|head| head.standby.as_ref().is_some_and(|it| number(it) > last)) => {}
@@ -60,36 +76,81 @@ impl Mirror {
     }
 
     /// This may be dropped at any time.
-    async fn look(self: &Arc<Self>, lookout: &mut Option<Lookout>) -> Result<()> {
-        let shown = self.newest().await?;
-        lookout.take_if(|it| it.catalog.sequence() <= shown.catalog.sequence());
-        let Lookout { catalog, found } = lookout.get_or_insert_with(|| Lookout {
-            catalog: Catalog::clone(&shown.catalog),
+    async fn look(self: &Arc<Self>, lookouts: &mut Lookouts) -> Result<()> {
+        let (shown, Lookouts { skimming, replaying, opened_at }) = (self.newest().await?, lookouts);
+        let found = match shown.catalog.level() >= REPRIEVE.level() {
+            true => match self.skim(&shown.catalog, skimming).await {
+                // Its level may have fallen, and its release too.
+                Err(Error::Unavailable(_)) if self.ask_primary(&Request::Report).await.is_ok() => {
+                    self.replay(&shown, replaying).await?
+                }
+                found => found?,
+            },
+            false => self.replay(&shown, replaying).await?,
+        };
+        if *opened_at != shown.held.number && self.open_reserve_for(&shown, found).await? {
+            *opened_at = shown.held.number;
+        }
+        Ok(())
+    }
+
+    /// Has the primary pick out the records that tell, so that none waits for the link to carry the rest.
+    async fn skim<'a>(
+        &self,
+        shown: &Catalog,
+        lookout: &'a mut Option<Lookout<(Sequence, u64)>>,
+    ) -> Result<&'a [Withdrawal]> {
+        lookout.take_if(|it| it.read.0 <= shown.sequence());
+        let Lookout { read, found } = lookout.get_or_insert_with(|| Lookout {
+            read: (shown.sequence(), shown.hash()),
+            found: Withdrawals::after(shown),
+        });
+        found.all.retain(|it| it.sequence > shown.sequence());
+        loop {
+            let Skimmed { entries, last, is_end } =
+                contents!(self.ask_primary(&Request::Skim(*read)).await?, Skimmed)?;
+            entries
+                .iter()
+                .try_for_each(|((sequence, time), records)| found.take_records(*sequence, *time, records))?;
+            *read = last;
+            self.publish(shown, last.0, &found.all, is_end).await?;
+            if is_end {
+                return Ok(&found.all);
+            }
+        }
+    }
+
+    async fn replay<'a>(
+        &self,
+        shown: &Shown,
+        lookout: &'a mut Option<Lookout<Catalog>>,
+    ) -> Result<&'a [Withdrawal]> {
+        lookout.take_if(|it| it.read.sequence() <= shown.catalog.sequence());
+        let Lookout { read: catalog, found } = lookout.get_or_insert_with(|| Lookout {
+            read: Catalog::clone(&shown.catalog),
             found: Withdrawals::after(&shown.catalog),
         });
         found.all.retain(|it| it.sequence > shown.catalog.sequence());
         loop {
-            let entries = self.entries_after(catalog, &shown).await?;
+            let entries = self.entries_after(catalog, shown).await?;
             // A busy log has more by the next question, so only a reply that is not full tells that this was all.
             let is_end = entries.iter().map(|it| it.object.len()).sum::<usize>() <= REPLY_BYTES;
             for entry in &entries {
                 let next = catalog.apply(entry, self.config.level)?;
-                found.take(entry, catalog)?;
+                found.take(entry)?;
                 *catalog = next;
             }
-            if catalog.level() >= WITHDRAWALS.level() {
-                self.publish(&shown.catalog, catalog, &found.all, is_end).await?;
-            } else {
+            let (cut, read) = (&shown.catalog, catalog.sequence());
+            match catalog.level() {
+                level if level >= REPRIEVE.level() => self.publish(cut, read, &found.all, is_end).await?,
+                level if level >= WITHDRAWALS.level() => {
+                    self.publish(cut, read, &Withdrawal::in_older_form(&found.all), is_end).await?
+                }
                 // After a lowering, the list empties as the cuts arrive.
-                self.publish(&shown.catalog, &shown.catalog, &[], false).await?;
+                _ => self.publish(cut, cut.sequence(), &[], false).await?,
             }
             if is_end {
-                // A client may have copied rows into any new database.
-                let is_new = |id| shown.catalog.database(id).is_none();
-                if catalog.databases().any(|it| is_new(it.id)) {
-                    return Ok(());
-                }
-                return self.make_room(&shown, &found.all).await;
+                return Ok(&found.all);
             }
         }
     }
@@ -110,13 +171,12 @@ impl Mirror {
     async fn publish(
         &self,
         shown: &Catalog,
-        read: &Catalog,
+        read: Sequence,
         found: &[Withdrawal],
         is_end: bool,
     ) -> Result<()> {
         let wanted = |it: &Standing| {
-            let beyond =
-                it.annex.ahead.after(shown).iter().filter(|it| !is_end && it.sequence > read.sequence());
+            let beyond = it.annex.ahead.after(shown).iter().filter(|it| !is_end && it.sequence > read);
             match bounded(found.iter().chain(beyond).cloned().collect()) {
                 withdrawals if withdrawals.is_empty() => Ahead::default(),
                 withdrawals => Ahead { term: shown.site_term(), withdrawals },
@@ -125,7 +185,26 @@ impl Mirror {
         if self.standing(|it| it.annex.ahead == wanted(it)) {
             return Ok(());
         }
+        let list = ((shown.site_term(), read), found.to_vec()).encode();
+        if list.len() > MAX_BYTES
+            && let Err(error) = self.put_though_full(WHOLE_LIST, list.into()).await
+        {
+            tracing::warn!(%error, "a promotion would hide whole databases in place of the last erasures");
+        }
         self.update_as_leader(|it| it.annex.ahead = wanted(it)).await
+    }
+
+    /// All that is known to have been withdrawn after `shown`.
+    pub(super) async fn withdrawn_after(&self, shown: &Catalog) -> Result<Vec<Withdrawal>> {
+        let mut listed = self.standing(|it| it.annex.ahead.after(shown).to_vec());
+        let whole = self.site.bucket.get(WHOLE_LIST).await?.and_then(|it| Wire::decode(&it.body).ok());
+        let Some(((_, read), whole)) =
+            whole.filter(|it: &((u32, Sequence), Vec<_>)| it.0.0 == shown.site_term())
+        else {
+            return Ok(listed);
+        };
+        listed.retain(|it| it.sequence > read);
+        Ok([whole, listed].concat())
     }
 
     /// Has this node's log hide what the newest head lists.
@@ -136,7 +215,7 @@ impl Mirror {
     }
 }
 
-/// In place of the erasures that do not fit, their whole databases are hidden, and a promotion keeps those.
+/// In place of the erasures that do not fit, their whole databases are hidden.
 fn bounded(all: Vec<Withdrawal>) -> Vec<Withdrawal> {
     let (mut listed, erasures): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.scope == Scope::Cluster);
     let (mut bytes, mut rest) = (listed.encode().len(), BTreeMap::new());
@@ -148,19 +227,17 @@ fn bounded(all: Vec<Withdrawal>) -> Vec<Withdrawal> {
         }
     }
     let whole =
-        |(scope, sequence)| Withdrawal { sequence, scope, what: Withdrawn::All, may_have_moved: true };
+        |(scope, sequence)| Withdrawal { sequence, scope, what: Withdrawn::All, may_have_moved: false };
     listed.into_iter().chain(rest.into_iter().map(whole)).collect()
 }
 
 #[test]
 fn a_long_list_hides_no_less_than_it_would_in_full() {
-    use windlass_base::{DatabaseId, Sequence, TableId};
+    use windlass_base::{DatabaseId, TableId};
     let of = |at, scope, what| Withdrawal { sequence: Sequence(at), scope, what, may_have_moved: false };
     let drops = (0..50_000).map(|at| of(at.into(), Scope::Table(DatabaseId(1), TableId(at)), Withdrawn::All));
     let revocation = of(50_000, Scope::Cluster, Withdrawn::Token([7; 32]));
     let listed = bounded(drops.chain([revocation.clone()]).collect());
     assert!(listed.encode().len() < MAX_BYTES + 64 && listed.contains(&revocation));
-    let rest =
-        Withdrawal { may_have_moved: true, ..of(49_999, Scope::Database(DatabaseId(1)), Withdrawn::All) };
-    assert_eq!(listed.last(), Some(&rest));
+    assert_eq!(listed.last(), Some(&of(49_999, Scope::Database(DatabaseId(1)), Withdrawn::All)));
 }

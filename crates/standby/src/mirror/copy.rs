@@ -1,5 +1,6 @@
 //! Bringing objects over. The leader deals them out in batches, and each of its nodes fetches from one of the primary's.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,7 +10,9 @@ use windlass_blob::pairing::SEGMENTS;
 use windlass_cuts::keys::Kept;
 
 use super::Mirror;
+use super::room::PLACEHOLDER;
 use crate::cut::REQUESTS_AT_ONCE;
+use crate::head::Seat;
 use crate::message::{Request, contents};
 use crate::{Result, unavailable};
 
@@ -54,8 +57,9 @@ impl Mirror {
         let mut failure = unavailable("no node is known at one of the sites");
         for turn in turn..turn + TRIES {
             let pair = self.standing(|it| {
-                let (up, sources) =
-                    (Vec::from_iter(it.seats.iter().filter(|it| it.is_up)), &it.source.addresses);
+                let is_able =
+                    |it: &&Seat| it.is_up && (it.run == self.run || self.reserve.load(Relaxed) == 0);
+                let (up, sources) = (Vec::from_iter(it.seats.iter().filter(is_able)), &it.source.addresses);
                 // Each node goes through all the sources, so that every connection carries a share.
                 let from = (turn % up.len().max(1) + turn / up.len().max(1)).checked_rem(sources.len())?;
                 Some((up[turn.checked_rem(up.len())?].node.info.peer_address.clone(), sources[from].clone()))
@@ -92,7 +96,8 @@ impl Mirror {
 
     /// A segment's key has a random part. Any other may hold something from a history that this site has left.
     async fn has_segment(&self, key: &str) -> Result<bool> {
-        Ok(is_segment(key) && self.site.bucket.segments().get_range(key, 0..1).await?.is_some())
+        let start = self.site.bucket.segments().get_range(key, 0..PLACEHOLDER.len() as u64 + 1);
+        Ok(is_segment(key) && start.await?.is_some_and(|it| it != PLACEHOLDER))
     }
 
     pub(super) async fn store(&self, key: String, body: Bytes) -> Result<()> {
@@ -106,11 +111,10 @@ impl Mirror {
             .metrics()
             .counter("standby_copied_bytes", "Bytes of objects copied from the primary")
             .inc_by(body.len() as u64);
-        Ok(if is_segment(&key) {
-            bucket.segments().put(&key, body).await
-        } else {
-            bucket.put(&key, body).await
-        }?)
+        match is_segment(&key) && bucket.segments().are_tiered() {
+            true => Ok(bucket.segments().put(&key, body).await?),
+            false => self.put(&key, body).await,
+        }
     }
 }
 

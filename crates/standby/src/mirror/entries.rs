@@ -99,8 +99,9 @@ impl Mirror {
         let (bucket, mut staged) = (&self.site.bucket, Vec::new());
         for listed in bucket.list(STAGED, Some(&format!("{STAGED}{:020}", sequence.0))).await? {
             let Some(object) = bucket.get(&listed.key).await? else { continue };
-            staged
-                .extend(Vec::<Bytes>::decode(&object.body)?.into_iter().flat_map(Entry::decode).filter(fits));
+            // It may be a placeholder.
+            let objects = Vec::<Bytes>::decode(&object.body).unwrap_or_default();
+            staged.extend(objects.into_iter().flat_map(Entry::decode).filter(fits));
         }
         staged.dedup_by_key(|it| it.hash());
         if let Ok([entry]) = <[_; 1]>::try_from(staged) {

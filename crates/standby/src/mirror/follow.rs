@@ -16,6 +16,7 @@ use windlass_stream::slot::SlotId;
 
 use super::needs::undeletes::Undeletes;
 use super::reels::Reels;
+use super::room::with_advice;
 use super::{Mirror, Shown};
 use crate::cut::{Cut, put_all};
 use crate::head::{Head, Held, Order, Source, Stage};
@@ -78,7 +79,10 @@ impl Mirror {
                 let outcome = self.do_next(&mut *progress.lock().await, task.clone()).await;
                 succeeded = if outcome.is_ok() { Instant::now() } else { succeeded };
                 self.tell(
-                    outcome.err().filter(|_| succeeded.elapsed() > TELL_AFTER).map(|it| it.to_string()),
+                    outcome
+                        .err()
+                        .filter(|_| succeeded.elapsed() > TELL_AFTER)
+                        .map(|it| with_advice(it.to_string())),
                 )
                 .await;
                 sleep_until(began + PACE).await;
@@ -96,7 +100,7 @@ impl Mirror {
         self.read_head().await?;
         self.show_next().await?;
         match task {
-            (Stage::Clearing, _) => self.clear().await,
+            (Stage::Clearing, _) => self.clear(&mut progress.copied).await,
             (Stage::TakingOver(entry), _) => self.take_over(entry, &progress.reels).await,
             (Stage::Following, Some(Order::Promote)) => self.promote().await,
             (Stage::Following, Some(Order::Switch { nonce })) => self.switch(progress, nonce).await,
@@ -154,7 +158,7 @@ impl Mirror {
         let manifests = manifests
             .into_iter()
             .filter_map(|(shard, body)| Some((cut.rows.manifest_of(shard)?.key(), body)));
-        let manifests = put_all(&self.site.bucket, manifests.collect());
+        let manifests = self.put_all(manifests.collect());
         futures::try_join!(manifests, self.stage(ahead, entries, cut.rows.sequence))?;
         let (catalog, staged) = ahead.clone();
         self.prepare_for(&catalog, base.as_deref(), Source::of(&nodes)).await?;
@@ -192,7 +196,7 @@ impl Mirror {
         while catalog.sequence() < last {
             let later = self.apply_next(catalog, &mut entries, last).await?;
             let key = format!("{STAGED}{:020}-{:016x}", later.sequence().0, self.env.random());
-            self.site.bucket.put(&key, take(&mut entries).encode().into()).await?;
+            self.put(&key, take(&mut entries).encode().into()).await?;
             *catalog = later;
             staged.push(key);
         }

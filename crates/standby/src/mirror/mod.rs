@@ -1,6 +1,7 @@
 //! A node of a standby site.
 
 mod ahead;
+mod clear;
 mod copy;
 mod entries;
 mod follow;
@@ -16,7 +17,7 @@ mod sweep;
 mod take_over;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -56,6 +57,8 @@ pub struct Mirror {
     /// At the leader: when each run was last heard, and the oldest cut that it was reading.
     beats: Mutex<BTreeMap<u64, (Instant, u64)>>,
     is_retired: AtomicBool,
+    /// At the leader: how many more bytes may go into the [reserve](room) of a full store.
+    reserve: AtomicU64,
     /// When the last read of the head began that has succeeded.
     read_at: Mutex<Instant>,
     /// The head's order was given after this. `None` if that was before this node started.
@@ -125,6 +128,7 @@ impl Mirror {
             whole_until: Mutex::default(),
             beats: Mutex::default(),
             is_retired: false.into(),
+            reserve: 0.into(),
             read_at: Mutex::new(Instant::now()),
             ordered_at: Mutex::default(),
         });

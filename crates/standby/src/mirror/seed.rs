@@ -1,62 +1,42 @@
-//! The beginning of a standby: emptying what it cannot use, and copying the catalog up to a checkpoint.
+//! The beginning of a standby: copying the catalog up to a checkpoint.
 
-use std::time::Duration;
-
-use tokio::time::sleep;
 use windlass_base::{HashSet, Sequence};
 use windlass_blob::RESTORED_KEY;
 use windlass_catalog::Catalog;
 use windlass_catalog::checkpoint::Root;
-use windlass_log::stored::{self, BASE_KEY, PACK_DIRECTORY, ROOT_KEY, entry_key, history_key, pack_key};
-use windlass_stream::slot::SEAL_BYTES;
+use windlass_log::stored::{
+    self, BASE_KEY, PACK_DIRECTORY, ROOT_KEY, entry_key, history_key, pack_key, sequence_of_entry,
+};
 
 use super::Mirror;
-use super::copy::{Wanted, is_segment};
-use crate::head::{self, Stage};
+use super::copy::Wanted;
 use crate::message::{Request, contents};
 use crate::{Result, unavailable};
 
-/// The site's other nodes have stopped acting as members after this long, unless they are paused.
-const TIME_TO_NOTICE: Duration = Duration::from_millis(1500);
-
 impl Mirror {
-    /// Deletes all whose key the primary may use for something else. Segments stay, and mostly need not be copied again.
-    pub(super) async fn clear(&self) -> Result<()> {
-        let bucket = &self.site.bucket;
-        sleep(TIME_TO_NOTICE).await;
-        let stays = |key: &str| {
-            [head::KEY, head::SPARE_KEY].contains(&key)
-                || !key.contains('/')
-                || ["cluster/", windlass_assets::ROOT].iter().any(|it| key.starts_with(it))
-                || is_segment(key) && !key.ends_with("/manifest")
-        };
-        let mut listed = bucket.list("", None).await?;
-        // A seal stays, since a stalled writer could win its key.
-        listed.retain(|it| !(stays(&it.key) || it.key.starts_with("wal/") && it.size == SEAL_BYTES));
-        for keys in Vec::from_iter(listed.into_iter().map(|it| it.key)).chunks(1000) {
-            self.update_as_leader(|_| {}).await?;
-            bucket.delete_all(keys).await?;
-        }
-        let past = bucket.segments().list(windlass_cuts::keys::ROOT).await?;
-        bucket.segments().delete_all(&Vec::from_iter(past.into_iter().map(|it| it.key))).await?;
-        // The nodes' notes of how far the log had come no longer hold.
-        bucket.put(RESTORED_KEY, format!("rejoin-{:016x}", self.env.random()).into()).await?;
-        self.update_as_leader(|it| it.stage = Stage::Following).await
-    }
-
-    /// Copies the primary's checkpoint and all entries up to it, and returns its catalog.
+    /// Copies what this site lacks of the primary's checkpoint and of all entries up to it, and returns its catalog.
     pub(super) async fn seed(&self) -> Result<Catalog> {
         let bucket = &self.site.bucket;
+        let mut here: HashSet<_> =
+            bucket.list(stored::DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
+        if bucket.get(RESTORED_KEY).await?.is_some() {
+            // Those after the checkpoint that a rejoin has copied may be of the history that this site has left.
+            let first = self.first_after_checkpoint().await?;
+            here.retain(|key| sequence_of_entry(key).is_none_or(|it| it < first));
+        }
+        self.copy_catalog(&mut here).await
+    }
+
+    /// The same, for a site that has the keys in `here`. It adds those that it stores.
+    pub(super) async fn copy_catalog(&self, here: &mut HashSet<String>) -> Result<Catalog> {
         let fetched = self.ask_primary(&Request::Objects(vec![ROOT_KEY.into()])).await?;
         let Some(object) = contents!(fetched, Objects)?.pop().flatten() else {
             return Ok(Catalog::empty(self.cluster));
         };
         let root = Root::decode(&object, self.config.level)?;
-        let here: HashSet<_> =
-            bucket.list(stored::DIRECTORY, None).await?.into_iter().map(|it| it.key).collect();
-        let copy = async |mut wanted: Vec<Wanted>| {
+        let mut copy = async |mut wanted: Vec<Wanted>| {
             wanted.retain(|(key, _)| !here.contains(key) || key == BASE_KEY);
-            let gone = self.copy(wanted, &mut drop).await?;
+            let gone = self.copy(wanted, &mut |key| _ = here.insert(key)).await?;
             gone.first().map_or(Ok(()), |key| Err(unavailable(format!("the primary no longer has {key}"))))
         };
         copy(packs_of(&root)).await?;
@@ -70,7 +50,8 @@ impl Mirror {
             copy(listed).await?;
         }
         self.update_as_leader(|_| {}).await?;
-        bucket.put(ROOT_KEY, object).await?;
+        self.site.bucket.put(ROOT_KEY, object).await?;
+        here.insert(ROOT_KEY.into());
         Ok(Catalog::clone(&root.catalog))
     }
 }

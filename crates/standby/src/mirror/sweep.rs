@@ -14,8 +14,9 @@ use windlass_log::Log;
 use windlass_stream::slot::{SEAL_BYTES, SlotId};
 
 use super::Mirror;
+use super::clear::may_come_into_use;
 use super::follow::{Progress, STAGED};
-use super::room::notes_of;
+use super::room::{WORTH_FREEING, notes_of};
 use super::stock::Stock;
 use crate::Result;
 
@@ -74,23 +75,28 @@ impl Mirror {
             Some(it) => {
                 *size != SEAL_BYTES && shown.catalog.has_left_behind(it.stream, it.generation, it.slot)
             }
-            None => !key.starts_with(STAGED) || *key < waiting_from,
+            None if key.starts_with(STAGED) => *key < waiting_from,
+            None => !may_come_into_use(key, &shown.catalog),
         });
         listed.retain(|it| !it.key.starts_with(&notes_of(&shown.held)));
         drop(shown);
-        self.delete(progress, number, listed.into_iter().map(|it| it.key).collect()).await?;
+        self.delete(progress, number, listed).await?;
         of_catalog.map(|()| listing)
     }
 
     /// Deletes those of some listed keys that no cut after `number` names either.
-    async fn delete(&self, progress: &Mutex<Progress>, number: u64, keys: Vec<String>) -> Result<()> {
-        let bucket = &self.site.bucket;
+    async fn delete(&self, progress: &Mutex<Progress>, number: u64, listed: Vec<Listed>) -> Result<()> {
+        let (bucket, bytes, mut is_open) = (&self.site.bucket, listed.iter().map(|it| it.size).sum(), false);
         progress.lock().await.be_thorough = true;
-        while progress.lock().await.be_thorough || self.oldest_read_anywhere() < number {
+        loop {
+            is_open = is_open || self.open_reserve(bytes);
+            if !progress.lock().await.be_thorough && self.oldest_read_anywhere() >= number {
+                break;
+            }
             sleep(LOOK_EVERY).await;
         }
         let (slots, others): (Vec<_>, Vec<_>) =
-            keys.into_iter().partition(|key| SlotId::parse(key).is_some());
+            listed.into_iter().map(|it| it.key).partition(|key| SlotId::parse(key).is_some());
         bucket.delete_all(&slots).await?;
         for keys in others.chunks(KEYS_PER_TURN) {
             // A restore to a past time names old segments again.
@@ -101,6 +107,9 @@ impl Mirror {
                 return Ok(());
             }
             bucket.segments().delete_all(&keys).await?;
+        }
+        if bytes >= WORTH_FREEING {
+            self.close_reserve();
         }
         Ok(bucket.segments().catch_up().await?)
     }

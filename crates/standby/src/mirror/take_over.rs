@@ -8,22 +8,24 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use windlass_base::{HashMap, HashSet};
+use windlass_blob::pairing::SEGMENTS;
 use windlass_blob::{Created, Swapped, Version};
 use windlass_catalog::{
     Author, Catalog, Closure, Entry, Part, PartState, Promotion, SinceCut, Standby, Verdict,
 };
 use windlass_cuts::keys;
 use windlass_log::Log;
-use windlass_log::stored::entry_key;
+use windlass_log::stored::{entry_key, sequence_of_entry};
 use windlass_manifest::Manifest;
-use windlass_shard::{AsOf, manifest_key};
+use windlass_shard::{AsOf, manifest_key, shard_of_manifest};
 use windlass_stream::slot::{SEAL_BYTES, SlotId, seal};
 
+use super::clear::may_come_into_use;
 use super::follow::Progress;
 use super::reels::Reels;
 use super::{Mirror, Shown};
 use crate::cut::{REQUESTS_AT_ONCE, put_all};
-use crate::head::{Annex, Head, Order, Stage};
+use crate::head::{Head, Order, Stage};
 use crate::message::{Request, contents};
 use crate::primary::FULL;
 use crate::{Error, Result, deed_of, unavailable};
@@ -81,8 +83,8 @@ impl Mirror {
             urls: Standby { site: self.id, nodes }.some_urls(),
         };
         let author = Author { nonce: self.env.random(), wall_time, ..Author::default() };
-        let Annex { ahead, author: deed } = self.standing(|it| it.annex.clone());
-        let (withdrawn, deed) = (ahead.after(catalog), deed.map(|it| deed_of(&promotion, it)));
+        let deed = self.standing(|it| it.annex.author.clone()).map(|it| deed_of(&promotion, it));
+        let withdrawn = &self.withdrawn_after(catalog).await?;
         let (given_up, undo_window) = (&self.given_up(held, withdrawn).await?, self.site.config.undo_window);
         let since_cut = SinceCut { withdrawn, given_up, undo_window };
         let (log, mut parts) = (self.log().await?, HashMap::default());
@@ -93,7 +95,14 @@ impl Mirror {
                 Err(Verdict::Needs(first)) => {
                     let named =
                         withdrawn.iter().filter_map(|it| it.scope.table()).map(|it| Part::table(it.0, it.1));
-                    for part in named.filter(|it| it.may_exist_in(catalog)).chain([first]) {
+                    // A database's period or drop may reach all of its tables.
+                    let is_whole =
+                        first.table.is_some() && !withdrawn.iter().any(|it| it.scope == first.scope());
+                    let tables = if is_whole { Some(log.tables(first.database).await?) } else { None };
+                    let next =
+                        tables.iter().flat_map(|it| it.iter()).map(|it| Part::table(first.database, it.1));
+                    let next = Vec::from_iter(next.filter(|it| !parts.contains_key(it)).take(parts.len()));
+                    for part in named.filter(|it| it.may_exist_in(catalog)).chain([first]).chain(next) {
                         if let hash_map::Entry::Vacant(place) = parts.entry(part) {
                             place.insert(load(&log, part).await?);
                         }
@@ -178,12 +187,15 @@ impl Mirror {
         .await
     }
 
-    /// Lays the shown cut out as a cluster's bucket, with `entry` as its last.
+    /// Lays the shown cut out as a cluster's bucket, with `entry` after it.
+    ///
+    /// A history that this site has left may have had more entries and IDs. Further entries pass over those, since what lies under
+    /// their keys [cannot be deleted safely](super::clear).
     pub(super) async fn take_over(self: &Arc<Self>, entry: Bytes, reels: &Reels) -> Result<()> {
         let (bucket, shown, stage) =
             (&self.site.bucket, self.newest().await?, Stage::TakingOver(entry.clone()));
-        let catalog = shown.catalog.apply(&Entry::decode(entry.clone())?, self.config.level)?;
-        let key = entry_key(catalog.sequence());
+        let first = Entry::decode(entry.clone())?;
+        let (catalog, key) = (shown.catalog.apply(&first, self.config.level)?, entry_key(first.sequence));
         let (manifests, slots, later, mut past) = futures::try_join!(
             self.manifests_to_put(&catalog, &shown.held.cut.rows),
             async { Ok(bucket.list("wal/", None).await?) },
@@ -192,6 +204,9 @@ impl Mirror {
         )?;
         // No node had joined when those were read.
         self.update_as_leader(|_| {}).await?;
+        let last = later.iter().filter_map(|it| sequence_of_entry(&it.key)).max().unwrap_or_default();
+        let (catalog, sequel) =
+            catalog.passing_over(&self.standing(|it| it.reach.clone()), last, first.author);
         let rows = &shown.held.cut.rows;
         let is_beyond = |it: SlotId| {
             it.slot >= rows.end_of(it.stream) && catalog.has_left_behind(it.stream, it.generation, it.slot)
@@ -201,11 +216,15 @@ impl Mirror {
             .filter(|it| it.size != SEAL_BYTES && SlotId::parse(&it.key).is_some_and(is_beyond));
         // What this site noted in an earlier term would have it delete segments that are in use again.
         past.retain(|it| !reels.is_shared(&shown, &it.key));
-        bucket.delete_all(&Vec::from_iter(beyond.chain(later).chain(past).map(|it| it.key))).await?;
+        let mut strays = if sequel.is_empty() { Vec::new() } else { bucket.list(SEGMENTS, None).await? };
+        strays.retain(|it| shard_of_manifest(&it.key).is_some());
+        let spent = beyond.chain(past).chain(strays).map(|it| it.key);
+        bucket.delete_all(&Vec::from_iter(spent.filter(|key| !may_come_into_use(key, &catalog)))).await?;
         let puts = manifests.into_iter().map(|(key, version, body)| self.put_over(key, version, body));
         stream::iter(Vec::from_iter(puts)).buffer_unordered(2 * REQUESTS_AT_ONCE).try_collect::<()>().await?;
         put_all(bucket, seals_in(&catalog)).await?;
         put_all(bucket, keys::BEGUN.map(|key| (key.into(), Bytes::new())).into()).await?;
+        put_all(bucket, sequel.into_iter().map(|it| (entry_key(it.sequence), it.object)).collect()).await?;
         bucket.put(&key, entry).await?;
         let open = |head: &mut Head| {
             head.standby.take_if(|it| it.stage == stage);

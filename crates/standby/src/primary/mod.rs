@@ -12,7 +12,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use windlass_base::{Env, Sequence};
 use windlass_blob::is_restored_copy;
-use windlass_catalog::{Change, SiteChange, SiteId};
+use windlass_catalog::records::REPRIEVE;
+use windlass_catalog::{Change, SiteChange, SiteId, Withdrawals};
 use windlass_cuts::Past;
 use windlass_log::Log;
 use windlass_stream::Streams;
@@ -23,7 +24,7 @@ pub(crate) use self::watch::{Heard, REPORT_PATIENCE};
 use crate::Result;
 use crate::cut::REQUESTS_AT_ONCE;
 use crate::head::Head;
-use crate::message::{Reply, Report, Request};
+use crate::message::{Reply, Report, Request, Skimmed};
 use crate::mirror::is_segment;
 use crate::site::Shared;
 
@@ -88,6 +89,7 @@ impl Primary {
                 self.check_history(&present, has).await?;
                 self.entries(has.0.next(), present.sequence()).await.map(Reply::Entries)
             }
+            Request::Skim(has) => self.skim(has).await.map(Reply::Skimmed),
             Request::Copy { .. } | Request::Beat { .. } => {
                 Err(crate::unavailable("it is of the primary site now"))
             }
@@ -96,6 +98,22 @@ impl Primary {
 
     async fn entries(&self, first: Sequence, last: Sequence) -> Result<Vec<Bytes>> {
         Ok(self.log.entries(first..=last, REPLY_BYTES).await?.into_iter().map(|it| it.object).collect())
+    }
+
+    async fn skim(&self, has: (Sequence, u64)) -> Result<Skimmed> {
+        let present = self.log.fresh().await?;
+        self.check_history(&present, has).await?;
+        present.require("skimming the log", REPRIEVE.level()).map_err(crate::unavailable)?;
+        let entries = self.log.entries(has.0.next()..=present.sequence(), REPLY_BYTES).await?;
+        let last = entries.last().map_or(has, |it| (it.sequence, it.hash()));
+        let telling = entries
+            .iter()
+            .map(|it| ((it.sequence, it.author.wall_time), Bytes::from(Withdrawals::telling_records(it))));
+        Ok(Skimmed {
+            entries: telling.filter(|it| !it.1.is_empty()).collect(),
+            last,
+            is_end: last.0 == present.sequence(),
+        })
     }
 
     async fn objects(&self, keys: Vec<String>) -> Result<Vec<Option<Bytes>>> {

@@ -21,6 +21,10 @@ const ENTRY_BYTES_AT_ONCE: usize = 4 << 20;
 pub(super) struct Course {
     pub created: BTreeSet<DatabaseId>,
     pub restored: BTreeSet<DatabaseId>,
+    /// What an undrop or an undelete has brought back, of what was gone at the fork.
+    pub brought_back: BTreeSet<Scope>,
+    /// What has been dropped since then.
+    dropped: BTreeSet<Scope>,
     /// Oldest first.
     pub deeds: Vec<Deed>,
     pub steps: Vec<Step>,
@@ -35,14 +39,28 @@ pub(super) struct Course {
 
 impl Course {
     pub async fn read(log: &Log, fork: &Promotion, catalog: &Catalog) -> Result<Self> {
-        let (mut course, mut next) = (Self::default(), fork.after.next());
+        Self::default().read_on(log, fork, catalog).await
+    }
+
+    /// The same, for which the end of an undo window that had begun in `at_fork` is no withdrawal.
+    pub async fn read_after(
+        at_fork: &Catalog,
+        log: &Log,
+        fork: &Promotion,
+        catalog: &Catalog,
+    ) -> Result<Self> {
+        Self { withdrawals: Withdrawals::after(at_fork), ..Self::default() }.read_on(log, fork, catalog).await
+    }
+
+    async fn read_on(self, log: &Log, fork: &Promotion, catalog: &Catalog) -> Result<Self> {
+        let (mut course, mut next) = (self, fork.after.next());
         course.repeats.insert(next);
         while next <= catalog.sequence() {
             let entries = log.entries(next..=catalog.sequence(), ENTRY_BYTES_AT_ONCE).await?;
             next = Sequence(next.0 + entries.len() as u64);
             for entry in &entries {
                 course.follow(entry)?;
-                course.withdrawals.take(entry, catalog)?;
+                course.withdrawals.take(entry)?;
             }
         }
         Ok(course)
@@ -64,10 +82,11 @@ impl Course {
         if self.deeds[earlier_deeds..].iter().any(|it| it.action == REPEAT_ERASURE) {
             self.repeats.insert(entry.sequence);
         }
-        if destroys_unnamed {
+        if destroys_unnamed && !self.repeats.contains(&entry.sequence) {
             self.destroyed.extend(self.deeds[earlier_deeds..].iter().map(|it| it.database.clone()));
         }
         for happened in Happened::in_entry(entry)? {
+            self.note_return(&happened);
             match (happened.scope, &happened.what) {
                 (_, Happening::Dropped { .. }) if self.repeats.contains(&entry.sequence) => {}
                 (Scope::Database(id), Happening::Dropped { name, .. } | Happening::Undropped { name }) => {
@@ -81,6 +100,24 @@ impl Course {
             }
         }
         Ok(())
+    }
+
+    fn note_return(&mut self, Happened { scope, what, .. }: &Happened) {
+        let is_back = match what {
+            Happening::Dropped { .. } => {
+                self.dropped.insert(*scope);
+                false
+            }
+            Happening::Undropped { .. } => {
+                let is_new = |id| self.created.contains(&id);
+                !self.dropped.contains(scope) && !scope.database().is_some_and(is_new)
+            }
+            Happening::Undeleting { deletes, .. } => {
+                deletes.iter().any(|it| Some(&it.sequence) < self.repeats.first())
+            }
+            _ => false,
+        };
+        self.brought_back.extend(is_back.then_some(*scope));
     }
 
     /// The entries that began the undeletes which have failed. Beside release 0.8.0, the feed tells of them there all the same.

@@ -6,19 +6,21 @@ mod course;
 mod merge;
 mod pending;
 mod renames;
+mod rest;
 mod row;
 mod statements;
 mod withdrawn;
 
 use std::io::Write;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::timeout;
 use windlass_base::DatabaseId;
 use windlass_batch::Value;
-use windlass_catalog::records::LINEAGES;
-use windlass_catalog::{Catalog, Closure, Deed, Promotion, Withdrawal};
-use windlass_feed::{Cursor, Everything, Feeds, Line, NamedRow, Request};
+use windlass_catalog::{Catalog, Closure, Deed, Promotion, Scope, Withdrawal, Withdrawn};
+use windlass_cuts::{Past, PastError};
+use windlass_feed::{Consumer, Cursor, Feeds, Line, NamedRow, Request};
 use windlass_line::spell::{self, Unspellable};
 use windlass_log::Log;
 use windlass_stream::Streams;
@@ -26,7 +28,8 @@ use windlass_stream::Streams;
 use self::course::Course;
 pub use self::merge::{Merge, Merged};
 use self::renames::Renames;
-pub use self::withdrawn::{Due, Owed, REPEAT_ERASURE, REPEAT_REVOCATION, due};
+pub use self::rest::{Figures, Rest, Whole};
+pub use self::withdrawn::{Due, Owed, REPEAT_ERASURE, REPEAT_REVOCATION, due, reprieved};
 use crate::{Error, Result, refused, unavailable};
 
 /// A row may be wider than a line can be.
@@ -38,12 +41,13 @@ pub struct Stranded {
     pub fork: Promotion,
     /// Each with its ID if both sites had it.
     pub databases: Vec<(String, Option<DatabaseId>)>,
+    /// Those that it has dropped since and could bring back, each with its last name, its ID, and whether both sites had it.
+    pub dropped: Vec<(String, DatabaseId, bool)>,
     /// The names of those that a restore has made since then. Their feeds lack the rows that it gave them.
     pub copies: Vec<String>,
     /// The orders since then, oldest first.
     pub deeds: Vec<Deed>,
-    /// The tables without time whose rows have changed, as `DATABASE.TABLE`.
-    pub changed_assets: Vec<String>,
+    pub rest: Rest,
     /// What this site has taken away for good, of what both had.
     pub withdrawals: Vec<Withdrawal>,
 }
@@ -53,6 +57,20 @@ pub struct Lines {
     pub text: Vec<u8>,
     /// From where to go on, unless these were the last.
     pub next: Option<String>,
+}
+
+struct Salvage;
+
+impl Consumer for Salvage {
+    type Error = windlass_feed::Error;
+
+    fn admit(&self, _: &Catalog) -> Result<(), Self::Error> {
+        Ok(())
+    }
+
+    fn is_salvaging(&self) -> bool {
+        true
+    }
 }
 
 impl From<windlass_feed::Error> for Error {
@@ -80,6 +98,14 @@ fn promotion_of(catalog: &Catalog, term: u32) -> Result<Promotion> {
     found.ok_or_else(|| refused(format!("this site has had no promotion {term}")))
 }
 
+async fn catalog_at(log: &Log, fork: &Promotion) -> Result<Arc<Catalog>> {
+    match (Past { bucket: log.bucket(), cluster: log.current().cluster() }).catalog_at(fork.after, None).await
+    {
+        Err(lost @ PastError::Lost { .. }) => Err(refused(lost)),
+        found => Ok(found?.0),
+    }
+}
+
 async fn cursor_at(log: &Log, fork: &Promotion, database: DatabaseId) -> Result<String> {
     let entry = log.entries(fork.after..=fork.after, 0).await?.remove(0);
     Ok(Cursor::at_cut(&log.current(), database, &entry, &fork.ends).encode())
@@ -93,7 +119,16 @@ pub async fn survey(log: &Log, streams: &Streams) -> Result<Stranded> {
     let unsettled = |_| unavailable("this site has writes in flight, which its store has yet to answer");
     let all = Vec::from_iter(catalog.databases().map(|it| it.id));
     timeout(SETTLE_PATIENCE, streams.fence(&all)).await.map_err(unsettled)?;
-    let Course { created, restored, mut deeds, withdrawals, .. } = Course::read(log, &fork, &catalog).await?;
+    let mut course = Course::read(log, &fork, &catalog).await?;
+    let mut withdrawals = course.withdrawals.of_older_things();
+    // That catalog may take long to replay, and tokens and deletions do not depend on it.
+    if withdrawals.iter().any(|it| !matches!(it.what, Withdrawn::Token(_) | Withdrawn::Rows(_))) {
+        let at_fork = catalog_at(log, &fork).await?;
+        course = Course::read_after(&at_fork, log, &fork, &catalog).await?;
+        withdrawals = at_fork.as_taken(&course.withdrawals.of_older_things());
+    }
+    let rest = Rest::find(log, &fork, &catalog, &course).await?;
+    let Course { created, restored, mut deeds, .. } = course;
     // The rows of an `INSERT` into a time series are stranded rows like any others.
     let is_asset =
         |it: &Deed| catalog.database_named(&it.database).is_none_or(|of| of.asset_table(&it.table).is_some());
@@ -102,37 +137,39 @@ pub async fn survey(log: &Log, streams: &Streams) -> Result<Stranded> {
     let databases =
         listed().map(|it| (it.name.to_string(), Some(it.id).filter(|id| !created.contains(id)))).collect();
     let copies = listed().filter(|it| restored.contains(&it.id)).map(|it| it.name.to_string()).collect();
-    let assets = listed().flat_map(|database| database.asset_tables().map(move |table| (database, table)));
-    let changed = assets.filter(|(_, table)| table.rows.version > fork.after);
-    let changed_assets =
-        changed.map(|(database, table)| format!("{}.{}", database.name, table.name)).collect();
-    Ok(Stranded {
-        fork,
-        databases,
-        copies,
-        deeds,
-        changed_assets,
-        withdrawals: withdrawals.of_older_things(),
-    })
+    let dropped = catalog.databases().filter_map(|it| {
+        let (scope, is_shared) = (Scope::Database(it.id), !created.contains(&it.id));
+        let name = catalog
+            .hidden(scope)
+            .filter(|_| catalog.drop_order(scope).is_some_and(|it| it.0 > fork.after))?
+            .name
+            .to_string();
+        (!restored.contains(&it.id)).then_some((name, it.id, is_shared))
+    });
+    Ok(Stranded { dropped: dropped.collect(), fork, databases, copies, deeds, rest, withdrawals })
 }
 
-/// In the order in which they took effect, from `cursor` or else from the fork.
-pub async fn lines(log: &Log, feeds: &Feeds, database: &str, cursor: Option<String>) -> Result<Lines> {
+/// In the order in which they took effect, from `cursor` or else from the fork. A `dropped` database goes by its ID.
+pub async fn lines(
+    log: &Log,
+    feeds: &Feeds,
+    (database, dropped): (&str, Option<DatabaseId>),
+    cursor: Option<String>,
+) -> Result<Lines> {
     let catalog = log.fresh().await?;
-    let (fork, found) = (fork_of(&catalog)?, catalog.database_named(database));
+    let (fork, found) =
+        (fork_of(&catalog)?, dropped.map_or(catalog.database_named(database), |id| catalog.database(id)));
     let found = found.ok_or_else(|| refused(format!("there is no database {database}")))?;
     let cursor = if let Some(cursor) = cursor { cursor } else { cursor_at(log, &fork, found.id).await? };
     let request = Request { database, cursor: Some(&cursor), ..Request::default() };
-    let (page, mut text) = (feeds.read(request, &Everything).await?, Vec::new());
+    let (page, mut text) = (feeds.read(request, &Salvage).await?, Vec::new());
     let mut renames = Renames::default();
     for [table, from, to] in feeds.renames_passed(fork.after, &Cursor::parse(&cursor)?).await? {
         renames.add(&table, &from, &to);
     }
     for line in page.lines(0) {
         match line {
-            Line::Row(row) => {
-                write_row(&row, (&renames, catalog.level() < LINEAGES.level()), &mut text).map_err(refused)?
-            }
+            Line::Row(row) => write_row(&row, &renames, &mut text).map_err(refused)?,
             Line::Event(event) => renames.follow(event)?,
             Line::Cursor(_) => {}
         }
@@ -149,11 +186,7 @@ fn series_of(row: &NamedRow<'_>) -> Result<Vec<u8>, Unspellable> {
     Ok(series)
 }
 
-fn write_row(
-    row: &NamedRow<'_>,
-    (renames, with_list): (&Renames, bool),
-    out: &mut Vec<u8>,
-) -> Result<(), Unspellable> {
+fn write_row(row: &NamedRow<'_>, renames: &Renames, out: &mut Vec<u8>) -> Result<(), Unspellable> {
     let series = series_of(row)?;
     for fields in Vec::from_iter(row.fields()).chunks(FIELDS_PER_LINE) {
         out.extend(&series);
@@ -164,7 +197,7 @@ fn write_row(
             write_value(value, out);
         }
         _ = writeln!(out, " {}", row.time());
-        renames.write_comment(row.table(), &Vec::from_iter(fields.iter().map(|it| it.0)), with_list, out);
+        renames.write_comment(row.table(), &Vec::from_iter(fields.iter().map(|it| it.0)), out);
     }
     Ok(())
 }

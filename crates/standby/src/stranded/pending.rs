@@ -344,7 +344,7 @@ fn a_point_stays_with_its_field_whenever_both_sites_make_the_same_renames() {
             let [from, to] = [(); 2].map(|()| names[dice.random() as usize % names.len()]);
             if dice.random().is_multiple_of(4) {
                 _ = writeln!(text, "t {from}={} {time}", fields.entry(from).or_insert(time));
-                renames.write_comment("t", &[from], true, &mut text);
+                renames.write_comment("t", &[from], &mut text);
                 saved.push((fields[from], time));
             } else if !fields.contains_key(to)
                 && let Some(field) = fields.remove(from)

@@ -10,7 +10,8 @@ use serde_json::{Value, json};
 use crate::{Result, refused, unavailable};
 
 const COMMENT: &str = "# LINEAGES: ";
-/// It has the renames from or to the line's names, and is all that a primary knows below the level of `LINEAGES`.
+/// It has the renames from or to the line's names, and is all that release 0.8.1 knows. The sites' levels have been apart since the
+/// fork, so it is always sent.
 const LIST_COMMENT: &str = "# AFTER-RENAMES: ";
 
 /// The former name of a field, and its next.
@@ -52,14 +53,13 @@ impl Renames {
     }
 
     /// Notes what concerns a line with these fields. A primary passes over the comments that it does not know.
-    pub fn write_comment(&self, table: &str, fields: &[&str], with_list: bool, out: &mut Vec<u8>) {
+    pub fn write_comment(&self, table: &str, fields: &[&str], out: &mut Vec<u8>) {
         let Some(table) = self.0.get(table) else { return };
         let lineages = Vec::from_iter(fields.iter().filter_map(|name| table.lineage(name)));
         if !lineages.is_empty() {
             _ = writeln!(out, "{COMMENT}{}", json!(lineages));
         }
-        let concerns =
-            |(from, to): &&Rename| with_list && (fields.contains(&&**from) || fields.contains(&&**to));
+        let concerns = |(from, to): &&Rename| fields.contains(&&**from) || fields.contains(&&**to);
         let own = Vec::from_iter(table.list.iter().filter(concerns));
         if !own.is_empty() {
             _ = writeln!(out, "{LIST_COMMENT}{}", json!(own));
