@@ -204,8 +204,10 @@ impl Shared {
     }
 
     pub async fn call(&self, to: &str, request: &Request, patience: Duration) -> Result<Reply> {
-        let service =
-            if matches!(request, Request::Objects(_)) { Service::SiteObjects } else { Service::Site };
+        // Each has a connection of its own, so that no small reply waits behind a large one.
+        let is_large =
+            matches!(request, Request::Objects(_) | Request::Entries { .. } | Request::EntriesAfter(_));
+        let service = if is_large { Service::SiteObjects } else { Service::Site };
         let reply = timeout(patience, self.network.call(&to.into(), service, request.encode().into())).await;
         match Reply::decode(
             &reply.map_err(|_| unavailable(format!("{to} does not answer")))?.map_err(unavailable)?,

@@ -139,7 +139,7 @@ impl Draft<'_> {
         let catalog = &self.catalog;
         let has_yielded = matches!(catalog.closure(), Some(Closure::Yielded { to, .. }) if to == *site);
         let mut streams = catalog.streams().zip(ends);
-        let why = if after.next() != catalog.sequence
+        let why = if after.0.checked_add(1) != Some(catalog.sequence.0)
             || self.record_bytes() > 0
             || *term != catalog.site_term() + 1
         {

@@ -14,6 +14,7 @@ mod partitions;
 mod past;
 mod pinned;
 mod readers;
+mod reprieves;
 mod rollups;
 mod rules;
 mod withdrawals;

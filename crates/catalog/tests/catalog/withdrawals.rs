@@ -5,11 +5,16 @@ use std::time::Duration;
 use windlass_base::{ColumnId, ColumnKind, DatabaseId, Env, Sequence, TableId};
 use windlass_catalog::wire::Wire;
 use windlass_catalog::{
-    Author, Catalog, Change, Grant, Hint, PastChange, Promotion, Reach, RowFilter, SUPPORTED_LEVEL, Scope,
-    SinceCut, SiteId, Terms, Token, Withdrawal, Withdrawals, Withdrawn,
+    Author, Catalog, Change, Database, Expired, Grant, Hint, PastChange, Promotion, Reach, RowFilter,
+    SUPPORTED_LEVEL, Scope, SinceCut, SiteId, Terms, Token, Withdrawal, Withdrawals, Withdrawn,
 };
 
 use crate::model::{Model, create_rollup, ensure};
+
+/// The earliest time from which queries show a table's rows with this stamp, as far as periods go.
+pub fn shown_from(of: &Database, table: TableId, stamp: Sequence, now: i64) -> i64 {
+    of.expiries(table).filter(|it| stamp < it.0).map(|it| it.1).fold(of.shown_from(table, now), Ord::max)
+}
 
 /// Most are refused, or find nothing to do. A final deletion has the time `step`, and any other that less a thousand.
 fn random_intent(catalog: &Catalog, dice: &Env, step: i64) -> Vec<Change> {
@@ -80,7 +85,6 @@ fn a_veil_and_a_promotion_take_just_what_the_primary_has_taken_for_good() {
         let promotion =
             Promotion { term: 1, site: SiteId(1), from: None, after, ends, as_of: 6, urls: vec![] };
         let (mut loaded, reach) = (|part| Some(cut.part(part)), Reach::default());
-        // Without a window, deletions and periods are final at once.
         let since_cut = SinceCut { withdrawn: &found.all, ..SinceCut::default() };
         let entry =
             cut.catalog.promoted((&promotion, &reach), (since_cut, None), &mut loaded, Author::default());
@@ -115,7 +119,7 @@ fn a_veil_and_a_promotion_take_just_what_the_primary_has_taken_for_good() {
             }
         }
         standby.join("b", SUPPORTED_LEVEL).unwrap();
-        for it in found.of_older_things() {
+        for it in was.as_taken(&found.of_older_things()) {
             for end in it.ends_of_reprieve(&standby.catalog, 0) {
                 // It may lie within what an earlier one has destroyed.
                 _ = standby.commit(end);
@@ -134,7 +138,11 @@ fn a_veil_and_a_promotion_take_just_what_the_primary_has_taken_for_good() {
                         (0..schema.next_column().0).map(|id| Scope::Column(database, table, ColumnId(id)));
                     let finals = of.rules(table).deletes.iter().map(|it| it.rows.first).filter(|&it| it >= 0);
                     let gone = fields.filter(|&it| catalog.is_destroyed(it));
-                    Some((Vec::from_iter(gone), Vec::from_iter(finals), of.retention_of(table)))
+                    Some((
+                        Vec::from_iter(gone),
+                        Vec::from_iter(finals),
+                        shown_from(of, table, Sequence(0), 0),
+                    ))
                 };
                 assert_eq!(state(follower), state(is), "seed {seed}");
             }
@@ -143,7 +151,7 @@ fn a_veil_and_a_promotion_take_just_what_the_primary_has_taken_for_good() {
             assert!(deletes.filter(|it| it.sequence > after).all(|it| it.rows.first >= 0), "seed {seed}");
         }
     }
-    assert_eq!(Vec::from_iter(kinds), [1, 2, 3, 4, 6]);
+    assert_eq!(Vec::from_iter(kinds), [1, 2, 3, 4, 6, 8]);
 }
 
 #[test]
@@ -157,12 +165,21 @@ fn its_bytes_are_pinned_and_no_damage_makes_it_panic() {
         Withdrawn::Period { retention: None, now: 4 },
         Withdrawn::All,
     ];
+    let expired = Withdrawn::Expired(Expired { before: 1, exempt: vec![TableId(2)], newer: TableId(3) });
+    let newer = [expired, Withdrawn::AllButGrants, Withdrawn::OnlyMoved(vec![TableId(4)])];
+    assert_eq!(newer.to_vec().encode(), [3, 7, 2, 1, 2, 3, 8, 9, 1, 4]);
     assert_eq!(kinds.to_vec().encode(), [5, 3, 1, 0, 0, 4, 2, 4, 0, 5, 3, 6, 0, 8, 2]);
     assert_eq!(Withdrawn::Token([7; 32]).encode(), [&[1][..], &[7; 32]].concat());
     let scope = Scope::Table(DatabaseId(1), TableId(1));
-    let all = kinds.map(|what| Withdrawal { sequence: Sequence(9), scope, what, may_have_moved: true });
+    let all = kinds.into_iter().chain(newer);
+    let all = Vec::from_iter(all.map(|what| Withdrawal {
+        sequence: Sequence(9),
+        scope,
+        what,
+        may_have_moved: true,
+    }));
     assert_eq!(all[4].encode(), [&[9][..], &scope.encode(), &[2, 1]].concat());
-    let bytes = all.to_vec().encode();
+    let bytes = all.encode();
     for (at, byte) in (0..bytes.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
         if let Ok(damaged) = Vec::<Withdrawal>::decode(&[&bytes[..at], &[byte], &bytes[at + 1..]].concat()) {
             model.catalog.without(&damaged);
@@ -172,7 +189,7 @@ fn its_bytes_are_pinned_and_no_damage_makes_it_panic() {
 }
 
 #[test]
-fn no_period_of_a_database_is_carried_out_once_one_has_followed_a_new_rollup() {
+fn an_older_release_carries_out_no_period_of_a_database_once_one_has_followed_a_new_rollup() {
     let mut model = Model::new(SUPPORTED_LEVEL, &[("a", SUPPORTED_LEVEL)]);
     for database in ["d", "e"] {
         model.commit(ensure(database, "t", &[("a", ColumnKind::Float)])).unwrap();
@@ -188,6 +205,7 @@ fn no_period_of_a_database_is_carried_out_once_one_has_followed_a_new_rollup() {
         model.commit(change).unwrap();
     }
     model.entries[cut..].iter().for_each(|it| found.take(it).unwrap());
-    let of = |id| found.all.iter().filter(move |it| it.scope == Scope::Database(DatabaseId(id)));
+    let older = Withdrawal::in_older_form(&found.all);
+    let of = |id| older.iter().filter(move |it| it.scope == Scope::Database(DatabaseId(id)));
     assert_eq!([1, 2].map(|id| Vec::from_iter(of(id).map(|it| it.may_have_moved))), [[true; 2], [false; 2]]);
 }

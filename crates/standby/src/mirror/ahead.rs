@@ -1,7 +1,7 @@
 //! Reading the primary's log ahead of the cuts, so that what it revokes or erases for good reaches a standby that is behind.
 //!
 //! That goes into the head, which a full store still lets be replaced. Each node hides it, and so does a promotion. A list
-//! that is too long for the head is [`bounded`] there, and whole in an object that only a promotion reads.
+//! that is too long for the head is [`bounded`] there, and whole in an object of its own.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -30,6 +30,9 @@ const MAX_CUTS_PER_LOOK: u64 = 8;
 const MAX_BYTES: usize = 128 << 10;
 
 pub(super) const WHOLE_LIST: &str = "site/ahead";
+
+/// The term, the last entry that has been read, and all that was found up to there.
+pub(super) type WholeList = ((u32, Sequence), Vec<Withdrawal>);
 
 /// How far one leader has read, and what it has found.
 struct Lookout<T> {
@@ -189,28 +192,45 @@ impl Mirror {
         if list.len() > MAX_BYTES
             && let Err(error) = self.put_though_full(WHOLE_LIST, list.into()).await
         {
-            tracing::warn!(%error, "a promotion would hide whole databases in place of the last erasures");
+            tracing::warn!(%error, "whole databases are hidden in place of the last erasures");
         }
         self.update_as_leader(|it| it.annex.ahead = wanted(it)).await
     }
 
+    /// Reads the whole list, if the newest head may stand for more of it than this node has.
+    pub(super) async fn read_whole_list(&self) -> Result<()> {
+        let last = self.standing(|it| {
+            let whole = it.annex.ahead.withdrawals.iter().filter(|it| matches!(it.scope, Scope::Database(_)));
+            Some((
+                it.annex.ahead.term,
+                whole.filter(|it| it.what == Withdrawn::All).map(|it| it.sequence).max()?,
+            ))
+        });
+        if last.is_some_and(|last| self.whole_list.lock().0 < last)
+            && let Some(object) = self.site.bucket.get(WHOLE_LIST).await?
+            && let Ok(list) = WholeList::decode(&object.body)
+        {
+            let mut known = self.whole_list.lock();
+            if known.0 < list.0 {
+                *known = list;
+            }
+        }
+        Ok(())
+    }
+
     /// All that is known to have been withdrawn after `shown`.
-    pub(super) async fn withdrawn_after(&self, shown: &Catalog) -> Result<Vec<Withdrawal>> {
-        let mut listed = self.standing(|it| it.annex.ahead.after(shown).to_vec());
-        let whole = self.site.bucket.get(WHOLE_LIST).await?.and_then(|it| Wire::decode(&it.body).ok());
-        let Some(((_, read), whole)) =
-            whole.filter(|it: &((u32, Sequence), Vec<_>)| it.0.0 == shown.site_term())
-        else {
-            return Ok(listed);
-        };
-        listed.retain(|it| it.sequence > read);
-        Ok([whole, listed].concat())
+    pub(super) fn withdrawn_after(&self, standing: &Standing, shown: &Catalog) -> Vec<Withdrawal> {
+        let (listed, ((term, read), whole)) = (standing.annex.ahead.after(shown), &*self.whole_list.lock());
+        if listed.is_empty() || *term != shown.site_term() {
+            return listed.to_vec();
+        }
+        whole.iter().chain(listed.iter().filter(|it| it.sequence > *read)).cloned().collect()
     }
 
     /// Has this node's log hide what the newest head lists.
     pub(super) fn draw_veil(&self, log: &Log) {
         if let Some(standing) = &self.head.borrow().standby {
-            log.set_veil(standing.annex.ahead.after(&log.current()));
+            log.set_veil(&self.withdrawn_after(standing, &log.current()));
         }
     }
 }

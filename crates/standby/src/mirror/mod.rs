@@ -52,6 +52,7 @@ pub struct Mirror {
     /// There from the first cut on.
     log: OnceCell<Log>,
     shown: Mutex<Shows>,
+    whole_list: Mutex<ahead::WholeList>,
     /// This site has every write that was acknowledged so long before that moment.
     whole_until: Mutex<Option<(Instant, Duration)>>,
     /// At the leader: when each run was last heard, and the oldest cut that it was reading.
@@ -125,6 +126,7 @@ impl Mirror {
             head: watch::Sender::new(Arc::new(head)),
             log: OnceCell::new(),
             shown: Mutex::default(),
+            whole_list: Mutex::default(),
             whole_until: Mutex::default(),
             beats: Mutex::default(),
             is_retired: false.into(),
@@ -211,6 +213,7 @@ impl Mirror {
         }
         let catalog =
             log.catalog_at(held.cut.rows.sequence).ok_or_else(|| unavailable("a later cut has come"))?;
+        self.read_whole_list().await?;
         self.draw_veil(log);
         let others = seats.iter().filter(|it| it.is_up && it.node.info.name != self.site.me.info.name);
         let nodes =

@@ -84,7 +84,8 @@ impl Mirror {
         };
         let author = Author { nonce: self.env.random(), wall_time, ..Author::default() };
         let deed = self.standing(|it| it.annex.author.clone()).map(|it| deed_of(&promotion, it));
-        let withdrawn = &self.withdrawn_after(catalog).await?;
+        self.read_whole_list().await?;
+        let withdrawn = &self.standing(|it| self.withdrawn_after(it, catalog));
         let (given_up, undo_window) = (&self.given_up(held, withdrawn).await?, self.site.config.undo_window);
         let since_cut = SinceCut { withdrawn, given_up, undo_window };
         let (log, mut parts) = (self.log().await?, HashMap::default());

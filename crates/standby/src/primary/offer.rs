@@ -22,6 +22,9 @@ use crate::{Result, refused};
 /// If a standby's base is more entries behind, every manifest is read in place of those.
 const MAX_ENTRIES_READ: u64 = 256;
 
+/// A standby asks for any further entries apart, so that nothing waits long behind an offer.
+const OFFERED_ENTRY_BYTES: usize = 64 << 10;
+
 /// A cut that takes longer may be waiting for a slot that the store refuses.
 const CUT_PATIENCE: Duration = Duration::from_secs(3);
 pub(crate) const FULL: &str = "the primary's store is full, and no cut gets past a write that it refuses";
@@ -58,12 +61,13 @@ impl Primary {
         if found.iter().any(|it| it.1.is_some()) && !self.log.fresh().await?.keeps(catalog.sequence()) {
             return Err(crate::unavailable("the primary has let go of the cut"));
         }
+        let entries = self.log.entries(has.0.next()..=catalog.sequence(), OFFERED_ENTRY_BYTES).await?;
         let active = present.members().filter(|it| it.state == MemberState::Active);
         Ok(Offer {
             nodes: active.map(|it| SiteNode::of(it)).collect(),
             cut: Cut::new(&catalog, ends, found.iter().map(|it| it.0).collect(), as_of),
             manifests: found.into_iter().filter_map(|(copy, body)| Some((copy.shard, body?))).collect(),
-            entries: self.entries(has.0.next(), catalog.sequence()).await?,
+            entries: entries.into_iter().map(|it| it.object).collect(),
         })
     }
 

@@ -159,7 +159,7 @@ impl Draft<'_> {
             if found.hides_for_good(table, rows, now) {
                 continue;
             }
-            if rows.before <= theirs.kept_from(table, now) {
+            if rows.before.max(found.shown_from(table, now)) <= theirs.kept_from(table, now) {
                 let shortening = Shortening { retention: theirs.retention_of(table), until: UNTIL_TOLD };
                 unless_refused(self.shorten(id, Some(table), shortening))?;
             } else if found.rollups_of(table).next().is_none() {
