@@ -6,7 +6,7 @@ use std::time::Duration;
 use windlass_base::{ColumnKind, DatabaseId, Env, Sequence, StreamPosition, TableId};
 use windlass_catalog::{
     Author, Catalog, Change, Hint, PastChange, Promotion, Reach, RowFilter, SUPPORTED_LEVEL, Scope, SinceCut,
-    SiteId, Withdrawals, Withdrawn,
+    SiteId, Withdrawal, Withdrawals, Withdrawn,
 };
 
 use crate::model::{Model, create_rollup, ensure};
@@ -92,6 +92,23 @@ fn promote(site: &mut Model, withdrawals: &Withdrawals) {
     site.join("b", SUPPORTED_LEVEL).unwrap();
 }
 
+/// As `rejoin --erasures repeat` does, which judges all of them by one catalog.
+fn repeat<'a>(site: &mut Model, taken: impl Iterator<Item = &'a Withdrawal>) {
+    let before = site.catalog.clone();
+    let of = before.database(DATABASE).unwrap();
+    for it in taken {
+        let changes = match &it.what {
+            Withdrawn::Expired(rows) => {
+                let is_left =
+                    |&table: &TableId| rows.covers(it.scope, table) && !of.hides_for_good(table, rows, NOW);
+                TABLES.into_iter().filter(is_left).flat_map(|table| rows.changes(of, table, NOW)).collect()
+            }
+            _ => it.changes(&before, |_| true, 1),
+        };
+        site.commit([changes, vec![Hint::Final.on(DATABASE)]].concat()).unwrap();
+    }
+}
+
 #[test]
 fn no_erased_row_shows_and_no_other_is_lost() {
     let mut forms = BTreeSet::new();
@@ -112,14 +129,20 @@ fn no_erased_row_shows_and_no_other_is_lost() {
         for entry in &old.entries[new.entries.len()..] {
             found.take_records(entry.sequence, NOW, &Withdrawals::telling_records(entry)).unwrap();
         }
-        // What had been hidden and was taken back is lost with the lag.
-        let wanted = &shown(&cut) & &shown(&old.catalog);
+        let of = cut.database(DATABASE).unwrap();
+        let periods =
+            (of.retention, TABLES.map(|it| of.rules(it).retention), Vec::from_iter(of.shortenings()));
+        let (count, seed) = (seed % 3, format!("{seed}, with {periods:?} and then {:?}", found.all));
+        // What can be taken back, and the taking back, are lost with the lag.
+        let erased = &safe(&cut) - &safe(&old.catalog);
+        let wanted = &shown(&cut) - &erased;
         assert_eq!(shown(&cut.without(&found.all)), wanted, "seed {seed}: the veil");
 
         let mut unaware = new.clone();
         promote(&mut new, &found);
         assert_eq!(shown(&new.catalog), wanted, "seed {seed}: the promotion");
-        assert_eq!(safe(&new.catalog), safe(&cut), "seed {seed}: it destroys nothing");
+        // A deletion takes the place of those that it covers, and an undelete leaves their rows out all the same.
+        assert_eq!(&safe(&new.catalog) & &safe(&cut), safe(&cut), "seed {seed}: it destroys nothing");
         forms.extend(
             new.catalog
                 .reprieved()
@@ -137,6 +160,7 @@ fn no_erased_row_shows_and_no_other_is_lost() {
         }
 
         let taken = cut.as_taken(&found.of_older_things());
+        repeat(&mut new, taken.iter().filter(|it| matches!(it.what, Withdrawn::Expired(_))));
         for it in &taken {
             it.ends_of_reprieve(&new.catalog, NOW).into_iter().for_each(|end| _ = new.commit(end).unwrap());
         }
@@ -145,26 +169,13 @@ fn no_erased_row_shows_and_no_other_is_lost() {
             (wanted.clone(), vec![]),
             "seed {seed}: the end"
         );
-        let erased = &safe(&cut) - &safe(&old.catalog);
         assert_eq!(&safe(&cut) - &safe(&new.catalog), erased, "seed {seed}: what the end destroys");
 
         // A site that had heard of nothing has orders of its own before it repeats the erasures.
         promote(&mut unaware, &Withdrawals::default());
-        give_orders(&mut unaware, &dice, seed % 3, true);
+        give_orders(&mut unaware, &dice, count, true);
         let before = unaware.catalog.clone();
-        for it in &taken {
-            let (catalog, of) = (unaware.catalog.clone(), before.database(DATABASE).unwrap());
-            let changes = match &it.what {
-                Withdrawn::Expired(rows) => {
-                    let tables = TABLES.into_iter().filter(|&table| {
-                        rows.covers(it.scope, table) && !of.hides_for_good(table, rows, NOW)
-                    });
-                    tables.flat_map(|table| rows.changes(of, table, NOW)).collect()
-                }
-                _ => it.changes(&catalog, |_| true, 1),
-            };
-            unaware.commit([changes, vec![Hint::Final.on(DATABASE)]].concat()).unwrap();
-        }
+        repeat(&mut unaware, taken.iter());
         assert_eq!(shown(&unaware.catalog), &shown(&before) - &erased, "seed {seed}: the repetition");
         let periods =
             |it: &Catalog| TABLES.map(|table| it.database(DATABASE).unwrap().shown_retention_of(table));

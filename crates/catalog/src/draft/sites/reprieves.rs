@@ -141,6 +141,8 @@ impl Draft<'_> {
             for &table in tables.iter().filter(|&&it| theirs.kept_from(it, now) < common) {
                 if found.rules(table).retention.is_none() && self.table(id, table)?.is_some() {
                     self.write(Scope::Table(id, table), &as_it_is);
+                    let pending = found.shortening(None).filter(|_| found.shortening(Some(table)).is_none());
+                    pending.map_or(Ok(()), |it| unless_refused(self.shorten(id, Some(table), it)))?;
                 }
             }
             unless_refused(self.shorten(
