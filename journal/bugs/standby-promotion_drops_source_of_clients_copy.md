@@ -22,6 +22,6 @@ The feed shows the rows before an undoable erasure, so a cursor that has rows fr
 A full standby again frees no database while the primary has a new one, as in 0.8.1. One that it has freed is dropped for good, also if a round that began earlier has brought another cut since:
 the first attempt missed that, and `undrop` gave a database without segments.
 
-It costs the space of the hidden rows, and an erasure that is late by up to a day, or for a drop until somebody acts. A full standby [can still lose](../open/standby-full_standby_frees_source_of_clients_copy.md) such a database.
+It costs the space of the hidden rows, and an erasure that is late by up to a day, or for a drop until somebody acts. A full standby [can still lose](../bugs/standby-full_standby_frees_source_of_clients_copy.md) such a database.
 
 Tests: its script, and `a_veil_and_a_promotion_take_just_what_the_primary_has_taken_for_good`.

@@ -162,7 +162,7 @@ fn no_erased_row_shows_and_no_other_is_lost() {
         let taken = cut.as_taken(&found.of_older_things());
         repeat(&mut new, taken.iter().filter(|it| matches!(it.what, Withdrawn::Expired(_))));
         for it in &taken {
-            it.ends_of_reprieve(&new.catalog, NOW).into_iter().for_each(|end| _ = new.commit(end).unwrap());
+            it.ends_of_reprieve(&new.catalog, NOW).into_iter().for_each(|end| new.commit(end).unwrap());
         }
         assert_eq!(
             (shown(&new.catalog), new.catalog.reprieved()),

@@ -6,6 +6,8 @@ Found by an independent tester of 0.9.0.
 
 **Cause, as the tester read it.** `Withdrawal::changes` in crates/catalog/src/withdrawal.rs makes every drop of a database a `DropDatabaseAndGrants`. `Withdrawn::All` does not say which it was.
 
-**Attempts.** None yet.
+**Fix.** A drop whose entry changes no token or group crosses as that of the database alone.
+
+**Cost.** Until the upgrade to 0.9.1 is finalized, a promotion takes the grants as before.
 
 **Test.** `tests/bugs/second/bug_promotion_takes_grants_that_the_drop_kept.py`.

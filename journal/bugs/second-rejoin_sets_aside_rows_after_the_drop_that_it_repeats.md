@@ -6,6 +6,8 @@ Found by an independent tester of 0.9.0.
 
 **Cause, as the tester read it.** `Course::follow` in crates/standby/src/stranded/course.rs adds the name to `destroyed` before it looks whether the entry is one of `repeats`, so `has_dropped` holds. A drop that the promotion made is passed over as it should be.
 
-**Attempts.** None yet.
+**Fix.** A drop that repeats the old site's no longer counts as the primary's own.
+
+**Cost.** None.
 
 **Test.** `tests/bugs/second/bug_rejoin_sets_aside_rows_after_the_drop_that_it_repeats.py`.
