@@ -1,6 +1,7 @@
 //! A node of a standby site.
 
 mod ahead;
+mod clear;
 mod copy;
 mod entries;
 mod follow;
@@ -16,7 +17,7 @@ mod sweep;
 mod take_over;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -51,11 +52,14 @@ pub struct Mirror {
     /// There from the first cut on.
     log: OnceCell<Log>,
     shown: Mutex<Shows>,
+    whole_list: Mutex<ahead::WholeList>,
     /// This site has every write that was acknowledged so long before that moment.
     whole_until: Mutex<Option<(Instant, Duration)>>,
     /// At the leader: when each run was last heard, and the oldest cut that it was reading.
     beats: Mutex<BTreeMap<u64, (Instant, u64)>>,
     is_retired: AtomicBool,
+    /// At the leader: how many more bytes may go into the [reserve](room) of a full store.
+    reserve: AtomicU64,
     /// When the last read of the head began that has succeeded.
     read_at: Mutex<Instant>,
     /// The head's order was given after this. `None` if that was before this node started.
@@ -122,9 +126,11 @@ impl Mirror {
             head: watch::Sender::new(Arc::new(head)),
             log: OnceCell::new(),
             shown: Mutex::default(),
+            whole_list: Mutex::default(),
             whole_until: Mutex::default(),
             beats: Mutex::default(),
             is_retired: false.into(),
+            reserve: 0.into(),
             read_at: Mutex::new(Instant::now()),
             ordered_at: Mutex::default(),
         });
@@ -207,6 +213,7 @@ impl Mirror {
         }
         let catalog =
             log.catalog_at(held.cut.rows.sequence).ok_or_else(|| unavailable("a later cut has come"))?;
+        self.read_whole_list().await?;
         self.draw_veil(log);
         let others = seats.iter().filter(|it| it.is_up && it.node.info.name != self.site.me.info.name);
         let nodes =
