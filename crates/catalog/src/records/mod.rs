@@ -256,6 +256,8 @@ pub const HELD_UP_CUT: RecordId = RecordId(32_845);
 pub const COPIED: RecordId = RecordId(32_860);
 /// The ID of what decides whether trimmed rows are kept, and in which form.
 pub const REELS: RecordId = RecordId(32_877);
+/// The ID of the manifests that have carried out a deletion.
+pub const PURGED: RecordId = RecordId(32_878);
 
 /// The notes since 0.5.0, in ID order. Their IDs lie above every level, so adding one does not raise the level.
 pub const NOTES: &[RecordType] = &[
@@ -359,6 +361,12 @@ pub const NOTES: &[RecordType] = &[
         feature: "rows that a statement has copied",
     },
     RecordType { id: REELS, name: "REELS", class: Class::Note, feature: "who reads trimmed rows" },
+    RecordType {
+        id: PURGED,
+        name: "PURGED",
+        class: Class::Note,
+        feature: "the manifests that have carried out a deletion",
+    },
 ];
 
 /// The lowest level at which a cluster can run: everything up to here is needed to store a point.
