@@ -30,6 +30,14 @@ A token that may only write cannot learn the table's types, and needs the flags.
 A second reader found three more, all mended. A 400 about the request, as for a mistyped database, was blamed on each message in turn, which drained the broker's queue to standard error.
 The list of nodes was never renewed, so after a roll only the named node counted as this cluster's. And JSON rows that lacked all their tags overwrote each other.
 
+## The connection, and a model
+
+The library's event loop reads and writes by turns, and that [skipped acknowledgements](bugs/inlets-long_backlog_is_saved_again_over_later_values.md) and
+[pings](bugs/leads-subscriber_doubles_rows_after_an_outage_of_the_cluster.md). The subscriber now uses only its packets.
+
+`tests/clients/test_mqtt_model.py` draws backlogs, lost acknowledgements and restarts of the broker, the node and the subscribers from a seed, and compares
+every row. `MODEL_SEEDS` names other seeds. Its first run found [a loss in a new fix](bugs/inlets-overlapping_topics_save_messages_twice.md).
+
 ## Speed
 
 `tests/clients/time_mqtt.py`: 50,000 messages that wait at mosquitto 2.0.11, until they are counted by a query, with three synced copies. One run, on a busy machine.

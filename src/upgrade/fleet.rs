@@ -106,9 +106,21 @@ impl Fleet {
 
     /// When the node's process began, which tells it from any other.
     pub async fn start_of(&self, node: &NodeView) -> reqwest::Result<Option<i64>> {
+        Ok(self.traffic_of(node).await?["started"].as_i64())
+    }
+
+    /// None run at a node that is down, and one before 0.9.1 does not say.
+    pub async fn loads_of(&self, name: &str) -> windlass_door::LoadsView {
+        let loads = async {
+            serde_json::from_value(self.traffic_of(self.member(name)?).await.ok()?["loads"].take()).ok()
+        };
+        loads.await.unwrap_or_default()
+    }
+
+    async fn traffic_of(&self, node: &NodeView) -> reqwest::Result<serde_json::Value> {
         let request = self.at(node).request(Method::GET, "/api/traffic").query(&[("since", u32::MAX)]);
         let body = request.timeout(PATIENCE).send().await?.bytes().await?;
-        Ok(serde_json::from_slice::<serde_json::Value>(&body).ok().and_then(|it| it["started"].as_i64()))
+        Ok(serde_json::from_slice(&body).ok().filter(serde_json::Value::is_object).unwrap_or_default())
     }
 
     pub async fn unready(&self) -> Vec<&NodeView> {

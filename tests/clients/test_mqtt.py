@@ -6,11 +6,14 @@ import itertools
 import json
 import os
 import queue
+import re
+import shlex
 import signal
 import socket
 import subprocess
 import threading
 import time
+from pathlib import Path
 
 import paho.mqtt.client as paho
 import pysparkplug as sp
@@ -357,3 +360,22 @@ def test_sparkplug_asks_for_the_births_that_it_missed(cluster, db, broker):
     await_count(cluster, db, "sparkplug", 3)
     until(lambda: not list(broker.folder.glob("sparkplug-*")))
     assert stopped(subscriber) == "took 1 messages, of which 0 were set aside"
+
+
+def test_the_example_of_the_guide_works_as_printed(cluster, db, broker):
+    page = (Path(__file__).parents[2] / "docs/use/mqtt.md").read_text()
+    blocks = dict(re.findall(r"(?ms)^```(\w+)\n(.*?)^```", page))
+    broker.start()
+    command = blocks["sh"].replace("mqtt://broker", broker.url).replace("\\\n", "")
+    _, *argv = shlex.split(command.replace("--db plant", f"--db {db}"))
+    argv += ["--url", cluster.url(), "--token", cluster.token]
+    subscriber = broker.spawn([BINARY, *argv], stdout=subprocess.PIPE, text=True)
+    assert subscriber.stdout.readline().startswith("subscribed")
+    # The second corrects the first, and the third is of another device.
+    messages = [blocks["json"].replace('"run"', '"stop", "serial": 1'), blocks["json"]]
+    messages.append(blocks["json"].replace('"run"', '"stop", "serial": 2'))
+    publish(broker.device(), "plant/north/WT01", messages)
+    await_count(cluster, db, "mqtt_rejected", 1)
+    row = {"site": "north", "id": "WT01", "kw": 1500.5, "state": "run"}
+    assert rows(cluster, db, "SELECT site, id, kw, state FROM turbine") == [row]
+    assert len(rows(cluster, db, blocks["sql"])) == 1

@@ -122,16 +122,26 @@ pub struct Received {
 pub(crate) struct Held(Charged);
 
 impl Limits {
+    /// The most that [`Self::hold`] could give a load that has the node to itself.
+    pub(crate) fn most_to_hold(share: &Share) -> usize {
+        share.all.limit().saturating_sub(REQUEST_OVERHEAD_BYTES)
+    }
+
     /// Makes `held` at least `bytes`.
     pub(crate) fn hold(&self, held: &mut Option<Held>, bytes: usize, share: &Share) -> Result<(), Unread> {
         let Held(charged) = match held {
             Some(held) => held,
             None => held.insert(Held(Charged::new(&self.budget)?)),
         };
-        match bytes.saturating_sub(charged.reservation.bytes()) {
-            0 => Ok(()),
-            more => charged.charge(more, Some(share)),
+        let more @ 1.. = bytes.saturating_sub(charged.reservation.bytes()) else { return Ok(()) };
+        // From both budgets or from neither, since a load may ask again.
+        let taken = self.budget.try_reserve(more).ok_or(Unread::NoMemory)?;
+        let shared = charged.shared.as_ref().map_or(0, |[all, _]| all.bytes());
+        if !share.grow(&mut charged.shared, bytes + REQUEST_OVERHEAD_BYTES - shared) {
+            return Err(Unread::NoMemory);
         }
+        charged.reservation.absorb(taken);
+        Ok(())
     }
 
     /// Reads the whole body, and inflates it if need be.

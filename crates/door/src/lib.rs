@@ -59,7 +59,7 @@ use crate::admission::Admission;
 pub use crate::audit::{commit_deed, new_deed, note_deed, on_behalf_of};
 pub use crate::error::{Error, Result, StatusCode};
 pub use crate::follow::Follow;
-pub use crate::load::{Client, Load, Loaded};
+pub use crate::load::{Client, Load, Loaded, Loads, LoadsView};
 pub use crate::meter::Meter;
 pub use crate::order::{MAX_PATIENCE, commit, commit_unsigned, uncommitted, with_patience};
 pub use crate::proxies::{IpNet, Proxies};
@@ -98,6 +98,7 @@ pub struct Door {
     pub node: Node,
     pub engine: Engine,
     pub statements: Statements,
+    pub loads: Loads,
     pub bodies: body::Limits,
     pub slots: Slots,
     pub spread: Spread,
@@ -129,6 +130,7 @@ impl Door {
             env: env.clone(),
             node,
             conditions: windlass_sql::Conditions::new(&engine),
+            loads: Loads::default(),
             statements: Statements::new(engine.clone()),
             engine,
             bodies: body::Limits { max_bytes, budget: Budget::new(request_memory_bytes) },

@@ -9,10 +9,11 @@ use tonic::Status;
 use tonic::metadata::MetadataMap;
 use windlass_sql::numeric::sent_schema;
 use windlass_sql::{CATALOG, Error, Param, Params, Request, SCHEMA, View};
+use windlass_statements::exact_name;
 
 use crate::service::Flight;
-use crate::status;
 use crate::ticket::database;
+use crate::{Changes, status};
 
 const TABLE: &str = "TABLE";
 /// Arrow compiles a pattern, and tries each item of a list, on the event loop. The longest name, with every character
@@ -54,6 +55,15 @@ impl Flight {
         }
     }
 
+    /// What pandas asks before it loads a frame, perhaps into a new database. `None` unless the caller may write there.
+    async fn exists_to_write(&self, database: &str, table: &str) -> Option<bool> {
+        let Changes { statements, host, .. } = self.changes.as_ref()?;
+        match statements.columns_to_write(host.clone(), database, &exact_name(table)).await {
+            Ok(columns) => Some(columns.is_some()),
+            Err(error) => matches!(error, Error::DatabaseNotFound(_)).then_some(false),
+        }
+    }
+
     async fn tables(&self, command: CommandGetTables, database: String) -> Result<RecordBatch, Status> {
         let pattern = command.table_name_filter_pattern.as_deref().unwrap_or("%");
         let params =
@@ -62,7 +72,18 @@ impl Flight {
             "SELECT table_name FROM information_schema.tables WHERE table_schema = $1 AND table_name LIKE $2";
         let names =
             self.engine.query(&*self.source, Request { database: database.clone(), sql: sql.into(), params });
-        let names = names.await.map_err(status)?;
+        let names = match (names.await, &command.table_name_filter_pattern) {
+            (Err(Error::Denied(_) | Error::DatabaseNotFound(_)), Some(name))
+                if let Some(exists) = self.exists_to_write(&database, name).await =>
+            {
+                let (name, mut builder) = (name.clone(), command.into_builder());
+                if exists {
+                    builder.append(CATALOG, SCHEMA, name, TABLE, &Schema::empty())?;
+                }
+                return Ok(builder.build()?);
+            }
+            (names, _) => names.map_err(status)?,
+        };
         // With schemas, the answer can be far larger than the names.
         let (memory, exceeded) = (names.memory.clone(), |error| status(Error::from(error)));
         let names = names.collect().await.map_err(status)?;

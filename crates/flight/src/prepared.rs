@@ -76,7 +76,10 @@ impl Flight {
         mut messages: Streaming<FlightData>,
         headers: &MetadataMap,
     ) -> Result<PutResult, Status> {
-        let first = messages.try_next().await?.ok_or_else(|| malformed("an empty DoPut"))?;
+        let no_rows =
+            || PutResult { app_metadata: DoPutUpdateResult { record_count: 0 }.encode_to_vec().into() };
+        // ADBC sends not even its descriptor for a frame without batches.
+        let Some(first) = messages.try_next().await? else { return Ok(no_rows()) };
         let descriptor =
             first.flight_descriptor.as_ref().ok_or_else(|| malformed("a DoPut without a descriptor"))?;
         let (handle, is_update) = match command(&descriptor.cmd)? {
@@ -111,9 +114,7 @@ impl Flight {
         // Drivers send no columns for a statement without parameters.
         if rows == 0 && batches.schema().is_some_and(|it| !it.fields().is_empty()) {
             return match is_update {
-                true => Ok(PutResult {
-                    app_metadata: DoPutUpdateResult { record_count: 0 }.encode_to_vec().into(),
-                }),
+                true => Ok(no_rows()),
                 false => Err(Status::invalid_argument("bind one row of parameters: this batch has none")),
             };
         }

@@ -107,6 +107,24 @@ impl Frame {
         &self.0.plan.table
     }
 
+    /// The name and the kind of each tag and field.
+    pub fn columns(&self) -> impl Iterator<Item = (&str, ColumnKind)> {
+        self.0.plan.columns.iter().map(|it| (it.name.as_str(), it.kind))
+    }
+
+    /// The rows that are passed over although they have a tag, each with its [`Point::series`].
+    pub fn without_field(&self, hasher: &impl BuildHasher) -> impl Iterator<Item = (usize, u64)> {
+        let series = if self.1.contains(&State::LeftOut) { self.series(hasher) } else { Vec::new() };
+        let rows = series.into_iter().enumerate();
+        rows.filter(|&(row, _)| self.1[row] == State::LeftOut && self.tags(row).next().is_some())
+    }
+
+    fn series(&self, hasher: &impl BuildHasher) -> Vec<u64> {
+        let mut series = vec![0; self.len()];
+        self.0.tags.iter().for_each(|values| values.hash(hasher, &mut series));
+        series
+    }
+
     /// The rows that are to be saved or refused.
     pub fn rows(&self) -> impl Iterator<Item = usize> + Clone {
         (0..self.len()).filter(|&row| self.1[row] != State::LeftOut)
@@ -177,9 +195,7 @@ impl Frame {
         hasher: &impl BuildHasher,
         mut visit: impl FnMut(Point<'_>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let Columns { tags, fields, .. } = &*self.0;
-        let mut series = vec![0; self.len()];
-        tags.iter().for_each(|values| values.hash(hasher, &mut series));
+        let (fields, series) = (&self.0.fields, self.series(hasher));
         let mut bits = vec![u64::MAX; fields.len().div_ceil(64)];
         let spare = bits.len() * 64 - fields.len();
         *bits.last_mut().expect("a plan has a field") >>= spare;

@@ -25,6 +25,9 @@ use crate::routes::{Links, Routes};
 
 /// How much longer than a query may run a stopping node waits for its last rows to be taken.
 const FINISH_MARGIN: Duration = Duration::from_secs(5);
+/// How long a node that stops gives its loads. With the margins, that is well within the three minutes of `deploy/`.
+const LOAD_FINISH: Duration = Duration::from_secs(120);
+const LOOK_FOR_LOADS_EVERY: Duration = Duration::from_millis(100);
 const COUNT_CLIENTS_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Config {
@@ -102,7 +105,11 @@ impl Server {
             () = drained => {}
         }
         let deadline = tokio::time::Instant::now() + server.query_time + FINISH_MARGIN;
-        if tokio::time::timeout_at(deadline, server.door.slots.finish()).await.is_err() {
+        let finished = tokio::select! {
+            () = server.door.slots.finish() => true,
+            () = server.outwait_loads(deadline) => false,
+        };
+        if !finished {
             tracing::warn!("some requests have run for longer than a query may, and are cut off");
         }
         let _ = tokio::time::timeout_at(deadline, server.door.node.finish_scans()).await;
@@ -113,6 +120,25 @@ impl Server {
         }
         server.door.node.leave().await;
         tracing::info!("drained");
+    }
+
+    /// Returns at `deadline`, or once the loads have ended and their answers have had time to go out. Those that take too
+    /// long are told how far they have come.
+    async fn outwait_loads(&self, deadline: tokio::time::Instant) {
+        let (loads, mut deadline) = (&self.door.loads, deadline);
+        let last_call = tokio::time::Instant::now() + self.query_time.max(LOAD_FINISH);
+        while loads.view().oldest_running.is_some() || tokio::time::Instant::now() < deadline {
+            let now = tokio::time::Instant::now();
+            if now >= last_call + 2 * FINISH_MARGIN {
+                return;
+            } else if now >= last_call {
+                loads.end_all();
+            }
+            if loads.view().oldest_running.is_some() {
+                deadline = deadline.max(now + FINISH_MARGIN);
+            }
+            tokio::time::sleep(LOOK_FOR_LOADS_EVERY).await;
+        }
     }
 
     async fn count_clients(&self) -> Infallible {

@@ -57,12 +57,14 @@ impl Context {
 
     pub(crate) async fn create_table(&self, mut table: CreateTable) -> Step {
         const COMMAND: &str = "CREATE TABLE";
-        let target = self.managed(&table.name).await?;
+        let target = self.written(&table.name).await?;
         let if_not_exists = std::mem::take(&mut table.if_not_exists);
         let schema = schema_of(table, self.env.random())?;
         if schema.key.is_empty() {
             return self.create_series(target, schema, if_not_exists);
         }
+        // A write makes a table of time series too, but no other.
+        self.pass.check_read(&target.database)?;
         self.require(ASSET_TABLE)?;
         match target.holder {
             None => Ok(target.effect(COMMAND, 0, Some(AssetChange::CreateTable { schema }))),

@@ -35,6 +35,7 @@ use windlass_sql::{Answer, Engine, Error, Job, Pass, Permit, Request, Result, So
 
 use crate::series::Points;
 use crate::target::Target;
+pub use crate::target::exact_name;
 use crate::turns::{Contender, Queues};
 
 /// How long a failure is held back in order to note it in the audit trail.

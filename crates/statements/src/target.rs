@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::sql::sqlparser::ast::ObjectName;
+use datafusion::sql::sqlparser::ast::{Ident, ObjectName};
 use windlass_base::Sequence;
 use windlass_catalog::{AssetChange, AssetTable, Database, TableSchema};
 use windlass_sql::{CATALOG, Error, FILLED_BY_NAME, Result, SCHEMA, fold_case, full_schema, is_plain_schema};
@@ -26,6 +26,11 @@ pub(crate) enum Holder {
 
 fn parts_of(name: &ObjectName) -> Vec<String> {
     name.0.iter().map(|part| part.as_ident().map(fold_case)).collect::<Option<_>>().unwrap_or_default()
+}
+
+/// That of a table in the request's database, in whatever case it has.
+pub fn exact_name(table: &str) -> ObjectName {
+    vec![Ident::with_quote('"', table)].into()
 }
 
 pub(crate) fn column_name(name: &ObjectName) -> Result<String> {

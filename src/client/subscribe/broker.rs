@@ -33,6 +33,8 @@ const WAITING_BYTES: usize = 64 << 20;
 const BYTES_PER_MESSAGE: usize = 512;
 const CONNECT_PATIENCE: Duration = Duration::from_secs(5);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(250);
+/// How long a stop waits for the other copies of the last message, if filters overlap.
+const COPY_PATIENCE: Duration = Duration::from_secs(1);
 const PACKETS_PER_WRITE: usize = 4096;
 
 type Inbox = wire::Inbox<ReadHalf<Box<dyn Stream>>>;
@@ -86,6 +88,7 @@ pub struct Broker {
     open: watch::Receiver<Option<Open>>,
     stop: watch::Sender<bool>,
     session: JoinHandle<Result<()>>,
+    copy_patience: Duration,
 }
 
 impl Broker {
@@ -102,7 +105,8 @@ impl Broker {
             link: Link::default(),
             ledger: Arc::default(),
         };
-        Ok(Self { deliveries, open, stop, session: tokio::spawn(session.keep()) })
+        let copy_patience = session.filters.overlaps().next().map_or(Duration::ZERO, |_| COPY_PATIENCE);
+        Ok(Self { deliveries, open, stop, copy_patience, session: tokio::spawn(session.keep()) })
     }
 
     /// Fails if the broker refuses for good.
@@ -122,7 +126,13 @@ impl Broker {
     }
 
     /// Returns once the broker has read all acknowledgements.
-    pub async fn disconnect(self) {
+    pub async fn disconnect(mut self) {
+        // The next run could not know these for copies of what is saved.
+        while let Ok(Some(Delivery { fate: Fate::PassedOver, receipt, .. })) =
+            timeout(self.copy_patience, self.deliveries.recv()).await
+        {
+            receipt.acknowledge();
+        }
         self.stop.send_replace(true);
         drop(self.deliveries);
         _ = self.session.await;
@@ -264,15 +274,15 @@ impl Session {
         let bytes = WAITING_BYTES.min(payload.len() + topic.len() + BYTES_PER_MESSAGE);
         let room = self.room.clone().acquire_many_owned(bytes as u32).await?;
         // Nothing is awaited from here on, so each message that the ledger has is delivered.
-        let hash = || FixedState::default().hash_one((&topic, &payload));
-        let arrival = id.map(|id| self.ledger.lock().enter(id, hash(), is_duplicate));
+        let hash = FixedState::default().hash_one((&topic, &payload, is_retained));
+        let arrival = id.map(|id| self.ledger.lock().enter(id, hash, is_duplicate));
         if arrival == Some(Arrival::AfterLoss) {
             self.link.losses += 1;
             self.opened.send_replace(Some(Open { link: self.link, outbox: outbox.clone() }));
         }
         let fate = match arrival {
             Some(Arrival::Again) => Fate::PassedOver,
-            _ => self.filters.judge(&topic, &subscriptions),
+            _ => self.filters.judge(&topic, hash, subscriptions),
         };
         let message =
             Message { topic, payload, arrived, link: self.link, is_queued: id.is_some(), is_retained };

@@ -79,12 +79,12 @@ impl<'a> Row<'a> {
         table.add(name, cell, &mut self.fields).map(|()| self.names.push(name))
     }
 
-    /// Whether it overwrites no row that may be another device's. If its `topic` is given, a new number is taken for a
-    /// correction unless it comes by another topic. Other text may be a device's name.
+    /// Whether it overwrites no row that may be another device's. If its `topic` is given, a new value is taken for a
+    /// correction unless it comes by another topic, or with another device's name.
     fn enter(&self, recent: &mut Recent, time: i64, topic: Option<&str>, offset: usize) -> bool {
         let tags = Vec::from_iter(self.tags.iter().filter(|(_, value)| !value.is_empty()));
         let values = self.names.iter().zip(self.fields.each()).map(|(name, value)| {
-            ((&tags, time, name), topic.filter(|_| !value.ends_with(b"\"")).map_or(value, str::as_bytes))
+            ((&tags, time, name), topic.filter(|_| !may_name_device(name)).map_or(value, str::as_bytes))
         });
         recent.admits(offset, values)
     }
@@ -119,13 +119,9 @@ impl Json {
 
     /// How many of the table's latest rows it should [recall](Self::recall).
     pub fn rows_to_recall(&self) -> usize {
-        let fields = self.table.known.values().filter(|kind| **kind != ColumnKind::Tag);
-        let is_compared = |kind: &ColumnKind| self.has_no_named_tags() || *kind == ColumnKind::String;
-        if self.recent.is_some() && fields.clone().any(is_compared) {
-            POINTS.div_ceil(fields.count())
-        } else {
-            0
-        }
+        let fields = self.table.known.iter().filter(|(_, kind)| **kind != ColumnKind::Tag);
+        let is_compared = fields.clone().any(|(name, _)| self.has_no_named_tags() || may_name_device(name));
+        if self.recent.is_some() && is_compared { POINTS.div_ceil(fields.count()) } else { 0 }
     }
 
     /// Takes a row of the table, as an object whose `time` is in nanoseconds.
@@ -136,9 +132,7 @@ impl Json {
             match (plain(value)?, self.table.known.get(name)) {
                 (Some((text, ..)), _) if name == TIME => time = text.parse()?,
                 (Some((text, ..)), Some(ColumnKind::Tag)) => drop(row.tags.insert(name, text)),
-                (Some((text, form, kind)), Some(_))
-                    if kind == ColumnKind::String || self.has_no_named_tags() =>
-                {
+                (Some((text, form, kind)), Some(_)) if self.has_no_named_tags() || may_name_device(name) => {
                     row.add(&self.table, name, &Cell { text: &text, form, kind })?
                 }
                 _ => {}
@@ -218,6 +212,11 @@ impl Reader for Json {
         self.recent.iter_mut().for_each(|it| it.settle(refused));
         Ok(())
     }
+}
+
+fn may_name_device(key: &str) -> bool {
+    ["id", "device", "name", "sensor", "serial"].iter().any(|it| key.eq_ignore_ascii_case(it))
+        || ["_id", "Id", "ID"].iter().any(|it| key.ends_with(it))
 }
 
 /// A value's text, and the kind of a new column for it. Numbers keep their digits.

@@ -305,6 +305,7 @@ impl Driver<'_> {
 
     async fn restart(&mut self, names: &[String]) -> Result<Outcome> {
         self.fleet.check_tls()?;
+        self.outwait_loads(names).await?;
         // A node that is down is started whatever state the others are in.
         if names.iter().any(|name| self.fleet.member(name).is_some()) && !self.others_are_ready(names).await?
         {
@@ -354,6 +355,19 @@ impl Driver<'_> {
         self.cut_short.clear();
         self.observer.expect(&self.fleet, names).await;
         Ok(Outcome::Restarted { untouched, faults })
+    }
+
+    /// Waits for the loads that are running now. A node that stops gives later ones two minutes.
+    async fn outwait_loads(&mut self, names: &[String]) -> Result<()> {
+        let seen = join_all(names.iter().map(|name| self.fleet.loads_of(name))).await;
+        for (name, seen) in names.iter().zip(seen).filter(|it| it.1.oldest_running.is_some()) {
+            println!("waiting for the loads at {name} to end");
+            while self.fleet.loads_of(name).await.oldest_running.is_some_and(|it| it < seen.begun) {
+                sleep(POLL).await;
+                self.save(false).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Waits until every other member is ready, and has its shards back. Returns false if a node has gone down, which changes what comes next.

@@ -1,6 +1,8 @@
 """Views and tables without time."""
 
 import asyncio
+import threading
+import time
 
 import asyncpg
 import pandas as pd
@@ -11,6 +13,7 @@ from addresses import uri
 from local_cluster import Cluster
 from psycopg import errors
 from test_psql import psql
+from test_psycopg import ENDLESS
 
 
 @pytest.fixture
@@ -78,3 +81,33 @@ def test_tools_list_and_fill_them(cluster: Cluster, assets: str) -> None:
     more.to_sql("asset", engine, if_exists="append", index=False)
     assert pd.read_sql_table("asset", engine).rated.sum() == 600.5
     assert list(pd.read_sql_table("share", engine).least) == [0.5, 0.5]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        f"INSERT INTO asset SELECT 'WT3', ({ENDLESS})",
+        f"UPDATE asset SET rated = ({ENDLESS})",
+        f"DELETE FROM asset WHERE rated > ({ENDLESS})",
+    ],
+)
+def test_a_cancel_ends_a_change_and_those_that_were_sent_with_it(
+    cluster: Cluster, assets: str, change: str
+) -> None:
+    def cancel() -> None:
+        deadline, listing = time.monotonic() + 30, "SELECT * FROM system.queries"
+        while not any(change in row for row in other.execute(listing)):
+            assert time.monotonic() < deadline
+            time.sleep(0.02)
+        link.cancel_safe()
+
+    with (
+        psycopg.connect(uri(cluster, assets), autocommit=True) as link,
+        psycopg.connect(uri(cluster, assets), autocommit=True) as other,
+    ):
+        threading.Thread(target=cancel).start()
+        with pytest.raises(errors.QueryCanceled):
+            link.execute(f"{change}; DROP VIEW share")
+        link.execute("INSERT INTO asset VALUES ('WT4', 1)")
+        assert link.execute("SELECT sum(rated) FROM asset").fetchone() == (601,)
+        assert len(link.execute("SELECT * FROM share").fetchall()) == 2

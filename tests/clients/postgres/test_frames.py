@@ -1,14 +1,16 @@
 """A frame gives the same table by each way in as it does by line protocol, and nothing is misfiled."""
 
 import asyncio
+import contextlib
 import gzip
 import io
 import json
 import os
 import random
+import re
 import struct
 import subprocess
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import UTC, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -26,7 +28,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 from addresses import uri
-from local_cluster import START_NS, Cluster, Reply
+from local_cluster import START_NS, Cluster, Reply, started
 
 TAGS = ["id", "Site, name"]
 KINDS = {
@@ -555,7 +557,8 @@ def test_integers_are_not_saved_as_the_bits_of_floats(
     ]
     for columns in unfit:
         with pytest.raises(
-            adbc_driver_postgresql.dbapi.Error, match="another type|NaN|zero byte"
+            adbc_driver_postgresql.dbapi.Error,
+            match="another type|NaN|zero byte|COPY Writer from Arrow type",
         ):
             ingest(
                 adbc_driver_postgresql.dbapi.connect(uri(cluster, db)),
@@ -676,3 +679,101 @@ def test_psql_and_asyncpg_copy(cluster: Cluster, db: str, tmp_path: Path) -> Non
         return done
 
     assert (asyncio.run(by_asyncpg()), count(cluster, db)) == ("COPY 1", 3)
+
+
+def examples(kind: str) -> list[str]:
+    page = Path(__file__).parents[3] / "docs/use/frames.md"
+    return re.findall(rf"(?ms)^```{kind}\n(.*?)^```", page.read_text())
+
+
+def writer(cluster: Cluster, db: str) -> str:
+    argv = [os.environ["WINDLASS_BINARY"], "token", "create", db, "--write", db]
+    argv += ["--url", cluster.url(), "--token", cluster.token]
+    return subprocess.check_output(argv, text=True).strip()
+
+
+def turbines(cluster: Cluster, db: str) -> int:
+    return len(cluster.sql(db, "SELECT kw FROM turbine").json())
+
+
+@pytest.mark.parametrize("only_writes", [False, True])
+@pytest.mark.parametrize("driver", ["flight", "postgres"])
+@pytest.mark.parametrize("call", range(3))
+def test_the_calls_of_the_guide_work_as_printed(
+    cluster: Cluster, db: str, call: int, driver: str, only_writes: bool
+) -> None:
+    """For a new table, one that exists, and a frame without rows. Over Flight, the database is new too."""
+    [example] = examples("python")
+    *start, connect = example.splitlines()[:-3]
+    line = example.splitlines()[call - 3]
+    token = writer(cluster, db) if only_writes else cluster.token
+    if driver == "postgres":
+        cluster.write(db, "other v=1 1")
+        connect = "with connect(address, autocommit=True) as connection:"
+    code = "\n".join([*start, connect, line]).replace('"plant"', repr(db))
+    code = code.replace("127.0.0.1:8181", cluster.url().removeprefix("http://"))
+    rows = readings(n=[1, 2, 3, -4])
+    for table, total in [(rows[:2], 2), (rows[2:], 4), (rows[:0], 4)]:
+        frame = table.to_pandas() if call == 0 else pl.DataFrame(table)
+        given = {"TOKEN": token, "table": table, "frame": frame}
+        given["connect"] = adbc_driver_postgresql.dbapi.connect
+        exec(code, given | {"address": uri(cluster, db, token)})  # noqa: S102
+        assert turbines(cluster, db) == total
+
+
+def test_the_commands_of_the_guide_work_as_printed(
+    cluster: Cluster, db: str, tmp_path: Path
+) -> None:
+    [curl], [statements] = examples("sh"), examples("text")
+    cluster.write(db, "other v=1 1")
+    token = writer(cluster, db)
+    (tmp_path / "readings.csv").write_text("time,id,kw,starts\n2025-01-01,WT01,1,2\n")
+    for line in statements.splitlines():
+        sender = cluster.token if "SELECT" in line else token
+        argv = ["psql", "-X", uri(cluster, db, sender), "-c", line]
+        subprocess.run(argv, cwd=tmp_path, check=True)
+    assert "WT01" in (tmp_path / "WT01.csv").read_text()
+    (tmp_path / "readings.parquet").write_bytes(parquet(readings(site=["n"] * 4)))
+    variables = {"WINDLASS_TOKEN": token, "WINDLASS_URL": cluster.url()}
+    argv = ["sh", "-c", curl.replace("db=plant", f"db={db}")]
+    subprocess.run(argv, cwd=tmp_path, env=os.environ | variables, check=True)
+    assert turbines(cluster, db) == 5
+
+
+def test_a_writer_is_shown_no_table_that_it_does_not_name(
+    cluster: Cluster, db: str
+) -> None:
+    cluster.write(db, "secret,hidden=a v=1 1")
+    token = writer(cluster, db)
+    for link in [
+        flight(cluster, db, token),
+        adbc_driver_postgresql.dbapi.connect(uri(cluster, db, token)),
+    ]:
+        for pattern in [None, "%", "s%", "secre_"]:
+            with contextlib.suppress(link.Error, OSError):
+                shown = link.adbc_get_objects(table_name_filter=pattern).read_all()
+                assert "secret" not in str(shown.to_pylist())
+        with link, link.cursor() as cursor, pytest.raises(link.Error, match="not read"):
+            cursor.execute("CREATE TABLE keyed (id TEXT PRIMARY KEY)")
+            cursor.fetchall()
+
+
+def test_a_roll_waits_for_a_load_before_it_stops_its_node(tmp_path: Path) -> None:
+    whole = stream(readings(500_000), 10_000)
+    roll = [os.environ["WINDLASS_BINARY"], "upgrade", "roll", "--no-judge"]
+    with started(kept=str(tmp_path)) as cluster, contextlib.ExitStack() as cleanup:
+        cluster.ask_only(cluster.urls[0])
+        rolls = []
+
+        def body() -> Iterator[bytes]:
+            yield whole[:-100]
+            argv = [*roll, "--dir", str(tmp_path)]
+            process = subprocess.Popen(argv, stdout=subprocess.PIPE, text=True)
+            rolls.append(cleanup.enter_context(process))
+            assert any("waiting for the loads" in it for it in process.stdout or [])
+            assert cluster.call("GET", "/ready").status == 200
+            yield whole[-100:]
+
+        saved(post(cluster, "db", body()))
+        rolls[0].communicate()
+        assert (rolls[0].returncode, count(cluster, "db")) == (0, 500_000)

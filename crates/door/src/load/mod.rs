@@ -3,8 +3,10 @@
 //! The stream is cut into frames, and each is one [`Door::write`]. The next is read while one is saved, and none is sent
 //! before the last is saved. So memory is bounded, and what a failed load has saved is its first rows.
 
+mod damage;
 mod overwrites;
 mod reader;
+mod running;
 mod waiting;
 
 use std::pin::pin;
@@ -19,6 +21,7 @@ use windlass_ingest::{MAX_REFUSALS_LISTED, Presence, RefusedLine, WriteOptions};
 
 use self::overwrites::Overwrites;
 use self::reader::Reader;
+pub use self::running::{Loads, LoadsView};
 use crate::body::{Limits, Share, Unread};
 use crate::{
     Activity, Caller, Content, Door, Entry, Error, Meter, Policy, Refused, Result, Sender, StatusCode, Write,
@@ -45,6 +48,9 @@ pub struct Load<'a> {
     pub accept_partial: bool,
     /// Whether a row may overwrite an earlier one of the same load.
     pub may_overwrite: bool,
+    /// Whether its client learns of rows that are passed over for want of a field. If not, each must have a named tag, or the
+    /// series of a row that is saved. Its text may be its reading.
+    pub tells_count: bool,
 }
 
 /// The connection that a load comes by. The defaults are for one whose load is dropped when it closes.
@@ -106,7 +112,7 @@ impl Door {
         body: impl Stream<Item = Result<Bytes>> + Send,
         client: &impl Client,
     ) -> Loaded {
-        let mut loaded = Loaded::default();
+        let (mut loaded, _running) = (Loaded::default(), self.loads.begin());
         let ended = async {
             let mut ticket = self.admission.enter(load.database, client.can_wait()).await?;
             ticket
@@ -122,7 +128,7 @@ impl Door {
 
     async fn save_frames(
         &self,
-        Load { caller, database, naming, decoder, accept_partial, may_overwrite }: Load<'_>,
+        Load { caller, database, naming, decoder, accept_partial, may_overwrite, tells_count }: Load<'_>,
         body: impl Stream<Item = Result<Bytes>> + Unpin,
         client: &impl Client,
         share: &Share,
@@ -139,14 +145,19 @@ impl Door {
             may_be_empty: true,
             arrived: Instant::now(),
         };
+        let needs_field_in_series = !tells_count && naming.tags.is_none();
         let cutter = Cutter::new(decoder, naming, FRAME_BYTES.min(self.bodies.max_bytes / FRAMES_PER_BODY));
-        let overwrites = (!may_overwrite).then(|| Overwrites::new(&self.engine));
+        let overwrites = (!may_overwrite).then(|| Overwrites::new(&self.engine, needs_field_in_series));
         let mut reader = Reader::new(self, share, body, cutter, overwrites);
         let mut next = reader.next().await?;
         while let Some(frame) = next {
             let patience = if loaded.rows > 0 { PATIENCE } else { Duration::ZERO };
             let mut saving = pin!(async {
-                loaded.add(&frame, self.save_frame(write, &frame, client, patience).await?, accept_partial)
+                let refused = self.save_frame(write, &frame, client, patience).await?;
+                if let Some(refused) = &refused {
+                    self.check_plan(write, &frame, refused).await?;
+                }
+                loaded.add(&frame, refused, accept_partial)
             });
             let mut reading = pin!(reader.next());
             // A failure to save does not wait for a client that is slow to send the next frame.
@@ -157,6 +168,24 @@ impl Door {
             };
         }
         Ok(())
+    }
+
+    /// A frame's values were converted for the columns that its table had when the load began. Its rows are not to blame if
+    /// those have changed.
+    async fn check_plan(&self, write: Write<'_>, frame: &Frame, refused: &Refused) -> Result<()> {
+        let again = |why: String| match write.options.accept_partial && refused.count < frame.rows().count() {
+            true => {
+                Error::unknown_outcome(format!("{why}; some rows are saved, and sending them again is safe"))
+            }
+            false => Error::unavailable(format!("{why}; nothing was saved, so send it again")),
+        };
+        let now = self.columns_to_load(write.caller, write.database, frame.table()).await;
+        let now = now.map_err(|it| if it.status.is_server_error() { again(it.message) } else { it })?;
+        let is_changed = |(name, kind): &(&str, ColumnKind)| now.as_ref()?.get(*name).map(|it| it != kind);
+        match frame.columns().find(|it| is_changed(it) == Some(true)) {
+            Some((name, _)) => Err(again(format!("column '{name}' was made or changed during the load"))),
+            None => Ok(()),
+        }
     }
 
     async fn save_frame(
@@ -177,6 +206,7 @@ impl Door {
                 Err(error)
                     if error.status == StatusCode::SERVICE_UNAVAILABLE
                         && began.elapsed() < patience
+                        && !self.loads.must_end()
                         && !client.is_abandoned(false).await =>
                 {
                     sleep(pauses.next_pause(&self.env)).await

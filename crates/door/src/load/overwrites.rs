@@ -14,10 +14,12 @@ use crate::{Error, Result};
 /// Any row of a further series is in doubt.
 const MAX_SERIES: usize = 200_000;
 const SERIES_BYTES: usize = 48;
+const MAX_BARREN: usize = 1000;
 const ADVICE: &str = "name every tag that tells the rows apart";
 
 pub(super) struct Overwrites {
-    collisions: Collisions,
+    /// Or why it could not write a file. That matters only once a row is in doubt.
+    collisions: Result<Collisions, String>,
     hasher: Hasher,
     /// The first and last time of each series.
     spans: HashMap<u64, (i64, i64)>,
@@ -26,18 +28,21 @@ pub(super) struct Overwrites {
     checked: usize,
     is_in_doubt: bool,
     waiting: Waiting,
+    /// The series whose rows have all lacked a field so far, each with the first of those. `None` if that is no fault.
+    barren: Option<HashMap<u64, (usize, String)>>,
 }
 
 impl Overwrites {
-    pub fn new(engine: &Engine) -> Self {
+    pub fn new(engine: &Engine, needs_field_in_series: bool) -> Self {
         let (collisions, hasher) =
-            (Collisions::on_node(engine, ADVICE.into()), Hasher::with_seed(engine.env().random()));
+            (Ok(Collisions::on_node(engine, ADVICE.into())), Hasher::with_seed(engine.env().random()));
         let (spans, waiting) = (HashMap::default(), Waiting::new(engine));
-        Self { collisions, hasher, spans, rows: 0, checked: 0, is_in_doubt: false, waiting }
+        let barren = needs_field_in_series.then(HashMap::default);
+        Self { collisions, hasher, spans, rows: 0, checked: 0, is_in_doubt: false, waiting, barren }
     }
 
     pub fn bytes(&self) -> usize {
-        self.collisions.bytes() + self.spans.len() * SERIES_BYTES
+        self.collisions.as_ref().map_or(0, Collisions::bytes) + self.spans.len() * SERIES_BYTES
     }
 
     /// Whether frames wait that are known to overwrite nothing.
@@ -47,27 +52,49 @@ impl Overwrites {
 
     /// The first of those.
     pub fn take_cleared(&mut self) -> Result<Option<Frame>> {
-        Ok(self.waiting.pop()?)
+        self.waiting.pop().map_err(lacks_disk)
     }
 
     /// Takes the load's next frame, and gives it back unless it has to wait.
     pub fn check(&mut self, frame: Option<Frame>, is_last: bool) -> Result<Option<Frame>> {
         if let Some(frame) = &frame {
             frame.each_point(&self.hasher.clone(), |point| self.add(frame, point))?;
+            self.note_barren(frame);
             self.rows += frame.len();
         }
-        let is_cheap =
-            self.rows >= 2 * self.checked || self.waiting.bytes() >= self.collisions.bytes_in_files();
-        if self.is_in_doubt && (is_last || is_cheap) {
-            (self.is_in_doubt, self.checked) = (false, self.rows);
-            self.collisions.check_all()?;
+        if is_last && let Some((row, quoted)) = self.barren.iter().flat_map(HashMap::values).min() {
+            return Err(Error::invalid(format!(
+                "row {row} has no field, nor has any other of its series, so its tags would be saved nowhere: {quoted}. \
+                 Leave out the rows without a reading, or keep their text in a string field"
+            )));
+        }
+        if self.is_in_doubt {
+            let collisions = self.collisions.as_mut().map_err(lacks_disk)?;
+            if is_last || self.rows >= 2 * self.checked || self.waiting.bytes() >= collisions.bytes_in_files()
+            {
+                (self.is_in_doubt, self.checked) = (false, self.rows);
+                let is_collision = |error: &windlass_sql::Error| error.to_string().ends_with(ADVICE);
+                collisions
+                    .check_all()
+                    .map_err(|it| if is_collision(&it) { it.into() } else { lacks_disk(it) })?;
+            }
         }
         match frame {
             Some(frame) if self.is_in_doubt || !self.waiting.is_empty() => {
-                Ok(self.waiting.push(&frame).map(|()| None)?)
+                self.waiting.push(&frame).map(|()| None).map_err(lacks_disk)
             }
             frame => Ok(frame),
         }
+    }
+
+    fn note_barren(&mut self, frame: &Frame) {
+        let Some(barren) = &mut self.barren else { return };
+        for (row, series) in frame.without_field(&self.hasher) {
+            if barren.len() < MAX_BARREN && !self.spans.contains_key(&series) {
+                barren.entry(series).or_insert_with(|| (self.rows + row + 1, frame.quote(row)));
+            }
+        }
+        barren.retain(|series, _| self.spans.len() < MAX_SERIES && !self.spans.contains_key(series));
     }
 
     fn add(&mut self, frame: &Frame, Point { row, series, time, fields }: Point<'_>) -> Result<()> {
@@ -80,13 +107,24 @@ impl Overwrites {
             None if has_room => _ = self.spans.insert(series, (time, time)),
             None => self.is_in_doubt = true,
         }
-        match self.collisions.is_taken(series, time, fields)? {
-            true => Err(Error::invalid(format!(
+        let Ok(collisions) = &mut self.collisions else { return Ok(()) };
+        match collisions.is_taken(series, time, fields) {
+            Ok(true) => Err(Error::invalid(format!(
                 "row {} would overwrite an earlier one of {}: {ADVICE}",
                 self.rows + row + 1,
                 frame.quote(row)
             ))),
-            false => Ok(()),
+            Ok(false) => Ok(()),
+            Err(why) => {
+                self.collisions = Err(why.to_string());
+                Ok(())
+            }
         }
     }
+}
+
+fn lacks_disk(why: impl std::fmt::Display) -> Error {
+    Error::unavailable(format!(
+        "this node has no room on its disk to check rows that are out of order, so send the load to another ({why})"
+    ))
 }

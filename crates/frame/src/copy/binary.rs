@@ -16,6 +16,7 @@ pub const HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 pub const TRAILER: &[u8] = &[0xff; 2];
 /// The signature, and the flags that a reader must know.
 const FIXED_BYTES: usize = 13;
+const NEGATIVE: usize = 0x4000;
 /// PostgreSQL counts from the year 2000.
 const EPOCH_MICROS: i64 = 946_684_800_000_000;
 
@@ -64,17 +65,23 @@ pub(super) fn float(mut bytes: &[u8]) -> Option<f64> {
     }
 }
 
-/// A `numeric`: groups of four digits, of which the first counts 10,000 to the power of `weight`.
-fn unsigned(mut bytes: &[u8]) -> Option<u64> {
+/// A whole `numeric`: groups of four digits, of which the first counts 10,000 to the power of `weight`.
+fn whole<T: TryFrom<i128>>(mut bytes: &[u8]) -> Option<T> {
     let [count, weight, sign, places] = [(); 4].map(|()| bytes.try_get_u16().ok().map(usize::from));
     let (count, weight) = (count?, weight?);
     // Eight bytes that are not all zero are likelier a `bigint`.
-    let is_whole = if count == 0 { weight + places? == 0 } else { count <= weight + 1 };
-    (is_whole && sign? == 0 && bytes.len() == 2 * count).then_some(())?;
+    let is_whole = if count == 0 { weight + places? + sign? == 0 } else { count <= weight + 1 };
+    (is_whole && matches!(sign?, 0 | NEGATIVE) && bytes.len() == 2 * count).then_some(())?;
     let mut groups = (0..=weight).map(|_| bytes.try_get_u16().unwrap_or(0));
-    groups.try_fold(0u64, |sum, group| {
+    let size = groups.try_fold(0u64, |sum, group| {
         sum.checked_mul(10_000)?.checked_add(group.into()).filter(|_| group < 10_000)
-    })
+    })?;
+    (i128::from(size) * if sign? == NEGATIVE { -1 } else { 1 }).try_into().ok()
+}
+
+/// Whether an integer field's values have come as `numeric`, which ADBC's driver is told to send. Its zero is any type's.
+pub(super) fn are_numerics(cells: &BinaryArray) -> bool {
+    cells.iter().flatten().all(|bytes| bytes.len() > size_of::<i64>() || bytes == [0; 8])
 }
 
 /// For no `kind`, those of the time. `None` if one is of another type, or out of range.
@@ -84,8 +91,9 @@ pub(super) fn values(cells: &BinaryArray, kind: Option<ColumnKind>) -> Option<Ar
     Some(match kind {
         None => Arc::new(each::<_, TimestampMicrosecondArray>(cells, micros)?),
         Some(ColumnKind::Float) => Arc::new(each::<_, Float64Array>(cells, float)?),
+        Some(ColumnKind::Integer) if are_numerics(cells) => Arc::new(each::<_, Int64Array>(cells, whole)?),
         Some(ColumnKind::Integer) => Arc::new(each::<_, Int64Array>(cells, integer)?),
-        Some(ColumnKind::Unsigned) => Arc::new(each::<_, UInt64Array>(cells, unsigned)?),
+        Some(ColumnKind::Unsigned) => Arc::new(each::<_, UInt64Array>(cells, whole)?),
         Some(_) => Arc::new(each::<_, BooleanArray>(cells, flag)?),
     })
 }

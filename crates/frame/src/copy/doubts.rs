@@ -6,7 +6,7 @@
 use arrow::array::BinaryArray;
 use windlass_base::ColumnKind;
 
-use super::binary::{float, integer};
+use super::binary::{are_numerics, float, integer};
 
 /// Whether the cells of a column of `kind`, or for none of the time, are likelier of another type.
 pub(super) fn are_of_another_type(cells: &BinaryArray, kind: Option<ColumnKind>) -> bool {
@@ -22,15 +22,16 @@ pub(super) fn are_of_another_type(cells: &BinaryArray, kind: Option<ColumnKind>)
     match kind {
         None => all_are(is_like_a_count) && !all_are(is_a_whole_second) || all_are(is_after_2050),
         Some(ColumnKind::Float) => all_are(is_like_an_integer) || is_text(),
-        Some(ColumnKind::Integer) => all_are(is_like_a_float) || is_text(),
+        Some(ColumnKind::Integer) => !are_numerics(cells) && (all_are(is_like_a_float) || is_text()),
         Some(_) => false,
     }
 }
 
-/// As a float, an integer up to 500 million in four bytes or 3e18 in eight is all but zero. So is a time.
+/// As a float, an integer up to 500 million in four bytes or 3e18 in eight is all but zero. So is a time, and an
+/// unsigned one just over 2^63.
 fn is_like_an_integer(bytes: &[u8]) -> bool {
     let least = if bytes.len() == 4 { 1e-20 } else { 1e-100 };
-    float(bytes).is_some_and(|it| it.is_sign_positive() && it < least)
+    float(bytes).is_some_and(|it| it != 0.0 && it.abs() < least)
 }
 
 fn is_like_a_float(bytes: &[u8]) -> bool {

@@ -4,6 +4,7 @@
 //! in the files beside this one. A query that names any has them written out in its tree, and then runs like every other, with
 //! the same rights and limits.
 
+pub(crate) mod adbc;
 mod growth;
 mod prune;
 mod rewrite;
@@ -18,7 +19,7 @@ use datafusion::sql::sqlparser::ast::{Expr, MacroDefinition, Query, Statement};
 use parking_lot::Mutex;
 use windlass_base::HashMap;
 use windlass_door::Reading;
-use windlass_sql::{Dialect, Param, Request, Source};
+use windlass_sql::{Dialect, Request, Source};
 
 use self::rewrite::{Rewriter, Stop};
 pub(crate) use self::shape::shown_name;
@@ -149,7 +150,7 @@ pub(crate) async fn ask<T, F: Future<Output = windlass_sql::Result<T>>>(
     engine: impl Fn(Request) -> F,
 ) -> Result<T> {
     let mut rewriter = match needs_translating(&bound.sql) {
-        true => Some(Box::pin(rewriter_for(reading, settings, &bound.sql)).await?),
+        true => Some(Box::pin(rewriter_for(reading, settings, &bound)).await?),
         false => None,
     };
     loop {
@@ -193,14 +194,12 @@ pub(crate) fn simplified(sql: &str) -> &str {
     if sql.starts_with("WITH RECURSIVE typeinfo_tree(") { TYPES_OF_ASYNCPG } else { sql }
 }
 
-/// The table whose columns ADBC asks for. By its refusal polars knows to create one, and here a name has an OID with or without a table.
-pub(crate) fn table_sought(bound: &Bound) -> Option<&str> {
-    let is_adbcs = bound.sql.ends_with("cls.oid = $1::regclass::oid ORDER BY attr.attnum");
-    if let (true, [(_, Param::Text(table))]) = (is_adbcs, &bound.values[..]) { Some(table) } else { None }
-}
-
-async fn rewriter_for(reading: &Reading, settings: &Settings, sql: &str) -> Result<Rewriter> {
-    let lists_databases = lexemes(sql).any(|it| it.value() == "pg_database");
+async fn rewriter_for(reading: &Reading, settings: &Settings, bound: &Bound) -> Result<Rewriter> {
+    let stand_ins = adbc::stand_ins(reading, &settings.database, bound).await?;
+    if !stand_ins.is_empty() {
+        return Ok(Rewriter::new(settings.clone(), vec![settings.database.as_str().into()]).with(stand_ins));
+    }
+    let lists_databases = lexemes(&bound.sql).any(|it| it.value() == "pg_database");
     let databases = if lists_databases { reading.databases().await? } else { Vec::new() };
     Ok(Rewriter::new(settings.clone(), databases))
 }

@@ -46,6 +46,8 @@ pub(super) struct Rewriter {
     is_of_catalog: bool,
     /// The value of `$clashing` in `windlass_table_oid`.
     pub clashing: Option<String>,
+    /// What is read in the place of some views of the schema `windlass`.
+    stand_ins: Vec<(&'static str, Box<Query>)>,
     growth: Growth,
     /// A change names no columns for its client, and those of its query may name fields.
     is_change: bool,
@@ -75,9 +77,15 @@ impl Rewriter {
             databases,
             is_of_catalog: false,
             clashing: None,
+            stand_ins: Vec::new(),
             growth: Growth::default(),
             is_change: false,
         }
+    }
+
+    /// No names clash among their few tables.
+    pub fn with(self, stand_ins: Vec<(&'static str, Box<Query>)>) -> Self {
+        Self { stand_ins, clashing: Some(String::new()), ..self }
     }
 
     pub fn rewrite(mut self, tree: &mut Statement) -> Result<(), Stop> {
@@ -260,7 +268,8 @@ impl VisitorMut for Rewriter {
             }
             return ControlFlow::Continue(());
         };
-        match (view_named(name), &parts(name)[..]) {
+        let stand_in = self.stand_ins.iter().find(|(own, _)| parts(name) == ["windlass", *own]);
+        match (stand_in.map(|it| &*it.1).or(view_named(name)), &parts(name)[..]) {
             // The views describe only the connection's own.
             (_, [database, _, _]) if *database != *self.settings.database && database != CATALOG => {}
             (Some(view), _) => {

@@ -146,6 +146,7 @@ impl Session<'_> {
             },
             accept_partial: false,
             may_overwrite: false,
+            tells_count: !self.is_adbc,
         };
         let start = CopyInResponse::new(code as i8, width as i16, vec![code; width]);
         let (loaded, own_failure) = self.receive(load, start).await;

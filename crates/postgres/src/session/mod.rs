@@ -59,6 +59,8 @@ pub(crate) struct Session<'a> {
     asks: mpsc::Sender<copy::Ask>,
     /// Its last change, if that declared the types of a `COPY` that is yet to come.
     created: Option<declared::Created>,
+    /// Its client has prepared a `COPY` as ADBC's driver does, which reports the rows that it has sent as saved.
+    is_adbc: bool,
 }
 
 impl<'a> Session<'a> {
@@ -86,6 +88,7 @@ impl<'a> Session<'a> {
             is_midway: false,
             asks: mpsc::channel(1).0,
             created: None,
+            is_adbc: false,
         }
     }
 

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use windlass_door::{Activity, Entry, Kind, StatusCode, Visit};
-use windlass_sql::Param;
+use windlass_sql::{Param, Source};
 
 use super::Session;
 use super::declared::Created;
 use super::extended::Told;
 use super::pooled::Expected;
-use crate::catalog::{ask, table_sought};
+use crate::catalog::{adbc, ask};
 use crate::error::{Error, Result};
 use crate::params::{Bound, with_some_text};
 use crate::rows::{Columns, Naming, Rows};
@@ -83,6 +83,7 @@ impl Session<'_> {
         self.presence.is_changing.store(false, Relaxed);
         let may_be_done = done.as_ref().err().is_none_or(|it| it.status == StatusCode::GATEWAY_TIMEOUT);
         self.transaction().changes += usize::from(may_be_done);
+        self.is_adbc |= created.is_some();
         self.created = created.filter(|_| done.is_ok());
         let done = done?;
         self.reading.door.traffic.answered(Kind::Query, StatusCode::OK, began.elapsed());
@@ -107,21 +108,35 @@ impl Session<'_> {
         Columns::of(&schema)
     }
 
+    async fn check_exists(&mut self, table: &str) -> Result {
+        let database = &self.settings.database;
+        if !self.reading.only_writes(database) {
+            return self.plan(&format!("SELECT 1 FROM {table}").into(), &[]).await.map(drop);
+        }
+        let columns = self.reading.columns_to_write(database, &adbc::name_in(table)).await?;
+        columns.map(drop).ok_or_else(|| Error::new("42P01", format!("table '{table}' not found")))
+    }
+
     /// Starts a query, with the columns that its client was `told` of.
     ///
     /// A write can add a column at any moment. The first run after a statement was described leaves that out, so a driver
     /// always gets on. A later run is refused as in PostgreSQL, upon which the driver describes it again.
     pub(super) async fn query(
         &mut self,
-        bound: Bound,
+        mut bound: Bound,
         told: Option<&Mutex<Option<Told>>>,
         expected: Option<Expected>,
         is_described: bool,
         formats: &Formats,
     ) -> Result<Rows> {
         let (began, sql, has_parameters) = (self.begin_work()?, bound.sql.clone(), !bound.values.is_empty());
-        if let Some(table) = table_sought(&bound) {
-            Box::pin(self.plan(&format!("SELECT 1 FROM {table}").into(), &[])).await?;
+        if let Some(table) = adbc::table_sought(&bound) {
+            Box::pin(self.check_exists(table)).await?;
+        } else if adbc::asks_for_target_types(&sql) {
+            self.is_adbc = true;
+            if self.created.is_none() {
+                bound.sql = adbc::with_checked_integers(&sql).into();
+            }
         }
         let (reading, door) = (&self.reading.for_statement(), &self.reading.door);
         let engine = door.engine.for_drivers();

@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::task::{Context, Poll, Waker};
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
 use hyper::body::{Body, Incoming};
 use hyper::{Request, Version};
 use parking_lot::Mutex;
@@ -56,6 +57,9 @@ struct State {
     arriving: usize,
     is_streaming: bool,
     is_in_doubt: bool,
+    /// The loads that are busy with what they have read, and when one last began to wait for more.
+    busy_loads: usize,
+    fed: Instant,
     /// Its last request can undo nothing that its client has sent since.
     is_harmless: bool,
     /// That is a write, for whose turn others may be waiting.
@@ -84,6 +88,8 @@ impl Connection {
             arriving: 0,
             is_streaming: false,
             is_in_doubt: false,
+            busy_loads: 0,
+            fed: Instant::now(),
             is_harmless: false,
             has_turn: false,
             probe: None,
@@ -150,6 +156,19 @@ impl Connection {
     /// Call this once for each request that had a body.
     pub fn body_ended(&self) {
         self.state.lock().arriving -= 1;
+    }
+
+    /// A load's body. It keeps the node waiting only from when that asks for more, however long it has lasted.
+    pub fn by_progress<B: futures::Stream + Unpin>(
+        &self,
+        mut body: B,
+    ) -> impl futures::Stream<Item = B::Item> {
+        let mut busy = None;
+        futures::stream::poll_fn(move |context| {
+            let polled = body.poll_next_unpin(context);
+            busy = polled.is_ready().then(|| busy.take().unwrap_or_else(|| BusyLoad::new(self)));
+            polled
+        })
     }
 
     pub(super) fn take_order(&self, context: &Context<'_>) -> Option<Order> {
@@ -315,7 +334,8 @@ impl Occupant for Connection {
             (Some(since), _) => Some((Wait::Slow, since)),
             (None, None) => Some((Wait::Silent, state.since)),
             _ if state.requests == 0 => Some((Wait::after(state.pause), state.since)),
-            _ => (state.arriving == state.requests).then_some((Wait::Slow, state.since)),
+            _ if state.busy_loads > 0 => None,
+            _ => (state.arriving == state.requests).then_some((Wait::Slow, state.since.max(state.fed))),
         }
     }
 
@@ -323,6 +343,22 @@ impl Occupant for Connection {
         let mut state = self.state.lock();
         state.order = state.order.max(Some(order));
         state.task.wake_by_ref();
+    }
+}
+
+struct BusyLoad<'a>(&'a Connection);
+
+impl<'a> BusyLoad<'a> {
+    fn new(connection: &'a Connection) -> Self {
+        connection.state.lock().busy_loads += 1;
+        Self(connection)
+    }
+}
+
+impl Drop for BusyLoad<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.state.lock();
+        (state.busy_loads, state.fed) = (state.busy_loads - 1, Instant::now());
     }
 }
 

@@ -1,8 +1,8 @@
 //! Arrow Flight and Flight SQL, which clients expect on the same port as HTTP.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use async_trait::async_trait;
 use axum::body::Body;
@@ -25,6 +25,10 @@ pub(super) const PATH: &str = "/arrow.flight.protocol.FlightService/{method}";
 
 /// All the messages of one call. It has room for the longest query, escaped as JSON.
 const MAX_BODY_BYTES: usize = 4 << 20;
+/// A load that has sent this much may have saved rows, so it waits for memory as it does for a busy cluster.
+const PATIENT_FROM_BYTES: usize = 4 << 20;
+const PATIENCE: Duration = Duration::from_secs(60);
+const PAUSE: Duration = Duration::from_millis(200);
 
 pub(super) fn is_for(path: &str) -> bool {
     path.starts_with(PATH.trim_end_matches("{method}"))
@@ -50,8 +54,9 @@ pub(super) async fn call(
     let is_query = head.uri.path().ends_with("/DoGet");
     let reading =
         Arc::new(Reading { door: server.door.clone(), caller, address: head.extensions.get().copied() });
-    let loader = Arc::new(Loads { reading: reading.clone(), has_begun: Arc::default() });
-    let body = charged(body, &server.door.bodies, loader.has_begun.clone());
+    let loader =
+        Arc::new(Loads { reading: reading.clone(), connection: connection.clone(), intake: Arc::default() });
+    let body = charged(body, &server.door.bodies, loader.intake.clone());
     let service = windlass_flight::service(
         server.door.engine.clone(),
         reading.clone(),
@@ -110,7 +115,16 @@ fn status(refusal: Error) -> Status {
 
 struct Loads {
     reading: Arc<Reading>,
-    has_begun: Arc<AtomicBool>,
+    connection: Arc<Connection>,
+    intake: Arc<Intake>,
+}
+
+/// How far a call's body has been read.
+#[derive(Default)]
+struct Intake {
+    is_load: AtomicBool,
+    /// The bytes that have arrived since a load last took a message.
+    untaken: AtomicUsize,
 }
 
 impl Loads {
@@ -135,13 +149,15 @@ impl Loads {
             decoder,
             accept_partial: false,
             may_overwrite: false,
+            tells_count: true,
         };
         let cut = |why: Status| match why.code() {
             Code::OutOfRange => Error::invalid(format!("send smaller batches: {}", why.message())),
             _ => Error::unavailable(why.message()),
         };
-        self.has_begun.store(true, Relaxed);
-        let loaded = door.load(load, body.map_err(cut), &()).await;
+        self.intake.is_load.store(true, Relaxed);
+        let body = body.map_err(cut).inspect(|_| self.intake.untaken.store(0, Relaxed));
+        let loaded = door.load(load, self.connection.by_progress(body), &()).await;
         let saved = loaded.saved();
         loaded.failure.map_or(Ok(saved), Err)
     }
@@ -159,24 +175,29 @@ impl Loader for Loads {
 
 /// Holds a call's messages to a size, and to the memory for requests. Unlike other bodies it is not read to its end
 /// first, because a gRPC client may wait for an answer before it ends its stream. A load has any length,
-/// and is charged for one message.
-fn charged(body: Body, limits: &Limits, is_load: Arc<AtomicBool>) -> Body {
-    let (mut received, max_bytes) = (limits.budget.reserve_anyway(0), limits.max_bytes);
-    Body::from_stream(body.into_data_stream().map(move |chunk| {
-        let chunk = chunk.map_err(|error| Status::from_error(error.into_inner()))?;
-        let is_load = is_load.load(Relaxed);
-        if is_load && received.bytes() >= max_bytes {
-            return Ok(chunk);
-        } else if !is_load && received.bytes() + chunk.len() > MAX_BODY_BYTES {
+/// and is charged for its largest message.
+fn charged(body: Body, limits: &Limits, intake: Arc<Intake>) -> Body {
+    let start = (body.into_data_stream(), limits.budget.reserve_anyway(0), intake, 0);
+    Body::from_stream(futures::stream::try_unfold(start, async |(mut body, mut held, intake, sent)| {
+        let chunk = body.try_next().await.map_err(|error| Status::from_error(error.into_inner()))?;
+        let Some(chunk) = chunk else { return Ok(None) };
+        let (earlier, began) = (intake.untaken.fetch_add(chunk.len(), Relaxed), Instant::now());
+        if !intake.is_load.load(Relaxed) && earlier + chunk.len() > MAX_BODY_BYTES {
             return Err(Status::invalid_argument(format!(
                 "a Flight request may be {} MiB",
                 MAX_BODY_BYTES >> 20
             )));
         }
-        match received.try_grow(chunk.len()) {
-            true => Ok(chunk),
-            false => Err(Status::unavailable("this node's memory for requests is spent")),
+        while let more @ 1.. = (earlier + chunk.len()).saturating_sub(held.bytes())
+            && !held.try_grow(more)
+        {
+            if sent - earlier < PATIENT_FROM_BYTES || began.elapsed() > PATIENCE {
+                return Err(Status::unavailable("this node's memory for requests is spent"));
+            }
+            tokio::time::sleep(PAUSE).await;
         }
+        let sent = sent + chunk.len();
+        Ok(Some((chunk, (body, held, intake, sent))))
     }))
 }
 

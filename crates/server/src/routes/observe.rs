@@ -109,6 +109,7 @@ pub(super) async fn traffic(
     let seconds = server.door.traffic.seconds(since..now);
     let (draining, resident) = (server.door.is_draining(), process::resident_bytes());
     Json(
-        json!({"now": now, "started": started, "draining": draining, "resident_bytes": resident, "seconds": seconds}),
+        json!({"now": now, "started": started, "draining": draining, "resident_bytes": resident, "seconds": seconds,
+            "loads": server.door.loads.view()}),
     )
 }

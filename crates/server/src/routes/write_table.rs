@@ -64,6 +64,7 @@ async fn load(door: &Door, head: &Parts, body: Sent, exchange: &Exchange) -> Api
         decoder: Box::new(IpcOrParquet::new(door.bodies.max_bytes)),
         accept_partial: flag("accept_partial", accept_partial.as_deref(), true)?,
         may_overwrite: flag("overwrite", overwrite.as_deref(), false)?,
+        tells_count: false,
     };
     let client = Uploader { connection: &exchange.connection, unread: body.can_wait(head.version) };
     let cut = |error| Error::unavailable(format!("the body was cut short: {error}"));
@@ -71,7 +72,7 @@ async fn load(door: &Door, head: &Parts, body: Sent, exchange: &Exchange) -> Api
         true => stream::once(door.bodies.read(true, body)).left_stream(),
         false => body.into_data_stream().map_err(cut).right_stream(),
     };
-    verdict(door.load(load, body, &client).await)
+    verdict(door.load(load, exchange.connection.by_progress(std::pin::pin!(body)), &client).await)
 }
 
 fn verdict(loaded: Loaded) -> ApiResult<()> {

@@ -1,11 +1,0 @@
-# Damaged parquet panics in the decoder
-
-Found by an independent tester of 0.9.0.
-
-**How it showed.** A Parquet file with one wrong byte in a column of text makes the node's decoder panic, and gets only "the body is damaged".
-
-**Cause, as the tester read it.** the library's delta decoders slice by lengths that they have not checked. crates/door/src/load/reader.rs, `step`, catches that, but the hook has reported it by then: crates/quota/src/refusal.rs silences only a panic for want of memory.
-
-**Attempts.** None yet.
-
-**Test.** `tests/bugs/leads/bug_damaged_parquet_panics_in_the_decoder.py`.
