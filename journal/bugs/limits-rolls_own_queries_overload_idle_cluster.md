@@ -11,6 +11,6 @@ Found by an independent tester of 0.9.0.
 **Options.** The tester proposed a budget by measured time. Time on a slow store or a crowded machine is not CPU, so the same cluster would get other questions from run to run, and too few for a verdict on latency.
 The count of values is the same in every run. No budget of time was built.
 
-**Cost.** On a large table a roll compares 16 series and not all, so it can miss a release that is wrong for only a few shards of many. A tag that one of the 16 lacks is not narrowed.
+**Cost.** On a large table a roll compares 16 series and not all, so it can miss a release that is wrong for only a few shards of many.
 
 **Test.** `tests/bugs/limits/bug_rolls_own_queries_overload_idle_cluster.py`.

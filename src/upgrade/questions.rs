@@ -18,7 +18,7 @@ use crate::client::Client;
 pub const PATIENCE: Duration = Duration::from_secs(3);
 /// A query that takes longer would be a burden to ask many times a second.
 const CHEAP: Duration = Duration::from_millis(250);
-/// Questions about more values than this are narrowed to a few series. All of a window's then take a small share of one core.
+/// Questions about more values than this are narrowed. All of a window's then take a small share of one core.
 const MOST_VALUES: u64 = 10_000;
 const FEW_SERIES: usize = 16;
 const DATABASES: &str = "/api/v3/configure/database?format=json";
@@ -155,11 +155,9 @@ async fn about_table(client: &Client, database: &str, table: &str) -> Option<Vec
         for field in columns(&format!("column_kind = 'field' AND data_type {test} 'Float64'")).await {
             let Some(end) = end_of_span(client, database, table, &field, newest).await else { continue };
             let tags = columns("column_kind = 'tag'").await;
-            let mut subject = Subject { database, table, field, is_float, tags, series: Vec::new(), end };
-            let values = put(client, &compose(&subject)[0]).await.rows.as_ref().and_then(counted);
-            if values.is_none_or(|it| it > MOST_VALUES) {
-                subject.series = few_series(client, &subject).await;
-            }
+            let (lists, span) = (Vec::new(), TimeDelta::seconds(SPAN_SECONDS));
+            let mut subject = Subject { database, table, field, is_float, tags, lists, span, end };
+            subject.narrow(client).await;
             return Some(cheap_ones(client, compose(&subject)).await).filter(|it| !it.is_empty());
         }
     }
@@ -185,61 +183,69 @@ struct Subject<'a> {
     field: String,
     is_float: bool,
     tags: Vec<String>,
-    /// The values of `tags` in each series that is asked about. If there are none, all are.
-    series: Vec<Vec<Option<String>>>,
+    /// Some of the tags, each with the values that are asked about.
+    lists: Vec<(String, BTreeSet<String>)>,
+    span: TimeDelta,
     end: NaiveDateTime,
 }
 
 impl Subject<'_> {
     /// The end of a query of its rows.
     fn rows(&self) -> String {
-        let start = self.end - TimeDelta::seconds(SPAN_SECONDS);
-        let span = format!(
-            "FROM {} WHERE time >= {} AND time <= {}",
-            quoted(self.table),
-            stamp(start),
-            stamp(self.end)
-        );
-        // A list for each tag, which an owner can look up. A tag that one of the series lacks is left free.
-        let lists = self.narrowed_tags().map(|(tag, values)| {
+        let [first, last] = [self.end - self.span, self.end].map(stamp);
+        let lists = self.lists.iter().map(|(tag, values)| {
             format!(
                 " AND {} IN ({})",
                 quoted(tag),
-                Vec::from_iter(values.into_iter().map(literal)).join(", ")
+                Vec::from_iter(values.iter().map(|it| literal(it))).join(", ")
             )
         });
-        span + &String::from_iter(lists)
+        format!(
+            "FROM {} WHERE time >= {first} AND time <= {last}{}",
+            quoted(self.table),
+            String::from_iter(lists)
+        )
     }
 
-    fn narrowed_tags(&self) -> impl Iterator<Item = (&String, BTreeSet<&str>)> {
-        self.tags.iter().enumerate().filter_map(|(at, tag)| {
-            let values: BTreeSet<_> =
-                self.series.iter().map(|it| it[at].as_deref()).collect::<Option<_>>()?;
-            (!values.is_empty()).then_some((tag, values))
-        })
+    /// If it has too many values: first to a few series, and then to a shorter span.
+    async fn narrow(&mut self, client: &Client) {
+        let values = async |it: &Self| put(client, &compose(it)[0]).await.rows.as_ref().and_then(counted);
+        if values(self).await.is_some_and(|it| it <= MOST_VALUES) {
+            return;
+        }
+        if !self.tags.is_empty() {
+            self.lists = self.lists_of_a_few(client).await;
+        }
+        let parts = values(self).await.unwrap_or(0).div_ceil(MOST_VALUES).max(1);
+        self.span = self.span / i32::try_from(parts).unwrap_or(i32::MAX);
     }
-}
 
-/// Some that have a value in the span's last second. They are in no tag's order, so that they lie in many shards.
-async fn few_series(client: &Client, subject: &Subject<'_>) -> Vec<Vec<Option<String>>> {
-    let (tags, field) =
-        (Vec::from_iter(subject.tags.iter().map(|it| quoted(it))).join(", "), quoted(&subject.field));
-    let sql = format!(
-        "SELECT {tags} {} AND time > {} AND {field} IS NOT NULL GROUP BY {tags} \
-         ORDER BY reverse(concat({tags})) LIMIT {FEW_SERIES}",
-        subject.rows(),
-        stamp(subject.end - TimeDelta::seconds(1))
-    );
-    let reply = ask(client, subject.database, &sql).await;
-    let values = |row: &Value| subject.tags.iter().map(|tag| row[tag].as_str().map(String::from)).collect();
-    reply.rows.iter().filter_map(Value::as_array).flatten().map(values).collect()
+    /// For series that have a value in the span's last second, and the same tags. They are in no tag's order, so that they
+    /// lie in many shards.
+    async fn lists_of_a_few(&self, client: &Client) -> Vec<(String, BTreeSet<String>)> {
+        let tags = Vec::from_iter(self.tags.iter().map(|it| quoted(it))).join(", ");
+        let sql = format!(
+            "SELECT {tags} {} AND time > {} AND {} IS NOT NULL GROUP BY {tags} \
+             ORDER BY reverse(concat({tags})) LIMIT {FEW_SERIES}",
+            self.rows(),
+            stamp(self.end - TimeDelta::seconds(1)),
+            quoted(&self.field)
+        );
+        let reply = ask(client, self.database, &sql).await;
+        let rows = Vec::from_iter(reply.rows.iter().filter_map(Value::as_array).flatten());
+        let tags_of = |row: &Value| Vec::from_iter(self.tags.iter().filter(|tag| row[tag].is_string()));
+        let most = rows.iter().map(|row| tags_of(row)).max_by_key(Vec::len).unwrap_or_default();
+        let alike = Vec::from_iter(rows.into_iter().filter(|row| tags_of(row) == most));
+        let list = |tag: &String| alike.iter().filter_map(|row| Some(row[tag].as_str()?.into())).collect();
+        most.into_iter().map(|tag| (tag.clone(), list(tag))).collect()
+    }
 }
 
 /// Aggregates, groups and plain rows.
 fn compose(subject: &Subject<'_>) -> Vec<Question> {
     let &Subject { database, table, field: ref name, is_float, ref tags, end, .. } = subject;
     let (rows, field, start) = (subject.rows(), quoted(name), end - TimeDelta::seconds(SPAN_SECONDS));
-    let narrowed = Vec::from_iter(subject.narrowed_tags().map(|it| it.0.clone()));
+    let narrowed = Vec::from_iter(subject.lists.iter().map(|it| it.0.clone()));
     let mean = if is_float { format!(", avg({field}) AS mean") } else { String::new() };
     let aggregates = format!("count({field}) AS n, min({field}) AS least, max({field}) AS most{mean}");
     let question = |sql: String, tag: Option<&String>| Question {
