@@ -29,7 +29,7 @@ static ISSUER: LazyLock<(EcdsaKeyPair, Keys)> = LazyLock::new(|| {
     let pair = EcdsaKeyPair::generate(&ECDSA_P256_SHA256_FIXED_SIGNING).unwrap();
     let (x, y) = pair.public_key().as_ref()[1..].split_at(32);
     let key = json!({"kty": "EC", "kid": "k", "x": BASE64.encode(x), "y": BASE64.encode(y)});
-    (pair, Keys::new(discovery::Published { issuer: "i".into(), keys: vec![key] }, "a").unwrap())
+    (pair, Keys::new(discovery::Published { issuer: "i".into(), keys: vec![key] }, "a", None))
 });
 
 libfuzzer_sys::fuzz_target!(init: windlass_fuzz::seed([SEED]), |input: &[u8]| {
