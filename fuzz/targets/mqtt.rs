@@ -6,6 +6,7 @@
 mod client {
     pub mod write {
         pub mod rewrite;
+        pub mod stamp;
         pub mod table {
             pub mod number;
             pub mod row;

@@ -6,7 +6,7 @@ Found by an independent tester of 0.9.0.
 
 **Cause.** src/client/subscribe/json.rs, `Json::row`, takes `message.arrived.max(self.last_stamp + 1)`, however far back `arrived` is. `Rewriter::set_time` in src/client/write/rewrite.rs likewise never goes back.
 
-**Fix.** A clock that is over a second behind the last stamp has been set back, and counts. One function decides that for lines, JSON, the table of rejects and `windlass write`.
+**Fix.** A clock that is over a second behind its last reading has been set back, and counts. One type decides that for lines, JSON, the table of rejects and `windlass write`.
 
 **Cost.** After such a step, a later reading has an earlier time than the wrong one before it.
 

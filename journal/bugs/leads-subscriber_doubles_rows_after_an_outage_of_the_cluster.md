@@ -10,6 +10,6 @@ Found by an independent tester of 0.9.0.
 
 **Not chosen.** Dropping a lost connection's waiting messages loses them if the broker has crashed, and does not help the request that is under way.
 
-**Cost.** 16 bytes for each of the last 49,152 messages and those that wait. If more acknowledgements than that are lost, or the broker takes the lowest free number, some messages are still saved twice.
+**Cost.** 16 bytes for each of the last 65,000 messages and those that wait. If more acknowledgements than that are lost, or the broker takes the lowest free number, some messages are still saved twice.
 
 **Test.** `tests/bugs/leads/bug_subscriber_doubles_rows_after_an_outage_of_the_cluster.py`. Also the tests in `ledger.rs`.

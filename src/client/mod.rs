@@ -162,7 +162,9 @@ impl Client {
         let Ok(other) = self.view().await else { return false };
         let run = |node: &NodeView| (node.incarnation, node.joined_at.clone());
         let runs: BTreeSet<_> = view.nodes.iter().map(run).collect();
-        other.cluster_id == view.cluster_id && other.nodes.iter().any(|node| runs.contains(&run(node)))
+        other.cluster_id == view.cluster_id
+            && !other.is_copy_of(view)
+            && other.nodes.iter().any(|node| runs.contains(&run(node)))
     }
 
     /// This node or, while releases are mixed, one of the newest if it can be reached. Only that one knows

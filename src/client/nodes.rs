@@ -20,7 +20,7 @@ pub struct Nodes {
     pub current: Client,
     first: Client,
     view: watch::Receiver<ClusterView>,
-    /// The URLs that have led to this cluster. They are as good as the first, also once all its runs have ended.
+    /// The URLs that have led to this cluster. They count also once all its runs have ended, unless a restored copy is there.
     proven: watch::Receiver<BTreeSet<String>>,
     turns: usize,
 }
@@ -40,8 +40,11 @@ impl Nodes {
         loop {
             tokio::time::sleep(RENEW_EVERY).await;
             match self.current.view().await {
-                Ok(view) => _ = renewed.send_replace(view),
-                Err(_) => self.turn().await,
+                // A copy may have taken the place of a node that was turned to.
+                Ok(view) if self.current.url == self.first.url || !view.is_copy_of(&renewed.borrow()) => {
+                    _ = renewed.send_replace(view)
+                }
+                _ => self.turn().await,
             }
         }
     }
@@ -79,9 +82,11 @@ impl Nodes {
 
     async fn leads_to(&self, node: &Client, view: &ClusterView) -> bool {
         let is_proven = self.proven.borrow().contains(&node.url);
+        let is_same =
+            |it: ClusterView| (&it.cluster_id, it.restored_after) == (&view.cluster_id, view.restored_after);
         match is_proven {
-            true => node.view().await.is_ok_and(|it| it.cluster_id == view.cluster_id),
-            false => node.is_of(view).await,
+            true if view.restored_after.is_some() && node.view().await.is_ok_and(is_same) => true,
+            _ => node.is_of(view).await,
         }
     }
 }

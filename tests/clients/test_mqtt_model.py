@@ -132,6 +132,7 @@ class World:
         self.at_risk = set()
 
     def start(self):
+        assert self.broker.process.poll() is None, "the broker has ended"
         for name, flags in FLAGS.items():
             arguments = (self.cluster, name, flags, name)
             self.subscribers[name] = self.broker.subscriber(*arguments)

@@ -28,6 +28,7 @@ pub use place::{Place, ROOT};
 pub use row::{arrow_schema, data_type};
 pub use shelf::{KeyRange, Shelf};
 pub use sweep::{KEPT_FOR, Sweeper};
+pub use zones::with_fixed_offset;
 
 /// None of these leaves a table changed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

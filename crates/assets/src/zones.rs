@@ -27,10 +27,16 @@ fn split(text: &str) -> Option<(&str, &str)> {
     (name != "Z").then(|| (local.trim_end(), name))
 }
 
+/// The same time with an offset, if it ends with an abbreviation that Arrow would misread.
+pub fn with_fixed_offset(text: &str) -> Option<String> {
+    let (local, name) = split(text)?;
+    ABBREVIATIONS.iter().find(|it| it.0 == name).map(|(_, offset)| format!("{local}{offset}"))
+}
+
 fn certain(text: &str) -> Result<Cow<'_, str>, ArrowError> {
     let Some((local, name)) = split(text) else { return Ok(text.into()) };
-    if let Some((_, offset)) = ABBREVIATIONS.iter().find(|it| it.0 == name) {
-        return Ok(format!("{local}{offset}").into());
+    if let Some(fixed) = with_fixed_offset(text) {
+        return Ok(fixed.into());
     }
     match (name.parse::<Tz>(), string_to_datetime(&Utc, local)) {
         (Ok(zone), Ok(time)) if zone.offset_from_local_datetime(&time.naive_utc()).single().is_none() => {

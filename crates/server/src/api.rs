@@ -47,7 +47,17 @@ pub struct ClusterView {
     pub absent: Vec<AbsentView>,
     /// Those of `nodes` and `absent` that have not run since the bucket was restored, and may be running the original.
     pub inherited: Vec<String>,
+    /// The last run of a node before that restore, or 0 if there was none. It tells a restored copy from its original, whose
+    /// ID it has. Releases before 0.9.1 do not say.
+    pub restored_after: Option<u64>,
     pub upgrade: UpgradeView,
+}
+
+impl ClusterView {
+    /// Whether a restore is known to have parted the two.
+    pub fn is_copy_of(&self, other: &Self) -> bool {
+        self.restored_after.zip(other.restored_after).is_some_and(|(one, other)| one != other)
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -15,9 +15,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
 use super::filters::unshared;
+use super::ledger::WINDOW;
 
-/// The messages that the broker may send ahead of their acknowledgements. It keeps few more for a client that is behind.
-const UNACKNOWLEDGED: u16 = u16::MAX;
 /// The most that MQTT allows. A broker would drop what is larger than a client's limit, and tell nobody.
 const PACKET_BYTES: u32 = 268_435_455;
 /// Unless the broker names another.
@@ -91,7 +90,7 @@ impl Options {
         };
         let properties = ConnectProperties {
             session_expiry_interval: Some(u32::MAX),
-            receive_maximum: Some(UNACKNOWLEDGED),
+            receive_maximum: Some(WINDOW),
             max_packet_size: Some(PACKET_BYTES),
             ..ConnectProperties::new()
         };

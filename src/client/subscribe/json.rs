@@ -10,10 +10,11 @@ use serde_json::value::RawValue;
 use windlass_base::ColumnKind;
 use windlass_line::{BYTE_ORDER_MARK, Precision};
 
-use super::message::{Message, Stamp};
+use super::message::Message;
 use super::reader::Reader;
 use super::recent::{POINTS, Recent};
 use super::rows::{Cell, Fields, Table};
+use crate::client::write::stamp::Stamp;
 use crate::client::write::table::row::Form;
 use crate::client::write::table::time::{self, DateOrder, Written};
 
@@ -112,34 +113,41 @@ impl Json {
         Ok(Self { options, table, times, stamp: Stamp::default(), recent })
     }
 
+    pub fn stamped_by(self, stamp: Stamp) -> Self {
+        Self { stamp, ..self }
+    }
+
     /// Whether only its memory of recent points stands between two devices on one topic.
     pub fn has_no_named_tags(&self) -> bool {
         self.recent.is_some() && self.options.topic_tags.is_empty()
     }
 
-    /// How many of the table's latest rows it should [recall](Self::recall).
-    pub fn rows_to_recall(&self) -> usize {
-        let fields = self.table.known.iter().filter(|(_, kind)| **kind != ColumnKind::Tag);
-        let is_compared = fields.clone().any(|(name, _)| self.has_no_named_tags() || may_name_device(name));
-        if self.recent.is_some() && is_compared { POINTS.div_ceil(fields.count()) } else { 0 }
+    /// The columns that it should [recall](Self::recall) besides the time, and of how many of the table's latest rows.
+    pub fn to_recall(&self) -> (Vec<String>, usize) {
+        let (mut names, fields): (Vec<_>, Vec<_>) =
+            self.table.known.iter().partition(|it| *it.1 == ColumnKind::Tag);
+        let (tags, rows) = (names.len(), POINTS.div_ceil(fields.len().max(1)));
+        names.extend(fields.into_iter().filter(|it| self.has_no_named_tags() || may_name_device(it.0)));
+        let rows = if self.recent.is_some() && names.len() > tags { rows } else { 0 };
+        (names.into_iter().map(|it| it.0.clone()).collect(), rows)
     }
 
-    /// Takes a row of the table, as an object whose `time` is in nanoseconds.
-    pub fn recall(&mut self, object: &str) -> Result<()> {
+    /// Takes a row of those columns, as an object whose `time` is in nanoseconds. Gives that time.
+    pub fn recall(&mut self, object: &str) -> Result<i64> {
         let object: BTreeMap<String, &RawValue> = serde_json::from_str(object)?;
         let (mut row, mut time) = (Row::default(), 0);
         for (name, value) in &object {
             match (plain(value)?, self.table.known.get(name)) {
                 (Some((text, ..)), _) if name == TIME => time = text.parse()?,
                 (Some((text, ..)), Some(ColumnKind::Tag)) => drop(row.tags.insert(name, text)),
-                (Some((text, form, kind)), Some(_)) if self.has_no_named_tags() || may_name_device(name) => {
+                (Some((text, form, kind)), Some(_)) => {
                     row.add(&self.table, name, &Cell { text: &text, form, kind })?
                 }
                 _ => {}
             }
         }
         self.recent.iter_mut().for_each(|recent| _ = row.enter(recent, time, None, 0));
-        self.go_on(&[])
+        self.go_on(&[]).map(|()| time)
     }
 
     fn row(&mut self, object: &str, message: &Message, out: &mut Vec<u8>) -> Result<()> {

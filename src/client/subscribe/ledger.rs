@@ -5,8 +5,9 @@
 
 use std::collections::VecDeque;
 
-/// The acknowledged ones that are remembered. The rest of the 65,535 numbers keeps a new message from passing for one.
-const ACKNOWLEDGED: usize = 49_152;
+/// The messages that the broker may send ahead of their acknowledgements, all of which can be lost. So this many acknowledged
+/// ones are remembered. The rest of the 65,535 numbers keeps a new message from passing for one.
+pub const WINDOW: u16 = 65_000;
 /// A broker that has counted on so many times is taken to skip a number only for a message that it drops.
 const TELLING_STEPS: u64 = 2;
 
@@ -70,7 +71,7 @@ impl Ledger {
 
     /// Notes that the next of this connection's messages is being acknowledged.
     pub fn acknowledge(&mut self) {
-        if self.acknowledged < ACKNOWLEDGED {
+        if self.acknowledged < WINDOW.into() {
             self.acknowledged += 1;
         } else {
             self.entries.pop_front();

@@ -6,6 +6,7 @@ use windlass_line::{Precision, first_line, next_line, skip_line};
 use super::message::Message;
 use super::reader::Reader;
 use crate::client::write::rewrite::{Rewriter, Stamps, Unfit};
+use crate::client::write::stamp::Stamp;
 
 pub struct Lines {
     precision: Precision,
@@ -15,6 +16,10 @@ pub struct Lines {
 impl Lines {
     pub fn new(precision: Precision) -> Self {
         Self { precision, stamps: Stamps::default() }
+    }
+
+    pub fn stamped_by(self, stamp: Stamp) -> Self {
+        Self { stamps: stamp.into(), ..self }
     }
 }
 

@@ -2,8 +2,6 @@
 
 use bytes::Bytes;
 
-use crate::client::write::rewrite::supersedes;
-
 #[derive(Default)]
 pub struct Message {
     pub topic: String,
@@ -24,15 +22,4 @@ pub struct Link {
     pub connection: u64,
     /// Counts the times that the broker has forgotten or dropped messages of QoS 1, since the last run.
     pub losses: u64,
-}
-
-/// Gives rows without a time one each, so that none overwrites another.
-#[derive(Default)]
-pub struct Stamp(i64);
-
-impl Stamp {
-    pub fn next(&mut self, arrived: i64) -> i64 {
-        self.0 = if supersedes(arrived, self.0) { arrived } else { self.0 + 1 };
-        self.0
-    }
 }

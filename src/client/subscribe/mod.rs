@@ -13,6 +13,7 @@ mod ledger;
 mod lines;
 mod message;
 mod reader;
+mod recall;
 mod recent;
 mod rows;
 mod save;
@@ -25,8 +26,6 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use reqwest::{Method, StatusCode};
-use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::MissedTickBehavior;
@@ -38,12 +37,14 @@ use self::broker::{Broker, Receipt};
 use self::json::Json;
 use self::lines::Lines;
 use self::reader::Reader;
+use self::recall::recall;
 use self::rows::Table;
 use self::save::Saver;
 use self::sparkplug::Sparkplug;
+use super::Connection;
 use super::nodes::Nodes;
+use super::write::stamp::Stamp;
 use super::write::{CHUNK_BYTES, Load, precision_name};
-use super::{Client, Connection, reason};
 
 /// How long a stop waits for the request in flight, and then for the broker to take its acknowledgements.
 const STOP_PATIENCE: Duration = Duration::from_secs(5);
@@ -104,21 +105,26 @@ async fn reader(args: &Args) -> Result<Box<dyn Reader>> {
         let known = Load::new(args.connection.open()?).columns(&args.db, name).await?;
         Table::new(name, known)
     };
+    let stamp = if args.broker.is_shared() { Stamp::apart(&args.broker.client_id) } else { Stamp::default() };
     Ok(match (args.format, args.table.as_deref()) {
-        (Format::Line, None) => Box::new(Lines::new(precision)),
+        (Format::Line, None) => Box::new(Lines::new(precision).stamped_by(stamp)),
         (Format::Line, Some(_)) => bail!("lines name their own tables; --table needs --format json"),
         (Format::Json, name) => {
             let name = name.context("--format json needs --table")?;
-            let mut json = Json::new(args.json.clone(), table(name).await?, precision)?;
+            let table = table(name).await?;
+            let columns = table.known.clone();
+            let mut json = Json::new(args.json.clone(), table, precision)?.stamped_by(stamp);
             ensure!(
                 !(args.broker.is_shared() && json.has_no_named_tags()),
                 "subscribers that share a topic cannot notice if its devices overwrite each other's rows: name the \
                  --tags or --topic-tags, or pass --tags topic if each device has its own topic"
             );
-            let recalled = recall(&mut json, &args.connection.open()?, &args.db, name).await;
-            recalled.with_context(|| {
-                format!("cannot read the latest rows of {name}, which --tags would make needless")
-            })?;
+            // Not to start would lose more.
+            if let Err(why) = recall(&mut json, &args.connection.open()?, (&args.db, name), &columns).await {
+                eprintln!(
+                    "rows that overwrite older ones of {name} may go unnoticed, since not all of those could be read: {why:#}"
+                );
+            }
             Box::new(json)
         }
         (Format::Sparkplug, name) => {
@@ -132,29 +138,6 @@ async fn reader(args: &Args) -> Result<Box<dyn Reader>> {
             Box::new(Sparkplug::new(table(name.unwrap_or("sparkplug")).await?).resumed(file)?)
         }
     })
-}
-
-/// Shows `json` what earlier runs have saved, if there is such a table and the token may read it.
-async fn recall(json: &mut Json, client: &Client, database: &str, table: &str) -> Result<()> {
-    let rows @ 1.. = json.rows_to_recall() else { return Ok(()) };
-    let latest =
-        format!("SELECT * FROM {} ORDER BY time DESC LIMIT {rows}", windlass_statements::quoted(table));
-    let query = format!("SELECT * REPLACE (CAST(time AS BIGINT) AS time) FROM ({latest})");
-    let request = client.request(Method::POST, "/api/v3/query_sql");
-    let request = request.json(&json!({"db": database, "q": query, "format": "jsonl"}));
-    let mut response = request.send().await.map_err(|error| client.unreachable(error))?;
-    if !response.status().is_success() {
-        let (status, (message, _)) = (response.status(), reason(response).await);
-        let is_new = status.is_client_error() && message.contains("not found");
-        return if is_new || status == StatusCode::FORBIDDEN { Ok(()) } else { bail!(message) };
-    }
-    let mut text = Vec::new();
-    while let Some(chunk) = response.chunk().await? {
-        text.extend(chunk);
-        let whole = memchr::memrchr(b'\n', &text).map_or(0, |at| at + 1);
-        str::from_utf8(text.drain(..whole).as_slice())?.lines().try_for_each(|row| json.recall(row))?;
-    }
-    Ok(())
 }
 
 pub async fn run(args: Args) -> Result<()> {

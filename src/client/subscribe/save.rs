@@ -12,10 +12,10 @@ use windlass_base::ColumnKind;
 use windlass_line::{MAX_STRING_BYTES, skip_line};
 
 use super::batch::{Batch, Entry};
-use super::message::Stamp;
 use super::rows::{Cell, Fields, Table};
 use crate::client::nodes::Nodes;
 use crate::client::write::CHUNK_BYTES;
+use crate::client::write::stamp::Stamp;
 use crate::client::write::table::Known;
 use crate::client::write::table::row::Form;
 use crate::client::{WRITE_PATH, reason};

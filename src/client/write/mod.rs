@@ -11,6 +11,7 @@ mod retry;
 pub(super) mod rewrite;
 mod rows;
 mod send;
+pub(super) mod stamp;
 pub(super) mod table;
 
 use std::path::{Path, PathBuf};

@@ -8,12 +8,12 @@ use foldhash::fast::FixedState;
 use windlass_base::ColumnKind;
 use windlass_line::{Clock, Line, Precision, SyntaxError};
 
+use super::stamp::Stamp;
+
 /// How many readings are remembered as having the current stamp.
 const MAX_STAMPED_READINGS: usize = 1_000_000;
 /// A smaller timestamp is in the first years after 1970 in any unit up to seconds, so it tells nothing.
 const LEAST_TELLING_IN_IMPORT: u64 = 100_000_000;
-/// Stamps run ahead of the clock by a nanosecond for each reading, and so never by this many.
-const MAX_LEAD: u64 = 1_000_000_000;
 
 pub struct Rewriter<'a> {
     floats: &'a [String],
@@ -28,16 +28,17 @@ pub struct Rewriter<'a> {
 }
 
 /// The times that lines without one were given, in all the inputs of a command.
+#[derive(Default)]
 pub struct Stamps {
     /// The time of a line that has none. A resent line must be the same point, so the node's clock will not do.
-    time: i64,
-    /// A hash of the series and field of each value that was given `time`.
+    stamp: Stamp,
+    /// A hash of the series and field of each value that was given that time.
     readings: HashSet<u64>,
 }
 
-impl Default for Stamps {
-    fn default() -> Self {
-        Self { time: i64::MIN, readings: HashSet::new() }
+impl From<Stamp> for Stamps {
+    fn from(stamp: Stamp) -> Self {
+        Self { stamp, readings: HashSet::new() }
     }
 }
 
@@ -78,8 +79,7 @@ impl<'a> Rewriter<'a> {
 
     /// Says when the next lines arrived. Cut to the precision, that would be the time of another command's lines too.
     pub fn set_time(&mut self, now: i64) {
-        if supersedes(now, self.stamps.time) {
-            self.stamps.time = now;
+        if self.stamps.stamp.follow(now) {
             self.stamps.readings.clear();
         }
     }
@@ -137,17 +137,12 @@ impl<'a> Rewriter<'a> {
         if self.stamps.readings.len() >= MAX_STAMPED_READINGS
             || readings.clone().any(|it| self.stamps.readings.contains(&it))
         {
-            self.stamps.time += 1;
+            self.stamps.stamp.advance();
             self.stamps.readings.clear();
         }
         self.stamps.readings.extend(readings);
-        self.stamps.time
+        self.stamps.stamp.time
     }
-}
-
-/// Whether the clock has passed the last stamp, or has been set back since.
-pub fn supersedes(now: i64, stamp: i64) -> bool {
-    now > stamp || now.abs_diff(stamp) > MAX_LEAD
 }
 
 /// The last word of a line, if it is an integer. No field ends in a space and digits, so this needs no parsing.

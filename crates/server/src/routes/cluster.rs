@@ -111,6 +111,7 @@ pub(super) fn describe(server: &Server, session: &Session, catalog: &Catalog) ->
         other_tables: catalog.listed_databases().map(|database| other_tables(database).count()).sum(),
         nodes,
         absent,
+        restored_after: server.last_inherited.get().map(|last| last.map_or(0, |it| it.0)),
         inherited: inherited.map(|node| node.name.clone()).collect(),
         upgrade: upgrade::describe(session, catalog),
     }
